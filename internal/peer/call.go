@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/local"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -153,7 +154,7 @@ func (c *call) awaitOr(bell <-chan struct{}, check func(now time.Time) (done boo
 		if done || err != nil {
 			return err
 		}
-		if min(time.Since(c.began), time.Since(c.lines.lastOrderAt())) > conductorPatience {
+		if min(time.Since(c.began), time.Since(c.lines.LastOrderAt())) > conductorPatience {
 			return failure(trainer.CodeUnavailable, "no coordinator has answered for %v; check the connection, then ask for step %d again", conductorPatience, c.Step).Error
 		}
 		if !pacedAt.IsZero() && min(time.Since(c.began), time.Since(pacedAt)) > conductorPatience {
@@ -179,7 +180,7 @@ func (c *call) awaitStep() (layout vector.Layout, err error) {
 			layout = s.Layout
 			return true, nil
 		}
-		if s == nil || informedAt.IsZero() || now.Sub(c.pacedAt) > seekAfter {
+		if s == nil || informedAt.IsZero() || now.Sub(c.pacedAt) > control.SeekAfter {
 			informedAt = now
 		} else if now.Sub(informedAt) > catchUpPatience {
 			return false, failure(trainer.CodeWrongStep, "the stage is at step %d, not %d: steps go up by one, and status names the next", s.Step, c.Step).Error

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/local"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round/member"
@@ -251,11 +252,11 @@ func (c *call) receiptOf(stage uint32, step uint64) (*pb.Receipt, error) {
 }
 
 func (c *call) askLedger(request *pb.OutcomeRequest) (*pb.Receipt, error) {
-	client := c.lines.client()
+	client := c.lines.Client()
 	if client == nil {
 		return nil, status.Error(codes.Unavailable, "no coordinator answers")
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, redialAfter)
+	ctx, cancel := context.WithTimeout(c.ctx, control.RedialAfter)
 	defer cancel()
 	return client.Outcome(ctx, request)
 }

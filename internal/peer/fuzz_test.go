@@ -13,6 +13,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/link"
 	"github.com/commonweal/swarmweave/internal/local"
@@ -38,7 +39,7 @@ func isolatedPeer(t *testing.T) *Peer {
 	cancel()
 	p := newPeer(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}, fuzzedCredentials, new(shelf.Shelf), 0)
 	p.member = member.New(p.credentials.ID, vector.ChunkValues, noFiles{storage{p.shelf, 1 << 20}})
-	p.mesh, p.lines = link.New(ended, p.credentials, p), newLines(ended, p)
+	p.mesh, p.lines = link.New(ended, p.credentials, p), control.NewLines(ended, &p.running, p.credentials, p.config.Invite.Coordinators, p.obey)
 	p.openVault()
 	t.Cleanup(p.running.Wait)
 	return p

@@ -97,7 +97,7 @@ func (p *Peer) learnAddress(ctx context.Context) {
 	failures := 0
 	for wait := time.Duration(0); sleep(ctx, wait); {
 		wait = 50 * time.Millisecond
-		client := p.lines.client()
+		client := p.lines.Client()
 		if client == nil {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/link"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -48,7 +49,7 @@ type Peer struct {
 	life        uint64
 	shelf       *shelf.Shelf
 	mesh        *link.Mesh
-	lines       *lines
+	lines       *control.Lines
 	running     sync.WaitGroup
 
 	pumpBell, reportBell chan struct{}
@@ -121,7 +122,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*shel
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	p.mesh = link.New(work, p.credentials, p)
-	p.lines = newLines(work, p)
+	p.lines = control.NewLines(work, &p.running, p.credentials, p.config.Invite.Coordinators, p.obey)
 	p.running.Go(func() { p.mesh.Serve(listener) })
 	p.running.Go(func() { p.restore(work, kept) })
 	p.running.Go(func() { p.pump(work) })
@@ -133,7 +134,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*shel
 	select {
 	case <-ctx.Done():
 		p.leave()
-	case err = <-p.lines.refused:
+	case err = <-p.lines.Refused:
 	}
 	stop()
 	p.running.Wait()

@@ -53,7 +53,7 @@ func (p *Peer) report(ctx context.Context) {
 		p.reportShift(now, report)
 		timer.Reset(p.readAt.Add(every).Sub(now))
 		p.mu.Unlock()
-		p.lines.send(report)
+		p.lines.Send(report)
 	}
 }
 
@@ -86,7 +86,7 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 		if s := p.member.Schedule(); s != nil {
 			report.Hello.Schedule = s.Schedule
 		}
-		report.LandmarksUs, p.readings = p.lines.roundTripsUs(), 0
+		report.LandmarksUs, p.readings = p.lines.RoundTripsUs(), 0
 	}
 	return report
 }
@@ -95,7 +95,7 @@ func (p *Peer) traffic(now time.Time, report *pb.Report) *pb.Traffic {
 	p.readings++
 	roundTrips := p.readings%roundTripsEvery == 2
 	if roundTrips {
-		report.LandmarksUs = p.lines.roundTripsUs()
+		report.LandmarksUs = p.lines.RoundTripsUs()
 	}
 	traffic := &pb.Traffic{IntervalUs: uint32(min(now.Sub(p.readAt), time.Hour).Microseconds())}
 	p.readAt = now

@@ -1,4 +1,4 @@
-package peer
+package control
 
 import (
 	"context"
@@ -11,24 +11,29 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/commonweal/swarmweave/internal/control"
+	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/link"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 const (
-	// With no order for this long, reports go to every coordinator, in case one can relay them.
-	seekAfter = 1200 * time.Millisecond
-	// A line without a heartbeat for this long is dialled afresh.
-	redialAfter = 4 * control.HeartbeatEvery
+	// SeekAfter this long without an order: reports go to every coordinator, in case one can relay them.
+	SeekAfter = 1200 * time.Millisecond
+	// RedialAfter this long without a heartbeat on a line.
+	RedialAfter = 4 * HeartbeatEvery
 )
 
-// lines are the peer's standing streams to all coordinators. Whichever of them comes to conduct can speak
+// Lines are a peer's standing streams to all coordinators. Whichever of them comes to conduct can speak
 // at once, so a failover costs no dialling.
-type lines struct {
-	ctx     context.Context
-	peer    *Peer
-	refused chan error
+type Lines struct {
+	// Refused gets an error if a coordinator will not have this peer.
+	Refused chan error
+
+	ctx         context.Context
+	credentials *identity.Credentials
+	invited     []string
+	obey        func(*pb.Order)
+	running     *sync.WaitGroup
 
 	mu        sync.Mutex
 	all       map[string]*line
@@ -40,7 +45,7 @@ type lines struct {
 
 type line struct {
 	address string
-	reports *control.Mailbox[pb.Report]
+	reports *Mailbox[pb.Report]
 	hangUp  context.CancelFunc
 
 	client    pb.CoordinatorClient // nil while the line is down
@@ -48,26 +53,27 @@ type line struct {
 	roundTrip time.Duration
 }
 
-func newLines(ctx context.Context, p *Peer) *lines {
-	l := &lines{ctx: ctx, peer: p, refused: make(chan error, 1), all: map[string]*line{}}
+// NewLines dials the coordinators of an invite, and passes the conductor's orders to obey until ctx ends.
+func NewLines(ctx context.Context, running *sync.WaitGroup, credentials *identity.Credentials, invited []string, obey func(*pb.Order)) *Lines {
+	l := &Lines{Refused: make(chan error, 1), ctx: ctx, credentials: credentials, invited: invited, obey: obey, running: running, all: map[string]*line{}}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.keep(p.config.Invite.Coordinators)
+	l.keep(invited)
 	return l
 }
 
 // keep has a line to each of these coordinators and to those of the invite, and to no others.
-func (l *lines) keep(addresses []string) {
+func (l *Lines) keep(addresses []string) {
 	for _, address := range addresses {
 		if l.all[address] == nil {
 			ctx, hangUp := context.WithCancel(l.ctx)
-			line := &line{address: address, reports: control.NewMailbox(control.Newest[pb.Report]), hangUp: hangUp}
+			line := &line{address: address, reports: NewMailbox(Newest[pb.Report]), hangUp: hangUp}
 			l.all[address] = line
-			l.peer.running.Go(func() { l.hold(ctx, line) })
+			l.running.Go(func() { l.hold(ctx, line) })
 		}
 	}
 	for address, line := range l.all {
-		if !slices.Contains(addresses, address) && !slices.Contains(l.peer.config.Invite.Coordinators, address) {
+		if !slices.Contains(addresses, address) && !slices.Contains(l.invited, address) {
 			line.hangUp()
 			delete(l.all, address)
 		}
@@ -75,7 +81,7 @@ func (l *lines) keep(addresses []string) {
 }
 
 // hold keeps one line up.
-func (l *lines) hold(ctx context.Context, line *line) {
+func (l *Lines) hold(ctx context.Context, line *line) {
 	for {
 		err := l.attend(ctx, line)
 		l.mu.Lock()
@@ -83,18 +89,20 @@ func (l *lines) hold(ctx context.Context, line *line) {
 		l.mu.Unlock()
 		if code := status.Code(err); code == codes.PermissionDenied || code == codes.FailedPrecondition {
 			select {
-			case l.refused <- fmt.Errorf("the coordinator at %s refuses this peer: %s", line.address, status.Convert(err).Message()):
+			case l.Refused <- fmt.Errorf("the coordinator at %s refuses this peer: %s", line.address, status.Convert(err).Message()):
 			default:
 			}
 		}
-		if !sleep(ctx, 300*time.Millisecond) {
+		select {
+		case <-ctx.Done():
 			return
+		case <-time.After(300 * time.Millisecond):
 		}
 	}
 }
 
-func (l *lines) attend(ctx context.Context, line *line) error {
-	conn, err := control.Dial(line.address, l.peer.credentials.DialCoordinator(), func(conn net.Conn, took time.Duration) {
+func (l *Lines) attend(ctx context.Context, line *line) error {
+	conn, err := Dial(line.address, l.credentials.DialCoordinator(), func(conn net.Conn, took time.Duration) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		line.conn, line.roundTrip = conn, took
@@ -105,7 +113,7 @@ func (l *lines) attend(ctx context.Context, line *line) error {
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(redialAfter, cancel)
+	watchdog := time.AfterFunc(RedialAfter, cancel)
 	defer watchdog.Stop()
 
 	client := pb.NewCoordinatorClient(conn)
@@ -113,21 +121,21 @@ func (l *lines) attend(ctx context.Context, line *line) error {
 	if err != nil {
 		return err
 	}
-	l.peer.running.Go(func() { _ = line.reports.Drain(ctx, stream.Send) }) // Recv reports the same failure
+	l.running.Go(func() { _ = line.reports.Drain(ctx, stream.Send) }) // Recv reports the same failure
 	for {
 		order, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		watchdog.Reset(redialAfter)
+		watchdog.Reset(RedialAfter)
 		if l.accept(line, client, order) {
-			l.peer.obey(order)
+			l.obey(order)
 		}
 	}
 }
 
 // accept reports whether an order is from the newest conductor that this peer knows of.
-func (l *lines) accept(line *line, client pb.CoordinatorClient, order *pb.Order) bool {
+func (l *Lines) accept(line *line, client pb.CoordinatorClient, order *pb.Order) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	line.client = client
@@ -144,11 +152,11 @@ func (l *lines) accept(line *line, client pb.CoordinatorClient, order *pb.Order)
 	return true
 }
 
-// send gives a report to the conductor, or to everyone while the way to it is in doubt.
-func (l *lines) send(report *pb.Report) {
+// Send gives a report to the conductor, or to everyone while the way to it is in doubt.
+func (l *Lines) Send(report *pb.Report) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	seeking := l.relayed || time.Since(l.orderedAt) > seekAfter
+	seeking := l.relayed || time.Since(l.orderedAt) > SeekAfter
 	for _, line := range l.all {
 		if seeking || line == l.current {
 			line.reports.Put(report)
@@ -156,11 +164,11 @@ func (l *lines) send(report *pb.Report) {
 	}
 }
 
-// client returns a coordinator that is up, the conducting one if possible, or nil.
-func (l *lines) client() pb.CoordinatorClient {
+// Client returns a coordinator that is up, the conducting one if possible, or nil.
+func (l *Lines) Client() pb.CoordinatorClient {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.current != nil && l.current.client != nil && time.Since(l.orderedAt) < seekAfter {
+	if l.current != nil && l.current.client != nil && time.Since(l.orderedAt) < SeekAfter {
 		return l.current.client
 	}
 	for _, line := range l.all {
@@ -171,13 +179,15 @@ func (l *lines) client() pb.CoordinatorClient {
 	return nil
 }
 
-func (l *lines) lastOrderAt() time.Time {
+// LastOrderAt is when a conductor was last heard.
+func (l *Lines) LastOrderAt() time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.orderedAt
 }
 
-func (l *lines) roundTripsUs() map[string]uint32 {
+// RoundTripsUs has the shortest round trip to each coordinator.
+func (l *Lines) RoundTripsUs() map[string]uint32 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	roundTrips := map[string]uint32{}
