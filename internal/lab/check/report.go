@@ -18,6 +18,7 @@ type Report struct {
 	Summary    Summary `json:"summary"`
 	Rounds     []Round `json:"rounds"`
 	Steps      []Step  `json:"steps,omitempty"`
+	Costs      []Cost  `json:"costs,omitempty"`
 }
 
 // A Round is the score of one step in one stage.

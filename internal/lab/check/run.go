@@ -35,6 +35,7 @@ type run struct {
 	stepStartS map[uint64]float64
 	sentBytes  map[uint64]map[string]uint64 // by step and peer
 	loads      []history.Event
+	usages     []history.Event
 	// ledgers names the coordinators whose ledger was read.
 	ledgers    map[string]bool
 	endS       float64
@@ -136,6 +137,10 @@ func (r *run) addToRun(e history.Event) error {
 		r.sentBytes[e.Step][e.Name] += e.Bytes
 	case history.Load:
 		r.loads = append(r.loads, e)
+	case history.Used:
+		if e.Usage != nil && e.Usage.ElapsedS > 0 {
+			r.usages = append(r.usages, e)
+		}
 	case history.LedgerPlan:
 		r.ledgers[e.Name] = true
 		return r.addPlan(e)

@@ -31,6 +31,7 @@ func (r *Report) Table() string {
 		fmt.Fprintf(&text, "%s: %.0f%% of %d cores busy, %.0f%% at peak; %d of %d packets late\n",
 			cmp.Or(m.Name, "machine"), m.MeanCPUPercent, m.Cores, m.PeakCPUPercent, m.LatePackets, m.Packets)
 	}
+	text.WriteString(costLines(r.Costs))
 	if r.Overloaded {
 		text.WriteString("OVERLOADED: the emulator fell behind, so these times mean nothing. Try a larger --mtu, or an idle machine.\n")
 	}

@@ -58,6 +58,8 @@ const (
 	Sent Kind = "sent"
 	// Load is what the machine Name did since its last Load: Packets, LatePackets, Cores, CPUPercent.
 	Load Kind = "load"
+	// Used is the Usage of the peer Name during Step, or in a long pause before it.
+	Used Kind = "used"
 	// LedgerReceipt and LedgerPlan are what the coordinator Name held at the end: Receipt, and Placement.
 	LedgerReceipt Kind = "ledger_receipt"
 	LedgerPlan    Kind = "ledger_plan"
@@ -108,6 +110,16 @@ type Event struct {
 	Cores       int    `json:"cores,omitempty"`
 	// CPUPercent is of the whole machine: 100 is every core busy.
 	CPUPercent float64 `json:"cpu_percent,omitempty"`
+	Usage      *Usage  `json:"usage,omitempty"`
 
 	Placement *trainer.Plan `json:"placement,omitempty"`
+}
+
+// A Usage is what a process took of its machine for a while. The peak is that of its whole life.
+type Usage struct {
+	Idle          bool    `json:"idle,omitempty"`
+	ElapsedS      float64 `json:"elapsed_s"`
+	CPUS          float64 `json:"cpu_s"`
+	ResidentBytes uint64  `json:"resident_bytes"`
+	PeakBytes     uint64  `json:"peak_bytes"`
 }

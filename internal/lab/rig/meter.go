@@ -20,11 +20,13 @@ type meter struct {
 	sentBytes     map[int]uint64
 	lateness      wan.Lateness
 	busyS, totalS float64
+	readings      map[*process]reading
 }
 
-func (m *meter) reset() {
+func (m *meter) reset(step uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.tellCosts(step, true)
 	m.sentBytes = map[int]uint64{}
 	for _, p := range m.rig.processes() {
 		m.sentBytes[p.host] = m.rig.network.SentBytes(p.host)
@@ -36,6 +38,7 @@ func (m *meter) reset() {
 func (m *meter) tally(step uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.tellCosts(step, false)
 	r := m.rig
 	for _, p := range r.processes() {
 		if bytes := r.network.SentBytes(p.host) - m.sentBytes[p.host]; bytes > 0 && p.trainee != nil {

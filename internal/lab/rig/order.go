@@ -68,7 +68,7 @@ func (r *Rig) Obey(ctx context.Context, order Order) (Statuses, error) {
 	case Prepare:
 		return nil, r.prepare(order.Step)
 	case Open:
-		r.meter.reset()
+		r.meter.reset(order.Step)
 		r.rounds.open(order.Step, order.Hosts)
 	case Tally:
 		r.meter.tally(order.Step)
