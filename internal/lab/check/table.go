@@ -16,7 +16,7 @@ func (r *Report) Table() string {
 	var text strings.Builder
 	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprint(columns, "round\tstage\tplan\tattempts\tmembers\twait s\tfloor s\tratio\t\n")
-	for _, row := range worstStages(r.Rounds) {
+	for _, row := range WorstStages(r.Rounds) {
 		fmt.Fprintf(columns, "%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n",
 			row.Round, row.Stage, row.Plan, row.Attempts, len(row.Members), row.WaitS, row.FloorS, row.Ratio, row.note())
 	}
@@ -59,7 +59,8 @@ func stepTable(steps []Step) string {
 	return text.String()
 }
 
-func worstStages(rounds []Round) []Round {
+// WorstStages keeps, of each round, the stage with the worst ratio.
+func WorstStages(rounds []Round) []Round {
 	var worst []Round
 	for _, row := range rounds {
 		if last := len(worst) - 1; last < 0 || worst[last].Round != row.Round {
