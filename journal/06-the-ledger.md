@@ -73,13 +73,13 @@ and empty disks. With `-faults 50` and seeds 2 to 5, on 3 and on 5 members, all 
   queue with them.
 - **The founder's first disk** knows of no others, and would be its own majority. So coordinators knock on each
   other's ports, a lone member listens for a second before it starts, and a joiner will not give up its log for such a one's.
+  That left a hole while all the others were down, which [a later entry](23-the-lone-founder.md) closes.
 - One long run stalled because a paused process had vanished. A repeat showed one dying of SIGHUP just as the shell
   that had launched the test exited, which is also when the first stalled. The test now reports how a process ended.
 
 ## What is still assumed
 
 - At most one bad disk between two moments at which all have caught up.
-- A founder on a disk from before anyone joined, with no token naming the others, and all of them down, runs alone.
 - Of five: a leader that is paused through a whole comparison, holding an acknowledgement from the disk that was rolled
   back, could still complete that one write with a running member just as the others elect. Not tested.
 - Loss of power is imitated here by SIGKILL and torn logs.

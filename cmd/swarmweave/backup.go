@@ -26,16 +26,17 @@ func (c *backupCommand) Run(ctx context.Context) error {
 }
 
 type restoreCommand struct {
-	File    string `arg:"" type:"path" help:"A backup."`
-	Dir     string `required:"" type:"path" help:"A new folder for the run's one coordinator."`
-	Address string `required:"" placeholder:"HOST:PORT" help:"Where others reach it. Keep an old address, and old invites still work."`
+	File         string `arg:"" type:"path" help:"A backup."`
+	Dir          string `required:"" type:"path" help:"A new folder for the run's first coordinator."`
+	Address      string `required:"" placeholder:"HOST:PORT" help:"Where others reach it. Keep an old address, and old invites still work."`
+	Coordinators uint32 `default:"1" help:"How many the run will have. It serves once most have joined. With 1, no other can ever join."`
 }
 
 func (c *restoreCommand) Run() error {
-	err := ledger.Restore(c.File, c.Dir, c.Address)
+	err := ledger.Restore(c.File, c.Dir, c.Address, c.Coordinators)
 	if err == nil {
 		fmt.Fprintf(os.Stderr, "Restored the run. Stop all its old coordinators, then:\n  swarmweave coordinator --dir %s\n"+
-			"and join the others again with --join.\n", c.Dir)
+			"and join any others again with --join.\n", c.Dir)
 	}
 	return err
 }

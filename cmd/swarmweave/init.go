@@ -11,15 +11,16 @@ import (
 )
 
 type initCommand struct {
-	Dir      string        `required:"" type:"path" help:"The first coordinator's folder."`
-	Address  string        `required:"" placeholder:"HOST:PORT" help:"Where others reach that coordinator. It uses PORT to PORT+2."`
-	Values   uint64        `required:"" help:"The length of a stage's vector, in float32 values."`
-	Name     string        `default:"swarmweave" help:"The run's name."`
-	Stages   uint32        `default:"1" help:"The number of pipeline stages."`
-	GroupMin uint32        `default:"16" help:"The fewest peers for which a stage forms another group."`
-	GroupMax uint32        `default:"64" help:"The most peers in a group."`
-	Deadline time.Duration `default:"120s" help:"How long a round waits for a straggler, from its first hand-in."`
-	Slices   string        `default:"weighted" enum:"weighted,equal" help:"Whether slices follow throughput (weighted) or not (equal)."`
+	Dir          string        `required:"" type:"path" help:"The first coordinator's folder."`
+	Address      string        `required:"" placeholder:"HOST:PORT" help:"Where others reach that coordinator. It uses PORT to PORT+2."`
+	Values       uint64        `required:"" help:"The length of a stage's vector, in float32 values."`
+	Coordinators uint32        `default:"1" help:"How many the run will have: 3 survive a failure. It serves once most have joined. With 1, no other can ever join."`
+	Name         string        `default:"swarmweave" help:"The run's name."`
+	Stages       uint32        `default:"1" help:"The number of pipeline stages."`
+	GroupMin     uint32        `default:"16" help:"The fewest peers for which a stage forms another group."`
+	GroupMax     uint32        `default:"64" help:"The most peers in a group."`
+	Deadline     time.Duration `default:"120s" help:"How long a round waits for a straggler, from its first hand-in."`
+	Slices       string        `default:"weighted" enum:"weighted,equal" help:"Whether slices follow throughput (weighted) or not (equal)."`
 
 	Microbatches    uint32 `group:"Pipeline" help:"How many go through all stages in each step. With 0 the run only averages."`
 	ActivationBytes uint32 `group:"Pipeline" help:"The most that one microbatch sends from one stage to the next, and gets back."`
@@ -29,7 +30,7 @@ type initCommand struct {
 
 func (c *initCommand) Run() error {
 	err := ledger.Init(c.Dir, c.Address, &pb.Settings{
-		Name: c.Name, Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
+		Name: c.Name, Coordinators: c.Coordinators, Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
 		DeadlineMs: uint32(min(max(0, c.Deadline.Milliseconds()), math.MaxUint32)), EqualSlices: c.Slices == "equal",
 		Pipeline: &pb.Pipeline{
 			Microbatches: c.Microbatches, ActivationBytes: c.ActivationBytes,

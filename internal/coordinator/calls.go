@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -77,14 +78,25 @@ func (c *Coordinator) DialBack(ctx context.Context, request *pb.DialBackRequest)
 	if err != nil {
 		return nil, err
 	}
+	return c.dialBack(ctx, who.ID, from, request, new(net.Dialer).DialContext)
+}
+
+type dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
+func (c *Coordinator) dialBack(ctx context.Context, id identity.ID, from net.Addr, request *pb.DialBackRequest, dial dialer) (*pb.DialBackReply, error) {
+	if request.Port == 0 || request.Port > math.MaxUint16 {
+		return nil, status.Errorf(codes.InvalidArgument, "%d is not a port", request.Port)
+	}
 	host, _, _ := net.SplitHostPort(from.String())
 	address := net.JoinHostPort(host, strconv.Itoa(int(request.Port)))
 	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
 	reply := &pb.DialBackReply{}
-	if conn, err := (&tls.Dialer{Config: c.credentials.DialPeer(who.ID)}).DialContext(ctx, "tcp", address); err == nil {
-		conn.Close()
-		reply.Address = address
+	if conn, err := dial(ctx, "tcp", address); err == nil {
+		defer conn.Close()
+		if tls.Client(conn, c.credentials.DialPeer(id)).HandshakeContext(ctx) == nil {
+			reply.Address = address
+		}
 	}
 	return reply, nil
 }

@@ -1,9 +1,12 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -13,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/identity"
@@ -22,7 +26,7 @@ import (
 )
 
 // FuzzCalls sends a real coordinator any bytes as any call's request. A stranger must get nowhere.
-// A peer's DialBack is left out, as it would knock at this machine's other ports.
+// A peer's DialBack has a fuzzer of its own, as here it would knock at this machine's other ports.
 func FuzzCalls(f *testing.F) {
 	config := ledger.Config{Dir: testkit.Must(os.MkdirTemp("", "run-")), Log: slog.New(slog.DiscardHandler)}
 	defer os.RemoveAll(config.Dir)
@@ -68,5 +72,41 @@ func FuzzCalls(f *testing.F) {
 		}
 	})
 }
+
+// FuzzDialBack gives a peer's DialBack any request, and any answer from the port that it then tries. It must dial
+// nowhere but the caller's own address, and believe only the caller's own key.
+func FuzzDialBack(f *testing.F) {
+	authority := identity.NewAuthority()
+	c := &Coordinator{credentials: testkit.Must(authority.NewCoordinator())}
+	from := netip.MustParseAddrPort("192.0.2.7:50000")
+	f.Add([]byte("\x08\xe8\x39"), []byte("HTTP/1.1 400 Bad Request\r\n\r\n"))
+	f.Add([]byte("\x08\xe8\x39"), []byte("\x16\x03\x03\x00\x04\x02\x00\x00\x00"))
+	f.Add([]byte("\x08\x80\x80\x04"), []byte{})
+	f.Fuzz(func(t *testing.T, message, answer []byte) {
+		request := &pb.DialBackRequest{}
+		if proto.Unmarshal(message, request) != nil {
+			return
+		}
+		dial := func(_ context.Context, _, address string) (net.Conn, error) {
+			if to, err := netip.ParseAddrPort(address); err != nil || to.Addr() != from.Addr() || to.Port() == 0 {
+				t.Errorf("it dialled %s for %s", address, from)
+			}
+			return recording{answer: bytes.NewReader(answer)}, nil
+		}
+		if reply, _ := c.dialBack(t.Context(), 1, net.TCPAddrFromAddrPort(from), request, dial); reply.GetAddress() != "" {
+			t.Errorf("it took %q for the peer", answer)
+		}
+	})
+}
+
+// A recording is a connection that says the same whatever it is told.
+type recording struct {
+	net.Conn
+	answer io.Reader
+}
+
+func (r recording) Read(b []byte) (int, error) { return r.answer.Read(b) }
+func (recording) Write(b []byte) (int, error)  { return len(b), nil }
+func (recording) Close() error                 { return nil }
 
 func isOneOf(err error, wanted ...codes.Code) bool { return slices.Contains(wanted, status.Code(err)) }

@@ -123,9 +123,9 @@ func writeArchive(w io.Writer, token identity.Token, writeDatabase func(io.Write
 	return errors.Join(writeDatabase(file), archive.Close())
 }
 
-// Restore makes dir the folder of the only coordinator of the run in a backup. Invites, tokens and peers' certificates
-// stay valid. What was confirmed after the backup is lost, so all the old coordinators must be stopped first.
-func Restore(path, dir, address string) error {
+// Restore makes dir the folder of the first of so many coordinators of the run in a backup. Invites, tokens and
+// certificates stay valid. What was confirmed after the backup is lost, so stop all the old coordinators first.
+func Restore(path, dir, address string, coordinators uint32) error {
 	unreadable := func(err error) error {
 		return fmt.Errorf("cannot read the backup (%w): check the path, or use another", err)
 	}
@@ -148,5 +148,5 @@ func Restore(path, dir, address string) error {
 	}
 	defer database.Close()
 	f := &folder{dir: dir, address: address, authority: token.Authority}
-	return f.refound(database)
+	return f.refound(database, coordinators)
 }

@@ -35,7 +35,7 @@ func TestBackupAndRestore(t *testing.T) {
 	}{{running, 3}, {running, 3}, {stopped, 5}} {
 		leader.kill()
 		leader.config.Dir = t.TempDir()
-		check(t, Restore(backup.path, leader.config.Dir, leader.config.Address))
+		check(t, Restore(backup.path, leader.config.Dir, leader.config.Address, 1))
 		open(leader)
 		wantSteps(t, backup.steps, leader)
 		wantError(t, leader.Enrol(ctx, ticket, newVolunteer()), ErrRefused)
@@ -48,14 +48,21 @@ func TestBackupAndRestore(t *testing.T) {
 
 	// The old disks have longer logs than the restored one, and must still give way to it.
 	leader.kill()
+	leader.config.Dir = t.TempDir()
+	check(t, Restore(running, leader.config.Dir, leader.config.Address, 3))
+	leader.begin()
+	eventually(t, "the restored one lead", func() bool {
+		found, _ := must(newCaller(must(readFolder(others[0].config.Dir)))).survey(ctx, []string{leader.config.Address})
+		return found != nil
+	})
 	open(nodes...)
 	awaitVoters(nodes)
-	wantSteps(t, 6, nodes...)
+	wantSteps(t, 3, nodes...)
 
 	damaged := must(os.ReadFile(running))
 	damaged[len(damaged)/2] ^= 1
 	check(t, os.WriteFile(running, damaged, 0o600))
-	if Restore(running, t.TempDir(), testkit.CoordinatorAddress(t)) == nil {
+	if Restore(running, t.TempDir(), testkit.CoordinatorAddress(t), 1) == nil {
 		t.Error("restored a damaged backup")
 	}
 }

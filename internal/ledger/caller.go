@@ -47,6 +47,9 @@ func (c caller) call(ctx context.Context, address, path string) (*http.Response,
 		return response, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusForbidden {
+		return nil, errMadeForOne
+	}
 	why, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
 	return nil, fmt.Errorf("%s answered: %s", address, strings.TrimSpace(string(why)))
 }

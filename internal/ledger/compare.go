@@ -34,6 +34,12 @@ type report struct {
 	Voters       map[string]types.ID // By address, as of the end of its log.
 }
 
+// outgrew says whether other's log is a founder's from before anyone joined. It can tell because a run with two voters
+// never goes back to one, except by a restore.
+func (r report) outgrew(other report) bool {
+	return len(other.Voters) == 1 && len(r.Voters) > 1 && r.End.Generation == other.End.Generation
+}
+
 // electing says whether the members that run are a majority without the one that asks.
 func electing(reports []report) bool {
 	running := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return !r.Running || r.Voters[r.Address] != r.Member })
@@ -54,13 +60,14 @@ type resumption struct {
 //
 // A disk cannot prove that it is fresh. But whatever was confirmed is on a majority of disks, so among enough logs to
 // meet every majority twice, the one that ends last holds it all, even if one disk has been rolled back.
-func compareLogs(own report, others []report, expected []string, force bool) (resumption, error) {
+func compareLogs(own report, others []report, force bool) (resumption, error) {
 	start := resumption{best: own}
 	reports := map[string]report{}
 	for _, r := range append([]report{own}, others...) {
 		reports[r.Address] = r
 		start.electionTerm = max(start.electionTerm, r.ElectionTerm+1)
-		if r.End.compare(start.best.End) > 0 {
+		// A lone founder confirms nothing, but each of its starts makes its log end later.
+		if r.outgrew(start.best) || (r.End.compare(start.best.End) > 0 && !start.best.outgrew(r)) {
 			start.best = r
 		}
 	}
@@ -84,14 +91,6 @@ func compareLogs(own report, others []report, expected []string, force bool) (re
 		}
 	}
 	voters := len(start.best.Voters)
-	// A log from before anyone joined knows no others, and would be its own majority. A restored one is meant to.
-	doubted := voters == 1 && start.best.End.Generation == firstGeneration && !force
-	for _, address := range expected {
-		if _, answered := reports[address]; doubted && !answered {
-			return resumption{}, fmt.Errorf("this ledger may be from before %s joined: start that coordinator; if it "+
-				"is gone for good, restart with --force", address)
-		}
-	}
 	majority := voters/2 + 1
 	enough := min(voters, voters-majority+2)
 	slices.Sort(silent)
@@ -107,14 +106,4 @@ func compareLogs(own report, others []report, expected []string, force bool) (re
 	}
 	return resumption{}, fmt.Errorf("%d of %d logs must be compared, in case one disk is out of date: start %v; if "+
 		"they are gone for good and no disk was rolled back, restart the rest with --force", enough, voters, silent)
-}
-
-// checkLeader keeps a member from giving up its log for that of a founder that runs alone on a disk from before anyone
-// joined. It can tell because a run with two voters never goes back to one, except by a restore.
-func checkLeader(own, leader report) error {
-	if len(leader.Voters) == 1 && len(own.Voters) > 1 && leader.End.Generation == own.End.Generation {
-		return fmt.Errorf("%s leads alone on a disk that is older than this one: stop it, empty its folder and start "+
-			"it with --join; or restart this coordinator with --force to give up this copy", leader.Address)
-	}
-	return nil
 }

@@ -34,7 +34,7 @@ func TestNoMemberResumesWithoutWhatWasConfirmed(t *testing.T) {
 		answered := rapid.Permutation(reports).Draw(t, "order")[:rapid.IntRange(1, count).Draw(t, "answers")]
 		newcomer := report{Address: "newcomer"}
 
-		start, err := compareLogs(answered[0], append(answered[1:], newcomer), nil, false)
+		start, err := compareLogs(answered[0], append(answered[1:], newcomer), false)
 		if err == nil && (start.best.End.Index < 10 || start.electionTerm <= 2 || start.member != voters[answered[0].Address]) {
 			t.Fatalf("resumed with %+v", start)
 		}
@@ -44,17 +44,17 @@ func TestNoMemberResumesWithoutWhatWasConfirmed(t *testing.T) {
 	})
 }
 
-func TestALogFromBeforeAnyoneJoinedIsDoubted(t *testing.T) {
-	founder := report{"a:1", "", false, 1, position{1, 2, 3}, 2, map[string]types.ID{"a:1": 1}}
+func TestALogFromBeforeAnyoneJoinedGivesWayHoweverLateItEnds(t *testing.T) {
+	founder := report{"a:1", "", false, 1, position{1, 8, 12}, 8, map[string]types.ID{"a:1": 1}}
 	joiner := report{"b:1", "", false, 2, position{1, 2, 9}, 2, map[string]types.ID{"a:1": 1, "b:1": 2}}
-	if _, err := compareLogs(founder, nil, []string{"a:1", "b:1"}, false); err == nil {
-		t.Error("it started alone, though its token names another coordinator")
+	for _, both := range [][]report{{founder, joiner}, {joiner, founder}} {
+		if start := must(compareLogs(both[0], both[1:], false)); start.best.Address != joiner.Address {
+			t.Errorf("%s resumed with %+v", both[0].Address, start)
+		}
 	}
-	if checkLeader(joiner, founder) == nil {
-		t.Error("a newer log gave way to it")
+	if founder.End.Generation++; joiner.outgrew(founder) {
+		t.Error("a restored log was taken for an old one")
 	}
-	founder.End.Generation++
-	check(t, checkLeader(joiner, founder))
 }
 
 func FuzzReport(f *testing.F) {
@@ -65,7 +65,7 @@ func FuzzReport(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if start, err := compareLogs(own, []report{other}, nil, false); err == nil && start.best.End.compare(own.End) < 0 {
+		if start, err := compareLogs(own, []report{other}, false); err == nil && start.best.End.compare(own.End) < 0 {
 			t.Error("it would replace its log with a shorter one")
 		}
 	})

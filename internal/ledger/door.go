@@ -24,8 +24,6 @@ type door struct {
 	folder *folder
 	log    *slog.Logger
 	http   *http.Server
-	// expected are the coordinators that the folder and the token named at the start.
-	expected []string
 
 	changingMembers sync.Mutex
 	saving          sync.Mutex
@@ -76,7 +74,7 @@ func openDoor(f *folder, config Config) (*door, error) {
 			"stop what uses it, which may be this coordinator, or choose another --address", err)
 	}
 
-	d := &door{caller: caller, folder: f, log: config.Log, expected: f.coordinators, known: f.coordinators}
+	d := &door{caller: caller, folder: f, log: config.Log, known: f.coordinators}
 	undoInstall(f.dataDir())
 	d.stopMember()
 	mux := http.NewServeMux()
@@ -166,7 +164,9 @@ func (d *door) handle(serve func(http.ResponseWriter, *http.Request) error) http
 			d.hearOf(from)
 			err = serve(w, request)
 		}
-		if err != nil {
+		if errors.Is(err, errMadeForOne) {
+			w.WriteHeader(http.StatusForbidden)
+		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	}

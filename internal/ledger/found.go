@@ -63,19 +63,42 @@ func checkSettings(s *pb.Settings) error {
 	return nil
 }
 
-// refound makes f the only coordinator of a run that goes on from a copy of its database.
-func (f *folder) refound(database io.Reader) error {
+// refound makes f the first coordinator of a run that goes on from a copy of its database.
+func (f *folder) refound(database io.Reader, coordinators uint32) error {
 	// The run may have gone on after the copy, and the copy may have been restored before. So epochs leap: by a
 	// million, or to a thousand for each millisecond since 1970 if that is more.
 	clock := uint64(max(0, time.Now().UnixMilli())) << 10
 	return f.found(database, max(firstGeneration+1, clock), func(store mvcc.KV) error {
-		found, err := store.Range(context.Background(), []byte(epochKey), nil, mvcc.RangeOptions{})
-		if err != nil || len(found.KVs) == 0 {
-			return errors.Join(errors.New("the database holds no run"), err)
+		epoch, err := valueIn(store, epochKey)
+		if err != nil {
+			return err
 		}
-		store.Put([]byte(epochKey), []byte(number(max(numberIn(found.KVs[0].Value)+1<<20, clock))), lease.NoLease)
-		return nil
+		store.Put([]byte(epochKey), []byte(number(max(numberIn(epoch)+1<<20, clock))), lease.NoLease)
+		return recount(store, coordinators)
 	})
+}
+
+func recount(store mvcc.KV, coordinators uint32) error {
+	encoded, err := valueIn(store, settingsKey)
+	if err != nil {
+		return err
+	}
+	settings, err := decode[pb.Settings](encoded)
+	if err != nil {
+		return err
+	}
+	settings.Coordinators = coordinators
+	encoded, err = proto.Marshal(settings)
+	store.Put([]byte(settingsKey), encoded, lease.NoLease)
+	return err
+}
+
+func valueIn(store mvcc.KV, key string) ([]byte, error) {
+	found, err := store.Range(context.Background(), []byte(key), nil, mvcc.RangeOptions{})
+	if err != nil || len(found.KVs) == 0 {
+		return nil, errors.Join(errors.New("the database holds no run"), err)
+	}
+	return found.KVs[0].Value, nil
 }
 
 // found fills a new folder with a database, edited, in which it is the only member.

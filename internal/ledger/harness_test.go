@@ -78,7 +78,9 @@ func newNode(t testing.TB, token string) *node {
 // newRun returns coordinators that all vote. Each is shown to prepare before it starts.
 func newRun(t testing.TB, count int, prepare ...func(*node)) []*node {
 	nodes := []*node{newNode(t, "")}
-	check(t, Init(nodes[0].config.Dir, nodes[0].config.Address, testSettings()))
+	settings := testSettings()
+	settings.Coordinators = uint32(count)
+	check(t, Init(nodes[0].config.Dir, nodes[0].config.Address, settings))
 	for len(nodes) < count {
 		nodes = append(nodes, newNode(t, must(ReadToken(nodes[0].config.Dir)).Encode()))
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// lonelyWait is how long a member whose log knows no other voter listens for a knock before it believes that.
+	// lonelyWait is how long a member whose log knows no other voter listens for a knock before it starts.
 	lonelyWait = 4 * knockInterval
 	// stallLimit is how long a started member may go without a leader before it stops and looks again.
 	stallLimit = 8 * time.Second
@@ -37,17 +37,20 @@ func (d *door) rejoin(ctx context.Context, force bool) (*etcdserver.EtcdServer, 
 	nextLog := time.Now().Add(patience)
 	waiting := func(reason error) {
 		if time.Now().After(nextLog) {
-			d.log.Warn("waiting to rejoin the coordinators", "reason", reason)
+			d.log.Warn("waiting for the other coordinators", "reason", reason)
 			nextLog = time.Now().Add(logInterval)
 		}
 	}
 	for began := time.Now(); ; {
 		server, err := d.start(ctx, force, time.Since(began) < stallLimit)
 		if err == nil {
-			if err = d.catchUp(ctx, server, waiting); err == nil {
+			if err = d.catchUp(ctx, server, force, waiting); err == nil {
 				return server, nil
 			}
 			d.stopMember()
+		}
+		if errors.Is(err, errMadeForOne) {
+			return nil, err
 		}
 		waiting(err)
 		if pause(ctx, 2*tick) != nil {
@@ -61,8 +64,9 @@ func (d *door) start(ctx context.Context, force, patient bool) (*etcdserver.Etcd
 	asked := d.hearOf(slices.Collect(maps.Keys(d.stopped.Voters))...)
 	leader, reports := d.survey(ctx, asked)
 	if leader != nil {
-		if err := checkLeader(d.stopped, *leader); err != nil && !force {
-			return nil, err
+		if d.stopped.outgrew(*leader) && !force {
+			return nil, fmt.Errorf("%s leads alone on a disk that is older than this one: if this lasts, restart it without "+
+				"--force; or restart this coordinator with --force to give up this copy", leader.Address)
 		}
 		return d.startAfresh(ctx, leader.Address)
 	}
@@ -81,7 +85,7 @@ func (d *door) start(ctx context.Context, force, patient bool) (*etcdserver.Etcd
 	if patient && electing(reports) {
 		return nil, errors.New("the others are electing a leader")
 	}
-	resumption, err := compareLogs(d.stopped, reports, d.expected, force)
+	resumption, err := compareLogs(d.stopped, reports, force)
 	if err != nil {
 		return nil, err
 	}
@@ -157,13 +161,17 @@ func (d *door) install(source string, s seed) error {
 
 // catchUp waits until the member holds all that is confirmed. Only then does a learner ask for a vote.
 // While it has a leader it never gives up, because starting over would only add to whatever load slows it.
-func (d *door) catchUp(ctx context.Context, server *etcdserver.EtcdServer, waiting func(error)) error {
+func (d *door) catchUp(ctx context.Context, server *etcdserver.EtcdServer, force bool, waiting func(error)) error {
 	for led := time.Now(); ; {
 		err := d.becomeVoter(ctx, server)
-		if err == nil {
-			return nil
+		if err != nil {
+			err = fmt.Errorf("not yet caught up (%w): if this lasts, check that the coordinators reach each other's ports", err)
+		} else if !force {
+			err = d.checkFormed(ctx, server)
 		}
-		err = fmt.Errorf("not yet caught up (%w): if this lasts, check that the coordinators reach each other's ports", err)
+		if err == nil || errors.Is(err, errOutgrown) {
+			return err
+		}
 		waiting(err)
 		if leaderOf(server) != "" {
 			led = time.Now()

@@ -199,6 +199,34 @@ func TestAFounderOnItsFirstDiskDoesNotRunAlone(t *testing.T) {
 	wantSteps(t, 3, nodes...)
 }
 
+// Nobody tells the founder of the others: no token, no knock. It is restarted meanwhile, so that its log ends last.
+func TestAFounderOnItsFirstDiskWaitsWhileTheOthersAreDown(t *testing.T) {
+	t.Parallel()
+	var firstDisks []string
+	nodes := newRun(t, 3, func(n *node) { firstDisks = append(firstDisks, n.copyDisk()) })
+	_, _, term := lead(nodes)
+	commit(t, term, 0, 3)
+	for _, n := range nodes {
+		n.kill()
+	}
+	founder := nodes[0]
+	founder.config.Dir, founder.config.JoinToken = firstDisks[0], ""
+	wantWaiting(t, founder)
+	if _, err := Backup(t.Context(), founder.config.Dir, filepath.Join(t.TempDir(), "backup")); err == nil {
+		t.Error("it passed its empty ledger off as current")
+	}
+	founder.kill()
+	wantWaiting(t, founder)
+	open(nodes...)
+	wantSteps(t, 3, nodes...)
+}
+
+func TestNobodyJoinsARunMadeForOne(t *testing.T) {
+	t.Parallel()
+	_, err := Open(within(t, longWait), newNode(t, newRun(t, 1)[0].config.JoinToken).config)
+	wantError(t, err, errMadeForOne)
+}
+
 func TestATornOrDamagedLog(t *testing.T) {
 	t.Parallel()
 	nodes := newRun(t, 3)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,12 +28,8 @@ func (d *door) report() (report, error) {
 	if d.server == nil {
 		return d.stopped, nil
 	}
-	if leader := leaderOf(d.server); leader != "" {
-		cluster := d.server.Cluster()
-		return report{
-			Address: d.folder.address, Leader: leader,
-			End: position{Generation: uint64(cluster.ID())}, Voters: votersAmong(cluster.Members()),
-		}, nil
+	if r := reportRunning(d.server, d.from); r.Leader != "" {
+		return r, nil
 	}
 	log, err := readLog(d.folder.dataDir())
 	if err != nil {
@@ -43,12 +40,23 @@ func (d *door) report() (report, error) {
 	return r, err
 }
 
+func reportRunning(server *etcdserver.EtcdServer, address string) report {
+	cluster := server.Cluster()
+	return report{
+		Address: address, Leader: leaderOf(server),
+		End: position{Generation: uint64(cluster.ID())}, Voters: votersAmong(cluster.Members()),
+	}
+}
+
 // serveAdmit gives the caller a new identity, without a vote, in place of any that it had, and sends it the database.
 func (d *door) serveAdmit(w http.ResponseWriter, request *http.Request) error {
 	learner := newMember(request.Header.Get(fromHeader))
 	learner.IsLearner = true
 	// The caller's member is stopped, so the majority that changeMembers finds is one without it.
 	server, err := d.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, caller *membership.Member) error {
+		if count, err := madeFor(ctx, server); err != nil || count == 1 {
+			return cmp.Or(err, errMadeForOne)
+		}
 		if caller != nil {
 			if _, err := server.RemoveMember(ctx, uint64(caller.ID)); err != nil {
 				return err
@@ -143,6 +151,9 @@ func (d *door) serveBackup(w http.ResponseWriter, request *http.Request) error {
 		return errMemberStopped
 	}
 	if err := server.LinearizableReadNotify(request.Context()); err != nil {
+		return err
+	}
+	if err := d.checkFormed(request.Context(), server); err != nil {
 		return err
 	}
 	return sendDatabase(request.Context(), w, server)

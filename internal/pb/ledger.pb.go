@@ -103,7 +103,9 @@ type Settings struct {
 	// Counted from a stage's first hand-in.
 	DeadlineMs uint32 `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// The unweighted butterfly, for comparison.
-	EqualSlices   bool `protobuf:"varint,7,opt,name=equal_slices,json=equalSlices,proto3" json:"equal_slices,omitempty"`
+	EqualSlices bool `protobuf:"varint,7,opt,name=equal_slices,json=equalSlices,proto3" json:"equal_slices,omitempty"`
+	// The run serves nobody until most of this many have joined. With one (or zero), no other may ever join.
+	Coordinators  uint32 `protobuf:"varint,40,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +194,13 @@ func (x *Settings) GetEqualSlices() bool {
 		return x.EqualSlices
 	}
 	return false
+}
+
+func (x *Settings) GetCoordinators() uint32 {
+	if x != nil {
+		return x.Coordinators
+	}
+	return 0
 }
 
 // A Volunteer is one line of the roster.
@@ -793,7 +802,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\"\x81\x02\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\"\xa5\x02\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12\x16\n" +
@@ -803,7 +812,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\tgroup_max\x18\x05 \x01(\rR\bgroupMax\x12\x1f\n" +
 	"\vdeadline_ms\x18\x06 \x01(\rR\n" +
 	"deadlineMs\x12!\n" +
-	"\fequal_slices\x18\a \x01(\bR\vequalSlices\"N\n" +
+	"\fequal_slices\x18\a \x01(\bR\vequalSlices\x12\"\n" +
+	"\fcoordinators\x18( \x01(\rR\fcoordinators\"N\n" +
 	"\tVolunteer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

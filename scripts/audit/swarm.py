@@ -47,6 +47,8 @@ class Swarm:
             first.dir,
             "--address",
             f"{first.ip}:7300",
+            "--coordinators",
+            len(self.coordinators),
             "--stages",
             stages,
             "--values",
@@ -60,7 +62,6 @@ class Swarm:
         )
         first.command = [self.binary, "coordinator", "--dir", first.dir]
         first.start()
-        wait_for("the first coordinator", lambda: first.get("/status"))
         for c in self.coordinators[1:]:
             self.give_token(c)
             c.start()

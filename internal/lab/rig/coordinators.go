@@ -25,26 +25,28 @@ type CoordinatorStatus struct {
 	Peers   int  `json:"peers"`
 }
 
-// Found creates the run as an operator would: init, then one coordinator at a time. It returns the peers' invite.
+// Found creates the run as an operator would: init, then the coordinators. It returns the peers' invite.
 // Only the rig of machine 0 has coordinators.
 func (r *Rig) Found(ctx context.Context, slices string, handicaps []string) (invite string, err error) {
-	work := r.Scenario.Work
+	work, coordinators := r.Scenario.Work, len(r.Scenario.CoordinatorSites)
 	if _, err := r.output(append([]string{"init", "--dir", r.folder(0), "--address", r.network.coordinatorAddress(0),
+		"--coordinators", fmt.Sprint(coordinators),
 		"--name=" + r.Scenario.Name, "--values", fmt.Sprint(work.Values()), "--stages", fmt.Sprint(work.Stages),
 		"--group-min", fmt.Sprint(work.GroupSize[0]), "--group-max", fmt.Sprint(work.GroupSize[1]),
 		"--deadline", scenario.Seconds(work.DeadlineS).String(), "--slices", slices,
 		"--microbatches", fmt.Sprint(work.Microbatches), "--activation-bytes", fmt.Sprint(work.ActivationBytes())}, handicaps...)...); err != nil {
 		return "", err
 	}
-	coordinators := len(r.Scenario.CoordinatorSites)
+	if err := r.renewToken(); err != nil {
+		return "", err
+	}
 	for host := range coordinators {
-		if err := r.renewToken(); err != nil {
-			return "", err
-		}
 		if err := r.start(host); err != nil {
 			return "", err
 		}
-		if err := r.await(ctx, r.Cast[host].Name+" to vote", func() error { return r.voting(ctx, host) }); err != nil {
+	}
+	for host := range coordinators {
+		if err := r.await(ctx, r.Cast[host].Name+" to vote", func() error { return r.voting(ctx, host, coordinators) }); err != nil {
 			return "", err
 		}
 		r.tell(history.Event{Kind: history.Ready, Name: r.Cast[host].Name})
@@ -58,10 +60,10 @@ func (r *Rig) Found(ctx context.Context, slices string, handicaps []string) (inv
 	return invite, r.renewToken() // one that loses its disk must know where the others are
 }
 
-func (r *Rig) voting(ctx context.Context, host int) error {
+func (r *Rig) voting(ctx context.Context, host, coordinators int) error {
 	status, err := r.CoordinatorStatus(ctx, host)
-	if err == nil && status.Voters <= host {
-		return fmt.Errorf("it counts %d voters, not %d", status.Voters, host+1)
+	if err == nil && status.Voters < coordinators {
+		return fmt.Errorf("it counts %d voters, not %d", status.Voters, coordinators)
 	}
 	return err
 }

@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A disk on which its founder is the only member cannot know whether others joined later. So a run says from the start
+// how many coordinators it will have. With several, a lone founder confirms nothing; with one, nobody ever joins.
+
+var (
+	errMadeForOne = errors.New("this run was made for one coordinator, so no other may join: create it with " +
+		"`init --coordinators 3`, or back it up and use `restore --coordinators 3`")
+	errOutgrown = errors.New("this disk is from before the other coordinators joined")
+)
+
+// madeFor returns the number of coordinators with which the run was created or restored.
+func madeFor(ctx context.Context, server *etcdserver.EtcdServer) (count int, err error) {
+	err = whileRunning(ctx, server, func(ctx context.Context) error {
+		found, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(settingsKey), Serializable: true})
+		if err != nil || len(found.Kvs) == 0 {
+			return errors.Join(errors.New("cannot read the run's settings"), err)
+		}
+		settings, err := decode[pb.Settings](found.Kvs[0].Value)
+		count = max(1, int(settings.GetCoordinators()))
+		return err
+	})
+	return count, err
+}
+
+// checkFormed says why a member that has caught up may not answer yet, or is nil.
+func (d *door) checkFormed(ctx context.Context, server *etcdserver.EtcdServer) error {
+	wanted, err := madeFor(ctx, server)
+	own := reportRunning(server, d.from)
+	if err != nil || len(own.Voters) > wanted/2 {
+		return err
+	}
+	leader, reports := d.survey(ctx, d.hearOf())
+	if leader != nil {
+		reports = append(reports, *leader)
+	}
+	own = reportRunning(server, d.from) // Somebody may have joined meanwhile.
+	for _, other := range reports {
+		if other.outgrew(own) {
+			return errOutgrown
+		}
+	}
+	return fmt.Errorf("%d of the run's %d coordinators have joined, and it serves nobody until most have: start the others, "+
+		"with the token from `swarmweave invite --coordinator` if they are new", len(own.Voters), wanted)
+}
