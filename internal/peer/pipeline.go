@@ -13,7 +13,6 @@ import (
 // piping is the peer's part in a pipeline. In a run that only averages, nothing of it ever stirs.
 type piping struct {
 	station *station.Station
-	offered *pb.Course // the latest, which may have come ahead of its schedule
 	// taskBell wakes the trainer's call, and clockBell the station's clock.
 	taskBell, clockBell chan struct{}
 }
@@ -54,24 +53,14 @@ func (p *Peer) settleStation() {
 	ring(p.clockBell)
 }
 
-// steer follows the conductor's course, but only under the plan that the peer has acknowledged.
+// steer gives the station its part of an order, after the member has had its own.
 func (p *Peer) steer(now time.Time, order *pb.Order) {
-	if order.Course != nil {
-		p.offered = order.Course
-	}
-	s, was := p.member.Schedule(), p.station.Course()
-	if s == nil || (p.offered == nil && was == nil) {
-		return
-	}
-	wasBusy := p.station.IsBusy()
+	was, wasBusy := p.station.Course(), p.station.IsBusy()
 	p.station.Measure(p.pace.GetEstimate().GetUp(), p.pace.GetEstimate().GetDown())
-	if p.offered.GetPlan() == s.Plan && p.offered.GetStep() == s.Step {
-		p.station.Follow(now, p.offered)
-		p.offered = nil
-	}
+	p.station.Steer(now, order.Course, p.member)
 	course := p.station.Course()
-	if course != nil && (course.Plan < s.Plan || p.member.IsPast(course.Step)) {
-		p.station.Close()
+	if course == nil {
+		return
 	}
 	if course.GetPlan() != was.GetPlan() || course.GetStep() != was.GetStep() || wasBusy != p.station.IsBusy() {
 		p.mesh.Tend(now, p.wishes(now))

@@ -77,7 +77,7 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 	p.number++
 	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, Leaving: p.leaving}
 	p.member.Report(now, report)
-	report.Standing = p.standing(now)
+	report.Standing = p.state.Standing(now)
 	if p.introduce || p.epoch == 0 {
 		report.Hello = &pb.Hello{
 			Declared: p.config.Declared, UpLimit: p.config.UpLimit, DownLimit: p.config.DownLimit, Estimate: p.pace.GetEstimate(),

@@ -2,15 +2,13 @@ package peer
 
 import (
 	"errors"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round/member"
-	"github.com/commonweal/swarmweave/internal/state"
+	"github.com/commonweal/swarmweave/internal/state/holder"
 	"github.com/commonweal/swarmweave/internal/vault"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
@@ -18,34 +16,18 @@ import (
 
 // holdings are what a peer has of the stages' states.
 type holdings struct {
+	*holder.Holder
 	vault   vault.Vault
-	bornAt  time.Time
-	inUse   bool          // the vault had files, or a trainer has spoken of a state
 	checked chan struct{} // closed when the files of an earlier life have been read
-
-	saved    []*snapshot
-	fetching *snapshot
-	replay   *member.Copy // the last result that was fetched for catching up
-	advice   *pb.Advice
-
-	trainer *pb.Position
-	stuck   bool
-	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
-	madeIn map[uint64]uint32
 }
 
-type snapshot struct {
-	*vault.File
-	*member.Copy
-}
-
-// openVault starts to check the snapshots of an earlier life. Until the conductor says what is safe, all is kept.
+// openVault starts to check the snapshots of an earlier life.
 func (p *Peer) openVault() {
 	dir, _ := filepath.Abs(filepath.Join(p.config.Dir, "state")) // it worked for the results
-	p.state = holdings{vault: vault.Vault(dir), bornAt: time.Now(), checked: make(chan struct{}), madeIn: map[uint64]uint32{}}
+	p.state = holdings{holder.New(time.Now(), p.member, vector.ChunkValues, host{p}), vault.Vault(dir), make(chan struct{})}
 	files := p.state.vault.Files()
 	if len(files) > 0 {
-		p.useState()
+		p.state.Use()
 	}
 	p.running.Go(func() {
 		defer close(p.state.checked)
@@ -56,128 +38,72 @@ func (p *Peer) openVault() {
 	})
 }
 
-func (p *Peer) useState() {
-	if !p.state.inUse {
-		p.state.inUse = true
-		p.member.KeepAfter(0)
-	}
-}
-
 func (p *Peer) restoreSnapshot(file *vault.File) {
 	contents := file.Inspect()
 	whole := contents.Fingerprint.Digest() == vector.Digest(file.Snapshot.Digest) && file.Seal() == nil
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch s := p.hold(file, contents); {
-	case whole:
-		p.state.saved = append(p.state.saved, s)
-	case p.state.fetching == nil && s.HeldBytes() < file.Layout.Bytes():
-		p.log.Info("resuming the fetch of a state", "step", file.Snapshot.Step, "held_bytes", s.HeldBytes(), "bytes", file.Snapshot.SizeBytes)
-		p.state.fetching = s
-	default:
-		p.member.DropCopy(s.Copy)
+	if s := p.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks); whole {
+		p.state.Add(s)
+	} else if p.state.Resume(s) {
+		p.log.Info("resuming the fetch of a state", "step", s.Step, "held_bytes", s.HeldBytes(), "bytes", s.SizeBytes)
 	}
 }
 
-func (p *Peer) hold(file *vault.File, contents vault.Contents) *snapshot {
-	s := file.Snapshot
-	return &snapshot{file, p.member.AddCopy(s.Step, vector.Digest(s.Digest), file, file.Layout, contents.Fingerprint, contents.Chunks)}
+// A host is the peer as its holder sees it.
+type host struct{ *Peer }
+
+func (h host) NewSnapshot(s *pb.Snapshot) (member.File, error) {
+	file, err := h.state.vault.Create(s)
+	if err != nil {
+		return nil, err
+	}
+	h.log.Info("fetching a state", "stage", s.Stage, "step", s.Step, "bytes", s.SizeBytes)
+	ring(h.reportBell) // so that its holders keep it
+	return file, nil
 }
 
-func (p *Peer) dropSnapshots(doomed func(*snapshot) bool) {
-	p.state.saved = slices.DeleteFunc(p.state.saved, func(s *snapshot) bool {
-		if !doomed(s) {
-			return false
-		}
-		p.member.DropCopy(s.Copy)
-		return true
-	})
+func (h host) NewResult(step uint64, sizeBytes int64) (member.File, error) {
+	return storage{shelf: h.shelf}.NewFile(step, sizeBytes)
 }
 
-// standing is what the peer reports of its state: nothing, in a run that has none.
-func (p *Peer) standing(now time.Time) *pb.Standing {
-	h := &p.state
-	if !h.inUse {
-		return nil
-	}
-	p.dropSnapshots(func(s *snapshot) bool { return s.Result() == nil }) // the disk has damaged it
-	standing := &pb.Standing{Trainer: h.trainer, Stuck: h.stuck, AgeMs: uint64(now.Sub(h.bornAt).Milliseconds())}
-	for _, s := range h.saved {
-		standing.Saved = append(standing.Saved, s.Snapshot)
-	}
-	if s := h.fetching; s != nil {
-		standing.Fetching, standing.FetchedBytes = s.Snapshot, uint64(s.HeldBytes())
-	}
-	return standing
-}
+func (h host) CanReach(id uint64) bool { return h.addresses[id] != "" || h.mesh.CanSend(id) }
 
 // heed takes what an order says of the state. It must come before the order's schedule is followed.
 func (p *Peer) heed(order *pb.Order) {
-	if s := order.Schedule; s != nil {
-		if stage, ok := p.state.madeIn[s.Step]; ok && stage != s.Stage && s.Plan >= p.followedPlan() {
-			p.member.Withdraw(s.Step)
-			delete(p.state.madeIn, s.Step)
+	if !p.state.Heed(order) {
+		return
+	}
+	for _, source := range order.Advice.Sources {
+		for _, holder := range source.Holders {
+			p.addresses[holder.Id] = holder.Address
 		}
-		maps.DeleteFunc(p.state.madeIn, func(step uint64, _ uint32) bool { return step+1 < s.Step })
 	}
-	if advice := order.Advice; advice.GetGoal() != nil {
-		p.state.advice = advice
-		p.member.KeepAfter(advice.SafeStep)
-		p.dropSnapshots(func(s *snapshot) bool {
-			return slices.ContainsFunc(advice.Spare, func(spare *pb.Snapshot) bool { return state.Same(spare, s.Snapshot) })
-		})
-		p.announce()
-	}
+	p.announce()
 }
 
-func (p *Peer) followedPlan() uint64 {
-	if s := p.member.Schedule(); s != nil {
-		return s.Plan
-	}
-	return 0
-}
-
-// noteTrainer takes a trainer's word for the state that it has.
-func (p *Peer) noteTrainer(at *trainer.State) {
-	p.useState()
-	was := p.state.trainer
-	if p.state.trainer = nil; at != nil {
-		p.state.trainer = position(at)
-	}
-	if was == nil || at == nil || was.Step != at.Step {
-		p.state.stuck = false
-	}
-}
-
+// position is nil for a trainer that names no state.
 func position(at *trainer.State) *pb.Position {
+	if at == nil {
+		return nil
+	}
 	return &pb.Position{Stage: uint32(at.Stage), Step: at.Step}
 }
 
 // stale is the error for a hand-in that was computed for another stage than the peer has in that step, or nil.
 func (c *call) stale() error {
-	s := c.member.Schedule()
-	if c.Op != trainer.OpAverage || c.State == nil || s.Step != c.Step {
+	if c.Op != trainer.OpAverage || c.State == nil || !c.state.IsStale(position(c.State)) {
 		return nil
 	}
-	if _, stands := c.state.madeIn[c.Step]; stands && int(s.Stage) == c.State.Stage {
-		return nil
-	}
-	return failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and compute the step again", s.Stage).Error
+	return failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and compute the step again", c.member.Schedule().Stage).Error
 }
 
 // bind ties a hand-in to the stage whose state it was computed on, so that no other stage can count it.
 func (c *call) bind() error {
-	if c.State == nil {
+	if c.State == nil || c.state.Bind(position(c.State)) {
 		return nil
 	}
-	c.noteTrainer(c.State)
-	if s := c.member.Schedule(); s.Step == c.Step && int(s.Stage) != c.State.Stage {
-		return c.stale()
-	}
-	if _, bound := c.state.madeIn[c.Step]; !bound {
-		c.state.madeIn[c.Step] = uint32(c.State.Stage)
-	}
-	return nil
+	return c.stale()
 }
 
 // save keeps the trainer's state, and replies once it is on disk.
@@ -193,18 +119,9 @@ func (c *call) save() (trainer.Reply, error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.useState()
-	c.addSaved(c.hold(file, contents))
+	c.state.Add(c.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks))
+	ring(c.reportBell)
 	return trainer.Reply{}, nil
-}
-
-// addSaved replaces any other snapshot of the same position.
-func (p *Peer) addSaved(added *snapshot) {
-	p.dropSnapshots(func(s *snapshot) bool {
-		return s.Snapshot.Stage == added.Snapshot.Stage && s.Snapshot.Step == added.Snapshot.Step
-	})
-	p.state.saved = append(p.state.saved, added)
-	ring(p.reportBell)
 }
 
 func openInput(path string) (*os.File, int64, error) {

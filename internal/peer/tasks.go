@@ -172,10 +172,7 @@ func (w *workbench) doTasks() error {
 }
 
 // isPiped reports whether the microbatches of the call's step are over.
-func (c *call) isPiped() bool {
-	course, s := c.station.Course(), c.member.Schedule()
-	return c.member.IsPast(c.Step) || (c.station.IsOver(c.Step) && course.Plan == s.Plan)
-}
+func (c *call) isPiped() bool { return c.station.IsPiped(c.Step, c.member) }
 
 func (c *call) checkPipelined() error {
 	if !c.member.Schedule().Pipelined {

@@ -3,11 +3,13 @@
 package station
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline"
+	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/wire"
 )
 
@@ -28,6 +30,7 @@ type Station struct {
 	uplink   uplink
 	letters  []Letter
 	tickedAt time.Time
+	offered  *pb.Course // the latest, which may have come ahead of its schedule
 
 	shift
 }
@@ -63,6 +66,33 @@ func (s *Station) IsBusy() bool { return !s.closed && !s.begunAt.IsZero() }
 // IsOver reports whether the step's microbatches are known to be over.
 func (s *Station) IsOver(step uint64) bool {
 	return step < s.course.GetStep() || (step == s.course.GetStep() && s.closed)
+}
+
+// A Member is the averaging's side of the peer, which knows the plan that it has acknowledged.
+type Member interface {
+	Schedule() *round.Schedule
+	IsPast(step uint64) bool
+}
+
+// IsPiped is IsOver, unless a newer plan has the step run again.
+func (s *Station) IsPiped(step uint64, m Member) bool {
+	return m.IsPast(step) || (s.IsOver(step) && s.course.Plan == m.Schedule().Plan)
+}
+
+// Steer follows the conductor's latest course, if any, but only under the plan that the peer has acknowledged.
+func (s *Station) Steer(now time.Time, course *pb.Course, m Member) {
+	s.offered = cmp.Or(course, s.offered)
+	schedule := m.Schedule()
+	if schedule == nil {
+		return
+	}
+	if s.offered != nil && s.offered.Plan == schedule.Plan && s.offered.Step == schedule.Step {
+		s.Follow(now, s.offered)
+		s.offered = nil
+	}
+	if s.course != nil && (s.course.Plan < schedule.Plan || m.IsPast(s.course.Step)) {
+		s.Close()
+	}
 }
 
 // Follow adopts a course. It refuses one of an older plan or step.
