@@ -87,6 +87,7 @@ type Status struct {
 	// Step is the next step that the stage will decide.
 	Step      uint64  `json:"step"`
 	Values    uint64  `json:"values"`
+	Codec     string  `json:"codec"`
 	Share     float64 `json:"share"`
 	Reachable bool    `json:"reachable"`
 	UpMbit    float64 `json:"up_mbit"`
@@ -101,6 +102,8 @@ type Receipt struct {
 	Attempt int    `json:"attempt"`
 	Epoch   uint64 `json:"epoch"`
 	Values  uint64 `json:"values"`
+	// Codec is how the values travelled: float32, bfloat16 or int8. Digest and the hand-ins name the coded vectors.
+	Codec string `json:"codec"`
 	// Members are in the order in which they were summed.
 	Members     []Member `json:"members"`
 	Slices      []Slice  `json:"slices"`

@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 type initCommand struct {
@@ -21,6 +22,7 @@ type initCommand struct {
 	GroupMax     uint32        `default:"64" help:"The most peers in a group."`
 	Deadline     time.Duration `default:"120s" help:"How long a round waits for a straggler, from its first hand-in."`
 	Slices       string        `default:"weighted" enum:"weighted,equal" help:"Whether slices follow throughput (weighted) or not (equal)."`
+	Codec        vector.Codec  `default:"float32" help:"How values travel: float32, which loses nothing, bfloat16 in half the time, or int8 in about a quarter."`
 
 	Microbatches    uint32 `group:"Pipeline" help:"How many go through all stages in each step. With 0 the run only averages."`
 	ActivationBytes uint32 `group:"Pipeline" help:"The most that one microbatch sends from one stage to the next, and gets back."`
@@ -32,6 +34,7 @@ func (c *initCommand) Run() error {
 	err := ledger.Init(c.Dir, c.Address, &pb.Settings{
 		Name: c.Name, Coordinators: c.Coordinators, Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
 		DeadlineMs: uint32(min(max(0, c.Deadline.Milliseconds()), math.MaxUint32)), EqualSlices: c.Slices == "equal",
+		Codec: pb.Codec(c.Codec),
 		Pipeline: &pb.Pipeline{
 			Microbatches: c.Microbatches, ActivationBytes: c.ActivationBytes,
 			EqualMicrobatches: c.Sharing == "equal", RandomPlacement: c.Placement == "random",

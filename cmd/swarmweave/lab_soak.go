@@ -5,17 +5,19 @@ import (
 	"fmt"
 
 	"github.com/commonweal/swarmweave/internal/lab"
+	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/internal/lab/soak"
 )
 
 type labSoakCommand struct {
-	Minutes float64 `default:"30" help:"How long to go on."`
-	Peers   int     `default:"64" help:"How many peers to start with."`
-	Seed    uint64  `default:"1" help:"Fixes the faults."`
-	StateMB float64 `default:"6" name:"state-mb" help:"The size of the state that a peer must have to contribute. 0: none."`
-	Stages  int     `default:"1" help:"With more than one, every round is a whole step of a pipeline."`
-	Out     string  `default:"out/soak" placeholder:"DIR" help:"Where to write the scenario, the history, the logs and the report."`
+	Minutes float64         `default:"30" help:"How long to go on."`
+	Peers   int             `default:"64" help:"How many peers to start with."`
+	Seed    uint64          `default:"1" help:"Fixes the faults."`
+	StateMB float64         `default:"6" name:"state-mb" help:"The size of the state that a peer must have to contribute. 0: none."`
+	Stages  int             `default:"1" help:"With more than one, every round is a whole step of a pipeline."`
+	Codec   reference.Codec `default:"float32" help:"The codec: float32, bfloat16 or int8."`
+	Out     string          `default:"out/soak" placeholder:"DIR" help:"Where to write the scenario, the history, the logs and the report."`
 }
 
 func (c labSoakCommand) Run(ctx context.Context) error {
@@ -24,7 +26,7 @@ func (c labSoakCommand) Run(ctx context.Context) error {
 	}
 	limit := scenario.Seconds(60 * c.Minutes)
 	s := soak.Scenario(c.Peers, limit, c.Seed)
-	s.Work.StateMB = max(0, c.StateMB)
+	s.Work.StateMB, s.Work.Codec = max(0, c.StateMB), c.Codec
 	if c.Stages > 1 {
 		soak.AddPipeline(s, c.Stages)
 	}

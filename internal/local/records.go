@@ -6,6 +6,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -14,7 +15,7 @@ import (
 func Receipt(r *pb.Receipt) *trainer.Receipt {
 	receipt := &trainer.Receipt{
 		Stage: int(r.Stage), Step: r.Step, Plan: r.Plan, Attempt: int(r.Attempt), Epoch: r.Epoch, Values: r.Values,
-		Slices: slices(r, r.Slices), FirstSlices: slices(r, r.FirstSlices),
+		Codec: vector.Codec(r.Codec).String(), Slices: slices(r, r.Slices), FirstSlices: slices(r, r.FirstSlices),
 		Digest: hex.EncodeToString(r.Digest), Aborted: r.Aborted, ElapsedS: float64(r.ElapsedMs) / 1000,
 	}
 	for _, m := range r.Members {
@@ -31,7 +32,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 }
 
 func slices(r *pb.Receipt, stored []*pb.Slice) []trainer.Slice {
-	layout := vector.Layout{Values: int(r.Values), ChunkValues: vector.ChunkValues}
+	layout := round.LayoutOf(r, vector.ChunkValues)
 	slices := make([]trainer.Slice, len(stored))
 	for i, s := range stored {
 		slices[i] = trainer.Slice{

@@ -387,6 +387,7 @@ type Schedule struct {
 	Step    uint64   `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`
 	Attempt uint32   `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Values  uint64   `protobuf:"varint,7,opt,name=values,proto3" json:"values,omitempty"`
+	Codec   Codec    `protobuf:"varint,22,opt,name=codec,proto3,enum=swarmweave.v1.Codec" json:"codec,omitempty"`
 	Seats   []*Seat  `protobuf:"bytes,8,rep,name=seats,proto3" json:"seats,omitempty"`
 	Slices  []*Slice `protobuf:"bytes,9,rep,name=slices,proto3" json:"slices,omitempty"`
 	// The step begins with microbatches.
@@ -472,6 +473,13 @@ func (x *Schedule) GetValues() uint64 {
 		return x.Values
 	}
 	return 0
+}
+
+func (x *Schedule) GetCodec() Codec {
+	if x != nil {
+		return x.Codec
+	}
+	return Codec_CODEC_FLOAT32
 }
 
 func (x *Schedule) GetSeats() []*Seat {
@@ -1638,7 +1646,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04drop\x18\x05 \x01(\v2\x13.swarmweave.v1.DropR\x04drop\x12\x17\n" +
 	"\ahand_in\x18\x06 \x01(\x06R\x06handIn\x12\x16\n" +
 	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04heir\x18\b \x01(\x06R\x04heir\"\x9f\x02\n" +
+	"\x04heir\x18\b \x01(\x06R\x04heir\"\xcb\x02\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -1646,7 +1654,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05stage\x18\x04 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x05 \x01(\x04R\x04step\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x16\n" +
-	"\x06values\x18\a \x01(\x04R\x06values\x12)\n" +
+	"\x06values\x18\a \x01(\x04R\x06values\x12*\n" +
+	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\x12)\n" +
 	"\x05seats\x18\b \x03(\v2\x13.swarmweave.v1.SeatR\x05seats\x12,\n" +
 	"\x06slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x12\x1c\n" +
 	"\tpipelined\x18\x1e \x01(\bR\tpipelined\"J\n" +
@@ -1797,51 +1806,53 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Traffic_Neighbour)(nil), // 18: swarmweave.v1.Traffic.Neighbour
 	nil,                       // 19: swarmweave.v1.Report.LandmarksUsEntry
 	(*Drop)(nil),              // 20: swarmweave.v1.Drop
-	(*Slice)(nil),             // 21: swarmweave.v1.Slice
-	(*Receipt)(nil),           // 22: swarmweave.v1.Receipt
-	(*Course)(nil),            // 23: swarmweave.v1.Course
-	(*Advice)(nil),            // 24: swarmweave.v1.Advice
-	(*Position)(nil),          // 25: swarmweave.v1.Position
-	(*Shift)(nil),             // 26: swarmweave.v1.Shift
-	(*Standing)(nil),          // 27: swarmweave.v1.Standing
+	(Codec)(0),                // 21: swarmweave.v1.Codec
+	(*Slice)(nil),             // 22: swarmweave.v1.Slice
+	(*Receipt)(nil),           // 23: swarmweave.v1.Receipt
+	(*Course)(nil),            // 24: swarmweave.v1.Course
+	(*Advice)(nil),            // 25: swarmweave.v1.Advice
+	(*Position)(nil),          // 26: swarmweave.v1.Position
+	(*Shift)(nil),             // 27: swarmweave.v1.Shift
+	(*Standing)(nil),          // 28: swarmweave.v1.Standing
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	20, // 0: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	5,  // 1: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	21, // 2: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	16, // 3: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	7,  // 4: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	22, // 5: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	6,  // 6: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	23, // 7: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	8,  // 8: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	24, // 9: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	25, // 10: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	7,  // 11: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	6,  // 12: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	17, // 13: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	18, // 14: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	10, // 15: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	13, // 16: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	14, // 17: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	11, // 18: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	26, // 19: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	12, // 20: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	27, // 21: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	19, // 22: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 23: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 24: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	15, // 25: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 26: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	1,  // 27: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 28: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	9,  // 29: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	22, // 30: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	27, // [27:31] is the sub-list for method output_type
-	23, // [23:27] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	21, // 1: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
+	5,  // 2: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
+	22, // 3: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	16, // 4: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	7,  // 5: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	23, // 6: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	6,  // 7: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	24, // 8: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	8,  // 9: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	25, // 10: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	26, // 11: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	7,  // 12: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	6,  // 13: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	17, // 14: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	18, // 15: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	10, // 16: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	13, // 17: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	14, // 18: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	11, // 19: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	27, // 20: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	12, // 21: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	28, // 22: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	19, // 23: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	0,  // 24: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 25: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	15, // 26: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 27: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	1,  // 28: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 29: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	9,  // 30: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	23, // 31: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	28, // [28:32] is the sub-list for method output_type
+	24, // [24:28] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

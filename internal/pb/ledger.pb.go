@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A Codec says how values travel between peers. docs/local-api.md fixes its arithmetic.
+type Codec int32
+
+const (
+	Codec_CODEC_FLOAT32  Codec = 0
+	Codec_CODEC_BFLOAT16 Codec = 1
+	Codec_CODEC_INT8     Codec = 2
+)
+
+// Enum value maps for Codec.
+var (
+	Codec_name = map[int32]string{
+		0: "CODEC_FLOAT32",
+		1: "CODEC_BFLOAT16",
+		2: "CODEC_INT8",
+	}
+	Codec_value = map[string]int32{
+		"CODEC_FLOAT32":  0,
+		"CODEC_BFLOAT16": 1,
+		"CODEC_INT8":     2,
+	}
+)
+
+func (x Codec) Enum() *Codec {
+	p := new(Codec)
+	*p = x
+	return p
+}
+
+func (x Codec) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Codec) Descriptor() protoreflect.EnumDescriptor {
+	return file_swarmweave_v1_ledger_proto_enumTypes[0].Descriptor()
+}
+
+func (Codec) Type() protoreflect.EnumType {
+	return &file_swarmweave_v1_ledger_proto_enumTypes[0]
+}
+
+func (x Codec) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Codec.Descriptor instead.
+func (Codec) EnumDescriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{0}
+}
+
 type Drop_Reason int32
 
 const (
@@ -74,11 +124,11 @@ func (x Drop_Reason) String() string {
 }
 
 func (Drop_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_swarmweave_v1_ledger_proto_enumTypes[0].Descriptor()
+	return file_swarmweave_v1_ledger_proto_enumTypes[1].Descriptor()
 }
 
 func (Drop_Reason) Type() protoreflect.EnumType {
-	return &file_swarmweave_v1_ledger_proto_enumTypes[0]
+	return &file_swarmweave_v1_ledger_proto_enumTypes[1]
 }
 
 func (x Drop_Reason) Number() protoreflect.EnumNumber {
@@ -106,6 +156,7 @@ type Settings struct {
 	EqualSlices bool `protobuf:"varint,7,opt,name=equal_slices,json=equalSlices,proto3" json:"equal_slices,omitempty"`
 	// The run serves nobody until most of this many have joined. With one (or zero), no other may ever join.
 	Coordinators  uint32 `protobuf:"varint,40,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
+	Codec         Codec  `protobuf:"varint,22,opt,name=codec,proto3,enum=swarmweave.v1.Codec" json:"codec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +252,13 @@ func (x *Settings) GetCoordinators() uint32 {
 		return x.Coordinators
 	}
 	return 0
+}
+
+func (x *Settings) GetCodec() Codec {
+	if x != nil {
+		return x.Codec
+	}
+	return Codec_CODEC_FLOAT32
 }
 
 // A Volunteer is one line of the roster.
@@ -472,6 +530,7 @@ type Receipt struct {
 	Attempt uint32                 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Epoch   uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Values  uint64                 `protobuf:"varint,6,opt,name=values,proto3" json:"values,omitempty"`
+	Codec   Codec                  `protobuf:"varint,22,opt,name=codec,proto3,enum=swarmweave.v1.Codec" json:"codec,omitempty"`
 	// In the order in which they were summed.
 	Members []*Receipt_Member `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
 	Slices  []*Slice          `protobuf:"bytes,8,rep,name=slices,proto3" json:"slices,omitempty"`
@@ -559,6 +618,13 @@ func (x *Receipt) GetValues() uint64 {
 		return x.Values
 	}
 	return 0
+}
+
+func (x *Receipt) GetCodec() Codec {
+	if x != nil {
+		return x.Codec
+	}
+	return Codec_CODEC_FLOAT32
 }
 
 func (x *Receipt) GetMembers() []*Receipt_Member {
@@ -802,7 +868,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\"\xa5\x02\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\"\xd1\x02\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12\x16\n" +
@@ -813,7 +879,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x06 \x01(\rR\n" +
 	"deadlineMs\x12!\n" +
 	"\fequal_slices\x18\a \x01(\bR\vequalSlices\x12\"\n" +
-	"\fcoordinators\x18( \x01(\rR\fcoordinators\"N\n" +
+	"\fcoordinators\x18( \x01(\rR\fcoordinators\x12*\n" +
+	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\"N\n" +
 	"\tVolunteer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -848,14 +915,15 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x10REASON_BAD_INPUT\x10\x06\x12\x16\n" +
 	"\x12REASON_CATCHING_UP\x10\n" +
 	"\x12\x14\n" +
-	"\x10REASON_DISK_FULL\x10\v\"\xf2\x04\n" +
+	"\x10REASON_DISK_FULL\x10\v\"\x9e\x05\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
 	"\x04plan\x18\x03 \x01(\x04R\x04plan\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06values\x18\x06 \x01(\x04R\x06values\x127\n" +
+	"\x06values\x18\x06 \x01(\x04R\x06values\x12*\n" +
+	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\x127\n" +
 	"\amembers\x18\a \x03(\v2\x1d.swarmweave.v1.Receipt.MemberR\amembers\x12,\n" +
 	"\x06slices\x18\b \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x127\n" +
 	"\ffirst_slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\vfirstSlices\x12-\n" +
@@ -873,7 +941,12 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\ahand_in\x18\x04 \x01(\x06R\x06handIn\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\x01R\x06weight\x12 \n" +
 	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\x12\x17\n" +
-	"\aon_disk\x18\a \x01(\bR\x06onDiskB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\aon_disk\x18\a \x01(\bR\x06onDisk*>\n" +
+	"\x05Codec\x12\x11\n" +
+	"\rCODEC_FLOAT32\x10\x00\x12\x12\n" +
+	"\x0eCODEC_BFLOAT16\x10\x01\x12\x0e\n" +
+	"\n" +
+	"CODEC_INT8\x10\x02B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_ledger_proto_rawDescOnce sync.Once
@@ -887,35 +960,38 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_ledger_proto_rawDescData
 }
 
-var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
-	(Drop_Reason)(0),       // 0: swarmweave.v1.Drop.Reason
-	(*Settings)(nil),       // 1: swarmweave.v1.Settings
-	(*Volunteer)(nil),      // 2: swarmweave.v1.Volunteer
-	(*Plan)(nil),           // 3: swarmweave.v1.Plan
-	(*Slice)(nil),          // 4: swarmweave.v1.Slice
-	(*Drop)(nil),           // 5: swarmweave.v1.Drop
-	(*Receipt)(nil),        // 6: swarmweave.v1.Receipt
-	(*Plan_Group)(nil),     // 7: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 8: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 9: swarmweave.v1.Receipt.Member
-	(*Pipeline)(nil),       // 10: swarmweave.v1.Pipeline
+	(Codec)(0),             // 0: swarmweave.v1.Codec
+	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
+	(*Settings)(nil),       // 2: swarmweave.v1.Settings
+	(*Volunteer)(nil),      // 3: swarmweave.v1.Volunteer
+	(*Plan)(nil),           // 4: swarmweave.v1.Plan
+	(*Slice)(nil),          // 5: swarmweave.v1.Slice
+	(*Drop)(nil),           // 6: swarmweave.v1.Drop
+	(*Receipt)(nil),        // 7: swarmweave.v1.Receipt
+	(*Plan_Group)(nil),     // 8: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 9: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 10: swarmweave.v1.Receipt.Member
+	(*Pipeline)(nil),       // 11: swarmweave.v1.Pipeline
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	10, // 0: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
-	8,  // 1: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	0,  // 2: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	9,  // 3: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	4,  // 4: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	4,  // 5: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	5,  // 6: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	7,  // 7: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 0: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	0,  // 1: swarmweave.v1.Settings.codec:type_name -> swarmweave.v1.Codec
+	9,  // 2: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	1,  // 3: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	0,  // 4: swarmweave.v1.Receipt.codec:type_name -> swarmweave.v1.Codec
+	10, // 5: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	5,  // 6: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	5,  // 7: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	6,  // 8: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	8,  // 9: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -929,7 +1005,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -104,6 +104,7 @@ func (p *Peer) status() *trainer.Status {
 	}
 	status.Joined, status.Ready = true, p.pace.GetReady() && p.pace.Serial == s.Serial
 	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), len(s.Seats), s.Step, s.Values
+	status.Codec = s.Layout.Codec.String()
 	if p.member.IsPast(s.Step) {
 		status.Step++
 	}

@@ -94,7 +94,7 @@ func (c *call) outcome() (reply trainer.Reply, err error) {
 	} else if c.Op == trainer.OpAverage {
 		return reply, c.leftOut(receipt)
 	}
-	reply.Result, err = c.awaitResult()
+	reply.Result, err = c.awaitResult(receipt)
 	reply.Save = c.State != nil && state.WantsSave(receipt, me)
 	return reply, err
 }
@@ -192,13 +192,20 @@ func (c *call) awaitStep() (layout vector.Layout, err error) {
 
 // handIn gives the trainer's vector to the member, and returns the name of the hand-in that stands.
 func (c *call) handIn(layout vector.Layout) (string, error) {
-	file, input, err := c.inspect(layout)
+	inspector, done, err := c.awaitInspector(layout)
+	if err != nil {
+		return "", err
+	}
+	file, input, err := c.inspect(inspector)
 	c.mu.Lock()
+	done()
 	now := time.Now()
 	stale := c.bind()
 	if err != nil {
 		c.member.Refuse(now, c.Step, err)
-	} else if stale == nil && c.member.HandIn(now, c.Step, input) && file != nil {
+	} else if stale != nil || !c.member.HandIn(now, c.Step, input) {
+		input.Discard()
+	} else if file != nil {
 		c.inputs[c.Step], file = file, nil
 		c.sender.planned.Begin(now, layout.Size(0))
 	}
@@ -219,16 +226,16 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 	return identity.FormatID(stands), nil
 }
 
-func (c *call) inspect(layout vector.Layout) (*os.File, member.Input, error) {
+func (c *call) inspect(inspector member.Inspector) (*os.File, member.Input, error) {
 	if c.Weight <= 0 {
-		input, err := member.Inspect(nil, 0, layout, c.Weight)
+		input, err := inspector.Inspect(nil, 0, c.Weight)
 		return nil, input, err
 	}
 	file, sizeBytes, err := openInput(c.Input)
 	if err != nil {
 		return nil, member.Input{}, fmt.Errorf("cannot read the input %q (%w): give the absolute path of a file of float32 values", c.Input, err)
 	}
-	input, err := member.Inspect(quick.File{File: file}, sizeBytes, layout, c.Weight)
+	input, err := inspector.Inspect(quick.File{File: file}, sizeBytes, c.Weight)
 	return file, input, err
 }
 
@@ -284,13 +291,13 @@ func (c *call) awaitNews() error {
 }
 
 // awaitResult returns the path of the committed average, once it is here and reads back as it was written.
-func (c *call) awaitResult() (string, error) {
+func (c *call) awaitResult(receipt *pb.Receipt) (string, error) {
 	for {
 		var result *member.Result
-		var audit func() []int
+		var reading member.Reading
 		err := c.await(func(now time.Time) (bool, error) {
 			if o := c.member.Outcome(c.Step); o != nil && o.Result() != nil {
-				result, audit = o.Result(), o.Result().Audit()
+				result, reading = o.Result(), o.Result().Reading()
 				return true, nil
 			}
 			return false, c.fetch(now)
@@ -298,15 +305,14 @@ func (c *call) awaitResult() (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if c.passes(result, audit) {
-			return fileOf(result).Name(), nil
+		if path, err := c.deliver(receipt, result, reading); path != "" || err != nil {
+			return path, err
 		}
 	}
 }
 
-// passes runs an audit, and has any damaged chunks fetched again.
-func (c *call) passes(result *member.Result, audit func() []int) bool {
-	damaged := audit()
+// passes takes the outcome of an audit, and has any damaged chunks fetched again.
+func (c *call) passes(result *member.Result, damaged []int) bool {
 	if len(damaged) > 0 {
 		c.log.Warn("the disk damaged a file; fetching it again", "chunks", len(damaged))
 	}

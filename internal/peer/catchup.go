@@ -11,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/local"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/state"
 	"github.com/commonweal/swarmweave/internal/state/holder"
 	"github.com/commonweal/swarmweave/internal/vault"
@@ -31,15 +32,20 @@ func (c *call) catchUp() (trainer.Reply, error) {
 	c.mu.Unlock()
 	ring(c.reportBell)
 	for {
-		leg, audit, err := c.awaitLeg()
+		leg, reading, err := c.awaitLeg()
 		switch {
 		case err != nil:
 		case leg.Move == holder.Seal:
 			err = c.seal(leg.Snapshot)
 		case leg.Move == holder.Read:
 			err = c.readStep(leg.At)
-		case audit == nil || c.passes(leg.Result, audit):
-			return c.replyWith(leg), nil
+		case leg.Move == holder.Apply && leg.Result != nil:
+			reply := trainer.Reply{Receipt: local.Receipt(leg.Receipt), Save: state.WantsSave(leg.Receipt, c.credentials.ID)}
+			if reply.Result, err = c.deliver(leg.Receipt, leg.Result, reading); reply.Result != "" {
+				return reply, nil
+			}
+		case leg.Result == nil || c.passes(leg.Result, reading.Audit()):
+			return replyWith(leg), nil
 		}
 		if err != nil {
 			return trainer.Reply{}, err
@@ -47,18 +53,18 @@ func (c *call) catchUp() (trainer.Reply, error) {
 	}
 }
 
-// awaitLeg waits out any fetch. If the leg has a result, it also returns its audit.
-func (c *call) awaitLeg() (leg holder.Leg, audit func() []int, err error) {
+// awaitLeg waits out any fetch. If the leg has a result, it also returns its reading.
+func (c *call) awaitLeg() (leg holder.Leg, reading member.Reading, err error) {
 	err = c.await(func(now time.Time) (done bool, err error) {
 		if leg, err = c.state.Next(now, position(c.State)); leg.Move == holder.Fetch {
 			c.connect(now, leg.Asked)
 		}
 		if leg.Result != nil {
-			audit = leg.Result.Audit()
+			reading = leg.Result.Reading()
 		}
 		return leg.Move > holder.Fetch, c.explain(err)
 	})
-	return leg, audit, err
+	return leg, reading, err
 }
 
 // explain gives an error of the holder its code.
@@ -72,18 +78,14 @@ func (c *call) explain(err error) error {
 	return nil
 }
 
-func (c *call) replyWith(leg holder.Leg) trainer.Reply {
+func replyWith(leg holder.Leg) trainer.Reply {
 	switch s := leg.Snapshot; leg.Move {
 	case holder.Initialise:
 		return trainer.Reply{State: &trainer.State{Stage: int(leg.At.Stage)}}
 	case holder.Load:
 		return trainer.Reply{State: &trainer.State{Stage: int(s.Stage), Step: s.Step, Path: s.File.(*vault.File).Name()}}
 	case holder.Apply:
-		reply := trainer.Reply{Receipt: local.Receipt(leg.Receipt)}
-		if leg.Result != nil {
-			reply.Result, reply.Save = fileOf(leg.Result).Name(), state.WantsSave(leg.Receipt, c.credentials.ID)
-		}
-		return reply
+		return trainer.Reply{Receipt: local.Receipt(leg.Receipt)} // of an aborted step
 	default:
 		return trainer.Reply{Current: true}
 	}

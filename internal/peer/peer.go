@@ -60,6 +60,7 @@ type Peer struct {
 	sender  sender
 	reporter
 	piping
+	coding
 
 	pace      *pb.Pace
 	pacedAt   time.Time

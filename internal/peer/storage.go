@@ -18,7 +18,14 @@ type storage struct {
 func (s storage) NewStash() member.Stash { return stash.New(s.shelf.Dir(), s.budgetBytes) }
 
 func (s storage) NewFile(step uint64, sizeBytes int64) (member.File, error) {
-	file, err := s.shelf.New(step, sizeBytes)
+	return asFile(s.shelf.New(step, sizeBytes))
+}
+
+func (s storage) NewScratch(sizeBytes int64) (member.File, error) {
+	return asFile(s.shelf.NewScratch(sizeBytes))
+}
+
+func asFile(file *shelf.File, err error) (member.File, error) {
 	if err != nil {
 		return nil, err
 	}

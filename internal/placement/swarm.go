@@ -62,7 +62,8 @@ func (s Swarm) Filter(keep func(Peer) bool) Swarm {
 type Work struct {
 	Stages             int
 	GroupMin, GroupMax int
-	VectorBytes        float64 // the gradient that a stage averages
+	VectorBytes        float64 // the gradient that a stage averages, as it travels
+	GradientBytes      float64 // the same in a trainer's memory, if a codec makes that more
 	StateBytes         float64 // what a peer must fetch, and hold, to serve a stage
 	ActivationBytes    float64 // per microbatch, across one boundary, each way
 	Microbatches       int     // 0: averaging only
@@ -117,7 +118,7 @@ func (p Peer) Serves(work Work) bool {
 func (p Peer) mayOwn() bool { return p.Aggregates && p.Reachable }
 
 // stageBytes is the memory that serving a stage takes.
-func (w Work) stageBytes() float64 { return w.StateBytes + w.VectorBytes }
+func (w Work) stageBytes() float64 { return w.StateBytes + max(w.VectorBytes, w.GradientBytes) }
 
 func (w Work) validate() error {
 	switch {

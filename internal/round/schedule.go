@@ -31,17 +31,28 @@ type Schedule struct {
 	seats  map[uint64]int
 }
 
+// A Sized is a run's settings, a schedule or a receipt.
+type Sized interface {
+	GetValues() uint64
+	GetCodec() pb.Codec
+}
+
+// LayoutOf lays out a vector as it travels, in chunks as large as those of chunkValues float32 values.
+func LayoutOf(message Sized, chunkValues int) vector.Layout {
+	return vector.Layout{Values: int(message.GetValues()), ChunkValues: chunkValues}.Coded(vector.Codec(message.GetCodec()))
+}
+
 // Read checks a schedule. In each group the slices, if any, must cover the vector exactly.
 func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
-	if message.Values == 0 || message.Values > MaxValues {
-		return nil, fmt.Errorf("schedule for %d values", message.Values)
+	if codec := vector.Codec(message.Codec); message.Values == 0 || message.Values > MaxValues || !codec.Valid() {
+		return nil, fmt.Errorf("schedule for %d values in %v", message.Values, codec)
 	}
 	if message.Serial == 0 {
 		return nil, errors.New("schedule without a serial") // it would match a pace that is missing
 	}
 	s := &Schedule{
 		Schedule: message,
-		Layout:   vector.Layout{Values: int(message.Values), ChunkValues: chunkValues},
+		Layout:   LayoutOf(message, chunkValues),
 		seats:    make(map[uint64]int, len(message.Seats)),
 	}
 	for i, seat := range message.Seats {

@@ -64,17 +64,31 @@ func (s *Shelf) Dir() string { return s.dir }
 func (s *Shelf) New(step uint64, sizeBytes int64) (*File, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f, err := create(s.dir, step, sizeBytes)
+	f, err := s.createAnywhere(fmt.Sprintf("step-%d-", step), sizeBytes)
+	if err == nil {
+		f.Step, s.newest = step, f
+	}
+	return f, err
+}
+
+// NewScratch is New for a file that the next Open removes.
+func (s *Shelf) NewScratch(sizeBytes int64) (*File, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.createAnywhere("scratch-", sizeBytes)
+}
+
+func (s *Shelf) createAnywhere(prefix string, sizeBytes int64) (*File, error) {
+	f, err := create(s.dir, prefix, sizeBytes)
 	if err != nil {
 		if s.spareDir == "" {
 			s.spareDir, _ = os.MkdirTemp(memoryDir(), "swarmweave-")
 		}
-		if f, _ = create(s.spareDir, step, sizeBytes); f == nil {
+		if f, _ = create(s.spareDir, prefix, sizeBytes); f == nil {
 			return nil, err
 		}
 		f.spare = true
 	}
-	s.newest = f
 	return f, nil
 }
 
@@ -94,12 +108,12 @@ func memoryDir() string {
 	return os.TempDir()
 }
 
-func create(dir string, step uint64, sizeBytes int64) (*File, error) {
-	file, err := os.CreateTemp(dir, fmt.Sprintf("step-%d-", step))
+func create(dir, prefix string, sizeBytes int64) (*File, error) {
+	file, err := os.CreateTemp(dir, prefix)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{File: quick.File{File: file}, Step: step}
+	f := &File{File: quick.File{File: file}}
 	if err := reserve(file, sizeBytes); err != nil {
 		f.Remove()
 		return nil, err

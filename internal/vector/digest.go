@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
-	"runtime"
 	"slices"
 
 	"github.com/zeebo/blake3"
@@ -55,7 +54,7 @@ func (f Fingerprint) Digest() Digest { return blake3.Sum256(f.hashes) }
 func Scan(r io.ReaderAt, layout Layout, inspect func(chunk int, data []byte) error) (Fingerprint, error) {
 	const batchChunks = 16
 	f := NewFingerprint(layout)
-	workers := min(runtime.GOMAXPROCS(0), 4, 1+layout.Chunks()/256)
+	workers := layout.workers()
 	var group errgroup.Group
 	for worker := range workers {
 		group.Go(func() error {

@@ -31,6 +31,7 @@ type input struct {
 	seed   uint64
 	weight float64
 	group  int
+	coded  codedVector // with a lossy codec
 }
 
 func handInOf(in input, values uint64) string {

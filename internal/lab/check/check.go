@@ -48,13 +48,18 @@ func Judge(s *scenario.Scenario, events []history.Event) (*Report, error) {
 	r.checkPlans()
 	r.checkProcesses()
 	r.findEligible()
-	inParallel(len(r.rounds), roundsAtOnce, func(i int) { r.rounds[i].check() })
+	inParallel(len(r.rounds), r.roundsAtOnce(), func(i int) { r.rounds[i].check() })
 	r.checkStates(events)
 	return r.report()
 }
 
 // Each round is spread over all cores by itself. A few at once fill the gaps between its phases.
-const roundsAtOnce = 4
+func (r *run) roundsAtOnce() int {
+	if r.isCoded() {
+		return 1
+	}
+	return 4
+}
 
 func (r *round) check() {
 	r.checkOneOutcome()

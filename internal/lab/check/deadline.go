@@ -103,7 +103,7 @@ func (r *round) retriesS(during span) float64 {
 		return 0
 	}
 	// Without an owner there is no butterfly, and no bytes to move again.
-	againS, _ := floor.Swarm{Network: &r.Network, Peers: members, VectorMB: r.Work.VectorMB, Stages: 1}.FloorS()
+	againS, _ := floor.Swarm{Network: &r.Network, Peers: members, VectorMB: r.Work.WireMB(), Stages: 1}.FloorS()
 	return float64(retries) * (detectionS + againS)
 }
 

@@ -204,7 +204,7 @@ func (r *round) linkSuffices(p *part, throttles []*fault) bool {
 	usable := span{r.startS + lateS, r.startS + lateS + usableShare*(r.Work.DeadlineS-lateS)}
 	vectors := 0.0
 	for _, piece := range pieces(usable, spansOf(throttles)) {
-		vectors += (piece.toS - piece.fromS) / floor.OwnTransferS(r.linkAt(p.Peer, piece.fromS), r.Work.VectorMB)
+		vectors += (piece.toS - piece.fromS) / floor.OwnTransferS(r.linkAt(p.Peer, piece.fromS), r.Work.WireMB())
 	}
 	const rounding = 1e-6
 	return vectors >= 1-rounding
@@ -215,7 +215,7 @@ func (r *round) linkSuffices(p *part, throttles []*fault) bool {
 // and one that must drop a straggler early cannot be blamed for doing so.
 func (r *round) tooSlowForS(p *part, throttles []*fault) (seconds float64) {
 	for _, piece := range pieces(r.window(p), spansOf(throttles)) {
-		if floor.OwnTransferS(r.linkAt(p.Peer, piece.fromS), r.Work.VectorMB) > r.Work.DeadlineS-r.latenessS(p) {
+		if floor.OwnTransferS(r.linkAt(p.Peer, piece.fromS), r.Work.WireMB()) > r.Work.DeadlineS-r.latenessS(p) {
 			seconds += piece.toS - piece.fromS
 		}
 	}

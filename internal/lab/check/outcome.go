@@ -36,7 +36,7 @@ func (r *round) checkOneOutcome() {
 
 func sameReceipt(a, b *trainer.Receipt) bool {
 	return a == b || a.Plan == b.Plan && a.Attempt == b.Attempt && a.Epoch == b.Epoch && a.Values == b.Values &&
-		a.Digest == b.Digest && a.Aborted == b.Aborted && a.ElapsedS == b.ElapsedS &&
+		a.Codec == b.Codec && a.Digest == b.Digest && a.Aborted == b.Aborted && a.ElapsedS == b.ElapsedS &&
 		slices.Equal(a.Members, b.Members) && slices.Equal(a.Dropped, b.Dropped) &&
 		slices.Equal(a.Slices, b.Slices) && slices.Equal(a.FirstSlices, b.FirstSlices)
 }
@@ -86,7 +86,15 @@ func (r *round) checkAverage() {
 		r.violate(WrongResult, "the round committed, but no member has a weight above 0")
 		return
 	}
-	digest, hash := average(inputs, r.Work.Values())
+	if r.receipt.Codec != string(r.Work.Codec) {
+		r.violate(WrongResult, "the receipt names the codec %q, but the run has %s", r.receipt.Codec, r.Work.Codec)
+	}
+	var digest, hash string
+	if r.isCoded() {
+		digest, hash = r.codedAverage(inputs)
+	} else {
+		digest, hash = average(inputs, r.Work.Values())
+	}
 	r.resultHash = hash
 	if r.receipt.Digest != digest {
 		r.violate(WrongResult, "the receipt has the digest %s, but its inputs give %s", r.receipt.Digest, digest)
@@ -113,7 +121,12 @@ func (r *round) findInputs() []input {
 		counted[m.ID], counted["hand-in "+m.HandIn] = true, true
 
 		candidates := r.candidates(m)
-		i := slices.IndexFunc(candidates, func(e history.Event) bool {
+		var coded codedVector
+		i := slices.IndexFunc(candidates, func(e history.Event) (named bool) {
+			if r.isCoded() {
+				coded, named = r.recode(e, m.HandIn)
+				return named
+			}
 			return m.HandIn == handInOf(input{seed: e.Seed, weight: e.Weight}, r.Work.Values())
 		})
 		if i < 0 {
@@ -122,7 +135,7 @@ func (r *round) findInputs() []input {
 			continue
 		}
 		r.counted = append(r.counted, candidates[i])
-		inputs = append(inputs, input{seed: candidates[i].Seed, weight: m.Weight, group: m.Group})
+		inputs = append(inputs, input{seed: candidates[i].Seed, weight: m.Weight, group: m.Group, coded: coded})
 	}
 	if len(inputs) < len(r.receipt.Members) {
 		return nil

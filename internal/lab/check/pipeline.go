@@ -94,7 +94,7 @@ func (r *run) steps(rows []Round) (steps []Step) {
 			step.StepS, step.Microbatches = max(step.StepS, row.StepS), min(step.Microbatches, row.Microbatches)
 			step.PipelineS = min(step.PipelineS, Figure(r.round(number, i).startS-r.stepStartS[number]))
 		}
-		running := floor.Swarm{Network: &r.Network, VectorMB: r.Work.VectorMB, Stages: r.Work.Stages}
+		running := floor.Swarm{Network: &r.Network, VectorMB: r.Work.WireMB(), Stages: r.Work.Stages}
 		stages := make([][][]string, r.Work.Stages)
 		for _, seat := range r.seatsRunning(number) {
 			running.Peers = append(running.Peers, r.peers[seat.name])

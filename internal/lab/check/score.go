@@ -54,7 +54,7 @@ func scoreStep(rounds []*round, rows []Round) error {
 
 // butterflyS is the floor of some peers, or never if they cannot form a butterfly.
 func (r *run) butterflyS(peers []scenario.Peer, stages int) (float64, error) {
-	floorS, err := floor.Swarm{Network: &r.Network, Peers: peers, VectorMB: r.Work.VectorMB, Stages: stages}.FloorS()
+	floorS, err := floor.Swarm{Network: &r.Network, Peers: peers, VectorMB: r.Work.WireMB(), Stages: stages}.FloorS()
 	if errors.Is(err, floor.ErrNoOwner) {
 		return never, nil
 	}
@@ -78,7 +78,7 @@ func (r *round) floorS(butterflyS float64) float64 {
 	}
 	for i, link := range r.eligibleLinks() {
 		if lateS := r.latenessS(r.eligible[i]); lateS > 0 || butterflyS == never {
-			floorS = max(floorS, lateS+floor.OwnTransferS(link, r.Work.VectorMB))
+			floorS = max(floorS, lateS+floor.OwnTransferS(link, r.Work.WireMB()))
 		}
 	}
 	return floorS

@@ -33,7 +33,7 @@ func (r *Rig) Found(ctx context.Context, slices string, handicaps []string) (inv
 		"--coordinators", fmt.Sprint(coordinators),
 		"--name=" + r.Scenario.Name, "--values", fmt.Sprint(work.Values()), "--stages", fmt.Sprint(work.Stages),
 		"--group-min", fmt.Sprint(work.GroupSize[0]), "--group-max", fmt.Sprint(work.GroupSize[1]),
-		"--deadline", scenario.Seconds(work.DeadlineS).String(), "--slices", slices,
+		"--deadline", scenario.Seconds(work.DeadlineS).String(), "--slices", slices, "--codec", string(work.Codec),
 		"--microbatches", fmt.Sprint(work.Microbatches), "--activation-bytes", fmt.Sprint(work.ActivationBytes())}, handicaps...)...); err != nil {
 		return "", err
 	}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/lab/reference"
 )
 
 // A Scenario is one run of the lab. Load and Parse return valid ones; one built in Go needs Validate.
@@ -69,10 +71,11 @@ func NewEntry(name string, count int, site string, upMbit, downMbit float64) Ent
 
 // Work is what the trainers do. Start from NewWork, which has the defaults.
 type Work struct {
-	VectorMB  float64 `yaml:"vector_mb"`
-	Rounds    int     `yaml:"rounds"`
-	DeadlineS float64 `yaml:"deadline_s"`
-	Stages    int     `yaml:"stages"`
+	VectorMB  float64         `yaml:"vector_mb"`
+	Rounds    int             `yaml:"rounds"`
+	DeadlineS float64         `yaml:"deadline_s"`
+	Stages    int             `yaml:"stages"`
+	Codec     reference.Codec `yaml:"codec"`
 	// GroupSize has the least and the most members of one averaging group.
 	GroupSize    [2]int  `yaml:"group_size,flow"`
 	PauseS       float64 `yaml:"pause_s"`
@@ -84,11 +87,16 @@ type Work struct {
 
 // NewWork returns work with every optional key at its default.
 func NewWork(vectorMB float64, rounds int, deadlineS float64) Work {
-	return Work{VectorMB: vectorMB, Rounds: rounds, DeadlineS: deadlineS, Stages: 1, GroupSize: [2]int{16, 64}}
+	return Work{VectorMB: vectorMB, Rounds: rounds, DeadlineS: deadlineS, Stages: 1, Codec: reference.Float32, GroupSize: [2]int{16, 64}}
 }
 
 // Values is the number of float32 values in a vector.
 func (w Work) Values() uint64 { return uint64(math.Round(w.VectorMB * 1e6 / 4)) }
+
+// WireMB is the size of a vector as it travels.
+func (w Work) WireMB() float64 {
+	return w.VectorMB * (float64(w.Codec.Bytes(int(w.Values()))) / float64(4*w.Values()))
+}
 
 // Churn kills peers at random, and replaces each by a new one of the same entry.
 type Churn struct {

@@ -8,6 +8,8 @@ import (
 	"math"
 	"regexp"
 	"slices"
+
+	"github.com/commonweal/swarmweave/internal/lab/reference"
 )
 
 // Validate returns every impossible value, each with its key. It first fills in the defaults
@@ -99,6 +101,7 @@ func (v *validator) matrix(key string, rows [][]float64) {
 func (v *validator) work() {
 	w := v.Work
 	v.between("work.vector_mb", w.VectorMB, 4e-6, 1e6)
+	v.require(slices.Contains(reference.Codecs, w.Codec), "work.codec", "must be one of %v", reference.Codecs)
 	v.positive("work.rounds", float64(w.Rounds))
 	v.positive("work.deadline_s", w.DeadlineS)
 	v.positive("work.stages", float64(w.Stages))

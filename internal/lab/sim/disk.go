@@ -67,6 +67,14 @@ func (m *machine) NewFile(step uint64, sizeBytes int64) (member.File, error) {
 	return f, nil
 }
 
+// NewScratch gives a file that no later life sees. It does not rot: the judge could not tell what feedback is left.
+func (m *machine) NewScratch(sizeBytes int64) (member.File, error) {
+	if m.refusesBytes() {
+		return nil, errDiskFull
+	}
+	return &file{machine: m, data: make([]byte, sizeBytes)}, nil
+}
+
 func (m *machine) NewStash() member.Stash { return stash{m, map[member.Key][]byte{}} }
 
 // losePower leaves of each unsynced file all, nothing, or a part.

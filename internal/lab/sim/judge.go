@@ -45,6 +45,7 @@ type judge struct {
 	w            *world
 	handIns      map[handInKey]handIn
 	averages     map[stepKey][]byte
+	feedbacks    map[uint64]feedback // by life
 	acknowledged map[acknowledgement]bool
 	sentParts    map[sentPart]bool
 	synced       []copyOnDisk
@@ -74,6 +75,7 @@ func newJudge(w *world) judge {
 	return judge{
 		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
+		feedbacks: map[uint64]feedback{},
 	}
 }
 

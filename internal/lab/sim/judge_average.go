@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/blake3"
 
+	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round"
 )
@@ -29,12 +30,19 @@ type handInKey struct {
 type handIn struct {
 	data []byte
 	at   time.Duration
+	// With a lossy codec data is coded, and leaves a rest to the life that handed it in.
+	rest []byte
+	life uint64
 }
 
 func (j *judge) handedIn(p *peer, step uint64, named round.Contribution, data []byte) {
 	key := handInKey{p.id, step, named}
 	if _, known := j.handIns[key]; !known {
-		j.handIns[key] = handIn{bytes.Clone(data), j.w.now}
+		h := handIn{data: bytes.Clone(data), at: j.w.now}
+		if j.w.codec() != reference.Float32 {
+			j.recode(p, &h)
+		}
+		j.handIns[key] = h
 	}
 }
 
@@ -66,6 +74,17 @@ func weightedMean(terms []weighted) weighted {
 	return mean
 }
 
+func plainAverage(groups [][]weighted) []byte {
+	var means []weighted
+	for _, terms := range groups {
+		means = append(means, weightedMean(terms))
+	}
+	if len(means) == 1 {
+		return means[0].data
+	}
+	return weightedMean(means).data
+}
+
 // checkAverage works out the average that a receipt fixes, and holds the receipt's digest against it.
 func (j *judge) checkAverage(r *pb.Receipt) {
 	groups := make([][]weighted, len(j.w.ledger.planFor(r.Step).Stages[r.Stage].Groups))
@@ -74,23 +93,19 @@ func (j *judge) checkAverage(r *pb.Receipt) {
 			groups[m.Group] = append(groups[m.Group], weighted{h.data, m.Weight})
 		}
 	}
-	var means []weighted
-	for _, terms := range groups {
-		if len(terms) > 0 {
-			means = append(means, weightedMean(terms))
-		}
-	}
-	if len(means) == 0 {
+	if groups = slices.DeleteFunc(groups, func(terms []weighted) bool { return terms == nil }); len(groups) == 0 {
 		j.violate(rightAverage, "step %d is committed without any weight", r.Step)
 	}
-	average := means[0].data
-	if len(means) > 1 {
-		average = weightedMean(means).data
+	var average []byte
+	if j.w.codec() == reference.Float32 {
+		average = plainAverage(groups)
+	} else {
+		average = j.codedAverage(r, groups)
 	}
 	j.averages[stepKey{r.Stage, r.Step}] = average
 
 	var hashes []byte
-	for chunk := range slices.Chunk(average, 4*j.w.layout.ChunkValues) {
+	for chunk := range slices.Chunk(average, j.w.codec().Bytes(j.w.layout.ChunkValues)) {
 		hash := blake3.Sum256(chunk)
 		hashes = append(hashes, hash[:]...)
 	}
@@ -104,7 +119,11 @@ func (j *judge) averageOf(r *pb.Receipt) []byte { return j.averages[stepKey{r.St
 // delivered checks the bytes that a trainer gets.
 func (j *judge) delivered(p *peer, r *pb.Receipt, data []byte, fetched bool) {
 	j.w.say(p.name, "gets the result of step %d", r.Step)
-	if !bytes.Equal(data, j.averageOf(r)) {
+	right := j.averageOf(r)
+	if j.w.codec() != reference.Float32 {
+		right = j.w.codec().Plain(right, j.w.layout.Values)
+	}
+	if !bytes.Equal(data, right) {
 		j.violate(rightAverage, "%s gets bytes for step %d that are not the receipt's average", p.name, r.Step)
 	}
 	if j.w.tally.Results++; fetched {

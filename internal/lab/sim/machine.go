@@ -36,7 +36,7 @@ func (w *world) newMachine() *machine {
 	m := &machine{w: w, index: len(w.machines), name: fmt.Sprintf("p%d", len(w.machines)), open: true, struck: w.now > 0}
 	m.delay = pick[time.Duration](w.dice, 1, 5, 5, 20, 70) * time.Millisecond
 	// As on real links, a chunk takes from under 1 ms to 12 ms.
-	slowest := max(40e3, 80*float64(w.layout.ChunkValues)*4)
+	slowest := max(40e3, 80*float64(w.layout.Codec.Bytes(w.layout.ChunkValues)))
 	m.up.rate = slowest * pick(w.dice, 1.0, 2, 5, 20)
 	m.down.rate = m.up.rate * pick(w.dice, 1.0, 1, 5)
 	switch {

@@ -55,7 +55,7 @@ func (m *machine) boot() {
 		return
 	}
 	p := &peer{machine: m, process: w.newProcess(), id: m.id, life: w.Uint64() | 1, pumpAt: never, readAt: w.now}
-	p.member, p.trainer = member.New(m.id, w.layout.ChunkValues, m), trainer{peer: p}
+	p.member, p.trainer = member.New(m.id, w.chunkValues, m), trainer{peer: p}
 	m.peer = p
 	w.say(m.name, "starts (can be dialled: %v, may own: %v)", m.open, m.mayOwn())
 	for i := range p.lanes {

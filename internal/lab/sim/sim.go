@@ -22,6 +22,9 @@ const (
 	recoverWithin = 90 * time.Second
 )
 
+// The seeds take these in turn.
+var codecs = []vector.Codec{vector.Float32, vector.Int8, vector.Float32, vector.Int8, vector.BFloat16}
+
 // A Result is what became of one seed.
 type Result struct {
 	Seed uint64
@@ -46,11 +49,13 @@ type world struct {
 
 	settings *pb.Settings
 	layout   vector.Layout
-	machines []*machine
-	byID     map[uint64]*machine
-	ledger   ledger
-	terms    []*term // the conductors that run, oldest first
-	judge    judge
+	// chunkValues is in float32 values, unlike the layout's.
+	chunkValues int
+	machines    []*machine
+	byID        map[uint64]*machine
+	ledger      ledger
+	terms       []*term // the conductors that run, oldest first
+	judge       judge
 
 	climate     climate
 	ambushes    [moments][]func()
@@ -75,7 +80,7 @@ func Run(seed uint64, transcript io.Writer) (result Result) {
 		result.Seed, result.Tally = seed, w.tally
 		w.say("world", "ends after %d events, with the fingerprint %016x", w.count, w.fingerprint)
 	}()
-	w.populate()
+	w.populate(codecs[seed%uint64(len(codecs))])
 	w.brew()
 	for !w.judge.satisfied {
 		if w.advance(); w.now > w.calmAt+recoverWithin {
@@ -86,17 +91,18 @@ func Run(seed uint64, transcript io.Writer) (result Result) {
 }
 
 // populate makes up a run and its first peers. Most are small, as most bugs need only a few peers.
-func (w *world) populate() {
+func (w *world) populate(codec vector.Codec) {
 	peers, stages := pick(w.dice, 1, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 9, 12), 1
 	if peers > 1 && w.chance(0.25) {
 		stages = min(peers, pick(w.dice, 2, 2, mostStages))
 	}
-	w.layout.ChunkValues = pick(w.dice, 2, 2, 2, 2, 16, 16, 16, 128, 128, 1024)
+	w.chunkValues = pick(w.dice, 2, 2, 2, 2, 16, 16, 16, 128, 128, 1024)
+	w.layout = vector.Layout{ChunkValues: w.chunkValues}.Coded(codec)
 	w.layout.Values = 1 + w.IntN(pick(w.dice, 3, 12, 24)*w.layout.ChunkValues)
 	groupMax := pick[uint32](w.dice, 2, 3, 4, 64, 64)
 	w.settings = &pb.Settings{
 		Values: uint64(w.layout.Values), Stages: uint32(stages), GroupMin: max(1, groupMax/4), GroupMax: groupMax,
-		DeadlineMs: pick[uint32](w.dice, 4000, 6000, 10000), EqualSlices: w.chance(0.1),
+		DeadlineMs: pick[uint32](w.dice, 4000, 6000, 10000), EqualSlices: w.chance(0.1), Codec: pb.Codec(codec),
 	}
 	w.climate = stormy
 	if w.chance(0.45) {
@@ -106,8 +112,8 @@ func (w *world) populate() {
 		w.settings.DeadlineMs = 10000
 	}
 	w.ledger, w.judge = ledger{world: w, receipts: make([][]*pb.Receipt, stages)}, newJudge(w)
-	w.say("world", "%s: %d peers, %d stages, groups of up to %d, %d chunks of %d values, a deadline of %v",
-		w.climate, peers, stages, groupMax, w.layout.Chunks(), w.layout.ChunkValues, w.deadline())
+	w.say("world", "%s: %d peers, %d stages, groups of up to %d, %d chunks of %d values in %v, a deadline of %v",
+		w.climate, peers, stages, groupMax, w.layout.Chunks(), w.layout.ChunkValues, codec, w.deadline())
 	for range peers {
 		w.after(w.upTo(200*time.Millisecond), w.newMachine().boot)
 	}

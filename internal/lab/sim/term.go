@@ -32,7 +32,7 @@ func (w *world) elect() *term {
 	l := &w.ledger
 	l.epoch++
 	t := &term{process: w.newProcess(), w: w, epoch: l.epoch, name: fmt.Sprintf("epoch%d", l.epoch), announced: map[uint32]uint64{}}
-	config := conductor.Config{Settings: w.settings, ChunkValues: w.layout.ChunkValues, Epoch: t.epoch, Log: t.log()}
+	config := conductor.Config{Settings: w.settings, ChunkValues: w.chunkValues, Epoch: t.epoch, Log: t.log()}
 	for _, plan := range l.plans {
 		config.Plans = append(config.Plans, proto.CloneOf(plan))
 	}

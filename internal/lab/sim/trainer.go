@@ -9,6 +9,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round/member"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // habits are the ways in which a machine's trainer misbehaves, each until some time.
@@ -125,15 +126,16 @@ func (t *trainer) begin(step uint64) {
 func (t *trainer) advance() bool {
 	p, c := t.peer, t.call
 	if c.averaging && !c.handedIn {
+		if earlier := p.member.AwaitedReceipt(c.step); earlier != 0 {
+			t.readMissed(earlier)
+			return false
+		}
 		c.handedIn = true
 		t.handIn(c.step)
 	}
 	outcome := p.member.Outcome(c.step)
 	if outcome == nil {
-		if p.member.IsPast(c.step) && p.w.now-c.readingAt >= reportBusy {
-			c.readingAt = p.w.now
-			p.readReceipt(c.step)
-		}
+		t.readMissed(c.step)
 		return false
 	}
 	receipt := outcome.Receipt
@@ -149,13 +151,20 @@ func (t *trainer) advance() bool {
 	return t.collect(outcome)
 }
 
+func (t *trainer) readMissed(step uint64) {
+	if p, c := t.peer, t.call; p.member.IsPast(step) && p.w.now-c.readingAt >= reportBusy {
+		c.readingAt = p.w.now
+		p.readReceipt(step)
+	}
+}
+
 // collect takes the result once it is here and sound. The trainer gives up only if no copy is left to fetch.
 func (t *trainer) collect(outcome *member.Outcome) bool {
 	p, c := t.peer, t.call
 	if result := outcome.Result(); result != nil {
-		damaged := result.Audit()()
+		data, damaged := p.w.readBack(result)
 		if len(damaged) == 0 {
-			p.w.judge.delivered(p, outcome.Receipt, result.File.(*file).data, c.fetching)
+			p.w.judge.delivered(p, outcome.Receipt, data, c.fetching)
 			return true
 		}
 		for _, chunk := range damaged {
@@ -175,6 +184,20 @@ func (t *trainer) collect(outcome *member.Outcome) bool {
 	return false
 }
 
+// readBack returns a result as float32 values, which are good if no chunk is damaged.
+func (w *world) readBack(result *member.Result) (data []byte, damaged []int) {
+	if w.layout.Codec == vector.Float32 {
+		return result.File.(*file).data, result.Reading().Audit()
+	}
+	plain := make(memory, w.layout.Plain().Bytes())
+	damaged, _ = result.Reading().Decode(w.layout, plain) // memory cannot fail
+	return plain, damaged
+}
+
+type memory []byte
+
+func (m memory) WriteAt(b []byte, offset int64) (int, error) { return copy(m[offset:], b), nil }
+
 // handIn gives the member a fresh gradient.
 func (t *trainer) handIn(step uint64) {
 	p, w := t.peer, t.peer.w
@@ -189,10 +212,10 @@ func (t *trainer) handIn(step uint64) {
 		t.backIn = max(step, w.round)
 	}
 	p.member.MeetTrainer()
-	input, err := member.Inspect(bytes.NewReader(data), int64(len(data)), w.layout, weight)
+	input, err := p.member.Inspector(step, p.member.Schedule().Stage).Inspect(bytes.NewReader(data), int64(len(data)), weight)
 	switch {
 	case err != nil:
-		w.say(p.name, "hands in a NaN for step %d", step)
+		w.say(p.name, "is refused for step %d: %v", step, err)
 		p.member.Refuse(p.clock(), step, err)
 	case p.member.HandIn(p.clock(), step, input):
 		w.say(p.name, "hands in %016x for step %d, with weight %g", input.HandIn, step, weight)
@@ -212,7 +235,7 @@ func (t *trainer) handIn(step uint64) {
 // gradient has values of many sizes, so that the order of a sum shows in its bits.
 func (w *world) gradient() []byte {
 	const signAndFraction, exponents = 0x807fffff, 0x1f << 23
-	data := make([]byte, 0, w.layout.Bytes())
+	data := make([]byte, 0, w.layout.Plain().Bytes())
 	for range w.layout.Values {
 		bits := w.Uint32()
 		data = binary.LittleEndian.AppendUint32(data, bits&signAndFraction|(bits&exponents+110<<23))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/state"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -51,6 +52,8 @@ type Conductor struct {
 	deadline time.Duration
 	epoch    uint64
 	log      *slog.Logger
+	// chunkValues is in float32 values, unlike the layout's.
+	chunkValues int
 
 	volunteers map[uint64]*volunteer
 	stages     []*stage
@@ -75,8 +78,8 @@ type Conductor struct {
 // New takes over the run.
 func New(now time.Time, config Config) *Conductor {
 	c := &Conductor{
-		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: config.Plans,
-		layout:     vector.Layout{Values: int(config.Settings.Values), ChunkValues: config.ChunkValues},
+		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: config.Plans, chunkValues: config.ChunkValues,
+		layout:     round.LayoutOf(config.Settings, config.ChunkValues),
 		deadline:   time.Duration(config.Settings.DeadlineMs) * time.Millisecond,
 		volunteers: map[uint64]*volunteer{}, bornAt: now, tickedAt: now,
 	}

@@ -160,7 +160,7 @@ func (s *stage) store(receipt *pb.Receipt) {
 func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.number, Epoch: s.epoch,
-		Values: s.settings.Values, Slices: s.sliceMessages(), FirstSlices: s.firstSlices,
+		Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.sliceMessages(), FirstSlices: s.firstSlices,
 	}
 	if s.started() {
 		receipt.ElapsedMs = uint32(now.Sub(s.startedAt).Milliseconds())

@@ -292,7 +292,7 @@ func (s *stage) announce(now time.Time) {
 	s.serial++
 	s.schedule = &pb.Schedule{
 		Epoch: s.epoch, Serial: s.serial, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
-		Attempt: s.number, Values: s.settings.Values, Slices: s.sliceMessages(), Pipelined: s.isPipelined(),
+		Attempt: s.number, Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.sliceMessages(), Pipelined: s.isPipelined(),
 	}
 	for _, seat := range s.seats {
 		seat.progress = nil
@@ -344,7 +344,7 @@ func (s *stage) recover(now time.Time) bool {
 		}
 		heard++
 		if m := seat.hello.Schedule; s.isOwn(m) && (newest == nil || round.Newer(m, newest.Schedule)) {
-			if schedule, err := round.Read(m, s.layout.ChunkValues); err == nil {
+			if schedule, err := round.Read(m, s.chunkValues); err == nil {
 				newest = schedule
 			}
 		}
@@ -375,7 +375,8 @@ func (s *stage) isOwn(m *pb.Schedule) bool {
 	if m.GetAttempt() > mostAttempts {
 		return false
 	}
-	if m.GetPlan() != s.plan.Version || int(m.Stage) != s.index || m.Step != s.step || m.Values != s.settings.Values || len(m.Seats) != len(s.seats) {
+	if m.GetPlan() != s.plan.Version || int(m.Stage) != s.index || m.Step != s.step || m.Values != s.settings.Values || m.Codec != s.settings.Codec ||
+		len(m.Seats) != len(s.seats) {
 		return false
 	}
 	for i, seat := range s.seats {

@@ -123,4 +123,4 @@ func (a *archive) fetching(step, name uint64) []*Outcome {
 func (m *Member) KeepAfter(step uint64) { m.archive.keepAfter = step }
 
 // Withdraw takes back a step's hand-in, and must come before the step's schedule is followed.
-func (m *Member) Withdraw(step uint64) { delete(m.handIns, step) }
+func (m *Member) Withdraw(step uint64) { m.forgetHandIn(step) }

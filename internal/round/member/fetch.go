@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/wire"
 )
@@ -176,7 +177,7 @@ func (a *archive) prepare(o *Outcome) bool {
 		}
 	}
 	if o.result == nil {
-		layout := vector.Layout{Values: int(o.Receipt.Values), ChunkValues: a.member.chunkValues}
+		layout := round.LayoutOf(o.Receipt, a.member.chunkValues)
 		result, err := newResult(a.member.storage, layout, o.Receipt.Step, o.Receipt.Tag)
 		if err != nil {
 			return false

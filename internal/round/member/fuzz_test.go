@@ -13,13 +13,12 @@ import (
 	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/stash"
-	"github.com/commonweal/swarmweave/internal/testkit"
 	"github.com/commonweal/swarmweave/internal/testkit/garble"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/wire"
 )
 
-var fuzzedLayout = vector.Layout{Values: 22, ChunkValues: 4}
+const fuzzedChunkValues = 4
 
 // smallStorage has the real stash, and room for small results.
 type smallStorage struct{}
@@ -31,6 +30,10 @@ func (smallStorage) NewFile(_ uint64, sizeBytes int64) (member.File, error) {
 		return nil, errors.New("no room")
 	}
 	return make(smallFile, sizeBytes), nil
+}
+
+func (s smallStorage) NewScratch(sizeBytes int64) (member.File, error) {
+	return s.NewFile(0, sizeBytes)
 }
 
 type smallFile []byte
@@ -45,17 +48,20 @@ type garbledStage struct {
 	dice     *garble.Dice
 	now      time.Time
 	members  []*member.Member
+	layout   vector.Layout
 	schedule *pb.Schedule
 }
 
 func newGarbledStage(t *testing.T, dice *garble.Dice) *garbledStage {
-	s := &garbledStage{T: t, dice: dice, now: time.Unix(1e9, 0), schedule: &pb.Schedule{
-		Epoch: 1, Serial: 1, Plan: 1, Step: 1, Attempt: 1, Values: uint64(fuzzedLayout.Values),
+	layout := vector.Layout{ChunkValues: fuzzedChunkValues}.Coded(vector.Codecs[dice.Roll(len(vector.Codecs))])
+	layout.Values = layout.ChunkValues*11/2 - 1
+	s := &garbledStage{layout: layout, T: t, dice: dice, now: time.Unix(1e9, 0), schedule: &pb.Schedule{
+		Epoch: 1, Serial: 1, Plan: 1, Step: 1, Attempt: 1, Values: uint64(layout.Values), Codec: pb.Codec(layout.Codec),
 		Seats:  []*pb.Seat{{Id: 1}, {Id: 2}, {Id: 3, Group: 1}, {Id: 4, Group: 1}},
 		Slices: []*pb.Slice{{Owner: 1, To: 2}, {Owner: 2, From: 2, To: 6}, {Group: 1, Owner: 3, To: 6}},
 	}}
 	for _, seat := range s.schedule.Seats {
-		s.members = append(s.members, member.New(seat.Id, fuzzedLayout.ChunkValues, smallStorage{}))
+		s.members = append(s.members, member.New(seat.Id, fuzzedChunkValues, smallStorage{}))
 	}
 	s.announce()
 	return s
@@ -66,8 +72,11 @@ func (s *garbledStage) announce() {
 	s.schedule.Serial++
 	for i, m := range s.members {
 		s.follow(m, proto.CloneOf(s.schedule))
-		data := bytes.Repeat([]byte{byte(i + 1)}, int(fuzzedLayout.Bytes()))
-		m.HandIn(s.now, s.schedule.Step, testkit.Must(member.Inspect(bytes.NewReader(data), fuzzedLayout.Bytes(), fuzzedLayout, float64(3-i))))
+		data := bytes.Repeat([]byte{byte(i + 1)}, int(s.layout.Plain().Bytes()))
+		// A member that follows a garbled schedule may find the length wrong.
+		if input, err := m.Inspector(s.schedule.Step, 0).Inspect(bytes.NewReader(data), int64(len(data)), float64(3-i)); err == nil {
+			m.HandIn(s.now, s.schedule.Step, input)
+		}
 	}
 }
 
@@ -117,7 +126,8 @@ func (s *garbledStage) decide(holder *member.Member) {
 	report := &pb.Report{}
 	holder.Report(s.now, report)
 	receipt := &pb.Receipt{
-		Step: s.schedule.Step, Values: s.schedule.Values, Slices: s.schedule.Slices, Digest: report.Progress.GetDigest(), Tag: report.Progress.GetTag(),
+		Step: s.schedule.Step, Values: s.schedule.Values, Codec: s.schedule.Codec, Slices: s.schedule.Slices,
+		Digest: report.Progress.GetDigest(), Tag: report.Progress.GetTag(),
 		Members: []*pb.Receipt_Member{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}},
 	}
 	for _, m := range s.members {

@@ -14,19 +14,38 @@ import (
 type Input struct {
 	round.Contribution
 	source
+	// With a lossy codec: the coded vector that source reads, and what the coding lost.
+	coded, rest *scratch
 }
 
-// Inspect checks a trainer's vector and names it. It reads the whole vector, so call it without a lock.
-func Inspect(data io.ReaderAt, sizeBytes int64, layout vector.Layout, weight float64) (Input, error) {
+// An Inspector prepares one hand-in.
+type Inspector struct {
+	layout   vector.Layout
+	storage  Storage
+	feedback *scratch
+}
+
+// Inspector returns the one for a step of a stage. Ask for it once the member has a schedule, and AwaitedReceipt
+// names none. With a lossy codec, its input must be handed in or discarded before the next is asked for.
+func (m *Member) Inspector(step uint64, stage uint32) Inspector {
+	return Inspector{m.step.Layout, m.storage, m.feedback.due(step, stage)}
+}
+
+// Inspect checks a trainer's vector, encodes it and names it. It reads the whole vector, so call it without a lock.
+func (i Inspector) Inspect(data io.ReaderAt, sizeBytes int64, weight float64) (Input, error) {
+	layout := i.layout
 	if !vector.ValidWeight(weight) {
 		return Input{}, fmt.Errorf("the weight is %v: give one from 0 to %g", weight, vector.MaxWeight)
 	}
 	if weight == 0 {
 		return Input{Contribution: round.Contribution{HandIn: round.NoData}}, nil
 	}
-	if sizeBytes != layout.Bytes() {
+	if plainBytes := layout.Plain().Bytes(); sizeBytes != plainBytes {
 		return Input{}, fmt.Errorf("the input has %d bytes, but this run averages %d float32 values (%d bytes): check that the model is the run's",
-			sizeBytes, layout.Values, layout.Bytes())
+			sizeBytes, layout.Values, plainBytes)
+	}
+	if layout.Codec != vector.Float32 {
+		return i.encode(data, weight)
 	}
 	fingerprint, err := vector.Scan(data, layout, func(chunk int, data []byte) error {
 		if i := vector.FirstNonFinite(data); i >= 0 {
@@ -37,7 +56,17 @@ func Inspect(data io.ReaderAt, sizeBytes int64, layout vector.Layout, weight flo
 	if err != nil {
 		return Input{}, err
 	}
-	return Input{round.Contribution{HandIn: fingerprint.Digest().Short(), Weight: weight}, source{layout, data, fingerprint}}, nil
+	return newInput(source{layout, data, fingerprint}, weight), nil
+}
+
+func newInput(from source, weight float64) Input {
+	return Input{Contribution: round.Contribution{HandIn: from.fingerprint.Digest().Short(), Weight: weight}, source: from}
+}
+
+// Discard frees an input that was not taken.
+func (in Input) Discard() {
+	in.coded.remove()
+	in.rest.remove()
 }
 
 // A handIn is what the trainer gave for one step: an input, or a reason why there is none.
@@ -65,6 +94,8 @@ func (m *Member) HandIn(now time.Time, step uint64, input Input) bool {
 		return false
 	}
 	m.handIns[step] = &handIn{Input: input, at: now}
+	m.feedback.propose(step, input)
+	m.settleFeedback()
 	if s := m.open(); s != nil && s.Step == step {
 		s.contribute()
 	}
@@ -94,7 +125,14 @@ func (m *Member) IsPast(step uint64) bool {
 func (m *Member) forgetHandIns() {
 	for step := range m.handIns {
 		if step < m.step.Step {
-			delete(m.handIns, step)
+			m.forgetHandIn(step)
 		}
+	}
+}
+
+func (m *Member) forgetHandIn(step uint64) {
+	if h := m.handIns[step]; h != nil {
+		h.coded.remove()
+		delete(m.handIns, step)
 	}
 }

@@ -36,6 +36,7 @@ type Member struct {
 
 	step       *step // nil until the first schedule
 	handIns    map[uint64]*handIn
+	feedback   feedback
 	hasTrainer bool
 	missedStep uint64 // of the last hand-in that nobody waited for
 	missedAt   time.Time
@@ -100,7 +101,7 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 }
 
 func sameSeats(a, b *round.Schedule) bool {
-	return a.Values == b.Values &&
+	return a.Layout == b.Layout &&
 		slices.EqualFunc(a.Seats, b.Seats, func(x, y *pb.Seat) bool { return x.Id == y.Id && x.Group == y.Group })
 }
 

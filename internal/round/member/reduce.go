@@ -50,7 +50,7 @@ func (s *step) reduce(group, chunk int) bool {
 		total += held.Weight
 	}
 	if s.scratch = s.scratch[:0]; total > 0 {
-		s.scratch = s.mean.Append(s.scratch)
+		s.scratch = s.mean.Append(s.scratch, vector.GroupDither(s.Step, s.Layout.Start(chunk)))
 	}
 	if !s.keepMean(group, chunk, round.Contribution{HandIn: tag.Sum(), Weight: total}, s.scratch) {
 		return false
@@ -142,7 +142,7 @@ func (s *step) combine(chunk int) bool {
 	if len(weighty) == 0 {
 		return false // there is no average; the conductor will say so
 	}
-	s.scratch = s.mean.Append(s.scratch[:0])
+	s.scratch = s.mean.Append(s.scratch[:0], vector.StageDither(s.Step, s.Layout.Start(chunk)))
 	return s.finish(chunk, tag.Sum(), s.scratch)
 }
 

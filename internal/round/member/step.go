@@ -53,7 +53,7 @@ func newStep(now time.Time, m *Member, schedule *round.Schedule, me int) *step {
 	return &step{
 		member: m, me: me, begun: now, stash: m.storage.NewStash(),
 		parts: make([]holding, len(schedule.Seats)), streams: make([]*stream, len(schedule.Seats)),
-		Schedule: schedule,
+		Schedule: schedule, mean: vector.Mean{Codec: schedule.Layout.Codec},
 	}
 }
 

@@ -3,6 +3,7 @@ package member
 import (
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -13,6 +14,8 @@ type Storage interface {
 	NewStash() Stash
 	// NewFile returns an empty place for one result of a step.
 	NewFile(step uint64, sizeBytes int64) (File, error)
+	// NewScratch returns an empty place that need not outlast the process. It is called without a lock.
+	NewScratch(sizeBytes int64) (File, error)
 }
 
 // A Key names a chunk in a stash. Sources are numbered: first the seats, then the groups.
@@ -26,7 +29,7 @@ type Stash interface {
 	Close()
 }
 
-// A File holds one result.
+// A File holds one vector.
 type File interface {
 	io.ReaderAt
 	io.WriterAt
@@ -109,17 +112,35 @@ func (r *Result) Forget(chunk int) {
 	}
 }
 
-// Audit returns a function that reads a whole result back and lists its damaged chunks.
-// The function is slow, and needs no lock.
-func (r *Result) Audit() func() []int {
-	copied := source{r.layout, r.reader, r.fingerprint.Clone()}
-	return func() (damaged []int) {
-		buffer := make([]byte, 0, copied.layout.Size(0))
-		for chunk := range copied.layout.Chunks() {
-			if _, ok := copied.read(chunk, buffer); !ok {
-				damaged = append(damaged, chunk)
-			}
+// A Reading reads a whole result back. That is slow, and needs no lock.
+type Reading struct{ source }
+
+// Reading returns one for the result as it is now.
+func (r *Result) Reading() Reading { return Reading{source{r.layout, r.reader, r.fingerprint.Clone()}} }
+
+// Audit lists the damaged chunks.
+func (r Reading) Audit() (damaged []int) {
+	buffer := make([]byte, 0, r.layout.Size(0))
+	for chunk := range r.layout.Chunks() {
+		if _, ok := r.read(chunk, buffer); !ok {
+			damaged = append(damaged, chunk)
 		}
-		return damaged
 	}
+	return damaged
+}
+
+// Decode is an Audit that also writes the result as float32 values. It takes the layout from the result's
+// receipt, since a file from an earlier life does not tell its codec.
+func (r Reading) Decode(layout vector.Layout, output io.WriterAt) (damaged []int, err error) {
+	var mu sync.Mutex
+	err = vector.Recode(layout, func(recoder *vector.Recoder, chunk int) error {
+		if coded, ok := r.read(chunk, recoder.Buffer()); ok {
+			return recoder.Decode(output, chunk, coded)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		damaged = append(damaged, chunk)
+		return nil
+	})
+	return damaged, err
 }

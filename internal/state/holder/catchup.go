@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/state"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -144,7 +145,7 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 		h.replay = nil
 	}
 	if h.replay == nil {
-		layout := h.layout(receipt.Values * vector.ValueBytes)
+		layout := round.LayoutOf(receipt, h.chunkValues)
 		file, err := h.host.NewResult(receipt.Step, layout.Bytes())
 		if err != nil {
 			return Leg{}, fmt.Errorf("%w (%w)", ErrNoRoom, err)

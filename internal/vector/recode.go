@@ -1,0 +1,77 @@
+package vector
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A Recoder turns chunks from a trainer's float32 values into a lossy codec's blocks, and back.
+// What it returns is good until its next call.
+type Recoder struct {
+	layout             Layout
+	values, decoded    []float32
+	plain, coded, rest []byte
+}
+
+// Recode calls do for every chunk, on several cores as a trainer waits for it. Each core has a Recoder of its own.
+func Recode(layout Layout, do func(r *Recoder, chunk int) error) error {
+	var group errgroup.Group
+	workers := layout.workers()
+	for worker := range workers {
+		group.Go(func() (err error) {
+			r := &Recoder{layout: layout, plain: make([]byte, layout.ChunkValues*ValueBytes), rest: make([]byte, layout.Size(0))}
+			for chunk := worker * layout.Chunks() / workers; err == nil && chunk < (worker+1)*layout.Chunks()/workers; chunk++ {
+				err = do(r, chunk)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// workers is how many cores a pass over the vector should take.
+func (l Layout) workers() int { return min(runtime.GOMAXPROCS(0), 4, 1+l.Chunks()/256) }
+
+// Encode reads a chunk of a trainer's vector, adds the feedback if there is any, and encodes the sum.
+// The rest is what that lost, in the same codec: the feedback for the next step.
+func (r *Recoder) Encode(input io.ReaderAt, chunk int, feedback []byte) (coded, rest []byte, err error) {
+	codec, plain := r.layout.Codec, r.layout.Plain()
+	padded := r.plain[:codec.Holds(r.layout.Size(chunk))*ValueBytes]
+	clear(padded[plain.Size(chunk):])
+	if _, err := input.ReadAt(padded[:plain.Size(chunk)], plain.Offset(chunk)); err != nil {
+		return nil, nil, err
+	}
+	r.values = Float32.Decode(r.values, padded)
+	for i, value := range r.values {
+		if math.Float32bits(value)&^signBit > math.Float32bits(MaxCoded) {
+			return nil, nil, fmt.Errorf("value %d is NaN, infinite or too large for %v: skip this step, or hand it in with weight 0",
+				plain.Start(chunk)+i, codec)
+		}
+	}
+	r.decoded = codec.Decode(r.decoded, feedback)
+	for i, value := range r.decoded {
+		r.values[i] += value
+	}
+	r.coded = codec.Encode(r.coded[:0], r.values, Nearest)
+	r.decoded = codec.Decode(r.decoded, r.coded)
+	for i, value := range r.decoded {
+		r.values[i] -= value
+	}
+	r.rest = codec.Encode(r.rest[:0], r.values, Nearest)
+	return r.coded, r.rest, nil
+}
+
+// Decode writes a chunk of a result in its place among a trainer's float32 values.
+func (r *Recoder) Decode(output io.WriterAt, chunk int, coded []byte) error {
+	plain := r.layout.Plain()
+	r.decoded = r.layout.Codec.Decode(r.decoded, coded)
+	_, err := output.WriteAt(Float32.Encode(r.plain[:0], r.decoded, Nearest)[:plain.Size(chunk)], plain.Offset(chunk))
+	return err
+}
+
+// Buffer has room for one coded chunk, which may be given to Encode as its feedback, or to Decode.
+func (r *Recoder) Buffer() []byte { return r.rest[:0] }
