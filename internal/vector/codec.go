@@ -27,6 +27,7 @@ const (
 	int8BlockBytes  = 128
 	int8BlockValues = int8BlockBytes - scaleBytes
 	largestCode     = 127
+	fractionBits    = 23
 )
 
 // MaxCoded bounds the values given to a lossy codec, so that rounding them up cannot overflow.
@@ -144,9 +145,10 @@ func encodeInt8(block *[int8BlockBytes]byte, values *[int8BlockValues]float32, r
 		scaleBits++
 	}
 	binary.LittleEndian.PutUint16(block[:], scaleBits)
-	scale, threshold := float64(fromBFloat16(scaleBits)), rounding.first
+	scale, threshold := fromBFloat16(scaleBits), rounding.first
 	for i, value := range values {
-		block[scaleBytes+i] = byte(int32(math.Floor(float64(value)/scale + float64(threshold)/(1<<32))))
+		// In fixed point this is several times as fast as math.Floor.
+		block[scaleBytes+i] = byte((int32(value/scale*(1<<fractionBits)) + int32(threshold>>(32-fractionBits))) >> fractionBits)
 		threshold += rounding.stride
 	}
 }

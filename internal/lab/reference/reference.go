@@ -115,11 +115,11 @@ func (c Codec) encode(values []float32, threshold func(i int) float64) []byte {
 			continue
 		}
 		coded = appendBFloat16(coded, max(math.Abs(float64(slices.Min(block))), math.Abs(float64(slices.Max(block))))/127, math.Ceil)
-		scale := float64(readBFloat16(coded[len(coded)-2:]))
+		scale := readBFloat16(coded[len(coded)-2:])
 		for i, value := range block {
 			code := 0.0
 			if scale > 0 {
-				code = math.Floor(float64(value)/scale + threshold(first+i))
+				code = math.Floor(math.Trunc(float64(value/scale)*0x1p23)/0x1p23 + threshold(first+i))
 			}
 			coded = append(coded, byte(int8(code)))
 		}
