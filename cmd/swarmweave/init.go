@@ -28,6 +28,8 @@ type initCommand struct {
 	ActivationBytes uint32 `group:"Pipeline" help:"The most that one microbatch sends from one stage to the next, and gets back."`
 	Sharing         string `group:"Pipeline" default:"weighted" enum:"weighted,equal" help:"Whether a peer's microbatches follow its capacity (weighted) or not (equal)."`
 	Placement       string `group:"Pipeline" default:"planned" enum:"planned,random" help:"Whether peers get their stages by the cost model (planned) or by chance (random)."`
+
+	inviteLimits
 }
 
 func (c *initCommand) Run() error {
@@ -40,8 +42,14 @@ func (c *initCommand) Run() error {
 			EqualMicrobatches: c.Sharing == "equal", RandomPlacement: c.Placement == "random",
 		},
 	})
-	if err == nil {
-		fmt.Fprintf(os.Stderr, "Created the run. Next:\n  swarmweave coordinator --dir %[1]s\n  swarmweave invite --dir %[1]s\n", c.Dir)
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Fprintf(os.Stderr, "Created the run. Start it with:\n  swarmweave coordinator --dir %s\n", c.Dir)
+	if c.Coordinators > 1 {
+		fmt.Fprintf(os.Stderr, "and each other coordinator with the TOKEN from `swarmweave invite --coordinator --dir %s`:\n"+
+			"  swarmweave coordinator --dir DIR --address HOST:PORT --join TOKEN\n", c.Dir)
+	}
+	fmt.Fprintln(os.Stderr, "Volunteers join with `swarmweave peer INVITE`, where INVITE is:")
+	return (&inviteCommand{Dir: c.Dir, inviteLimits: c.inviteLimits}).Run()
 }

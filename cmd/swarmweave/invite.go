@@ -10,10 +10,21 @@ import (
 )
 
 type inviteCommand struct {
-	Dir         string        `required:"" type:"path" help:"A coordinator's folder."`
-	Coordinator bool          `xor:"expires,uses" help:"Print instead the secret token with which another coordinator joins."`
-	Expires     time.Duration `xor:"expires" help:"Enrol nobody after this long, such as 72h. Default: never."`
-	Uses        uint32        `xor:"uses" help:"Enrol at most this many peers. Default: any number."`
+	Dir         string `required:"" type:"path" help:"A coordinator's folder."`
+	Coordinator bool   `help:"Print instead the secret token with which another coordinator joins. It has no limits."`
+	inviteLimits
+}
+
+type inviteLimits struct {
+	Expires time.Duration `group:"Invite" default:"168h" help:"Enrol nobody with it after this long; 0 means never. Peers that have enrolled stay."`
+	Uses    uint32        `group:"Invite" default:"50000" help:"Enrol at most this many peers with it; 0 means any number."`
+}
+
+func (l *inviteLimits) Validate() error {
+	if l.Expires < 0 {
+		return errors.New("--expires cannot be negative: give a time such as 72h")
+	}
+	return nil
 }
 
 func (c *inviteCommand) Run() error {
@@ -26,9 +37,7 @@ func (c *inviteCommand) Run() error {
 		return err
 	}
 	var expires time.Time
-	if c.Expires < 0 {
-		return errors.New("--expires must be positive, such as 72h")
-	} else if c.Expires > 0 {
+	if c.Expires > 0 {
 		expires = time.Now().Add(c.Expires)
 	}
 	_, err = fmt.Println(identity.Invite{

@@ -19,8 +19,9 @@ type commands struct {
 	Coordinator coordinatorCommand `cmd:"" help:"Run one of a run's coordinators."`
 	Plan        planCommand        `cmd:"" help:"Place a scenario's peers into stages and groups, and explain the plan."`
 	Lab         labCommands        `cmd:"" help:"Run swarms on an emulated network, and judge them."`
-	Init        initCommand        `cmd:"" help:"Create a run, and the folder of its first coordinator."`
-	Invite      inviteCommand      `cmd:"" help:"Print an invite for volunteers."`
+	Init        initCommand        `cmd:"" help:"Create a run and the folder of its first coordinator, and print an invite."`
+	Invite      inviteCommand      `cmd:"" help:"Print another invite for volunteers."`
+	Revoke      revokeCommand      `cmd:"" help:"Put a peer out of the run, within seconds and for good."`
 	Backup      backupCommand      `cmd:"" help:"Save a run's ledger and keys to a file."`
 	Restore     restoreCommand     `cmd:"" help:"Rebuild a run from a backup, when most of its coordinators are lost."`
 }

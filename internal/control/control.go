@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/commonweal/swarmweave/internal/link"
+	"github.com/commonweal/swarmweave/internal/wire"
 )
 
 const (
@@ -37,23 +38,13 @@ func Dial(address string, config *tls.Config, connected func(conn net.Conn, took
 	}
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(credentials.NewTLS(config)),
-		grpc.WithContextDialer(dial),
+		grpc.WithContextDialer(dial), grpc.WithUserAgent(wire.Spoken.String()),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second},
 			MinConnectTimeout: 5 * time.Second,
 		}),
 		grpc.WithReadBufferSize(bufferBytes), grpc.WithWriteBufferSize(bufferBytes),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
-	)
-}
-
-// NewServer returns the other end of Dial.
-func NewServer(config *tls.Config) *grpc.Server {
-	return grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(config)),
-		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(bufferBytes),
-		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
-		grpc.MaxRecvMsgSize(windowBytes), grpc.ConnectionTimeout(10*time.Second),
 	)
 }
 

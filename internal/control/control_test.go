@@ -55,7 +55,7 @@ func TestDrainEndsWithItsStreamOrItsContext(t *testing.T) {
 func TestCallsReachOnlyTheRunsCoordinatorAndAreBounded(t *testing.T) {
 	run := identity.NewAuthority()
 	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	server := control.NewServer(testkit.Must(run.NewCoordinator()).AcceptAnyone())
+	server := control.NewServer(testkit.Must(run.NewCoordinator()))
 	pb.RegisterCoordinatorServer(server, pb.UnimplementedCoordinatorServer{})
 	go func() { _ = server.Serve(control.Tuned{Listener: listener}) }()
 	defer server.Stop()

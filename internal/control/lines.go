@@ -28,6 +28,8 @@ const (
 type Lines struct {
 	// Refused gets an error if a coordinator will not have this peer.
 	Refused chan error
+	// Told rings when News has something new.
+	Told chan struct{}
 
 	ctx         context.Context
 	credentials *identity.Credentials
@@ -41,6 +43,17 @@ type Lines struct {
 	epoch     uint64
 	relayed   bool
 	orderedAt time.Time
+	news      News
+}
+
+// News is what any coordinator may tell a peer, whether or not it conducts.
+type News struct {
+	Coordinators []string
+	Revoked      []identity.ID
+	// Moves counts the times that a coordinator has seen the peer come back from another address.
+	Moves int
+	// Mismatch is set once a coordinator has said that it is too old for this peer.
+	Mismatch string
 }
 
 type line struct {
@@ -51,11 +64,12 @@ type line struct {
 	client    pb.CoordinatorClient // nil while the line is down
 	conn      net.Conn
 	roundTrip time.Duration
+	seenAs    string
 }
 
 // NewLines dials the coordinators of an invite, and passes the conductor's orders to obey until ctx ends.
 func NewLines(ctx context.Context, running *sync.WaitGroup, credentials *identity.Credentials, invited []string, obey func(*pb.Order)) *Lines {
-	l := &Lines{Refused: make(chan error, 1), ctx: ctx, credentials: credentials, invited: invited, obey: obey, running: running, all: map[string]*line{}}
+	l := &Lines{Refused: make(chan error, 1), Told: make(chan struct{}, 1), ctx: ctx, credentials: credentials, invited: invited, obey: obey, running: running, all: map[string]*line{}}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.keep(invited)
@@ -85,7 +99,10 @@ func (l *Lines) hold(ctx context.Context, line *line) {
 	for {
 		err := l.attend(ctx, line)
 		l.mu.Lock()
-		line.client = nil
+		if line.client = nil; status.Code(err) == codes.Unimplemented && l.news.Mismatch == "" {
+			l.news.Mismatch = fmt.Sprintf("%s: %s", line.address, status.Convert(err).Message())
+			l.tell()
+		}
 		l.mu.Unlock()
 		if code := status.Code(err); code == codes.PermissionDenied || code == codes.FailedPrecondition {
 			select {
@@ -139,17 +156,48 @@ func (l *Lines) accept(line *line, client pb.CoordinatorClient, order *pb.Order)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	line.client = client
+	l.note(line, order)
 	if order.Epoch != 0 && order.Epoch < l.epoch {
 		return false
 	}
 	if len(order.Coordinators) > 0 && (line == l.current || l.current == nil) {
 		l.keep(order.Coordinators)
+		l.news.Coordinators = order.Coordinators
+		l.tell()
 	}
 	if order.Epoch == 0 {
 		return false
 	}
 	l.current, l.epoch, l.relayed, l.orderedAt = line, order.Epoch, order.Relayed, time.Now()
 	return true
+}
+
+func (l *Lines) note(line *line, order *pb.Order) {
+	if len(order.Revoked) > len(l.news.Revoked) {
+		l.news.Revoked = order.Revoked
+		l.tell()
+	}
+	if order.SeenAs != "" && order.SeenAs != line.seenAs {
+		if line.seenAs != "" {
+			l.news.Moves++
+			l.tell()
+		}
+		line.seenAs = order.SeenAs
+	}
+}
+
+func (l *Lines) tell() {
+	select {
+	case l.Told <- struct{}{}:
+	default:
+	}
+}
+
+// News returns all that the coordinators have told.
+func (l *Lines) News() News {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.news
 }
 
 // Send gives a report to the conductor, or to everyone while the way to it is in doubt.

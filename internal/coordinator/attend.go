@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"net"
 	"slices"
 	"time"
 
@@ -16,10 +17,12 @@ type attendee struct {
 	name    string
 	relayed bool // the stream is another coordinator's, on the peer's behalf
 	orders  *control.Mailbox[pb.Order]
+	end     context.CancelCauseFunc
 
 	// Guarded by the coordinator's lock.
 	sentAt       time.Time
 	coordinators []string // as last told
+	revoked      int      // how many it has been told of
 }
 
 func (a *attendee) send(order *pb.Order) {
@@ -32,8 +35,11 @@ func mergeOrders(older, newer *pb.Order) *pb.Order {
 	if newer.Coordinators == nil {
 		newer.Coordinators = older.Coordinators
 	}
-	if newer.Epoch == 0 {
-		older.Coordinators = newer.Coordinators
+	if newer.Revoked == nil {
+		newer.Revoked = older.Revoked
+	}
+	if newer.SeenAs = cmp.Or(newer.SeenAs, older.SeenAs); newer.Epoch == 0 {
+		older.Coordinators, older.Revoked = newer.Coordinators, newer.Revoked
 		return older
 	}
 	if older.Epoch == newer.Epoch {
@@ -47,33 +53,39 @@ func mergeOrders(older, newer *pb.Order) *pb.Order {
 
 // Attend serves a peer's standing line.
 func (c *Coordinator) Attend(stream pb.Coordinator_AttendServer) error {
-	ctx, cancel := context.WithCancel(stream.Context())
-	defer cancel()
+	ctx, end := context.WithCancelCause(stream.Context())
+	defer end(nil)
 	a, err := c.attendeeOf(ctx)
 	if err != nil {
 		return err
 	}
+	caller, from := control.CallerOf(ctx)
+	host, _, _ := net.SplitHostPort(from.String())
 	c.mu.Lock()
-	c.attendees[a] = true
-	a.coordinators = c.ledger.Coordinators()
-	a.send(&pb.Order{Coordinators: a.coordinators})
+	if c.attendees[a], a.end = true, end; slices.Contains(c.revoked, a.id) {
+		end(errRevoked) // just now, or behind a relay
+	}
+	a.coordinators, a.revoked = c.ledger.Coordinators(), len(c.revoked)
+	a.send(&pb.Order{Coordinators: a.coordinators, Revoked: c.revoked, SeenAs: host})
 	c.mu.Unlock()
 	defer c.dismiss(a)
 
 	go func() {
-		defer cancel()
+		defer end(nil)
 		var forwarding *forwarding
 		for {
 			report, err := stream.Recv()
-			if err != nil {
+			if err != nil || caller.Throttle(ctx, report) != nil {
 				return
 			}
+			c.vet(report)
 			if !c.hear(a, report) && !a.relayed {
 				forwarding = c.forward(ctx, a, forwarding, report)
 			}
 		}
 	}()
-	return a.orders.Drain(ctx, stream.Send)
+	err = a.orders.Drain(ctx, stream.Send)
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // hear gives a report to the conductor, if that is here.
@@ -101,7 +113,7 @@ func (c *Coordinator) dismiss(a *attendee) {
 	}
 }
 
-// beat shows every attendee that its line is alive, and tells it when the coordinators change.
+// beat shows every attendee that its line is alive, and tells it when the coordinators or the revoked change.
 func (c *Coordinator) beat(ctx context.Context) {
 	for tick := time.Tick(control.HeartbeatEvery / 4); ; {
 		select {
@@ -112,9 +124,9 @@ func (c *Coordinator) beat(ctx context.Context) {
 		coordinators := c.ledger.Coordinators()
 		c.mu.Lock()
 		for a := range c.attendees {
-			if !slices.Equal(a.coordinators, coordinators) {
-				a.coordinators = coordinators
-				a.send(&pb.Order{Coordinators: coordinators})
+			if !slices.Equal(a.coordinators, coordinators) || a.revoked < len(c.revoked) {
+				a.coordinators, a.revoked = coordinators, len(c.revoked)
+				a.send(&pb.Order{Coordinators: coordinators, Revoked: c.revoked})
 			} else if time.Since(a.sentAt) >= control.HeartbeatEvery {
 				a.send(&pb.Order{})
 			}

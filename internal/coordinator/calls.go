@@ -11,9 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/control"
@@ -26,14 +24,14 @@ const dialBackTimeout = 2500 * time.Millisecond
 
 // caller says who makes a call, and from where. It refuses anyone in another role.
 func (c *Coordinator) caller(ctx context.Context, roles ...identity.Role) (identity.Party, net.Addr, error) {
-	if from, ok := peer.FromContext(ctx); ok {
-		if info, ok := from.AuthInfo.(credentials.TLSInfo); ok {
-			if who, err := c.credentials.Who(info.State); err == nil && slices.Contains(roles, who.Role) {
-				return who, from.Addr, nil
-			}
-		}
+	who, from := control.CallerOf(ctx)
+	switch {
+	case !slices.Contains(roles, who.Role):
+		return who.Party, from, status.Errorf(codes.PermissionDenied, "a %s may not make this call: it needs the key of a %s of the run", who.Role, roles[0])
+	case c.isRevoked(who.ID):
+		return who.Party, from, errRevoked
 	}
-	return identity.Party{}, nil, status.Error(codes.PermissionDenied, "this key is not enrolled in the run: join with an invite")
+	return who.Party, from, nil
 }
 
 func (c *Coordinator) attendeeOf(ctx context.Context) (*attendee, error) {
@@ -68,7 +66,7 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 	} else if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	certificate, err := c.ledger.Authority().SignPeer(who.PublicKey, request.Name)
+	certificate, err := c.authority.SignPeer(who.PublicKey, request.Name)
 	return &pb.EnrolReply{Certificate: certificate}, err
 }
 

@@ -19,6 +19,7 @@ import (
 type Coordinator struct {
 	pb.UnimplementedCoordinatorServer
 	ledger      *ledger.Ledger
+	authority   *identity.Authority
 	credentials *identity.Credentials
 	log         *slog.Logger
 	running     sync.WaitGroup
@@ -26,7 +27,8 @@ type Coordinator struct {
 
 	mu        sync.Mutex
 	attendees map[*attendee]bool
-	term      *term // nil unless this coordinator conducts
+	revoked   []identity.ID // it only grows, so orders may share it
+	term      *term         // nil unless this coordinator conducts
 }
 
 // Run is a coordinator from its start until ctx ends.
@@ -56,7 +58,10 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 		return fmt.Errorf("cannot listen on port %s, which peers know this coordinator by (stop what uses it): %w", port, err)
 	}
 	defer listener.Close()
-	c := &Coordinator{ledger: l, credentials: credentials, log: config.Log, attendees: map[*attendee]bool{}}
+	c := &Coordinator{ledger: l, authority: l.Authority(), credentials: credentials, log: config.Log, attendees: map[*attendee]bool{}}
+	if c.revoked, err = l.Revoked(ctx); err != nil {
+		return err
+	}
 	admin, err := c.serveAdmin(config.Dir)
 	if err != nil {
 		return err
@@ -64,10 +69,11 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	defer admin.Close()
 
 	ctx, stop := context.WithCancel(ctx)
-	server := control.NewServer(credentials.AcceptAnyone())
+	server := control.NewServer(credentials)
 	pb.RegisterCoordinatorServer(server, c)
 	c.running.Go(func() { _ = server.Serve(control.Tuned{Listener: listener}) }) // it ends only by Stop
 	c.running.Go(func() { c.beat(ctx) })
+	c.running.Go(func() { _ = l.WatchRevoked(ctx, c.bar) }) // it ends only with the ledger
 	c.running.Go(func() { c.leadWhenElected(ctx) })
 	c.log.Info("serving", "address", l.Address())
 	select {

@@ -69,6 +69,9 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 	c.log.Info("conducting", "epoch", claimed.Epoch())
 	c.mu.Lock()
 	c.term = t
+	for _, id := range c.revoked {
+		t.conductor.Revoke(id)
+	}
 	for a := range c.attendees {
 		a.send(&pb.Order{Epoch: claimed.Epoch(), Introduce: true})
 	}
@@ -126,6 +129,7 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 	event(time.Now())
 	out := t.conductor.Drain()
 	for _, dispatch := range out.Orders {
+		c.seal(dispatch.Order.Schedule)
 		if a := t.routes[dispatch.To].attendee; a != nil {
 			a.send(dispatch.Order)
 		}

@@ -3,6 +3,7 @@ package identity
 import (
 	"crypto/ed25519"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
@@ -50,6 +51,13 @@ func (a *Authority) issue(role Role, name string) (*Credentials, error) {
 		return nil, err
 	}
 	return newCredentials(a.Pin(), key, certificate)
+}
+
+// Seal returns a mark on a message that only coordinators can make, and only they can check.
+func (a *Authority) Seal(message []byte) []byte {
+	mark := hmac.New(sha256.New, append([]byte("swarmweave seal\x00"), a.key.Seed()...))
+	mark.Write(message)
+	return mark.Sum(nil)
 }
 
 // LedgerHost is the host name in the certificate of LedgerPEM.

@@ -12,6 +12,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/commonweal/swarmweave/internal/wire"
 )
 
 const (
@@ -42,6 +44,7 @@ func (c caller) call(ctx context.Context, address, path string) (*http.Response,
 		return nil, err
 	}
 	request.Header.Set(fromHeader, c.from)
+	request.Header.Set("User-Agent", wire.Spoken.String())
 	response, err := c.client.Do(request)
 	if err != nil || response.StatusCode == http.StatusOK {
 		return response, err

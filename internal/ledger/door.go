@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,10 +12,11 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/commonweal/swarmweave/internal/lobby"
+	"github.com/commonweal/swarmweave/internal/wire"
 )
 
 // A door is the ledger's port. It answers other coordinators' questions whether or not its member runs, and passes
@@ -67,8 +69,11 @@ func openDoor(f *folder, config Config) (*door, error) {
 	if host, port, _ := net.SplitHostPort(listenAt); host != "localhost" && !net.ParseIP(host).IsLoopback() {
 		listenAt = ":" + port
 	}
-	listener, err := transport.NewListenerWithOpts(listenAt, "https", transport.WithTLSInfo(new(f.tlsInfo())),
-		transport.WithTimeout(0, rafthttp.ConnWriteTimeout))
+	secure, err := f.tlsInfo().ServerConfig()
+	if err != nil {
+		return nil, err
+	}
+	tcp, err := net.Listen("tcp", listenAt)
 	if err != nil {
 		return nil, fmt.Errorf("the ledger needs the port after the coordinator's (%w): "+
 			"stop what uses it, which may be this coordinator, or choose another --address", err)
@@ -86,11 +91,13 @@ func openDoor(f *folder, config Config) (*door, error) {
 	mux.Handle("POST "+logPath, d.handle(d.serveLog))
 	mux.Handle("POST "+backupPath, d.handle(d.serveBackup))
 	mux.HandleFunc("/", d.serveRaft)
+	listener := porch{tcp, lobby.New(mostStrangers)}
 	d.http = &http.Server{
-		Handler: mux, ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute,
+		ConnState: listener.note,
+		Handler:   mux, ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(d.log.Handler(), slog.LevelDebug),
 	}
-	go func() { _ = d.http.Serve(listener) }() // It ends at close.
+	go func() { _ = d.http.Serve(tls.NewListener(listener, secure)) }() // It ends at close.
 	return d, nil
 }
 
@@ -160,6 +167,9 @@ func (d *door) handle(serve func(http.ResponseWriter, *http.Request) error) http
 	return func(w http.ResponseWriter, request *http.Request) {
 		from := request.Header.Get(fromHeader)
 		err := checkAddress(from)
+		if theirs := wire.ParseVersions(request.UserAgent()); !wire.Spoken.Meets(theirs) {
+			err = fmt.Errorf("%v and %v have no protocol in common: upgrade the older coordinator", wire.Spoken, theirs)
+		}
 		if err == nil {
 			d.hearOf(from)
 			err = serve(w, request)

@@ -8,18 +8,23 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-const revokedPrefix = "revoked/"
+const (
+	volunteerPrefix = "volunteer/"
+	revokedPrefix   = "revoked/"
+)
 
-func volunteerKey(id identity.ID) string { return "volunteer/" + number(id) }
+func volunteerKey(id identity.ID) string { return volunteerPrefix + number(id) }
 func revokedKey(id identity.ID) string   { return revokedPrefix + number(id) }
 
 // usesKey counts a ticket's uses by how often it was written. So enrolments need not read it, nor wait for each other.
-func usesKey(ticket uint64) string { return "uses/" + number(ticket) }
+func usesKey(ticket uint64) string      { return "uses/" + number(ticket) }
+func withdrawnKey(ticket uint64) string { return "withdrawn/" + number(ticket) }
 
 // ErrRefused means that a volunteer may not enrol, however often it tries. The error's text is for the volunteer.
 var ErrRefused = errors.New("enrolment refused")
@@ -34,6 +39,8 @@ func (l *Ledger) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.V
 	if volunteer.Id != identity.IDOf(volunteer.PublicKey) {
 		return fmt.Errorf("%w: the ID does not follow from the key", ErrRefused)
 	}
+	volunteer = proto.CloneOf(volunteer)
+	volunteer.Ticket = ticket.ID
 	encoded, err := encode(volunteer)
 	if err != nil {
 		return err
@@ -42,12 +49,13 @@ func (l *Ledger) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.V
 	conditions := []clientv3.Cmp{
 		clientv3.Compare(writes(volunteerKey(volunteer.Id)), "=", 0),
 		clientv3.Compare(writes(revokedKey(volunteer.Id)), "=", 0),
+		clientv3.Compare(writes(withdrawnKey(ticket.ID)), "=", 0),
 	}
 	if ticket.MaxUses > 0 {
 		conditions = append(conditions, clientv3.Compare(writes(usesKey(ticket.ID)), "<", int64(ticket.MaxUses)))
 	}
 	enrol := []clientv3.Op{clientv3.OpPut(volunteerKey(volunteer.Id), encoded), clientv3.OpPut(usesKey(ticket.ID), "")}
-	look := []clientv3.Op{clientv3.OpGet(volunteerKey(volunteer.Id)), clientv3.OpGet(revokedKey(volunteer.Id))}
+	look := []clientv3.Op{clientv3.OpGet(volunteerKey(volunteer.Id)), clientv3.OpGet(revokedKey(volunteer.Id)), clientv3.OpGet(withdrawnKey(ticket.ID))}
 	expired := !ticket.Expires.IsZero() && time.Now().After(ticket.Expires)
 	if expired {
 		enrol = look
@@ -67,11 +75,44 @@ func (l *Ledger) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.V
 		return nil
 	case enrolled.Id != 0:
 		return fmt.Errorf("%w: another peer has this ID; start again with an empty --dir", ErrRefused)
+	case len(result.values(2)) > 0:
+		return fmt.Errorf("%w: the invite was withdrawn; ask the run's organiser for a new one", ErrRefused)
 	case expired:
 		return fmt.Errorf("%w: the invite expired at %s; ask the run's organiser for a new one",
 			ErrRefused, ticket.Expires.UTC().Format(time.RFC3339))
 	}
 	return fmt.Errorf("%w: the invite's %d uses are spent; ask the run's organiser for a new one", ErrRefused, ticket.MaxUses)
+}
+
+// ErrNoSuchPeer means that the roster does not have exactly one such peer.
+var ErrNoSuchPeer = errors.New("cannot tell which peer is meant")
+
+// Volunteer finds a peer in the roster by its ID, or by a name that no other has.
+func (l *Ledger) Volunteer(ctx context.Context, idOrName string) (*pb.Volunteer, error) {
+	found, err := l.read(ctx, clientv3.OpGet(volunteerPrefix, clientv3.WithPrefix()))
+	if err != nil {
+		return nil, err
+	}
+	var named *pb.Volunteer
+	var ids []string
+	for _, value := range found.values(0) {
+		switch volunteer, err := decode[pb.Volunteer](value); {
+		case err != nil || identity.FormatID(volunteer.Id) == idOrName:
+			return volunteer, err
+		case volunteer.Name == idOrName:
+			named, ids = volunteer, append(ids, identity.FormatID(volunteer.Id))
+		}
+	}
+	if len(ids) != 1 {
+		return nil, fmt.Errorf("%w: %d are called %q %v; give an ID from `swarmweave peers`", ErrNoSuchPeer, len(ids), idOrName, ids)
+	}
+	return named, nil
+}
+
+// Withdraw keeps anyone else from enrolling with a ticket.
+func (l *Ledger) Withdraw(ctx context.Context, ticket uint64) error {
+	_, err := l.insist(ctx, nil, []clientv3.Op{clientv3.OpPut(withdrawnKey(ticket), "")}, nil)
+	return err
 }
 
 // Revoke bars a peer from the run for good.

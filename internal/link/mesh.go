@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/lobby"
 	"github.com/commonweal/swarmweave/internal/wire"
 )
 
@@ -24,8 +25,8 @@ const (
 	// A lane that this peer dialled is closed when it has not been wished for this long.
 	lingerFor = 30 * time.Second
 
-	mostLanes      = 18
-	mostHandshakes = 256
+	mostLanes     = 18
+	mostStrangers = 256
 )
 
 // A Handler hears from the mesh. Its methods are called from many goroutines, with no lock held.
@@ -59,6 +60,7 @@ type Mesh struct {
 
 	mu         sync.Mutex
 	neighbours map[uint64]*neighbour
+	barred     map[uint64]bool
 }
 
 type neighbour struct {
@@ -79,34 +81,35 @@ type neighbour struct {
 
 // New returns a mesh without connections. It closes them all when ctx ends.
 func New(ctx context.Context, credentials *identity.Credentials, handler Handler) *Mesh {
-	return &Mesh{credentials: credentials, handler: handler, ctx: ctx, born: time.Now(), neighbours: map[uint64]*neighbour{}}
+	return &Mesh{credentials: credentials, handler: handler, ctx: ctx, born: time.Now(), neighbours: map[uint64]*neighbour{}, barred: map[uint64]bool{}}
 }
 
 // Serve accepts other peers until the mesh's context ends, and then waits for all lanes to close.
 func (m *Mesh) Serve(listener net.Listener) {
 	context.AfterFunc(m.ctx, func() { listener.Close() })
-	config, handshakes := m.credentials.AcceptRun(), make(chan struct{}, mostHandshakes)
-	config.DynamicRecordSizingDisabled = true
+	config, strangers := forLanes(m.credentials.AcceptRun()), lobby.New(mostStrangers)
 	for m.ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
 			time.Sleep(50 * time.Millisecond) // out of descriptors, or closing
 			continue
 		}
-		select {
-		case handshakes <- struct{}{}:
+		if strangers.Enter(time.Now(), conn) {
 			m.running.Go(func() {
 				l, err := m.shake(conn, func(c net.Conn) *tls.Conn { return tls.Server(c, config) })
-				<-handshakes
+				strangers.Leave(conn)
 				if err == nil {
 					m.run(l)
 				}
 			})
-		default:
-			conn.Close()
 		}
 	}
 	m.running.Wait()
+}
+
+func forLanes(config *tls.Config) *tls.Config {
+	config.DynamicRecordSizingDisabled, config.NextProtos = true, wire.Spoken.Protocols()
+	return config
 }
 
 func (m *Mesh) shake(conn net.Conn, secure func(net.Conn) *tls.Conn) (*lane, error) {
@@ -131,8 +134,7 @@ func (m *Mesh) shake(conn net.Conn, secure func(net.Conn) *tls.Conn) (*lane, err
 }
 
 func (m *Mesh) dial(n *neighbour, address string) {
-	config := m.credentials.DialPeer(n.id)
-	config.DynamicRecordSizingDisabled = true
+	config := forLanes(m.credentials.DialPeer(n.id))
 	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(m.ctx, "tcp", address)
 	var l *lane
 	if err == nil {
@@ -157,8 +159,13 @@ func (m *Mesh) run(l *lane) {
 	if l.dialled {
 		n.dialling, n.dialFailure = n.dialling-1, 0
 	}
-	if len(n.lanes) >= mostLanes {
-		n.lanes[0].close()
+	if m.barred[l.to] {
+		m.mu.Unlock()
+		l.close()
+		return
+	}
+	for _, oldest := range n.lanes[:max(0, len(n.lanes)+1-mostLanes)] {
+		oldest.close()
 	}
 	n.lanes, n.awaitedAt = append(n.lanes, l), time.Time{}
 	for _, letter := range n.letters {
@@ -237,7 +244,7 @@ func (m *Mesh) connect(now time.Time, n *neighbour) {
 	if len(n.lanes) == 0 && n.awaitedAt.IsZero() {
 		n.awaitedAt = now
 	}
-	if n.wish.Address == "" || now.Before(n.dialAt) || m.ctx.Err() != nil {
+	if n.wish.Address == "" || m.barred[n.id] || now.Before(n.dialAt) || m.ctx.Err() != nil {
 		return
 	}
 	if n.wish.Defer && (len(n.lanes) > 0 || now.Sub(n.awaitedAt) < deferTo) {
@@ -258,6 +265,14 @@ func (m *Mesh) Reset(id uint64) {
 			l.close()
 		}
 	}
+}
+
+// Bar closes a revoked peer's lanes, and lets it have no more.
+func (m *Mesh) Bar(id uint64) {
+	m.mu.Lock()
+	m.barred[id] = true
+	m.mu.Unlock()
+	m.Reset(id)
 }
 
 // free returns the next lane that is not writing, or nil.

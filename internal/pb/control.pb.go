@@ -271,6 +271,59 @@ func (x *OutcomeRequest) GetExact() bool {
 	return false
 }
 
+type RevokeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An ID, or a name that only one peer has.
+	Peer          string `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	AndItsInvite  bool   `protobuf:"varint,2,opt,name=and_its_invite,json=andItsInvite,proto3" json:"and_its_invite,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeRequest) Reset() {
+	*x = RevokeRequest{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeRequest) ProtoMessage() {}
+
+func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
+func (*RevokeRequest) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RevokeRequest) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetAndItsInvite() bool {
+	if x != nil {
+		return x.AndItsInvite
+	}
+	return false
+}
+
 // A Seat is one place in a stage. Seats keep their order for as long as the plan does.
 type Seat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -292,7 +345,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +357,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +370,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Seat) GetId() uint64 {
@@ -391,14 +444,16 @@ type Schedule struct {
 	Seats   []*Seat  `protobuf:"bytes,8,rep,name=seats,proto3" json:"seats,omitempty"`
 	Slices  []*Slice `protobuf:"bytes,9,rep,name=slices,proto3" json:"slices,omitempty"`
 	// The step begins with microbatches.
-	Pipelined     bool `protobuf:"varint,30,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
+	Pipelined bool `protobuf:"varint,30,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
+	// Shows a later conductor, to which a peer passes the schedule on, that a coordinator made it.
+	Seal          []byte `protobuf:"bytes,40,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +465,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +478,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Schedule) GetEpoch() uint64 {
@@ -503,6 +558,13 @@ func (x *Schedule) GetPipelined() bool {
 	return false
 }
 
+func (x *Schedule) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 // An Estimate is what is believed of a peer's access link, in bytes a second.
 type Estimate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -515,7 +577,7 @@ type Estimate struct {
 
 func (x *Estimate) Reset() {
 	*x = Estimate{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +589,7 @@ func (x *Estimate) String() string {
 func (*Estimate) ProtoMessage() {}
 
 func (x *Estimate) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +602,7 @@ func (x *Estimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
 func (*Estimate) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Estimate) GetUp() float32 {
@@ -585,7 +647,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +659,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +672,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pace) GetSerial() uint64 {
@@ -675,15 +737,19 @@ type Order struct {
 	Relayed   bool      `protobuf:"varint,6,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Advice    *Advice   `protobuf:"bytes,20,opt,name=advice,proto3" json:"advice,omitempty"`
 	// For a peer that waits for its seat: the stage that it will have, and the last step decided there.
-	Waiting       *Position `protobuf:"bytes,21,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Coordinators  []string  `protobuf:"bytes,7,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	Waiting      *Position `protobuf:"bytes,21,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Coordinators []string  `protobuf:"bytes,7,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	// All who have been revoked. It comes at the start of a line, and whenever it has grown.
+	Revoked []uint64 `protobuf:"fixed64,40,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	// At the start of a line: the IP address from which the peer seems to call.
+	SeenAs        string `protobuf:"bytes,41,opt,name=seen_as,json=seenAs,proto3" json:"seen_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +761,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +774,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Order) GetEpoch() uint64 {
@@ -781,6 +847,20 @@ func (x *Order) GetCoordinators() []string {
 	return nil
 }
 
+func (x *Order) GetRevoked() []uint64 {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Order) GetSeenAs() string {
+	if x != nil {
+		return x.SeenAs
+	}
+	return ""
+}
+
 // A Hello gives a conductor all that it needs to take a peer over from another.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -799,7 +879,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +891,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +904,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hello) GetDeclared() float32 {
@@ -889,7 +969,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +981,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +994,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetFlows() []*Progress_Flow {
@@ -987,7 +1067,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1079,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1092,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Traffic) GetIntervalUs() uint32 {
@@ -1057,7 +1137,7 @@ type HandIn struct {
 
 func (x *HandIn) Reset() {
 	*x = HandIn{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1149,7 @@ func (x *HandIn) String() string {
 func (*HandIn) ProtoMessage() {}
 
 func (x *HandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1162,7 @@ func (x *HandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandIn.ProtoReflect.Descriptor instead.
 func (*HandIn) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HandIn) GetId() uint64 {
@@ -1124,7 +1204,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1216,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1229,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Miss) GetStep() uint64 {
@@ -1196,7 +1276,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1288,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1301,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Report) GetLife() uint64 {
@@ -1367,7 +1447,7 @@ type Pace_Flow struct {
 
 func (x *Pace_Flow) Reset() {
 	*x = Pace_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1459,7 @@ func (x *Pace_Flow) String() string {
 func (*Pace_Flow) ProtoMessage() {}
 
 func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1472,7 @@ func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace_Flow.ProtoReflect.Descriptor instead.
 func (*Pace_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Pace_Flow) GetSeat() uint32 {
@@ -1453,7 +1533,7 @@ type Progress_Flow struct {
 
 func (x *Progress_Flow) Reset() {
 	*x = Progress_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1545,7 @@ func (x *Progress_Flow) String() string {
 func (*Progress_Flow) ProtoMessage() {}
 
 func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1558,7 @@ func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Flow.ProtoReflect.Descriptor instead.
 func (*Progress_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Progress_Flow) GetSeat() uint32 {
@@ -1542,7 +1622,7 @@ type Traffic_Neighbour struct {
 
 func (x *Traffic_Neighbour) Reset() {
 	*x = Traffic_Neighbour{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1634,7 @@ func (x *Traffic_Neighbour) String() string {
 func (*Traffic_Neighbour) ProtoMessage() {}
 
 func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1647,7 @@ func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Neighbour.ProtoReflect.Descriptor instead.
 func (*Traffic_Neighbour) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Traffic_Neighbour) GetSeat() uint32 {
@@ -1637,7 +1717,10 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x0eOutcomeRequest\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
-	"\x05exact\x18\x03 \x01(\bR\x05exact\"\xc8\x01\n" +
+	"\x05exact\x18\x03 \x01(\bR\x05exact\"I\n" +
+	"\rRevokeRequest\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12$\n" +
+	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xc8\x01\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1646,7 +1729,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04drop\x18\x05 \x01(\v2\x13.swarmweave.v1.DropR\x04drop\x12\x17\n" +
 	"\ahand_in\x18\x06 \x01(\x06R\x06handIn\x12\x16\n" +
 	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04heir\x18\b \x01(\x06R\x04heir\"\xcb\x02\n" +
+	"\x04heir\x18\b \x01(\x06R\x04heir\"\xdf\x02\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -1658,7 +1741,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\x12)\n" +
 	"\x05seats\x18\b \x03(\v2\x13.swarmweave.v1.SeatR\x05seats\x12,\n" +
 	"\x06slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x12\x1c\n" +
-	"\tpipelined\x18\x1e \x01(\bR\tpipelined\"J\n" +
+	"\tpipelined\x18\x1e \x01(\bR\tpipelined\x12\x12\n" +
+	"\x04seal\x18( \x01(\fR\x04seal\"J\n" +
 	"\bEstimate\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\x02R\x02up\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\x02R\x04down\x12\x1a\n" +
@@ -1677,7 +1761,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aceiling\x18\x03 \x01(\x02R\aceiling\x12\x16\n" +
 	"\x06filler\x18\x04 \x01(\bR\x06filler\x12\x14\n" +
 	"\x05lanes\x18\x05 \x01(\rR\x05lanes\x12\x14\n" +
-	"\x05flush\x18\x06 \x01(\bR\x05flush\"\x9a\x03\n" +
+	"\x05flush\x18\x06 \x01(\bR\x05flush\"\xcd\x03\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +
@@ -1688,7 +1772,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\arelayed\x18\x06 \x01(\bR\arelayed\x12-\n" +
 	"\x06advice\x18\x14 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x121\n" +
 	"\awaiting\x18\x15 \x01(\v2\x17.swarmweave.v1.PositionR\awaiting\x12\"\n" +
-	"\fcoordinators\x18\a \x03(\tR\fcoordinators\"\x87\x02\n" +
+	"\fcoordinators\x18\a \x03(\tR\fcoordinators\x12\x18\n" +
+	"\arevoked\x18( \x03(\x06R\arevoked\x12\x17\n" +
+	"\aseen_as\x18) \x01(\tR\x06seenAs\"\x87\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\bdeclared\x18\x01 \x01(\x02H\x00R\bdeclared\x88\x01\x01\x12\x19\n" +
 	"\bup_limit\x18\x02 \x01(\x02R\aupLimit\x12\x1d\n" +
@@ -1764,12 +1850,13 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\flandmarks_us\x18\f \x03(\v2&.swarmweave.v1.Report.LandmarksUsEntryR\vlandmarksUs\x1a>\n" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\x95\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xd7\x02\n" +
 	"\vCoordinator\x12?\n" +
 	"\x05Enrol\x12\x1b.swarmweave.v1.EnrolRequest\x1a\x19.swarmweave.v1.EnrolReply\x12H\n" +
 	"\bDialBack\x12\x1e.swarmweave.v1.DialBackRequest\x1a\x1c.swarmweave.v1.DialBackReply\x129\n" +
 	"\x06Attend\x12\x15.swarmweave.v1.Report\x1a\x14.swarmweave.v1.Order(\x010\x01\x12@\n" +
-	"\aOutcome\x12\x1d.swarmweave.v1.OutcomeRequest\x1a\x16.swarmweave.v1.ReceiptB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\aOutcome\x12\x1d.swarmweave.v1.OutcomeRequest\x1a\x16.swarmweave.v1.Receipt\x12@\n" +
+	"\x06Revoke\x12\x1c.swarmweave.v1.RevokeRequest\x1a\x18.swarmweave.v1.VolunteerB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_control_proto_rawDescOnce sync.Once
@@ -1783,73 +1870,77 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_control_proto_rawDescData
 }
 
-var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*EnrolRequest)(nil),      // 0: swarmweave.v1.EnrolRequest
 	(*EnrolReply)(nil),        // 1: swarmweave.v1.EnrolReply
 	(*DialBackRequest)(nil),   // 2: swarmweave.v1.DialBackRequest
 	(*DialBackReply)(nil),     // 3: swarmweave.v1.DialBackReply
 	(*OutcomeRequest)(nil),    // 4: swarmweave.v1.OutcomeRequest
-	(*Seat)(nil),              // 5: swarmweave.v1.Seat
-	(*Schedule)(nil),          // 6: swarmweave.v1.Schedule
-	(*Estimate)(nil),          // 7: swarmweave.v1.Estimate
-	(*Pace)(nil),              // 8: swarmweave.v1.Pace
-	(*Order)(nil),             // 9: swarmweave.v1.Order
-	(*Hello)(nil),             // 10: swarmweave.v1.Hello
-	(*Progress)(nil),          // 11: swarmweave.v1.Progress
-	(*Traffic)(nil),           // 12: swarmweave.v1.Traffic
-	(*HandIn)(nil),            // 13: swarmweave.v1.HandIn
-	(*Miss)(nil),              // 14: swarmweave.v1.Miss
-	(*Report)(nil),            // 15: swarmweave.v1.Report
-	(*Pace_Flow)(nil),         // 16: swarmweave.v1.Pace.Flow
-	(*Progress_Flow)(nil),     // 17: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil), // 18: swarmweave.v1.Traffic.Neighbour
-	nil,                       // 19: swarmweave.v1.Report.LandmarksUsEntry
-	(*Drop)(nil),              // 20: swarmweave.v1.Drop
-	(Codec)(0),                // 21: swarmweave.v1.Codec
-	(*Slice)(nil),             // 22: swarmweave.v1.Slice
-	(*Receipt)(nil),           // 23: swarmweave.v1.Receipt
-	(*Course)(nil),            // 24: swarmweave.v1.Course
-	(*Advice)(nil),            // 25: swarmweave.v1.Advice
-	(*Position)(nil),          // 26: swarmweave.v1.Position
-	(*Shift)(nil),             // 27: swarmweave.v1.Shift
-	(*Standing)(nil),          // 28: swarmweave.v1.Standing
+	(*RevokeRequest)(nil),     // 5: swarmweave.v1.RevokeRequest
+	(*Seat)(nil),              // 6: swarmweave.v1.Seat
+	(*Schedule)(nil),          // 7: swarmweave.v1.Schedule
+	(*Estimate)(nil),          // 8: swarmweave.v1.Estimate
+	(*Pace)(nil),              // 9: swarmweave.v1.Pace
+	(*Order)(nil),             // 10: swarmweave.v1.Order
+	(*Hello)(nil),             // 11: swarmweave.v1.Hello
+	(*Progress)(nil),          // 12: swarmweave.v1.Progress
+	(*Traffic)(nil),           // 13: swarmweave.v1.Traffic
+	(*HandIn)(nil),            // 14: swarmweave.v1.HandIn
+	(*Miss)(nil),              // 15: swarmweave.v1.Miss
+	(*Report)(nil),            // 16: swarmweave.v1.Report
+	(*Pace_Flow)(nil),         // 17: swarmweave.v1.Pace.Flow
+	(*Progress_Flow)(nil),     // 18: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil), // 19: swarmweave.v1.Traffic.Neighbour
+	nil,                       // 20: swarmweave.v1.Report.LandmarksUsEntry
+	(*Drop)(nil),              // 21: swarmweave.v1.Drop
+	(Codec)(0),                // 22: swarmweave.v1.Codec
+	(*Slice)(nil),             // 23: swarmweave.v1.Slice
+	(*Receipt)(nil),           // 24: swarmweave.v1.Receipt
+	(*Course)(nil),            // 25: swarmweave.v1.Course
+	(*Advice)(nil),            // 26: swarmweave.v1.Advice
+	(*Position)(nil),          // 27: swarmweave.v1.Position
+	(*Shift)(nil),             // 28: swarmweave.v1.Shift
+	(*Standing)(nil),          // 29: swarmweave.v1.Standing
+	(*Volunteer)(nil),         // 30: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	20, // 0: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	21, // 1: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
-	5,  // 2: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	22, // 3: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	16, // 4: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	7,  // 5: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	23, // 6: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	6,  // 7: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	24, // 8: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	8,  // 9: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	25, // 10: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	26, // 11: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	7,  // 12: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	6,  // 13: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	17, // 14: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	18, // 15: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	10, // 16: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	13, // 17: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	14, // 18: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	11, // 19: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	27, // 20: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	12, // 21: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	28, // 22: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	19, // 23: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	21, // 0: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	22, // 1: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
+	6,  // 2: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
+	23, // 3: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	17, // 4: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	8,  // 5: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	24, // 6: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	7,  // 7: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	25, // 8: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	9,  // 9: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	26, // 10: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	27, // 11: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 12: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 13: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	18, // 14: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	19, // 15: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	11, // 16: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	14, // 17: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	15, // 18: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	12, // 19: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	28, // 20: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	13, // 21: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	29, // 22: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	20, // 23: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
 	0,  // 24: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
 	2,  // 25: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	15, // 26: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	16, // 26: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
 	4,  // 27: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	1,  // 28: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 29: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	9,  // 30: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	23, // 31: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	28, // [28:32] is the sub-list for method output_type
-	24, // [24:28] is the sub-list for method input_type
+	5,  // 28: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 29: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 30: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	10, // 31: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	24, // 32: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	30, // 33: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	29, // [29:34] is the sub-list for method output_type
+	24, // [24:29] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -1863,15 +1954,15 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_pipeline_proto_init()
 	file_swarmweave_v1_state_proto_init()
-	file_swarmweave_v1_control_proto_msgTypes[10].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[18].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_control_proto_rawDesc), len(file_swarmweave_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Coordinator_DialBack_FullMethodName = "/swarmweave.v1.Coordinator/DialBack"
 	Coordinator_Attend_FullMethodName   = "/swarmweave.v1.Coordinator/Attend"
 	Coordinator_Outcome_FullMethodName  = "/swarmweave.v1.Coordinator/Outcome"
+	Coordinator_Revoke_FullMethodName   = "/swarmweave.v1.Coordinator/Revoke"
 )
 
 // CoordinatorClient is the client API for Coordinator service.
@@ -40,6 +41,8 @@ type CoordinatorClient interface {
 	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Order], error)
 	// Outcome reads the receipt of the caller's stage for a decided step.
 	Outcome(ctx context.Context, in *OutcomeRequest, opts ...grpc.CallOption) (*Receipt, error)
+	// Revoke puts a peer out of the run for good. It needs the run's key.
+	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*Volunteer, error)
 }
 
 type coordinatorClient struct {
@@ -93,6 +96,16 @@ func (c *coordinatorClient) Outcome(ctx context.Context, in *OutcomeRequest, opt
 	return out, nil
 }
 
+func (c *coordinatorClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*Volunteer, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Volunteer)
+	err := c.cc.Invoke(ctx, Coordinator_Revoke_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CoordinatorServer is the server API for Coordinator service.
 // All implementations must embed UnimplementedCoordinatorServer
 // for forward compatibility.
@@ -105,6 +118,8 @@ type CoordinatorServer interface {
 	Attend(grpc.BidiStreamingServer[Report, Order]) error
 	// Outcome reads the receipt of the caller's stage for a decided step.
 	Outcome(context.Context, *OutcomeRequest) (*Receipt, error)
+	// Revoke puts a peer out of the run for good. It needs the run's key.
+	Revoke(context.Context, *RevokeRequest) (*Volunteer, error)
 	mustEmbedUnimplementedCoordinatorServer()
 }
 
@@ -126,6 +141,9 @@ func (UnimplementedCoordinatorServer) Attend(grpc.BidiStreamingServer[Report, Or
 }
 func (UnimplementedCoordinatorServer) Outcome(context.Context, *OutcomeRequest) (*Receipt, error) {
 	return nil, status.Error(codes.Unimplemented, "method Outcome not implemented")
+}
+func (UnimplementedCoordinatorServer) Revoke(context.Context, *RevokeRequest) (*Volunteer, error) {
+	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
 }
 func (UnimplementedCoordinatorServer) mustEmbedUnimplementedCoordinatorServer() {}
 func (UnimplementedCoordinatorServer) testEmbeddedByValue()                     {}
@@ -209,6 +227,24 @@ func _Coordinator_Outcome_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).Revoke(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_Revoke_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).Revoke(ctx, req.(*RevokeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Coordinator_ServiceDesc is the grpc.ServiceDesc for Coordinator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -227,6 +263,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Outcome",
 			Handler:    _Coordinator_Outcome_Handler,
+		},
+		{
+			MethodName: "Revoke",
+			Handler:    _Coordinator_Revoke_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -85,6 +85,7 @@ const (
 	Drop_REASON_BAD_INPUT   Drop_Reason = 6
 	Drop_REASON_CATCHING_UP Drop_Reason = 10
 	Drop_REASON_DISK_FULL   Drop_Reason = 11
+	Drop_REASON_REVOKED     Drop_Reason = 40
 )
 
 // Enum value maps for Drop_Reason.
@@ -99,6 +100,7 @@ var (
 		6:  "REASON_BAD_INPUT",
 		10: "REASON_CATCHING_UP",
 		11: "REASON_DISK_FULL",
+		40: "REASON_REVOKED",
 	}
 	Drop_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -110,6 +112,7 @@ var (
 		"REASON_BAD_INPUT":   6,
 		"REASON_CATCHING_UP": 10,
 		"REASON_DISK_FULL":   11,
+		"REASON_REVOKED":     40,
 	}
 )
 
@@ -263,10 +266,12 @@ func (x *Settings) GetCodec() Codec {
 
 // A Volunteer is one line of the roster.
 type Volunteer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	PublicKey []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Names the invite with which it enrolled.
+	Ticket        uint64 `protobuf:"fixed64,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +325,13 @@ func (x *Volunteer) GetPublicKey() []byte {
 		return x.PublicKey
 	}
 	return nil
+}
+
+func (x *Volunteer) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
 }
 
 // A Plan places peers. It is in force from its first step until a newer plan's.
@@ -880,12 +892,13 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"deadlineMs\x12!\n" +
 	"\fequal_slices\x18\a \x01(\bR\vequalSlices\x12\"\n" +
 	"\fcoordinators\x18( \x01(\rR\fcoordinators\x12*\n" +
-	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\"N\n" +
+	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\"f\n" +
 	"\tVolunteer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x03 \x01(\fR\tpublicKey\"\xcd\x01\n" +
+	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
+	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\xcd\x01\n" +
 	"\x04Plan\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -899,12 +912,12 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\rR\x02to\"\xc1\x02\n" +
+	"\x02to\x18\x04 \x01(\rR\x02to\"\xd5\x02\n" +
 	"\x04Drop\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x1a.swarmweave.v1.Drop.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xc8\x01\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xdc\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_SILENT\x10\x01\x12\x0f\n" +
@@ -915,7 +928,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x10REASON_BAD_INPUT\x10\x06\x12\x16\n" +
 	"\x12REASON_CATCHING_UP\x10\n" +
 	"\x12\x14\n" +
-	"\x10REASON_DISK_FULL\x10\v\"\x9e\x05\n" +
+	"\x10REASON_DISK_FULL\x10\v\x12\x12\n" +
+	"\x0eREASON_REVOKED\x10(\"\x9e\x05\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +

@@ -84,7 +84,7 @@ func ask(ctx context.Context, address string, credentials *identity.Credentials,
 	defer conn.Close()
 	reply, err := pb.NewCoordinatorClient(conn).Enrol(ctx, &pb.EnrolRequest{Ticket: config.Invite.Ticket, Name: config.Name})
 	switch s := status.Convert(err); {
-	case s.Code() == codes.PermissionDenied || s.Code() == codes.InvalidArgument || s.Code() == codes.FailedPrecondition:
+	case s.Code() == codes.PermissionDenied || s.Code() == codes.InvalidArgument || s.Code() == codes.FailedPrecondition || s.Code() == codes.Unimplemented:
 		return nil, refusal{fmt.Errorf("the coordinator at %s refuses: %s", address, s.Message())}
 	case strings.Contains(s.Message(), identity.ErrWrongParty.Error()): // gRPC keeps only the text of a failed handshake
 		return nil, refusal{fmt.Errorf("the machine at %s is not a coordinator of the invite's run: ask the organiser for a new invite", address)}

@@ -52,7 +52,7 @@ type Peer struct {
 	lines       *control.Lines
 	running     sync.WaitGroup
 
-	pumpBell, reportBell chan struct{}
+	pumpBell, reportBell, movedBell chan struct{}
 
 	mu      sync.Mutex
 	member  *member.Member
@@ -106,7 +106,8 @@ func newPeer(config Config, credentials *identity.Credentials, results *shelf.Sh
 	p := &Peer{
 		config: config, log: config.Log, credentials: credentials, port: port,
 		life: rand.Uint64() | 1, shelf: results,
-		pumpBell: make(chan struct{}, 1), reportBell: make(chan struct{}, 1), changed: make(chan struct{}),
+		pumpBell: make(chan struct{}, 1), reportBell: make(chan struct{}, 1), movedBell: make(chan struct{}, 1),
+		changed:   make(chan struct{}),
 		addresses: map[uint64]string{}, fetching: map[uint64]time.Time{}, flushedIn: map[uint64]uint64{}, inputs: map[uint64]*os.File{},
 	}
 	p.member = member.New(credentials.ID, vector.ChunkValues, storage{results, config.MemoryBytes})
@@ -123,12 +124,13 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*shel
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	p.mesh = link.New(work, p.credentials, p)
-	p.lines = control.NewLines(work, &p.running, p.credentials, p.config.Invite.Coordinators, p.obey)
+	p.lines = control.NewLines(work, &p.running, p.credentials, p.knownCoordinators(), p.obey)
 	p.running.Go(func() { p.mesh.Serve(listener) })
 	p.running.Go(func() { p.restore(work, kept) })
 	p.running.Go(func() { p.pump(work) })
 	p.running.Go(func() { p.tickStation(work) })
 	p.running.Go(func() { p.report(work) })
+	p.running.Go(func() { p.heedNews(work) })
 	p.running.Go(func() { p.learnAddress(work) })
 	p.running.Go(func() { p.serve(work, api) })
 

@@ -56,6 +56,7 @@ type Conductor struct {
 	chunkValues int
 
 	volunteers map[uint64]*volunteer
+	revoked    map[uint64]bool
 	stages     []*stage
 	plans      []*pb.Plan
 	indexed    *pb.Plan // the plan that stageByID was made from
@@ -81,7 +82,7 @@ func New(now time.Time, config Config) *Conductor {
 		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: config.Plans, chunkValues: config.ChunkValues,
 		layout:     round.LayoutOf(config.Settings, config.ChunkValues),
 		deadline:   time.Duration(config.Settings.DeadlineMs) * time.Millisecond,
-		volunteers: map[uint64]*volunteer{}, bornAt: now, tickedAt: now,
+		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now,
 	}
 	for index := range int(config.Settings.Stages) {
 		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}, ports: map[int]*port{}, portLagged: map[[2]int]int{}, paths: map[pair]*path{}}
@@ -116,6 +117,9 @@ func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 
 // Hear takes a report from the peer whose certificate has this ID and name.
 func (c *Conductor) Hear(now time.Time, id uint64, name string, report *pb.Report) {
+	if c.revoked[id] {
+		return
+	}
 	c.wake(now)
 	v := c.volunteer(now, id)
 	v.name = name
@@ -131,6 +135,14 @@ func (c *Conductor) Hear(now time.Time, id uint64, name string, report *pb.Repor
 		c.order(v, now, &pb.Order{})
 	} else if v.seat != nil {
 		v.seat.stage.hear(now, v.seat)
+	}
+}
+
+// Revoke puts a peer out at the next tick. Unlike that of one that has died, its contribution no longer counts.
+func (c *Conductor) Revoke(id uint64) {
+	c.revoked[id] = true
+	if v := c.volunteers[id]; v != nil {
+		v.revoked = true
 	}
 }
 

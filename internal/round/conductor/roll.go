@@ -50,7 +50,7 @@ func (s *stage) callRoll(now time.Time) {
 			if !s.started() && why.Reason != seat.drop.Reason {
 				seat.drop = why
 			}
-		case why.Reason == pb.Drop_REASON_BAD_INPUT || !seat.Known() || (seat.owing && seat.Weight > 0 && !s.hasBequeathed(seat)):
+		case seat.revoked || why.Reason == pb.Drop_REASON_BAD_INPUT || !seat.Known() || (seat.owing && seat.Weight > 0 && !s.hasBequeathed(seat)):
 			s.dropSeat(now, seat, why)
 		default:
 			seat.gone = why

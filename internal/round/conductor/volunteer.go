@@ -57,14 +57,15 @@ type volunteer struct {
 	patient    bool          // it is one of many that the conductor has lost
 	weightless bool          // its last weight was 0
 	absent     bool          // it let a deadline pass, and has not handed in on time since
-	benched    bool          // its link cannot meet the deadline
+	revoked    bool
+	benched    bool // its link cannot meet the deadline
 }
 
 func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {
 	v := c.volunteers[id]
 	if v == nil {
 		// After a takeover, peers need a moment to find the new conductor.
-		v = &volunteer{id: id, excusedAt: now.Add(quietAfter), reportedAt: now, site: -1, roundTrip: map[uint64]time.Duration{}}
+		v = &volunteer{id: id, revoked: c.revoked[id], excusedAt: now.Add(quietAfter), reportedAt: now, site: -1, roundTrip: map[uint64]time.Duration{}}
 		v.up, v.down = throughput.Guess(firstGuess, 0), throughput.Guess(firstGuess, 0)
 		c.volunteers[id] = v
 	}
@@ -150,6 +151,8 @@ func (v *volunteer) isUnheard(now time.Time) bool {
 func (v *volunteer) silence(now time.Time) *pb.Drop {
 	reported := latest(v.reportedAt, v.excusedAt)
 	switch {
+	case v.revoked:
+		return v.dropped(pb.Drop_REASON_REVOKED, "the organiser revoked it")
 	case v.last.GetLeaving():
 		return v.dropped(pb.Drop_REASON_LEFT, "it left")
 	case now.Sub(latest(reported, v.overheardAt, v.sparedAt)) > silentAfter:

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+type revokeCommand struct {
+	Peer         string `arg:"" help:"The peer's ID, or its name if no other has it."`
+	Dir          string `required:"" type:"path" help:"A coordinator's folder, which holds the run's key."`
+	AndItsInvite bool   `help:"Also enrol nobody else with the invite that this peer used. Those who already have stay."`
+}
+
+func (c *revokeCommand) Run(ctx context.Context) error {
+	token, err := ledger.ReadToken(c.Dir)
+	if err != nil {
+		return err
+	}
+	revoked, err := coordinator.Revoke(ctx, token, &pb.RevokeRequest{Peer: c.Peer, AndItsInvite: c.AndItsInvite})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Revoked %s (%s).\n", revoked.Name, identity.FormatID(revoked.Id))
+	if !c.AndItsInvite {
+		fmt.Fprintln(os.Stderr, "While its invite is good, its owner can join with a new key. To stop that, repeat this with --and-its-invite.")
+	}
+	return nil
+}

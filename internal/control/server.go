@@ -1,0 +1,207 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/lobby"
+	"github.com/commonweal/swarmweave/internal/wire"
+)
+
+const (
+	// A stranger has come to enrol, and has no reason to stay or to say much.
+	mostStrangers     = 2048
+	strangerStays     = 15 * time.Second
+	mostStrangerBytes = 16 << 10
+
+	// What one key may take of a coordinator. An honest peer takes a small part of each.
+	mostConnections = 4
+	mostCalls       = 32
+	callsPerS       = 100
+	reportBytesPerS = 2 * windowBytes
+	// A report counts as at least this large, for the work that any report makes.
+	leastReportBytes = 2 << 10
+	mostHeaderBytes  = 8 << 10
+)
+
+// NewServer returns the other end of Dial. It bounds what anyone but a coordinator can take of it.
+func NewServer(own *identity.Credentials) *grpc.Server {
+	return grpc.NewServer(
+		grpc.Creds(&porter{
+			TransportCredentials: credentials.NewTLS(own.AcceptAnyone()),
+			own:                  own, lobby: lobby.New(mostStrangers), callers: map[identity.ID]*Caller{},
+		}),
+		grpc.InTapHandle(countCall), grpc.MaxHeaderListSize(mostHeaderBytes),
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
+			if err := screen(ctx); err != nil {
+				return nil, err
+			}
+			return serve(ctx, request)
+		}),
+		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, serve grpc.StreamHandler) error {
+			if err := screen(stream.Context()); err != nil {
+				return err
+			}
+			return serve(server, stream)
+		}),
+		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(bufferBytes),
+		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
+		grpc.MaxRecvMsgSize(windowBytes), grpc.ConnectionTimeout(10*time.Second),
+	)
+}
+
+// A Caller is one key, through all its connections to this coordinator.
+type Caller struct {
+	identity.Party
+	conns                []net.Conn // guarded by the porter's lock
+	calls                atomic.Int32
+	callRate, reportRate *rate.Limiter
+}
+
+// A pass is what gRPC keeps of a connection for us.
+type pass struct {
+	*Caller
+	conn net.Conn
+}
+
+func (pass) AuthType() string { return "tls" }
+
+// CallerOf says who makes a call on a server from NewServer, and from where.
+func CallerOf(ctx context.Context) (*Caller, net.Addr) {
+	from, _ := peer.FromContext(ctx)
+	return from.AuthInfo.(pass).Caller, from.Addr
+}
+
+// Throttle waits until the caller has a right to have sent this report.
+func (c *Caller) Throttle(ctx context.Context, report proto.Message) error {
+	if c.Role == identity.Coordinator {
+		return nil // it relays for many, and has throttled each
+	}
+	return c.reportRate.WaitN(ctx, min(max(leastReportBytes, proto.Size(report)), reportBytesPerS))
+}
+
+// countCall runs before a request is read. It hangs up rather than refuse, as gRPC never frees a call refused here.
+func countCall(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	from, _ := peer.FromContext(ctx)
+	if p := from.AuthInfo.(pass); p.Role != identity.Coordinator {
+		if p.calls.Add(1) > mostCalls {
+			p.conn.Close()
+		}
+		context.AfterFunc(ctx, func() { p.calls.Add(-1) })
+	}
+	return ctx, nil
+}
+
+func screen(ctx context.Context) error {
+	if c, _ := CallerOf(ctx); c.Role != identity.Coordinator {
+		if err := c.callRate.Wait(ctx); err != nil {
+			return status.Error(codes.ResourceExhausted, "this key makes too many calls: wait a moment")
+		}
+	}
+	return checkVersions(wire.Spoken, wire.ParseVersions(strings.Join(metadata.ValueFromIncomingContext(ctx, "user-agent"), "")))
+}
+
+// checkVersions turns an old caller away for good. A new one may wait: the coordinators may be in mid-upgrade.
+func checkVersions(own, caller wire.Versions) error {
+	switch {
+	case own.Meets(caller):
+		return nil
+	case caller.Newest < own.Oldest:
+		return status.Errorf(codes.FailedPrecondition, "this swarmweave is too old for the run: it speaks protocol %d, and the "+
+			"run needs %d or later. Upgrade it, and start it again with the same --dir", caller.Newest, own.Oldest)
+	}
+	return status.Errorf(codes.Unimplemented, "this swarmweave is too new for the coordinator: it needs protocol %d, and that "+
+		"speaks %d. Ask the organiser to upgrade, or use the run's release", caller.Oldest, own.Newest)
+}
+
+// A porter does the server's handshakes, and keeps count of who is in.
+type porter struct {
+	credentials.TransportCredentials
+	own   *identity.Credentials
+	lobby *lobby.Lobby
+
+	mu      sync.Mutex
+	callers map[identity.ID]*Caller
+}
+
+func (p *porter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if !p.lobby.Enter(time.Now(), raw) {
+		return nil, nil, errors.New("too many strangers")
+	}
+	conn, info, err := p.TransportCredentials.ServerHandshake(raw)
+	var who identity.Party
+	if err == nil {
+		who, err = p.own.Who(info.(credentials.TLSInfo).State)
+	}
+	if err != nil {
+		p.lobby.Leave(raw)
+		return nil, nil, err
+	}
+	if who.Role == identity.Stranger {
+		time.AfterFunc(strangerStays, func() { raw.Close() })
+		return visit{conn, io.LimitReader(conn, mostStrangerBytes), func() { p.lobby.Leave(raw) }}, pass{newCaller(who), raw}, nil
+	}
+	p.lobby.Leave(raw)
+	return visit{conn, conn, func() { p.release(who.ID, raw) }}, pass{p.admit(who, raw), raw}, nil
+}
+
+func newCaller(who identity.Party) *Caller {
+	return &Caller{Party: who, callRate: rate.NewLimiter(callsPerS, callsPerS), reportRate: rate.NewLimiter(reportBytesPerS, reportBytesPerS)}
+}
+
+// admit makes room by closing the key's oldest connection, which after a sleep or a change of address is dead.
+func (p *porter) admit(who identity.Party, conn net.Conn) *Caller {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.callers[who.ID] == nil {
+		p.callers[who.ID] = newCaller(who)
+	}
+	c := p.callers[who.ID]
+	if c.conns = append(c.conns, conn); len(c.conns) > mostConnections {
+		c.conns[0].Close()
+		c.conns = c.conns[1:]
+	}
+	return c
+}
+
+func (p *porter) release(id identity.ID, conn net.Conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c := p.callers[id]; c != nil {
+		if c.conns = slices.DeleteFunc(c.conns, func(other net.Conn) bool { return other == conn }); len(c.conns) == 0 {
+			delete(p.callers, id)
+		}
+	}
+}
+
+// A visit is a connection that tells when it ends.
+type visit struct {
+	net.Conn
+	reader io.Reader
+	ended  func()
+}
+
+func (v visit) Read(b []byte) (int, error) { return v.reader.Read(b) }
+
+func (v visit) Close() error {
+	defer v.ended()
+	return v.Conn.Close()
+}

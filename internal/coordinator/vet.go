@@ -1,0 +1,34 @@
+package coordinator
+
+import (
+	"crypto/hmac"
+	"net/netip"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// vet strikes from a report what the conductor would pass on to other peers unchecked. A peer's address goes into
+// every schedule. A schedule that it shows a new conductor says who is dropped, and what others have handed in.
+func (c *Coordinator) vet(report *pb.Report) {
+	const longestAddress = 64 // An IPv6 address may name an interface, at any length.
+	if _, err := netip.ParseAddrPort(report.Address); err != nil || len(report.Address) > longestAddress {
+		report.Address = ""
+	}
+	if schedule := report.Hello.GetSchedule(); schedule != nil {
+		shown := schedule.Seal
+		schedule.Seal = nil
+		if c.seal(schedule); !hmac.Equal(shown, schedule.Seal) {
+			report.Hello.Schedule = nil
+		}
+	}
+}
+
+// seal marks a schedule, unless it has a mark.
+func (c *Coordinator) seal(schedule *pb.Schedule) {
+	if schedule != nil && schedule.Seal == nil {
+		encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(schedule) // what fails here cannot be sent either
+		schedule.Seal = c.authority.Seal(encoded)
+	}
+}

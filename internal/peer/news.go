@@ -1,0 +1,48 @@
+package peer
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/commonweal/swarmweave/internal/atomicfile"
+	"github.com/commonweal/swarmweave/internal/control"
+)
+
+// coordinatorsFile lets a restarted peer find the run when the coordinators of its invite are down, or replaced.
+const coordinatorsFile = "coordinators.txt"
+
+func (p *Peer) knownCoordinators() []string {
+	saved, _ := os.ReadFile(filepath.Join(p.config.Dir, coordinatorsFile)) // the invite is enough to start with
+	return slices.Concat(p.config.Invite.Coordinators, strings.Fields(string(saved)))
+}
+
+// heedNews acts on what the coordinators say besides their orders.
+func (p *Peer) heedNews(ctx context.Context) {
+	for known := (control.News{Coordinators: p.config.Invite.Coordinators}); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.lines.Told:
+		}
+		news := p.lines.News()
+		for _, id := range news.Revoked {
+			p.mesh.Bar(id)
+		}
+		if news.Moves != known.Moves {
+			ring(p.movedBell)
+		}
+		if news.Mismatch != known.Mismatch {
+			p.log.Warn("a coordinator cannot serve this peer", "why", news.Mismatch)
+		}
+		if len(news.Coordinators) > 0 && !slices.Equal(news.Coordinators, known.Coordinators) {
+			list := strings.NewReader(strings.Join(news.Coordinators, "\n"))
+			if err := atomicfile.Write(filepath.Join(p.config.Dir, coordinatorsFile), list); err != nil {
+				p.log.Warn("cannot note the coordinators, so a restart will need one of the invite's; free some space", "error", err)
+			}
+		}
+		known = news
+	}
+}

@@ -1,0 +1,37 @@
+package wire
+
+import "fmt"
+
+// Versions are those of the wire protocol that a program speaks: frames, reports, orders and the ledger's calls.
+//
+// Adding a protobuf field that may be ignored needs no new version. Anything else raises Newest. Oldest follows a
+// release later, so that a run can be upgraded one machine at a time.
+type Versions struct{ Oldest, Newest int }
+
+// Spoken are the versions of this program.
+var Spoken = Versions{Oldest: 1, Newest: 1}
+
+const versionsFormat = "swarmweave/%d-%d"
+
+func (v Versions) String() string { return fmt.Sprintf(versionsFormat, v.Oldest, v.Newest) }
+
+// ParseVersions reads the start of text as String wrote it. Anything else is version 0, from before there were any.
+func ParseVersions(text string) (v Versions) {
+	if _, err := fmt.Sscanf(text, versionsFormat, &v.Oldest, &v.Newest); err != nil {
+		return Versions{}
+	}
+	return v
+}
+
+// Meets reports whether the two have a version in common.
+func (v Versions) Meets(other Versions) bool {
+	return max(v.Oldest, other.Oldest) <= min(v.Newest, other.Newest)
+}
+
+// Protocols names the versions for a TLS handshake, which then agrees on the newest that both ends speak.
+func (v Versions) Protocols() (names []string) {
+	for version := v.Newest; version >= v.Oldest; version-- {
+		names = append(names, fmt.Sprint("swarmweave/", version))
+	}
+	return names
+}
