@@ -3,21 +3,24 @@ package control_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/wire"
 )
 
 func TestASlowStreamGetsWhatWaitedAsOneMessage(t *testing.T) {
@@ -52,32 +55,101 @@ func TestDrainEndsWithItsStreamOrItsContext(t *testing.T) {
 	}
 }
 
-func TestCallsReachOnlyTheRunsCoordinatorAndAreBounded(t *testing.T) {
-	run := identity.NewAuthority()
-	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	server := control.NewServer(testkit.Must(run.NewCoordinator()))
-	pb.RegisterCoordinatorServer(server, pb.UnimplementedCoordinatorServer{})
-	go func() { _ = server.Serve(control.Tuned{Listener: listener}) }()
-	defer server.Stop()
+// A desk is a server whose Attend only waits, and which has no other call.
+type desk struct {
+	pb.UnimplementedCoordinatorServer
+	t       *testing.T
+	run     *identity.Authority
+	address string
+}
 
-	enrol := func(pin identity.Pin, ticketBytes int) error {
-		var shown atomic.Bool
-		config := testkit.Must(identity.NewStranger(pin)).DialCoordinator()
-		conn := testkit.Must(control.Dial(listener.Addr().String(), config, func(net.Conn, time.Duration) { shown.Store(true) }))
-		defer conn.Close()
-		_, err := pb.NewCoordinatorClient(conn).Enrol(t.Context(), &pb.EnrolRequest{Ticket: make([]byte, ticketBytes)})
-		if !shown.Load() {
-			t.Error("the connection was not shown")
-		}
+func newDesk(t *testing.T) *desk {
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	d := &desk{t: t, run: identity.NewAuthority(), address: listener.Addr().String()}
+	server := control.NewServer(testkit.Must(d.run.NewCoordinator()))
+	pb.RegisterCoordinatorServer(server, d)
+	go func() { _ = server.Serve(control.Tuned{Listener: listener}) }()
+	t.Cleanup(server.Stop)
+	return d
+}
+
+func (*desk) Attend(stream pb.Coordinator_AttendServer) error {
+	err := stream.Send(&pb.Order{})
+	<-stream.Context().Done()
+	return err
+}
+
+func (d *desk) dial(as *identity.Credentials) pb.CoordinatorClient {
+	conn := testkit.Must(control.Dial(d.address, as.DialCoordinator(), func(net.Conn, time.Duration) {}))
+	d.t.Cleanup(func() { conn.Close() })
+	return pb.NewCoordinatorClient(conn)
+}
+
+func (d *desk) attend(client pb.CoordinatorClient) (stream pb.Coordinator_AttendClient, err error) {
+	if stream, err = client.Attend(d.t.Context()); err == nil {
+		_, err = stream.Recv()
+	}
+	return stream, err
+}
+
+func TestCallsReachOnlyTheRunsCoordinatorAndAreBounded(t *testing.T) {
+	d := newDesk(t)
+	enrol := func(as *identity.Credentials, ticketBytes int) error {
+		_, err := d.dial(as).Enrol(t.Context(), &pb.EnrolRequest{Ticket: make([]byte, ticketBytes)})
 		return err
 	}
-	if err := enrol(run.Pin(), 100); status.Code(err) != codes.Unimplemented {
+	stranger := testkit.Must(identity.NewStranger(d.run.Pin()))
+	if err := enrol(stranger, 100); status.Code(err) != codes.Unimplemented {
 		t.Errorf("a sound call gave %v", err)
 	}
-	if err := enrol(run.Pin(), 2<<20); status.Code(err) != codes.ResourceExhausted {
+	if err := enrol(stranger, 100<<10); status.Code(err) != codes.Unavailable {
+		t.Errorf("a stranger that talks on and on got %v", err)
+	}
+	if err := enrol(testkit.Must(d.run.NewPeer("ada")), 2<<20); status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("an oversized call gave %v", err)
 	}
-	if err := enrol(identity.NewAuthority().Pin(), 100); !strings.Contains(status.Convert(err).Message(), identity.ErrWrongParty.Error()) {
+	misled := testkit.Must(identity.NewStranger(identity.NewAuthority().Pin()))
+	if err := enrol(misled, 100); !strings.Contains(status.Convert(err).Message(), identity.ErrWrongParty.Error()) {
 		t.Errorf("a call meant for another run gave %v", err)
+	}
+}
+
+func TestOneKeyGetsFewConnectionsAndCalls(t *testing.T) {
+	d := newDesk(t)
+	ada := testkit.Must(d.run.NewPeer("ada"))
+	oldest := testkit.Must(d.attend(d.dial(ada)))
+	for range 4 {
+		testkit.Must(d.attend(d.dial(ada)))
+	}
+	if _, err := oldest.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("the oldest of five connections got %v", err)
+	}
+
+	greedy, calls := d.dial(testkit.Must(d.run.NewPeer("ben"))), 0
+	for ; calls < 100; calls++ {
+		if _, err := d.attend(greedy); err != nil {
+			break
+		}
+	}
+	if calls != 32 {
+		t.Errorf("it made %d calls at once", calls)
+	}
+}
+
+func TestACallerOfAnotherVersionIsToldSo(t *testing.T) {
+	d := newDesk(t)
+	secure := grpc.WithTransportCredentials(credentials.NewTLS(testkit.Must(d.run.NewPeer("ada")).DialCoordinator()))
+	own := wire.Spoken
+	for agent, want := range map[string]string{
+		"from before versions":                                                 "too old for the run",
+		wire.Versions{Newest: own.Oldest - 1}.String():                         "too old for the run",
+		wire.Versions{Oldest: own.Newest, Newest: own.Newest + 1}.String():     "<nil>",
+		wire.Versions{Oldest: own.Newest + 1, Newest: own.Newest + 2}.String(): "too new for the coordinator",
+	} {
+		conn := testkit.Must(grpc.NewClient("passthrough:///"+d.address, secure, grpc.WithUserAgent(agent)))
+		if _, err := d.attend(pb.NewCoordinatorClient(conn)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s got %v, want %q", agent, err, want)
+		}
+		conn.Close()
 	}
 }

@@ -89,7 +89,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		_, wasPlaced := placed[id]
 		stays := v.hello != nil && v.silence(now) == nil
 		if wasPlaced {
-			stays = now.Sub(latest(v.reportedAt, v.excusedAt)) < forgetAfter
+			stays = now.Sub(latest(v.reportedAt, v.excusedAt)) < forgetAfter && !v.revoked
 		}
 		if changed = changed || stays != wasPlaced; stays {
 			present = append(present, v)
