@@ -1,0 +1,91 @@
+package crowd
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/control"
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A crowd is the volunteers of one process.
+type crowd struct {
+	Script
+	invite identity.Invite
+	scenes scenes
+	fail   context.CancelCauseFunc
+
+	mu       sync.Mutex
+	outcomes outcomes
+}
+
+// Join runs every parts-th volunteer of the script, from part on, and returns what they saw. A volunteer has a
+// connection to each coordinator, so the limit on a process's open files says how many parts there must be.
+func Join(ctx context.Context, script Script, invite identity.Invite, part, parts int) (Record, error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	c := &crowd{Script: script, invite: invite, fail: fail, outcomes: outcomes{}}
+	arrival := time.Until(script.Start) / 2 / time.Duration(script.Volunteers)
+	var slots sync.WaitGroup
+	for slot := part; slot < script.Volunteers; slot += parts {
+		slots.Go(func() {
+			sleep(ctx, time.Duration(slot)*arrival)
+			for l := (life{slot: slot}); ctx.Err() == nil && time.Now().Before(script.end()); l.generation++ {
+				c.live(ctx, l)
+			}
+		})
+	}
+	slots.Wait()
+	return Record{Script: &script, Outcomes: c.outcomes.sorted()}, context.Cause(ctx)
+}
+
+func (c *crowd) live(ctx context.Context, l life) {
+	ctx, die := context.WithDeadline(ctx, c.death(l))
+	defer die()
+	for try := l.slot; ctx.Err() == nil; try++ {
+		credentials, err := c.enrol(ctx, l.name(), c.invite.Coordinators[try%len(c.invite.Coordinators)])
+		if err == nil {
+			newVolunteer(c, l, credentials.ID).run(ctx, credentials)
+		} else if code := status.Code(err); code == codes.PermissionDenied || code == codes.FailedPrecondition {
+			c.fail(fmt.Errorf("a volunteer may not enrol: %w", err))
+		}
+		sleep(ctx, time.Second)
+	}
+}
+
+func (c *crowd) enrol(ctx context.Context, name, address string) (*identity.Credentials, error) {
+	stranger, err := identity.NewStranger(c.invite.Pin)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := control.Dial(address, stranger.DialCoordinator(), func(net.Conn, time.Duration) {})
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	reply, err := pb.NewCoordinatorClient(conn).Enrol(ctx, &pb.EnrolRequest{Ticket: c.invite.Ticket, Name: name})
+	if err != nil {
+		return nil, err
+	}
+	return stranger.Enrolled(reply.Certificate)
+}
+
+func (c *crowd) note(o Outcome) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.outcomes.add(o)
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,85 @@
+// Package crowd loads real coordinators with thousands of volunteers that move no vectors.
+//
+// Each volunteer enrols, holds a peer's lines, and reports what a peer would while a round runs to a Script. The
+// script tells every process who dies when and what each hands in, so processes need only clocks that agree.
+package crowd
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/round"
+)
+
+// A Script is what all processes of one crowd must agree on.
+type Script struct {
+	Start      time.Time     `required:"" help:"When round 1 opens, as in 2006-01-02T15:04:05Z. Volunteers join before it."`
+	Volunteers int           `default:"10000" help:"In all processes together."`
+	Rounds     uint64        `default:"30" help:"How many rounds to run."`
+	Every      time.Duration `default:"10s" help:"From one round's opening to the next."`
+	Transfer   time.Duration `default:"4s" help:"How long a round's bytes take to move. A repair takes a quarter of it."`
+	Churn      float64       `default:"1" help:"The percentage of volunteers that die, and are replaced, each minute."`
+}
+
+func (s Script) opening(step uint64) time.Time { return s.Start.Add(time.Duration(step-1) * s.Every) }
+
+func (s Script) end() time.Time { return s.opening(s.Rounds + 1) }
+
+// A life is one volunteer. When it dies, the next generation takes its slot.
+type life struct{ slot, generation int }
+
+const nameFormat = "volunteer-%d.%d"
+
+func (l life) name() string { return fmt.Sprintf(nameFormat, l.slot, l.generation) }
+
+func lifeNamed(name string) (l life, ok bool) {
+	_, err := fmt.Sscanf(name, nameFormat, &l.slot, &l.generation)
+	return l, err == nil
+}
+
+// death is the end of the run for a volunteer that outlives it.
+func (s Script) death(l life) time.Time {
+	random, minutes := rand.New(rand.NewPCG(uint64(l.slot), 0)), 0.0
+	for range l.generation + 1 {
+		minutes += random.ExpFloat64() * 100 / s.Churn
+	}
+	if minutes > s.end().Sub(s.Start).Minutes() {
+		return s.end()
+	}
+	return s.Start.Add(time.Duration(minutes * float64(time.Minute)))
+}
+
+// An access is a volunteer's link, in Mbit/s.
+type access struct {
+	up, down  float32
+	reachable bool
+}
+
+// access draws on the main job's mix of links, each ten times as fast, so that the slowest moves 50 MB in 4 s.
+func (l life) access() access {
+	switch percent := l.slot * 37 % 100; {
+	case percent < 15:
+		return access{100, 1000, false}
+	case percent < 45:
+		return access{200, 2000, false}
+	case percent < 65:
+		return access{500, 5000, true}
+	case percent < 80:
+		return access{1000, 1000, true}
+	case percent < 92:
+		return access{4000, 4000, true}
+	}
+	return access{10000, 10000, true}
+}
+
+// roundTripUs is to a place on a line, along which the volunteers are spread over nine sites.
+func (l life) roundTripUs(place int) uint32 {
+	distance := l.slot%9 - place%9
+	return uint32(5_000 + 30_000*max(distance, -distance))
+}
+
+// contribution stands in for the hash of a gradient.
+func contribution(id, step uint64) round.Contribution {
+	return round.Contribution{HandIn: rand.NewPCG(id, step).Uint64() | 2, Weight: 1}
+}
