@@ -9,6 +9,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/round/conductor"
 )
 
 // An attendee is one peer's stream to this coordinator.
@@ -90,18 +91,28 @@ func (c *Coordinator) Attend(stream pb.Coordinator_AttendServer) error {
 
 // hear gives a report to the conductor, if that is here.
 func (c *Coordinator) hear(a *attendee, report *pb.Report) bool {
-	c.mu.Lock()
-	t := c.term
-	c.mu.Unlock()
+	t := c.conducting.Load()
 	if t != nil {
-		c.drive(t, func(now time.Time) {
+		select {
+		case t.reports <- letter{a, report}:
+		case <-t.ctx.Done():
+		}
+	}
+	return t != nil
+}
+
+func (c *Coordinator) deliver(t *term, letters []letter) {
+	c.drive(t, func(now time.Time) {
+		arrivals := make([]conductor.Arrival, len(letters))
+		for i, l := range letters {
+			a, report := l.from, l.report
 			if r := t.routes[a.id]; c.attendees[a] && (r.life != report.Life || r.number < report.Number) {
 				t.routes[a.id] = route{a, report.Life, report.Number}
 			}
-			t.conductor.Hear(now, a.id, a.name, report)
-		})
-	}
-	return t != nil
+			arrivals[i] = conductor.Arrival{ID: a.id, Name: a.name, Report: report}
+		}
+		t.conductor.Hear(now, arrivals...)
+	})
 }
 
 func (c *Coordinator) dismiss(a *attendee) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/identity"
@@ -24,6 +25,8 @@ type Coordinator struct {
 	log         *slog.Logger
 	running     sync.WaitGroup
 	relay       relay
+	// conducting is term, for those that cannot wait for the lock.
+	conducting atomic.Pointer[term]
 
 	mu        sync.Mutex
 	attendees map[*attendee]bool

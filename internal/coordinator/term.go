@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,8 @@ const (
 	ledgerTimeout = 3 * time.Second
 	// Newcomers that arrive within this of each other share a plan.
 	surveyEvery = 100 * time.Millisecond
+	// Reports wait for the conductor, which takes them all at once. Beyond this many, their streams wait.
+	mostWaiting = 1 << 14
 )
 
 // A term is one epoch of conducting. Its fields are guarded by the coordinator's lock.
@@ -26,6 +29,14 @@ type term struct {
 	ledger    *ledger.Term
 	conductor *conductor.Conductor
 	routes    map[uint64]route
+	reports   chan letter
+	stored    chan *pb.Receipt
+}
+
+// A letter is a report, and the stream on which it came.
+type letter struct {
+	from   *attendee
+	report *pb.Report
 }
 
 // A route is the stream on which a peer's latest report came first, and so the best way back.
@@ -65,13 +76,17 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 	if err != nil {
 		return err
 	}
-	t := &term{ctx: ctx, end: end, ledger: claimed, conductor: conductor.New(time.Now(), config), routes: map[uint64]route{}}
+	t := &term{
+		ctx: ctx, end: end, ledger: claimed, conductor: conductor.New(time.Now(), config), routes: map[uint64]route{},
+		reports: make(chan letter, mostWaiting), stored: make(chan *pb.Receipt, config.Settings.Stages),
+	}
 	c.log.Info("conducting", "epoch", claimed.Epoch())
 	c.mu.Lock()
 	c.term = t
 	for _, id := range c.revoked {
 		t.conductor.Revoke(id)
 	}
+	c.conducting.Store(t)
 	for a := range c.attendees {
 		a.send(&pb.Order{Epoch: claimed.Epoch(), Introduce: true})
 	}
@@ -82,13 +97,36 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 		select {
 		case <-ctx.Done():
 		case <-tick:
+			c.deliver(t, waiting(t.reports)) // so that nobody is judged silent whose report is here
 			c.drive(t, t.conductor.Tick)
+		case first := <-t.reports:
+			c.deliver(t, waiting(t.reports, first))
+		case first := <-t.stored:
+			c.drive(t, func(now time.Time) { t.conductor.Stored(now, waiting(t.stored, first)...) })
 		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.term = nil
+	c.conducting.Store(nil)
 	return context.Cause(ctx)
+}
+
+// waiting adds what a channel holds now. Only the channel's one reader may call it.
+func waiting[T any](channel <-chan T, taken ...T) []T {
+	for range len(channel) {
+		taken = append(taken, <-channel)
+	}
+	return taken
+}
+
+// abreast gives each job a goroutine of its own.
+func abreast(count int, do func(int)) {
+	var jobs sync.WaitGroup
+	for i := range count {
+		jobs.Go(func() { do(i) })
+	}
+	jobs.Wait()
 }
 
 // claim takes a new epoch and only then reads the ledger, so that no older conductor's write can follow.
@@ -96,7 +134,7 @@ func (c *Coordinator) claim(ctx context.Context) (*ledger.Term, conductor.Config
 	ctx, cancel := context.WithTimeout(ctx, 3*ledgerTimeout)
 	defer cancel()
 	settings := c.ledger.Settings()
-	config := conductor.Config{Settings: settings, ChunkValues: vector.ChunkValues, Log: c.log, LastReceipts: make([]*pb.Receipt, settings.Stages)}
+	config := conductor.Config{Settings: settings, ChunkValues: vector.ChunkValues, Log: c.log, Abreast: abreast, LastReceipts: make([]*pb.Receipt, settings.Stages)}
 	claimed, err := c.ledger.Claim(ctx)
 	if err != nil {
 		return nil, config, err
@@ -138,7 +176,7 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 		c.running.Go(func() {
 			began := time.Now()
 			if t.store(func(ctx context.Context) error { return t.ledger.Commit(ctx, receipt) }) {
-				c.drive(t, func(now time.Time) { t.conductor.Stored(now, receipt) })
+				t.stored <- receipt
 				c.log.Info("decided", "stage", receipt.Stage, "step", receipt.Step, "members", len(receipt.Members), "attempt", receipt.Attempt,
 					"elapsed_ms", receipt.ElapsedMs, "stored_in", time.Since(began), "aborted", receipt.Aborted)
 			}

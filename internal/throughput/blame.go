@@ -23,12 +23,7 @@ type Suspect struct {
 // Blame finds the queue in each link. A queue delays every flow through its link, so a link is blamed only
 // for what nearly all of its flows have in common. Each Delay is left with the lag that no link explains.
 func Blame(links []Suspect, delays []Delay) []time.Duration {
-	through := make([][]int, len(links))
-	for i, delay := range delays {
-		for _, link := range delay.Links {
-			through[link] = append(through[link], i)
-		}
-	}
+	through := crossing(len(links), len(delays), func(i int) []int { return delays[i].Links })
 	excused := make([]bool, len(delays))
 	var lags []time.Duration
 	// queue returns what a link's flows have in common, or 0 if that is no queue, and what is typical of them.

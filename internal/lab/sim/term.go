@@ -131,7 +131,7 @@ func (t *term) sendReport(from *peer, report *pb.Report) {
 	t.w.travel(from.held()+from.delay, func() {
 		t.soon(0, func() {
 			t.w.judge.heard(t, from, report)
-			t.conductor.Hear(t.clock(), from.id, from.name, report)
+			t.conductor.Hear(t.clock(), conductor.Arrival{ID: from.id, Name: from.name, Report: report})
 			t.drain()
 		})
 	})

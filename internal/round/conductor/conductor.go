@@ -30,6 +30,9 @@ type Config struct {
 	// LastReceipts has each stage's last receipt, or nil.
 	LastReceipts []*pb.Receipt
 	Log          *slog.Logger
+	// Abreast calls do with every number below count, side by side, and waits for them. If it is nil, the stages
+	// take turns, and the same events always have the same outcome.
+	Abreast func(count int, do func(int))
 }
 
 // A Dispatch is an order for one peer.
@@ -59,17 +62,17 @@ type Conductor struct {
 	revoked    map[uint64]bool
 	stages     []*stage
 	plans      []*pb.Plan
-	indexed    *pb.Plan // the plan that stageByID was made from
-	stageByID  map[uint64]int
-	proposal   *pb.Plan // on its way into the ledger
+	stageByID  map[uint64]int // in the newest plan
+	proposal   *pb.Plan       // on its way into the ledger
 	surveyedAt time.Time
 	trials     int  // plans made from rehearsals, before the first step
 	settled    bool // the rehearsed plan is the one to start with
-	serial     uint64
+	begun      bool // hasBegun, as the stages last saw it
 	bornAt     time.Time
 	tickedAt   time.Time
 	heardAt    time.Time // the last report from anyone
-	out        Output
+	abreast    func(count int, do func(int))
+	shared     shared
 	piping
 
 	census    state.Census
@@ -82,8 +85,9 @@ func New(now time.Time, config Config) *Conductor {
 		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: config.Plans, chunkValues: config.ChunkValues,
 		layout:     round.LayoutOf(config.Settings, config.ChunkValues),
 		deadline:   time.Duration(config.Settings.DeadlineMs) * time.Millisecond,
-		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now,
+		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
 	}
+	c.stageByID = placementOf(c.newestPlan()).StageOf()
 	for index := range int(config.Settings.Stages) {
 		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}, ports: map[int]*port{}, portLagged: map[[2]int]int{}, paths: map[pair]*path{}}
 		if index < len(config.LastReceipts) {
@@ -102,8 +106,8 @@ func New(now time.Time, config Config) *Conductor {
 
 // Drain returns, once, all that is to be done.
 func (c *Conductor) Drain() Output {
-	out := c.out
-	c.out = Output{}
+	out := c.shared.out
+	c.shared.out = Output{}
 	return out
 }
 
@@ -112,30 +116,48 @@ func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Course = c.courseOf(v)
 	order.Advice = c.advise(v)
 	order.Waiting = c.waitingFor(v)
-	c.out.Orders = append(c.out.Orders, Dispatch{v.id, order})
+	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })
 }
 
-// Hear takes a report from the peer whose certificate has this ID and name.
-func (c *Conductor) Hear(now time.Time, id uint64, name string, report *pb.Report) {
-	if c.revoked[id] {
-		return
-	}
+// An Arrival is a report from the peer whose certificate has this ID and name.
+type Arrival struct {
+	ID     uint64
+	Name   string
+	Report *pb.Report
+}
+
+// Hear takes reports. Of several from one peer, the earlier may count as overtaken.
+func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 	c.wake(now)
-	v := c.volunteer(now, id)
-	v.name = name
-	wentBack := report.Step < v.last.GetStep() // it has restarted
-	if !v.hear(now, report) {
-		return
+	var heard []*volunteer
+	moved := false
+	for _, a := range arrivals {
+		if c.revoked[a.ID] {
+			continue
+		}
+		v := c.volunteer(now, a.ID)
+		v.name = a.Name
+		wentBack := a.Report.Step < v.last.GetStep() // it has restarted
+		if v.hear(now, a.Report) {
+			heard, c.heardAt = append(heard, v), now
+			moved = moved || (v.seat == nil && wentBack) || (v.seat != nil && v.seat.hasMovedOn())
+		}
 	}
-	c.heardAt = now
-	if (v.seat == nil && wentBack) || (v.seat != nil && v.seat.hasMovedOn()) {
+	if moved {
 		c.rehome()
 	}
-	if v.hello == nil {
-		c.order(v, now, &pb.Order{})
-	} else if v.seat != nil {
-		v.seat.stage.hear(now, v.seat)
+	var stages []*stage
+	for _, v := range heard {
+		if v.hello == nil {
+			c.order(v, now, &pb.Order{})
+		} else if v.seat != nil {
+			s := v.seat.stage
+			if s.heard = append(s.heard, v.seat); len(s.heard) == 1 {
+				stages = append(stages, s)
+			}
+		}
 	}
+	c.inStages(stages, func(s *stage) { s.hearAll(now) })
 }
 
 // Revoke puts a peer out at the next tick. Unlike that of one that has died, its contribution no longer counts.
@@ -150,9 +172,7 @@ func (c *Conductor) Revoke(id uint64) {
 func (c *Conductor) Tick(now time.Time) {
 	c.wake(now)
 	c.takeCensus(now)
-	for _, s := range c.stages {
-		s.tick(now)
-	}
+	c.inStages(c.stages, func(s *stage) { s.tick(now) })
 	c.runPipeline(now)
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
 		switch v := c.volunteers[id]; {
@@ -180,32 +200,45 @@ func (c *Conductor) wake(now time.Time) {
 	c.tickedAt = now
 }
 
-// Stored says that the ledger holds the receipt. Only now is the step decided.
-func (c *Conductor) Stored(now time.Time, receipt *pb.Receipt) {
+// Stored says that the ledger holds the receipts. Only now are their steps decided.
+func (c *Conductor) Stored(now time.Time, receipts ...*pb.Receipt) {
 	c.wake(now)
-	s := c.stages[receipt.Stage]
+	stages := make([]*stage, len(receipts))
+	for i, receipt := range receipts {
+		stages[i] = c.stages[receipt.Stage]
+		stages[i].close(now, receipt)
+	}
+	c.rehome()
+	c.inStages(stages, func(s *stage) { s.tick(now) })
+}
+
+// close tells the stage's peers of its receipt, and opens the next step.
+func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 	for _, seat := range s.seats {
 		seat.learnFrom(receipt)
 		if seat.isHome() {
-			c.order(seat.volunteer, now, &pb.Order{Receipt: receipt})
+			s.order(seat.volunteer, now, &pb.Order{Receipt: receipt})
 		}
 	}
 	const startsKept = 4
 	s.last, s.recentStarts[s.step] = receipt, s.startedAt
 	delete(s.recentStarts, s.step-startsKept)
 	s.open(now)
-	c.rehome()
-	s.tick(now)
 }
 
 // rehome gives each volunteer the seat whose orders it gets. A peer that a new plan moves has two for a
 // while, and finishes its last step under the old plan first.
 func (c *Conductor) rehome() {
 	for _, v := range c.volunteers {
-		v.seat = nil
+		v.seat, v.seatedIn = nil, nil
 	}
 	for _, s := range c.stages {
+		s.entangled = false
 		for _, seat := range s.seats {
+			if other := seat.seatedIn; other != nil {
+				s.entangled, other.entangled = true, true
+			}
+			seat.seatedIn = s
 			if v := seat.volunteer; !seat.hasMovedOn() && (v.seat == nil || s.step < v.seat.stage.step) {
 				v.seat = seat
 			}

@@ -154,7 +154,7 @@ func (s *stage) store(receipt *pb.Receipt) {
 		return // the step may be about to change plans
 	}
 	s.decided = true
-	s.out.Receipts = append(s.out.Receipts, receipt)
+	s.share(func(all *shared) { all.out.Receipts = append(all.out.Receipts, receipt) })
 }
 
 func (s *stage) receipt(now time.Time) *pb.Receipt {

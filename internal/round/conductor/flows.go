@@ -11,6 +11,7 @@ import (
 // A flow is what one seat owes another in the current attempt, in chunks.
 type flow struct {
 	from, to             int
+	back                 *flow // the other way, if there is one
 	parts, partsSent     int
 	results, resultsSent int       // means for a co-owner count as results
 	missing              int       // what the receiver last said that it lacks
@@ -33,13 +34,13 @@ func (s *stage) route() { s.flows = s.flowsFor(s.slices) }
 
 // flowsFor works out the flows that some slices call for, and how much of each has been sent already.
 func (s *stage) flowsFor(cut []round.Slice) []*flow {
-	var flows []*flow
-	byEnds := make(map[[2]int]*flow, len(s.flows))
+	flows := newPairs[flow](len(s.seats))
 	between := func(from, to int) *flow {
-		f := byEnds[[2]int{from, to}]
+		f := flows.find(from, to)
 		if f == nil {
-			f = &flow{from: from, to: to}
-			byEnds[[2]int{from, to}], flows = f, append(flows, f)
+			if f = flows.add(from, to, flow{from: from, to: to, back: flows.find(to, from)}); f.back != nil {
+				f.back.back = f
+			}
 		}
 		return f
 	}
@@ -68,7 +69,7 @@ func (s *stage) flowsFor(cut []round.Slice) []*flow {
 		}
 	}
 	for _, old := range s.flows {
-		if f := byEnds[[2]int{old.from, old.to}]; f != nil {
+		if f := flows.find(old.from, old.to); f != nil {
 			// Chunks go out evenly over a slice, so a slice that shrinks loses sent and unsent ones alike.
 			f.partsSent = old.partsSent * min(f.parts, old.parts) / max(1, old.parts)
 			f.rate, f.missing = old.rate, old.missing*min(f.size(), old.size())/max(1, old.size())
@@ -77,8 +78,7 @@ func (s *stage) flowsFor(cut []round.Slice) []*flow {
 			}
 		}
 	}
-	slices.SortStableFunc(flows, func(a, b *flow) int { return a.from - b.from })
-	return flows
+	return flows.sorted()
 }
 
 // flowsFrom returns one seat's flows.
@@ -102,9 +102,11 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 	p, first := seat.last.Progress, seat.progress == nil
 	p.Flows = slices.DeleteFunc(p.Flows, func(f *pb.Progress_Flow) bool { return f == nil || int(f.Seat) >= len(s.seats) })
 	seat.progress, seat.owing, seat.full = p, false, seat.full || p.StashFull
-	reported := make(map[int]*pb.Progress_Flow, len(p.Flows))
+	s.reported = slices.Grow(s.reported[:0], len(s.seats))[:len(s.seats)]
+	reported := s.reported
+	clear(reported)
 	for _, f := range p.Flows {
-		reported[int(f.Seat)] = f
+		reported[f.Seat] = f
 		seat.owing = seat.owing || f.PartsMissing > 0
 	}
 	if !seat.isMember() {
@@ -113,7 +115,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 	again := 0
 	for _, f := range s.flowsFrom(seat.index) {
 		// Flows come in pairs, so this finds every one that ends here.
-		if back := s.flowBetween(f.to, f.from); back != nil {
+		if back := f.back; back != nil {
 			r := reported[f.to]
 			missing := int(r.GetPartsMissing() + max(r.GetResultsMissing(), r.GetMeansMissing()))
 			if missing <= back.unsent() || missing < back.missing || back.arrivedAt.IsZero() {

@@ -127,7 +127,7 @@ func (s *puppetShow) beat() {
 				s.dice.Message(report)
 			}
 		}
-		s.conductor.Hear(s.now, p.id, "puppet", report)
+		s.conductor.Hear(s.now, conductor.Arrival{ID: p.id, Name: "puppet", Report: report})
 	}
 	s.conductor.Tick(s.now)
 	if survey := s.conductor.Survey(s.now); survey != nil {

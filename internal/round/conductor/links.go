@@ -2,6 +2,9 @@ package conductor
 
 import "github.com/commonweal/swarmweave/internal/throughput"
 
+// A flow crosses two access links, and may cross two ports and a slow path.
+const mostCrossed = 5
+
 func uplink(seat int) int   { return 2 * seat }
 func downlink(seat int) int { return 2*seat + 1 }
 
@@ -9,6 +12,7 @@ func downlink(seat int) int { return 2*seat + 1 }
 type links struct {
 	gauges []*throughput.Gauge // nil for a port that has never been full
 	ports  map[int]int         // by site: its uplink, which its downlink follows
+	portOf []int               // by seat: the same, or 0
 	paths  map[pair]int
 }
 
@@ -28,6 +32,7 @@ func (s *stage) links() links {
 			}
 			l.gauges = append(l.gauges, p.up, p.down)
 		}
+		l.portOf = append(l.portOf, l.ports[seat.site])
 	}
 	for _, ends := range s.pathOrder() {
 		if p := s.paths[ends]; p.gauge != nil {
@@ -39,12 +44,16 @@ func (s *stage) links() links {
 }
 
 // crossed lists the links between two seats, the sender's uplink first.
-func (l links) crossed(from, to *seat) []int {
-	crossed := []int{uplink(from.index), downlink(to.index)}
-	if port, ok := l.ports[from.site]; ok && from.site != to.site {
+func (l *links) crossed(from, to *seat) []int {
+	return l.appendCrossed(make([]int, 0, mostCrossed), from, to)
+}
+
+func (l *links) appendCrossed(crossed []int, from, to *seat) []int {
+	crossed = append(crossed, uplink(from.index), downlink(to.index))
+	if port := l.portOf[from.index]; port > 0 && from.site != to.site {
 		crossed = append(crossed, port)
 	}
-	if port, ok := l.ports[to.site]; ok && from.site != to.site {
+	if port := l.portOf[to.index]; port > 0 && from.site != to.site {
 		crossed = append(crossed, port+1)
 	}
 	if path, ok := l.paths[pair{from.id, to.id}]; ok {

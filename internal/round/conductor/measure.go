@@ -92,21 +92,24 @@ type sighting struct {
 	// The two rates differ while the receiver waits for a lost packet, and when it has just got it.
 	delivered, received float64
 	told                bool // the sender has reported
+	lag                 time.Duration
+	timed               bool
 }
 
-// sightings gathers the rate of every flow that was seen lately, and the lag of those that were timed.
-func (s *stage) sightings(now time.Time) (seen []*sighting, lags map[*sighting]time.Duration) {
-	byEnds, lags := map[[2]int]*sighting{}, map[*sighting]time.Duration{}
-	sight := func(from, to *seat) *sighting {
-		ends := [2]int{from.index, to.index}
-		if byEnds[ends] == nil {
-			byEnds[ends] = &sighting{from: from, to: to, told: from.hasFreshTraffic(now)}
-			seen = append(seen, byEnds[ends])
-		}
-		return byEnds[ends]
+// sightings gathers every flow that was seen lately.
+func (s *stage) sightings(now time.Time) []*sighting {
+	seen, fresh := newPairs[sighting](len(s.seats)), make([]bool, len(s.seats))
+	for i, seat := range s.seats {
+		fresh[i] = seat.hasFreshTraffic(now)
 	}
-	for _, seat := range s.seats {
-		if !seat.hasFreshTraffic(now) {
+	sight := func(from, to *seat) *sighting {
+		if f := seen.find(from.index, to.index); f != nil {
+			return f
+		}
+		return seen.add(from.index, to.index, sighting{from: from, to: to, told: fresh[from.index]})
+	}
+	for i, seat := range s.seats {
+		if !fresh[i] {
 			continue
 		}
 		interval := float64(max(1, seat.traffic.IntervalUs)) / 1e6
@@ -121,14 +124,14 @@ func (s *stage) sightings(now time.Time) (seen []*sighting, lags map[*sighting]t
 			in, out := sight(other, seat), sight(seat, other)
 			in.received, out.delivered = float64(n.ReceivedBytes)/interval, float64(n.DeliveredBytes)/interval
 			if n.LagMs != nil {
-				lags[in] = max(lags[in], time.Duration(*n.LagMs)*time.Millisecond)
+				in.lag, in.timed = max(in.lag, time.Duration(*n.LagMs)*time.Millisecond), true
 			}
 			if n.Stuck && !n.Unheard && !other.isUnheard(now) {
-				lags[out] = max(lags[out], stuckLag)
+				out.lag, out.timed = max(out.lag, stuckLag), true
 			}
 		}
 	}
-	return seen, lags
+	return seen.values
 }
 
 // rate is the best figure for what the flow carried.
@@ -142,22 +145,21 @@ func (f *sighting) rate() float64 {
 // measure feeds the gauges with what the peers have reported since the last call.
 func (s *stage) measure(now time.Time) {
 	links := s.links()
-	seen, lags := s.sightings(now)
+	seen := s.sightings(now)
 	carried, unread := make([]float64, len(links.gauges)), make([]float64, len(s.seats))
-	var timed []*sighting
-	var delays []throughput.Delay
-	for _, f := range seen {
-		crossed := links.crossed(f.from, f.to)
+	timed, delays, room := make([]*sighting, 0, len(seen)), make([]throughput.Delay, 0, len(seen)), make([]int, len(seen)*mostCrossed)
+	for i, f := range seen {
+		crossed := links.appendCrossed(room[i*mostCrossed:][:0], f.from, f.to)
 		for _, link := range crossed {
 			carried[link] += f.rate()
 		}
 		unread[f.to.index] += f.rate() - f.received
-		if lag, ok := lags[f]; ok && !f.to.pursuit.behind && !f.from.isWaking(now) && !f.to.isWaking(now) {
-			timed, delays = append(timed, f), append(delays, throughput.Delay{Links: crossed, Lag: lag})
+		if f.timed && !f.to.pursuit.behind && !f.from.isWaking(now) && !f.to.isWaking(now) {
+			timed, delays = append(timed, f), append(delays, throughput.Delay{Links: crossed, Lag: f.lag})
 		}
 	}
 	queues := throughput.Blame(s.suspects(links, timed, delays), delays)
-	timeFetches(seen, lags)
+	timeFetches(seen)
 	sample := func(link int, bytes float64, interval time.Duration) throughput.Sample {
 		return throughput.Sample{Bytes: max(0, bytes), Interval: interval, Lag: queues[link], Offered: at(s.offered, link)}
 	}

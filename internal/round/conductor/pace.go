@@ -32,9 +32,9 @@ func (s *stage) demand(now time.Time, flows []*flow) []throughput.Flow {
 	for i, seat := range s.seats {
 		idle[i] = seat.gone != nil || seat.isUnheard(now)
 	}
-	demand := make([]throughput.Flow, len(flows))
+	demand, room := make([]throughput.Flow, len(flows)), make([]int, len(flows)*mostCrossed)
 	for i, f := range flows {
-		demand[i].Links = s.numbered.crossed(s.seats[f.from], s.seats[f.to])
+		demand[i].Links = s.numbered.appendCrossed(room[i*mostCrossed:][:0], s.seats[f.from], s.seats[f.to])
 		if !idle[f.from] && !idle[f.to] {
 			demand[i].Bytes = s.left(f)
 		}
@@ -62,8 +62,8 @@ func (s *stage) setPace(now time.Time) {
 
 // forecast works out how long the rest of the step takes, the whole of it, and a second download.
 func (s *stage) forecast(links links, demand []throughput.Flow) {
+	flows := slices.Clone(demand)
 	takes := func(bytes func(i int) float64) float64 {
-		flows := slices.Clone(demand)
 		for i := range flows {
 			flows[i].Bytes = bytes(i)
 		}
@@ -114,7 +114,7 @@ func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []thr
 
 func (s *stage) writePaces(now time.Time, flows []*flow, demand []throughput.Flow) {
 	busy := s.started() || s.rehearsing() || len(flows) > len(s.flows)
-	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.hasBegun())
+	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
 	for _, seat := range s.seats {
 		seat.pace = &pb.Pace{
 			Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready,
@@ -122,7 +122,7 @@ func (s *stage) writePaces(now time.Time, flows []*flow, demand []throughput.Flo
 			Estimate: &pb.Estimate{Up: float32(seat.up.Rate()), Down: float32(seat.down.Rate()), Measured: seat.measured},
 		}
 	}
-	lanes := s.lanes(flows)
+	lanes, paced := s.lanes(flows), make([]pb.Pace_Flow, len(flows))
 	for i, f := range flows {
 		boost := 1.0
 		if s.loads[uplink(f.from)] > nearlyFull {
@@ -131,11 +131,12 @@ func (s *stage) writePaces(now time.Time, flows []*flow, demand []throughput.Flo
 		for _, link := range demand[i].Links[1:] {
 			boost = min(boost, 1/s.loads[link])
 		}
-		pace := s.seats[f.from].pace
-		pace.Flows = append(pace.Flows, &pb.Pace_Flow{
+		paced[i] = pb.Pace_Flow{
 			Seat: uint32(f.to), Rate: float32(f.rate), Ceiling: float32(f.rate * max(1, boost)), Flush: s.seats[f.to].flush,
 			Filler: f.filler || s.rehearsing(), Lanes: lanes[[2]int{min(f.from, f.to), max(f.from, f.to)}],
-		})
+		}
+		pace := s.seats[f.from].pace
+		pace.Flows = append(pace.Flows, &paced[i])
 	}
 }
 

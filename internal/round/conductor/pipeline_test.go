@@ -47,10 +47,10 @@ func (r *troupe) pass(d time.Duration) {
 	for end := r.now.Add(d); r.now.Before(end); r.now = r.now.Add(conductor.TickEvery) {
 		for _, id := range slices.Sorted(maps.Keys(r.computeS)) {
 			r.reports++
-			r.Hear(r.now, id, "peer", &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: "open", Shift: &pb.Shift{
+			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: "open", Shift: &pb.Shift{
 				Plan: r.courses[id].GetPlan(), Step: r.courses[id].GetStep(), Asked: r.asking, ComputeS: r.computeS[id],
 				Load: &pb.Load{Open: r.asking, Rate: 1, ServiceS: 1, Down: 1},
-			}})
+			}}})
 		}
 		r.Tick(r.now)
 		for _, dispatch := range r.Drain().Orders {

@@ -16,6 +16,9 @@ const (
 	surveyEvery = 30 * time.Second
 	// Before the first step, a rehearsal may lead to a better plan, which is rehearsed in turn.
 	mostTrials = 2
+	// A plan sends every peer a new schedule, and the more peers there are, the more often one comes or goes.
+	// So surveys are spaced by this much for each.
+	surveyGapPerPeer = time.Millisecond
 )
 
 // planFor returns the plan in force for a step, or nil.
@@ -37,9 +40,6 @@ func (c *Conductor) newestPlan() *pb.Plan {
 
 // newestStage is a peer's stage in the newest plan, which need not be in force yet.
 func (c *Conductor) newestStage(id uint64) (stage int, ok bool) {
-	if plan := c.newestPlan(); plan != c.indexed {
-		c.indexed, c.stageByID = plan, placementOf(plan).StageOf()
-	}
 	stage, ok = c.stageByID[id]
 	return stage, ok
 }
@@ -80,13 +80,14 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	if c.proposal != nil || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.recovering }) {
 		return nil
 	}
-	previous := placementOf(c.newestPlan())
-	placed := previous.StageOf()
+	if now.Sub(c.surveyedAt) < time.Duration(len(c.volunteers))*surveyGapPerPeer {
+		return nil
+	}
 	var present []*volunteer
 	changed := false
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
 		v := c.volunteers[id]
-		_, wasPlaced := placed[id]
+		_, wasPlaced := c.stageByID[id]
 		stays := v.hello != nil && v.silence(now) == nil
 		if wasPlaced {
 			stays = now.Sub(latest(v.reportedAt, v.excusedAt)) < forgetAfter && !v.revoked
@@ -106,7 +107,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		c.trials, c.settled = 0, false
 	}
 	c.surveyedAt = now
-	survey := &Survey{previous: previous, trial: trial, ports: map[uint64]placement.Port{}, work: c.work()}
+	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, ports: map[uint64]placement.Port{}, work: c.work()}
 	survey.work.MovesAreFree = trial
 	survey.swarm.Holders = c.census.Holders()
 	for _, v := range present {
@@ -215,8 +216,8 @@ func (c *Conductor) noteSites(peers []placement.Peer) {
 // PlanStored says that the ledger holds the proposed plan. Only now is it announced.
 func (c *Conductor) PlanStored(now time.Time) {
 	plan := c.proposal
-	c.log.Info("planned", "version", plan.Version, "first_step", plan.FirstStep, "peers", len(placementOf(plan).StageOf()))
-	c.plans, c.proposal = append(c.plans, plan), nil
+	c.plans, c.proposal, c.stageByID = append(c.plans, plan), nil, placementOf(plan).StageOf()
+	c.log.Info("planned", "version", plan.Version, "first_step", plan.FirstStep, "peers", len(c.stageByID))
 	oldest := plan.FirstStep
 	for _, s := range c.stages {
 		if oldest = min(oldest, s.step); s.step >= plan.FirstStep {

@@ -17,6 +17,8 @@ const (
 	drainFor = 1500 * time.Millisecond
 	// Stages share sites and coordinators, and would measure each other.
 	rehearsalsAtOnce = 2
+	// But however many there are, they take no more turns than this.
+	rehearsalTurns = 8
 
 	// A benched peer's link is tried for this long, a few times in each step, against a few owners.
 	auditionFor      = 4 * time.Second
@@ -66,15 +68,13 @@ func (s *stage) rehearse(now time.Time) {
 		}
 		return
 	}
-	others := 0
-	for _, other := range s.stages {
-		if other.rehearsing() {
-			others++
-		}
-	}
 	unmeasured := slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isActive() && seat.hello != nil && !seat.measured })
-	if (unmeasured || !s.isRehearsed()) && others < rehearsalsAtOnce && now.Sub(s.openedAt) > rehearseAfter {
-		s.rehearsalBeganAt = now
+	if (unmeasured || !s.isRehearsed()) && now.Sub(s.openedAt) > rehearseAfter {
+		s.share(func(all *shared) {
+			if all.rehearsals < max(rehearsalsAtOnce, len(s.stages)/rehearsalTurns) {
+				all.rehearsals, s.rehearsalBeganAt = all.rehearsals+1, now
+			}
+		})
 	}
 }
 
@@ -97,6 +97,7 @@ func (s *stage) endRehearsal(now time.Time) {
 	// One that is cut short has shown next to nothing, which must not be taken for all that the links can carry.
 	const leastToLearnFrom = 1500 * time.Millisecond
 	took := now.Sub(s.rehearsalBeganAt)
+	s.share(func(all *shared) { all.rehearsals-- })
 	if s.rehearsalBeganAt = (time.Time{}); took < leastToLearnFrom {
 		return
 	}

@@ -154,6 +154,9 @@ func (s *stage) balance(now time.Time, current []round.Slice, shares [][]float64
 		}
 		return shares[group][owner.index]
 	}, false)
+	if slices.Equal(next, current) {
+		return current
+	}
 	after := slices.Max(links.seconds(s.demand(now, s.flowsFor(next))))
 	if s.settings.EqualSlices || after > before*(1-worthMovingShare)-worthMovingSeconds {
 		return current

@@ -22,8 +22,11 @@ type stage struct {
 	last         *pb.Receipt
 	recentStarts map[uint64]time.Time // by step
 	recovering   bool
-	ports        map[int]*port  // by site
-	portLagged   map[[2]int]int // by site and direction: for how many samples in a row
+	entangled    bool                // one of its volunteers has a seat in another stage too
+	heard        []*seat             // whose reports it has yet to take in
+	reported     []*pb.Progress_Flow // by seat: scratch for noteProgress
+	ports        map[int]*port       // by site
+	portLagged   map[[2]int]int      // by site and direction: for how many samples in a row
 	paths        map[pair]*path
 	numbered     links     // as of the last call to links
 	loads        []float64 // by link: the part of its pace that flows were given
@@ -46,7 +49,7 @@ type attempt struct {
 
 	slices      []round.Slice // by group, then by chunk
 	firstSlices []*pb.Slice
-	flows       []*flow
+	flows       []*flow      // by sender
 	schedule    *pb.Schedule // as last announced
 
 	startedAt  time.Time // the first hand-in
@@ -211,6 +214,18 @@ func (s *stage) tick(now time.Time) {
 	}
 }
 
+// hearAll takes in the reports that have arrived.
+func (s *stage) hearAll(now time.Time) {
+	digests := false
+	for _, seat := range s.heard {
+		s.hear(now, seat)
+		digests = digests || len(seat.progress.GetDigest()) > 0
+	}
+	if s.heard = s.heard[:0]; digests && !s.decided {
+		s.decide(now)
+	}
+}
+
 // hear takes in a seat's latest report.
 func (s *stage) hear(now time.Time, seat *seat) {
 	if seat.isSeated() {
@@ -235,9 +250,6 @@ func (s *stage) hear(now time.Time, seat *seat) {
 	seat.followed = seat.last.Serial
 	if follows && seat.last.Progress != nil {
 		s.noteProgress(now, seat)
-		if len(seat.progress.Digest) > 0 {
-			s.decide(now)
-		}
 	}
 	if seat.toldLife != seat.last.Life && s.schedule != nil {
 		s.order(seat.volunteer, now, seat.order(now))
@@ -289,11 +301,14 @@ func (s *stage) announce(now time.Time) {
 		}
 	}
 	s.retry, s.changed = false, false
-	s.serial++
 	s.schedule = &pb.Schedule{
-		Epoch: s.epoch, Serial: s.serial, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
+		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
 		Attempt: s.number, Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.sliceMessages(), Pipelined: s.isPipelined(),
 	}
+	s.share(func(all *shared) {
+		all.serial++
+		s.schedule.Serial = all.serial
+	})
 	for _, seat := range s.seats {
 		seat.progress = nil
 		s.schedule.Seats = append(s.schedule.Seats, &pb.Seat{
@@ -354,7 +369,7 @@ func (s *stage) recover(now time.Time) bool {
 	}
 	s.recovering = false
 	for _, was := range s.last.GetDropped() {
-		if v := s.volunteers[was.Id]; v != nil && v.hello == nil && was.Reason <= pb.Drop_REASON_LEFT {
+		if v := s.volunteers[was.Id]; v != nil && v.seatedIn == s && v.hello == nil && was.Reason <= pb.Drop_REASON_LEFT {
 			v.excusedAt, v.reportedAt = time.Time{}, now.Add(-2*silentAfter) // it was gone before, and is not waited for again
 		}
 	}

@@ -156,14 +156,14 @@ func (s *stage) awaitsHolders(now time.Time) bool {
 
 // timeFetches learns a fetcher's downlink: what it receives while most of its holders' bytes are held up.
 // The gauges cannot, as a fetch fills the link on purpose. They are not shown its lag, or they might blame a holder.
-func timeFetches(seen []*sighting, lags map[*sighting]time.Duration) {
+func timeFetches(seen []*sighting) {
 	const heldUp = 2 * throughput.CrowdedLag
 	received, full := map[*seat]float64{}, map[*seat]float64{}
 	for _, f := range seen {
 		if !f.to.pursuit.behind {
 			continue
 		}
-		if received[f.to] += f.received; lags[f] > heldUp {
+		if received[f.to] += f.received; f.lag > heldUp {
 			full[f.to] += f.received
 		}
 	}

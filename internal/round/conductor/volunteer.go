@@ -31,6 +31,8 @@ type volunteer struct {
 	hello *pb.Hello  // nil until it has introduced itself in this life
 	last  *pb.Report // nil until it has reported
 	seat  *seat      // nil until a plan in force places it
+	// seatedIn is one of the stages in which it has a seat, even one that it has left behind.
+	seatedIn *stage
 
 	reportedAt  time.Time
 	overheardAt time.Time // when anyone last had bytes from it
