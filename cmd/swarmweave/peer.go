@@ -3,11 +3,21 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
+	"runtime/debug"
 
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/quick"
+)
+
+// How --memory-mb is spent. Beside the chunks, Go's heap holds their bookkeeping and garbage; beside the heap is the program.
+const (
+	leastMemoryMB = 100
+	chunksPart    = 0.25
+	heapPart      = 0.7
 )
 
 type peerCommand struct {
@@ -18,7 +28,8 @@ type peerCommand struct {
 	DeclaredMbit  *float32 `help:"A first guess at the link's speed. 0 means: send my data, but aggregate nothing."`
 	UpLimitMbit   float32  `help:"Never upload faster than this."`
 	DownLimitMbit float32  `help:"Never download faster than this."`
-	MemoryMB      int64    `default:"256" help:"Memory for other peers' chunks. More than this goes to disk."`
+	MemoryMB      int64    `default:"1000" help:"The peer's memory, beyond the trainer's input and output. Chunks that do not fit go to disk."`
+	Cores         int      `default:"1" help:"Cores for averaging. One is enough for a link of 1 Gbit/s, and more cost more for each byte."`
 	StageMemoryMB uint64   `help:"Memory for a stage's weights and gradient. With too little, the peer gets no microbatches but may aggregate. The default is: enough."`
 }
 
@@ -37,12 +48,17 @@ func (c peerCommand) Run(ctx context.Context, log *slog.Logger) error {
 	if c.DeclaredMbit != nil {
 		*c.DeclaredMbit *= mbit
 	}
-	if min(c.UpLimitMbit, c.DownLimitMbit, float32(c.MemoryMB)) < 0 || (c.DeclaredMbit != nil && *c.DeclaredMbit < 0) {
-		return errors.New("speeds and sizes cannot be negative")
+	if min(c.UpLimitMbit, c.DownLimitMbit) < 0 || (c.DeclaredMbit != nil && *c.DeclaredMbit < 0) {
+		return errors.New("speeds cannot be negative")
 	}
+	if c.MemoryMB < leastMemoryMB || c.Cores < 1 {
+		return fmt.Errorf("a peer needs --memory-mb %d and --cores 1, at least", leastMemoryMB)
+	}
+	quick.Narrow(c.Cores)
+	debug.SetMemoryLimit(int64(heapPart * 1e6 * float64(c.MemoryMB)))
 	return peer.Run(ctx, peer.Config{
 		Invite: invite, Dir: c.Dir, Name: c.Name, Port: c.Port, Declared: c.DeclaredMbit,
-		UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, MemoryBytes: c.MemoryMB * 1e6, Log: log,
+		UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, MemoryBytes: int64(chunksPart * 1e6 * float64(c.MemoryMB)), Log: log,
 		StageMemoryBytes: c.StageMemoryMB * 1e6,
 	})
 }

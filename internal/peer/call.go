@@ -227,6 +227,7 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 }
 
 func (c *call) inspect(inspector member.Inspector) (*os.File, member.Input, error) {
+	defer quick.Hurry()()
 	if c.Weight <= 0 {
 		input, err := inspector.Inspect(nil, 0, c.Weight)
 		return nil, input, err

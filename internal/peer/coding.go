@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/shelf"
@@ -69,6 +70,7 @@ func (c *call) settleFeedback(missed *pb.OutcomeRequest) error {
 
 // deliver returns the path of a result as float32 values, or "" if the result must be fetched again.
 func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
+	defer quick.Hurry()()
 	layout := round.LayoutOf(receipt, vector.ChunkValues)
 	if layout.Codec == vector.Float32 {
 		if !c.passes(result, reading.Audit()) {

@@ -14,6 +14,9 @@ import (
 // MaxValues bounds a vector at 64 GB.
 const MaxValues = 1 << 34
 
+// fewestRuns are enough turns for a small slice to advance evenly.
+const fewestRuns = 4096
+
 // A Slice is the chunks [From, To) that the peer in seat Owner reduces for a group.
 type Slice struct {
 	Group, Owner int
@@ -27,8 +30,9 @@ type Schedule struct {
 	// Members lists each group's member seats, in the order in which they are summed.
 	Members [][]int
 	// Owners lists each group's slices in order. A group has none if nobody can aggregate.
-	Owners [][]Slice
-	seats  map[uint64]int
+	Owners    [][]Slice
+	seats     map[uint64]int
+	runChunks int
 }
 
 // A Sized is a run's settings, a schedule or a receipt.
@@ -55,6 +59,7 @@ func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
 		Layout:   LayoutOf(message, chunkValues),
 		seats:    make(map[uint64]int, len(message.Seats)),
 	}
+	s.runChunks = max(1, s.Layout.Chunks()/fewestRuns)
 	for i, seat := range message.Seats {
 		if _, twice := s.seats[seat.GetId()]; twice || int(seat.GetGroup()) >= len(message.Seats) || !vector.ValidWeight(seat.GetWeight()) {
 			return nil, fmt.Errorf("schedule with a bad seat %d", i)
@@ -137,7 +142,10 @@ func Turn(chunk int) float64 {
 	return float64(uint32(chunk)*goldenRatio) / (1 << 32)
 }
 
+// TurnOf is a chunk's turn. In a large vector a run of chunks shares one, since disks are slow to hop.
+func (s *Schedule) TurnOf(chunk int) float64 { return Turn(chunk / s.runChunks) }
+
 // SortByTurn puts chunks in the order in which they are sent.
-func SortByTurn(chunks []int) {
-	slices.SortFunc(chunks, func(a, b int) int { return cmp.Compare(Turn(a), Turn(b)) })
+func (s *Schedule) SortByTurn(chunks []int) {
+	slices.SortFunc(chunks, func(a, b int) int { return cmp.Or(cmp.Compare(s.TurnOf(a), s.TurnOf(b)), a-b) })
 }

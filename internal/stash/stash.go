@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -28,7 +29,7 @@ type Stash struct {
 	dir       string
 	roomBytes int64
 	entries   map[member.Key]entry
-	spill     *os.File
+	spill     quick.File
 	spillEnd  int64
 	scratch   slot
 }
@@ -59,8 +60,8 @@ func (s *Stash) Put(key member.Key, data []byte, checksum uint32) error {
 }
 
 func (s *Stash) write(data []byte, offset int64) (err error) {
-	if s.spill == nil {
-		if s.spill, err = os.CreateTemp(s.dir, "spill-"); err != nil {
+	if s.spill.File == nil {
+		if s.spill.File, err = os.CreateTemp(s.dir, "spill-"); err != nil {
 			return err
 		}
 	}
@@ -89,7 +90,7 @@ func (s *Stash) Close() {
 		}
 	}
 	s.entries = nil
-	if spill := s.spill; spill != nil {
+	if spill := s.spill.File; spill != nil {
 		go func() { // freeing gigabytes takes a file system seconds
 			spill.Close()
 			os.Remove(spill.Name())

@@ -117,7 +117,7 @@ func (s *step) takeDuty() {
 			}
 		}
 	}
-	round.SortByTurn(all)
+	s.SortByTurn(all)
 	for _, chunk := range slices.Compact(all) {
 		for group, duty := range s.duty {
 			if duty.Has(chunk) {

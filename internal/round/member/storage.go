@@ -119,23 +119,25 @@ type Reading struct{ source }
 func (r *Result) Reading() Reading { return Reading{source{r.layout, r.reader, r.fingerprint.Clone()}} }
 
 // Audit lists the damaged chunks.
-func (r Reading) Audit() (damaged []int) {
-	buffer := make([]byte, 0, r.layout.Size(0))
-	for chunk := range r.layout.Chunks() {
-		if _, ok := r.read(chunk, buffer); !ok {
-			damaged = append(damaged, chunk)
-		}
-	}
+func (r Reading) Audit() []int {
+	damaged, _ := r.each(r.layout, func(*vector.Recoder, int, []byte) error { return nil })
 	return damaged
 }
 
 // Decode is an Audit that also writes the result as float32 values. It takes the layout from the result's
 // receipt, since a file from an earlier life does not tell its codec.
 func (r Reading) Decode(layout vector.Layout, output io.WriterAt) (damaged []int, err error) {
+	return r.each(layout, func(recoder *vector.Recoder, chunk int, coded []byte) error {
+		return recoder.Decode(output, chunk, coded)
+	})
+}
+
+// each shows the sound chunks to use, on several cores, and lists the others.
+func (r Reading) each(layout vector.Layout, use func(*vector.Recoder, int, []byte) error) (damaged []int, err error) {
 	var mu sync.Mutex
 	err = vector.Recode(layout, func(recoder *vector.Recoder, chunk int) error {
 		if coded, ok := r.read(chunk, recoder.Buffer()); ok {
-			return recoder.Decode(output, chunk, coded)
+			return use(recoder, chunk, coded)
 		}
 		mu.Lock()
 		defer mu.Unlock()

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/wire"
 )
@@ -97,7 +96,7 @@ func (s *step) route(stream *stream) {
 			stream.partQueue = append(stream.partQueue, chunk)
 		}
 	}
-	round.SortByTurn(stream.partQueue)
+	s.SortByTurn(stream.partQueue)
 	for _, t := range s.dutyOrder {
 		finished, shared := s.finished().Has(t.chunk), stream.shared.Has(t.chunk)
 		if (finished && (shared || t.group == s.GroupOf(stream.seat))) || (shared && s.means[t.group].chunks.Has(t.chunk)) {
@@ -182,7 +181,7 @@ func (s *step) isPartsTurn(stream *stream) bool {
 	if len(stream.partQueue) == 0 || len(stream.replyQueue) == 0 {
 		return len(stream.partQueue) > 0
 	}
-	return round.Turn(stream.partQueue[0]) < round.Turn(stream.replyQueue[0].chunk)+lead
+	return s.TurnOf(stream.partQueue[0]) < s.TurnOf(stream.replyQueue[0].chunk)+lead
 }
 
 func (s *step) partFrame(stream *stream, chunk int, buffer []byte) (wire.Frame, bool) {
