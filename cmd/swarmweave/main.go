@@ -17,7 +17,7 @@ type commands struct {
 	Demo        demoCommand        `cmd:"" help:"Watch a three-continent swarm average, with equal slices and with weighted ones."`
 	Peer        peerCommand        `cmd:"" help:"Volunteer this machine for a run."`
 	Coordinator coordinatorCommand `cmd:"" help:"Run one of a run's coordinators."`
-	Plan        planCommand        `cmd:"" help:"Place a scenario's peers into stages and groups, and explain the plan."`
+	Plan        planCommand        `cmd:"" help:"Say how long a swarm's steps would take, how it would be placed, and what would make it faster."`
 	Lab         labCommands        `cmd:"" help:"Run swarms on an emulated network, and judge them."`
 	Init        initCommand        `cmd:"" help:"Create a run and the folder of its first coordinator, and print an invite."`
 	Invite      inviteCommand      `cmd:"" help:"Print another invite for volunteers."`

@@ -22,6 +22,7 @@ type Problem struct {
 	Swarm placement.Swarm
 	Work  placement.Work
 	Names []string
+	asked scenario.Work
 }
 
 // NewProblem describes the scenario's starting peers, less those named.
@@ -46,7 +47,7 @@ func PredictS(s *scenario.Scenario, peers []scenario.Peer, stages [][][]string) 
 }
 
 func newProblem(s *scenario.Scenario, everyone []scenario.Peer, isPresent func(scenario.Peer) bool) *Problem {
-	p := &Problem{Work: workOf(s.Work), Swarm: placement.Swarm{Ports: map[int]placement.Port{}}}
+	p := &Problem{Work: workOf(s.Work), asked: s.Work, Swarm: placement.Swarm{Ports: map[int]placement.Port{}}}
 	links := slices.Sorted(maps.Keys(s.Network.SharedLinks))
 	for i, name := range links {
 		link := s.Network.SharedLinks[name]

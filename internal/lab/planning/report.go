@@ -22,6 +22,7 @@ type Report struct {
 	Slowest *Slowest `json:"slowest,omitempty"`
 	// RandomStepS is the predicted step if the peers were dealt to the stages by chance.
 	RandomStepS float64 `json:"random_step_s"`
+	Advice      *Advice `json:"advice,omitempty"`
 }
 
 // Slowest says what the contributors with the slowest uplinks cost.

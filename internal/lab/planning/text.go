@@ -13,7 +13,7 @@ func (r *Report) String() string {
 	say := func(format string, args ...any) { text.WriteString(fmt.Sprintf(format, args...) + "\n") }
 	p := r.Prediction
 
-	say("Plan %d: a step should take %.2f s.", r.Version, p.StepS)
+	say("Plan %d: at best a step takes %.2f s.", r.Version, p.StepS)
 	if p.BusyS > 0 {
 		say("That is %.2f s of microbatches, %.2f s to fill and drain the pipeline, and %.2f s of averaging.",
 			p.BusyS, p.FillS+p.WaitS, p.AveragingS)
@@ -28,6 +28,9 @@ func (r *Report) String() string {
 	}
 	if len(r.Stages) > 1 {
 		say("With peers placed at random it would take %.2f s.", r.RandomStepS)
+	}
+	if r.Advice != nil {
+		text.WriteString(r.Advice.String())
 	}
 	for _, flaw := range p.Flaws {
 		say("Warning: %s.", flaw)
@@ -46,6 +49,56 @@ func (r *Report) table() string {
 		rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%d\t%d\t%s\t%s\t%s\t\n", s, load.Peers, groups, load.Owners, load.Sites,
 			seconds(load.BusyS), seconds(load.SlowestLinkS), seconds(load.AveragingS)))
 	}
+	return aligned(rows)
+}
+
+// String gives each codec's times, and says what would meet the target.
+func (a *Advice) String() string {
+	rows := []string{"\tcodec\teach peer sends\ta round\ta step\t\n"}
+	for _, o := range a.Options {
+		mark := ""
+		if o.Chosen {
+			mark = "*"
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%.1f MB\t%s\t%s\t\n", mark, o.Codec, o.WireMB, roughly(o.RoundS), roughly(o.StepS)))
+	}
+	text := "\nWith headers, pacing and the commit, expect:\n\n" + aligned(rows)
+	if a.TargetS > 0 {
+		text += fmt.Sprintf("\nFor a step of %s:\n", roughly(a.TargetS))
+		for _, o := range a.Options {
+			text += fmt.Sprintf("  --codec %s %s.\n", o.Codec, o.Upgrade)
+		}
+	}
+	if a.MissesDeadline {
+		text += "Warning: a round would miss the deadline, and the slowest peers would be dropped: give init a longer --deadline.\n"
+	}
+	return text
+}
+
+// String says what a codec needs. A nil Upgrade is one that is not needed.
+func (u *Upgrade) String() string {
+	switch {
+	case u == nil:
+		return "is enough on these links"
+	case u.Mbit == 0:
+		return fmt.Sprintf("takes %s however fast the peers' links are: compute, distance or a shared link sets that", roughly(u.StepS))
+	default:
+		return fmt.Sprintf("needs %g Mbit/s each way at every peer; too slow now: %s", u.Mbit, some(u.Peers))
+	}
+}
+
+func roughly(s float64) string {
+	switch {
+	case s < 100:
+		return fmt.Sprintf("%.1f s", s)
+	case s < 600:
+		return fmt.Sprintf("%.0f s", s)
+	default:
+		return fmt.Sprintf("%.0f min", s/60)
+	}
+}
+
+func aligned(rows []string) string {
 	var text strings.Builder
 	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	// Writing to a strings.Builder cannot fail.

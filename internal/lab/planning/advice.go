@@ -1,0 +1,104 @@
+package planning
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/commonweal/swarmweave/internal/lab/reference"
+	"github.com/commonweal/swarmweave/internal/placement"
+)
+
+// A prediction counts only the vector's bytes. Measured rounds also pay for headers and safe pacing, and for the
+// hand-in and the commit: journal/22-codecs.md has the figures.
+const (
+	overheadShare = 0.1
+	overheadS     = 0.5
+)
+
+// Advice answers an organiser's first question: how long will a step take, and what would make it shorter?
+// It keeps the plan as it is, so a new one may do a little better.
+type Advice struct {
+	TargetS float64  `json:"target_s,omitempty"`
+	Options []Option `json:"options"`
+	// MissesDeadline is true if a round in the chosen codec would not end by the deadline.
+	MissesDeadline bool `json:"misses_deadline"`
+}
+
+// An Option is what to expect with one codec.
+type Option struct {
+	Codec  reference.Codec `json:"codec"`
+	Chosen bool            `json:"chosen"`
+	WireMB float64         `json:"wire_mb"`
+	// RoundS is the averaging alone, and StepS has any microbatches too.
+	RoundS float64 `json:"round_s"`
+	StepS  float64 `json:"step_s"`
+	// Upgrade is set if the step misses the target.
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
+}
+
+// An Upgrade is the least speed, each way, that every peer's link needs for a step to meet the target.
+type Upgrade struct {
+	// Mbit is 0 if no speed would do.
+	Mbit  float64  `json:"mbit"`
+	Peers []string `json:"peers"` // those that have less
+	StepS float64  `json:"step_s"`
+}
+
+// Advise adds advice to a report. A target of 0 is none.
+func (p *Problem) Advise(r *Report, targetS float64) error {
+	plan, advice := p.planOf(r.Stages), &Advice{TargetS: targetS}
+	for _, codec := range reference.Codecs {
+		work := p.asked
+		work.Codec = codec
+		roundS, stepS, err := expect(plan, p.Swarm, workOf(work))
+		if err != nil {
+			return err
+		}
+		option := Option{Codec: codec, Chosen: codec == p.asked.Codec, WireMB: work.WireMB(), RoundS: roundS, StepS: stepS}
+		if targetS > 0 && stepS > targetS {
+			option.Upgrade = p.upgrade(plan, workOf(work), targetS)
+		}
+		advice.Options = append(advice.Options, option)
+		advice.MissesDeadline = advice.MissesDeadline || (option.Chosen && roundS > work.DeadlineS)
+	}
+	r.Advice = advice
+	return nil
+}
+
+func expect(plan placement.Plan, swarm placement.Swarm, work placement.Work) (roundS, stepS float64, err error) {
+	prediction, err := placement.Predict(plan, swarm, work)
+	extraS := overheadShare*prediction.AveragingS + overheadS
+	return prediction.AveragingS + extraS, prediction.StepS + extraS, err
+}
+
+func (p *Problem) upgrade(plan placement.Plan, work placement.Work, targetS float64) *Upgrade {
+	// The speeds have two significant digits, from 1 Mbit/s to 99 Gbit/s.
+	const speeds, perDecade = 450, 90
+	mbit := func(i int) float64 { return float64(10+i%perDecade) * math.Pow10(i/perDecade) / 10 }
+	stepS := func(i int) float64 {
+		_, stepS, _ := expect(plan, p.raisedTo(mbit(i)), work) // it has worked on the slower links
+		return stepS
+	}
+	least := sort.Search(speeds, func(i int) bool { return stepS(i) <= targetS })
+	if least == speeds {
+		return &Upgrade{StepS: stepS(speeds - 1)}
+	}
+	u := &Upgrade{Mbit: mbit(least), StepS: stepS(least)}
+	for _, peer := range p.Swarm.Peers {
+		if min(peer.Up, peer.Down) < u.Mbit*bytesPerMbit {
+			u.Peers = append(u.Peers, p.name(peer.ID))
+		}
+	}
+	return u
+}
+
+func (p *Problem) raisedTo(mbit float64) placement.Swarm {
+	swarm := p.Swarm
+	swarm.Peers = slices.Clone(swarm.Peers)
+	for i := range swarm.Peers {
+		peer := &swarm.Peers[i]
+		peer.Up, peer.Down = max(peer.Up, mbit*bytesPerMbit), max(peer.Down, mbit*bytesPerMbit)
+	}
+	return swarm
+}

@@ -1,0 +1,56 @@
+package planning
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// advise takes 50 MB, which is 40 s at 10 Mbit/s.
+func advise(t *testing.T, targetS float64, links ...string) *Advice {
+	t.Helper()
+	s := must(Sketch(links))
+	s.Work.VectorMB = 50
+	if err := s.Validate(); err != nil {
+		t.Fatal(err)
+	}
+	p := must(NewProblem(s, nil))
+	report := must(p.Plan(nil, 1))
+	if err := p.Advise(report, targetS); err != nil {
+		t.Fatal(err)
+	}
+	return report.Advice
+}
+
+func TestAdviceNamesTheCodecOrTheLinkThatMeetsATarget(t *testing.T) {
+	advice := advise(t, 20, "2x10/100", "2x20/200", "12x400")
+	for i, wantS := range []float64{44.7, 22.7, 11.8} {
+		if got := advice.Options[i]; math.Abs(got.RoundS-wantS) > 0.1 {
+			t.Errorf("%s takes %.2f s, want %v", got.Codec, got.RoundS, wantS)
+		}
+	}
+	if u := advice.Options[0].Upgrade; u.Mbit != 23 || len(u.Peers) != 4 || advice.Options[2].Upgrade != nil {
+		t.Errorf("wrong advice:%v", advice)
+	}
+	// The advice holds, and less would not do.
+	if met, missed := advise(t, 20, "4x23/100", "12x400"), advise(t, 20, "4x22/100", "12x400"); met.Options[0].Upgrade != nil || missed.Options[0].Upgrade == nil {
+		t.Errorf("at 23 Mbit/s:%v\nand at 22:%v", met, missed)
+	}
+}
+
+func TestAdviceSaysWhatCannotBeDone(t *testing.T) {
+	text := advise(t, 0.1, "4x1", "4x1000").String()
+	if !strings.Contains(text, "however fast") || !strings.Contains(text, "--deadline") {
+		t.Errorf("got:%s", text)
+	}
+}
+
+func TestASketchRefusesWhatItCannotRead(t *testing.T) {
+	if slices.ContainsFunc([]string{"", "4", "x10", "4x10/", "4x-1"}, func(links string) bool {
+		_, err := Sketch([]string{links})
+		return err == nil
+	}) {
+		t.Error("one was taken")
+	}
+}
