@@ -72,6 +72,17 @@ func (s *swarm) handInAll(step uint64, volunteers []*volunteer) (handIns []*hand
 // wantAverage checks that the step committed over just these hand-ins, and that each got the right bytes.
 func (s *swarm) wantAverage(handIns ...*handIn) (*trainer.Receipt, []byte) {
 	s.Helper()
+	receipt, groups := s.wantCommit(handIns)
+	want := encode(documentedAverage(groups))
+	for _, h := range handIns {
+		s.wantResult(h.reply, receipt, want)
+	}
+	return receipt, want
+}
+
+// wantCommit returns the hand-ins by group, in the receipt's order.
+func (s *swarm) wantCommit(handIns []*handIn) (*trainer.Receipt, [][]*handIn) {
+	s.Helper()
 	for _, h := range handIns {
 		if <-h.answered; h.err != nil {
 			s.Fatalf("%s: %v", h.by.config.Name, h.err)
@@ -89,11 +100,7 @@ func (s *swarm) wantAverage(handIns ...*handIn) (*trainer.Receipt, []byte) {
 		}
 		groups[member.Group] = append(groups[member.Group], handIns[i])
 	}
-	want := encode(documentedAverage(groups))
-	for _, h := range handIns {
-		s.wantResult(h.reply, receipt, want)
-	}
-	return receipt, want
+	return receipt, groups
 }
 
 func (s *swarm) wantResult(reply trainer.Reply, receipt *trainer.Receipt, want []byte) {
