@@ -22,6 +22,7 @@ type commands struct {
 	Init        initCommand        `cmd:"" help:"Create a run and the folder of its first coordinator, and print an invite."`
 	Invite      inviteCommand      `cmd:"" help:"Print another invite for volunteers."`
 	Revoke      revokeCommand      `cmd:"" help:"Put a peer out of the run, within seconds and for good."`
+	Retire      retireCommand      `cmd:"" help:"Take the vote of a coordinator that is gone for good."`
 	Backup      backupCommand      `cmd:"" help:"Save a run's ledger and keys to a file."`
 	Restore     restoreCommand     `cmd:"" help:"Rebuild a run from a backup, when most of its coordinators are lost."`
 }

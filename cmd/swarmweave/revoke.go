@@ -26,6 +26,10 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if revoked.Name == "" {
+		fmt.Fprintf(os.Stderr, "Revoked %s. The roster does not have it, or no longer: check the ID. No invite was withdrawn.\n", c.Peer)
+		return nil
+	}
 	fmt.Fprintf(os.Stderr, "Revoked %s (%s).\n", revoked.Name, identity.FormatID(revoked.Id))
 	if !c.AndItsInvite {
 		fmt.Fprintln(os.Stderr, "While its invite is good, its owner can join with a new key. To stop that, repeat this with --and-its-invite.")

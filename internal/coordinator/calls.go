@@ -105,10 +105,10 @@ func (c *Coordinator) Outcome(ctx context.Context, request *pb.OutcomeRequest) (
 	if err != nil {
 		return nil, err
 	}
-	plans, err := c.ledger.Plans(ctx)
+	stage, err := c.stageOf(ctx, who.ID, request)
 	var receipt *pb.Receipt
 	if err == nil {
-		receipt, err = c.ledger.Receipt(ctx, stageOf(plans, who.ID, request), request.Step)
+		receipt, err = c.ledger.Receipt(ctx, stage, request.Step)
 	}
 	if errors.Is(err, ledger.ErrPruned) {
 		return nil, status.Errorf(codes.OutOfRange, "step %d is too long ago for its receipt to be kept: carry on from a newer step", request.Step)
@@ -118,17 +118,15 @@ func (c *Coordinator) Outcome(ctx context.Context, request *pb.OutcomeRequest) (
 	return receipt, nil
 }
 
-func stageOf(plans []*pb.Plan, id uint64, request *pb.OutcomeRequest) uint32 {
-	for _, plan := range slices.Backward(plans) {
-		if request.Exact || plan.FirstStep > request.Step {
-			continue
-		}
-		for index, stage := range plan.Stages {
-			if slices.ContainsFunc(stage.Groups, func(group *pb.Plan_Group) bool { return slices.Contains(group.Peers, id) }) {
-				return uint32(index)
-			}
-		}
-		break
+func (c *Coordinator) stageOf(ctx context.Context, id uint64, request *pb.OutcomeRequest) (uint32, error) {
+	if request.Exact {
+		return request.Stage, nil
 	}
-	return request.Stage
+	plan, err := c.ledger.PlanFor(ctx, request.Step)
+	for index, stage := range plan.GetStages() {
+		if slices.ContainsFunc(stage.Groups, func(group *pb.Plan_Group) bool { return slices.Contains(group.Peers, id) }) {
+			return uint32(index), nil
+		}
+	}
+	return request.Stage, err
 }

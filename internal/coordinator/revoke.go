@@ -59,7 +59,7 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 	if errors.Is(err, ledger.ErrNoSuchPeer) {
 		return nil, status.Error(codes.NotFound, err.Error())
 	}
-	if err == nil && request.AndItsInvite {
+	if err == nil && request.AndItsInvite && volunteer.Name != "" {
 		err = c.ledger.Withdraw(ctx, volunteer.Ticket)
 	}
 	if err == nil {

@@ -44,6 +44,7 @@ const (
 	knockPath    = "/ledger/knock"
 	admitPath    = "/ledger/admit"
 	promotePath  = "/ledger/promote"
+	retirePath   = "/ledger/retire"
 	databasePath = "/ledger/database"
 	logPath      = "/ledger/log"
 	backupPath   = "/ledger/backup"
@@ -87,6 +88,7 @@ func openDoor(f *folder, config Config) (*door, error) {
 	mux.Handle("POST "+reportPath, d.handle(d.serveReport))
 	mux.Handle("POST "+admitPath, d.handle(d.serveAdmit))
 	mux.Handle("POST "+promotePath, d.handle(d.servePromote))
+	mux.Handle("POST "+retirePath, d.handle(d.serveRetire))
 	mux.Handle("POST "+databasePath, d.handle(d.serveDatabase))
 	mux.Handle("POST "+logPath, d.handle(d.serveLog))
 	mux.Handle("POST "+backupPath, d.handle(d.serveBackup))
@@ -154,8 +156,8 @@ func (d *door) hearOf(addresses ...string) []string {
 	return d.known
 }
 
-// remember saves coordinators' addresses, for invites and for the next start.
-func (d *door) remember(addresses ...string) {
+// remember saves these as the run's coordinators, for invites and for the next start.
+func (d *door) remember(addresses []string) {
 	d.saving.Lock()
 	defer d.saving.Unlock()
 	if err := d.folder.remember(addresses); err != nil {

@@ -129,10 +129,10 @@ func (f *folder) save() error {
 	return nil
 }
 
-// remember saves the coordinators' addresses if one of them is new.
+// remember saves the coordinators' addresses if they have changed.
 func (f *folder) remember(coordinators []string) error {
 	updated := *f
-	if updated.coordinators = union(f.coordinators, coordinators); len(updated.coordinators) == len(f.coordinators) {
+	if updated.coordinators = coordinators; slices.Equal(coordinators, f.coordinators) {
 		return nil
 	}
 	if err := updated.save(); err != nil {

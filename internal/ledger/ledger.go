@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -81,9 +80,14 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 		settings: &pb.Settings{}, log: config.Log, stop: stop,
 	}
 	l.reign, l.endReign = context.WithCancel(context.Background())
-	door.remember(l.Coordinators()...)
+	members := l.Coordinators()
+	door.remember(members)
 	l.every(running, tick/2, func() { l.noteLeader() })
-	l.every(running, knockInterval, func() { door.remember(l.Coordinators()...) })
+	l.every(running, knockInterval, func() {
+		before := members // One that restarts is no member for a moment, so it takes two looks to forget it.
+		members = l.Coordinators()
+		door.remember(union(before, members))
+	})
 	l.every(running, knockInterval, func() { door.knock(running, l.Coordinators()) })
 	l.every(running, tidyInterval, func() {
 		if err := l.tidy(running, defaultRetention); err != nil && running.Err() == nil {
@@ -141,14 +145,7 @@ func (l *Ledger) Settings() *pb.Settings { return l.settings }
 func (l *Ledger) Address() string { return l.folder.address }
 
 // Coordinators returns every coordinator's HOST:PORT, sorted, whether or not it is up.
-func (l *Ledger) Coordinators() []string {
-	var addresses []string
-	for _, member := range l.server.Cluster().Members() {
-		addresses = append(addresses, addressOf(member))
-	}
-	slices.Sort(addresses)
-	return addresses
-}
+func (l *Ledger) Coordinators() []string { return addressesOf(l.server.Cluster().Members()) }
 
 // Voters returns how many coordinators have a vote, whether or not they are up.
 func (l *Ledger) Voters() int { return len(votersAmong(l.server.Cluster().Members())) }

@@ -102,6 +102,13 @@ func addressOf(member *membership.Member) string {
 	return shiftPort(strings.TrimPrefix(member.PeerURLs[0], "https://"), -1)
 }
 
+func addressesOf(members []*membership.Member) (addresses []string) {
+	for _, member := range members {
+		addresses = append(addresses, addressOf(member))
+	}
+	return union(addresses)
+}
+
 func votersAmong(members []*membership.Member) map[string]types.ID {
 	voters := map[string]types.ID{}
 	for _, member := range members {

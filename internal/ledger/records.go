@@ -110,6 +110,25 @@ func (l *Ledger) Plans(ctx context.Context) ([]*pb.Plan, error) {
 	return readAll[pb.Plan](ctx, l, planKey(0), planKey(never))
 }
 
+// PlanFor returns the plan in force for a step. It is empty if there is none, or if it is no longer kept.
+func (l *Ledger) PlanFor(ctx context.Context, step uint64) (*pb.Plan, error) {
+	versions, firstSteps, err := l.readNumbers(ctx, firstStepKey(0), firstStepKey(never))
+	if err != nil {
+		return nil, err
+	}
+	version := uint64(0)
+	for i, firstStep := range firstSteps {
+		if firstStep <= step && firstStep != never {
+			version = versions[i]
+		}
+	}
+	found, err := l.read(ctx, clientv3.OpGet(planKey(version), clientv3.WithSerializable()))
+	if err != nil {
+		return nil, err
+	}
+	return decode[pb.Plan](found.value(0))
+}
+
 type record[T any] interface {
 	*T
 	proto.Message

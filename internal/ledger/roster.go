@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -87,7 +88,8 @@ func (l *Ledger) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.V
 // ErrNoSuchPeer means that the roster does not have exactly one such peer.
 var ErrNoSuchPeer = errors.New("cannot tell which peer is meant")
 
-// Volunteer finds a peer in the roster by its ID, or by a name that no other has.
+// Volunteer finds a peer in the roster by its ID, or by a name that no other has. The roster forgets, and a
+// certificate does not expire, so any ID will do: of one that is not in the roster, only the ID is filled in.
 func (l *Ledger) Volunteer(ctx context.Context, idOrName string) (*pb.Volunteer, error) {
 	found, err := l.read(ctx, clientv3.OpGet(volunteerPrefix, clientv3.WithPrefix()))
 	if err != nil {
@@ -102,6 +104,9 @@ func (l *Ledger) Volunteer(ctx context.Context, idOrName string) (*pb.Volunteer,
 		case volunteer.Name == idOrName:
 			named, ids = volunteer, append(ids, identity.FormatID(volunteer.Id))
 		}
+	}
+	if id, err := strconv.ParseUint(idOrName, 16, 64); err == nil && len(ids) == 0 && idOrName == identity.FormatID(id) {
+		return &pb.Volunteer{Id: id}, nil
 	}
 	if len(ids) != 1 {
 		return nil, fmt.Errorf("%w: %d are called %q %v; give an ID from `swarmweave peers`", ErrNoSuchPeer, len(ids), idOrName, ids)

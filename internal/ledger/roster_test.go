@@ -78,3 +78,33 @@ func TestRefusals(t *testing.T) {
 		t.Errorf("revoked: %x", revoked)
 	}
 }
+
+func TestTheRosterForgetsThoseLongGone(t *testing.T) {
+	t.Parallel()
+	l, _, term := lead(newRun(t, 1))
+	ticket, ctx := l.Authority().SignTicket(time.Time{}, 0), within(t, longWait)
+	var ids []uint64
+	for range 12 {
+		volunteer := newVolunteer()
+		check(t, l.Enrol(ctx, ticket, volunteer))
+		ids = append(ids, volunteer.Id)
+	}
+	for version, placed := range [][]uint64{ids[:4], ids[1:2]} {
+		stage := &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: placed}}}
+		check(t, term.StorePlan(ctx, &pb.Plan{Version: uint64(version + 1), FirstStep: uint64(5*version + 5), Stages: []*pb.Plan_Stage{stage}}))
+	}
+	for step, version := range map[uint64]uint64{4: 0, 5: 1, 9: 1, 10: 2} {
+		if got := must(l.PlanFor(ctx, step)).Version; got != version {
+			t.Errorf("step %d is under plan %d, not %d", step, got, version)
+		}
+	}
+	keep := defaultRetention
+	keep.volunteers = 3
+	check(t, l.tidy(ctx, keep))
+	for i, id := range ids {
+		found := must(l.Volunteer(ctx, identity.FormatID(id))) // All can still be revoked.
+		if kept := found.Name != ""; found.Id != id || kept != (i == 1 || i >= 9) {
+			t.Errorf("volunteer %d is now %v", i, found)
+		}
+	}
+}

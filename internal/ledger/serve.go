@@ -68,7 +68,7 @@ func (d *door) serveAdmit(w http.ResponseWriter, request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	d.remember(addressOf(learner))
+	d.remember(addressesOf(server.Cluster().Members()))
 	w.Header().Set(memberHeader, learner.ID.String())
 	w.Header().Set(generationHeader, server.Cluster().ID().String())
 	return sendDatabase(request.Context(), w, server)

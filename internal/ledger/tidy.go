@@ -18,11 +18,12 @@ type retention struct {
 	receiptsPerStage int
 	receiptBytes     uint64 // For all stages together.
 	newestPlans      int    // Kept even if no receipt needs them.
+	volunteers       int    // The latest to enrol. Those in the newest plan are kept besides.
 	slackBytes       int64  // Free space in the database that is not worth a pause to win back.
 }
 
 // The byte budget also bounds what a restarted coordinator copies from the leader.
-var defaultRetention = retention{receiptsPerStage: 4096, receiptBytes: 256 << 20, newestPlans: 64, slackBytes: 64 << 20}
+var defaultRetention = retention{receiptsPerStage: 4096, receiptBytes: 256 << 20, newestPlans: 64, volunteers: 50_000, slackBytes: 64 << 20}
 
 // tidy has the leader drop old records and their history, and every member shrink its own file.
 func (l *Ledger) tidy(ctx context.Context, keep retention) error {
@@ -72,6 +73,11 @@ func (l *Ledger) prune(ctx context.Context, keep retention) error {
 		return err
 	}
 	deletes = append(deletes, planDeletes(versions, firstSteps, oldestStep, keep.newestPlans)...)
+	departed, err := l.rosterDeletes(ctx, keep.volunteers)
+	if err != nil {
+		return err
+	}
+	deletes = append(deletes, departed...)
 	for batch := range slices.Chunk(deletes, maxTxnOps) {
 		if _, err := l.try(ctx, nil, batch, nil); err != nil {
 			return err
@@ -114,6 +120,31 @@ func planDeletes(versions, firstSteps []uint64, oldestStep uint64, newest int) (
 		previousKept = kept
 	}
 	return deletes
+}
+
+// rosterDeletes forgets volunteers that enrolled long ago and are gone. One that returns needs only its certificate.
+func (l *Ledger) rosterDeletes(ctx context.Context, newest int) (deletes []clientv3.Op, err error) {
+	found, err := l.read(ctx, clientv3.OpGet(volunteerPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly(),
+		clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend)))
+	if err != nil {
+		return nil, err
+	}
+	plan, err := l.PlanFor(ctx, never)
+	placed := map[uint64]bool{}
+	for _, stage := range plan.GetStages() {
+		for _, group := range stage.Groups {
+			for _, id := range group.Peers {
+				placed[id] = true
+			}
+		}
+	}
+	roster := found.Responses[0].GetResponseRange().GetKvs()
+	for _, line := range roster[:max(0, len(roster)-newest)] {
+		if !placed[numberIn(line.Key)] {
+			deletes = append(deletes, clientv3.OpDelete(string(line.Key)))
+		}
+	}
+	return deletes, err
 }
 
 func (l *Ledger) readNumbers(ctx context.Context, fromKey, toKey string) (keys, values []uint64, err error) {

@@ -29,21 +29,31 @@ type crowd struct {
 // Join runs every parts-th volunteer of the script, from part on, and returns what they saw. A volunteer has a
 // connection to each coordinator, so the limit on a process's open files says how many parts there must be.
 func Join(ctx context.Context, script Script, invite identity.Invite, part, parts int) (Record, error) {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	c := &crowd{Script: script, invite: invite, fail: fail, outcomes: outcomes{}}
-	arrival := time.Until(script.Start) / 2 / time.Duration(script.Volunteers)
+	c := newCrowd(script, invite)
+	err := c.run(ctx, part, parts)
+	return Record{Script: &script, Outcomes: c.outcomes.sorted()}, err
+}
+
+func newCrowd(script Script, invite identity.Invite) *crowd {
+	return &crowd{Script: script, invite: invite, outcomes: outcomes{}}
+}
+
+// run has the volunteers arrive one by one, in the first half of the time until the start.
+func (c *crowd) run(ctx context.Context, part, parts int) error {
+	ctx, c.fail = context.WithCancelCause(ctx)
+	defer c.fail(nil)
+	gap := time.Until(c.Start) / 2 / time.Duration(c.Volunteers)
 	var slots sync.WaitGroup
-	for slot := part; slot < script.Volunteers; slot += parts {
+	for slot := part; slot < c.Volunteers; slot += parts {
 		slots.Go(func() {
-			sleep(ctx, time.Duration(slot)*arrival)
-			for l := (life{slot: slot}); ctx.Err() == nil && time.Now().Before(script.end()); l.generation++ {
+			sleep(ctx, time.Duration(slot)*gap)
+			for l := (life{slot: slot}); ctx.Err() == nil && time.Now().Before(c.end()); l.generation++ {
 				c.live(ctx, l)
 			}
 		})
 	}
 	slots.Wait()
-	return Record{Script: &script, Outcomes: c.outcomes.sorted()}, context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
 func (c *crowd) live(ctx context.Context, l life) {

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestRetiringACoordinator(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	leader, others, term := lead(nodes)
+	commit(t, term, 0, 3)
+	stays, goes := others[0], others[1]
+	refuses := func(address, why string) {
+		t.Helper()
+		eventually(t, "a refusal because "+why, func() bool {
+			err := Retire(t.Context(), stays.config.Dir, address)
+			if err == nil {
+				t.Fatalf("retired %s, though %s", address, why)
+			}
+			return strings.Contains(err.Error(), why) || strings.Contains(err.Error(), "stop the one at "+address)
+		})
+	}
+	refuses(goes.config.Address, "that coordinator is running")
+	refuses("127.0.0.1:1", "the run has no such coordinator")
+
+	goes.kill()
+	eventually(t, "it retired", func() bool { return Retire(t.Context(), stays.config.Dir, goes.config.Address) == nil })
+	awaitVoters([]*node{leader, stays})
+	eventually(t, "it left out of invites", func() bool {
+		return !slices.Contains(must(ReadToken(stays.config.Dir)).Coordinators, goes.config.Address)
+	})
+
+	// Had it kept its vote, these two would now wait for its log.
+	leader.kill()
+	stays.kill()
+	open(leader, stays)
+	successor := newNode(t, must(ReadToken(stays.config.Dir)).Encode())
+	open(successor)
+	awaitVoters([]*node{leader, stays, successor})
+	wantSteps(t, 3, leader, stays, successor)
+}
+
+func TestRetiringLeavesMostOfARunsCoordinators(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 4)
+	nodes[3].kill()
+	eventually(t, "one retired", func() bool { return Retire(t.Context(), nodes[0].config.Dir, nodes[3].config.Address) == nil })
+	awaitVoters(nodes[:3])
+	nodes[2].kill()
+	eventually(t, "another refused", func() bool {
+		err := Retire(t.Context(), nodes[0].config.Dir, nodes[2].config.Address)
+		if err == nil {
+			t.Fatal("two of four are left")
+		}
+		return strings.Contains(err.Error(), "must keep at least 3")
+	})
+}
