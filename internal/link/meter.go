@@ -10,6 +10,10 @@ const (
 	clockDrift = 200e-6
 	// Bytes that the other end has not acknowledged this long after a round trip are stuck.
 	stuckAfter = 450 * time.Millisecond
+	// Flows are paced by what the whole link carries. A connection that holds its bytes back for longer than
+	// this has a stale idea of its path, and would be the tail of the round.
+	mostWithheld = 200 * time.Millisecond
+	restartEvery = time.Second
 )
 
 // A meter times the frames that arrive on one lane. The two clocks need not agree: the shortest transit
@@ -24,7 +28,7 @@ type meter struct {
 
 	received, delivered, acks uint64 // at the last reading
 	awaited                   uint64 // a count of bytes written, which delivered has yet to reach
-	awaitedAt                 time.Time
+	awaitedAt, restartedAt    time.Time
 }
 
 func (m *meter) noteTransit(now time.Time, transitUs uint32) {
@@ -68,7 +72,7 @@ func (m *Mesh) Read(now time.Time, roundTrips bool) map[uint64]Reading {
 		r := Reading{Stuck: len(n.lanes) > 0, Unheard: len(n.lanes) > 0 || (!n.awaitedAt.IsZero() && now.Sub(n.awaitedAt) > abandonedAfter)}
 		for _, l := range n.lanes {
 			r.Unheard = r.Unheard && now.Sub(l.awaitedSince(now)) > unheardAfter
-			if roundTrip := l.meter.read(l.socket, &r); roundTrip > 0 && (n.roundTrip == 0 || roundTrip < n.roundTrip*9/10) {
+			if roundTrip := l.meter.read(now, l.socket, &r); roundTrip > 0 && (n.roundTrip == 0 || roundTrip < n.roundTrip*9/10) {
 				n.roundTrip, r.RoundTrip = roundTrip, roundTrip
 			}
 			busySince := l.busySince.Load()
@@ -94,13 +98,17 @@ func (m *meter) isStuck(now time.Time, s *socket) bool {
 }
 
 // read adds the lane's figures to a reading, and returns its round trip.
-func (m *meter) read(s *socket, r *Reading) time.Duration {
+func (m *meter) read(now time.Time, s *socket, r *Reading) time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	received := s.received.Load()
 	if received > m.received || s.written.Load() > m.delivered {
-		delivered, acks := s.uplinkUse()
-		delivered, acks = max(delivered, m.delivered), max(acks, m.acks)
+		info := s.inspect()
+		if info.withheld > mostWithheld && now.Sub(m.restartedAt) > restartEvery {
+			m.restartedAt = now
+			restart(s.tcp)
+		}
+		delivered, acks := max(info.deliveredBytes, m.delivered), max(info.ackBytes, m.acks)
 		r.ReceivedBytes += received - m.received
 		r.DeliveredBytes += delivered - m.delivered
 		r.AckBytes += acks - m.acks

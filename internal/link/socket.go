@@ -57,21 +57,21 @@ func (s *socket) uncork() error {
 	return err
 }
 
-// uplinkUse counts the bytes that the other end has acknowledged, and those spent on acknowledging its own.
-// Where the system will not say, it goes by what was written and read.
-func (s *socket) uplinkUse() (delivered, acks uint64) {
+// inspect asks the system about the connection. Where it will not say, it goes by what was written and read.
+func (s *socket) inspect() kernelInfo {
 	const bytesPerAckByte = 55
 	if info, ok := inspect(s.tcp); ok {
-		return info.deliveredBytes, info.ackBytes
+		return info
 	}
-	return s.written.Load(), s.received.Load() / bytesPerAckByte
+	return kernelInfo{deliveredBytes: s.written.Load(), ackBytes: s.received.Load() / bytesPerAckByte}
 }
 
 // kernelInfo is what the operating system knows of a TCP connection.
 type kernelInfo struct {
-	deliveredBytes uint64
+	deliveredBytes uint64 // that the other end has acknowledged
 	ackBytes       uint64 // of the packets that only acknowledged
 	roundTrip      time.Duration
+	withheld       time.Duration // how long its own pace will keep the unsent bytes, while it has no loss to mend
 }
 
 // RoundTrip is the shortest that the system has seen on a TCP connection, where it will say.

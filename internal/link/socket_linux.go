@@ -43,6 +43,17 @@ func chooseCongestionControl(conn net.Conn) {
 	})
 }
 
+// restart has BBR find its path's rate anew, by doubling. Left alone it gains a quarter in eight round trips,
+// and after heavy loss it takes the path for a policed one and gains nothing in 48.
+func restart(conn net.Conn) {
+	control(conn, func(fd int) {
+		if name, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); err == nil && name == "bbr" {
+			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+		}
+	})
+}
+
 func inspect(conn net.Conn) (info kernelInfo, ok bool) {
 	const ackPacketBytes = 52
 	control(conn, func(fd int) {
@@ -52,6 +63,9 @@ func inspect(conn net.Conn) (info kernelInfo, ok bool) {
 				ackBytes:       ackPacketBytes * uint64(tcp.Segs_out-tcp.Data_segs_out),
 				roundTrip:      time.Duration(tcp.Min_rtt) * time.Microsecond,
 			}, true
+			if tcp.Lost == 0 && tcp.Pacing_rate > 0 {
+				info.withheld = time.Duration(uint64(tcp.Notsent_bytes) * uint64(time.Second) / tcp.Pacing_rate)
+			}
 		}
 	})
 	return info, ok

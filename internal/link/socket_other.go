@@ -8,3 +8,5 @@ import "net"
 func Tune(net.Conn) {}
 
 func inspect(net.Conn) (kernelInfo, bool) { return kernelInfo{}, false }
+
+func restart(net.Conn) {}

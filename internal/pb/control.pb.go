@@ -567,10 +567,13 @@ func (x *Schedule) GetSeal() []byte {
 
 // An Estimate is what is believed of a peer's access link, in bytes a second.
 type Estimate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Up            float32                `protobuf:"fixed32,1,opt,name=up,proto3" json:"up,omitempty"`
-	Down          float32                `protobuf:"fixed32,2,opt,name=down,proto3" json:"down,omitempty"`
-	Measured      bool                   `protobuf:"varint,3,opt,name=measured,proto3" json:"measured,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Up       float32                `protobuf:"fixed32,1,opt,name=up,proto3" json:"up,omitempty"`
+	Down     float32                `protobuf:"fixed32,2,opt,name=down,proto3" json:"down,omitempty"`
+	Measured bool                   `protobuf:"varint,3,opt,name=measured,proto3" json:"measured,omitempty"`
+	// What the link has been seen to carry. The rates above include a raise that is only being tried.
+	ProvenUp      float32 `protobuf:"fixed32,4,opt,name=proven_up,json=provenUp,proto3" json:"proven_up,omitempty"`
+	ProvenDown    float32 `protobuf:"fixed32,5,opt,name=proven_down,json=provenDown,proto3" json:"proven_down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +627,20 @@ func (x *Estimate) GetMeasured() bool {
 		return x.Measured
 	}
 	return false
+}
+
+func (x *Estimate) GetProvenUp() float32 {
+	if x != nil {
+		return x.ProvenUp
+	}
+	return 0
+}
+
+func (x *Estimate) GetProvenDown() float32 {
+	if x != nil {
+		return x.ProvenDown
+	}
+	return 0
 }
 
 // A Pace says how fast one peer sends to each other, in bytes a second.
@@ -1742,11 +1759,14 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05seats\x18\b \x03(\v2\x13.swarmweave.v1.SeatR\x05seats\x12,\n" +
 	"\x06slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x12\x1c\n" +
 	"\tpipelined\x18\x1e \x01(\bR\tpipelined\x12\x12\n" +
-	"\x04seal\x18( \x01(\fR\x04seal\"J\n" +
+	"\x04seal\x18( \x01(\fR\x04seal\"\x88\x01\n" +
 	"\bEstimate\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\x02R\x02up\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\x02R\x04down\x12\x1a\n" +
-	"\bmeasured\x18\x03 \x01(\bR\bmeasured\"\xec\x02\n" +
+	"\bmeasured\x18\x03 \x01(\bR\bmeasured\x12\x1b\n" +
+	"\tproven_up\x18\x04 \x01(\x02R\bprovenUp\x12\x1f\n" +
+	"\vproven_down\x18\x05 \x01(\x02R\n" +
+	"provenDown\"\xec\x02\n" +
 	"\x04Pace\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12.\n" +
 	"\x05flows\x18\x02 \x03(\v2\x18.swarmweave.v1.Pace.FlowR\x05flows\x123\n" +

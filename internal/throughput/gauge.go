@@ -89,9 +89,12 @@ func Guess(rate, limit float64) *Gauge {
 	return g
 }
 
-// Recall returns a gauge for a rate that was measured before.
-func Recall(rate, limit float64) *Gauge {
-	g := Guess(rate, limit)
+// Recall returns a gauge for a link that was measured before. Only what it was proven to carry is taken as known.
+func Recall(rate, proven, limit float64) *Gauge {
+	if !(proven > 0) {
+		return Guess(rate, limit)
+	}
+	g := Guess(min(rate, proven/Headroom), limit)
 	g.peak, g.found, g.usual, g.step, g.mostStep = g.rate, g.rate, g.rate, smallStep, doubtStep
 	return g
 }
@@ -168,6 +171,13 @@ func (g *Gauge) Try(now time.Time, rate float64) {
 		g.set(rate)
 		g.changedAt, g.step = now, max(g.step, boldStep)
 		g.window, g.crowded, g.swamped, g.full, g.lag = nil, 0, 0, false, 0
+	}
+}
+
+// Doubt lowers a belief that no traffic has borne out.
+func (g *Gauge) Doubt(rate float64) {
+	if g.peak == 0 {
+		g.set(min(g.rate, rate))
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A cut member is dropped, rather than worked around, if it is cut from a third of its stage, or if keeping
+	// A cut member is dropped, rather than worked around, if it is cut from a third of its partners, or if keeping
 	// it would take this many times as long.
 	keepCutUpTo = 1.5
 	// Peers report a cut after seconds already. This lets all of them do so before anyone is blamed.
@@ -31,7 +31,7 @@ func (s *stage) settleCuts(now time.Time) {
 		keeping, err := s.shares(now, nil)
 		dropping, droppingErr := s.shares(now, suspect)
 		others := len(slices.DeleteFunc(slices.Clone(cuts), func(cut [2]int) bool { return cut[0] != index && cut[1] != index }))
-		cheap := 3*others < len(s.seats) && keeping.Seconds < keepCutUpTo*dropping.Seconds+1
+		cheap := 3*others < len(s.flowsFrom(index)) && s.mayMove(now) && keeping.Seconds < keepCutUpTo*dropping.Seconds+1
 		if err == nil && (droppingErr != nil || others == 1 || cheap) {
 			return
 		}
@@ -100,7 +100,7 @@ func (s *stage) relieveStalled(now time.Time) {
 	var stalled [][2]int
 	for _, f := range s.flows {
 		from, to := s.seats[f.from], s.seats[f.to]
-		if s.hurried != nil && f.unsent() == 0 && f.missing > 0 && now.Sub(f.arrivedAt) > latencyAllowance &&
+		if s.hurried != nil && s.mayMove(now) && f.unsent() == 0 && f.missing > 0 && now.Sub(f.arrivedAt) > latencyAllowance &&
 			to.progress != nil && from.isActive() && to.isActive() && !from.isQuiet(now) && !to.isQuiet(now) {
 			stalled = append(stalled, [2]int{f.from, f.to})
 		}
@@ -116,7 +116,8 @@ func (s *stage) relieveStalled(now time.Time) {
 
 // trickles reports whether a link is so full that its pings go unanswered. That is for the deadline to judge.
 func (s *stage) trickles(now time.Time, seat *seat) bool {
-	return (seat.up.WasFull(now) && seat.up.Proven() < s.neededRate()) || (seat.down.WasFull(now) && seat.down.Proven() < s.neededRate())
+	return now.Sub(latest(seat.jammedAt[:]...)) < silentAfter ||
+		(seat.up.WasFull(now) && seat.up.Proven() < s.neededRate()) || (seat.down.WasFull(now) && seat.down.Proven() < s.neededRate())
 }
 
 // isCut reports whether some flow has a cut in its way.

@@ -32,10 +32,17 @@ func (s *stage) extend(now time.Time, seat *seat, chunks int, repair bool) {
 	by := now.Add(again + latencyAllowance)
 	if last := s.startedAt.Add(s.deadline + latencyAllowance); !repair && by.After(last) {
 		by = last
+	} else if repair && chunks > 0 {
+		by = by.Add(min(s.repairTakes, latencyAllowance)) // they share every link with the second download
 	}
 	if seat.doomedAt.IsZero() {
 		seat.extra += max(0, by.Sub(s.uploadBy(seat)))
 	}
+}
+
+// mayMove reports whether parts that were sent to a new owner now would be given the time to arrive.
+func (s *stage) mayMove(now time.Time) bool {
+	return !s.started() || s.number > 1 || now.Sub(s.startedAt) < s.deadline-latencyAllowance/2
 }
 
 // reprieve gives every member the time to say how far it has come.
@@ -63,7 +70,7 @@ func (s *stage) tooSlow(seat *seat) *pb.Drop {
 
 // dropLate keeps the third promise: no round waits on a straggler past its deadline.
 func (s *stage) dropLate(now time.Time) {
-	unsent := s.unsentParts()
+	owed := s.owedParts()
 	for _, seat := range s.seats {
 		switch {
 		case !seat.isActive():
@@ -72,7 +79,7 @@ func (s *stage) dropLate(now time.Time) {
 				seat.absent = true
 				s.dropSeat(now, seat, seat.dropped(pb.Drop_REASON_NO_HAND_IN, "it did not hand in within the deadline of %v", s.deadline))
 			}
-		case s.isDoomed(now, seat, unsent[seat.index]) && s.isWaitingCostly(unsent):
+		case s.isDoomed(now, seat, owed[seat.index]) && s.isWaitingCostly(owed):
 			s.dropSlow(now, seat)
 			seat.appealUntil = seat.doomedAt.Add(appealFor)
 		}
@@ -131,9 +138,9 @@ func (s *stage) hearAppeals(now time.Time) {
 }
 
 // isDoomed reports whether it is clear by now that a member's own link will miss the deadline.
-func (s *stage) isDoomed(now time.Time, seat *seat, unsent int) bool {
+func (s *stage) isDoomed(now time.Time, seat *seat, owed int) bool {
 	left := max(0, (s.uploadBy(seat).Sub(now) + time.Second).Seconds()) // or having nothing left would be too much
-	slowUp := seat.up.WasFull(now) && s.bytes(unsent)/seat.up.Rate() > doomMargin*left
+	slowUp := seat.up.WasFull(now) && s.bytes(owed)/seat.up.Rate() > doomMargin*left
 	slowDown := seat.down.WasFull(now) && seat.down.Rate()*doomMargin < s.neededRate() &&
 		s.bytes(int(seat.progress.GetResultsMissing()))/seat.down.Rate() > doomMargin*left
 	switch {
@@ -146,11 +153,11 @@ func (s *stage) isDoomed(now time.Time, seat *seat, unsent int) bool {
 }
 
 // isWaitingCostly reports whether the doomed now hold the round up. Until then their links may as well recover.
-func (s *stage) isWaitingCostly(unsent []int) bool {
+func (s *stage) isWaitingCostly(owed []int) bool {
 	var uploads, repair float64
 	for _, seat := range s.seats {
 		if seat.isActive() && seat.doomedAt.IsZero() {
-			uploads = max(uploads, s.bytes(unsent[seat.index])/seat.up.Rate())
+			uploads = max(uploads, s.bytes(owed[seat.index])/seat.up.Rate())
 			repair = max(repair, float64(s.layout.Bytes())/seat.down.Rate())
 		}
 	}
@@ -250,6 +257,9 @@ func (s *stage) blameDownloads(now time.Time) [][2]int {
 		if !seat.isActive() || seat.isQuiet(now) || len(seat.progress.GetDigest()) > 0 {
 			continue
 		}
+		if seat.progress == nil && now.Sub(s.announcedAt) < latencyAllowance {
+			continue // it has yet to say what it holds under the new schedule
+		}
 		overdue, before := !now.Before(seat.downloadBy) && !s.keepsUp(now, seat), len(means)+len(results)
 		for _, f := range seat.progress.GetFlows() {
 			switch ends := s.blame(s.seats[f.Seat], seat); {
@@ -295,9 +305,12 @@ func (s *stage) describe(flows [][2]int) string {
 // and mutual blame must cost the fewest peers. Among equals it picks the one that is cut from the most others,
 // then the one with the fewest alibis, the one that has lagged with the most in this step, and the slowest.
 func (s *stage) cover(troubled [][2]int) (picked []int) {
+	if len(troubled) == 0 {
+		return nil
+	}
 	speed := func(index int) float64 { return min(s.seats[index].up.Rate(), s.seats[index].down.Rate()) }
 	for _, f := range s.flows {
-		if len(troubled) > 0 && f.missing > f.unsent() { // sent, and not arrived
+		if f.missing > f.unsent() { // sent, and not arrived
 			s.seats[f.from].lagsWith(s.seats[f.to])
 		}
 	}

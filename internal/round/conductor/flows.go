@@ -15,6 +15,7 @@ type flow struct {
 	parts, partsSent     int
 	results, resultsSent int       // means for a co-owner count as results
 	missing              int       // what the receiver last said that it lacks
+	partsMissing         int       // the parts among that
 	arrivedAt            time.Time // when something last arrived, or nothing was under way
 	filler               bool
 	rate                 float64
@@ -73,6 +74,7 @@ func (s *stage) flowsFor(cut []round.Slice) []*flow {
 			// Chunks go out evenly over a slice, so a slice that shrinks loses sent and unsent ones alike.
 			f.partsSent = old.partsSent * min(f.parts, old.parts) / max(1, old.parts)
 			f.rate, f.missing = old.rate, old.missing*min(f.size(), old.size())/max(1, old.size())
+			f.partsMissing = old.partsMissing * min(f.parts, old.parts) / max(1, old.parts)
 			if !s.retry {
 				f.resultsSent = old.resultsSent * min(f.results, old.results) / max(1, old.results)
 			}
@@ -121,7 +123,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 			if missing <= back.unsent() || missing < back.missing || back.arrivedAt.IsZero() {
 				back.arrivedAt = now
 			}
-			back.missing = missing
+			back.missing, back.partsMissing = missing, int(r.GetPartsMissing())
 		}
 		sent := max(0, f.parts-int(reported[f.to].GetPartsUnsent()))
 		f.partsSent, again = sent, again+f.partsSent-sent
@@ -139,4 +141,13 @@ func (s *stage) unsentParts() []int {
 		unsent[f.from] += f.parts - f.partsSent
 	}
 	return unsent
+}
+
+// owedParts is unsentParts with those that wait in a sender's sockets, which can hold all of a small vector.
+func (s *stage) owedParts() []int {
+	owed := make([]int, len(s.seats))
+	for _, f := range s.flows {
+		owed[f.from] += max(f.parts-f.partsSent, f.partsMissing)
+	}
+	return owed
 }

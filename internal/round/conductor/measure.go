@@ -158,10 +158,15 @@ func (s *stage) measure(now time.Time) {
 			timed, delays = append(timed, f), append(delays, throughput.Delay{Links: crossed, Lag: f.lag})
 		}
 	}
+	s.findJams(now, timed, delays)
 	queues := throughput.Blame(s.suspects(links, timed, delays), delays)
 	timeFetches(seen)
 	sample := func(link int, bytes float64, interval time.Duration) throughput.Sample {
-		return throughput.Sample{Bytes: max(0, bytes), Interval: interval, Lag: queues[link], Offered: at(s.offered, link)}
+		offered := at(s.offered, link)
+		if link < 2*len(s.seats) && s.seats[link/2].jammedAt[link%2].Equal(now) {
+			offered = max(offered, links.gauges[link].Pace()) // what waits in the sockets is on offer too
+		}
+		return throughput.Sample{Bytes: max(0, bytes), Interval: interval, Lag: queues[link], Offered: offered}
 	}
 
 	for _, seat := range s.seats {
@@ -190,6 +195,24 @@ func (s *stage) measure(now time.Time) {
 	}
 	s.findPorts(links, queues, carried)
 	s.findSlowPaths(now, timed, delays)
+}
+
+// findJams notes the access links on which many flows are held up, and yet move. Across a cut nothing moves.
+func (s *stage) findJams(now time.Time, timed []*sighting, delays []throughput.Delay) {
+	heldUp, moving := make([]int, 2*len(s.seats)), make([]bool, 2*len(s.seats))
+	for i, f := range timed {
+		for _, link := range delays[i].Links[:2] {
+			if delays[i].Lag >= stuckLag {
+				heldUp[link]++
+				moving[link] = moving[link] || f.rate() > throughput.Least
+			}
+		}
+	}
+	for link, flows := range heldUp {
+		if flows >= 2*witnesses && moving[link] {
+			s.seats[link/2].jammedAt[link%2] = now
+		}
+	}
 }
 
 // at reads a figure of the last pace, which may have known fewer links.

@@ -118,8 +118,11 @@ func (s *stage) writePaces(now time.Time, flows []*flow, demand []throughput.Flo
 	for _, seat := range s.seats {
 		seat.pace = &pb.Pace{
 			Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready,
-			Budget:   float32(seat.up.PaceAtLeast(max(s.leastPace(seat), at(s.hurried, uplink(seat.index))))),
-			Estimate: &pb.Estimate{Up: float32(seat.up.Rate()), Down: float32(seat.down.Rate()), Measured: seat.measured},
+			Budget: float32(seat.up.PaceAtLeast(max(s.leastPace(seat), at(s.hurried, uplink(seat.index))))),
+			Estimate: &pb.Estimate{
+				Up: float32(seat.up.Rate()), Down: float32(seat.down.Rate()), Measured: seat.measured,
+				ProvenUp: float32(seat.up.Proven()), ProvenDown: float32(seat.down.Proven()),
+			},
 		}
 	}
 	lanes, paced := s.lanes(flows), make([]pb.Pace_Flow, len(flows))

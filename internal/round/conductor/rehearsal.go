@@ -119,20 +119,23 @@ func (s *stage) finishRehearsal(now time.Time) {
 	}
 }
 
-// tryBenched lets the benched peers whose links have recovered back in. No link starts a step on an estimate
-// that would miss the deadline, and a peer that nothing is known of is taken to be as fast as the slowest member.
-func (s *stage) tryBenched(now time.Time) {
-	slowest := boundless
+// tryLinks readies the gauges for a new step. No link starts one on an estimate that would miss the deadline.
+// A newcomer is taken to be as fast as the slowest member, and whatever it claims, no faster than most.
+func (s *stage) tryLinks(now time.Time) {
+	var rates []float64
 	for _, seat := range s.seats {
 		if seat.benched = seat.benched && !s.canMeetDeadline(seat); !seat.benched && seat.measured {
-			slowest = min(slowest, seat.up.Sure())
+			rates = append(rates, seat.up.Sure())
 		}
 		s.tryLink(now, seat)
 	}
+	slices.Sort(rates)
 	for _, seat := range s.seats {
-		if !seat.measured && slowest < boundless {
-			seat.up.Try(now, slowest)
-			seat.down.Try(now, slowest)
+		for _, gauge := range [2]*throughput.Gauge{seat.up, seat.down} {
+			if !seat.measured && len(rates) > 0 {
+				gauge.Doubt(rates[len(rates)/2])
+				gauge.Try(now, rates[0])
+			}
 		}
 	}
 }

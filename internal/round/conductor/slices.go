@@ -106,7 +106,7 @@ func withoutWeakOwners(problem slicing.Problem, solution slicing.Solution) slici
 func (s *stage) reslice(now time.Time, due bool) {
 	fresh := !s.started() && !s.inherited && (s.changed || s.retry || (due && (s.rehearsing() || s.isCut())))
 	needy := s.retry || (due && s.isCut()) || (due && !s.ownerlessAt.IsZero()) || s.hasOrphans()
-	balance := due && s.started() && !s.settings.EqualSlices && now.Sub(s.balancedAt) >= balanceEvery<<min(s.moves, 4)
+	balance := due && s.started() && s.mayMove(now) && !s.settings.EqualSlices && now.Sub(s.balancedAt) >= balanceEvery<<min(s.moves, 4)
 	if !fresh && !needy && !balance && len(s.slices) > 0 {
 		return
 	}

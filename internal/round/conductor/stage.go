@@ -51,6 +51,7 @@ type attempt struct {
 	firstSlices []*pb.Slice
 	flows       []*flow      // by sender
 	schedule    *pb.Schedule // as last announced
+	announcedAt time.Time
 
 	startedAt  time.Time // the first hand-in
 	uploadedAt time.Time // when this attempt's last part arrived
@@ -177,7 +178,7 @@ func (s *stage) open(now time.Time) {
 			seat.sparedAt = now
 		}
 	}
-	s.tryBenched(now)
+	s.tryLinks(now)
 }
 
 func (s *stage) tick(now time.Time) {
@@ -301,6 +302,7 @@ func (s *stage) announce(now time.Time) {
 		}
 	}
 	s.retry, s.changed = false, false
+	s.announcedAt = now
 	s.schedule = &pb.Schedule{
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
 		Attempt: s.number, Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.sliceMessages(), Pipelined: s.isPipelined(),

@@ -45,7 +45,8 @@ type volunteer struct {
 
 	up, down  *throughput.Gauge
 	measured  bool
-	traffic   *pb.Traffic // its latest
+	jammedAt  [2]time.Time // up and down: when many flows were last held up in the link
+	traffic   *pb.Traffic  // its latest
 	trafficAt time.Time
 	unseen    pb.Traffic // the totals that the gauges have not seen yet
 	site      int
@@ -118,10 +119,10 @@ func (v *volunteer) introduce(hello *pb.Hello) {
 	upLimit, downLimit := float64(hello.UpLimit), float64(hello.DownLimit)
 	switch e, declared := hello.Estimate, float64(hello.GetDeclared()); {
 	case e.GetMeasured():
-		v.up, v.down = throughput.Recall(float64(e.Up), upLimit), throughput.Recall(float64(e.Down), downLimit)
+		v.up, v.down = throughput.Recall(float64(e.Up), float64(e.ProvenUp), upLimit), throughput.Recall(float64(e.Down), float64(e.ProvenDown), downLimit)
 		v.measured = true
 	case v.measured:
-		v.up, v.down = throughput.Recall(v.up.Sure(), upLimit), throughput.Recall(v.down.Sure(), downLimit)
+		v.up, v.down = throughput.Recall(v.up.Rate(), v.up.Proven(), upLimit), throughput.Recall(v.down.Rate(), v.down.Proven(), downLimit)
 	default:
 		v.up, v.down = throughput.Guess(max(declared, firstGuess), upLimit), throughput.Guess(max(declared, firstGuess), downLimit)
 	}
