@@ -39,6 +39,7 @@ const (
 	fallenCalm   = 4 * time.Second
 	longestCalm  = 30 * time.Second
 	windowSize   = 6
+	heldSamples  = 4
 )
 
 // A Sample is what one link did during one report's interval.
@@ -62,6 +63,7 @@ type Gauge struct {
 	rate  float64
 	limit float64
 	peak  float64 // the most that it was seen to carry since it was last full
+	held  float64 // the same over a whole second, which no burst of late acknowledgements can fake
 	found float64 // the rate at which it was last full
 	usual float64 // the same, before it fell
 
@@ -95,7 +97,8 @@ func Recall(rate, proven, limit float64) *Gauge {
 		return Guess(rate, limit)
 	}
 	g := Guess(min(rate, proven/Headroom), limit)
-	g.peak, g.found, g.usual, g.step, g.mostStep = g.rate, g.rate, g.rate, smallStep, doubtStep
+	g.peak, g.held, g.found, g.usual = g.rate, g.rate, g.rate, g.rate
+	g.step, g.mostStep = smallStep, doubtStep
 	return g
 }
 
@@ -149,6 +152,9 @@ func (g *Gauge) IsFallen() bool { return !g.fellAt.IsZero() && g.peak < 0.9*g.us
 
 // Proven is what the link has been seen to carry since it last fell.
 func (g *Gauge) Proven() float64 { return min(g.rate, g.peak) }
+
+// Sustained is Proven, as far as the link kept it up for a second.
+func (g *Gauge) Sustained() float64 { return min(g.Proven(), g.held) }
 
 // Found reports whether the link has ever been full, so that Rate is not just a lower bound.
 func (g *Gauge) Found() bool { return g.found > 0 }
@@ -220,6 +226,9 @@ func (g *Gauge) Observe(now time.Time, s Sample) {
 		return
 	}
 	g.window = append(g.window[max(0, len(g.window)-windowSize+1):], s)
+	if len(g.window) >= heldSamples {
+		g.held = max(g.held, g.carried(heldSamples))
+	}
 	if s.Lag <= CrowdedLag || s.Offered == 0 {
 		g.crowded, g.swamped, g.full, g.lag = 0, 0, false, 0
 		g.raise(now)
@@ -292,7 +301,7 @@ func (g *Gauge) find(now time.Time, rate float64) {
 		g.step, g.calm, g.usual = doubtStep, shortestCalm, max(g.usual, rate)
 	}
 	g.set(rate)
-	g.peak, g.found, g.full, g.raises = g.rate, g.rate, true, 0
+	g.peak, g.held, g.found, g.full, g.raises = g.rate, g.rate, g.rate, true, 0
 	g.changedAt, g.calmUntil = now, now.Add(g.calm)
 }
 

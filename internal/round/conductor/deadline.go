@@ -112,7 +112,7 @@ func (s *stage) dropSlow(now time.Time, seat *seat) {
 // canMeetDeadline reports whether the links have shown that they could move the vector in time.
 func (s *stage) canMeetDeadline(seat *seat) bool {
 	const margin = 1.1
-	return seat.down.Proven() > margin*s.neededRate() && (!seat.contributes() || seat.up.Proven() > margin*s.neededRate())
+	return seat.down.Sustained() > margin*s.neededRate() && (!seat.contributes() || seat.up.Sustained() > margin*s.neededRate())
 }
 
 // isAppealing reports whether a peer that was dropped early can still get back in by showing that its link has recovered.
