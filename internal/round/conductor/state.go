@@ -71,8 +71,11 @@ func (c *Conductor) pursue(now time.Time, v *volunteer) {
 	case v.silence(now) != nil:
 		p.since, p.down, p.got = now.Add(-redialWithin), 0, 0
 		return
-	case was.goal != nil && was.goal.Stage != p.goal.Stage, !p.behind:
+	case was.goal != nil && was.goal.Stage != p.goal.Stage, !p.behind && v.seat != nil && v.seat.isMember():
 		p.since, p.down, p.got = now, 0, 0
+		return
+	case !p.behind:
+		p.down, p.got = 0, 0 // it keeps its head start until it is back in a step, which may leave it behind again
 		return
 	}
 	if now.Sub(v.orderedAt) >= censusEvery {
