@@ -24,6 +24,9 @@ type initCommand struct {
 	Slices       string        `default:"weighted" enum:"weighted,equal" help:"Whether slices follow throughput (weighted) or not (equal)."`
 	Codec        vector.Codec  `default:"float32" help:"How values travel: float32, which loses nothing, bfloat16 in half the time, or int8 in about a quarter."`
 
+	MaxWeight float64 `group:"Bounds" help:"The largest weight that a member may give its vector. The default is: any."`
+	MaxNorm   float64 `group:"Bounds" help:"The largest Euclidean norm that a member's vector, and so an average, may have. The default is: any."`
+
 	Microbatches    uint32 `group:"Pipeline" help:"How many go through all stages in each step. With 0 the run only averages."`
 	ActivationBytes uint32 `group:"Pipeline" help:"The most that one microbatch sends from one stage to the next, and gets back."`
 	Sharing         string `group:"Pipeline" default:"weighted" enum:"weighted,equal" help:"Whether a peer's microbatches follow its capacity (weighted) or not (equal)."`
@@ -36,7 +39,8 @@ func (c *initCommand) Run() error {
 	err := ledger.Init(c.Dir, c.Address, &pb.Settings{
 		Name: c.Name, Coordinators: c.Coordinators, Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
 		DeadlineMs: uint32(min(max(0, c.Deadline.Milliseconds()), math.MaxUint32)), EqualSlices: c.Slices == "equal",
-		Codec: pb.Codec(c.Codec),
+		Codec:  pb.Codec(c.Codec),
+		Bounds: &pb.Bounds{Weight: c.MaxWeight, Norm: c.MaxNorm},
 		Pipeline: &pb.Pipeline{
 			Microbatches: c.Microbatches, ActivationBytes: c.ActivationBytes,
 			EqualMicrobatches: c.Sharing == "equal", RandomPlacement: c.Placement == "random",

@@ -57,6 +57,8 @@ func checkSettings(s *pb.Settings) error {
 		return errors.New("--group-min must be from 1 to --group-max")
 	case s.DeadlineMs == 0 || s.DeadlineMs == math.MaxUint32:
 		return errors.New("--deadline must be from 1ms to 49 days")
+	case !(s.Bounds.GetWeight() >= 0 && s.Bounds.GetNorm() >= 0):
+		return errors.New("--max-weight and --max-norm must be positive, or 0 for no bound")
 	case s.Pipeline.GetMicrobatches() > 1e6 || s.Pipeline.GetActivationBytes() > 1e9:
 		return errors.New("--microbatches may be a million at most, and --activation-bytes a billion")
 	}

@@ -446,7 +446,10 @@ type Schedule struct {
 	// The step begins with microbatches.
 	Pipelined bool `protobuf:"varint,30,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
 	// Shows a later conductor, to which a peer passes the schedule on, that a coordinator made it.
-	Seal          []byte `protobuf:"bytes,40,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal   []byte  `protobuf:"bytes,40,opt,name=seal,proto3" json:"seal,omitempty"`
+	Bounds *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	// The set of chunks that have changed hands in this attempt.
+	MovedChunks   []byte `protobuf:"bytes,42,opt,name=moved_chunks,json=movedChunks,proto3" json:"moved_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +564,20 @@ func (x *Schedule) GetPipelined() bool {
 func (x *Schedule) GetSeal() []byte {
 	if x != nil {
 		return x.Seal
+	}
+	return nil
+}
+
+func (x *Schedule) GetBounds() *Bounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *Schedule) GetMovedChunks() []byte {
+	if x != nil {
+		return x.MovedChunks
 	}
 	return nil
 }
@@ -979,7 +996,9 @@ type Progress struct {
 	// Data of two memberships or two hand-ins met. Only a new attempt can settle which counts.
 	Conflict bool `protobuf:"varint,7,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// There is no room for more parts, so the peer should own nothing in this step.
-	StashFull     bool `protobuf:"varint,8,opt,name=stash_full,json=stashFull,proto3" json:"stash_full,omitempty"`
+	StashFull bool `protobuf:"varint,8,opt,name=stash_full,json=stashFull,proto3" json:"stash_full,omitempty"`
+	// With the digest, in a run that bounds norms.
+	Testimony     *Testimony `protobuf:"bytes,40,opt,name=testimony,proto3" json:"testimony,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1089,76 @@ func (x *Progress) GetStashFull() bool {
 	return false
 }
 
+func (x *Progress) GetTestimony() *Testimony {
+	if x != nil {
+		return x.Testimony
+	}
+	return nil
+}
+
+// A Testimony is what a peer measured of others' vectors, as sums of squares.
+type Testimony struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By seat, over the chunks that the peer owns.
+	PartSquares   []float64 `protobuf:"fixed64,1,rep,packed,name=part_squares,json=partSquares,proto3" json:"part_squares,omitempty"`
+	ResultSquares float64   `protobuf:"fixed64,2,opt,name=result_squares,json=resultSquares,proto3" json:"result_squares,omitempty"`
+	// Of the result.
+	LargestChunk  uint32 `protobuf:"varint,3,opt,name=largest_chunk,json=largestChunk,proto3" json:"largest_chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Testimony) Reset() {
+	*x = Testimony{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Testimony) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Testimony) ProtoMessage() {}
+
+func (x *Testimony) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
+func (*Testimony) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Testimony) GetPartSquares() []float64 {
+	if x != nil {
+		return x.PartSquares
+	}
+	return nil
+}
+
+func (x *Testimony) GetResultSquares() float64 {
+	if x != nil {
+		return x.ResultSquares
+	}
+	return 0
+}
+
+func (x *Testimony) GetLargestChunk() uint32 {
+	if x != nil {
+		return x.LargestChunk
+	}
+	return 0
+}
+
 // Traffic is what a peer's connections saw since its last report.
 type Traffic struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1084,7 +1173,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1185,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1198,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Traffic) GetIntervalUs() uint32 {
@@ -1154,7 +1243,7 @@ type HandIn struct {
 
 func (x *HandIn) Reset() {
 	*x = HandIn{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1255,7 @@ func (x *HandIn) String() string {
 func (*HandIn) ProtoMessage() {}
 
 func (x *HandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1268,7 @@ func (x *HandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandIn.ProtoReflect.Descriptor instead.
 func (*HandIn) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HandIn) GetId() uint64 {
@@ -1221,7 +1310,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1322,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1335,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Miss) GetStep() uint64 {
@@ -1293,7 +1382,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1394,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1407,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Report) GetLife() uint64 {
@@ -1464,7 +1553,7 @@ type Pace_Flow struct {
 
 func (x *Pace_Flow) Reset() {
 	*x = Pace_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1565,7 @@ func (x *Pace_Flow) String() string {
 func (*Pace_Flow) ProtoMessage() {}
 
 func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1639,7 @@ type Progress_Flow struct {
 
 func (x *Progress_Flow) Reset() {
 	*x = Progress_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1651,7 @@ func (x *Progress_Flow) String() string {
 func (*Progress_Flow) ProtoMessage() {}
 
 func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1728,7 @@ type Traffic_Neighbour struct {
 
 func (x *Traffic_Neighbour) Reset() {
 	*x = Traffic_Neighbour{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1740,7 @@ func (x *Traffic_Neighbour) String() string {
 func (*Traffic_Neighbour) ProtoMessage() {}
 
 func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1753,7 @@ func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Neighbour.ProtoReflect.Descriptor instead.
 func (*Traffic_Neighbour) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Traffic_Neighbour) GetSeat() uint32 {
@@ -1746,7 +1835,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04drop\x18\x05 \x01(\v2\x13.swarmweave.v1.DropR\x04drop\x12\x17\n" +
 	"\ahand_in\x18\x06 \x01(\x06R\x06handIn\x12\x16\n" +
 	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04heir\x18\b \x01(\x06R\x04heir\"\xdf\x02\n" +
+	"\x04heir\x18\b \x01(\x06R\x04heir\"\xb1\x03\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -1759,7 +1848,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05seats\x18\b \x03(\v2\x13.swarmweave.v1.SeatR\x05seats\x12,\n" +
 	"\x06slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x12\x1c\n" +
 	"\tpipelined\x18\x1e \x01(\bR\tpipelined\x12\x12\n" +
-	"\x04seal\x18( \x01(\fR\x04seal\"\x88\x01\n" +
+	"\x04seal\x18( \x01(\fR\x04seal\x12-\n" +
+	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12!\n" +
+	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\"\x88\x01\n" +
 	"\bEstimate\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\x02R\x02up\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\x02R\x04down\x12\x1a\n" +
@@ -1803,7 +1894,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\bestimate\x18\x04 \x01(\v2\x17.swarmweave.v1.EstimateR\bestimate\x123\n" +
 	"\bschedule\x18\x05 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12,\n" +
 	"\x12stage_memory_bytes\x18\x1e \x01(\x04R\x10stageMemoryBytesB\v\n" +
-	"\t_declared\"\xe0\x03\n" +
+	"\t_declared\"\x98\x04\n" +
 	"\bProgress\x122\n" +
 	"\x05flows\x18\x01 \x03(\v2\x1c.swarmweave.v1.Progress.FlowR\x05flows\x12'\n" +
 	"\x0fresults_missing\x18\x02 \x01(\rR\x0eresultsMissing\x12\x10\n" +
@@ -1814,14 +1905,19 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"diskFailed\x12\x1a\n" +
 	"\bconflict\x18\a \x01(\bR\bconflict\x12\x1d\n" +
 	"\n" +
-	"stash_full\x18\b \x01(\bR\tstashFull\x1a\xd7\x01\n" +
+	"stash_full\x18\b \x01(\bR\tstashFull\x126\n" +
+	"\ttestimony\x18( \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x1a\xd7\x01\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12!\n" +
 	"\fparts_unsent\x18\x02 \x01(\rR\vpartsUnsent\x12%\n" +
 	"\x0eresults_unsent\x18\x03 \x01(\rR\rresultsUnsent\x12#\n" +
 	"\rparts_missing\x18\x04 \x01(\rR\fpartsMissing\x12#\n" +
 	"\rmeans_missing\x18\x05 \x01(\rR\fmeansMissing\x12'\n" +
-	"\x0fresults_missing\x18\x06 \x01(\rR\x0eresultsMissing\"\xa9\x03\n" +
+	"\x0fresults_missing\x18\x06 \x01(\rR\x0eresultsMissing\"z\n" +
+	"\tTestimony\x12!\n" +
+	"\fpart_squares\x18\x01 \x03(\x01R\vpartSquares\x12%\n" +
+	"\x0eresult_squares\x18\x02 \x01(\x01R\rresultSquares\x12#\n" +
+	"\rlargest_chunk\x18\x03 \x01(\rR\flargestChunk\"\xa9\x03\n" +
 	"\aTraffic\x12\x1f\n" +
 	"\vinterval_us\x18\x01 \x01(\rR\n" +
 	"intervalUs\x12'\n" +
@@ -1890,7 +1986,7 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_control_proto_rawDescData
 }
 
-var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*EnrolRequest)(nil),      // 0: swarmweave.v1.EnrolRequest
 	(*EnrolReply)(nil),        // 1: swarmweave.v1.EnrolReply
@@ -1905,65 +2001,69 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Order)(nil),             // 10: swarmweave.v1.Order
 	(*Hello)(nil),             // 11: swarmweave.v1.Hello
 	(*Progress)(nil),          // 12: swarmweave.v1.Progress
-	(*Traffic)(nil),           // 13: swarmweave.v1.Traffic
-	(*HandIn)(nil),            // 14: swarmweave.v1.HandIn
-	(*Miss)(nil),              // 15: swarmweave.v1.Miss
-	(*Report)(nil),            // 16: swarmweave.v1.Report
-	(*Pace_Flow)(nil),         // 17: swarmweave.v1.Pace.Flow
-	(*Progress_Flow)(nil),     // 18: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil), // 19: swarmweave.v1.Traffic.Neighbour
-	nil,                       // 20: swarmweave.v1.Report.LandmarksUsEntry
-	(*Drop)(nil),              // 21: swarmweave.v1.Drop
-	(Codec)(0),                // 22: swarmweave.v1.Codec
-	(*Slice)(nil),             // 23: swarmweave.v1.Slice
-	(*Receipt)(nil),           // 24: swarmweave.v1.Receipt
-	(*Course)(nil),            // 25: swarmweave.v1.Course
-	(*Advice)(nil),            // 26: swarmweave.v1.Advice
-	(*Position)(nil),          // 27: swarmweave.v1.Position
-	(*Shift)(nil),             // 28: swarmweave.v1.Shift
-	(*Standing)(nil),          // 29: swarmweave.v1.Standing
-	(*Volunteer)(nil),         // 30: swarmweave.v1.Volunteer
+	(*Testimony)(nil),         // 13: swarmweave.v1.Testimony
+	(*Traffic)(nil),           // 14: swarmweave.v1.Traffic
+	(*HandIn)(nil),            // 15: swarmweave.v1.HandIn
+	(*Miss)(nil),              // 16: swarmweave.v1.Miss
+	(*Report)(nil),            // 17: swarmweave.v1.Report
+	(*Pace_Flow)(nil),         // 18: swarmweave.v1.Pace.Flow
+	(*Progress_Flow)(nil),     // 19: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil), // 20: swarmweave.v1.Traffic.Neighbour
+	nil,                       // 21: swarmweave.v1.Report.LandmarksUsEntry
+	(*Drop)(nil),              // 22: swarmweave.v1.Drop
+	(Codec)(0),                // 23: swarmweave.v1.Codec
+	(*Slice)(nil),             // 24: swarmweave.v1.Slice
+	(*Bounds)(nil),            // 25: swarmweave.v1.Bounds
+	(*Receipt)(nil),           // 26: swarmweave.v1.Receipt
+	(*Course)(nil),            // 27: swarmweave.v1.Course
+	(*Advice)(nil),            // 28: swarmweave.v1.Advice
+	(*Position)(nil),          // 29: swarmweave.v1.Position
+	(*Shift)(nil),             // 30: swarmweave.v1.Shift
+	(*Standing)(nil),          // 31: swarmweave.v1.Standing
+	(*Volunteer)(nil),         // 32: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	21, // 0: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	22, // 1: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
+	22, // 0: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	23, // 1: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
 	6,  // 2: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	23, // 3: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	17, // 4: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	8,  // 5: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	24, // 6: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	7,  // 7: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	25, // 8: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	9,  // 9: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	26, // 10: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	27, // 11: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 12: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 13: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	18, // 14: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	19, // 15: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	11, // 16: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	14, // 17: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	15, // 18: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	12, // 19: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	28, // 20: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	13, // 21: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	29, // 22: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	20, // 23: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 24: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 25: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	16, // 26: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 27: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 28: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 29: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 30: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	10, // 31: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	24, // 32: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	30, // 33: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	29, // [29:34] is the sub-list for method output_type
-	24, // [24:29] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	24, // 3: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	25, // 4: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	18, // 5: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	8,  // 6: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	26, // 7: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	7,  // 8: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	27, // 9: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	9,  // 10: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	28, // 11: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	29, // 12: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 13: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 14: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	19, // 15: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	13, // 16: swarmweave.v1.Progress.testimony:type_name -> swarmweave.v1.Testimony
+	20, // 17: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	11, // 18: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	15, // 19: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	16, // 20: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	12, // 21: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	30, // 22: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	14, // 23: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	31, // 24: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	21, // 25: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	0,  // 26: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 27: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	17, // 28: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 29: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 30: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 31: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 32: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	10, // 33: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	26, // 34: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	32, // 35: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	31, // [31:36] is the sub-list for method output_type
+	26, // [26:31] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -1975,14 +2075,14 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_pipeline_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[19].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_control_proto_rawDesc), len(file_swarmweave_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -140,7 +140,7 @@ func (x Drop_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drop_Reason.Descriptor instead.
 func (Drop_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Settings are fixed when a run is created.
@@ -158,8 +158,9 @@ type Settings struct {
 	// The unweighted butterfly, for comparison.
 	EqualSlices bool `protobuf:"varint,7,opt,name=equal_slices,json=equalSlices,proto3" json:"equal_slices,omitempty"`
 	// The run serves nobody until most of this many have joined. With one (or zero), no other may ever join.
-	Coordinators  uint32 `protobuf:"varint,40,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
-	Codec         Codec  `protobuf:"varint,22,opt,name=codec,proto3,enum=swarmweave.v1.Codec" json:"codec,omitempty"`
+	Coordinators  uint32  `protobuf:"varint,40,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
+	Bounds        *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	Codec         Codec   `protobuf:"varint,22,opt,name=codec,proto3,enum=swarmweave.v1.Codec" json:"codec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,11 +258,72 @@ func (x *Settings) GetCoordinators() uint32 {
 	return 0
 }
 
+func (x *Settings) GetBounds() *Bounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
 func (x *Settings) GetCodec() Codec {
 	if x != nil {
 		return x.Codec
 	}
 	return Codec_CODEC_FLOAT32
+}
+
+// Bounds limit how far one member can pull an average. Zero means no bound.
+type Bounds struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Weight float64                `protobuf:"fixed64,1,opt,name=weight,proto3" json:"weight,omitempty"`
+	// The Euclidean norm of a stage's vector.
+	Norm          float64 `protobuf:"fixed64,2,opt,name=norm,proto3" json:"norm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bounds) Reset() {
+	*x = Bounds{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bounds) ProtoMessage() {}
+
+func (x *Bounds) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bounds.ProtoReflect.Descriptor instead.
+func (*Bounds) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Bounds) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Bounds) GetNorm() float64 {
+	if x != nil {
+		return x.Norm
+	}
+	return 0
 }
 
 // A Volunteer is one line of the roster.
@@ -278,7 +340,7 @@ type Volunteer struct {
 
 func (x *Volunteer) Reset() {
 	*x = Volunteer{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +352,7 @@ func (x *Volunteer) String() string {
 func (*Volunteer) ProtoMessage() {}
 
 func (x *Volunteer) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +365,7 @@ func (x *Volunteer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volunteer.ProtoReflect.Descriptor instead.
 func (*Volunteer) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{1}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Volunteer) GetId() uint64 {
@@ -346,7 +408,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +420,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +433,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Plan) GetVersion() uint64 {
@@ -408,7 +470,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +482,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +495,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Slice) GetGroup() uint32 {
@@ -477,7 +539,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +551,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +564,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Drop) GetId() uint64 {
@@ -562,7 +624,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +636,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +649,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Receipt) GetStage() uint32 {
@@ -704,7 +766,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +778,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +791,7 @@ func (x *Plan_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan_Group.ProtoReflect.Descriptor instead.
 func (*Plan_Group) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{2, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *Plan_Group) GetPeers() []uint64 {
@@ -748,7 +810,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +822,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +835,7 @@ func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan_Stage.ProtoReflect.Descriptor instead.
 func (*Plan_Stage) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{2, 1}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{3, 1}
 }
 
 func (x *Plan_Stage) GetGroups() []*Plan_Group {
@@ -799,7 +861,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +873,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +886,7 @@ func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Member.ProtoReflect.Descriptor instead.
 func (*Receipt_Member) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Receipt_Member) GetId() uint64 {
@@ -880,7 +942,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\"\xd1\x02\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\"\x80\x03\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12\x16\n" +
@@ -891,8 +953,12 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x06 \x01(\rR\n" +
 	"deadlineMs\x12!\n" +
 	"\fequal_slices\x18\a \x01(\bR\vequalSlices\x12\"\n" +
-	"\fcoordinators\x18( \x01(\rR\fcoordinators\x12*\n" +
-	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\"f\n" +
+	"\fcoordinators\x18( \x01(\rR\fcoordinators\x12-\n" +
+	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12*\n" +
+	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\"4\n" +
+	"\x06Bounds\x12\x16\n" +
+	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
+	"\x04norm\x18\x02 \x01(\x01R\x04norm\"f\n" +
 	"\tVolunteer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -975,37 +1041,39 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Codec)(0),             // 0: swarmweave.v1.Codec
 	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
 	(*Settings)(nil),       // 2: swarmweave.v1.Settings
-	(*Volunteer)(nil),      // 3: swarmweave.v1.Volunteer
-	(*Plan)(nil),           // 4: swarmweave.v1.Plan
-	(*Slice)(nil),          // 5: swarmweave.v1.Slice
-	(*Drop)(nil),           // 6: swarmweave.v1.Drop
-	(*Receipt)(nil),        // 7: swarmweave.v1.Receipt
-	(*Plan_Group)(nil),     // 8: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 9: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 10: swarmweave.v1.Receipt.Member
-	(*Pipeline)(nil),       // 11: swarmweave.v1.Pipeline
+	(*Bounds)(nil),         // 3: swarmweave.v1.Bounds
+	(*Volunteer)(nil),      // 4: swarmweave.v1.Volunteer
+	(*Plan)(nil),           // 5: swarmweave.v1.Plan
+	(*Slice)(nil),          // 6: swarmweave.v1.Slice
+	(*Drop)(nil),           // 7: swarmweave.v1.Drop
+	(*Receipt)(nil),        // 8: swarmweave.v1.Receipt
+	(*Plan_Group)(nil),     // 9: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 10: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 11: swarmweave.v1.Receipt.Member
+	(*Pipeline)(nil),       // 12: swarmweave.v1.Pipeline
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	11, // 0: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
-	0,  // 1: swarmweave.v1.Settings.codec:type_name -> swarmweave.v1.Codec
-	9,  // 2: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	1,  // 3: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	0,  // 4: swarmweave.v1.Receipt.codec:type_name -> swarmweave.v1.Codec
-	10, // 5: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	5,  // 6: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	5,  // 7: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	6,  // 8: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	8,  // 9: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 0: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	3,  // 1: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
+	0,  // 2: swarmweave.v1.Settings.codec:type_name -> swarmweave.v1.Codec
+	10, // 3: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	1,  // 4: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	0,  // 5: swarmweave.v1.Receipt.codec:type_name -> swarmweave.v1.Codec
+	11, // 6: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	6,  // 7: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	6,  // 8: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	7,  // 9: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	9,  // 10: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -1020,7 +1088,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,8 @@ type Slice struct {
 type Schedule struct {
 	*pb.Schedule
 	Layout vector.Layout
+	// Moved has the chunks that have changed hands in this attempt.
+	Moved vector.Set
 	// Members lists each group's member seats, in the order in which they are summed.
 	Members [][]int
 	// Owners lists each group's slices in order. A group has none if nobody can aggregate.
@@ -60,6 +62,7 @@ func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
 		seats:    make(map[uint64]int, len(message.Seats)),
 	}
 	s.runChunks = max(1, s.Layout.Chunks()/fewestRuns)
+	s.Moved, _, _ = vector.ParseSet(message.MovedChunks)
 	for i, seat := range message.Seats {
 		if _, twice := s.seats[seat.GetId()]; twice || int(seat.GetGroup()) >= len(message.Seats) || !vector.ValidWeight(seat.GetWeight()) {
 			return nil, fmt.Errorf("schedule with a bad seat %d", i)

@@ -9,8 +9,6 @@ import (
 	"math"
 
 	"github.com/zeebo/blake3"
-
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // NoData is the hand-in of a member whose weight is 0.
@@ -24,9 +22,6 @@ type Contribution struct {
 
 // Known reports whether the member has been heard to hand in.
 func (c Contribution) Known() bool { return c.HandIn != 0 }
-
-// Valid reports whether the weight is allowed.
-func (c Contribution) Valid() bool { return vector.ValidWeight(c.Weight) }
 
 // A Tag hashes a membership. Every mean and result carries one, so that chunks made from different
 // members, hand-ins, weights or plans can never end up in one vector.

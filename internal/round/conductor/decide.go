@@ -136,7 +136,7 @@ func (s *stage) commit(now time.Time, members int) {
 				s.dropSeat(now, seat, seat.dropped(pb.Drop_REASON_DISK_FULL, "too few peers have room for the result, and it has none: free some space on its disk"))
 			}
 		}
-	} else if !waiting && 2*holders > active && onDisk >= copies {
+	} else if !waiting && 2*holders > active && onDisk >= copies && s.hearWitnesses(now) {
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag = digest, tag
 		s.store(receipt)

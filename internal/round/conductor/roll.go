@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -74,7 +75,7 @@ func (s *stage) emptyBench(now time.Time) {
 
 // excuse says why a seat cannot work in this step, or is nil.
 func (s *stage) excuse(now time.Time, seat *seat, running bool) *pb.Drop {
-	if why := seat.absence(now); why != nil {
+	if why := cmp.Or(seat.outOfBounds(), seat.absence(now)); why != nil {
 		seat.presumed = false
 		return why
 	}

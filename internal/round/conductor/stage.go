@@ -45,7 +45,8 @@ type attempt struct {
 	groups   int
 	number   uint32
 
-	disagreements int // retries for which nobody was dropped
+	remeasured    bool // a result over the bound on norms has been reduced again
+	disagreements int  // retries for which nobody was dropped
 
 	slices      []round.Slice // by group, then by chunk
 	firstSlices []*pb.Slice
@@ -87,6 +88,9 @@ type seat struct {
 	full       bool         // it has no room for parts
 	progress   *pb.Progress // under the current schedule
 	owing      bool         // as an owner, it was last seen with chunks unfinished
+
+	convicted    *pb.Drop // its vector was over the bound on norms
+	accusedAlone bool     // another was dropped for that on its word alone
 
 	handedInAt  time.Time
 	laggedWith  vector.Set    // seats
@@ -260,7 +264,7 @@ func (s *stage) hear(now time.Time, seat *seat) {
 func (s *stage) noteHandIn(now time.Time, seat *seat) {
 	h := seat.handIn()
 	named := round.Contribution{HandIn: h.GetId(), Weight: h.GetWeight()}
-	if !named.Known() || !named.Valid() {
+	if !named.Known() || round.CheckWeight(s.settings.Bounds, named.Weight) != nil {
 		return
 	}
 	seat.absent = false
@@ -303,9 +307,11 @@ func (s *stage) announce(now time.Time) {
 	}
 	s.retry, s.changed = false, false
 	s.announcedAt = now
+	cut := s.sliceMessages()
 	s.schedule = &pb.Schedule{
+		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut),
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
-		Attempt: s.number, Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.sliceMessages(), Pipelined: s.isPipelined(),
+		Attempt: s.number, Values: s.settings.Values, Codec: s.settings.Codec, Slices: cut, Pipelined: s.isPipelined(),
 	}
 	s.share(func(all *shared) {
 		all.serial++

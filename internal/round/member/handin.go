@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -21,6 +22,7 @@ type Input struct {
 // An Inspector prepares one hand-in.
 type Inspector struct {
 	layout   vector.Layout
+	bounds   *pb.Bounds
 	storage  Storage
 	feedback *scratch
 }
@@ -28,18 +30,30 @@ type Inspector struct {
 // Inspector returns the one for a step of a stage. Ask for it once the member has a schedule, and AwaitedReceipt
 // names none. With a lossy codec, its input must be handed in or discarded before the next is asked for.
 func (m *Member) Inspector(step uint64, stage uint32) Inspector {
-	return Inspector{m.step.Layout, m.storage, m.feedback.due(step, stage)}
+	return Inspector{m.step.Layout, m.step.Bounds, m.storage, m.feedback.due(step, stage)}
 }
 
 // Inspect checks a trainer's vector, encodes it and names it. It reads the whole vector, so call it without a lock.
 func (i Inspector) Inspect(data io.ReaderAt, sizeBytes int64, weight float64) (Input, error) {
-	layout := i.layout
-	if !vector.ValidWeight(weight) {
-		return Input{}, fmt.Errorf("the weight is %v: give one from 0 to %g", weight, vector.MaxWeight)
+	if err := round.CheckWeight(i.bounds, weight); err != nil {
+		return Input{}, err
 	}
 	if weight == 0 {
 		return Input{Contribution: round.Contribution{HandIn: round.NoData}}, nil
 	}
+	input, err := i.read(data, sizeBytes, weight)
+	if err == nil {
+		err = i.checkNorm(input)
+	}
+	if err != nil {
+		input.Discard()
+		return Input{}, err
+	}
+	return input, nil
+}
+
+func (i Inspector) read(data io.ReaderAt, sizeBytes int64, weight float64) (Input, error) {
+	layout := i.layout
 	if plainBytes := layout.Plain().Bytes(); sizeBytes != plainBytes {
 		return Input{}, fmt.Errorf("the input has %d bytes, but this run averages %d float32 values (%d bytes): check that the model is the run's",
 			sizeBytes, layout.Values, plainBytes)

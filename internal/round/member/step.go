@@ -25,9 +25,11 @@ type step struct {
 	parts     []holding // by seat
 	streams   []*stream // by seat; nil where nothing was ever exchanged
 
-	means    []holding // by group
-	result   *Result
-	conflict bool
+	means         []holding // by group
+	result        *Result
+	conflict      bool
+	resultSquares squares
+	squarer       vector.Squarer
 
 	duty      []vector.Set // by group: the chunks that this peer owns
 	dutyOrder []task
@@ -42,6 +44,7 @@ type step struct {
 type holding struct {
 	round.Contribution // for a group: its tag and its total weight
 	chunks             vector.Set
+	squares            squares
 }
 
 func (h *holding) has(chunk int) bool { return h.Known() && (h.Weight == 0 || h.chunks.Has(chunk)) }
@@ -53,7 +56,7 @@ func newStep(now time.Time, m *Member, schedule *round.Schedule, me int) *step {
 	return &step{
 		member: m, me: me, begun: now, stash: m.storage.NewStash(),
 		parts: make([]holding, len(schedule.Seats)), streams: make([]*stream, len(schedule.Seats)),
-		Schedule: schedule, mean: vector.Mean{Codec: schedule.Layout.Codec},
+		Schedule: schedule, mean: vector.Mean{Codec: schedule.Layout.Codec}, squarer: vector.Squarer{Codec: schedule.Layout.Codec},
 	}
 }
 
@@ -91,7 +94,7 @@ func (s *step) follow(schedule *round.Schedule) {
 
 func (s *step) beginAttempt() {
 	s.member.archive.shelve(s.result, false)
-	s.means, s.result, s.conflict = make([]holding, len(s.Members)), nil, false
+	s.means, s.result, s.resultSquares, s.conflict = make([]holding, len(s.Members)), nil, nil, false
 	for _, stream := range s.streams {
 		if stream != nil {
 			stream.results, stream.means = nil, nil
@@ -172,8 +175,10 @@ func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
 	}
 	current := f.Attempt == s.Attempt && s.IsMember(seat) && s.IsMember(s.me)
 	switch group := int(f.Group); {
-	case f.Kind == wire.Part && vector.ValidWeight(f.Weight):
+	case f.Kind == wire.Part && round.CheckWeight(s.Bounds, f.Weight) == nil:
 		s.receivePart(seat, chunk, f)
+	case f.Kind != wire.Part && current && s.isHearsay(seat, f):
+		s.member.keepEarly(from, f) // the next schedule may bear it out
 	case f.Kind == wire.Mean && current && group < len(s.means) && f.Weight >= 0 && !math.IsInf(f.Weight, 0):
 		s.receiveMean(group, chunk, f)
 	case f.Kind == wire.Result && current:
@@ -237,6 +242,7 @@ func (s *step) progress() *pb.Progress {
 		p.Tag, p.ResultsMissing = r.tag, uint32(r.missing)
 		if r.whole() {
 			p.Digest, p.OnDisk, p.DiskFailed = slices.Clone(r.digest[:]), r.OnDisk, r.DiskFailed
+			p.Testimony = s.testimony()
 		}
 	}
 	for seat, stream := range s.streams {

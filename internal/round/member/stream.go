@@ -193,7 +193,7 @@ func (s *step) partFrame(stream *stream, chunk int, buffer []byte) (wire.Frame, 
 		return f, news
 	case stream.parts.Has(chunk) || stream.results.Has(chunk):
 		return f, false
-	case s.finished().Has(chunk):
+	case s.finished().Has(chunk) && s.Moved.Has(chunk):
 		// The chunk has a new owner. The same bytes can spare it the work, and a dead member's part.
 		return s.resultFrame(stream, chunk, buffer)
 	}

@@ -1,0 +1,69 @@
+package member
+
+import (
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/round"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/wire"
+)
+
+// A hostile member would not check itself, so each peer is a witness of what the others send.
+
+// isHearsay reports whether a mean or a result comes from a member that has no say over that chunk. Only its owners
+// have, until it changes hands: then whoever holds it may pass it on.
+func (s *step) isHearsay(seat int, f wire.Frame) bool {
+	for group := range s.Owners {
+		if s.Owner(group, int(f.Chunk)) == seat && (f.Kind == wire.Result || group == int(f.Group)) {
+			return false
+		}
+	}
+	return !s.Moved.Has(int(f.Chunk))
+}
+
+// squares has the sum of each chunk's squares, for the chunks of one vector that were seen.
+type squares map[int]float64
+
+// measure notes a chunk, if the run bounds norms.
+func (s *step) measure(of *squares, chunk int, data []byte) {
+	if _, seen := (*of)[chunk]; seen || s.Bounds.GetNorm() == 0 {
+		return
+	}
+	if *of == nil {
+		*of = squares{}
+	}
+	(*of)[chunk] = s.squarer.Sum(data)
+}
+
+// testimony is given with a whole result. It covers only the chunks that this peer now owns, so none counts twice.
+func (s *step) testimony() *pb.Testimony {
+	if s.Bounds.GetNorm() == 0 {
+		return nil
+	}
+	t := &pb.Testimony{PartSquares: make([]float64, len(s.Seats))}
+	for _, duty := range s.dutyOrder {
+		for _, seat := range s.Members[duty.group] {
+			t.PartSquares[seat] += s.parts[seat].squares[duty.chunk]
+		}
+	}
+	largest := 0.0
+	for chunk := range s.Layout.Chunks() {
+		sum := s.resultSquares[chunk]
+		if t.ResultSquares += sum; largest >= 0 && !(sum <= largest) { // the first NaN stands
+			largest, t.LargestChunk = sum, uint32(chunk)
+		}
+	}
+	return t
+}
+
+// checkNorm spares the stage a retry when an honest trainer forgets to clip.
+func (i Inspector) checkNorm(input Input) error {
+	if i.bounds.GetNorm() == 0 {
+		return nil
+	}
+	squarer, buffer, sum := vector.Squarer{Codec: i.layout.Codec}, make([]byte, 0, i.layout.Size(0)), 0.0
+	for chunk := range i.layout.Chunks() {
+		data, _ := input.read(chunk, buffer) // a change is noticed when it is sent
+		sum += squarer.Sum(data)
+	}
+	return round.CheckNorm(i.bounds, i.layout.Codec, sum)
+}
