@@ -25,6 +25,7 @@ type peerCommand struct {
 	Dir           string   `default:"swarmweave-peer" help:"Where to keep the peer's key, its socket and recent results."`
 	Name          string   `help:"What others see this peer as. The default is the machine's name."`
 	Port          int      `default:"7400" help:"The TCP port for other peers; 0 picks a free one. It need not be open."`
+	AskRouter     bool     `default:"true" negatable:"" help:"Behind NAT, ask the router to forward a port (NAT-PMP or UPnP), so as to aggregate too."`
 	DeclaredMbit  *float32 `help:"A first guess at the link's speed. 0 means: send my data, but aggregate nothing."`
 	UpLimitMbit   float32  `help:"Never upload faster than this."`
 	DownLimitMbit float32  `help:"Never download faster than this."`
@@ -57,7 +58,7 @@ func (c peerCommand) Run(ctx context.Context, log *slog.Logger) error {
 	quick.Narrow(c.Cores)
 	debug.SetMemoryLimit(int64(heapPart * 1e6 * float64(c.MemoryMB)))
 	return peer.Run(ctx, peer.Config{
-		Invite: invite, Dir: c.Dir, Name: c.Name, Port: c.Port, Declared: c.DeclaredMbit,
+		Invite: invite, Dir: c.Dir, Name: c.Name, Port: c.Port, AskRouter: c.AskRouter, Declared: c.DeclaredMbit,
 		UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, MemoryBytes: int64(chunksPart * 1e6 * float64(c.MemoryMB)), Log: log,
 		StageMemoryBytes: c.StageMemoryMB * 1e6,
 	})

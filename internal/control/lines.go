@@ -44,6 +44,7 @@ type Lines struct {
 	relayed   bool
 	orderedAt time.Time
 	news      News
+	movedTo   string
 }
 
 // News is what any coordinator may tell a peer, whether or not it conducts.
@@ -52,6 +53,8 @@ type News struct {
 	Revoked      []identity.ID
 	// Moves counts the times that a coordinator has seen the peer come back from another address.
 	Moves int
+	// BeyondNAT is a coordinator that sees the peer under another address than its own, or nil.
+	BeyondNAT net.IP
 	// Mismatch is set once a coordinator has said that it is too old for this peer.
 	Mismatch string
 }
@@ -61,10 +64,10 @@ type line struct {
 	reports *Mailbox[pb.Report]
 	hangUp  context.CancelFunc
 
-	client    pb.CoordinatorClient // nil while the line is down
-	conn      net.Conn
-	roundTrip time.Duration
-	seenAs    string
+	client      pb.CoordinatorClient // nil while the line is down
+	conn        net.Conn
+	roundTrip   time.Duration
+	whereabouts string
 }
 
 // NewLines dials the coordinators of an invite, and passes the conductor's orders to obey until ctx ends.
@@ -177,13 +180,22 @@ func (l *Lines) note(line *line, order *pb.Order) {
 		l.news.Revoked = order.Revoked
 		l.tell()
 	}
-	if order.SeenAs != "" && order.SeenAs != line.seenAs {
-		if line.seenAs != "" {
-			l.news.Moves++
-			l.tell()
-		}
-		line.seenAs = order.SeenAs
+	if order.SeenAs == "" {
+		return
 	}
+	own, far := line.conn.LocalAddr().(*net.TCPAddr).IP, line.conn.RemoteAddr().(*net.TCPAddr).IP
+	if seen := net.ParseIP(order.SeenAs); !seen.Equal(own) && !own.IsLoopback() {
+		l.news.BeyondNAT = far
+	} else if far.Equal(l.news.BeyondNAT) {
+		l.news.BeyondNAT = nil
+	}
+	// Either may change alone: the machine's own address in the home, or the home's.
+	whereabouts := own.String() + " as " + order.SeenAs
+	if line.whereabouts != "" && line.whereabouts != whereabouts && l.movedTo != whereabouts {
+		l.news.Moves, l.movedTo = l.news.Moves+1, whereabouts
+		l.tell()
+	}
+	line.whereabouts = whereabouts
 }
 
 func (l *Lines) tell() {

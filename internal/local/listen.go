@@ -23,5 +23,29 @@ func Listen(path string) (net.Listener, error) {
 		listener.Close()
 		return nil, err
 	}
-	return listener, nil
+	return private{listener}, nil
+}
+
+// A private listener asks the system who calls, since anyone may have connected before the socket's mode was set.
+type private struct{ net.Listener }
+
+func (l private) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil || isOwn(conn.(*net.UnixConn)) {
+			return conn, err
+		}
+		conn.Close()
+	}
+}
+
+// isOwn lets root in too, who could read the folder's keys anyway.
+func isOwn(conn *net.UnixConn) (own bool) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // if it fails, own stays false
+			user, err := userAt(fd)
+			own = err == nil && (user == os.Geteuid() || user == 0)
+		})
+	}
+	return own
 }

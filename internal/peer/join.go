@@ -16,11 +16,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-const (
-	callTimeout = 8 * time.Second
-	// Routers and addresses change, so the question whether others can dial in is asked again and again.
-	recheckAddressAfter = time.Minute
-)
+const callTimeout = 8 * time.Second
 
 // enrol returns the peer's credentials, trading the invite for a certificate on its first start.
 func enrol(ctx context.Context, config Config) (*identity.Credentials, error) {
@@ -90,41 +86,4 @@ func ask(ctx context.Context, address string, credentials *identity.Credentials,
 		return nil, refusal{fmt.Errorf("the machine at %s is not a coordinator of the invite's run: ask the organiser for a new invite", address)}
 	}
 	return reply.GetCertificate(), err
-}
-
-// learnAddress has a coordinator dial this peer back, to find out whether and where others can.
-func (p *Peer) learnAddress(ctx context.Context) {
-	failures := 0
-	for wait := time.Duration(0); sleep(ctx, wait); {
-		wait = 50 * time.Millisecond
-		client := p.lines.Client()
-		if client == nil {
-			continue
-		}
-		call, cancel := context.WithTimeout(ctx, callTimeout)
-		reply, err := client.DialBack(call, &pb.DialBackRequest{Port: uint32(p.port)})
-		cancel()
-		if wait = time.Second; err != nil {
-			continue
-		}
-		// One lost dial is not proof of a closed port.
-		const triesBeforeBelieving = 3
-		if failures++; reply.Address != "" {
-			failures = 0
-		}
-		if failures == 0 || failures >= triesBeforeBelieving {
-			wait = recheckAddressAfter
-			p.setAddress(reply.Address, failures == triesBeforeBelieving)
-		}
-	}
-}
-
-func (p *Peer) setAddress(address string, newlyClosed bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if newlyClosed {
-		p.log.Info("nothing can dial this peer, so it will send its data but aggregate nothing; forward the port to help more", "port", p.port)
-	}
-	p.address = address
-	ring(p.reportBell)
 }

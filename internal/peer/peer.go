@@ -30,6 +30,8 @@ type Config struct {
 	Dir    string
 	Name   string
 	Port   int
+	// AskRouter lets a peer behind NAT ask its router to forward a port.
+	AskRouter bool
 	// Declared is a first guess at the link, or nil. Zero means that the peer will not aggregate.
 	Declared           *float32
 	UpLimit, DownLimit float32
