@@ -30,6 +30,7 @@ type peerCommand struct {
 	UpLimitMbit   float32  `help:"Never upload faster than this."`
 	DownLimitMbit float32  `help:"Never download faster than this."`
 	MemoryMB      int64    `default:"1000" help:"The peer's memory, beyond the trainer's input and output. Chunks that do not fit go to disk."`
+	DiskMB        uint32   `help:"The most that the peer's folder may hold: at least 8 of the run's vectors, and 2 of its states. The default is: no limit."`
 	Cores         int      `default:"1" help:"Cores for averaging. One is enough for a link of 1 Gbit/s, and more cost more for each byte."`
 	StageMemoryMB uint64   `help:"Memory for a stage's weights and gradient. With too little, the peer gets no microbatches but may aggregate. The default is: enough."`
 }
@@ -60,6 +61,6 @@ func (c peerCommand) Run(ctx context.Context, log *slog.Logger) error {
 	return peer.Run(ctx, peer.Config{
 		Invite: invite, Dir: c.Dir, Name: c.Name, Port: c.Port, AskRouter: c.AskRouter, Declared: c.DeclaredMbit,
 		UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, MemoryBytes: int64(chunksPart * 1e6 * float64(c.MemoryMB)), Log: log,
-		StageMemoryBytes: c.StageMemoryMB * 1e6,
+		DiskBytes: int64(c.DiskMB) * 1e6, StageMemoryBytes: c.StageMemoryMB * 1e6,
 	})
 }

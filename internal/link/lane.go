@@ -139,6 +139,7 @@ func (l *lane) write() {
 			put(letter.kind, letter.stamp, &letter.frame)
 			err = l.socket.uncork()
 		case batch := <-l.batches:
+			l.mesh.up.spend(batch.Bytes(), l.closed)
 			l.socket.cork()
 			for i := range batch.frames {
 				put(dataFrame, batch.stamp, &batch.frames[i])
@@ -180,6 +181,7 @@ func (l *lane) read() {
 		default:
 			return
 		}
+		l.mesh.down.spend(headerBytes+size, l.closed)
 	}
 }
 

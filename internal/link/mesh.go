@@ -57,6 +57,7 @@ type Mesh struct {
 	ctx         context.Context
 	born        time.Time
 	running     sync.WaitGroup
+	up, down    *limit
 
 	mu         sync.Mutex
 	neighbours map[uint64]*neighbour

@@ -97,7 +97,7 @@ func (c *call) seal(whole *holder.Snapshot) error {
 	defer c.mu.Unlock()
 	if err != nil {
 		c.member.DropCopy(whole.Copy)
-		return failure(trainer.CodeNotSaved, "cannot store the stage's state (%v): check the disk of %s", err, c.state.vault).Error
+		return failure(trainer.CodeNotSaved, "cannot store the stage's state (%v): check the disk of %s", err, c.config.Dir).Error
 	}
 	c.log.Info("fetched a state", "stage", whole.Stage, "step", whole.Step, "after", time.Since(c.began))
 	c.state.Add(whole)

@@ -37,6 +37,8 @@ type Config struct {
 	UpLimit, DownLimit float32
 	// MemoryBytes bounds the chunks kept for others; the rest goes to disk.
 	MemoryBytes int64
+	// DiskBytes bounds the peer's folder, unless it is 0.
+	DiskBytes int64
 	// StageMemoryBytes is what the machine has for a stage's weights and gradient, or 0 for enough.
 	StageMemoryBytes uint64
 	Log              *slog.Logger
@@ -55,6 +57,7 @@ type Peer struct {
 	running     sync.WaitGroup
 
 	pumpBell, reportBell, movedBell chan struct{}
+	unfit                           chan error // why the peer cannot take part in this run
 
 	mu      sync.Mutex
 	member  *member.Member
@@ -109,10 +112,11 @@ func newPeer(config Config, credentials *identity.Credentials, results *shelf.Sh
 		config: config, log: config.Log, credentials: credentials, port: port,
 		life: rand.Uint64() | 1, shelf: results,
 		pumpBell: make(chan struct{}, 1), reportBell: make(chan struct{}, 1), movedBell: make(chan struct{}, 1),
-		changed:   make(chan struct{}),
+		changed: make(chan struct{}), unfit: make(chan error, 1),
 		addresses: map[uint64]string{}, fetching: map[uint64]time.Time{}, flushedIn: map[uint64]uint64{}, inputs: map[uint64]*os.File{},
 	}
 	p.member = member.New(credentials.ID, vector.ChunkValues, storage{results, config.MemoryBytes})
+	p.limitDisk()
 	p.piping = newPiping(credentials.ID, p.life)
 	p.station.Limit(config.UpLimit, config.DownLimit)
 	return p
@@ -126,6 +130,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*shel
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	p.mesh = link.New(work, p.credentials, p)
+	p.mesh.Limit(p.config.UpLimit, p.config.DownLimit)
 	p.lines = control.NewLines(work, &p.running, p.credentials, p.knownCoordinators(), p.obey)
 	p.running.Go(func() { p.mesh.Serve(listener) })
 	p.running.Go(func() { p.restore(work, kept) })
@@ -138,6 +143,8 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*shel
 
 	select {
 	case <-ctx.Done():
+		p.leave()
+	case err = <-p.unfit:
 		p.leave()
 	case err = <-p.lines.Refused:
 	}
@@ -275,6 +282,7 @@ func (p *Peer) decide(receipt *pb.Receipt) {
 func (p *Peer) noteSchedule() {
 	const mostAddresses = 4096
 	s := p.member.Schedule()
+	p.checkDisk(s.Layout)
 	if len(p.addresses) > mostAddresses {
 		clear(p.addresses)
 		clear(p.flushedIn)

@@ -24,7 +24,7 @@ type holdings struct {
 // openVault starts to check the snapshots of an earlier life.
 func (p *Peer) openVault() {
 	dir, _ := filepath.Abs(filepath.Join(p.config.Dir, "state")) // it worked for the results
-	p.state = holdings{holder.New(time.Now(), p.member, vector.ChunkValues, host{p}), vault.Vault(dir), make(chan struct{})}
+	p.state = holdings{holder.New(time.Now(), p.member, vector.ChunkValues, host{p}), vault.Vault{Dir: dir, Quota: p.shelf.Quota}, make(chan struct{})}
 	files := p.state.vault.Files()
 	if len(files) > 0 {
 		p.state.Use()
@@ -115,7 +115,7 @@ func (c *call) save() (trainer.Reply, error) {
 	defer input.Close()
 	file, contents, err := c.state.vault.Save(input, sizeBytes, position(c.State))
 	if err != nil {
-		return failure(trainer.CodeNotSaved, "the state was not saved (%v): check the file, and the free space in %s", err, c.state.vault), nil
+		return failure(trainer.CodeNotSaved, "the state was not saved (%v): check the file, and the free space in %s", err, c.config.Dir), nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

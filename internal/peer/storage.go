@@ -2,7 +2,9 @@ package peer
 
 import (
 	"context"
+	"fmt"
 
+	"github.com/commonweal/swarmweave/internal/quota"
 	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/shelf"
 	"github.com/commonweal/swarmweave/internal/stash"
@@ -15,7 +17,11 @@ type storage struct {
 	budgetBytes int64
 }
 
-func (s storage) NewStash() member.Stash { return stash.New(s.shelf.Dir(), s.budgetBytes) }
+func (s storage) NewStash() member.Stash {
+	chunks := stash.New(s.shelf.Dir(), s.budgetBytes)
+	chunks.Quota = s.shelf.Quota
+	return chunks
+}
 
 func (s storage) NewFile(step uint64, sizeBytes int64) (member.File, error) {
 	return asFile(s.shelf.New(step, sizeBytes))
@@ -33,6 +39,25 @@ func asFile(file *shelf.File, err error) (member.File, error) {
 }
 
 func fileOf(r *member.Result) *shelf.File { return r.File.(*shelf.File) }
+
+// limitDisk gives old results a quarter of the volunteer's limit. The rest is for the round, and the stage's state.
+func (p *Peer) limitDisk() {
+	if limit := p.config.DiskBytes; limit > 0 {
+		p.shelf.Quota = &quota.Quota{Dir: p.config.Dir, LimitBytes: limit}
+		p.member.KeepWithin(limit / 4)
+	}
+}
+
+// checkDisk stops a peer whose limit is too small for the run, which would otherwise be dropped from every round.
+func (p *Peer) checkDisk(layout vector.Layout) {
+	const vectorsNeeded = 8
+	if needed := vectorsNeeded * layout.Plain().Bytes(); p.config.DiskBytes > 0 && p.config.DiskBytes < needed {
+		select {
+		case p.unfit <- fmt.Errorf("this run needs room for %d of its vectors: give --disk-mb %d or more", vectorsNeeded, (needed-1)/1e6+1):
+		default:
+		}
+	}
+}
 
 // keep puts a whole result on disk, and tells the conductor how that went.
 func (p *Peer) keep(r *member.Result) {

@@ -13,11 +13,14 @@ import (
 	"sync/atomic"
 
 	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/quota"
 )
 
 // A Shelf is a folder of results.
 type Shelf struct {
-	dir string
+	// Quota, if set before the first New, bounds the folder.
+	Quota *quota.Quota
+	dir   string
 
 	mu       sync.Mutex
 	spareDir string // in memory, for when the disk is full
@@ -79,12 +82,14 @@ func (s *Shelf) NewScratch(sizeBytes int64) (*File, error) {
 }
 
 func (s *Shelf) createAnywhere(prefix string, sizeBytes int64) (*File, error) {
-	f, err := create(s.dir, prefix, sizeBytes)
-	if err != nil {
+	f, err := create(s.dir, prefix, sizeBytes, s.Quota)
+	if errors.Is(err, quota.ErrExceeded) {
+		return nil, err // a volunteer who limits the disk does not offer memory instead
+	} else if err != nil {
 		if s.spareDir == "" {
 			s.spareDir, _ = os.MkdirTemp(memoryDir(), "swarmweave-")
 		}
-		if f, _ = create(s.spareDir, prefix, sizeBytes); f == nil {
+		if f, _ = create(s.spareDir, prefix, sizeBytes, nil); f == nil {
 			return nil, err
 		}
 		f.spare = true
@@ -108,13 +113,16 @@ func memoryDir() string {
 	return os.TempDir()
 }
 
-func create(dir, prefix string, sizeBytes int64) (*File, error) {
+func create(dir, prefix string, sizeBytes int64, limit *quota.Quota) (*File, error) {
 	file, err := os.CreateTemp(dir, prefix)
 	if err != nil {
 		return nil, err
 	}
 	f := &File{File: quick.File{File: file}}
-	if err := reserve(file, sizeBytes); err != nil {
+	if err = limit.Grow(file, sizeBytes); err == nil {
+		err = reserve(file, sizeBytes)
+	}
+	if err != nil {
 		f.Remove()
 		return nil, err
 	}

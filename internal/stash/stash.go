@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/quota"
 	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -26,6 +27,10 @@ type entry struct {
 
 // A Stash holds one step's chunks. It is not safe for concurrent use.
 type Stash struct {
+	// Quota, if set, bounds the disk. The stash takes a quarter of it at most, so that results still fit.
+	Quota        *quota.Quota
+	grantedBytes int64
+
 	dir       string
 	roomBytes int64
 	entries   map[member.Key]entry
@@ -64,6 +69,17 @@ func (s *Stash) write(data []byte, offset int64) (err error) {
 		if s.spill.File, err = os.CreateTemp(s.dir, "spill-"); err != nil {
 			return err
 		}
+	}
+	if s.Quota != nil && offset >= s.grantedBytes {
+		const grants = 256 // each costs a look at the whole folder
+		wanted := offset + max(1, s.Quota.LimitBytes/grants/slotBytes)*slotBytes
+		if wanted > s.Quota.LimitBytes/4 {
+			return quota.ErrExceeded
+		}
+		if err := s.Quota.Grow(s.spill.File, wanted); err != nil {
+			return err
+		}
+		s.grantedBytes = wanted
 	}
 	_, err = s.spill.WriteAt(data, offset)
 	return err

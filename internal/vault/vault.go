@@ -16,6 +16,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/atomicfile"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/quota"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -27,7 +28,10 @@ const (
 )
 
 // A Vault is the folder that holds the snapshots. It is made when the first arrives.
-type Vault string
+type Vault struct {
+	Dir   string
+	Quota *quota.Quota
+}
 
 // A File is one snapshot. It reads as a vector: zeros fill its last value.
 type File struct {
@@ -53,9 +57,9 @@ func isValid(s *pb.Snapshot) bool {
 
 // Files opens all snapshots, and removes anything else.
 func (v Vault) Files() (files []*File) {
-	entries, _ := os.ReadDir(string(v)) // what cannot be read is fetched again
+	entries, _ := os.ReadDir(v.Dir) // what cannot be read is fetched again
 	for _, entry := range entries {
-		path, s := filepath.Join(string(v), entry.Name()), &pb.Snapshot{}
+		path, s := filepath.Join(v.Dir, entry.Name()), &pb.Snapshot{}
 		if _, err := fmt.Sscanf(entry.Name(), nameFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest); err != nil || !isValid(s) {
 			os.Remove(path)
 		} else if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
@@ -70,14 +74,19 @@ func (v Vault) Create(s *pb.Snapshot) (*File, error) {
 	if !isValid(s) {
 		return nil, fmt.Errorf("a state has 1 byte to 1 TB, not %d bytes", s.SizeBytes)
 	}
-	if err := os.MkdirAll(string(v), 0o700); err != nil {
+	if err := os.MkdirAll(v.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.CreateTemp(string(v), fmt.Sprintf(nameFormat, s.Stage, s.Step, s.SizeBytes, s.Digest))
+	file, err := os.CreateTemp(v.Dir, fmt.Sprintf(nameFormat, s.Stage, s.Step, s.SizeBytes, s.Digest))
 	if err != nil {
 		return nil, err
 	}
-	return newFile(file, s), nil
+	f := newFile(file, s)
+	if err := v.Quota.Grow(file, f.size()+int64(checksumBytes*f.Layout.Chunks())); err != nil {
+		f.Remove()
+		return nil, err
+	}
+	return f, nil
 }
 
 // Save copies a trainer's file, and returns once the copy would survive a loss of power.

@@ -45,7 +45,7 @@ func reopen(t *testing.T, v vault.Vault) (*vault.File, vault.Contents) {
 }
 
 func TestOnlyItsDigestVouchesForASnapshotAfterARestart(t *testing.T) {
-	v := vault.Vault(filepath.Join(t.TempDir(), "state"))
+	v := vault.Vault{Dir: filepath.Join(t.TempDir(), "state")}
 	saved, _ := save(t, v)
 	file, contents := reopen(t, v)
 	if !state.Same(file.Snapshot, saved.Snapshot) || contents.Fingerprint.Digest() != vector.Digest(saved.Snapshot.Digest) {
@@ -59,8 +59,8 @@ func TestOnlyItsDigestVouchesForASnapshotAfterARestart(t *testing.T) {
 }
 
 func TestAFetchResumesWithTheChunksThatReachedTheDisk(t *testing.T) {
-	holder, data := save(t, vault.Vault(t.TempDir()))
-	v := vault.Vault(t.TempDir())
+	holder, data := save(t, vault.Vault{Dir: t.TempDir()})
+	v := vault.Vault{Dir: t.TempDir()}
 	file, err := v.Create(holder.Snapshot)
 	check(t, err)
 	fetch := func(chunks ...int) {

@@ -30,10 +30,11 @@ type archive struct {
 	outcomes map[uint64]*Outcome
 	wanted   map[uint64][]*request // by the peer that asked
 
-	copies    []*Copy
-	inflow    inflow
-	keepAfter uint64
-	followed  []uint64 // the last few steps that the member was in
+	copies      []*Copy
+	inflow      inflow
+	keepAfter   uint64
+	budgetBytes int64    // for the results that are kept for others
+	followed    []uint64 // the last few steps that the member was in
 }
 
 // An Outcome is a decided step.
@@ -109,6 +110,11 @@ func (m *Member) Decide(receipt *pb.Receipt) {
 // Outcome returns what the member knows of a decided step, or nil.
 func (m *Member) Outcome(step uint64) *Outcome { return m.archive.outcomes[step] }
 
+// KeepWithin has the member keep fewer old results for others, if they would take more than this.
+func (m *Member) KeepWithin(budgetBytes int64) {
+	m.archive.budgetBytes = min(budgetBytes, keptBudgetBytes)
+}
+
 // prune bounds the archive. A result that is being fetched, or was lately, stays. So do those of the member's
 // own last steps: after a move to a stage that is ahead they look old, but its trainer has yet to read them.
 func (a *archive) prune() {
@@ -123,7 +129,7 @@ func (a *archive) prune() {
 	}
 	a.remove(func(r *Result) bool {
 		if r.OnDisk {
-			return !keep(r.step, max(recentSteps, min(keptSteps, keptBudgetBytes/r.layout.Bytes())))
+			return !keep(r.step, max(recentSteps, min(keptSteps, a.budgetBytes/r.layout.Bytes())))
 		}
 		return !keep(r.step, recentSteps)
 	})

@@ -52,7 +52,7 @@ type Member struct {
 // New returns a member that has heard nothing yet.
 func New(id uint64, chunkValues int, storage Storage) *Member {
 	m := &Member{id: id, chunkValues: chunkValues, storage: storage, handIns: map[uint64]*handIn{}, lostFrom: map[uint64]bool{}}
-	m.archive = archive{member: m, outcomes: map[uint64]*Outcome{}, wanted: map[uint64][]*request{}, keepAfter: math.MaxUint64}
+	m.archive = archive{member: m, outcomes: map[uint64]*Outcome{}, wanted: map[uint64][]*request{}, keepAfter: math.MaxUint64, budgetBytes: keptBudgetBytes}
 	return m
 }
 
