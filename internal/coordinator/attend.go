@@ -79,7 +79,7 @@ func (c *Coordinator) Attend(stream pb.Coordinator_AttendServer) error {
 			if err != nil || caller.Throttle(ctx, report) != nil {
 				return
 			}
-			c.vet(report)
+			c.vet(a.id, report)
 			if !c.hear(a, report) && !a.relayed {
 				forwarding = c.forward(ctx, a, forwarding, report)
 			}

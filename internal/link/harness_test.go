@@ -67,11 +67,14 @@ type node struct {
 	address string
 }
 
-func newNode(t *testing.T) *node {
+func newNode(t *testing.T, prepare ...func(*Mesh)) *node {
 	credentials, listener := testkit.Must(authority.NewPeer("node")), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	ctx, stop := context.WithCancel(t.Context())
 	n := &node{inbox: &inbox{}, t: t, id: credentials.ID, address: listener.Addr().String()}
 	n.Mesh = New(ctx, credentials, n.inbox)
+	for _, do := range prepare {
+		do(n.Mesh)
+	}
 	var serving sync.WaitGroup
 	serving.Go(func() { n.Serve(listener) })
 	t.Cleanup(func() {

@@ -170,3 +170,25 @@ func TestASilentLaneIsReportedAndThenGivenUp(t *testing.T) {
 	n.Tend(pingedAt.Add(abandonedAfter+1), wishes)
 	wantHangUp(t, conn, nil)
 }
+
+// No machine is fast enough to fail this: it only asks that the frames take at least so long.
+func TestLimitsHoldBackWhatNobodyPaces(t *testing.T) {
+	const bytesPerS, frames = 1 << 20, 64 // a second's worth, of which half may come in a burst
+	for _, limited := range []string{"sender", "receiver"} {
+		sender, receiver := newNode(t, func(m *Mesh) {
+			if limited == "sender" {
+				m.Limit(bytesPerS, 0)
+			}
+		}), newNode(t, func(m *Mesh) {
+			if limited == "receiver" {
+				m.Limit(0, bytesPerS)
+			}
+		})
+		sender.connectTo(receiver, 2)
+		began := time.Now()
+		sender.sendTo(receiver.id, slices.Repeat([]wire.Frame{part(1)}, frames)...)
+		if receiver.await(sender.id, frames); time.Since(began) < 450*time.Millisecond {
+			t.Errorf("with a limit on the %s, they took %v", limited, time.Since(began))
+		}
+	}
+}
