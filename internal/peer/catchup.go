@@ -44,7 +44,7 @@ func (c *call) catchUp() (trainer.Reply, error) {
 			if reply.Result, err = c.deliver(leg.Receipt, leg.Result, reading); reply.Result != "" {
 				return reply, nil
 			}
-		case leg.Result == nil || c.passes(leg.Result, reading.Audit()):
+		case leg.Result == nil || c.passes(leg.Result, audit(reading)):
 			return replyWith(leg), nil
 		}
 		if err != nil {

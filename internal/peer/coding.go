@@ -70,14 +70,14 @@ func (c *call) settleFeedback(missed *pb.OutcomeRequest) error {
 
 // deliver returns the path of a result as float32 values, or "" if the result must be fetched again.
 func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
-	defer quick.Hurry()()
 	layout := round.LayoutOf(receipt, vector.ChunkValues)
 	if layout.Codec == vector.Float32 {
-		if !c.passes(result, reading.Audit()) {
+		if !c.passes(result, audit(reading)) {
 			return "", nil
 		}
 		return fileOf(result).Name(), nil
 	}
+	defer quick.Hurry()()
 	file, err := c.shelf.NewScratch(layout.Plain().Bytes())
 	if err != nil {
 		return "", c.cannotDecode(receipt, err)

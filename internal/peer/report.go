@@ -2,10 +2,10 @@ package peer
 
 import (
 	"context"
-	"runtime/debug"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/quick"
 )
 
 const (
@@ -24,6 +24,7 @@ type reporter struct {
 	readings  uint64
 	readAt    time.Time
 	busyAt    time.Time
+	wake      func() // set while the peer rests
 	epoch     uint64
 	introduce bool
 	leaving   bool
@@ -64,11 +65,10 @@ func (p *Peer) tick(now time.Time) {
 		p.shelf.Flush()
 	}
 	if !p.busyAt.IsZero() && now.Sub(p.busyAt) > releaseAfter {
-		p.busyAt = time.Time{}
-		go func() {
-			debug.FreeOSMemory()
-			debug.FreeOSMemory() // pools survive one collection
-		}()
+		p.busyAt, p.wake = time.Time{}, quick.Rest()
+	} else if !p.busyAt.IsZero() && p.wake != nil {
+		p.wake()
+		p.wake = nil
 	}
 	p.settle()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/quota"
 	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/shelf"
@@ -59,6 +60,11 @@ func (p *Peer) checkDisk(layout vector.Layout) {
 	}
 }
 
+func audit(reading member.Reading) (damaged []int) {
+	defer quick.Hurry()()
+	return reading.Audit()
+}
+
 // keep puts a whole result on disk, and tells the conductor how that went.
 func (p *Peer) keep(r *member.Result) {
 	err := fileOf(r).Keep()
@@ -73,6 +79,7 @@ func (p *Peer) keep(r *member.Result) {
 
 // restore offers the results of an earlier life again.
 func (p *Peer) restore(ctx context.Context, files []*shelf.File) {
+	defer quick.Hurry()()
 	for _, file := range files {
 		info, err := file.Stat()
 		if err != nil || info.Size() == 0 || info.Size()%vector.ValueBytes != 0 {

@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// mostCores are enough to read a vector about as fast as memory gives it.
-const mostCores = 4
+// lentCores are as many as a pass over a vector uses.
+const lentCores = 4
 
 var cores struct {
 	sync.Mutex
@@ -21,10 +21,11 @@ var cores struct {
 func Narrow(n int) {
 	cores.Lock()
 	defer cores.Unlock()
-	cores.narrow, cores.wide = n, max(n, min(mostCores, runtime.GOMAXPROCS(n)))
+	cores.narrow, cores.wide = n, max(n, min(n+lentCores, runtime.GOMAXPROCS(n)))
 }
 
-// Hurry lends the process more cores until done is called, for work that a trainer waits for.
+// Hurry lends the process more cores until done is called, for a pass over a whole vector.
+// On the one core it would take longer, and make the frames that arrive meanwhile look queued.
 func Hurry() (done func()) {
 	count := func(change int) {
 		cores.Lock()

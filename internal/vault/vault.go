@@ -16,6 +16,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/atomicfile"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/quota"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -91,6 +92,7 @@ func (v Vault) Create(s *pb.Snapshot) (*File, error) {
 
 // Save copies a trainer's file, and returns once the copy would survive a loss of power.
 func (v Vault) Save(input *os.File, sizeBytes int64, at *pb.Position) (*File, Contents, error) {
+	defer quick.Hurry()()
 	source := newFile(input, &pb.Snapshot{Stage: at.Stage, Step: at.Step, SizeBytes: uint64(sizeBytes)})
 	named, err := vector.Scan(source, source.Layout, func(int, []byte) error { return nil })
 	if err != nil {
@@ -146,6 +148,7 @@ func (f *File) Seal() error {
 
 // Inspect reads the whole file. Only the digest can tell whether a file with every chunk is right.
 func (f *File) Inspect() Contents {
+	defer quick.Hurry()()
 	checksums := make([]byte, checksumBytes*f.Layout.Chunks())
 	read, _ := f.File.ReadAt(checksums, f.size()) // a short read leaves zeros, which fit no chunk
 	var mu sync.Mutex
