@@ -115,6 +115,28 @@ func TestEverySliceAdvancesEvenly(t *testing.T) {
 	}
 }
 
+func TestALargeVectorIsSentInRunsThatStillAdvanceEvenly(t *testing.T) {
+	const chunks, sliceChunks = 300_000, 30_000
+	s, err := readChanged(func(s *pb.Schedule) { s.Values, s.Slices = 10*chunks, nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	order := make([]int, sliceChunks)
+	for i := range order {
+		order[i] = chunks - 1 - i
+	}
+	s.SortByTurn(order)
+	hops := 0
+	for i := 1; i < len(order); i++ {
+		if order[i] != order[i-1]+1 {
+			hops++
+		}
+	}
+	if middle := s.TurnOf(order[sliceChunks/2]); hops > sliceChunks/64 || math.Abs(middle-0.5) > 0.01 {
+		t.Errorf("the slice has %d hops, and is half sent at turn %.3f", hops, middle)
+	}
+}
+
 func TestATagNamesAllOfAMembership(t *testing.T) {
 	tag := func(plan, step uint64, attempt uint32, id, handIn uint64, weight float64) uint64 {
 		tag := round.NewTag(plan, step, attempt)

@@ -53,6 +53,9 @@ func (s Set) Intersect(other Set) Set {
 	return both
 }
 
+// Bytes is about the size of the set's encoding.
+func (s Set) Bytes() int { return 8 * len(s) }
+
 // Append adds the set's encoding to b.
 func (s Set) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(s)))

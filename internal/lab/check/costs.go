@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// A Cost is what one peer took of its machine. docs/lab.md says what is counted.
+// A Cost is what one peer took of its machine. docs/footprint.md says what is counted.
 type Cost struct {
 	Name         string  `json:"name"`
 	PeakMemoryMB float64 `json:"peak_memory_mb"`
@@ -27,7 +27,7 @@ func (r *run) costs() []Cost {
 		if cores := u.CPUS / u.ElapsedS; u.Idle {
 			c.IdleCores, c.IdleMemoryMB = max(c.IdleCores, cores), max(c.IdleMemoryMB, float64(u.ResidentBytes)/1e6)
 		} else if cores > c.BusyCores {
-			c.BusyCores, c.BusyMbit = cores, 8e-6*float64(r.sentBytes[e.Step][e.Name])/u.ElapsedS
+			c.BusyCores, c.BusyMbit = cores, 8*float64(r.sentBytes[e.Step][e.Name])/1e6/u.ElapsedS
 		}
 		byName[e.Name] = c
 	}

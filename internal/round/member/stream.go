@@ -13,6 +13,8 @@ const (
 	remindAfter = 2 * time.Second
 	// A sender that has been done for this long takes a reminder to mean that the rest was lost.
 	lostAfter = 1500 * time.Millisecond
+	// A reminder has a bit for each chunk. For a large vector, frequent ones would fill a slow link.
+	reminderBytesPerSecond = 2000
 )
 
 // A stream is what this peer and one neighbour owe each other.
@@ -286,7 +288,8 @@ func (s *step) remind(now time.Time) {
 		}
 		patience := remindAfter << min(stream.reminders, 1)
 		quietSince := slices.MaxFunc([]time.Time{stream.heardAt, stream.remindedAt, s.begun}, time.Time.Compare)
-		if now.Sub(quietSince) < patience {
+		reminderBytes := s.finished().Bytes() + s.parts[seat].chunks.Bytes()
+		if now.Sub(quietSince) < patience || now.Sub(stream.remindedAt).Seconds() < float64(reminderBytes)/reminderBytesPerSecond {
 			continue
 		}
 		if s.partsMissing(seat)+stream.theirs.CountWithout(s.finished())+stream.shared.CountWithout(s.finished()) > 0 {
