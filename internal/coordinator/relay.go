@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,10 +21,15 @@ const (
 	peerNameHeader = "swarmweave-name-bin"
 	// A forwarding ends when the peer has stopped using it.
 	forwardingIdle = 3 * time.Second
+	// When a leader is new or slow, every peer reports to every coordinator. To relay them all would multiply
+	// its load just then, and keep it slow for good.
+	mostForwardings = 1024
 )
 
 // A relay is this coordinator's connection to the leader.
 type relay struct {
+	forwardings atomic.Int32
+
 	mu     sync.Mutex
 	leader string
 	conn   *grpc.ClientConn
@@ -67,10 +73,18 @@ func (c *Coordinator) forward(ctx context.Context, a *attendee, f *forwarding, r
 	if leader == "" || self {
 		return nil
 	}
+	if f != nil && f.leader != leader {
+		f.idle.Reset(0)
+	}
 	if f == nil || f.leader != leader || f.ctx.Err() != nil {
+		if c.relay.forwardings.Add(1) > mostForwardings {
+			c.relay.forwardings.Add(-1)
+			return nil
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		f = &forwarding{ctx, leader, control.NewMailbox(control.Newest[pb.Report]), time.AfterFunc(forwardingIdle, cancel)}
 		go func() {
+			defer c.relay.forwardings.Add(-1)
 			defer cancel()
 			c.carry(a, f)
 		}()
