@@ -108,6 +108,3 @@ func (b *Mailbox[M]) Drain(ctx context.Context, send func(*M) error) error {
 		}
 	}
 }
-
-// Newest is the merge that keeps only the newer message.
-func Newest[M any](_, newer *M) *M { return newer }

@@ -23,9 +23,11 @@ import (
 	"github.com/commonweal/swarmweave/internal/wire"
 )
 
+func newest[M any](_, newer *M) *M { return newer }
+
 func TestASlowStreamGetsWhatWaitedAsOneMessage(t *testing.T) {
 	for want, merge := range map[string]func(older, newer *string) *string{
-		"d":   control.Newest[string],
+		"d":   newest[string],
 		"bcd": func(older, newer *string) *string { return new(*older + *newer) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -43,7 +45,7 @@ func TestASlowStreamGetsWhatWaitedAsOneMessage(t *testing.T) {
 }
 
 func TestDrainEndsWithItsStreamOrItsContext(t *testing.T) {
-	mailbox, broken := control.NewMailbox(control.Newest[int]), errors.New("broken")
+	mailbox, broken := control.NewMailbox(newest[int]), errors.New("broken")
 	mailbox.Put(new(1))
 	if err := mailbox.Drain(t.Context(), func(*int) error { return broken }); !errors.Is(err, broken) {
 		t.Errorf("a broken stream gave %v", err)

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/link"
@@ -20,7 +21,8 @@ const (
 	// SeekAfter this long without an order: reports go to every coordinator, in case one can relay them.
 	SeekAfter = 1200 * time.Millisecond
 	// RedialAfter this long without a heartbeat on a line.
-	RedialAfter = 4 * HeartbeatEvery
+	RedialAfter     = 4 * HeartbeatEvery
+	greetAgainAfter = time.Second
 )
 
 // Lines are a peer's standing streams to all coordinators. Whichever of them comes to conduct can speak
@@ -68,6 +70,8 @@ type line struct {
 	conn        net.Conn
 	roundTrip   time.Duration
 	whereabouts string
+	greeted     uint64 // the epoch of the last hello
+	greetedAt   time.Time
 }
 
 // NewLines dials the coordinators of an invite, and passes the conductor's orders to obey until ctx ends.
@@ -84,7 +88,7 @@ func (l *Lines) keep(addresses []string) {
 	for _, address := range addresses {
 		if l.all[address] == nil {
 			ctx, hangUp := context.WithCancel(l.ctx)
-			line := &line{address: address, reports: NewMailbox(Newest[pb.Report]), hangUp: hangUp}
+			line := &line{address: address, reports: NewMailbox(MergeReports), hangUp: hangUp}
 			l.all[address] = line
 			l.running.Go(func() { l.hold(ctx, line) })
 		}
@@ -213,15 +217,35 @@ func (l *Lines) News() News {
 }
 
 // Send gives a report to the conductor, or to everyone while the way to it is in doubt.
+//
+// A hello with a schedule is large, and a new conductor gets one from every peer at once. So Send takes it out of
+// the report unless the conductor has had time to answer the last, and then sends it only the way that orders come.
 func (l *Lines) Send(report *pb.Report) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	seeking := l.relayed || time.Since(l.orderedAt) > SeekAfter
+	if report.Hello.GetSchedule() != nil && l.current != nil {
+		if c := l.current; c.greeted != l.epoch || time.Since(c.greetedAt) > greetAgainAfter {
+			c.greeted, c.greetedAt, seeking = l.epoch, time.Now(), false
+		} else {
+			report.Hello = nil
+		}
+	}
 	for _, line := range l.all {
 		if seeking || line == l.current {
 			line.reports.Put(report)
 		}
 	}
+}
+
+// MergeReports keeps the hello of a report that was never sent, if its schedule is still the one followed.
+func MergeReports(older, newer *pb.Report) *pb.Report {
+	if older.Hello.GetSchedule() == nil || newer.Hello != nil || older.Epoch != newer.Epoch || older.Serial != newer.Serial {
+		return newer
+	}
+	merged := proto.CloneOf(newer) // other lines may be sending it
+	merged.Hello = older.Hello
+	return merged
 }
 
 // Client returns a coordinator that is up, the conducting one if possible, or nil.

@@ -82,7 +82,7 @@ func (c *Coordinator) forward(ctx context.Context, a *attendee, f *forwarding, r
 			return nil
 		}
 		ctx, cancel := context.WithCancel(ctx)
-		f = &forwarding{ctx, leader, control.NewMailbox(control.Newest[pb.Report]), time.AfterFunc(forwardingIdle, cancel)}
+		f = &forwarding{ctx, leader, control.NewMailbox(control.MergeReports), time.AfterFunc(forwardingIdle, cancel)}
 		go func() {
 			defer c.relay.forwardings.Add(-1)
 			defer cancel()

@@ -89,6 +89,7 @@ func (v *volunteer) obey(ctx context.Context, order *pb.Order) {
 	}
 	if r := order.Receipt; r != nil && v.scene != nil && r.Step == v.scene.Step && !v.over {
 		v.over = true
+		v.ring()
 		v.learn(now, r, v.finishAt)
 	}
 	if s := order.Schedule; s != nil && (v.scene == nil || round.Newer(s, v.scene.Schedule.Schedule)) {

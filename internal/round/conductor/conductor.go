@@ -58,21 +58,23 @@ type Conductor struct {
 	// chunkValues is in float32 values, unlike the layout's.
 	chunkValues int
 
-	volunteers map[uint64]*volunteer
-	revoked    map[uint64]bool
-	stages     []*stage
-	plans      []*pb.Plan
-	stageByID  map[uint64]int // in the newest plan
-	proposal   *pb.Plan       // on its way into the ledger
-	surveyedAt time.Time
-	trials     int  // plans made from rehearsals, before the first step
-	settled    bool // the rehearsed plan is the one to start with
-	begun      bool // hasBegun, as the stages last saw it
-	bornAt     time.Time
-	tickedAt   time.Time
-	heardAt    time.Time // the last report from anyone
-	abreast    func(count int, do func(int))
-	shared     shared
+	volunteers   map[uint64]*volunteer
+	revoked      map[uint64]bool
+	stages       []*stage
+	plans        []*pb.Plan
+	stageByID    map[uint64]int // in the newest plan
+	proposal     *pb.Plan       // on its way into the ledger
+	surveyedAt   time.Time
+	trials       int  // plans made from rehearsals, before the first step
+	settled      bool // the rehearsed plan is the one to start with
+	begun        bool // hasBegun, as the stages last saw it
+	bornAt       time.Time
+	tickedAt     time.Time
+	flowsPaced   int       // since the last tick began
+	introducedAt time.Time // when a peer with a seat last said hello
+	heardAt      time.Time // the last report from anyone
+	abreast      func(count int, do func(int))
+	shared       shared
 	piping
 
 	census    state.Census
@@ -138,6 +140,9 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 		v := c.volunteer(now, a.ID)
 		v.name = a.Name
 		wentBack := a.Report.Step < v.last.GetStep() // it has restarted
+		if v.hello == nil && v.seat != nil && a.Report.Hello != nil {
+			c.introducedAt = now
+		}
 		if v.hear(now, a.Report) {
 			heard, c.heardAt = append(heard, v), now
 			moved = moved || (v.seat == nil && wentBack) || (v.seat != nil && v.seat.hasMovedOn())
@@ -172,6 +177,8 @@ func (c *Conductor) Revoke(id uint64) {
 func (c *Conductor) Tick(now time.Time) {
 	c.wake(now)
 	c.takeCensus(now)
+	c.flowsPaced = 0
+	c.takeTurns(now, c.stages)
 	c.inStages(c.stages, func(s *stage) { s.tick(now) })
 	c.runPipeline(now)
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
@@ -209,6 +216,7 @@ func (c *Conductor) Stored(now time.Time, receipts ...*pb.Receipt) {
 		stages[i].close(now, receipt)
 	}
 	c.rehome()
+	c.takeTurns(now, stages)
 	c.inStages(stages, func(s *stage) { s.tick(now) })
 }
 
@@ -224,6 +232,7 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 	s.last, s.recentStarts[s.step] = receipt, s.startedAt
 	delete(s.recentStarts, s.step-startsKept)
 	s.open(now)
+	s.mayWait = true
 }
 
 // rehome gives each volunteer the seat whose orders it gets. A peer that a new plan moves has two for a

@@ -188,6 +188,9 @@ func (s *stage) dropSeat(now time.Time, seat *seat, why *pb.Drop) {
 // dropUnsafe drops the members that are gone and whose parts some owner still needs. The others stay in
 // the average, which spares everybody a second download.
 func (s *stage) dropUnsafe(now time.Time) {
+	if !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.gone != nil }) {
+		return
+	}
 	for _, owner := range s.seats {
 		if !owner.isActive() {
 			continue

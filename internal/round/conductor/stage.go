@@ -13,6 +13,8 @@ const (
 	paceEvery = 250 * time.Millisecond
 	// A new conductor waits this long for a stage's peers to say what they were doing.
 	recoverWithin = time.Second
+	// Thousands take longer. For each of them it waits up to this long, while they still do.
+	recoverPerPeer = 500 * time.Microsecond
 )
 
 // A stage is one pipeline stage at its open step.
@@ -22,6 +24,7 @@ type stage struct {
 	last         *pb.Receipt
 	recentStarts map[uint64]time.Time // by step
 	recovering   bool
+	postponed    bool                // others are paced first
 	entangled    bool                // one of its volunteers has a seat in another stage too
 	heard        []*seat             // whose reports it has yet to take in
 	reported     []*pb.Progress_Flow // by seat: scratch for noteProgress
@@ -59,6 +62,7 @@ type attempt struct {
 	decided    bool      // a receipt is on its way into the ledger; nothing may change any more
 
 	retry, changed         bool // what the next announcement must bring: a new attempt, or just a new schedule
+	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
 	inherited              bool // the slices are an earlier conductor's, and bytes may be moving along them
 	cutsAreRipe            bool
 	ownerlessAt            time.Time
@@ -189,10 +193,10 @@ func (s *stage) tick(now time.Time) {
 	if s.recovering && !s.recover(now) {
 		return
 	}
-	if s.decided || s.catchUp(now) || len(s.seats) == 0 {
+	if s.decided || (s.postponed && s.mayWait && s.schedule == nil) || s.catchUp(now) || len(s.seats) == 0 {
 		return
 	}
-	due := now.Sub(s.pacedAt) >= paceEvery-TickEvery/2
+	due := s.isDue(now)
 	if due {
 		s.measure(now)
 		s.rehearse(now)
@@ -372,7 +376,7 @@ func (s *stage) recover(now time.Time) bool {
 			}
 		}
 	}
-	if heard < len(s.seats) && (now.Sub(s.bornAt) < recoverWithin || (heard == 0 && !s.isSilent(now))) {
+	if heard < len(s.seats) && (s.awaitsHellos(now) || (heard == 0 && !s.isSilent(now))) {
 		return false
 	}
 	s.recovering = false
@@ -391,6 +395,11 @@ func (s *stage) recover(now time.Time) bool {
 		s.start(now, now) // by a member that will never say so again
 	}
 	return true
+}
+
+func (c *Conductor) awaitsHellos(now time.Time) bool {
+	age, pouringIn := now.Sub(c.bornAt), now.Sub(c.introducedAt) < paceEvery
+	return age < recoverWithin || (pouringIn && age < time.Duration(len(c.volunteers))*recoverPerPeer)
 }
 
 func (s *stage) isOwn(m *pb.Schedule) bool {
