@@ -22,6 +22,7 @@ type Request struct {
 	Input string `json:"input,omitempty"`
 	// State is the one that the trainer has, in a run whose stages have one.
 	State *State `json:"state,omitempty"`
+	Model *Model `json:"model,omitempty"`
 }
 
 // The events that may precede a final Reply.
@@ -62,6 +63,7 @@ const (
 	CodeAborted     = "aborted"     // the step has no average; the reply has its receipt
 	CodeUnavailable = "unavailable" // the outcome is not known here yet; ask again
 	CodeStale       = "stale"       // the peer has moved to another stage; catch up
+	CodeWrongModel  = "wrong_model" // the stage's trainers have another model
 	CodeNotSaved    = "not_saved"   // the disk did not take a state
 )
 

@@ -3,6 +3,7 @@ package main
 // labCommands run swarms on an emulated network and judge them from outside.
 type labCommands struct {
 	Run       labRunCommand    `cmd:"" help:"Run a scenario as real processes, and judge it."`
+	Exec      labExecCommand   `cmd:"" help:"Run any command on each of a scenario's peers, behind its emulated link."`
 	Check     labCheckCommand  `cmd:"" help:"Judge a run against the four promises, and score it."`
 	Soak      labSoakCommand   `cmd:"" help:"Run random faults of every kind for a while, and judge the run."`
 	Sim       labSimCommand    `cmd:"" help:"Run the protocol through made-up faults in a simulator that replays from a seed."`

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -13,6 +14,7 @@ import (
 
 type commands struct {
 	LogLevel slog.Level `default:"info" help:"What to log: debug, info, warn or error."`
+	Tethered bool       `help:"Stop, as on SIGTERM, when standard input ends: for a program that starts this one and may be killed."`
 
 	Demo        demoCommand        `cmd:"" help:"Watch a three-continent swarm average, with equal slices and with weighted ones."`
 	Peer        peerCommand        `cmd:"" help:"Volunteer this machine for a run."`
@@ -37,5 +39,11 @@ func main() {
 		kong.DefaultEnvars("SWARMWEAVE"),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+	if flags.Tethered {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin) // an error ends the input too
+			stop()
+		}()
+	}
 	cli.FatalIfErrorf(cli.Run(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: flags.LogLevel}))))
 }

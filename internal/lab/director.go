@@ -154,7 +154,9 @@ func (d *director) gather() (err error) {
 	peers := d.cast.JoiningAt(1)
 	d.say("the ledger is up; starting %d peers", len(peers))
 	d.order(rig.Order{Verb: rig.Join, Hosts: peers, Invite: d.invite})
-	d.order(rig.Order{Verb: rig.Prepare, Step: 1})
+	if !d.own.NoTrainers {
+		d.order(rig.Order{Verb: rig.Prepare, Step: 1})
+	}
 
 	// The peers are measuring their links, so a large swarm is asked less often.
 	interval := 200*time.Millisecond + time.Duration(len(peers))*2*time.Millisecond

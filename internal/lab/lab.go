@@ -63,9 +63,20 @@ func (run Run) record(ctx context.Context) error {
 	if run.Machines.Index < 0 || run.Machines.Index >= run.Machines.Count() {
 		return fmt.Errorf("--host-index must be this machine's place in --hosts, from 0 to %d", run.Machines.Count()-1)
 	}
+	config, err := run.rigConfig()
+	if err != nil {
+		return err
+	}
+	if run.Machines.Index > 0 {
+		return run.follow(ctx, config)
+	}
+	return run.lead(ctx, config)
+}
+
+func (run Run) rigConfig() (rig.Config, error) {
 	binary, err := os.Executable()
 	if err != nil {
-		return fmt.Errorf("find this program, to run it as peers: %w", err)
+		return rig.Config{}, fmt.Errorf("find this program, to run it as peers: %w", err)
 	}
 	config := rig.Config{
 		Scenario: run.Scenario, Cast: cast.New(run.Scenario, run.Machines.Count()),
@@ -73,12 +84,9 @@ func (run Run) record(ctx context.Context) error {
 		Tunnels: run.Machines.Tunnels(), Machine: run.Machines.Index, Loopback: run.Loopback,
 	}
 	if err := os.MkdirAll(config.Logs, 0o750); err != nil {
-		return fmt.Errorf("choose another --out: %w", err)
+		return rig.Config{}, fmt.Errorf("choose another --out: %w", err)
 	}
-	if run.Machines.Index > 0 {
-		return run.follow(ctx, config)
-	}
-	return run.lead(ctx, config)
+	return config, nil
 }
 
 func (run Run) follow(ctx context.Context, config rig.Config) error {

@@ -1809,7 +1809,7 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x19swarmweave/v1/state.proto\":\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/model.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x19swarmweave/v1/state.proto\":\n" +
 	"\fEnrolRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\".\n" +
@@ -1966,10 +1966,12 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\flandmarks_us\x18\f \x03(\v2&.swarmweave.v1.Report.LandmarksUsEntryR\vlandmarksUs\x1a>\n" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xd7\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\x96\x03\n" +
 	"\vCoordinator\x12?\n" +
 	"\x05Enrol\x12\x1b.swarmweave.v1.EnrolRequest\x1a\x19.swarmweave.v1.EnrolReply\x12H\n" +
-	"\bDialBack\x12\x1e.swarmweave.v1.DialBackRequest\x1a\x1c.swarmweave.v1.DialBackReply\x129\n" +
+	"\bDialBack\x12\x1e.swarmweave.v1.DialBackRequest\x1a\x1c.swarmweave.v1.DialBackReply\x12=\n" +
+	"\n" +
+	"CheckModel\x12\x14.swarmweave.v1.Model\x1a\x19.swarmweave.v1.ModelReply\x129\n" +
 	"\x06Attend\x12\x15.swarmweave.v1.Report\x1a\x14.swarmweave.v1.Order(\x010\x01\x12@\n" +
 	"\aOutcome\x12\x1d.swarmweave.v1.OutcomeRequest\x1a\x16.swarmweave.v1.Receipt\x12@\n" +
 	"\x06Revoke\x12\x1c.swarmweave.v1.RevokeRequest\x1a\x18.swarmweave.v1.VolunteerB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
@@ -2020,7 +2022,9 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Position)(nil),          // 29: swarmweave.v1.Position
 	(*Shift)(nil),             // 30: swarmweave.v1.Shift
 	(*Standing)(nil),          // 31: swarmweave.v1.Standing
-	(*Volunteer)(nil),         // 32: swarmweave.v1.Volunteer
+	(*Model)(nil),             // 32: swarmweave.v1.Model
+	(*ModelReply)(nil),        // 33: swarmweave.v1.ModelReply
+	(*Volunteer)(nil),         // 34: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	22, // 0: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
@@ -2051,16 +2055,18 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	21, // 25: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
 	0,  // 26: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
 	2,  // 27: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	17, // 28: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 29: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 30: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 31: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 32: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	10, // 33: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	26, // 34: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	32, // 35: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	31, // [31:36] is the sub-list for method output_type
-	26, // [26:31] is the sub-list for method input_type
+	32, // 28: swarmweave.v1.Coordinator.CheckModel:input_type -> swarmweave.v1.Model
+	17, // 29: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 30: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 31: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 32: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 33: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	33, // 34: swarmweave.v1.Coordinator.CheckModel:output_type -> swarmweave.v1.ModelReply
+	10, // 35: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	26, // 36: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	34, // 37: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	32, // [32:38] is the sub-list for method output_type
+	26, // [26:32] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name
@@ -2072,6 +2078,7 @@ func file_swarmweave_v1_control_proto_init() {
 		return
 	}
 	file_swarmweave_v1_ledger_proto_init()
+	file_swarmweave_v1_model_proto_init()
 	file_swarmweave_v1_pipeline_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}

@@ -22,11 +22,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Coordinator_Enrol_FullMethodName    = "/swarmweave.v1.Coordinator/Enrol"
-	Coordinator_DialBack_FullMethodName = "/swarmweave.v1.Coordinator/DialBack"
-	Coordinator_Attend_FullMethodName   = "/swarmweave.v1.Coordinator/Attend"
-	Coordinator_Outcome_FullMethodName  = "/swarmweave.v1.Coordinator/Outcome"
-	Coordinator_Revoke_FullMethodName   = "/swarmweave.v1.Coordinator/Revoke"
+	Coordinator_Enrol_FullMethodName      = "/swarmweave.v1.Coordinator/Enrol"
+	Coordinator_DialBack_FullMethodName   = "/swarmweave.v1.Coordinator/DialBack"
+	Coordinator_CheckModel_FullMethodName = "/swarmweave.v1.Coordinator/CheckModel"
+	Coordinator_Attend_FullMethodName     = "/swarmweave.v1.Coordinator/Attend"
+	Coordinator_Outcome_FullMethodName    = "/swarmweave.v1.Coordinator/Outcome"
+	Coordinator_Revoke_FullMethodName     = "/swarmweave.v1.Coordinator/Revoke"
 )
 
 // CoordinatorClient is the client API for Coordinator service.
@@ -37,6 +38,8 @@ type CoordinatorClient interface {
 	Enrol(ctx context.Context, in *EnrolRequest, opts ...grpc.CallOption) (*EnrolReply, error)
 	// DialBack finds out whether others can reach the caller.
 	DialBack(ctx context.Context, in *DialBackRequest, opts ...grpc.CallOption) (*DialBackReply, error)
+	// CheckModel refuses a model that is not its stage's.
+	CheckModel(ctx context.Context, in *Model, opts ...grpc.CallOption) (*ModelReply, error)
 	// Attend is a peer's standing line to one coordinator, which conducts or relays to the one that does.
 	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Order], error)
 	// Outcome reads the receipt of the caller's stage for a decided step.
@@ -67,6 +70,16 @@ func (c *coordinatorClient) DialBack(ctx context.Context, in *DialBackRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DialBackReply)
 	err := c.cc.Invoke(ctx, Coordinator_DialBack_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) CheckModel(ctx context.Context, in *Model, opts ...grpc.CallOption) (*ModelReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ModelReply)
+	err := c.cc.Invoke(ctx, Coordinator_CheckModel_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -114,6 +127,8 @@ type CoordinatorServer interface {
 	Enrol(context.Context, *EnrolRequest) (*EnrolReply, error)
 	// DialBack finds out whether others can reach the caller.
 	DialBack(context.Context, *DialBackRequest) (*DialBackReply, error)
+	// CheckModel refuses a model that is not its stage's.
+	CheckModel(context.Context, *Model) (*ModelReply, error)
 	// Attend is a peer's standing line to one coordinator, which conducts or relays to the one that does.
 	Attend(grpc.BidiStreamingServer[Report, Order]) error
 	// Outcome reads the receipt of the caller's stage for a decided step.
@@ -135,6 +150,9 @@ func (UnimplementedCoordinatorServer) Enrol(context.Context, *EnrolRequest) (*En
 }
 func (UnimplementedCoordinatorServer) DialBack(context.Context, *DialBackRequest) (*DialBackReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method DialBack not implemented")
+}
+func (UnimplementedCoordinatorServer) CheckModel(context.Context, *Model) (*ModelReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckModel not implemented")
 }
 func (UnimplementedCoordinatorServer) Attend(grpc.BidiStreamingServer[Report, Order]) error {
 	return status.Error(codes.Unimplemented, "method Attend not implemented")
@@ -202,6 +220,24 @@ func _Coordinator_DialBack_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_CheckModel_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Model)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).CheckModel(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_CheckModel_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).CheckModel(ctx, req.(*Model))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_Attend_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(CoordinatorServer).Attend(&grpc.GenericServerStream[Report, Order]{ServerStream: stream})
 }
@@ -259,6 +295,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DialBack",
 			Handler:    _Coordinator_DialBack_Handler,
+		},
+		{
+			MethodName: "CheckModel",
+			Handler:    _Coordinator_CheckModel_Handler,
 		},
 		{
 			MethodName: "Outcome",

@@ -17,7 +17,7 @@ import (
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-const largestRequestBytes = 16 << 10
+const largestRequestBytes = 256 << 10 // enough for a model of some thousand tensors
 
 func listenLocally(dir string) (net.Listener, error) {
 	listener, err := local.Listen(filepath.Join(dir, trainer.SocketName))
@@ -67,7 +67,7 @@ func (p *Peer) answer(ctx context.Context, conn net.Conn) {
 }
 
 func readRequest(r io.Reader) (request trainer.Request, err error) {
-	line, err := bufio.NewReaderSize(r, largestRequestBytes).ReadSlice('\n')
+	line, err := bufio.NewReader(io.LimitReader(r, largestRequestBytes)).ReadBytes('\n')
 	if err != nil {
 		return request, fmt.Errorf("a request is one line of at most %d bytes", largestRequestBytes)
 	}
@@ -77,6 +77,10 @@ func readRequest(r io.Reader) (request trainer.Request, err error) {
 	switch {
 	case request.State != nil && request.State.Stage < 0:
 		return request, errors.New("stages count from 0")
+	case request.Op == trainer.OpModel:
+		if request.Model == nil {
+			return request, errors.New("the request has no model")
+		}
 	case request.Op == trainer.OpSave && request.State == nil:
 		return request, errors.New("a save must say which state it is")
 	case (request.Op == trainer.OpAverage || request.Op == trainer.OpPipeline) && request.State != nil && request.State.Step+1 != request.Step:

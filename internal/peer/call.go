@@ -59,6 +59,8 @@ func (c *call) outcome() (reply trainer.Reply, err error) {
 	switch c.Op {
 	case trainer.OpSave:
 		return c.save()
+	case trainer.OpModel:
+		return reply, c.checkModel()
 	case trainer.OpCatchUp:
 		return c.catchUp()
 	case trainer.OpAverage:

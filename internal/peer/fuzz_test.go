@@ -109,6 +109,7 @@ func FuzzRequest(f *testing.F) {
 		`{"op": "average", "step": 2, "weight": 32, "input": "/dev/zero"}`, `{"op": "average", "step": 18446744073709551615, "weight": -1}`,
 		`{"op": "catch_up", "state": {"stage": 0, "step": 1}}`, `{"op": "save", "input": "fuzz_test.go", "state": {"stage": 0, "step": 1}}`,
 		`{"op": "pipeline", "step": 2}`, `{"op": "trial", "idle": true}`, `{"op": "trial"}` + "\n" + `{"bytes": 0}`,
+		`{"op": "model"}`, `{"op": "model", "model": {"tensors": [{"name": "w", "shape": [2, 3]}]}}`,
 		string(bytes.Repeat([]byte{' '}, 2*largestRequestBytes)),
 	} {
 		f.Add([]byte(line))

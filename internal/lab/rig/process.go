@@ -85,7 +85,7 @@ func (r *Rig) start(host int) error {
 			r.tell(history.Event{Kind: history.Exited, Name: name, Message: p.cmd.ProcessState.String()})
 		}
 	})
-	if p.trainee != nil {
+	if p.trainee != nil && !r.NoTrainers {
 		r.tasks.Go(p.trainee.run)
 	}
 	if r.rounds.current().step > 0 { // before round 1, the whole swarm becomes ready at once

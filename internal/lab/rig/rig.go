@@ -30,6 +30,8 @@ type Config struct {
 	Machine int
 	// Loopback runs without the emulator, under the peers' own limits.
 	Loopback bool
+	// NoTrainers leaves the peers to other trainers than the lab's.
+	NoTrainers bool
 	// Record is given every event, from several goroutines.
 	Record func(history.Event)
 }

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"github.com/commonweal/swarmweave/internal/lab"
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
+	"github.com/commonweal/swarmweave/internal/lab/wan"
+)
+
+type labExecCommand struct {
+	File    string   `arg:"" help:"The scenario. Its rounds and faults are not played."`
+	Command []string `arg:"" help:"After --: the command. It gets RANK, WORLD_SIZE, MASTER_ADDR, MASTER_PORT, LAB_NAME, LAB_WEIGHT, LAB_PEER_DIR and LAB_OUT."`
+	Out     string   `required:"" type:"path" placeholder:"DIR" help:"Where to write the logs. The command may write there too."`
+	Swarm   bool     `help:"Start the scenario's coordinators and peers first, so that the command can be their trainer."`
+	NoNAT   bool     `name:"no-nat" help:"Make every peer reachable, for a command that cannot run otherwise."`
+}
+
+func (c labExecCommand) Run(ctx context.Context) error {
+	s, err := scenario.Load(c.File)
+	if err != nil {
+		return err
+	}
+	for i := range s.Entries {
+		s.Entries[i].Reachable = s.Entries[i].Reachable || c.NoNAT
+	}
+	if err := wan.Enter(); err != nil {
+		return err
+	}
+	return lab.Run{Scenario: s, Out: c.Out, Slices: "weighted", Progress: os.Stdout}.Exec(ctx, c.Command, c.Swarm)
+}

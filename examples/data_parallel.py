@@ -1,0 +1,114 @@
+"""Trains the language model on a local swarm of unequal peers, and checks the result against one process."""
+
+import argparse
+import contextlib
+from dataclasses import dataclass
+
+import torch
+from torch.nn.utils import parameters_to_vector
+
+import language_model as lm
+import swarmweave
+import swarmweave.torch
+from volunteers import Volunteers
+
+# Each volunteer's link in Mbit/s, and the samples that it computes in a step.
+VOLUNTEERS = {
+    "ada": (400, 8),
+    "ben": (400, 8),
+    "cai": (200, 4),
+    "dee": (200, 4),
+    "eli": (100, 2),
+    "fay": (100, 2),
+    "gus": (50, 1),
+    "hal": (50, 1),
+}
+
+
+def train(peer: swarmweave.Peer, name: str, samples: int, steps: int, seed: int) -> torch.Tensor:
+    """One volunteer's whole program."""
+    model = lm.build(seed)
+    optimizer = swarmweave.torch.Optimizer(peer, model, lm.optimizer(model))
+    while optimizer.steps < steps:
+        inputs, labels = lm.batch(samples, seed, optimizer.steps + 1, name)
+        loss = lm.loss(model(inputs), labels)
+        optimizer.zero_grad()
+        loss.backward()
+        receipt = optimizer.step(weight=samples)
+        if receipt and receipt.step % 10 == 0 and name == "ben":
+            print(f"step {receipt.step}: loss {loss.item():.3f}, {len(receipt.members)} peers", flush=True)
+    return parameters_to_vector(model.parameters()).detach()
+
+
+def replay(receipts: list[swarmweave.Receipt], seed: int) -> torch.nn.Module:
+    """Trains with no swarm: each step on one large batch, made of those that its receipt counted."""
+    model = lm.build(seed)
+    optimizer = lm.optimizer(model)
+    for receipt in receipts:
+        if not receipt.aborted:
+            batches = [lm.batch(int(member.weight), seed, receipt.step, member.name) for member in receipt.members]
+            inputs, labels = (torch.cat(parts) for parts in zip(*batches, strict=True))
+            optimizer.zero_grad()
+            lm.loss(model(inputs), labels).backward()
+            optimizer.step()
+    return model
+
+
+@dataclass
+class Run:
+    weights: dict[str, torch.Tensor]
+    receipts: list[swarmweave.Receipt]
+
+
+def run(steps: int, faults: bool = False, codec: str | None = None, seed: int = 0) -> Run:
+    size = lm.values(lm.build())
+    with swarmweave.LocalSwarm(size, coordinators=3, codec=codec) as swarm, Volunteers(swarm) as volunteers:
+
+        def start(names: list[str]) -> None:
+            for name in names:
+                volunteers.join(name, up_limit_mbit=VOLUNTEERS[name][0], down_limit_mbit=VOLUNTEERS[name][0])
+            for name in names:
+                volunteers.peers[name].wait_for(peers=len(names))
+            for name in names:
+                volunteers.train(name, train, name, VOLUNTEERS[name][1], steps, seed)
+
+        start([name for name in VOLUNTEERS if not (faults and name == "dee")])
+        if faults:
+            volunteers.await_step(steps // 6)
+            volunteers.kill("ada")
+            volunteers.await_step(2 * steps // 6)
+            print("-- dee joins", flush=True)
+            start(["dee"])
+            volunteers.await_step(3 * steps // 6)
+            print("-- killing the leading coordinator", flush=True)
+            swarm.leader().kill()
+            volunteers.await_step(4 * steps // 6)
+            volunteers.kill("fay")
+        return Run(volunteers.results(), swarm.receipts())
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--steps", type=int, default=120)
+    parser.add_argument("--faults", action="store_true", help="kill two volunteers and a coordinator; one joins late")
+    parser.add_argument("--codec", choices=["float32", "bfloat16", "int8"])
+    parser.add_argument("--seed", type=int, default=0)
+    flags = parser.parse_args()
+    print(f"Starting 3 coordinators and {len(VOLUNTEERS)} peers on this machine.", flush=True)
+    done = run(**vars(flags))
+
+    weights, model = done.weights["ben"], lm.build(flags.seed)
+    before = lm.held_out_loss(model)
+    torch.nn.utils.vector_to_parameters(weights, model.parameters())
+    print(f"Loss on held-out text: {before:.4f} before, {lm.held_out_loss(model):.4f} after.")
+    if len({tensor.numpy().tobytes() for tensor in done.weights.values()}) > 1:
+        raise SystemExit("The replicas' weights differ.")
+    print(f"All {len(done.weights)} replicas have byte-identical weights. Replaying the receipts in one process.")
+    replayed = replay(done.receipts, flags.seed)
+    gap = (parameters_to_vector(replayed.parameters()) - weights).abs().max().item()
+    print(f"The replay's loss is {lm.held_out_loss(replayed):.4f}, and no weight differs by more than {gap:.1e}.")
+
+
+if __name__ == "__main__":
+    with contextlib.suppress(KeyboardInterrupt):
+        main()

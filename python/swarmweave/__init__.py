@@ -1,0 +1,24 @@
+"""Train one model on many volunteers' machines. docs/pytorch.md is the guide.
+
+`Peer` averages numpy arrays and torch tensors. `swarmweave.torch` has the wrappers that train: `Optimizer` and `Stage`.
+"""
+
+from .errors import Aborted, BadInput, Error, PeerGone, Timeout, Unavailable, WrongModel
+from .local import LocalSwarm
+from .messages import Receipt, Status
+from .peer import Average, Peer
+
+__all__ = [
+    "Aborted",
+    "Average",
+    "BadInput",
+    "Error",
+    "LocalSwarm",
+    "Peer",
+    "PeerGone",
+    "Receipt",
+    "Status",
+    "Timeout",
+    "Unavailable",
+    "WrongModel",
+]

@@ -1,0 +1,52 @@
+"""What can go wrong. Every message says what to do."""
+
+
+class Error(Exception):
+    """The base of all errors that this package raises."""
+
+
+class PeerGone(Error):
+    """The local peer did not start, has stopped, or is frozen."""
+
+
+class Timeout(Error):
+    """The swarm made no progress for the peer's `timeout_s`."""
+
+
+class WrongModel(Error):
+    """The stage's other trainers have other shapes, or started from other weights."""
+
+
+class BadInput(Error):
+    """The peer refused the values or the weight: a NaN, for instance. The step goes on without them."""
+
+
+class Aborted(Error):
+    """The step has no average. The next may have one."""
+
+
+class Unavailable(Error):
+    """The step's outcome is not known here yet. Asking again is safe."""
+
+
+class Dropped(Error):
+    """The step was averaged without this peer."""
+
+
+class Stale(Error):
+    """The peer has been moved to another stage."""
+
+
+class NotSaved(Error):
+    """The disk did not take a state."""
+
+
+BY_CODE: dict[str, type[Error]] = {
+    "aborted": Aborted,
+    "bad_input": BadInput,
+    "dropped": Dropped,
+    "not_saved": NotSaved,
+    "stale": Stale,
+    "unavailable": Unavailable,
+    "wrong_model": WrongModel,
+}

@@ -1,0 +1,106 @@
+"""A whole run on this machine, for examples and tests."""
+
+import contextlib
+import http.client
+import json
+import random
+import socket
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Self
+
+from . import daemon
+from .daemon import Daemon, Flag
+from .errors import Error, Timeout
+from .messages import Receipt
+from .peer import Peer
+
+PATIENCE_S = 90.0
+# With no limit, peers that measure a loopback link take every core.
+LINK_MBIT = 200
+
+
+class LocalSwarm:
+    """Creates a run in a temporary folder, and starts its coordinators. `close` ends and removes it all.
+
+    The settings are the flags of `swarmweave init`, such as `stages=4`, `deadline="30s"` or `codec="int8"`.
+    """
+
+    def __init__(self, values: int, *, coordinators: int = 1, **settings: Flag) -> None:
+        self.coordinators: list[Daemon] = []
+        with contextlib.ExitStack() as self._cleanup:
+            self.dir = Path(self._cleanup.enter_context(tempfile.TemporaryDirectory(prefix="swarm-")))
+            first = self._folder(0)
+            daemon.run("init", dir=first, address=_free_address(), values=values, **settings)
+            for index in range(coordinators):
+                self._add_coordinator(index)
+            self.invite = daemon.run("invite", dir=first)
+            self._cleanup = self._cleanup.pop_all()
+
+    def add_peer(self, name: str, **flags: Any) -> Peer:
+        """Starts a peer, as `Peer.start` does. Another process can use it through `Peer.attach(peer.dir)`."""
+        flags = {"port": 0, "up_limit_mbit": LINK_MBIT, "down_limit_mbit": LINK_MBIT} | flags
+        return self._cleanup.enter_context(Peer.start(self.invite, self.dir / name, name=name, **flags))
+
+    def leader(self) -> Daemon:
+        """Finds the coordinator that conducts the rounds."""
+        return self.coordinators[self._find(lambda status: status["leading"], "a leader")]
+
+    def receipts(self) -> list[Receipt]:
+        """Reads every receipt that the ledger keeps, by stage and step."""
+        leader = self.coordinators.index(self.leader())
+        return [Receipt.parse(receipt) for receipt in self._get(leader, "/receipts")]
+
+    def close(self) -> None:
+        self._cleanup.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _folder(self, coordinator: int) -> Path:
+        return self.dir / f"coordinator-{coordinator}"
+
+    def _add_coordinator(self, index: int) -> None:
+        folder, joining = self._folder(index), {}
+        if index > 0:
+            token = daemon.run("invite", "--coordinator", dir=self._folder(0))
+            joining = {"SWARMWEAVE_JOIN": token, "SWARMWEAVE_ADDRESS": _free_address()}
+        self.coordinators.append(Daemon("coordinator", folder.with_suffix(".log"), joining, dir=folder))
+        self._cleanup.callback(self.coordinators[-1].kill)
+        self._find(lambda status: status["leading"] and status["voters"] > index, f"coordinator {index} to vote")
+
+    def _find(self, wanted: Callable[[Any], bool], what: str) -> int:
+        deadline = time.monotonic() + PATIENCE_S
+        while time.monotonic() < deadline:
+            for index in range(len(self.coordinators)):
+                with contextlib.suppress(OSError, Error):
+                    if wanted(self._get(index, "/status")):
+                        return index
+            time.sleep(0.05)
+        raise Timeout(f"waited {PATIENCE_S:g} s for {what}. {self.coordinators[-1].tail()}")
+
+    def _get(self, coordinator: int, path: str) -> Any:
+        with contextlib.closing(http.client.HTTPConnection("coordinator")) as connection:
+            connection.sock = socket.socket(socket.AF_UNIX)
+            connection.sock.settimeout(PATIENCE_S)
+            connection.sock.connect(str(self._folder(coordinator) / "coordinator.sock"))
+            connection.request("GET", path)
+            response = connection.getresponse()
+            if response.status != http.HTTPStatus.OK:
+                raise Error(response.read().decode())
+            return json.load(response)
+
+
+def _free_address() -> str:
+    """Finds a coordinator's three ports, below those that the system gives to outgoing connections."""
+    for first in random.SystemRandom().sample(range(16000, 20000, 3), 100):
+        with contextlib.suppress(OSError):
+            for port in range(first, first + 3):
+                socket.create_server(("127.0.0.1", port)).close()
+            return f"127.0.0.1:{first}"
+    raise Error("found no free ports on 127.0.0.1: is loopback up, and may this program listen?")

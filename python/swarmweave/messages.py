@@ -1,0 +1,71 @@
+"""The parts of the local API's messages that a trainer has use for. trainer/messages.go has them all."""
+
+from dataclasses import dataclass, fields
+from typing import Any, Self
+
+Json = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Message:
+    @classmethod
+    def parse(cls, json: Json) -> Self:
+        return cls(**{field.name: json[field.name] for field in fields(cls) if field.name in json})
+
+
+@dataclass(frozen=True)
+class Status(Message):
+    """What a peer knows of itself. It has `joined` once it is placed, and is `ready` once its link is measured."""
+
+    id: str
+    name: str
+    joined: bool
+    ready: bool
+    stage: int
+    stage_peers: int
+    step: int
+    values: int
+    share: float
+    reachable: bool
+    up_mbit: float
+    down_mbit: float
+
+
+@dataclass(frozen=True)
+class Member(Message):
+    """One contribution to an average."""
+
+    id: str
+    name: str
+    weight: float
+
+
+@dataclass(frozen=True)
+class Drop(Message):
+    """Why a peer is not in an average."""
+
+    id: str
+    name: str
+    reason: str
+    detail: str
+
+
+@dataclass(frozen=True)
+class Receipt(Message):
+    """The one outcome of a stage's step, as the coordinators stored it. `aborted` is empty if it committed."""
+
+    stage: int
+    step: int
+    plan: int
+    attempt: int
+    digest: str
+    elapsed_s: float
+    members: list[Member]
+    dropped: list[Drop]
+    aborted: str = ""
+
+    @classmethod
+    def parse(cls, json: Json) -> Self:
+        members = [Member.parse(member) for member in json.get("members") or []]
+        dropped = [Drop.parse(drop) for drop in json.get("dropped") or []]
+        return super().parse(json | {"members": members, "dropped": dropped})

@@ -1,0 +1,213 @@
+"""A trainer's handle on its peer."""
+
+import contextlib
+import math
+import os
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent import futures
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Generic, Self, TypeVar
+
+from . import vectors
+from .client import Client
+from .daemon import Daemon, Flag
+from .errors import Aborted, BadInput, Dropped, Error, PeerGone, Timeout
+from .messages import Json, Receipt, Status
+
+DEFAULT_DIR = "swarmweave-peer"
+DEFAULT_TIMEOUT_S = 3600.0
+START_TIMEOUT_S = 60.0
+POLL_S = 0.05
+
+# One array or tensor, or a list, tuple or dict of them.
+Tensors = TypeVar("Tensors")
+
+
+@dataclass(frozen=True)
+class Average(Generic[Tensors]):
+    """A step's committed average. It is the same on every peer, whether or not that peer's values were `counted`."""
+
+    tensors: Tensors
+    receipt: Receipt
+    counted: bool
+
+
+class Peer:
+    """The volunteer's daemon on this machine. Get one from `start` or `attach`.
+
+    Ctrl-C interrupts any call. A call raises `PeerGone` if the peer dies or freezes, and `Timeout` if the swarm has
+    had nothing for it in `timeout_s`.
+    """
+
+    def __init__(self, dir: str | Path, timeout_s: float, daemon: Daemon | None = None) -> None:
+        if not hasattr(socket, "AF_UNIX"):
+            raise Error("this Python has no Unix sockets: on Windows, run the trainer and its peer under WSL")
+        self.dir, self.daemon = Path(dir), daemon
+        self.client = Client(self.dir / "peer.sock", timeout_s, daemon.last_words if daemon else str)
+        self._spare_inputs: list[vectors.Input] = []
+        self._checked: Json | None = None
+        self._values = 0
+        self._step = 0
+        self._pending: list[futures.Future[Any]] = []
+
+    @classmethod
+    def start(
+        cls,
+        invite: str | None = None,
+        dir: str | Path = DEFAULT_DIR,
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        **flags: Flag,
+    ) -> Self:
+        """Starts a peer, which leaves the run when it is closed or this program ends.
+
+        The invite defaults to $SWARMWEAVE_INVITE. The flags are those of `swarmweave peer`, such as `name="ada"`,
+        `port=0` or `up_limit_mbit=20`. If it cannot start, `PeerGone` has its own words. Its log is `dir`/peer.log.
+        """
+        if not (invite := invite or os.environ.get("SWARMWEAVE_INVITE")):
+            raise Error("a peer needs the run's invite: pass it, or set SWARMWEAVE_INVITE")
+        if cls(dir, timeout_s)._answers():
+            raise Error(f"a peer already runs in {dir}: use Peer.attach, or give this one another dir")
+        Path(dir).mkdir(mode=0o700, parents=True, exist_ok=True)
+        daemon = Daemon("peer", Path(dir) / "peer.log", {"SWARMWEAVE_INVITE": invite}, dir=dir, **flags)
+        peer = cls(dir, timeout_s, daemon)
+        with contextlib.ExitStack() as unless_started:
+            unless_started.callback(peer.close)
+            deadline = time.monotonic() + min(timeout_s, START_TIMEOUT_S)
+            while not peer._answers():
+                if daemon.process.poll() is not None or time.monotonic() > deadline:
+                    raise PeerGone(daemon.last_words() or f"the peer has not got into the run. {daemon.tail()}")
+            unless_started.pop_all()
+        return peer
+
+    @classmethod
+    def attach(cls, dir: str | Path = DEFAULT_DIR, *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
+        """Uses the peer that `swarmweave peer --dir DIR` runs, and leaves it running afterwards."""
+        peer = cls(dir, timeout_s)
+        peer.status()
+        return peer
+
+    def close(self) -> None:
+        """Ends any calls under way, and has a peer that `start` made leave the run."""
+        self.client.closed = True
+        if self.daemon:
+            self.daemon.stop()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def status(self) -> Status:
+        """Asks the peer about itself."""
+        return Status.parse(self.client.call("status")["status"])
+
+    def wait_for(self, peers: int = 1) -> Status:
+        """Waits until the stage has that many peers, and this one's link is measured. A step waits for no newcomer."""
+        return self._await(lambda status: status.ready and status.stage_peers >= peers, f"{peers} peers in its stage")
+
+    def placed(self) -> Status:
+        """Waits until the peer has a stage."""
+        return self._await(lambda status: status.joined, "a place in the run")
+
+    def average(self, tensors: Tensors, weight: float = 1.0, *, out: Tensors | None = None) -> Average[Tensors]:
+        """Hands in the tensors as one vector, and waits for the stage's weighted average.
+
+        The average comes in new tensors like those given, or in `out`, which may be `tensors` itself. Each call is the
+        next step, so a peer that falls behind still gets every average in order. After `Aborted` too the next call is
+        the next step. After any other error it is the same step again, and values that the peer had accepted stand.
+        """
+        return self._prepare(tensors, weight, out)()
+
+    def average_async(
+        self, tensors: Tensors, weight: float = 1.0, *, out: Tensors | None = None
+    ) -> futures.Future[Average[Tensors]]:
+        """Like `average`, but returns once the tensors are copied. They may then be changed; `out` may not."""
+        finish = self._prepare(tensors, weight, out)
+        future: futures.Future[Average[Tensors]] = futures.Future()
+        future.set_running_or_notify_cancel()
+        self._pending = [future]
+
+        def run() -> None:
+            try:
+                future.set_result(finish())
+            except BaseException as error:
+                future.set_exception(error)
+
+        threading.Thread(target=run, daemon=True).start()  # an executor's thread would hold up the exit after Ctrl-C
+        return future
+
+    def check_model(self, tensors: vectors.Named, stage: int, start: str = "") -> None:
+        """Raises `WrongModel` unless the shapes, and any digest of the first weights, are those of the stage."""
+        model = {"stage": stage, "tensors": vectors.shapes(tensors), "start": start}
+        if model != self._checked:
+            self.client.call("model", model=model)
+            self._checked = model
+
+    @contextlib.contextmanager
+    def packed(self, tensors: vectors.Named, weight: float) -> Iterator[Json]:
+        """Gives the fields of a request that hands in the tensors, whose shapes must have been checked."""
+        if not 0 <= weight < math.inf:
+            raise BadInput(f"the weight is {weight}: give a finite one, from 0 up")
+        if weight == 0:
+            yield {}
+            return
+        self._values = self._values or self.placed().values
+        vector = self._spare_inputs.pop() if self._spare_inputs else vectors.Input(self._values)
+        vector.fill(tensors)
+        yield {"input": vector.path, "weight": float(weight)}
+        self._spare_inputs.append(vector)  # not after an error, when the peer may still be reading it
+
+    def _prepare(self, tensors: Tensors, weight: float, out: Tensors | None) -> Callable[[], Average[Tensors]]:
+        """Copies the tensors, and returns the rest of an `average`."""
+        given = vectors.named(tensors)
+        result = vectors.empty_like(tensors) if out is None else out
+        into = vectors.named(result)
+        if vectors.shapes(into) != vectors.shapes(given):
+            raise ValueError("out must have the same names and shapes as the tensors")
+        status, earlier = self.placed(), self._pending
+        self.check_model(given, status.stage)
+        holding = contextlib.ExitStack()
+        hand_in = holding.enter_context(self.packed(given, weight))
+
+        def finish() -> Average[Tensors]:
+            futures.wait(earlier)
+            self._step = self._step or status.step
+            with holding:
+                reply, counted = self._decide(hand_in)
+            vectors.read(reply["result"], into)
+            self._step += 1
+            return Average(result, Receipt.parse(reply["receipt"]), counted)
+
+        return finish
+
+    def _decide(self, hand_in: Json) -> tuple[Json, bool]:
+        try:
+            return self.client.call("average", step=self._step, **hand_in), True
+        except Dropped:
+            return self.client.call("result", step=self._step), False
+        except Aborted:
+            self._step += 1
+            raise
+
+    def _answers(self) -> bool:
+        """A peer's socket is there from its start, but is silent until the peer is enrolled."""
+        try:
+            Client(self.client.path, timeout_s=1).call("status")
+        except PeerGone:
+            time.sleep(POLL_S)
+            return False
+        return True
+
+    def _await(self, enough: Callable[[Status], bool], what: str) -> Status:
+        deadline = time.monotonic() + self.client.timeout_s
+        while not enough(status := self.status()):
+            if time.monotonic() > deadline:
+                raise Timeout(f"the peer has waited {self.client.timeout_s:g} s for {what}: see its log. {status}")
+            time.sleep(POLL_S)
+        return status

@@ -1,0 +1,96 @@
+"""Turns many tensors into one file of float32 values, and back. It uses torch only if the caller does."""
+
+import math
+import mmap
+import os
+import sys
+import tempfile
+import weakref
+from collections.abc import Iterator, Mapping
+from typing import IO, Any
+
+import numpy as np
+
+# Named tensors: numpy arrays or torch tensors, by the name that an error should give them.
+Named = Mapping[str, Any]
+
+
+def named(tensors: Any) -> Named:
+    """Names one tensor, or those of a list, a tuple or a dict."""
+    if isinstance(tensors, Mapping):
+        found = {str(name): tensor for name, tensor in tensors.items()}
+    else:
+        found = {f"tensor {i}": t for i, t in enumerate(tensors if isinstance(tensors, list | tuple) else [tensors])}
+    for name, tensor in found.items():
+        if not (tensor.is_floating_point() if _is_torch(tensor) else _is_float_array(tensor)):
+            kind = getattr(tensor, "dtype", type(tensor).__name__)
+            raise TypeError(f"{name} is of {kind}: give floating-point arrays or tensors, alone or in a list or dict")
+    return found
+
+
+def empty_like(tensors: Any) -> Any:
+    """Makes new tensors with the same arrangement, shapes, types and devices."""
+    if isinstance(tensors, Mapping):
+        return {name: empty_like(tensor) for name, tensor in tensors.items()}
+    if isinstance(tensors, list | tuple):
+        empty = [empty_like(tensor) for tensor in tensors]
+        return tuple(empty) if isinstance(tensors, tuple) else empty
+    return tensors.new_empty(tensors.shape) if _is_torch(tensors) else np.empty(tensors.shape, tensors.dtype)
+
+
+def shapes(tensors: Named) -> list[dict[str, Any]]:
+    return [{"name": name, "shape": list(tensor.shape)} for name, tensor in tensors.items()]
+
+
+def memory_file() -> tuple[IO[bytes], str]:
+    """Opens a file that the peer can read, and gives its path. On Linux it is memory, which no crash can leak."""
+    if sys.platform == "linux":
+        descriptor = os.memfd_create("swarmweave")
+        return os.fdopen(descriptor, "w+b"), f"/proc/{os.getpid()}/fd/{descriptor}"
+    file = tempfile.NamedTemporaryFile(prefix="swarmweave-")  # noqa: SIM115
+    return file, file.name
+
+
+class Input:
+    """A vector to hand in. Filling one again is much quicker than making another."""
+
+    def __init__(self, values: int) -> None:
+        file, self.path = memory_file()
+        weakref.finalize(self, file.close)
+        file.truncate(4 * values)
+        self._vector = np.frombuffer(mmap.mmap(file.fileno(), 4 * values), "<f4")
+
+    def fill(self, tensors: Named) -> None:
+        """Lays the tensors end to end, and pads them with zeros."""
+        for tensor, place in _places(tensors, self._vector):
+            _copy(tensor, to=place)
+        self._vector[sum(math.prod(tensor.shape) for tensor in tensors.values()) :] = 0
+
+
+def read(path: str, into: Named) -> None:
+    """Copies a result into the tensors, rounded to their types."""
+    for tensor, place in _places(into, np.memmap(path, "<f4", mode="c")):  # torch wants an array that it could write
+        _copy(place, to=tensor)
+
+
+def _places(tensors: Named, vector: Any) -> Iterator[tuple[Any, Any]]:
+    end = 0
+    for tensor in tensors.values():
+        start, end = end, end + math.prod(tensor.shape)
+        place = vector[start:end].reshape(tensor.shape)
+        yield tensor, sys.modules["torch"].from_numpy(place) if _is_torch(tensor) else place
+
+
+def _copy(source: Any, to: Any) -> None:
+    if _is_torch(to):
+        to.detach().copy_(source.detach())
+    else:
+        to[...] = source
+
+
+def _is_torch(tensor: Any) -> bool:
+    return "torch" in sys.modules and isinstance(tensor, sys.modules["torch"].Tensor)
+
+
+def _is_float_array(tensor: Any) -> bool:
+    return isinstance(tensor, np.ndarray) and (tensor.dtype.kind == "f" or tensor.dtype.name == "bfloat16")
