@@ -32,13 +32,14 @@ def train(peer: swarmweave.Peer, steps: int, notes: Path) -> None:
     """One volunteer's whole program. Its notes are only for the check."""
     stage = Stage(peer, build, batch, lm.loss)
     while stage.steps < steps:
-        weights = parameters_to_vector(stage.part.module.parameters()).detach()
+        module = stage.part.module
+        weights = parameters_to_vector(module.parameters()).detach()
         work = stage.step()
         if work.losses and work.step % 10 == 0:
             print(f"step {work.step}: loss {statistics.mean(work.losses):.3f} on {peer.dir.name}", flush=True)
-        if work.receipt and stage.steps == work.step:
+        if work.receipt and stage.steps == work.step and stage.part.module is module:
             counted = int(sum(member.weight for member in work.receipt.members))
-            note = Note(work.step, work.stage, work.microbatches, counted, weights, gradient_of(stage.part.module))
+            note = Note(work.step, work.stage, work.microbatches, counted, weights, gradient_of(module))
             torch.save(vars(note), peer.dir / "note")
             (peer.dir / "note").rename(notes / f"{work.step}-{peer.dir.name}")
 
@@ -71,7 +72,8 @@ def gradient_gap(notes: list[Note]) -> float | None:
     """Compares one step's gradients with the uncut model's, relative to their size. None if a note is missing."""
     if {note.stage for note in notes} != set(range(len(CUTS))):
         return None
-    model, gaps = assemble(notes), []
+    model = assemble(notes)
+    gaps: list[float] = []
     for stage, cut in enumerate(CUTS):
         replicas = [note for note in notes if note.stage == stage]
         batches = [batch(note.step, microbatch) for note in replicas for microbatch in note.microbatches]
@@ -85,12 +87,13 @@ def gradient_gap(notes: list[Note]) -> float | None:
     return max(gaps)
 
 
-def run(steps: int, faults: bool = False) -> dict[int, list[Note]]:
+def run(steps: int, faults: bool = False, placement: str = "random") -> dict[int, list[Note]]:
     """Returns each step's notes."""
     swarm = swarmweave.LocalSwarm(
         values=max(lm.values(build(stage).module) for stage in range(len(CUTS))),
         stages=len(CUTS),
         microbatches=MICROBATCHES,
+        placement=placement,
         activation_bytes=activation_bytes(torch.empty(SAMPLES, lm.CONTEXT, lm.WIDTH)),
     )
     with swarm, Volunteers(swarm) as volunteers:
@@ -112,6 +115,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--steps", type=int, default=60)
     parser.add_argument("--faults", action="store_true", help="kill a replica of the second stage halfway")
+    parser.add_argument(
+        "--placement", choices=["random", "planned"], default="random", help="planned moves peers as it times them"
+    )
     flags = parser.parse_args()
     print(f"Starting a coordinator and {REPLICAS * len(CUTS)} peers on this machine.", flush=True)
     notes = run(**vars(flags))
@@ -119,7 +125,7 @@ def main() -> None:
     before, after = (lm.held_out_loss(assemble(notes[step])) for step in (1, flags.steps))
     print(f"Loss on held-out text: {before:.4f} before, {after:.4f} at the last step. Checking the gradients.")
     gaps = [gap for step in notes.values() if (gap := gradient_gap(step)) is not None]
-    print(f"In the {len(gaps)} steps with every replica's notes, they are within {max(gaps):.1e} of the uncut model's.")
+    print(f"They are within {max(gaps):.1e} of the uncut model's, in the {len(gaps)} steps that have all their notes.")
 
 
 if __name__ == "__main__":

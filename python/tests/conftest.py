@@ -1,0 +1,34 @@
+"""These tests run the real binary on loopback. They judge answers, never times."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+
+import swarmweave
+
+torch.set_num_threads(1)
+
+
+@pytest.fixture
+def swarm_of():
+    """Makes a run, and the named peers, ready for step 1."""
+    with contextlib.ExitStack() as cleanup:
+
+        def make(values, *names, **settings):
+            swarm = cleanup.enter_context(swarmweave.LocalSwarm(values, **settings))
+            peers = [swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) for name in names]
+            for peer in peers:
+                peer.wait_for(peers=len(peers))
+            return swarm, *peers
+
+        yield make
+
+
+@pytest.fixture
+def together():
+    """Calls a function on each item, all at once, as trainers would."""
+    pool = ThreadPoolExecutor(8)
+    yield lambda function, *items: list(pool.map(function, *items))
+    pool.shutdown(wait=False)

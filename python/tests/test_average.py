@@ -1,0 +1,64 @@
+import numpy as np
+import pytest
+import torch
+
+import swarmweave
+
+
+def mixed(value):
+    dtypes = torch.float32, torch.bfloat16, torch.float16
+    return [np.full((2, 3), value, np.float32), np.full(2, value, np.float16)] + [
+        torch.full((4,), value, dtype=dtype) for dtype in dtypes
+    ]
+
+
+def assert_mixed(tensors, value):
+    assert [(t.dtype, t.tolist()) for t in tensors] == [(t.dtype, t.tolist()) for t in mixed(value)]
+
+
+def test_many_tensors_are_averaged_by_weight_blocking_or_as_futures(swarm_of):
+    _, ada, ben = swarm_of(20, "ada", "ben")
+    mine, theirs = mixed(1), mixed(5)
+    first = ada.average_async(mine, weight=3)
+    for tensor in mine:
+        tensor += 8  # the next step's compute, which must not reach the first
+    second = ada.average_async(mine, weight=1)
+    assert not first.done()
+
+    average = ben.average(theirs, weight=1)
+    assert_mixed(average.tensors, 2)
+    assert_mixed(first.result().tensors, 2)
+    assert first.result().receipt == average.receipt
+    assert {member.name: member.weight for member in average.receipt.members} == {"ada": 3, "ben": 1}
+
+    assert ben.average(theirs, weight=1, out=theirs).tensors is theirs
+    assert_mixed(theirs, 7)
+    assert_mixed(second.result().tensors, 7)
+    assert second.result().receipt.step == 2
+
+
+def test_a_peer_that_misses_a_step_still_gets_every_average_in_order(swarm_of):
+    _, ada, ben = swarm_of(3, "ada", "ben")
+    with pytest.raises(swarmweave.BadInput, match="value 1 is NaN"):
+        ada.average(np.array([0, np.nan, 0]))
+    assert ben.average(np.ones(3)).counted
+    missed = ada.average(np.zeros(3))
+    assert (missed.receipt.step, missed.counted, missed.tensors.tolist()) == (1, False, [1, 1, 1])
+
+
+def test_an_aborted_step_raises_and_the_next_commits(swarm_of):
+    _, ada = swarm_of(3, "ada")
+    with pytest.raises(swarmweave.Aborted, match="every weight was 0"):
+        ada.average_async(np.ones(3), weight=0).result()
+    assert ada.average(np.ones(3)).receipt.step == 2
+
+
+def test_another_models_shapes_are_refused_by_name_and_the_step_goes_on(swarm_of):
+    _, ada, eve = swarm_of(6, "ada", "eve")
+    with pytest.raises(swarmweave.WrongModel, match="eve has a model of 7 values, but the run averages 6"):
+        eve.average(np.ones(7))
+    ada.average({"head": np.ones((2, 3))})
+    with pytest.raises(swarmweave.WrongModel, match=r'eve has another .* "head" \[3 2\] in place of "head" \[2 3\]'):
+        eve.average({"head": np.ones((3, 2))})
+    receipt = ada.average({"head": np.ones((2, 3))}).receipt
+    assert [(drop.name, drop.reason) for drop in receipt.dropped] == [("eve", "bad_input")]

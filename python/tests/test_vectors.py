@@ -1,0 +1,30 @@
+import numpy as np
+import pytest
+import torch
+
+from swarmweave import vectors
+
+
+def test_tensors_of_any_layout_and_type_make_one_padded_vector_and_come_back():
+    tensors = {
+        "transposed": torch.arange(6.0).reshape(2, 3).T.requires_grad_(),
+        "bfloat16": torch.tensor([1.5, -2], dtype=torch.bfloat16),
+        "scalar": torch.tensor(7, dtype=torch.float16),
+        "empty": np.zeros((0, 3), np.float32),
+        "strided": np.arange(4, dtype=">f2")[::2],
+    }
+    vector = vectors.Input(13)
+    vector.fill({"earlier": np.ones(13)})
+    vector.fill(vectors.named(tensors))
+    assert np.fromfile(vector.path, "<f4").tolist() == [0, 3, 1, 4, 2, 5, 1.5, -2, 7, 0, 2, 0, 0]
+
+    copies = vectors.empty_like(tensors)
+    vectors.read(vector.path, copies)
+    for name, tensor in tensors.items():
+        assert (copies[name].dtype, copies[name].tolist()) == (tensor.dtype, tensor.tolist())
+
+
+@pytest.mark.parametrize("wrong", [np.arange(3), torch.arange(3), None, 1.0])
+def test_what_is_no_float_tensor_is_refused_by_name(wrong):
+    with pytest.raises(TypeError, match="bias is of"):
+        vectors.named({"weight": np.ones(2), "bias": wrong})
