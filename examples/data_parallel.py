@@ -64,21 +64,21 @@ def run(steps: int, faults: bool = False, codec: str | None = None, seed: int = 
     size = lm.values(lm.build())
     with swarmweave.LocalSwarm(size, coordinators=3, codec=codec) as swarm, Volunteers(swarm) as volunteers:
 
-        def start(names: list[str]) -> None:
+        def start(names: list[str], together: bool) -> None:
             for name in names:
                 volunteers.join(name, up_limit_mbit=VOLUNTEERS[name][0], down_limit_mbit=VOLUNTEERS[name][0])
-            for name in names:
+            for name in names if together else []:
                 volunteers.peers[name].wait_for(peers=len(names))
             for name in names:
                 volunteers.train(name, train, name, VOLUNTEERS[name][1], steps, seed)
 
-        start([name for name in VOLUNTEERS if not (faults and name == "dee")])
+        start([name for name in VOLUNTEERS if not (faults and name == "dee")], together=True)
         if faults:
             volunteers.await_step(steps // 6)
             volunteers.kill("ada")
             volunteers.await_step(2 * steps // 6)
             print("-- dee joins", flush=True)
-            start(["dee"])
+            start(["dee"], together=False)
             volunteers.await_step(3 * steps // 6)
             print("-- killing the leading coordinator", flush=True)
             swarm.leader().kill()

@@ -33,7 +33,7 @@ class LocalSwarm:
         with contextlib.ExitStack() as self._cleanup:
             self.dir = Path(self._cleanup.enter_context(tempfile.TemporaryDirectory(prefix="swarm-")))
             first = self._folder(0)
-            daemon.run("init", dir=first, address=_free_address(), values=values, **settings)
+            daemon.run("init", dir=first, address=_free_address(), values=values, coordinators=coordinators, **settings)
             for index in range(coordinators):
                 self._add_coordinator(index)
             self.invite = daemon.run("invite", dir=first)
@@ -41,7 +41,7 @@ class LocalSwarm:
 
     def add_peer(self, name: str, **flags: Any) -> Peer:
         """Starts a peer, as `Peer.start` does. Another process can use it through `Peer.attach(peer.dir)`."""
-        flags = {"port": 0, "up_limit_mbit": LINK_MBIT, "down_limit_mbit": LINK_MBIT} | flags
+        flags = {"port": 0, "ask_router": False, "up_limit_mbit": LINK_MBIT, "down_limit_mbit": LINK_MBIT} | flags
         return self._cleanup.enter_context(Peer.start(self.invite, self.dir / name, name=name, **flags))
 
     def leader(self) -> Daemon:
@@ -72,7 +72,8 @@ class LocalSwarm:
             joining = {"SWARMWEAVE_JOIN": token, "SWARMWEAVE_ADDRESS": _free_address()}
         self.coordinators.append(Daemon("coordinator", folder.with_suffix(".log"), joining, dir=folder))
         self._cleanup.callback(self.coordinators[-1].kill)
-        self._find(lambda status: status["leading"] and status["voters"] > index, f"coordinator {index} to vote")
+        if index > 0:
+            self._find(lambda status: status["leading"] and status["voters"] > index, f"coordinator {index} to vote")
 
     def _find(self, wanted: Callable[[Any], bool], what: str) -> int:
         deadline = time.monotonic() + PATIENCE_S

@@ -29,6 +29,7 @@ class Status(Message):
     reachable: bool
     up_mbit: float
     down_mbit: float
+    codec: str = ""
 
 
 @dataclass(frozen=True)
@@ -58,10 +59,12 @@ class Receipt(Message):
     step: int
     plan: int
     attempt: int
+    epoch: int
     digest: str
     elapsed_s: float
     members: list[Member]
     dropped: list[Drop]
+    codec: str
     aborted: str = ""
 
     @classmethod

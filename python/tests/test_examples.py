@@ -15,7 +15,10 @@ def test_eight_unequal_peers_train_one_model_through_two_kills_a_late_join_and_a
     assert sorted(run.weights) == ["ben", "cai", "dee", "eli", "gus", "hal"]
     assert len({weights.numpy().tobytes() for weights in run.weights.values()}) == 1
     assert [receipt.step for receipt in run.receipts] == list(range(1, 61))
-    assert {member.name for member in run.receipts[-1].members} == set(run.weights)
+    first, last = run.receipts[0], run.receipts[-1]
+    assert {member.name for member in first.members} == set(data_parallel.VOLUNTEERS) - {"dee"}
+    assert {member.name for member in last.members} == set(run.weights)
+    assert last.epoch > first.epoch
 
     replayed = data_parallel.replay(run.receipts, seed=0)
     torch.testing.assert_close(parameters_to_vector(replayed.parameters()), run.weights["dee"], rtol=0, atol=1e-3)

@@ -55,7 +55,7 @@ def test_a_wait_ends_when_time_is_up_or_the_peer_is_closed_frozen_or_killed(swar
 
 TRAINER = """
 import sys, numpy, swarmweave
-peer = swarmweave.Peer.start(sys.argv[1], sys.argv[2], port=0, up_limit_mbit=20, down_limit_mbit=20)
+peer = swarmweave.Peer.start(sys.argv[1], sys.argv[2], port=0, ask_router=False, up_limit_mbit=20)
 future = peer.average_async(numpy.ones(3))
 print("waiting", flush=True)
 peer.average(numpy.ones(3))

@@ -146,6 +146,7 @@ class Replica:
             try:
                 return self.peer.client.call("average", step=state["step"] + 1, state=state, **hand_in)
             except BadInput as error:
+                self.peer.client.call("result", step=state["step"] + 1)  # or the trainer would compute it again
                 raise Dropped(f"this peer's gradient is left out: {error}") from error
 
     def _load(self, state: Json) -> None:
