@@ -14,6 +14,7 @@ type flow struct {
 	back                 *flow // the other way, if there is one
 	parts, partsSent     int
 	results, resultsSent int       // means for a co-owner count as results
+	means                int       // how many of the results are such
 	missing              int       // what the receiver last said that it lacks
 	partsMissing         int       // the parts among that
 	arrivedAt            time.Time // when something last arrived, or nothing was under way
@@ -65,7 +66,8 @@ func (s *stage) flowsFor(cut []round.Slice) []*flow {
 		}
 		for _, other := range cut {
 			if shared := min(slice.To, other.To) - max(slice.From, other.From); shared > 0 && other.Owner != slice.Owner {
-				between(slice.Owner, other.Owner).results += shared
+				f := between(slice.Owner, other.Owner)
+				f.results, f.means = f.results+shared, f.means+shared
 			}
 		}
 	}
@@ -103,7 +105,7 @@ func (s *stage) flowBetween(from, to int) *flow {
 func (s *stage) noteProgress(now time.Time, seat *seat) {
 	p, first := seat.last.Progress, seat.progress == nil
 	p.Flows = slices.DeleteFunc(p.Flows, func(f *pb.Progress_Flow) bool { return f == nil || int(f.Seat) >= len(s.seats) })
-	seat.progress, seat.owing, seat.full = p, false, seat.full || p.StashFull
+	seat.progress, seat.progressAt, seat.owing, seat.full = p, now, false, seat.full || p.StashFull
 	s.reported = slices.Grow(s.reported[:0], len(s.seats))[:len(s.seats)]
 	reported := s.reported
 	clear(reported)

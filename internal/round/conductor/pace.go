@@ -21,6 +21,8 @@ const (
 	// A flow may take this many times its rate when its sender has nothing else to send.
 	mostBoost  = 4
 	nearlyFull = 0.9
+	// In a repair, parts and means get up to this much extra weight over results, which wait for them.
+	mostHaste = 2
 	// One connection carries this much per round trip with stock socket buffers.
 	laneBytes = 1.5e6
 	mostLanes = 8
@@ -96,8 +98,8 @@ func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []thr
 		if (s.rehearsing() && !s.isPipelined()) || s.seats[f.from].isUnproven() || s.seats[f.to].isUnproven() {
 			speed = curiosity
 		}
-		if d.Bytes > 0 {
-			d.Bytes += haste * s.bytes(f.parts-f.partsSent)
+		if d.Bytes > 0 && s.number > 1 {
+			d.Bytes += haste*s.bytes(f.parts-f.partsSent) + mostHaste*s.bytes(min(f.means, f.results-f.resultsSent))
 		}
 		// Even a flow that seems done keeps a trickle: its last frames may have to be sent again.
 		d.Bytes = max(d.Bytes, s.bytes(f.size()+1)/100)
@@ -156,13 +158,9 @@ func (s *stage) urge(now time.Time) {
 	}
 }
 
-// haste is the extra weight that parts get over results, which wait for them. In a repair the few parts that
-// are left should end as early as their own links allow, and not with the whole second download.
+// haste is the extra weight of parts in a repair. The few that are left should end as early as their own links
+// allow, and not with the whole second download.
 func (s *stage) haste(left float64) float64 {
-	const mostHaste = 2
-	if s.number == 1 {
-		return 0
-	}
 	uploads := paceEvery.Seconds()
 	for index, unsent := range s.unsentParts() {
 		if s.seats[index].isActive() {

@@ -126,14 +126,20 @@ func (s *stage) isLeftBehind(now time.Time, seat *seat) bool {
 // beLenient lets a crowd of peers that only the conductor has lost, or that its orders do not reach, stay on.
 func (s *stage) beLenient(now time.Time) {
 	isMute := func(seat *seat) bool { return seat.isQuiet(now) && now.Sub(seat.overheardAt) < silentAfter }
-	mute, behind := 0, 0
+	mute, behind, unconfirmed := 0, 0, 0
 	for _, seat := range s.seats {
+		if seat.isActive() && seat.progress == nil && now.Sub(seat.progressAt) > quietAfter {
+			unconfirmed++
+		}
 		if seat.isMember() && isMute(seat) {
 			mute++
 		}
 		if seat.isMember() && !seat.behindAt.IsZero() && seat.reportedAt.Sub(seat.behindAt) > latencyAllowance {
 			behind++
 		}
+	}
+	if unconfirmed > max(manyMute, len(s.seats)/4) && s.number > 1 && now.Sub(s.startedAt) < 2*s.deadline {
+		s.reprieve(now) // nobody can send parts again before the order to do so has reached it
 	}
 	if behind > manyMute && now.Sub(s.startedAt) < 2*s.deadline {
 		s.reprieve(now)

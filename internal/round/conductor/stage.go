@@ -91,6 +91,7 @@ type seat struct {
 	keeper     bool
 	full       bool         // it has no room for parts
 	progress   *pb.Progress // under the current schedule
+	progressAt time.Time    // when it last reported any
 	owing      bool         // as an owner, it was last seen with chunks unfinished
 
 	convicted    *pb.Drop // its vector was over the bound on norms

@@ -92,6 +92,9 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 	if v.hello == nil || v.seat == nil || report.Epoch != v.last.GetEpoch() || report.Serial != v.last.GetSerial() {
 		v.behindAt = time.Time{}
 	}
+	if v.traffic != nil && (report.Plan != v.last.Plan || report.Stage != v.last.Stage) {
+		v.traffic.Neighbours = nil // they are named by their seats in another plan
+	}
 	v.overhear(now)
 	v.last, v.reportedAt = report, now
 	if len(report.LandmarksUs) > 0 {
