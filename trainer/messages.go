@@ -94,6 +94,13 @@ type Status struct {
 	Reachable bool    `json:"reachable"`
 	UpMbit    float64 `json:"up_mbit"`
 	DownMbit  float64 `json:"down_mbit"`
+	// Connected says that the peer has heard a conductor lately.
+	Connected bool `json:"connected"`
+	// HandedIn says that Step is under way here, and Progress how much of its average has arrived, from 0 to 1.
+	HandedIn bool    `json:"handed_in"`
+	Progress float64 `json:"progress"`
+	// Dropped says why Step goes without this peer, if it does.
+	Dropped string `json:"dropped,omitempty"`
 }
 
 // A Receipt is the one outcome of a stage's step. With the inputs, it fixes every bit of the result.

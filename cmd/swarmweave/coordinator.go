@@ -10,11 +10,17 @@ import (
 
 type coordinatorCommand struct {
 	Dir     string `required:"" type:"path" help:"The coordinator's folder: one made by init, or an empty one to join with."`
-	Address string `placeholder:"HOST:PORT" help:"Where others reach this coordinator, when it joins. It uses PORT and PORT+1."`
+	Address string `placeholder:"HOST:PORT" help:"Where others reach this coordinator, when it joins. It uses PORT to PORT+2."`
 	Join    string `placeholder:"TOKEN" help:"Join a run, with the token from 'invite --coordinator'. Ignored once it has joined."`
 	Force   bool   `help:"After an outage, start from a bare majority's disks without waiting for the rest. May lose receipts."`
+	Page    string `placeholder:"HOST:PORT" help:"Where to serve the read-only page, /metrics, /healthz and /readyz, or 'off'. The default is PORT+2, on 127.0.0.1."`
 }
 
 func (c coordinatorCommand) Run(ctx context.Context, log *slog.Logger) error {
+	closePage, err := c.openPage(log)
+	if err != nil {
+		return err
+	}
+	defer closePage()
 	return coordinator.Run(ctx, ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, Force: c.Force, Log: log})
 }

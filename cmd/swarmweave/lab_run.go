@@ -63,6 +63,13 @@ func runLab(ctx context.Context, run lab.Run) error {
 		return err
 	}
 	run.Progress = os.Stdout
+	if run.Machines.Index == 0 {
+		var err error
+		if run.Window, err = lab.OpenWindow(run.Progress); err != nil {
+			return err
+		}
+		defer run.Window.Close()
+	}
 	_, err := run.Judge(ctx)
 	return err
 }

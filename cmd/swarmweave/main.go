@@ -10,15 +10,25 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
+
+	"github.com/commonweal/swarmweave/internal/settings"
+	"github.com/commonweal/swarmweave/internal/watch/terminal"
 )
 
 type commands struct {
-	LogLevel slog.Level `default:"info" help:"What to log: debug, info, warn or error."`
-	Tethered bool       `help:"Stop, as on SIGTERM, when standard input ends: for a program that starts this one and may be killed."`
+	LogLevel  slog.Level `default:"info" help:"What to log: debug, info, warn or error."`
+	LogFormat string     `default:"text" enum:"text,json" help:"How to log: text or json."`
+	Config    string     `placeholder:"FILE" help:"A YAML file of settings, such as 'port: 7400'. A flag beats a variable, and a variable beats the file."`
+	Tethered  bool       `help:"Stop, as on SIGTERM, when standard input ends: for a program that starts this one and may be killed."`
 
 	Demo        demoCommand        `cmd:"" help:"Watch a three-continent swarm average, with equal slices and with weighted ones."`
 	Peer        peerCommand        `cmd:"" help:"Volunteer this machine for a run."`
 	Coordinator coordinatorCommand `cmd:"" help:"Run one of a run's coordinators."`
+	Status      statusCommand      `cmd:"" help:"Say whether a run is healthy and what sets its pace, or what a peer is doing."`
+	Peers       peersCommand       `cmd:"" help:"List a run's peers."`
+	Receipts    receiptsCommand    `cmd:"" help:"List the outcomes of a run's last steps."`
+	Doctor      doctorCommand      `cmd:"" help:"Check this machine's port, link, disk and socket buffers, and say what to change."`
 	Plan        planCommand        `cmd:"" help:"Say how long a swarm's steps would take, how it would be placed, and what would make it faster."`
 	Lab         labCommands        `cmd:"" help:"Run swarms on an emulated network, and judge them."`
 	Init        initCommand        `cmd:"" help:"Create a run and the folder of its first coordinator, and print an invite."`
@@ -27,23 +37,39 @@ type commands struct {
 	Retire      retireCommand      `cmd:"" help:"Take the vote of a coordinator that is gone for good."`
 	Backup      backupCommand      `cmd:"" help:"Save a run's ledger and keys to a file."`
 	Restore     restoreCommand     `cmd:"" help:"Rebuild a run from a backup, when most of its coordinators are lost."`
+	Completion  completionCommand  `cmd:"" help:"Print what makes a shell complete commands and flags."`
 }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var flags commands
-	cli := kong.Parse(&flags,
+	parser := kong.Must(&flags,
 		kong.Name("swarmweave"),
 		kong.Description("Averages gradients among volunteers, near the network's limit and never wrong."),
-		kong.DefaultEnvars("SWARMWEAVE"),
+		kong.DefaultEnvars(settings.Prefix), settings.Option(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+	kongplete.Complete(parser)
+	cli, err := parser.Parse(os.Args[1:])
+	parser.FatalIfErrorf(err)
 	if flags.Tethered {
 		go func() {
 			_, _ = io.Copy(io.Discard, os.Stdin) // an error ends the input too
 			stop()
 		}()
 	}
-	cli.FatalIfErrorf(cli.Run(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: flags.LogLevel}))))
+	cli.FatalIfErrorf(cli.Run(flags.logger()))
+}
+
+// logger returns the log, and if that goes to a terminal, the line below it.
+func (c *commands) logger() (*slog.Logger, *terminal.Line) {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	}
+	if line := terminal.LineOf(os.Stderr); line != nil {
+		return slog.New(slog.NewTextHandler(line, options)), line
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
 }

@@ -27,10 +27,14 @@ func TestMain(m *testing.M) {
 func swarmweave(t *testing.T, dir string, arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), testkit.Patience)
 	defer cancel()
+	printed, err := command(ctx, dir, arguments...).CombinedOutput()
+	return string(printed), err
+}
+
+func command(ctx context.Context, dir string, arguments ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, testkit.Must(os.Executable()), arguments...)
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), beCommand+"=1")
-	printed, err := cmd.CombinedOutput()
-	return string(printed), err
+	return cmd
 }
 
 func wantAdvice(t *testing.T, dir, wrong, remedy string, arguments ...string) {

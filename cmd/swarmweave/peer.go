@@ -11,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/watch/terminal"
 )
 
 // How --memory-mb is spent. Beside the chunks, Go's heap holds their bookkeeping and garbage; beside the heap is the program.
@@ -20,11 +21,23 @@ const (
 	heapPart      = 0.7
 )
 
+// volunteerFlags are those that the doctor shares with the peer.
+type volunteerFlags struct {
+	Dir  string `default:"swarmweave-peer" help:"Where to keep the peer's key, its socket and recent results."`
+	Name string `help:"What others see this peer as. The default is the machine's name."`
+	Port int    `default:"7400" help:"The TCP port for other peers; 0 picks a free one. It need not be open."`
+}
+
+func (f volunteerFlags) name() (string, error) {
+	if f.Name == "" {
+		f.Name, _ = os.Hostname()
+	}
+	return f.Name, identity.CheckName(f.Name)
+}
+
 type peerCommand struct {
-	Invite        string   `arg:"" env:"SWARMWEAVE_INVITE" help:"The run's invite, from its organiser."`
-	Dir           string   `default:"swarmweave-peer" help:"Where to keep the peer's key, its socket and recent results."`
-	Name          string   `help:"What others see this peer as. The default is the machine's name."`
-	Port          int      `default:"7400" help:"The TCP port for other peers; 0 picks a free one. It need not be open."`
+	Invite string `arg:"" env:"SWARMWEAVE_INVITE" help:"The run's invite, from its organiser."`
+	volunteerFlags
 	AskRouter     bool     `default:"true" negatable:"" help:"Behind NAT, ask the router to forward a port (NAT-PMP or UPnP), so as to aggregate too."`
 	DeclaredMbit  *float32 `help:"A first guess at the link's speed. 0 means: send my data, but aggregate nothing."`
 	UpLimitMbit   float32  `help:"Never upload faster than this."`
@@ -33,18 +46,16 @@ type peerCommand struct {
 	DiskMB        uint32   `help:"The most that the peer's folder may hold: at least 8 of the run's vectors, and 2 of its states. The default is: no limit."`
 	Cores         int      `default:"1" help:"Cores for averaging. One is enough for a link of 1 Gbit/s, and more cost more for each byte."`
 	StageMemoryMB uint64   `help:"Memory for a stage's weights and gradient. With too little, the peer gets no microbatches but may aggregate. The default is: enough."`
+	Metrics       string   `placeholder:"HOST:PORT" help:"Serve /metrics, /healthz and /readyz there, such as 127.0.0.1:7410."`
 }
 
-func (c peerCommand) Run(ctx context.Context, log *slog.Logger) error {
+func (c peerCommand) Run(ctx context.Context, log *slog.Logger, line *terminal.Line) error {
 	const mbit = 1e6 / 8
 	invite, err := identity.ParseInvite(c.Invite)
 	if err != nil {
 		return err
 	}
-	if c.Name == "" {
-		c.Name, _ = os.Hostname()
-	}
-	if err := identity.CheckName(c.Name); err != nil {
+	if c.Name, err = c.name(); err != nil {
 		return err
 	}
 	if c.DeclaredMbit != nil {
@@ -56,6 +67,11 @@ func (c peerCommand) Run(ctx context.Context, log *slog.Logger) error {
 	if c.MemoryMB < leastMemoryMB || c.Cores < 1 {
 		return fmt.Errorf("a peer needs --memory-mb %d and --cores 1, at least", leastMemoryMB)
 	}
+	stopWatching, err := c.watch(ctx, line)
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
 	quick.Narrow(c.Cores)
 	debug.SetMemoryLimit(int64(heapPart * 1e6 * float64(c.MemoryMB)))
 	return peer.Run(ctx, peer.Config{

@@ -21,8 +21,8 @@ const (
 	HeartbeatEvery = time.Second
 	// Messages are small, and there may be ten thousand connections.
 	bufferBytes = 4 << 10
-	// A fixed window spares the pings with which gRPC would size it.
-	windowBytes = 1 << 20
+	// WindowBytes is the most that is in flight on a connection. A fixed window spares the pings with which gRPC would size it.
+	WindowBytes = 1 << 20
 )
 
 // Dial returns a client of the coordinator at an address. It shows each new TCP connection to connected.
@@ -44,7 +44,7 @@ func Dial(address string, config *tls.Config, connected func(conn net.Conn, took
 			MinConnectTimeout: 5 * time.Second,
 		}),
 		grpc.WithReadBufferSize(bufferBytes), grpc.WithWriteBufferSize(bufferBytes),
-		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithStaticStreamWindowSize(WindowBytes), grpc.WithStaticConnWindowSize(WindowBytes),
 	)
 }
 

@@ -36,7 +36,7 @@ const (
 	mostConnections = 4
 	mostCalls       = 32
 	callsPerS       = 100
-	reportBytesPerS = 2 * windowBytes
+	reportBytesPerS = 2 * WindowBytes
 	// A report counts as at least this large, for the work that any report makes.
 	leastReportBytes = 2 << 10
 	mostHeaderBytes  = 8 << 10
@@ -63,8 +63,8 @@ func NewServer(own *identity.Credentials) *grpc.Server {
 			return serve(server, stream)
 		}),
 		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(bufferBytes),
-		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
-		grpc.MaxRecvMsgSize(windowBytes), grpc.ConnectionTimeout(10*time.Second),
+		grpc.StaticStreamWindowSize(WindowBytes), grpc.StaticConnWindowSize(WindowBytes),
+		grpc.MaxRecvMsgSize(WindowBytes), grpc.ConnectionTimeout(10*time.Second),
 	)
 }
 

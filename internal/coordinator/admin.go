@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"net/http"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/local"
+	"github.com/commonweal/swarmweave/internal/watch/page"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -23,15 +25,19 @@ type Status struct {
 	Peers int `json:"peers"`
 }
 
-func (c *Coordinator) serveAdmin(dir string) (*http.Server, error) {
+func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server, error) {
 	listener, err := local.Listen(filepath.Join(dir, SocketName))
 	if err != nil {
 		return nil, err
 	}
 	routes := http.NewServeMux()
 	routes.Handle("GET /status", asJSON(c.status))
-	routes.Handle("GET /receipts", asJSON(c.receipts))
+	routes.HandleFunc("GET /receipts", func(w http.ResponseWriter, r *http.Request) {
+		last, _ := strconv.ParseUint(r.FormValue("last"), 10, 64) // without it, all
+		asJSON(func(ctx context.Context) ([]*trainer.Receipt, error) { return c.receipts(ctx, last) })(w, r)
+	})
 	routes.Handle("GET /plans", asJSON(c.plans))
+	page.Mount(routes, watched)
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: ledgerTimeout}
 	go func() { _ = server.Serve(listener) }() // it ends only by Close
 	return server, nil
@@ -59,10 +65,15 @@ func (c *Coordinator) status(context.Context) (Status, error) {
 	return status, nil
 }
 
-func (c *Coordinator) receipts(ctx context.Context) ([]*trainer.Receipt, error) {
+// receipts reads the last steps of each stage, or with 0 all that are kept.
+func (c *Coordinator) receipts(ctx context.Context, last uint64) ([]*trainer.Receipt, error) {
 	all := []*trainer.Receipt{}
 	for stage := range c.ledger.Settings().Stages {
-		receipts, err := c.ledger.Receipts(ctx, stage, 0)
+		var from uint64
+		if newest, err := c.ledger.LastReceipt(ctx, stage); err == nil && last > 0 {
+			from = newest.Step - min(newest.Step, last-1)
+		}
+		receipts, err := c.ledger.Receipts(ctx, stage, from)
 		if err != nil {
 			return nil, err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/watch"
 )
 
 // A Coordinator serves for as long as its ledger does.
@@ -65,7 +66,8 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err
 	}
-	admin, err := c.serveAdmin(config.Dir)
+	w := &watcher{Coordinator: c, record: watch.New(l.Settings())}
+	admin, err := c.serveAdmin(config.Dir, w)
 	if err != nil {
 		return err
 	}
@@ -74,10 +76,13 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	server := control.NewServer(credentials)
 	pb.RegisterCoordinatorServer(server, c)
+	pb.RegisterWatchServer(server, w)
+	pb.RegisterClinicServer(server, newClinic(w))
 	c.running.Go(func() { _ = server.Serve(control.Tuned{Listener: listener}) }) // it ends only by Stop
 	c.running.Go(func() { c.beat(ctx) })
 	c.running.Go(func() { _ = l.WatchRevoked(ctx, c.bar) }) // it ends only with the ledger
 	c.running.Go(func() { c.leadWhenElected(ctx) })
+	c.running.Go(func() { w.run(ctx) })
 	c.log.Info("serving", "address", l.Address())
 	select {
 	case <-ctx.Done():

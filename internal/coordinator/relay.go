@@ -35,7 +35,7 @@ type relay struct {
 	conn   *grpc.ClientConn
 }
 
-func (r *relay) to(leader string, credentials *identity.Credentials) (pb.CoordinatorClient, error) {
+func (r *relay) to(leader string, credentials *identity.Credentials) (*grpc.ClientConn, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.leader != leader {
@@ -48,7 +48,7 @@ func (r *relay) to(leader string, credentials *identity.Credentials) (pb.Coordin
 		}
 		r.leader, r.conn = leader, conn
 	}
-	return pb.NewCoordinatorClient(r.conn), nil
+	return r.conn, nil
 }
 
 func (r *relay) close() {
@@ -96,11 +96,11 @@ func (c *Coordinator) forward(ctx context.Context, a *attendee, f *forwarding, r
 
 // carry moves reports one way and orders the other until something fails. The next report tries again.
 func (c *Coordinator) carry(a *attendee, f *forwarding) {
-	client, err := c.relay.to(f.leader, c.credentials)
+	conn, err := c.relay.to(f.leader, c.credentials)
 	if err != nil {
 		return
 	}
-	stream, err := client.Attend(metadata.AppendToOutgoingContext(f.ctx, peerIDHeader, identity.FormatID(a.id), peerNameHeader, a.name))
+	stream, err := pb.NewCoordinatorClient(conn).Attend(metadata.AppendToOutgoingContext(f.ctx, peerIDHeader, identity.FormatID(a.id), peerNameHeader, a.name))
 	if err != nil {
 		return
 	}

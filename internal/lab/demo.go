@@ -24,13 +24,18 @@ Without network namespaces, this runs on loopback under each peer's own bandwidt
 // It moves to loopback by itself if the network cannot be emulated.
 func Demo(ctx context.Context, out string, loopback bool, progress io.Writer) error {
 	fmt.Fprint(progress, demoIntroduction)
-	err := wan.ErrUnavailable
+	window, err := OpenWindow(progress)
+	if err != nil {
+		return err
+	}
+	defer window.Close()
+	err = wan.ErrUnavailable
 	if !loopback {
-		err = compareSlices(ctx, Run{Out: out, Progress: progress})
+		err = compareSlices(ctx, Run{Out: out, Progress: progress, Window: window})
 	}
 	if errors.Is(err, wan.ErrUnavailable) {
 		fmt.Fprint(progress, loopbackWarning)
-		err = compareSlices(ctx, Run{Out: out, Progress: progress, Loopback: true})
+		err = compareSlices(ctx, Run{Out: out, Progress: progress, Window: window, Loopback: true})
 	}
 	return err
 }
@@ -40,6 +45,7 @@ func compareSlices(ctx context.Context, base Run) error {
 	for _, slices := range []string{"equal", "weighted"} {
 		run := base
 		run.Scenario, run.Slices, run.Out = demoScenario(base.Loopback), slices, filepath.Join(base.Out, slices)
+		run.Scenario.Name += "-" + slices
 		fmt.Fprintf(run.Progress, "\n=== With %s slices ===\n\n", slices)
 		report, err := run.Judge(ctx)
 		if err != nil {

@@ -77,6 +77,7 @@ func (d *director) direct(remotes []*span.Remote) error {
 	if d.ctx.Err() != nil {
 		return context.Cause(d.ctx)
 	}
+	d.savePage()
 	d.say("done after %d rounds and %d faults", d.round.step, d.faults.lastID)
 	return stuck
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/rig"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/internal/lab/span"
+	"github.com/commonweal/swarmweave/internal/watch/page"
 )
 
 // A Run is a scenario and how to run it.
@@ -38,6 +39,8 @@ type Run struct {
 	// Loopback runs without the emulator, under the peers' own limits. It allows no faults.
 	Loopback bool
 	Progress io.Writer
+	// Window, if set, is turned to the run's coordinators.
+	Window *page.Window
 }
 
 // errStuck ends a run in which a round got no outcome. Its history is complete up to there.
@@ -102,7 +105,7 @@ func (run Run) follow(ctx context.Context, config rig.Config) error {
 
 func (run Run) lead(ctx context.Context, config rig.Config) (err error) {
 	// An earlier run's verdict must not pass for this one's.
-	if err := errors.Join(os.RemoveAll(filepath.Join(run.Out, check.ReportName)), run.saveScenario()); err != nil {
+	if err := errors.Join(os.RemoveAll(filepath.Join(run.Out, check.ReportName)), os.RemoveAll(filepath.Join(run.Out, PageName)), run.saveScenario()); err != nil {
 		return err
 	}
 	record, err := history.Create(filepath.Join(run.Out, history.FileName))
@@ -118,6 +121,9 @@ func (run Run) lead(ctx context.Context, config rig.Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.own.Close()) }()
+	if run.Window != nil {
+		run.Window.Show(d.own.CoordinatorSockets()...)
+	}
 
 	remotes, err := run.Machines.Lead(ctx, run.fingerprint())
 	for _, remote := range remotes {

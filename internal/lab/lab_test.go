@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/lab"
 	"github.com/commonweal/swarmweave/internal/lab/check"
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/rig"
@@ -78,6 +79,9 @@ func TestASwarmKeepsItsPromisesThroughFaults(t *testing.T) {
 	printed, err := labRun(t, "faults.yaml", out).CombinedOutput()
 	mustHavePassed(t, printed, err)
 	mustOmitNobody(t, out)
+	if page, err := os.ReadFile(filepath.Join(out, lab.PageName)); err != nil || !bytes.Contains(page, []byte(`"floor_s":`)) {
+		t.Errorf("no saved page shows a round that was watched: %v", err)
+	}
 
 	events, err := history.Read(filepath.Join(out, history.FileName))
 	if err != nil {

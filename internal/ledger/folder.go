@@ -51,6 +51,15 @@ func ReadToken(dir string) (identity.Token, error) {
 	return f.token(), nil
 }
 
+// ReadAddress returns the HOST:PORT of the coordinator in dir.
+func ReadAddress(dir string) (string, error) {
+	f, err := readFolder(dir)
+	if err != nil {
+		return "", err
+	}
+	return f.address, nil
+}
+
 func (f *folder) token() identity.Token {
 	return identity.Token{Coordinators: f.coordinators, Authority: f.authority}
 }

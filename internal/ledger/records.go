@@ -107,7 +107,12 @@ func (l *Ledger) Receipts(ctx context.Context, stage uint32, fromStep uint64) ([
 
 // Plans returns the kept plans, oldest first: the newest few, and all that were in force for a kept receipt or since.
 func (l *Ledger) Plans(ctx context.Context) ([]*pb.Plan, error) {
-	return readAll[pb.Plan](ctx, l, planKey(0), planKey(never))
+	return l.PlansFrom(ctx, 0)
+}
+
+// PlansFrom returns the kept plans from a version on.
+func (l *Ledger) PlansFrom(ctx context.Context, version uint64) ([]*pb.Plan, error) {
+	return readAll[pb.Plan](ctx, l, planKey(version), planKey(never))
 }
 
 // PlanFor returns the plan in force for a step. It is empty if there is none, or if it is no longer kept.

@@ -25,10 +25,14 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		})
 	}
 	for _, d := range r.Dropped {
-		reason := strings.ToLower(strings.TrimPrefix(d.Reason.String(), "REASON_"))
-		receipt.Dropped = append(receipt.Dropped, trainer.Drop{ID: identity.FormatID(d.Id), Name: d.Name, Reason: reason, Detail: d.Detail})
+		receipt.Dropped = append(receipt.Dropped, trainer.Drop{ID: identity.FormatID(d.Id), Name: d.Name, Reason: Reason(d.Reason), Detail: d.Detail})
 	}
 	return receipt
+}
+
+// Reason is the word for why a peer was dropped.
+func Reason(reason pb.Drop_Reason) string {
+	return strings.ToLower(strings.TrimPrefix(reason.String(), "REASON_"))
 }
 
 func slices(r *pb.Receipt, stored []*pb.Slice) []trainer.Slice {

@@ -11,13 +11,17 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-const largestRequestBytes = 256 << 10 // enough for a model of some thousand tensors
+const (
+	largestRequestBytes = 256 << 10 // enough for a model of some thousand tensors
+	outOfTouchAfter     = 5 * time.Second
+)
 
 func listenLocally(dir string) (net.Listener, error) {
 	listener, err := local.Listen(filepath.Join(dir, trainer.SocketName))
@@ -102,6 +106,7 @@ func (p *Peer) status() *trainer.Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	status := &trainer.Status{ID: identity.FormatID(p.credentials.ID), Name: p.credentials.Name, Reachable: p.address != ""}
+	status.Connected = time.Since(p.lines.LastOrderAt()) < outOfTouchAfter
 	s := p.member.Schedule()
 	if s == nil {
 		return status
@@ -111,6 +116,9 @@ func (p *Peer) status() *trainer.Status {
 	status.Codec = s.Layout.Codec.String()
 	if p.member.IsPast(s.Step) {
 		status.Step++
+	} else {
+		mine, _ := s.Seat(p.credentials.ID)
+		status.HandedIn, status.Progress, status.Dropped = p.member.HandedIn(s.Step) != 0, p.member.Arrived(), s.Seats[mine].Drop.GetDetail()
 	}
 	status.UpMbit, status.DownMbit = inMbit(p.pace.GetEstimate().GetUp()), inMbit(p.pace.GetEstimate().GetDown())
 	for _, slice := range s.Slices {

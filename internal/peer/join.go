@@ -18,8 +18,8 @@ import (
 
 const callTimeout = 8 * time.Second
 
-// enrol returns the peer's credentials, trading the invite for a certificate on its first start.
-func enrol(ctx context.Context, config Config) (*identity.Credentials, error) {
+// Enrol returns the peer's credentials, trading the invite for a certificate on its first start. If ctx ends first, they are nil.
+func Enrol(ctx context.Context, config Config) (*identity.Credentials, error) {
 	credentials, err := identity.LoadOrCreate(config.Dir, config.Invite.Pin)
 	if err != nil || credentials.Role == identity.Peer {
 		return credentials, err

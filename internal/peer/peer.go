@@ -100,7 +100,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("open the peer's results (choose another folder with --dir): %w", err)
 	}
 	defer results.Close()
-	credentials, err := enrol(ctx, config)
+	credentials, err := Enrol(ctx, config)
 	if err != nil || ctx.Err() != nil {
 		return err
 	}

@@ -3,11 +3,8 @@ package rig
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
-	"net/http"
 	"path/filepath"
 	"strings"
 	"time"
@@ -15,6 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
+	"github.com/commonweal/swarmweave/internal/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -141,23 +139,7 @@ func (r *Rig) coordinatorSocket(host int) string {
 }
 
 func (r *Rig) get(ctx context.Context, host int, path string, timeout time.Duration, answer any) error {
-	client := http.Client{Timeout: timeout, Transport: &http.Transport{
-		DisableKeepAlives: true,
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "unix", r.coordinatorSocket(host))
-		},
-	}}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://coordinator"+path, nil)
-	if err != nil {
-		return err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answered %s", path, response.Status)
-	}
-	return json.NewDecoder(response.Body).Decode(answer)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return local.GetJSON(ctx, r.coordinatorSocket(host), path, answer)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/testkit"
 	"github.com/commonweal/swarmweave/internal/testkit/garble"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/watch"
 )
 
 // A puppet makes up plausible reports from the orders that it got, and moves no bytes.
@@ -84,6 +85,7 @@ type puppetShow struct {
 	config    conductor.Config
 	conductor *conductor.Conductor
 	puppets   []*puppet
+	record    *watch.Record
 }
 
 func newPuppetShow(t *testing.T, dice *garble.Dice) *puppetShow {
@@ -97,6 +99,7 @@ func newPuppetShow(t *testing.T, dice *garble.Dice) *puppetShow {
 	for id := range uint64(4) {
 		s.puppets = append(s.puppets, &puppet{id: id + 1, life: 1})
 	}
+	s.record = watch.New(s.config.Settings)
 	s.takeOver()
 	return s
 }
@@ -130,6 +133,7 @@ func (s *puppetShow) beat() {
 		s.conductor.Hear(s.now, conductor.Arrival{ID: p.id, Name: "puppet", Report: report})
 	}
 	s.conductor.Tick(s.now)
+	s.watch()
 	if survey := s.conductor.Survey(s.now); survey != nil {
 		testkit.Check(s, survey.Place())
 		if plan := s.conductor.Propose(survey); plan != nil {

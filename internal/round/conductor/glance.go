@@ -36,7 +36,7 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 
 func (v *volunteer) glance(now time.Time) *pb.Glance_Seat {
 	seat := &pb.Glance_Seat{
-		Id: v.id, Name: v.name, Up: glanceAt(v.up), Down: glanceAt(v.down), Measured: v.measured,
+		Id: v.id, Name: v.name, Up: glanceAt(v.up), Down: glanceAt(v.down), Measured: v.measured || v.up.Found() || v.down.Found(),
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Silent: v.last.GetLeaving() || now.Sub(v.reportedAt) > silentAfter,
 	}
 	if intervalUs := uint64(v.traffic.GetIntervalUs()); intervalUs > 0 && now.Sub(v.trafficAt) < quietAfter {
@@ -48,9 +48,13 @@ func (v *volunteer) glance(now time.Time) *pb.Glance_Seat {
 	return seat
 }
 
+// glanceAt shows what a link has proved, if it has ever been full. Any other has proved only what was asked of it.
 func glanceAt(gauge *throughput.Gauge) *pb.Glance_Link {
-	if gauge == nil {
+	switch {
+	case gauge == nil:
 		return &pb.Glance_Link{}
+	case gauge.Found():
+		return &pb.Glance_Link{Rate: uint64(gauge.Sure())}
 	}
 	return &pb.Glance_Link{Rate: uint64(min(gauge.Rate(), boundless))}
 }

@@ -233,6 +233,14 @@ func (m *Member) Report(now time.Time, report *pb.Report) {
 	}
 }
 
+// Arrived is how much of the open attempt's result is here, from 0 to 1.
+func (m *Member) Arrived() float64 {
+	if s := m.open(); s != nil && s.result != nil {
+		return 1 - float64(s.result.missing)/float64(s.Layout.Chunks())
+	}
+	return 0
+}
+
 // Holding returns the result of the open attempt if it is whole, or nil.
 func (m *Member) Holding() *Result {
 	if s := m.open(); s != nil && s.result != nil && s.result.whole() {

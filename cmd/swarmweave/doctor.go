@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/doctor"
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/watch"
+)
+
+type doctorCommand struct {
+	Invite string `arg:"" optional:"" env:"SWARMWEAVE_INVITE" help:"The run's invite. With it the doctor enrols the peer in --dir, and checks the network too."`
+	volunteerFlags
+	JSON bool `help:"Print JSON."`
+}
+
+func (c doctorCommand) Run(ctx context.Context) (err error) {
+	config := peer.Config{Dir: c.Dir, Port: c.Port, Log: slog.New(slog.DiscardHandler)}
+	if config.Name, err = c.name(); err != nil {
+		return err
+	}
+	if c.Invite != "" {
+		if config.Invite, err = identity.ParseInvite(c.Invite); err != nil {
+			return err
+		}
+	}
+	var findings []doctor.Finding
+	doctor.Examine(ctx, config, func(f doctor.Finding) {
+		if findings = append(findings, f); c.JSON {
+			return
+		}
+		fmt.Printf("%-8s %-12s %s\n", f.Grade, f.Check, watch.Printable(f.Found))
+		if f.Remedy != "" {
+			fmt.Printf("%21s %s\n", "->", f.Remedy)
+		}
+	})
+	if c.JSON {
+		err = printAs(true, findings, nil)
+	}
+	if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Grade == doctor.Failure }) {
+		return errors.New("this machine cannot take part yet: mend what failed, and run the doctor again")
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/local"
+	"github.com/commonweal/swarmweave/internal/watch"
+	"github.com/commonweal/swarmweave/internal/watch/page"
+	"github.com/commonweal/swarmweave/internal/watch/terminal"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+const askPatience = 30 * time.Second
+
+type statusCommand struct {
+	Dir  string `default:"swarmweave-peer" type:"path" help:"A coordinator's folder, for the whole run; or a peer's, for that peer."`
+	JSON bool   `help:"Print JSON."`
+}
+
+func (c statusCommand) Run(ctx context.Context) error {
+	if _, err := ledger.ReadAddress(c.Dir); err != nil {
+		status, err := peerStatus(ctx, c.Dir)
+		if err != nil {
+			return fmt.Errorf("%s is not a coordinator's folder (check --dir), and %w", c.Dir, err)
+		}
+		return printAs(c.JSON, status, terminal.Volunteer)
+	}
+	var overview watch.Overview
+	if err := askCoordinator(ctx, c.Dir, page.OverviewPath, &overview); err != nil {
+		return err
+	}
+	return printAs(c.JSON, overview, terminal.Run)
+}
+
+type peersCommand struct {
+	Dir  string `required:"" type:"path" help:"A coordinator's folder."`
+	All  bool   `help:"List those that have departed, too."`
+	JSON bool   `help:"Print JSON."`
+}
+
+func (c peersCommand) Run(ctx context.Context) error {
+	var peers []watch.Standing
+	if err := askCoordinator(ctx, c.Dir, page.PeersPath, &peers); err != nil {
+		return err
+	}
+	return printAs(c.JSON, slices.DeleteFunc(peers, func(p watch.Standing) bool { return p.State == watch.Departed && !c.All }), terminal.Peers)
+}
+
+type receiptsCommand struct {
+	Dir   string `required:"" type:"path" help:"A coordinator's folder."`
+	Last  uint64 `default:"10" help:"How many steps of each stage. 0: all that the ledger keeps."`
+	Stage *int   `help:"Only this stage."`
+	JSON  bool   `help:"Print the whole receipts, as JSON."`
+}
+
+func (c receiptsCommand) Run(ctx context.Context) error {
+	var receipts []trainer.Receipt
+	if err := askCoordinator(ctx, c.Dir, fmt.Sprint("/receipts?last=", c.Last), &receipts); err != nil {
+		return err
+	}
+	receipts = slices.DeleteFunc(receipts, func(r trainer.Receipt) bool { return c.Stage != nil && r.Stage != *c.Stage })
+	slices.SortStableFunc(receipts, func(a, b trainer.Receipt) int { return cmp.Compare(a.Step, b.Step) })
+	return printAs(c.JSON, receipts, terminal.Receipts)
+}
+
+func askCoordinator(ctx context.Context, dir, path string, answer any) error {
+	if _, err := ledger.ReadAddress(dir); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	return local.GetJSON(ctx, filepath.Join(dir, coordinator.SocketName), path, answer)
+}
+
+func peerStatus(ctx context.Context, dir string) (trainer.Status, error) {
+	const patience = 3 * time.Second // a peer answers from memory, but not before it has enrolled
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	status, err := trainer.Client{Socket: filepath.Join(dir, trainer.SocketName)}.Status(ctx)
+	if ctx.Err() != nil {
+		return status, fmt.Errorf("the peer there has not joined a run yet, or is paused (see its log): %w", err)
+	}
+	return status, err
+}
+
+func printAs[T any](asJSON bool, answer T, table func(io.Writer, T) error) error {
+	if !asJSON {
+		return table(os.Stdout, answer)
+	}
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(answer)
+}

@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/doctor/speed"
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A clinic answers `swarmweave doctor`.
+type clinic struct {
+	pb.UnimplementedClinicServer
+	watcher *watcher
+	timing  sync.Mutex
+	trials  *rate.Limiter
+}
+
+func newClinic(w *watcher) *clinic {
+	const trialEvery, trialsAtFirst = 30 * time.Second, 10
+	return &clinic{watcher: w, trials: rate.NewLimiter(rate.Every(trialEvery), trialsAtFirst)}
+}
+
+// Needs says what the run asks of a machine.
+func (c *clinic) Needs(ctx context.Context, _ *pb.NeedsRequest) (*pb.NeedsReply, error) {
+	if _, _, err := c.watcher.caller(ctx, identity.Peer); err != nil {
+		return nil, err
+	}
+	settings := c.watcher.ledger.Settings()
+	return &pb.NeedsReply{Values: settings.Values, DeadlineMs: settings.DeadlineMs, VectorBytes: c.watcher.Overview().VectorBytes}, nil
+}
+
+// Upload times the caller's uplink.
+func (c *clinic) Upload(stream pb.Clinic_UploadServer) error {
+	return c.try(stream.Context(), func(ctx context.Context) error {
+		rate, err := speed.Time(ctx, stream.Recv)
+		if err != nil {
+			return err
+		}
+		return stream.SendAndClose(&pb.UploadReply{Rate: rate})
+	})
+}
+
+// Download lets the caller time its downlink.
+func (c *clinic) Download(_ *pb.DownloadRequest, stream pb.Clinic_DownloadServer) error {
+	return c.try(stream.Context(), func(ctx context.Context) error {
+		speed.Pour(ctx, stream.Send)
+		return nil
+	})
+}
+
+// try runs one trial at a time. The call must have a deadline, at which gRPC ends it even if the caller stalls.
+func (c *clinic) try(ctx context.Context, trial func(context.Context) error) error {
+	busy := status.Error(codes.ResourceExhausted, "the coordinator is timing other links")
+	if _, _, err := c.watcher.caller(ctx, identity.Peer); err != nil {
+		return err
+	}
+	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > speed.Longest {
+		return status.Errorf(codes.InvalidArgument, "give a trial a deadline of at most %v", speed.Longest)
+	}
+	if !c.timing.TryLock() {
+		return busy
+	}
+	defer c.timing.Unlock()
+	if !c.trials.Allow() {
+		return busy
+	}
+	return trial(ctx)
+}

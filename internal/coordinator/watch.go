@@ -1,0 +1,151 @@
+package coordinator
+
+import (
+	"context"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/watch"
+)
+
+// A watcher keeps this coordinator's record of the run. Readers take its lock and never the conductor's, so no
+// number of them can hold a round up. Every coordinator has its own record, which therefore outlasts a takeover.
+type watcher struct {
+	pb.UnimplementedWatchServer
+	*Coordinator
+	shown atomic.Pointer[pb.Glance] // nil unless this coordinator conducts
+
+	recordMu sync.Mutex
+	record   *watch.Record
+	peekedAt sync.Map // by coordinator's address
+}
+
+func (w *watcher) run(ctx context.Context) {
+	// Each read of the ledger takes round trips between continents, and no glance should wait for them.
+	seen := make(chan struct{}, 1)
+	defer close(seen)
+	w.running.Go(func() {
+		for range seen {
+			w.readLedger(ctx)
+		}
+	})
+	for every, lookedAt := watch.Every(nil), time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case lookedAt = <-time.After(every - time.Since(lookedAt)):
+		}
+		if glance := w.glance(ctx, every); glance != nil {
+			every = watch.Every(glance)
+			w.WithRecord(func(r *watch.Record) { r.See(time.Now(), glance) })
+			select {
+			case seen <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+// glance asks the conductor, wherever it is. It returns nil if there is none.
+func (w *watcher) glance(ctx context.Context, every time.Duration) (glance *pb.Glance) {
+	w.mu.Lock()
+	if w.term != nil {
+		glance = w.term.conductor.Glance(time.Now())
+	}
+	w.mu.Unlock()
+	if glance != nil {
+		glance.Coordinators = w.heardOf(2 * (ledgerTimeout + every))
+	}
+	w.shown.Store(glance)
+	if leader, self := w.ledger.Leader(); leader != "" && !self {
+		return w.peek(ctx, leader, every)
+	}
+	return glance
+}
+
+// peek soon gives up on a leader that may be dead, so as to see the next one's first moves.
+func (w *watcher) peek(ctx context.Context, leader string, every time.Duration) *pb.Glance {
+	conn, err := w.relay.to(leader, w.credentials)
+	if err != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second+every)
+	defer cancel()
+	glance, _ := pb.NewWatchClient(conn).Peek(ctx, &pb.PeekRequest{Address: w.ledger.Address()}) // the page shows a lasting failure
+	return glance
+}
+
+// heardOf lists this coordinator, and the others that have peeked lately.
+func (w *watcher) heardOf(within time.Duration) []string {
+	heard := []string{w.ledger.Address()}
+	for _, address := range w.ledger.Coordinators() {
+		if at, ok := w.peekedAt.Load(address); ok && time.Since(at.(time.Time)) < within {
+			heard = append(heard, address)
+		}
+	}
+	return heard
+}
+
+// Peek gives another coordinator the latest glance.
+func (w *watcher) Peek(ctx context.Context, request *pb.PeekRequest) (*pb.Glance, error) {
+	if _, _, err := w.caller(ctx, identity.Coordinator); err != nil {
+		return nil, err
+	}
+	if slices.Contains(w.ledger.Coordinators(), request.Address) {
+		w.peekedAt.Store(request.Address, time.Now())
+	}
+	if glance := w.shown.Load(); glance != nil {
+		return glance, nil
+	}
+	return nil, status.Error(codes.Unavailable, "this coordinator does not conduct: ask the leader")
+}
+
+// readLedger fetches what the last glance showed to be new. After a failure, the next glance shows the same.
+func (w *watcher) readLedger(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	var from uint64
+	var lacks bool
+	for stage := range w.ledger.Settings().Stages {
+		if w.WithRecord(func(r *watch.Record) { from, lacks = r.LacksReceipts(int(stage)) }); lacks {
+			receipts, _ := w.ledger.Receipts(ctx, stage, from)
+			for _, receipt := range receipts {
+				w.WithRecord(func(r *watch.Record) { r.Decided(time.Now(), receipt) })
+			}
+		}
+	}
+	if w.WithRecord(func(r *watch.Record) { from, lacks = r.LacksPlans() }); lacks {
+		plans, _ := w.ledger.PlansFrom(ctx, from)
+		for _, plan := range plans {
+			w.WithRecord(func(r *watch.Record) { r.Planned(time.Now(), plan) })
+		}
+	}
+}
+
+// WithRecord lends out the record.
+func (w *watcher) WithRecord(use func(*watch.Record)) {
+	w.recordMu.Lock()
+	defer w.recordMu.Unlock()
+	defer func() { // all coordinators see the same glances, so a bug here would otherwise end them all at once
+		if bug := recover(); bug != nil {
+			w.log.Error("the page's record failed, and starts afresh: please report this", "error", bug, "stack", string(debug.Stack()))
+			w.record = watch.New(w.ledger.Settings())
+		}
+	}()
+	use(w.record)
+}
+
+// Overview sums the record up.
+func (w *watcher) Overview() (overview watch.Overview) {
+	coordinators := w.ledger.Coordinators()
+	w.WithRecord(func(r *watch.Record) { overview = r.Overview(time.Now(), coordinators) })
+	return overview
+}

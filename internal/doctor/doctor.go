@@ -1,0 +1,55 @@
+// Package doctor checks whether a machine is fit to volunteer, and says what to change. It changes nothing itself,
+// but for enrolling the peer as its first start would.
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer"
+)
+
+// The grades of a Finding.
+const (
+	Good    = "ok"
+	Warning = "warning" // the peer can take part, but could do more
+	Failure = "failed"  // it cannot take part
+	Skipped = "skipped"
+)
+
+// A Finding is the outcome of one check.
+type Finding struct {
+	Check  string `json:"check"`
+	Grade  string `json:"grade"`
+	Found  string `json:"found"`
+	Remedy string `json:"remedy,omitempty"`
+}
+
+// Examine checks the machine for the peer with this configuration, and reports each finding as it is made.
+// Without an invite it checks only what needs no run.
+func Examine(ctx context.Context, config peer.Config, report func(Finding)) {
+	err := os.MkdirAll(config.Dir, 0o700)
+	var needs *pb.NeedsReply
+	switch {
+	case err != nil:
+		report(Finding{"folder", Failure, err.Error(), "Choose another with --dir."})
+		return
+	case len(config.Invite.Coordinators) == 0:
+		report(Finding{"network", Skipped, "there is no invite", "To check the coordinators, the port and the link: swarmweave doctor INVITE"})
+	default:
+		needs = examineNetwork(ctx, config, report)
+	}
+	report(examineDisk(config.Dir, needs))
+	for _, finding := range examineSockets(os.DirFS("/proc/sys/net/ipv4")) {
+		report(finding)
+	}
+}
+
+func megabytes(bytes float64) string {
+	if bytes >= 1e9 {
+		return fmt.Sprintf("%.1f GB", bytes/1e9)
+	}
+	return fmt.Sprintf("%.1f MB", bytes/1e6)
+}

@@ -1,0 +1,48 @@
+package local
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+)
+
+// Transport sends HTTP requests, whatever their host, to a Unix socket.
+func Transport(socket string) *http.Transport {
+	return &http.Transport{
+		DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", socket)
+		},
+	}
+}
+
+// Get returns what a coordinator's socket has at a path.
+func Get(ctx context.Context, socket, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://coordinator"+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := Transport(socket).RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("no coordinator answers (start it; if it runs, its log says what it waits for): %w", err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("the coordinator cannot answer %s: %s", path, strings.TrimSpace(string(body)))
+	}
+	return body, err
+}
+
+// GetJSON is Get for an answer in JSON.
+func GetJSON(ctx context.Context, socket, path string, answer any) error {
+	body, err := Get(ctx, socket, path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, answer)
+}

@@ -1,0 +1,5 @@
+package terminal
+
+import "os"
+
+func inForeground(*os.File) bool { return true }
