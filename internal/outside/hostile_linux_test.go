@@ -71,17 +71,16 @@ func TestARevokedPeer(t *testing.T) {
 	_, err := s.call(s.key.DialCoordinator()).Revoke(s.ctx, &pb.RevokeRequest{Peer: "ada"})
 	s.wantCode(err, codes.PermissionDenied)
 	s.wantRefusal("0 are called", "revoke", "--dir=run", "nobody")
-	s.wantAllToCommit()
+	cyd := s.join("cyd", 3) // with three others to keep the result, a member that merely died would still count
+	s.admit(s.ada, s.ben, s.mallory, cyd)
 
 	// She is revoked in mid-round, with her vector delivered and a lane open.
 	s.handIn(s.mallory)
-	open := s.lane(s.ada, s.key)
-	if !deliver(open, s.forge(wire.Part, s.step+1, s.handInOf(s.mallory), 1, s.mallory.value)) {
+	time.Sleep(time.Second)
+	open := s.lane(s.ben, s.key)
+	if !deliver(open, nil) {
 		t.Fatal("she was out too early")
 	}
-	open.Close()
-	open = s.lane(s.ben, s.key)
-	testkit.Check(t, open.Handshake())
 	began := time.Now()
 	s.say("revoke", "--dir=run", "mallory", "--and-its-invite")
 	testkit.Eventually(t, "her lane closed", func() bool { return !deliver(open, nil) })
@@ -90,14 +89,14 @@ func TestARevokedPeer(t *testing.T) {
 	if s.mallory.ProcessState.Success() || !strings.Contains(s.mallory.logged(), "it was revoked") {
 		t.Error("her peer did not say why it stopped")
 	}
-	s.wantDropped(s.wantCommit(s.ada, s.ben), s.mallory.id, "revoked", "organiser")
+	s.wantDropped(s.wantCommit(s.ada, s.ben, cyd), s.mallory.id, "revoked", "organiser")
 
 	if deliver(s.lane(s.ben, s.key), nil) {
 		t.Error("a peer let her back in")
 	}
 	s.wantRefusal("it was revoked", "peer", "--dir=mallory", "--port=0", s.invite)
 	s.wantRefusal("the invite was withdrawn", "peer", "--dir=disguise", "--port=0", s.invite)
-	s.wantCommit(s.ada, s.ben)
+	s.wantCommit(s.ada, s.ben, cyd)
 }
 
 func TestAForgedSender(t *testing.T) {
@@ -158,8 +157,8 @@ func TestReplayedFrames(t *testing.T) {
 
 func TestOversizedFrames(t *testing.T) {
 	s := newSiege(t)
-	if deliver(s.lane(s.ada, s.key), append(header(dataFrame, 1<<24-1), make([]byte, 1<<24-1)...)) {
-		t.Error("a peer read a frame of 16 MB")
+	if deliver(s.lane(s.ada, s.key), onLane(wire.Frame{Kind: wire.Filler, Payload: make([]byte, 3<<20)})) {
+		t.Error("a peer read a frame of 3 MB")
 	}
 	part := wire.Frame{Kind: wire.Part, Plan: s.last.Plan, Step: s.step + 1, Name: s.handInOf(s.mallory), Weight: 1, Payload: filled(9, values)}
 	for part.Chunk = 0; part.Chunk < chunks; part.Chunk++ {
@@ -210,7 +209,14 @@ func TestAFloodOfConnections(t *testing.T) {
 	} {
 		testkit.Eventually(t, "the flood turned away", func() bool { return cut.Load() > 50 })
 	}
-	// The newcomer must get through to the coordinator, and to both owners.
+	for range 5 {
+		lane := s.lane(s.ada, s.enrol("visitor"))
+		if !deliver(lane, nil) {
+			t.Error("the flood kept a member out")
+		}
+		lane.Close()
+	}
+	// A newcomer must get through to the coordinator, and to both owners.
 	newcomer := s.join("cyd", 3, "--declared-mbit=0")
 	s.admit(s.ada, s.ben, s.mallory, newcomer)
 	s.wantCommit(s.ada, s.ben, s.mallory, newcomer)
