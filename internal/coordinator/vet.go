@@ -17,6 +17,14 @@ func (c *Coordinator) vet(from identity.ID, report *pb.Report) {
 	if _, err := netip.ParseAddrPort(report.Address); err != nil || len(report.Address) > longestAddress {
 		report.Address = ""
 	}
+	// The work that these lists make grows faster than they do.
+	const longestList = 64
+	if len(report.LandmarksUs) > longestList {
+		report.LandmarksUs = nil
+	}
+	if s := report.Standing; len(s.GetSaved()) > longestList {
+		s.Saved = s.Saved[:longestList]
+	}
 	if schedule := report.Hello.GetSchedule(); schedule != nil {
 		shown := schedule.Seal
 		schedule.Seal = nil

@@ -183,7 +183,8 @@ func (s *Station) read(now time.Time, l *link, payload []byte) {
 func (s *Station) meet(l *link, life uint64) {
 	s.withdraw(l, true)
 	s.readAwaited(l, &pb.Note{Issued: ^uint32(0)})
-	l.pastLives = append(l.pastLives, l.life)
+	const livesKept = 16
+	l.pastLives = append(l.pastLives[max(0, len(l.pastLives)-livesKept):], l.life)
 	l.session, l.urgent = session{life: life, arriving: map[uint32]*assembly{}, fates: map[uint32]fate{}}, true
 }
 

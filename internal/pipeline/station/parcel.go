@@ -17,6 +17,8 @@ const (
 	downlinkShare = 0.7
 	// What waits to be relayed is bounded. The two ends make good whatever is dropped.
 	mostRelayedBytes = 64 << 20
+	// So is what one neighbour can make a station hold for its trainer. An honest one sends far less.
+	mostWaitingBytes = 256 << 20
 )
 
 // A parcel is the sending of one activation or gradient.
@@ -62,7 +64,9 @@ func (s *Station) assemble(now time.Time, l *link, f wire.Frame) {
 		return
 	}
 	a := l.arriving[ticket]
-	if a == nil {
+	if a == nil && !l.after && s.isSwampedBy(l) {
+		return
+	} else if a == nil {
 		a = &assembly{data: make([]byte, size), has: make([]bool, chunks(size)), missing: chunks(size), begunAt: now}
 		l.arriving[ticket] = a
 	}
@@ -82,6 +86,18 @@ func (s *Station) assemble(now time.Time, l *link, f wire.Frame) {
 		s.take(&microbatch{number: f.Microbatch, data: a.data, from: l, ticket: ticket})
 		l.answer(ticket, arrived)
 	}
+}
+
+// isSwampedBy also counts the microbatches that their sender has disowned.
+func (s *Station) isSwampedBy(l *link) bool {
+	const fewest = 8
+	waiting := len(l.arriving)
+	for _, m := range s.held {
+		if m.phase < ahead && (m.from == l || m.from == nil) {
+			waiting++
+		}
+	}
+	return waiting >= max(fewest, mostWaitingBytes/max(chunkBytes, int(s.course.Pipeline.ActivationBytes)))
 }
 
 // An uplink paces all that the station sends.
