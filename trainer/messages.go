@@ -57,7 +57,7 @@ type Reply struct {
 // The codes of an Error.
 const (
 	CodeBadRequest  = "bad_request"
-	CodeBadInput    = "bad_input"   // wrong length, NaN or Inf, a negative weight
+	CodeBadInput    = "bad_input"   // wrong length, NaN or Inf, a negative weight, or over the run's bounds
 	CodeWrongStep   = "wrong_step"  // the stage has not reached that step
 	CodeDropped     = "dropped"     // the step committed without this hand-in; the reply has its receipt
 	CodeAborted     = "aborted"     // the step has no average; the reply has its receipt
