@@ -19,8 +19,8 @@ import (
 const (
 	// HeartbeatEvery is the longest that a coordinator leaves an Attend stream without an order.
 	HeartbeatEvery = time.Second
-	// Messages are small, and there may be ten thousand connections.
-	bufferBytes = 4 << 10
+	// Messages are small, and there may be ten thousand connections. They share their buffers for writing.
+	readBufferBytes = 4 << 10
 	// WindowBytes is the most that is in flight on a connection. A fixed window spares the pings with which gRPC would size it.
 	WindowBytes = 1 << 20
 )
@@ -43,7 +43,7 @@ func Dial(address string, config *tls.Config, connected func(conn net.Conn, took
 			Backoff:           backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second},
 			MinConnectTimeout: 5 * time.Second,
 		}),
-		grpc.WithReadBufferSize(bufferBytes), grpc.WithWriteBufferSize(bufferBytes),
+		grpc.WithReadBufferSize(readBufferBytes),
 		grpc.WithStaticStreamWindowSize(WindowBytes), grpc.WithStaticConnWindowSize(WindowBytes),
 	)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	// SeekAfter this long without an order: reports go to every coordinator, in case one can relay them.
+	// SeekAfter this long without an order: reports go to the other coordinators too, in case one can relay them.
 	SeekAfter = 1200 * time.Millisecond
 	// RedialAfter this long without a heartbeat on a line.
 	RedialAfter     = 4 * HeartbeatEvery
@@ -71,6 +72,7 @@ type line struct {
 	roundTrip   time.Duration
 	whereabouts string
 	greeted     uint64 // the epoch of the last hello
+	triedAt     time.Time
 	greetedAt   time.Time
 }
 
@@ -141,13 +143,16 @@ func (l *Lines) attend(ctx context.Context, line *line) error {
 	defer watchdog.Stop()
 
 	client := pb.NewCoordinatorClient(conn)
-	stream, err := client.Attend(ctx)
+	stream, err := client.Attend(metadata.AppendToOutgoingContext(ctx, shorthandHeader, "1"))
 	if err != nil {
 		return err
 	}
 	l.running.Go(func() { _ = line.reports.Drain(ctx, stream.Send) }) // Recv reports the same failure
-	for {
+	for shorthand := new(reader); ; {
 		order, err := stream.Recv()
+		if err == nil {
+			err = shorthand.spellOut(order)
+		}
 		if err != nil {
 			return err
 		}
@@ -216,7 +221,7 @@ func (l *Lines) News() News {
 	return l.news
 }
 
-// Send gives a report to the conductor, or to everyone while the way to it is in doubt.
+// Send gives a report to the conductor, and to another coordinator while the way to it is in doubt.
 //
 // A hello with a schedule is large, and a new conductor gets one from every peer at once. So Send takes it out of
 // the report unless the conductor has had time to answer the last, and then sends it only the way that orders come.
@@ -231,11 +236,27 @@ func (l *Lines) Send(report *pb.Report) {
 			report.Hello = nil
 		}
 	}
+	var other *line
+	if seeking {
+		other = l.longestUntried()
+	}
 	for _, line := range l.all {
-		if seeking || line == l.current {
+		if l.current == nil || line == l.current || line == other {
 			line.reports.Put(report)
+			line.triedAt = time.Now()
 		}
 	}
+}
+
+// longestUntried takes the other lines that are up in turn. If ten thousand peers that have lost their conductor
+// tried all at once, the next would be swamped before it began.
+func (l *Lines) longestUntried() (longest *line) {
+	for _, line := range l.all {
+		if line != l.current && line.client != nil && (longest == nil || line.triedAt.Before(longest.triedAt)) {
+			longest = line
+		}
+	}
+	return longest
 }
 
 // MergeReports keeps the hello of a report that was never sent, if its schedule is still the one followed.

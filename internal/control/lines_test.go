@@ -9,12 +9,12 @@ import (
 func TestALargeHelloGoesOnceToEachConductor(t *testing.T) {
 	l := &Lines{all: map[string]*line{}}
 	for _, address := range []string{"a", "b"} {
-		l.all[address] = &line{reports: NewMailbox(MergeReports)}
+		l.all[address] = &line{reports: NewMailbox(MergeReports), client: pb.NewCoordinatorClient(nil)}
 	}
 	hello := &pb.Hello{Schedule: &pb.Schedule{Serial: 1}}
 	greets := func(from string, epoch uint64, wantA, wantB bool) {
 		t.Helper()
-		l.accept(l.all[from], nil, &pb.Order{Epoch: epoch, Introduce: true, Relayed: true})
+		l.accept(l.all[from], pb.NewCoordinatorClient(nil), &pb.Order{Epoch: epoch, Introduce: true, Relayed: true})
 		l.Send(&pb.Report{Hello: hello})
 		l.Send(&pb.Report{Hello: hello}) // It overtakes the first.
 		for address, want := range map[string]bool{"a": wantA, "b": wantB} {

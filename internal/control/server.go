@@ -62,7 +62,7 @@ func NewServer(own *identity.Credentials) *grpc.Server {
 			}
 			return serve(server, stream)
 		}),
-		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(bufferBytes),
+		grpc.ReadBufferSize(readBufferBytes),
 		grpc.StaticStreamWindowSize(WindowBytes), grpc.StaticConnWindowSize(WindowBytes),
 		grpc.MaxRecvMsgSize(WindowBytes), grpc.ConnectionTimeout(10*time.Second),
 	)

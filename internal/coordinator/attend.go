@@ -85,7 +85,7 @@ func (c *Coordinator) Attend(stream pb.Coordinator_AttendServer) error {
 			}
 		}
 	}()
-	err = a.orders.Drain(ctx, stream.Send)
+	err = a.orders.Drain(ctx, c.scribe.Sender(ctx, stream.Send))
 	return cmp.Or(context.Cause(ctx), err)
 }
 

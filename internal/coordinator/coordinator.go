@@ -25,6 +25,7 @@ type Coordinator struct {
 	credentials *identity.Credentials
 	log         *slog.Logger
 	running     sync.WaitGroup
+	scribe      control.Scribe
 	relay       relay
 	// conducting is term, for those that cannot wait for the lock.
 	conducting atomic.Pointer[term]

@@ -776,7 +776,10 @@ type Order struct {
 	// All who have been revoked. It comes at the start of a line, and whenever it has grown.
 	Revoked []uint64 `protobuf:"fixed64,40,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	// At the start of a line: the IP address from which the peer seems to call.
-	SeenAs        string `protobuf:"bytes,41,opt,name=seen_as,json=seenAs,proto3" json:"seen_as,omitempty"`
+	SeenAs string `protobuf:"bytes,41,opt,name=seen_as,json=seenAs,proto3" json:"seen_as,omitempty"`
+	// The receipt and the schedule, for a peer that has asked for shorthand: see package control.
+	ShortReceipt  []byte `protobuf:"bytes,8,opt,name=short_receipt,json=shortReceipt,proto3" json:"short_receipt,omitempty"`
+	ShortSchedule []byte `protobuf:"bytes,9,opt,name=short_schedule,json=shortSchedule,proto3" json:"short_schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +896,20 @@ func (x *Order) GetSeenAs() string {
 		return x.SeenAs
 	}
 	return ""
+}
+
+func (x *Order) GetShortReceipt() []byte {
+	if x != nil {
+		return x.ShortReceipt
+	}
+	return nil
+}
+
+func (x *Order) GetShortSchedule() []byte {
+	if x != nil {
+		return x.ShortSchedule
+	}
+	return nil
 }
 
 // A Hello gives a conductor all that it needs to take a peer over from another.
@@ -1872,7 +1889,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aceiling\x18\x03 \x01(\x02R\aceiling\x12\x16\n" +
 	"\x06filler\x18\x04 \x01(\bR\x06filler\x12\x14\n" +
 	"\x05lanes\x18\x05 \x01(\rR\x05lanes\x12\x14\n" +
-	"\x05flush\x18\x06 \x01(\bR\x05flush\"\xcd\x03\n" +
+	"\x05flush\x18\x06 \x01(\bR\x05flush\"\x99\x04\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +
@@ -1885,7 +1902,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\awaiting\x18\x15 \x01(\v2\x17.swarmweave.v1.PositionR\awaiting\x12\"\n" +
 	"\fcoordinators\x18\a \x03(\tR\fcoordinators\x12\x18\n" +
 	"\arevoked\x18( \x03(\x06R\arevoked\x12\x17\n" +
-	"\aseen_as\x18) \x01(\tR\x06seenAs\"\x87\x02\n" +
+	"\aseen_as\x18) \x01(\tR\x06seenAs\x12#\n" +
+	"\rshort_receipt\x18\b \x01(\fR\fshortReceipt\x12%\n" +
+	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\"\x87\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\bdeclared\x18\x01 \x01(\x02H\x00R\bdeclared\x88\x01\x01\x12\x19\n" +
 	"\bup_limit\x18\x02 \x01(\x02R\aupLimit\x12\x1d\n" +

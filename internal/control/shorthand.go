@@ -1,0 +1,120 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A stage's schedules and receipts go to all its peers at once, and mostly repeat the schedule before. A stream
+// loses nothing and keeps its order, so both its ends know that one, and it serves as a compressor's dictionary.
+
+const (
+	// shorthandHeader says that a caller can read shorthand.
+	shorthandHeader = "swarmweave-shorthand"
+	// A message goes to all its readers within this time, but for stragglers.
+	draftLasts       = 3 * time.Second
+	mostMessageBytes = 8 << 20
+	dictionaryID     = 1
+)
+
+// A Scribe puts orders into shorthand. It does the work for a message once, however many streams carry it.
+type Scribe struct{ drafts sync.Map }
+
+// A draft is a message, in full and against one dictionary.
+type draft struct {
+	full, short []byte
+	hash        uint64
+	err         error
+}
+
+// Sender wraps the send of the Attend stream whose context is ctx.
+func (s *Scribe) Sender(ctx context.Context, send func(*pb.Order) error) func(*pb.Order) error {
+	if len(metadata.ValueFromIncomingContext(ctx, shorthandHeader)) == 0 {
+		return send
+	}
+	var last draft
+	return func(order *pb.Order) error {
+		var receipt draft
+		if order.Receipt != nil {
+			receipt = s.draft(order.Receipt, last)
+			order.Receipt, order.ShortReceipt = nil, receipt.short
+		}
+		if order.Schedule != nil {
+			last = s.draft(order.Schedule, last)
+			order.Schedule, order.ShortSchedule = nil, last.short
+		}
+		if err := cmp.Or(receipt.err, last.err); err != nil {
+			return err
+		}
+		return send(order)
+	}
+}
+
+func (s *Scribe) draft(message proto.Message, dictionary draft) draft {
+	type key struct {
+		message    proto.Message
+		dictionary uint64
+	}
+	k := key{message, dictionary.hash}
+	write, begun := s.drafts.LoadOrStore(k, sync.OnceValue(func() draft { return newDraft(message, dictionary.full) }))
+	if !begun {
+		time.AfterFunc(draftLasts, func() { s.drafts.Delete(k) })
+	}
+	return write.(func() draft)()
+}
+
+func newDraft(message proto.Message, dictionary []byte) draft {
+	full, err := proto.Marshal(message)
+	if err != nil {
+		return draft{err: err}
+	}
+	window := zstd.MinWindowSize // Its memory is allocated whole.
+	for window < len(full)+len(dictionary) {
+		window *= 2
+	}
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderDictRaw(dictionaryID, dictionary), zstd.WithWindowSize(window), zstd.WithZeroFrames(true),
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true))
+	if err != nil {
+		return draft{err: err}
+	}
+	return draft{full: full, short: encoder.EncodeAll(full, nil), hash: xxhash.Sum64(full)}
+}
+
+// A reader is the other end of a Sender.
+type reader struct{ lastSchedule []byte }
+
+// spellOut makes an order what it was before it was sent.
+func (r *reader) spellOut(order *pb.Order) (err error) {
+	if len(order.ShortReceipt) > 0 {
+		order.Receipt = &pb.Receipt{}
+		_, err = r.read(order.ShortReceipt, order.Receipt)
+	}
+	if len(order.ShortSchedule) > 0 && err == nil {
+		order.Schedule = &pb.Schedule{}
+		r.lastSchedule, err = r.read(order.ShortSchedule, order.Schedule)
+	}
+	order.ShortReceipt, order.ShortSchedule = nil, nil
+	return err
+}
+
+func (r *reader) read(short []byte, message proto.Message) (full []byte, err error) {
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderDictRaw(dictionaryID, r.lastSchedule),
+		zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(mostMessageBytes))
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	if full, err = decoder.DecodeAll(short, nil); err != nil {
+		return nil, err
+	}
+	return full, proto.Unmarshal(full, message)
+}
