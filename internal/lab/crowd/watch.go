@@ -2,10 +2,7 @@ package crowd
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -13,6 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/local"
 )
 
 // A Usage is what one coordinator used during one round.
@@ -97,15 +95,6 @@ func measure(ctx context.Context, process procfs.Proc, until time.Time) (u Usage
 }
 
 func leads(ctx context.Context, dir string) bool {
-	dial := func(context.Context, string, string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(dir, coordinator.SocketName))
-	}
-	client := http.Client{Timeout: time.Minute, Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
-	response, err := client.Get("http://coordinator/status")
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
 	var status coordinator.Status
-	return json.NewDecoder(response.Body).Decode(&status) == nil && status.Leading
+	return local.GetJSON(ctx, filepath.Join(dir, coordinator.SocketName), "/status", &status) == nil && status.Leading
 }
