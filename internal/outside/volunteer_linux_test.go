@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"syscall"
@@ -27,6 +28,25 @@ func TestAPeerLeavesPolitely(t *testing.T) {
 		t.Error("it ended with", ben.ProcessState)
 	}
 	s.wantDropped(s.wantCommit(ada), ben.id, "left", "")
+}
+
+func TestARestartedPeerFindsCoordinatorsThatItsInviteDoesNotName(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--coordinators=3")
+	token := s.say("invite", "--dir=run", "--coordinator")
+	for _, dir := range []string{"second", "third"} {
+		s.start((*exec.Cmd).Start, "coordinator", "--dir="+dir, "--address="+testkit.CoordinatorAddress(t), "--join="+token)
+		testkit.Eventually(t, "it vote", func() bool {
+			_, err := os.Stat(filepath.Join(s.dir, dir, "coordinator.sock"))
+			return err == nil
+		})
+	}
+	ada := s.join("ada", 1)
+	s.admit(ada)
+	ada.signal(syscall.SIGTERM)
+	<-ada.exited
+	s.coordinator.signal(syscall.SIGKILL)
+	s.admit(s.join("ada", 1))
 }
 
 func TestTheDiskLimit(t *testing.T) {

@@ -51,7 +51,10 @@ func (p *Peer) limitDisk() {
 
 // checkDisk stops a peer whose limit is too small for the run, which would otherwise be dropped from every round.
 func (p *Peer) checkDisk(layout vector.Layout) {
-	const vectorsNeeded = 8
+	vectorsNeeded := int64(8)
+	if layout.Codec != vector.Float32 {
+		vectorsNeeded += decodedResults + 1
+	}
 	if needed := vectorsNeeded * layout.Plain().Bytes(); p.config.DiskBytes > 0 && p.config.DiskBytes < needed {
 		select {
 		case p.unfit <- fmt.Errorf("this run needs room for %d of its vectors: give --disk-mb %d or more", vectorsNeeded, (needed-1)/1e6+1):

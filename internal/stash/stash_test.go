@@ -2,10 +2,12 @@ package stash_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/commonweal/swarmweave/internal/quota"
 	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/stash"
 	"github.com/commonweal/swarmweave/internal/testkit"
@@ -94,4 +96,16 @@ func TestAFullDiskCostsOnlyTheChunksThatDoNotFit(t *testing.T) {
 	free()
 	testkit.Check(t, put(s, 3))
 	wantHeld(t, s, true, true, true, true)
+}
+
+func TestSpillsTakeAQuarterOfAQuota(t *testing.T) {
+	dir := t.TempDir()
+	s := newStash(t, dir, 0, 0)
+	s.Quota = &quota.Quota{Dir: dir, LimitBytes: 8 * chunkBytes}
+	for i := range 3 {
+		if err := put(s, i); errors.Is(err, quota.ErrExceeded) != (i == 2) {
+			t.Errorf("chunk %d: %v", i, err)
+		}
+	}
+	wantHeld(t, s, true, true, false)
 }

@@ -2,12 +2,14 @@ package vault_test
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/quota"
 	"github.com/commonweal/swarmweave/internal/state"
 	"github.com/commonweal/swarmweave/internal/vault"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -85,5 +87,17 @@ func TestAFetchResumesWithTheChunksThatReachedTheDisk(t *testing.T) {
 	check(t, file.Seal())
 	if got, _ := os.ReadFile(file.Name()); !bytes.Equal(got, data) {
 		t.Error("the sealed file is not the trainer's bytes")
+	}
+}
+
+func TestASnapshotMustFitTheQuota(t *testing.T) {
+	dir := t.TempDir()
+	v := vault.Vault{Dir: dir, Quota: &quota.Quota{Dir: dir, LimitBytes: 100_000}}
+	saved, data := save(t, v)
+	if used := quota.Used(dir); used != int64(len(data)) {
+		t.Errorf("it takes %d bytes, not %d", used, len(data))
+	}
+	if _, err := v.Create(saved.Snapshot); !errors.Is(err, quota.ErrExceeded) {
+		t.Errorf("a second one gave %v", err)
 	}
 }

@@ -1,0 +1,40 @@
+package endtoend_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// All hand in the same vector, so that the average is at the bound too. The disk limit is the least that is allowed.
+func TestClippedGradientsPassInEveryCodecWithinTheLeastDisk(t *testing.T) {
+	t.Parallel()
+	for _, codec := range vector.Codecs {
+		t.Run(codec.String(), func(t *testing.T) {
+			s := newSwarm(t, 2, func(s *pb.Settings) { s.Codec, s.Bounds = pb.Codec(codec), &pb.Bounds{Norm: 1, Weight: 1} })
+			vectors := int64(12)
+			if codec == vector.Float32 {
+				vectors = 8
+			}
+			s.add(4, func(c *peer.Config) { c.DiskBytes = vectors * values * vector.ValueBytes })
+			s.settle()
+			for step := uint64(1); step <= 10; step++ {
+				clipped, squares := gradient(), 0.0
+				for _, value := range clipped {
+					squares += float64(value * value)
+				}
+				for i := range clipped {
+					clipped[i] /= float32(math.Sqrt(squares))
+				}
+				var handIns []*handIn
+				for _, v := range s.volunteers {
+					handIns = append(handIns, s.handIn(v, step, clipped, 1))
+				}
+				s.wantCommit(handIns)
+			}
+		})
+	}
+}
