@@ -23,7 +23,7 @@ type Health struct {
 
 // isBlind reports whether the conductor has not been seen for longer than a takeover takes.
 func (r *Record) isBlind(now time.Time) bool {
-	const takeover = 5 * time.Second
+	const takeover = 8 * time.Second
 	return now.Sub(r.seenAt) > takeover+2*Every(r.glance)
 }
 

@@ -177,8 +177,8 @@ func (r *Record) narrowest(averaging Round) *Round {
 		}
 	}
 	narrowest.Pace = &Pace{
-		Kind: "microbatches", Text: fmt.Sprintf("the microbatches, of which it carries the fewest: %s a second", Figure(narrowest.MicrobatchesPerS)),
-		Advice: fmt.Sprintf("They took %s, so more or faster trainers would help. Averaging then took %s, and waited for %s.",
+		Kind: "microbatches", Text: fmt.Sprintf("the microbatches, of which the stage can carry only %s a second", Figure(narrowest.MicrobatchesPerS)),
+		Advice: fmt.Sprintf("They took %s, so more or faster peers there would help. Averaging then took %s, and waited for %s.",
 			Duration(averaging.PipingS), Duration(averaging.WaitS), averaging.Pace.Text),
 	}
 	return narrowest

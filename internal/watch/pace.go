@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/slicing"
 )
@@ -106,7 +107,7 @@ func (l links) slowest() (pace *Pace) {
 // explain says what a committed round waited for.
 func (l links) explain(round *Round, t *Timeline) *Pace {
 	// Round trips, headers and headroom come on top of any link's time.
-	const usual, latencyS = 1.25, 1
+	const usual, most, latencyS = 1.25, 1.4, 1
 	pace := l.slowest()
 	if pace == nil {
 		return nil
@@ -120,7 +121,7 @@ func (l links) explain(round *Round, t *Timeline) *Pace {
 		return &Pace{Kind: "takeover", Text: "a coordinator to take over as conductor", Advice: "The last one's log says why it stopped."}
 	case round.Attempts > 1:
 		return repairAfter(t.Events)
-	case round.WaitS > usual*usual*pace.NeedS+latencyS:
+	case round.WaitS > most*pace.NeedS+latencyS:
 		return &Pace{Kind: "unknown", Text: "something other than the peers' links", Advice: fmt.Sprintf(
 			"The slowest link needed only %s. Look in the timeline for a peer that stalled: its path, processor or disk may be slow.", Duration(pace.NeedS))}
 	}
@@ -165,16 +166,17 @@ func (l links) advise(pace *Pace, floorS float64) string {
 	if floorS > 0 && floorS < alike*pace.NeedS {
 		return fmt.Sprintf("%s for too large a slice. With slices that suit the links, the round could take %s.", need, Duration(floorS))
 	}
-	slow, count := func(seat *pb.Glance_Seat) bool { return l.ownS(seat) > alike*pace.NeedS }, 0
+	slow := func(seat *pb.Glance_Seat) bool { return l.ownS(seat) > alike*pace.NeedS }
+	count, named := 0, false
 	for _, seat := range l.seats {
 		if slow(seat) {
-			count++
+			count, named = count+1, named || identity.FormatID(seat.Id) == pace.ID
 		}
 	}
 	switch withoutS := l.floorS(slow); {
 	case pace.Kind == "port":
 		return need + " for all that crosses it."
-	case count == 0 || pace.Kind != "uplink":
+	case !named || pace.Kind != "uplink":
 		return need + ", and the slices are balanced: only faster links, more peers that can be dialled or fewer bytes would help."
 	case withoutS == 0:
 		return need + " for its own vector."

@@ -6,20 +6,21 @@ function overviewView(run) {
   return [
     verdictCard(run),
     tiles(run),
-    card("Stages", "Each bar is one peer, and as tall as the time that its link needs in a round.", stageCards(run)),
+    card("Stages", "Each bar is the time that one peer's link needs in a round. Orange ones hold the rest back.", stageCards(run)),
     roundsCard(run),
     card("Lately", "Drops and aborts, newest first.", notes(run)),
   ];
 }
 
-function verdictCard({health, pacing}) {
+function verdictCard({health, pacing, totals, stages}) {
   return h(`section.card.verdict.${health.verdict}`,
     h("div",
       h("h1", h("i.dot"), verdicts[health.verdict]),
-      health.concerns.length ? health.concerns.map(concern => h("p", concern)) : h("p", "Every stage commits, and nothing needs a look.")),
+      health.concerns.length ? health.concerns.map(concern => h("p", concern)) :
+        h("p", totals.committed ? "Every stage commits, and nothing needs a look." : "The first step is under way.")),
     h("div.pace", h("div.label", "What sets the pace"),
       pacing ? [
-        h("p.headline", "Step ", pacing.step, " waited for ", h("a", {href: roundPath(pacing)}, `stage ${pacing.stage}`), ": ", paceText(pacing.pace), "."),
+        h("p.headline", "Step ", pacing.step, " waited for ", stages.length > 1 && [h("a", {href: roundPath(pacing)}, `stage ${pacing.stage}`), ": "], paceText(pacing.pace), "."),
         h("p", pacing.pace.advice),
       ] : h("p", "This is known once a round has been watched to its end.")));
 }
@@ -41,16 +42,17 @@ function stageCards(run) {
   const longest = largest(run.stages, stage => stage.needs_s?.[0] ?? 0) || 1;
   return h("div.stages", run.stages.map((stage, index) => {
     const {last, slowest} = stage, busy = stage.elapsed_s > 0, needs = stage.needs_s ?? [];
-    const pacing = run.stages.length > 1 && run.pacing?.stage === index;
+    const pacing = run.stages.length > 1 && run.pacing?.stage === index, slow = need => need > 0.8 * needs[0];
     return h(`div.stage.${pacing ? "pacing" : ""}`,
       h("div.top", h("a", {href: roundPath({stage: index, step: busy || !last ? stage.step : last.step})}, `Stage ${index}`),
         h("span", {title: `${stage.owners} of them own slices`}, `${stage.members}/${stage.seats} peers`)),
       h(`div.progress.${stage.phase}`, h("i", {style: `width:${percent(stage.progress)}`})),
       h("div.note", stage.phase, busy && ` ${duration(stage.elapsed_s)}`),
       h("div.wait", !last ? "–" : last.aborted ? h("b.bad", "aborted") : [h("b", duration(last.wait_s)), h("span", timesFloor(last))]),
-      h("svg.needs", {viewBox: `0 0 ${needs.length || 1} 1`, preserveAspectRatio: "none"},
+      last?.piping_s && h("div.note", `after ${duration(last.piping_s)} of microbatches`),
+      h("svg.needs", {viewBox: `0 0 ${Math.max(needs.length, 16)} 1`, preserveAspectRatio: "none"},
         needsPath("path", needs, longest, () => true),
-        needsPath("path.slow", needs, longest, need => need > 0.8 * needs[0])),
+        needsPath(needs.filter(slow).length > needs.length / 2 ? "path.balanced" : "path.slow", needs, longest, slow)),
       h("div.label", "Slowest link"),
       slowest ? [peerLink(slowest), h("div.note", `${figure(slowest.mbit)} Mbit/s ${slowest.kind.replace("link", "")}, ${duration(slowest.need_s)}`)] : "–");
   }));

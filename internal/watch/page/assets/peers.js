@@ -23,7 +23,9 @@ function peersView(peers) {
     [peer.stage < 0 ? "–" : peer.stage, linkFigure(peer.up_mbit), linkFigure(peer.down_mbit), shareText(peer.share), peer.rounds, peer.missed || "–", figure(peer.weight)]
       .map(cell => h("td.number", cell)),
     h("td.note", peer.remark));
-  return card(counted(found.length, "peer"), h("input", {type: "search", value: listing.search, placeholder: "Name, state or stage:3", "aria-label": "Search"}),
+  const departed = found.filter(peer => peer.state === "departed").length;
+  return card([counted(found.length - departed, "peer"), departed > 0 && `, and ${departed} departed`],
+    h("input", {type: "search", value: listing.search, placeholder: "Name, state or stage:3", "aria-label": "Search"}),
     table(heads, found.slice(0, listing.rows).map(row)),
     found.length > listing.rows && h("button.button.more", `Show more of the other ${found.length - listing.rows}`));
 }
@@ -43,8 +45,9 @@ document.addEventListener("click", ({target}) => {
 
 function peerView(peer) {
   if (!peer) return card("No such peer", "", nothing("It left long ago, or before this coordinator started."));
+  const remark = peer.state === "departed" ? `Last seen ${clock(peer.seen_at_ms)}.` : peer.remark;
   return [
-    card([h("bdi", peer.name ?? peer.id), " ", stateBadge(peer)], peer.id, h("p", peer.state === "departed" ? `Last seen ${clock(peer.seen_at_ms)}.` : peer.remark)),
+    card([h("bdi", peer.name ?? peer.id), " ", stateBadge(peer)], peer.id, remark && h("p", remark)),
     h("section.tiles",
       tile("Stage", peer.stage < 0 ? "–" : peer.stage, `in group ${peer.group}`),
       tile("Uplink", linkFigure(peer.up_mbit), peer.measured ? "Mbit/s" : "Mbit/s, a guess"),
