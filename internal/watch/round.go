@@ -96,10 +96,12 @@ func (t *Timeline) see(glance *pb.Glance, stage *pb.Glance_Stage) {
 		for _, seat := range stage.Seats {
 			t.Lanes = append(t.Lanes, &Lane{id: seat.Id})
 		}
+	} else if t.WaitS > 0 && stage.ElapsedMs == nil {
+		return // a new conductor does not know yet that the round has begun
 	}
 	t.Plan, t.Attempts, t.PipingS = stage.Plan, int(stage.Attempt), max(t.PipingS, inSeconds(stage.GetPipingMs()))
 	seenS := t.WaitS
-	t.WaitS = max(t.WaitS, inSeconds(stage.GetElapsedMs())) // a new conductor may not know at once that it has begun
+	t.WaitS = max(t.WaitS, inSeconds(stage.GetElapsedMs()))
 	for t.WaitS > t.BinS*mostBins {
 		t.widenBins()
 	}

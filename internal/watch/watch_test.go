@@ -138,6 +138,22 @@ func TestATimelineAndAPeerTellOfADrop(t *testing.T) {
 	}
 }
 
+func TestATimelineLeavesATakeoverBlank(t *testing.T) {
+	r := staged.New(1, 2)
+	r.Show()
+	r.Work(2)
+	r.Glance.Epoch, r.Glance.Stages[0].ElapsedMs = 2, nil
+	r.Show()
+	r.Glance.Stages[0].ElapsedMs = new(uint32(4000))
+	r.Work(1)
+	r.WithRecord(func(record *watch.Record) {
+		timeline := record.Timeline(0, 1)
+		if up := timeline.Lanes[0].Up; !strings.Contains(timeline.Events[0].Text, "the 3.0 s before") || up[8] != 100 || slices.Max(up[9:20]) != 0 {
+			t.Errorf("got %v and %v", timeline.Events, up)
+		}
+	})
+}
+
 func TestPlansSayWhatChanged(t *testing.T) {
 	r := staged.New(2, 3)
 	r.Plan()
