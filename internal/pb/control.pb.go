@@ -589,8 +589,11 @@ type Estimate struct {
 	Down     float32                `protobuf:"fixed32,2,opt,name=down,proto3" json:"down,omitempty"`
 	Measured bool                   `protobuf:"varint,3,opt,name=measured,proto3" json:"measured,omitempty"`
 	// What the link has been seen to carry. The rates above include a raise that is only being tried.
-	ProvenUp      float32 `protobuf:"fixed32,4,opt,name=proven_up,json=provenUp,proto3" json:"proven_up,omitempty"`
-	ProvenDown    float32 `protobuf:"fixed32,5,opt,name=proven_down,json=provenDown,proto3" json:"proven_down,omitempty"`
+	ProvenUp   float32 `protobuf:"fixed32,4,opt,name=proven_up,json=provenUp,proto3" json:"proven_up,omitempty"`
+	ProvenDown float32 `protobuf:"fixed32,5,opt,name=proven_down,json=provenDown,proto3" json:"proven_down,omitempty"`
+	// The link has been full, so its figure is not just a lower bound.
+	UpFilled      bool `protobuf:"varint,6,opt,name=up_filled,json=upFilled,proto3" json:"up_filled,omitempty"`
+	DownFilled    bool `protobuf:"varint,7,opt,name=down_filled,json=downFilled,proto3" json:"down_filled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +661,20 @@ func (x *Estimate) GetProvenDown() float32 {
 		return x.ProvenDown
 	}
 	return 0
+}
+
+func (x *Estimate) GetUpFilled() bool {
+	if x != nil {
+		return x.UpFilled
+	}
+	return false
+}
+
+func (x *Estimate) GetDownFilled() bool {
+	if x != nil {
+		return x.DownFilled
+	}
+	return false
 }
 
 // A Pace says how fast one peer sends to each other, in bytes a second.
@@ -1867,14 +1884,17 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\tpipelined\x18\x1e \x01(\bR\tpipelined\x12\x12\n" +
 	"\x04seal\x18( \x01(\fR\x04seal\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12!\n" +
-	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\"\x88\x01\n" +
+	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\"\xc6\x01\n" +
 	"\bEstimate\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\x02R\x02up\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\x02R\x04down\x12\x1a\n" +
 	"\bmeasured\x18\x03 \x01(\bR\bmeasured\x12\x1b\n" +
 	"\tproven_up\x18\x04 \x01(\x02R\bprovenUp\x12\x1f\n" +
 	"\vproven_down\x18\x05 \x01(\x02R\n" +
-	"provenDown\"\xec\x02\n" +
+	"provenDown\x12\x1b\n" +
+	"\tup_filled\x18\x06 \x01(\bR\bupFilled\x12\x1f\n" +
+	"\vdown_filled\x18\a \x01(\bR\n" +
+	"downFilled\"\xec\x02\n" +
 	"\x04Pace\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12.\n" +
 	"\x05flows\x18\x02 \x03(\v2\x18.swarmweave.v1.Pace.FlowR\x05flows\x123\n" +

@@ -110,7 +110,7 @@ type Course struct {
 	Life  uint64         `protobuf:"fixed64,9,opt,name=life,proto3" json:"life,omitempty"`
 	// Microbatches a second that the whole pipeline should carry.
 	Rate float32 `protobuf:"fixed32,10,opt,name=rate,proto3" json:"rate,omitempty"`
-	// The step's microbatches are over: hand in.
+	// The step's microbatches are over in this stage: hand in.
 	Closed        bool `protobuf:"varint,11,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -238,7 +238,9 @@ type Shift struct {
 	Load     *Load   `protobuf:"bytes,7,opt,name=load,proto3" json:"load,omitempty"`
 	Lost     uint32  `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Dealt microbatches below this number have arrived.
-	Next          uint64 `protobuf:"varint,9,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,9,opt,name=next,proto3" json:"next,omitempty"`
+	// The microbatches that it has finished, and whose gradient nobody waits for any more.
+	Settled       uint32 `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *Shift) GetLost() uint32 {
 func (x *Shift) GetNext() uint64 {
 	if x != nil {
 		return x.Next
+	}
+	return 0
+}
+
+func (x *Shift) GetSettled() uint32 {
+	if x != nil {
+		return x.Settled
 	}
 	return 0
 }
@@ -727,7 +736,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"hopAddress\x1a*\n" +
 	"\x04Deal\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"\xdf\x01\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\xf9\x01\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -737,7 +746,9 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\tcompute_s\x18\x06 \x01(\x02R\bcomputeS\x12'\n" +
 	"\x04load\x18\a \x01(\v2\x13.swarmweave.v1.LoadR\x04load\x12\x12\n" +
 	"\x04lost\x18\b \x01(\rR\x04lost\x12\x12\n" +
-	"\x04next\x18\t \x01(\x04R\x04next\"\xa1\x01\n" +
+	"\x04next\x18\t \x01(\x04R\x04next\x12\x18\n" +
+	"\asettled\x18\n" +
+	" \x01(\rR\asettled\"\xa1\x01\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x1b\n" +

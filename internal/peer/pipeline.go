@@ -56,8 +56,8 @@ func (p *Peer) settleStation() {
 // steer gives the station its part of an order, after the member has had its own.
 func (p *Peer) steer(now time.Time, order *pb.Order) {
 	was, wasBusy := p.station.Course(), p.station.IsBusy()
-	p.station.Measure(p.pace.GetEstimate().GetUp(), p.pace.GetEstimate().GetDown())
 	p.station.Steer(now, order.Course, p.member)
+	p.station.Measure(p.pace.GetEstimate())
 	course := p.station.Course()
 	if course == nil {
 		return

@@ -48,8 +48,11 @@ func (c Candidate) Cost(course *pb.Course, microbatch uint64) float64 {
 }
 
 // IsOpen reports whether a load comes from a peer that takes microbatches, and makes sense.
-func IsOpen(load *pb.Load) bool {
-	return load.GetOpen() && IsPositive(load.Rate) && IsPositive(load.ServiceS) && IsPositive(load.Down)
+func IsOpen(load *pb.Load) bool { return load.GetOpen() && IsSound(load) }
+
+// IsSound reports whether a load makes sense.
+func IsSound(load *pb.Load) bool {
+	return IsPositive(load.GetRate()) && IsPositive(load.ServiceS) && IsPositive(load.Down)
 }
 
 // IsPositive reports whether a figure from another machine can be divided by.

@@ -104,6 +104,40 @@ func TestHiccupsAndBrokenConnectionsLoseNothing(t *testing.T) {
 	s.wantAll(35)
 }
 
+func TestAStalledConnectionToALivePeerLosesNothing(t *testing.T) {
+	s := uneven(t)
+	from, until := s.now.Add(4*time.Second), s.now.Add(10*time.Second)
+	s.drops = func(a, b *peer) bool {
+		return a == s.stages[2][0] && b == s.stages[1][0] && s.now.After(from) && s.now.Before(until)
+	}
+	s.wantAll(35)
+}
+
+func TestALaterStageIsLetGoWhileTheFirstStillWorks(t *testing.T) {
+	s, early := uneven(t), false
+	s.every(s.stages[2][0], 50*time.Millisecond, func() {
+		early = early || (s.stages[2][0].station.IsOver(1) && !s.stages[0][0].station.IsOver(1))
+	})
+	if s.wantAll(20); !early {
+		t.Error("the last stage waited for the first")
+	}
+}
+
+func TestAProbeThatLiedIsForgotten(t *testing.T) {
+	s := uneven(t, func(p *peer) { p.computeS /= 4 })
+	s.settings.ActivationBytes = 100_000
+	p := s.stages[2][0]
+	for _, other := range s.peers {
+		other.up, other.down = 4e6, 4e6
+		other.station.Measure(&pb.Estimate{Up: 1e6, Down: 4e6})
+	}
+	var believed float32
+	s.after(3*time.Second, func() { p.up, believed = 5e5, p.station.Report(s.now).Load.Rate })
+	if s.run(); p.station.Report(s.now).Load.Rate >= believed {
+		t.Errorf("it still counts on %v microbatches a second", believed)
+	}
+}
+
 func TestANewDealerFinishesTheStep(t *testing.T) {
 	s := uneven(t)
 	s.after(5*time.Second, func() { s.replaceDealer(7) })
@@ -196,7 +230,9 @@ func TestAnUnderratedLinkIsFoundOut(t *testing.T) {
 	s.settings.ActivationBytes = 100_000
 	for _, p := range s.peers {
 		p.up = 4e6
-		p.station.Measure(2e5, 2e5) // with which the step would take 50 s
+		s.at(p, 2*toDealer, func() { // once it has its course
+			p.station.Measure(&pb.Estimate{Up: 2e5, Down: 2e5, UpFilled: true, DownFilled: true}) // with which the step would take 50 s
+		})
 	}
 	s.wantAll(28)
 }

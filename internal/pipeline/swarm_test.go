@@ -131,7 +131,7 @@ func (s *swarm) every(p *peer, d time.Duration, do func()) {
 func (s *swarm) start(p *peer) {
 	p.life, p.dead, p.wakeAt = p.life+p.id<<32+1, false, time.Time{}
 	p.station = station.New(p.id, p.life)
-	p.station.Measure(float32(p.up), float32(p.down))
+	p.station.Measure(&pb.Estimate{Up: float32(p.up), Down: float32(p.down)})
 	p.station.Trial(seconds(p.computeS))
 	p.seated, p.finished = false, 0
 	s.every(p, station.TickEvery, func() { p.station.Tick(s.now) })

@@ -16,7 +16,7 @@ import (
 type Step struct {
 	Round uint64 `json:"round"`
 	Plan  uint64 `json:"plan"`
-	// StepS is the slowest stage's. PipelineS is the part of it before the first hand-in.
+	// StepS is the slowest stage's. PipelineS is the part of it before every stage has a hand-in.
 	StepS     Figure `json:"step_s"`
 	PipelineS Figure `json:"pipeline_s"`
 	// Ratio is StepS over the sum of the two floors, which are those of the peers that ran when the step began.
@@ -89,10 +89,10 @@ func (r *run) steps(rows []Round) (steps []Step) {
 	}
 	for rows := range slices.Chunk(rows, r.Work.Stages) {
 		number := rows[0].Round
-		step := Step{Round: number, Plan: r.planInForce(number).version, PipelineS: Figure(never), Microbatches: rows[0].Microbatches}
+		step := Step{Round: number, Plan: r.planInForce(number).version, Microbatches: rows[0].Microbatches}
 		for i, row := range rows {
 			step.StepS, step.Microbatches = max(step.StepS, row.StepS), min(step.Microbatches, row.Microbatches)
-			step.PipelineS = min(step.PipelineS, Figure(r.round(number, i).startS-r.stepStartS[number]))
+			step.PipelineS = max(step.PipelineS, Figure(r.round(number, i).startS-r.stepStartS[number]))
 		}
 		running := floor.Swarm{Network: &r.Network, VectorMB: r.Work.WireMB(), Stages: r.Work.Stages}
 		stages := make([][][]string, r.Work.Stages)

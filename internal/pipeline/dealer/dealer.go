@@ -1,5 +1,5 @@
 // Package dealer is the coordinator's side of the pipeline. It wires each peer to a few of the next stage, deals
-// microbatches to the first stage in batches, and says when the step's microbatches are over. Where a microbatch
+// microbatches to the first stage in batches, and says when a stage's microbatches are over. Where a microbatch
 // goes after the first stage is for the peers to decide.
 package dealer
 
@@ -60,14 +60,14 @@ type Dealer struct {
 	hands   map[uint64]*hand
 	rate    float64
 
-	next         uint64 // counts from 0
-	finished     int    // by the peers of the first stage that are present
-	begunAt      time.Time
-	tickedAt     time.Time
-	dealtAt      time.Time
-	begun        bool
-	closed       bool
-	announcedEnd bool
+	next     uint64 // counts from 0
+	finished int    // by the peers of the first stage that are present
+	begunAt  time.Time
+	tickedAt time.Time
+	dealtAt  time.Time
+	begun    bool
+	// open counts the first stages, whose microbatches are not over, and announced those that think so.
+	open, announced int
 }
 
 // A hand is what one life of a peer in the first stage was dealt, and has not confirmed.
@@ -78,7 +78,7 @@ type hand struct {
 
 // New returns a dealer that has dealt nothing.
 func New(config Config) *Dealer {
-	d := &Dealer{Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}}
+	d := &Dealer{Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, open: math.MaxInt}
 	if config.Previous != nil && config.Previous.Plan == config.Plan {
 		d.wiring = config.Previous.wiring
 	}
@@ -87,10 +87,10 @@ func New(config Config) *Dealer {
 }
 
 // HasBegun reports whether a microbatch of the step may exist, so that its plan must not change any more.
-func (d *Dealer) HasBegun() bool { return d.begun || d.closed }
+func (d *Dealer) HasBegun() bool { return d.begun || d.open == 0 }
 
 // IsRunning reports whether microbatches may be moving.
-func (d *Dealer) IsRunning() bool { return d.begun && !d.closed }
+func (d *Dealer) IsRunning() bool { return d.begun && d.open > 0 }
 
 // Account says how long the step has run, how many microbatches were dealt, and how many of those have not come
 // back to a peer of the first stage that is still there.
@@ -98,8 +98,8 @@ func (d *Dealer) Account(now time.Time) (took time.Duration, dealt, lost int) {
 	return now.Sub(d.begunAt), int(d.next), int(d.next) - d.finished
 }
 
-// Close ends the step's microbatches.
-func (d *Dealer) Close() { d.closed = true }
+// Close ends the step's microbatches in a stage and all later ones. The earlier ones finish what they can.
+func (d *Dealer) Close(stage int) { d.open = min(d.open, stage) }
 
 // shift returns the peer's account of this step, or nil.
 func (d *Dealer) shift(p Peer) *pb.Shift {
@@ -112,7 +112,7 @@ func (d *Dealer) shift(p Peer) *pb.Shift {
 // Tick takes the state of every stage's peers, and returns those that should be sent their course now.
 // The step begins only if it may.
 func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uint64) {
-	if d.announcedEnd {
+	if d.stages > 0 && d.announced == 0 {
 		return nil
 	}
 	if now.Sub(d.tickedAt) > time.Second {
@@ -121,11 +121,14 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	d.tickedAt = now
 	fresh, asked := d.stages == 0, false
 	d.stages = len(stages)
+	d.Close(d.stages)
 	for stage, peers := range stages {
 		for _, p := range peers {
 			d.stageOf[p.ID] = stage
 			asked = asked || d.shift(p).GetAsked()
-			d.closed = d.closed || d.shift(p).GetClosed()
+			if d.shift(p).GetClosed() {
+				d.Close(stage)
+			}
 		}
 	}
 	nodes := d.nodes(stages)
@@ -138,15 +141,36 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	}
 	if d.IsRunning() {
 		news = append(news, d.deal(now, stages[0], nodes)...)
+		d.closeSettled(stages)
+	} else if d.open < d.stages {
+		d.Close(0)
 	}
-	if d.announcedEnd = d.closed; fresh || d.closed {
-		news = news[:0]
-		for _, p := range slices.Concat(stages...) {
-			news = append(news, p.ID)
-		}
+	told := stages
+	if !fresh {
+		told = stages[d.open:d.announced]
 	}
+	for _, p := range slices.Concat(told...) {
+		news = append(news, p.ID)
+	}
+	d.announced = d.open
 	slices.Sort(news)
 	return slices.Compact(news)
+}
+
+// closeSettled lets the stages that have passed back every microbatch average, while the earlier ones drain.
+func (d *Dealer) closeSettled(stages [][]Peer) {
+	if d.Epoch != 0 || d.wiring.needsLaterStages {
+		return // nobody knows how many there are, or a stage that is done may have to relay
+	}
+	for stage, peers := range stages[:d.open] {
+		settled := uint32(0)
+		for _, p := range peers {
+			settled += d.shift(p).GetSettled()
+		}
+		if settled >= d.Pipeline.Microbatches {
+			d.Close(stage)
+		}
+	}
 }
 
 // nodes describes the peers for the wiring. One that has not been timed is taken to be as fast as the mean.
@@ -170,7 +194,7 @@ func (d *Dealer) nodes(stages [][]Peer) [][]node {
 			}
 			if !p.Excused && !p.Shift.GetIdle() {
 				n.rate, n.serviceS = pipeline.Capacity(d.Pipeline, stage, len(stages), computeS, p.Link)
-				if load := d.shift(p).GetLoad(); pipeline.IsOpen(load) && d.begun {
+				if load := d.shift(p).GetLoad(); pipeline.IsSound(load) && d.begun {
 					n.rate, n.serviceS = float64(load.Rate), float64(load.ServiceS) // it knows its link better by now
 				}
 				slowest = min(slowest, n.rate)
@@ -222,7 +246,8 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 	d.next = min(total, max(d.next, taken)) // another dealer's count too
 	d.finished = finished
 	course := d.course()
-	for ; d.next < total && float64(underWay) < window*rate*throughS; underWay++ {
+	hasMore := func() bool { return d.next < total && d.open == d.stages }
+	for ; hasMore() && float64(underWay) < window*rate*throughS; underWay++ {
 		best := d.choose(first, candidates, course)
 		if best < 0 {
 			break
@@ -232,7 +257,9 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 		d.next, d.dealtAt, news = d.next+1, now, append(news, first[best].ID)
 	}
 	overdue := now.Sub(d.dealtAt).Seconds() > max(d.Deadline.Seconds(), patience*window*throughS)
-	d.closed = overdue || (d.next == total && underWay == 0)
+	if overdue || (!hasMore() && underWay == 0) {
+		d.Close(0)
+	}
 	return news
 }
 
@@ -288,7 +315,7 @@ func (h *hand) add(number uint64) {
 func (d *Dealer) course() *pb.Course {
 	const leastRate = 1e-3
 	return &pb.Course{
-		Plan: d.Plan, Step: d.Step, Stages: uint32(d.stages), Pipeline: d.Pipeline, Rate: float32(max(d.rate, leastRate)), Closed: d.closed,
+		Plan: d.Plan, Step: d.Step, Stages: uint32(d.stages), Pipeline: d.Pipeline, Rate: float32(max(d.rate, leastRate)),
 	}
 }
 
@@ -299,7 +326,7 @@ func (d *Dealer) Course(id uint64) *pb.Course {
 		return nil
 	}
 	course := d.course()
-	course.Stage = uint32(stage)
+	course.Stage, course.Closed = uint32(stage), stage >= d.open
 	course.Before, course.After = d.wiring.neighbours(id)
 	if h := d.hands[id]; h != nil {
 		course.Life, course.Deals = h.life, slices.Clone(h.deals)

@@ -35,6 +35,8 @@ type wiring struct {
 	known         map[uint64]node    // as of the last mending
 	wiredFor      map[uint64]float64 // each peer's rate then
 	relayed       map[uint64]int     // edges, by relay
+	// needsLaterStages is set once an edge has had a relay from a stage after its own two.
+	needsLaterStages bool
 }
 
 func newWiring(nodes [][]node, matched [][2]uint64) *wiring {
@@ -160,8 +162,11 @@ func (w *wiring) mend(nodes [][]node) (changed []uint64) {
 		}
 		for _, n := range left {
 			for _, e := range w.after[n.ID] {
-				if w.findRelay(e, nodes) {
+				// The later stages are done sooner, and then need their links for averaging.
+				if w.findRelay(e, nodes[:stage+1]) {
 					changed = append(changed, e.from, e.to)
+				} else if w.findRelay(e, nodes[stage+1:]) {
+					changed, w.needsLaterStages = append(changed, e.from, e.to), true
 				}
 			}
 		}

@@ -5,12 +5,16 @@ import (
 	"math"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline"
 )
 
 const (
 	// What a link is taken to carry until it is measured: 8 Mbit/s.
 	firstGuess = 1e6
+	// Parcels fill this part of an uplink. Acknowledgements and notes need the rest, and a queue that once forms
+	// on a full link never drains.
+	uplinkShare = 0.93
 	// A probe is a parcel that is sent this many times faster than the uplink is believed to be.
 	probeSpeed = 2
 	// After a probe that shows nothing new, the next waits for this many times more parcels.
@@ -32,10 +36,18 @@ type access struct {
 	wait, backoff int // in parcels
 }
 
-// Measure gives the station the conductor's belief about its link, in bytes a second.
-func (s *Station) Measure(up, down float32) {
-	if pipeline.IsPositive(up) && pipeline.IsPositive(down) {
-		s.access.measuredUp, s.access.measuredDown = float64(up), float64(down)
+// Measure gives the station the conductor's belief about its link, if there is one.
+func (s *Station) Measure(e *pb.Estimate) {
+	// A low figure may only mean that the stage averages little, and without probes it would never be found out.
+	canProbe := chunks(int(s.course.GetPipeline().GetActivationBytes())) >= leastTimedChunks
+	believe := func(rate float32, filled bool) float64 {
+		if filled && canProbe {
+			return float64(rate)
+		}
+		return max(firstGuess, float64(rate))
+	}
+	if pipeline.IsPositive(e.GetUp()) && pipeline.IsPositive(e.Down) {
+		s.access.measuredUp, s.access.measuredDown = believe(e.Up, e.UpFilled), believe(e.Down, e.DownFilled)
 	}
 }
 
@@ -45,6 +57,9 @@ func (s *Station) Limit(up, down float32) {
 }
 
 func (a *access) up() float64 { return min(a.limitUp, max(a.measuredUp, a.shownUp)) }
+
+// pace is the rate at which parcels leave.
+func (a *access) pace() float64 { return min(a.limitUp, uplinkShare*max(a.measuredUp, a.shownUp)) }
 
 // down is taken to match an uplink that was found underrated, since the station cannot probe it.
 func (a *access) down() float64 { return min(a.limitDown, max(a.measuredDown, a.shownDown, a.shownUp)) }
@@ -64,6 +79,9 @@ func (a *access) wantsProbe(m *microbatch, heldBack bool) bool {
 func (a *access) sent(microbatch uint64, rate float64) {
 	const clearly, margin = 1.4, 0.9
 	if !a.probing || microbatch != a.probe {
+		if rate > 0 && clearly*rate < a.shownUp {
+			a.shownUp *= margin // chunks that TCP has held back arrive in a bunch, so a probe may have lied
+		}
 		return
 	}
 	if a.probing = false; rate > clearly*a.up() {

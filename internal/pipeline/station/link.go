@@ -20,6 +20,8 @@ const (
 	quietAfter = 1500 * time.Millisecond
 	// The microbatches at a silent one are lost. A hiccup of 2 s, a heartbeat and TCP's next retry fit in this.
 	silentAfter = 4 * time.Second
+	// One that the dealer still hears has longer: on a full link, a connection can stall and have to be made anew.
+	cutOffAfter = 10 * time.Second
 	// A note written this long after a parcel's last chunk cannot overtake it.
 	overtakeWithin = 500 * time.Millisecond
 )
@@ -93,6 +95,14 @@ func (l *link) keep(ticket uint32) {
 	}
 }
 
+// isGone reports whether a neighbour in the next stage is given up.
+func (s *Station) isGone(now time.Time, l *link) bool {
+	if slices.ContainsFunc(s.course.After, func(n *pb.Course_Neighbour) bool { return n.Id == l.id }) {
+		return now.Sub(l.heardAt) > cutOffAfter
+	}
+	return now.Sub(l.heardAt) > silentAfter
+}
+
 func (s *Station) link(id uint64) *link {
 	if i := slices.IndexFunc(s.links, func(l *link) bool { return l.id == id }); i >= 0 {
 		return s.links[i]
@@ -112,9 +122,24 @@ func (s *Station) wire(now time.Time, neighbours []*pb.Course_Neighbour, after b
 	}
 }
 
+// backlog counts the gradients that have yet to leave for a neighbour.
+func (s *Station) backlog(l *link) (count uint32) {
+	for _, m := range s.held {
+		if m.phase == returning && m.from == l && m.isUnsent() {
+			count++
+		}
+	}
+	return count
+}
+
 // write sends the neighbour a note, if one is due.
 func (s *Station) write(now time.Time, l *link, load *pb.Load) {
 	since := now.Sub(l.writtenAt)
+	if backlog := s.backlog(l); backlog > 1 {
+		// A gradient must go back the way its microbatch came, so a slow way should bring fewer.
+		load = proto.CloneOf(load)
+		load.Queued += backlog - 1
+	}
 	news := !l.after && since >= loadEvery && (load.Open != l.told.GetOpen() || load.Held != l.told.GetHeld() || load.Queued != l.told.GetQueued())
 	if !l.urgent && !news && (since < heartbeatEvery || !s.IsBusy()) {
 		return

@@ -51,6 +51,9 @@ func (s *Station) release(m *microbatch) {
 	if m.phase > forward && m.phase < returning {
 		s.desk.forget(m.number)
 	}
+	if m.phase == returning {
+		s.settled++
+	}
 }
 
 // lose gives a microbatch up for good. The earlier stages will not count it, but later ones may have.

@@ -81,7 +81,7 @@ func (s *Station) assemble(now time.Time, l *link, f wire.Frame) {
 	l.timed = timing{f.Microbatch, float32(s.access.received(size, now.Sub(a.begunAt)))}
 	if l.after {
 		m := s.held[awaiting]
-		m.phase, m.data, m.to = backward, a.data, nil
+		m.phase, m.data, m.to, l.urgent = backward, a.data, nil, true
 	} else {
 		s.take(&microbatch{number: f.Microbatch, data: a.data, from: l, ticket: ticket})
 		l.answer(ticket, arrived)
@@ -181,14 +181,14 @@ func (s *Station) Next(now time.Time, hasRoom func(hop uint64) bool) (w Write, w
 		return w, s.uplink.readyAt
 	}
 	s.uplink.takeRelayed(func(f relayedFrame) bool {
-		if (w.bytes > 0 && f.To != w.Hop) || w.isFull(s.access.up()) || (w.bytes == 0 && !hasRoom(f.To)) {
+		if (w.bytes > 0 && f.To != w.Hop) || w.isFull(s.access.pace()) || (w.bytes == 0 && !hasRoom(f.To)) {
 			return false
 		}
 		w.Hop = f.To
 		w.add(f.Frame)
 		return true
 	})
-	rate := s.access.up()
+	rate := s.access.pace()
 	for _, m := range s.inSendingOrder() {
 		if w.bytes > 0 {
 			break
@@ -205,7 +205,10 @@ func (s *Station) Next(now time.Time, hasRoom func(hop uint64) bool) (w Write, w
 			if m.parcel.probe {
 				rate *= probeSpeed
 			}
-			w = s.pack(now, m, l, rate)
+			if w = s.pack(now, m, l, rate); m.parcel.probe && m.parcel.isSent(m) {
+				// If the link is no faster than was thought, its queue must drain.
+				s.uplink.readyAt = now.Add(time.Duration((probeSpeed - 1) * float64(len(m.data)) / rate * float64(time.Second)))
+			}
 		case wake.IsZero() || l.readyAt.Before(wake):
 			wake = l.readyAt
 		}

@@ -44,15 +44,15 @@ type shift struct {
 	begunAt time.Time // when a trainer first asked for the step
 	openAt  time.Time // when it last had a trainer and somewhere to send
 
-	tickets     uint32
-	next        uint64 // dealt microbatches below this have arrived
-	taken, lost int
+	tickets              uint32
+	next                 uint64 // dealt microbatches below this have arrived
+	taken, lost, settled int
 }
 
 // New returns a station that has heard nothing yet. Life tells this start of the peer from any other.
 func New(id, life uint64) *Station {
 	s := &Station{id: id, life: life}
-	s.Measure(firstGuess, firstGuess)
+	s.Measure(&pb.Estimate{Up: firstGuess, Down: firstGuess})
 	s.Limit(0, 0)
 	return s
 }
@@ -173,7 +173,7 @@ func (s *Station) Tick(now time.Time) {
 	}
 	for _, l := range s.links {
 		if l.after && now.Sub(l.heardAt) > quietAfter {
-			s.withdraw(l, now.Sub(l.heardAt) > silentAfter)
+			s.withdraw(l, s.isGone(now, l))
 		}
 	}
 	load := s.load(now)
@@ -222,7 +222,7 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 	shift := &pb.Shift{Idle: s.desk.idle, ComputeS: float32(s.desk.steadyS)}
 	if s.course != nil {
 		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
-		shift.Lost, shift.Next, shift.Load = uint32(s.lost), s.next, s.load(now)
+		shift.Lost, shift.Settled, shift.Next, shift.Load = uint32(s.lost), uint32(s.settled), s.next, s.load(now)
 	}
 	return shift
 }
@@ -230,7 +230,7 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 func (s *Station) isLast() bool { return s.course.Stage+1 == s.course.Stages }
 
 func (s *Station) capacity(now time.Time) (rate, serviceS float64) {
-	return pipeline.Capacity(s.course.Pipeline, int(s.course.Stage), int(s.course.Stages), s.desk.computeS(now), min(s.access.up(), s.access.down()))
+	return pipeline.Capacity(s.course.Pipeline, int(s.course.Stage), int(s.course.Stages), s.desk.computeS(now), min(s.access.pace(), s.access.down()))
 }
 
 // isLinkBound reports whether the link, as believed, takes about as long for a microbatch as the trainer, or longer.
@@ -246,7 +246,7 @@ func (s *Station) load(now time.Time) *pb.Load {
 		if m.phase < ahead {
 			load.Queued++
 		}
-		if m.phase != returning || (!m.parcel.exposed && now.Sub(m.from.heardAt) < quietAfter) {
+		if m.phase != returning || now.Sub(m.from.heardAt) < silentAfter {
 			load.Held++
 		}
 	}

@@ -124,6 +124,7 @@ func (s *stage) writePaces(now time.Time, flows []*flow, demand []throughput.Flo
 			Estimate: &pb.Estimate{
 				Up: float32(seat.up.Rate()), Down: float32(seat.down.Rate()), Measured: seat.measured,
 				ProvenUp: float32(seat.up.Proven()), ProvenDown: float32(seat.down.Proven()),
+				UpFilled: seat.up.Found(), DownFilled: seat.down.Found(),
 			},
 		}
 	}

@@ -49,7 +49,7 @@ func (c *Conductor) runPipeline(now time.Time) {
 	stages := make([][]dealer.Peer, len(c.stages))
 	for i, s := range c.stages {
 		if s.step > step || s.started() {
-			c.dealer.Close()
+			c.dealer.Close(i)
 		}
 		for _, seat := range s.seats {
 			if s.step == step {
