@@ -14,10 +14,12 @@ const (
 	// part of the model, and wants an equal part of the gradients.
 	unevenToll = 0.25
 
-	// These two are fitted to measured steps. The first is a part of the fill time; the second is for the round trips
-	// that begin and end a step's microbatches, and commit its average.
-	mostOverlap = 0.75
-	conductingS = 1
+	// These are fitted to measured steps: a part of the fill time; the round trips that begin and end a step's
+	// microbatches; what headers and pacing add to an averaging; and its commit.
+	mostOverlap       = 0.75
+	conductingS       = 0.5
+	averagingOverhead = 1.1
+	commitS           = 0.5
 
 	// A stage that cannot work is worse than any number of stages that are merely unsafe.
 	unsafeFlaw = 1
@@ -98,14 +100,17 @@ func (m *model) load(position int, peers []int, groups [][]int) load {
 	return l
 }
 
+// roundS is the stage's averaging as a trainer sees it.
+func (l *load) roundS() float64 { return averagingOverhead*l.averagingS + commitS }
+
 // A step is a step's time in its parts, which follow one another.
 type step struct {
 	flaws      int
 	busyS      float64 // the busiest stage's, or its relays'
 	fillS      float64 // one microbatch through all stages and back: the pipeline fills, and drains
 	waitS      float64 // the last microbatches spend as long again in queues, and the coordinator needs a moment
-	averagingS float64 // the slowest stage's
-	repairS    float64 // likewise
+	averagingS float64 // what is left of it when the first stage is done
+	repairS    float64 // the slowest stage's
 	unevenness float64
 }
 
@@ -114,7 +119,6 @@ func (m *model) step(stages []load, slowestLinksS []float64) step {
 	for i := range stages {
 		l := &stages[i]
 		s.flaws += l.flaws
-		s.averagingS = max(s.averagingS, l.averagingS)
 		s.repairS = max(s.repairS, l.repairS)
 		// One stage's compute is already counted in busyS.
 		s.fillS += l.computeS * float64(len(stages)-1) / float64(len(stages))
@@ -125,6 +129,7 @@ func (m *model) step(stages []load, slowestLinksS []float64) step {
 	}
 	for i := range stages {
 		s.busyS = max(s.busyS, stages[i].busyS-s.overlapS(stages, i))
+		s.averagingS = max(s.averagingS, stages[i].roundS()-s.headStartS(len(stages), i))
 	}
 	if m.work.Microbatches == 0 {
 		s.unevenness = unevenness(stages)
@@ -142,6 +147,11 @@ func (s step) overlapS(stages []load, position int) float64 {
 		lead *= 1 - stages[0].linkShare
 	}
 	return min(mostOverlap*lead*s.fillS, stages[position].busyS)
+}
+
+// headStartS is how much sooner than the first stage another is done with its microbatches, and begins to average.
+func (s step) headStartS(stages, position int) float64 {
+	return s.fillS * float64(position) / float64(max(1, stages-1))
 }
 
 // unevenness is the variance of the stages' sizes, relative to their mean.

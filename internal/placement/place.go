@@ -65,7 +65,11 @@ func (m *model) starts() []search.Layout {
 	// Peers that do not serve weigh a little, so that they too are spread.
 	weight := func(i int) float64 { return m.peers[i].rate[min(2, stages-1)] + 1e-9 }
 	tour := m.sorted(m.everyone(), func(*peer) float64 { return 0 })
-	return append(search.Starts(tour, weight, stages), mixed, m.slowAtTheEnds(weight))
+	// At the ends a slow link carries twice as much, and delays one boundary instead of two.
+	inwards := func(i int) int { return []int{stages - 1 - i/2, i / 2}[i%2] }
+	// In a late stage it can begin to average while the others drain.
+	backwards := func(i int) int { return stages - 1 - i }
+	return append(search.Starts(tour, weight, stages), mixed, m.slowFirst(weight, inwards), m.slowFirst(weight, backwards))
 }
 
 // mixed gives every stage its part of each kind of peer, and of each site.
@@ -73,20 +77,15 @@ func (m *model) mixed() search.Layout {
 	return search.Deal(m.sorted(m.everyone(), func(p *peer) float64 { return -p.owningRate() - p.Up }), m.work.Stages)
 }
 
-// slowAtTheEnds shares out the owners evenly, and fills the stages from both ends inwards with the other peers,
-// slowest uplink first. At the ends a slow link carries twice as much, and delays one boundary instead of two.
-func (m *model) slowAtTheEnds(weight func(int) float64) search.Layout {
+// slowFirst shares out the owners evenly, and fills the stages in some order with the other peers, slowest uplink first.
+func (m *model) slowFirst(weight func(int) float64, position func(turn int) int) search.Layout {
 	stages := m.work.Stages
 	owners := m.sorted(m.everyone(), func(p *peer) float64 { return -p.owningRate() })
 	split := m.owners(owners) / 2
 	layout := search.Deal(owners[:split], stages)
 	others := m.sorted(owners[split:], func(p *peer) float64 { return p.Up })
 	for i, peers := range search.Lanes(others, weight, stages, 1) {
-		position := i / 2
-		if i%2 == 1 {
-			position = stages - 1 - i/2
-		}
-		layout[position] = append(layout[position], peers...)
+		layout[position(i)] = append(layout[position(i)], peers...)
 	}
 	return layout
 }

@@ -92,7 +92,7 @@ func TestPredictedAveragingAgreesWithTheMinimax(t *testing.T) {
 					slicing.Peer{Up: p.Up, Down: p.Down, Group: g, Contributes: p.Contributes, Aggregates: p.mayOwn(), Port: p.Port})
 			}
 		}
-		if got, want := must(Predict(plan, swarm, averaging(1))).StepS, must(slicing.Minimax(problem)).Seconds; !near(got, want, 0.1) {
+		if got, want := must(Predict(plan, swarm, averaging(1))).Stages[0].AveragingS, must(slicing.Minimax(problem)).Seconds; !near(got, want, 0.1) {
 			t.Errorf("swarm %d: predicted %.2f s, and the minimax takes %.2f s", i, got, want)
 		}
 	}
@@ -104,7 +104,7 @@ func TestAPipelineByHand(t *testing.T) {
 	plan := Plan{Stages: [][][]uint64{{{0, 1}}, {{2, 3}}}}
 	got := must(Predict(plan, swarm, work))
 	// Stage 1 does 4 a second. A microbatch computes 0.25 s and 0.5 s, and crosses in 0.04 s each way. A pair swaps one vector.
-	if !near(got.BusyS, 25, 1e-9) || !near(got.FillS, 0.75/2+0.08, 1e-9) || !near(got.AveragingS, 4, 1e-3) {
+	if !near(got.BusyS, 25, 1e-9) || !near(got.FillS, 0.75/2+0.08, 1e-9) || !near(got.Stages[0].AveragingS, 4, 1e-3) {
 		t.Errorf("got %+v", got)
 	}
 	if !near(got.Stages[0].Microbatches[0], 75, 1e-9) || len(got.Stages[0].Neighbours) != 2 || !strings.Contains(got.Bottleneck, "stage 1") {

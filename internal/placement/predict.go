@@ -13,7 +13,9 @@ type Prediction struct {
 	BusyS      float64 `json:"busy_s"`      // the busiest stage works through the microbatches
 	FillS      float64 `json:"fill_s"`      // the pipeline fills and drains
 	WaitS      float64 `json:"wait_s"`      // microbatches queue, and the coordinator is heard from
-	AveragingS float64 `json:"averaging_s"` // the slowest stage averages
+	AveragingS float64 `json:"averaging_s"` // the stages average; the later ones have begun sooner
+	// RoundS is the slowest stage's whole averaging.
+	RoundS float64 `json:"round_s"`
 	// CostS is what the planner minimises: StepS, with allowances for repairing a round and for uneven stages.
 	CostS      float64     `json:"cost_s"`
 	Bottleneck string      `json:"bottleneck"`
@@ -28,7 +30,7 @@ type StageLoad struct {
 	Owners       int     `json:"owners"` // peers that can aggregate
 	Sites        int     `json:"sites"`  // that hold its weights
 	BusyS        float64 `json:"busy_s"`
-	AveragingS   float64 `json:"averaging_s"`
+	AveragingS   float64 `json:"averaging_s"`    // for the vector's bytes alone
 	SlowestLinkS float64 `json:"slowest_link_s"` // to the next stage: an activation there and its gradient back
 	// Microbatches is each serving peer's part of a step, in proportion to what it can carry.
 	Microbatches map[uint64]float64 `json:"-"`
@@ -52,7 +54,7 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	loads, linksS := make([]load, len(layout)), make([]float64, len(layout))
 	for s, peers := range layout {
 		loads[s] = m.load(s, peers, groups[s])
-		p.Stages[s] = m.describe(peers, &loads[s])
+		p.Stages[s], p.RoundS = m.describe(peers, &loads[s]), max(p.RoundS, loads[s].roundS())
 		p.Flaws = append(p.Flaws, m.flaws(s, p.Stages[s])...)
 		if s+1 < len(layout) {
 			p.Stages[s].Neighbours, linksS[s] = m.neighbours(peers, layout[s+1])
@@ -111,14 +113,15 @@ func (m *model) bottleneck(p *Prediction, groups [][][]int) string {
 		top := slices.MaxFunc(p.Stages, func(a, b StageLoad) int { return cmp.Compare(figure(a), figure(b)) })
 		return slices.IndexFunc(p.Stages, func(l StageLoad) bool { return figure(l) == figure(top) })
 	}
-	switch max(p.BusyS, p.FillS, p.AveragingS) {
-	case 0:
+	s := highest(func(l StageLoad) float64 { return l.AveragingS })
+	if p.BusyS+p.Stages[s].AveragingS == 0 {
 		return "none: there is nothing to compute or send"
+	}
+	switch max(p.BusyS, p.FillS, p.AveragingS) {
 	case p.AveragingS:
-		s := highest(func(l StageLoad) float64 { return l.AveragingS })
-		return fmt.Sprintf("averaging in stage %d, set by %s", s, m.averagingLimit(groups[s], p.AveragingS))
+		return fmt.Sprintf("averaging in stage %d, set by %s", s, m.averagingLimit(groups[s], p.Stages[s].AveragingS))
 	case p.BusyS:
-		s := highest(func(l StageLoad) float64 { return l.BusyS })
+		s = highest(func(l StageLoad) float64 { return l.BusyS })
 		if p.Stages[s].BusyS < p.BusyS {
 			return "relaying activations between peers behind NAT"
 		}

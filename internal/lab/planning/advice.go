@@ -9,13 +9,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/placement"
 )
 
-// A prediction counts only the vector's bytes. Measured rounds also pay for headers and safe pacing, and for the
-// hand-in and the commit: journal/22-codecs.md has the figures.
-const (
-	overheadShare = 0.1
-	overheadS     = 0.5
-)
-
 // Advice answers an organiser's first question: how long will a step take, and what would make it shorter?
 // It keeps the plan as it is, so a new one may do a little better.
 type Advice struct {
@@ -51,25 +44,19 @@ func (p *Problem) Advise(r *Report, targetS float64) error {
 	for _, codec := range reference.Codecs {
 		work := p.asked
 		work.Codec = codec
-		roundS, stepS, err := expect(plan, p.Swarm, workOf(work))
+		predicted, err := placement.Predict(plan, p.Swarm, workOf(work))
 		if err != nil {
 			return err
 		}
-		option := Option{Codec: codec, Chosen: codec == p.asked.Codec, WireMB: work.WireMB(), RoundS: roundS, StepS: stepS}
-		if targetS > 0 && stepS > targetS {
+		option := Option{Codec: codec, Chosen: codec == p.asked.Codec, WireMB: work.WireMB(), RoundS: predicted.RoundS, StepS: predicted.StepS}
+		if targetS > 0 && option.StepS > targetS {
 			option.Upgrade = p.upgrade(plan, workOf(work), targetS)
 		}
 		advice.Options = append(advice.Options, option)
-		advice.MissesDeadline = advice.MissesDeadline || (option.Chosen && roundS > work.DeadlineS)
+		advice.MissesDeadline = advice.MissesDeadline || (option.Chosen && option.RoundS > work.DeadlineS)
 	}
 	r.Advice = advice
 	return nil
-}
-
-func expect(plan placement.Plan, swarm placement.Swarm, work placement.Work) (roundS, stepS float64, err error) {
-	prediction, err := placement.Predict(plan, swarm, work)
-	extraS := overheadShare*prediction.AveragingS + overheadS
-	return prediction.AveragingS + extraS, prediction.StepS + extraS, err
 }
 
 func (p *Problem) upgrade(plan placement.Plan, work placement.Work, targetS float64) *Upgrade {
@@ -77,8 +64,8 @@ func (p *Problem) upgrade(plan placement.Plan, work placement.Work, targetS floa
 	const speeds, perDecade = 450, 90
 	mbit := func(i int) float64 { return float64(10+i%perDecade) * math.Pow10(i/perDecade) / 10 }
 	stepS := func(i int) float64 {
-		_, stepS, _ := expect(plan, p.raisedTo(mbit(i)), work) // it has worked on the slower links
-		return stepS
+		predicted, _ := placement.Predict(plan, p.raisedTo(mbit(i)), work) // it has worked on the slower links
+		return predicted.StepS
 	}
 	least := sort.Search(speeds, func(i int) bool { return stepS(i) <= targetS })
 	if least == speeds {

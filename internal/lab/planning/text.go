@@ -13,7 +13,7 @@ func (r *Report) String() string {
 	say := func(format string, args ...any) { text.WriteString(fmt.Sprintf(format, args...) + "\n") }
 	p := r.Prediction
 
-	say("Plan %d: at best a step takes %.2f s.", r.Version, p.StepS)
+	say("Plan %d: a step should take %.2f s.", r.Version, p.StepS)
 	if p.BusyS > 0 {
 		say("That is %.2f s of microbatches, %.2f s to fill and drain the pipeline, and %.2f s of averaging.",
 			p.BusyS, p.FillS+p.WaitS, p.AveragingS)
