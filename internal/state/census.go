@@ -40,6 +40,7 @@ type Census struct {
 type stock struct {
 	sources  []*pb.Source // each with all its holders, the best first
 	offer    *pb.Source
+	newest   *pb.Source
 	safeStep uint64
 }
 
@@ -87,6 +88,9 @@ func takeStock(peers []Peer, stage int, decided uint64) (s stock) {
 		if source.Snapshot.Step >= s.safeStep && (s.offer == nil || compareTrust(source, s.offer) > 0) {
 			s.offer = source
 		}
+		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), compareTrust(source, s.newest)) > 0 {
+			s.newest = source
+		}
 	}
 	return s
 }
@@ -127,7 +131,11 @@ func (c Census) stock(stage uint32) *stock {
 func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uint64) *pb.Advice {
 	own := c.stock(goal.Stage)
 	advice := &pb.Advice{Goal: goal, ResultBytes: resultBytes, SafeStep: own.safeStep}
-	for _, source := range slices.Compact([]*pb.Source{own.find(standing.Fetching), own.offer}) {
+	offer := own.offer
+	if standing.Stuck && offer.GetSnapshot().GetStep() <= standing.Trainer.GetStep() {
+		offer = own.newest // one peer's word is better than no way at all
+	}
+	for _, source := range slices.Compact([]*pb.Source{own.find(standing.Fetching), offer}) {
 		if source != nil {
 			advice.Sources = append(advice.Sources, &pb.Source{Snapshot: source.Snapshot, Holders: source.Holders[:min(len(source.Holders), mostHolders)]})
 		}

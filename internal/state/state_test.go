@@ -107,6 +107,16 @@ func TestTheCheapestWayIsTaken(t *testing.T) {
 	}
 }
 
+func TestAStuckPeerIsOfferedWhatOnlyOneVouchesFor(t *testing.T) {
+	old, lone := snapshot(0, 4, "old"), snapshot(0, 9, "lone")
+	for stuck, want := range map[bool]uint64{false: 4, true: 9} {
+		standing := &pb.Standing{Trainer: &pb.Position{Step: 4}, Stuck: stuck}
+		if way := state.Cheapest(standing, advise(standing, 0, holder(1, old, lone), holder(2, old), holder(3, old))); way.Step != want {
+			t.Errorf("stuck is %v, and the way starts from step %d", stuck, way.Step)
+		}
+	}
+}
+
 func TestAStepWaitsBrieflyForALinkThatOnlyTheFetchHasShown(t *testing.T) {
 	for down, expected := range map[float64]bool{60: false, 100: true} { // 4 s to go, and 2.4
 		lag := state.Lag{Bytes: stateBytes, StateBytes: stateBytes, ResultBytes: resultBytes, Up: down, Down: down, Guessed: true, HeadStart: time.Second}

@@ -157,6 +157,9 @@ func (s *seat) handIn() *pb.HandIn {
 	if s.last.GetStep() != s.stage.step {
 		return nil
 	}
+	if s.last.Standing != nil && int(s.last.Stage) != s.stage.index {
+		return nil // it was computed on another stage's state, and will be withdrawn
+	}
 	return s.last.HandIn
 }
 

@@ -153,7 +153,7 @@ func (s *stage) catchingUp(seat *seat) *pb.Drop {
 // Whoever a new plan puts there could do nothing without it.
 func (s *stage) awaitsHolders(now time.Time) bool {
 	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
-		return len(seat.last.GetStanding().GetSaved()) > 0 && now.Sub(seat.reportedAt) < s.deadline
+		return len(seat.last.GetStanding().GetSaved()) > 0 && !seat.hasMovedOn() && now.Sub(seat.reportedAt) < s.deadline
 	})
 }
 
