@@ -10,10 +10,11 @@ import (
 )
 
 type labSimCommand struct {
-	Seed     uint64 `default:"1" help:"The first seed."`
-	Seeds    int    `default:"1" help:"How many seeds to run."`
-	Failures int    `default:"10" help:"Stop after this many have failed."`
-	Verbose  bool   `short:"v" help:"Print what happens, one seed after another."`
+	Seed     uint64      `default:"1" help:"The first seed."`
+	Seeds    int         `default:"1" help:"How many seeds to run."`
+	Failures int         `default:"10" help:"Stop after this many have failed."`
+	Story    []sim.Story `enum:"averaging,training" default:"averaging,training" help:"Each seed's stories: averaging alone, and training with a pipeline and states."`
+	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
 }
 
 func (c labSimCommand) Run(ctx context.Context) error {
@@ -21,18 +22,20 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	var s sim.Summary
 	if c.Verbose {
 		for s.Seeds < c.Seeds && len(s.Failures) < c.Failures && ctx.Err() == nil {
-			s.Add(sim.Run(c.Seed+uint64(s.Seeds), os.Stdout))
+			s.Add(sim.Run(c.Seed+uint64(s.Seeds), os.Stdout, c.Story...))
 		}
 	} else {
-		s = sim.RunMany(ctx, c.Seed, c.Seeds, c.Failures)
+		s = sim.RunMany(ctx, c.Seed, c.Seeds, c.Failures, c.Story...)
 	}
 	for _, failure := range s.Failures {
-		fmt.Printf("seed %d fails %v\n", failure.Seed, failure.Violation)
+		fmt.Printf("seed %d fails in %s %v\n", failure.Seed, failure.Story, failure.Violation)
 	}
 	fmt.Printf("%d of %d seeds passed: %.1f simulated hours, %d faults, %d takeovers, %d plans, %d commits (%d after a retry), %d aborts, %d results (%d fetched)\n",
 		s.Seeds-len(s.Failures), s.Seeds, s.Simulated.Hours(), s.Faults, s.Takeovers, s.Plans, s.Commits, s.Retried, s.Aborts, s.Results, s.Fetched)
+	fmt.Printf("%d microbatches, %d loads of a state, %d steps replayed, %d moves, %d pauses across a plan, %d plans that lost their conductor, %d states destroyed by faults\n",
+		s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Ruined)
 	if len(s.Failures) > 0 {
-		return fmt.Errorf("a promise was broken: see how with `swarmweave lab sim --seed %d -v`", s.Failures[0].Seed)
+		return fmt.Errorf("a promise was broken: see how with `swarmweave lab sim --seed %d --story %s -v`", s.Failures[0].Seed, s.Failures[0].Story)
 	}
 	return ctx.Err()
 }

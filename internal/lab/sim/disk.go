@@ -6,13 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 var errDiskFull = errors.New("the disk is full")
 
-// A file is one result on a machine's disk.
+// A file is one result, or one snapshot, on a machine's disk.
 type file struct {
 	machine *machine
 	step    uint64
@@ -21,6 +22,9 @@ type file struct {
 	// synced is what the file held when it was last synced, or nil.
 	synced  []byte
 	removed bool
+
+	snapshot  *pb.Snapshot
+	checksums map[int64]uint32 // by offset, of a snapshot that is being fetched
 }
 
 func (f *file) ReadAt(b []byte, offset int64) (int, error) {
@@ -33,6 +37,9 @@ func (f *file) ReadAt(b []byte, offset int64) (int, error) {
 func (f *file) WriteAt(b []byte, offset int64) (int, error) {
 	if f.removed || f.machine.refusesBytes() {
 		return 0, errDiskFull
+	}
+	if f.checksums != nil {
+		f.checksums[offset] = vector.Checksum(b)
 	}
 	return copy(f.data[offset:], b), nil
 }
@@ -47,7 +54,7 @@ func (f *file) keep() bool {
 	if f.removed || f.machine.isFull() {
 		return false
 	}
-	f.synced = bytes.Clone(f.data)
+	f.synced, f.checksums = bytes.Clone(f.data), nil
 	f.machine.w.judge.kept(f)
 	return true
 }
@@ -109,13 +116,19 @@ func (m *machine) rot(until time.Duration) {
 	m.w.judge.rotted[f] = true
 }
 
-// restore offers a new member the results of earlier lives.
-func (m *machine) restore(to *member.Member, files []*file) {
+// restore offers a new peer the files of earlier lives.
+func (p *peer) restore(files []*file) {
 	for _, f := range files {
-		if fingerprint, err := vector.Scan(f, m.w.layout, func(int, []byte) error { return nil }); err == nil {
-			to.Restore(f.step, f, m.w.layout, fingerprint)
+		if f.removed {
+			continue
+		}
+		if f.snapshot != nil {
+			p.restoreSnapshot(f)
+		} else if fingerprint, err := vector.Scan(f, p.w.layout, func(int, []byte) error { return nil }); err == nil {
+			p.member.Restore(f.step, f, p.w.layout, fingerprint)
 		}
 	}
+	p.restored = true
 }
 
 // A stash loses chunks while the machine's disk is bad. The real one finds that out by their checksums.

@@ -29,6 +29,7 @@ const (
 	holdingResult
 	writingReceipt
 	writingPlan
+	storingPlan // only the training stories wait for this one
 	moments
 )
 
@@ -41,7 +42,11 @@ type fault struct {
 var (
 	lateness = fault{"@ is late", func(_ *world, m *machine, until time.Duration) { m.habits.absentUntil = until }}
 	election = fault{"the coordinator is lost", loseCoordinator}
-	brief    = []fault{{"@ has a hiccup", hiccup}, {"@ is paused", pause}}
+	zombie   = fault{"the coordinator is replaced, and does not know", makeZombie}
+	stall    = fault{"the coordinator is paused", pauseCoordinator}
+	arrival  = fault{"a peer joins", join}
+	sleep    = fault{"@ is paused", pause}
+	brief    = []fault{{"@ has a hiccup", hiccup}, sleep}
 
 	// Whom these strike is plain to see, so nobody else should suffer for them.
 	plainFaults = slices.Concat(brief, []fault{
@@ -57,11 +62,11 @@ var (
 		{"@ hands in NaNs", func(_ *world, m *machine, until time.Duration) { m.habits.badUntil = until }},
 		{"@ hands in twice", func(_ *world, m *machine, until time.Duration) { m.habits.twiceUntil = until }},
 		{"@ writes to its input", func(_ *world, m *machine, until time.Duration) { m.habits.scribblingUntil = until }},
-		{"a peer joins", join},
+		arrival,
 		{"messages are repeated", func(w *world, _ *machine, until time.Duration) { w.echo = w.newSpell(until) }},
 		{"a few chunks are corrupted", func(w *world, _ *machine, until time.Duration) { w.corruption = spell{until, 0.02} }},
 		election,
-		{"the coordinator is paused", pauseCoordinator},
+		stall,
 		{"the ledger is slow", func(w *world, _ *machine, until time.Duration) { w.ledger.slow = spell{w.outage(until), 0.7} }},
 		{"the ledger has no quorum", func(w *world, _ *machine, until time.Duration) {
 			w.ledger.downUntil = max(w.ledger.downUntil, w.outage(until))
@@ -74,13 +79,16 @@ var (
 		{"@ has bad memory", func(_ *world, m *machine, until time.Duration) { m.garblingUntil = until }},
 		{"every peer loses power", blackout},
 		{"@ runs ahead", func(w *world, m *machine, until time.Duration) { m.habits.eagerUntil = min(until, w.now+2*time.Second) }},
-		{"the coordinator is replaced, and does not know", makeZombie},
+		zombie,
 	})
 )
 
 // brew plans the seed's faults. Each seed draws from only a few kinds, so that rare mixtures come up often.
 func (w *world) brew() {
 	begin, length := time.Duration(0), pick[time.Duration](w.dice, 4, 6, 6, 10, 10, 16)*time.Second
+	if w.story == Training {
+		length *= 2 // its steps are longer
+	}
 	if w.settings.Stages > 1 && w.chance(0.1) {
 		length = 45 * time.Second // long enough for a plan to give up on the dead, and move the living
 	}
@@ -108,10 +116,14 @@ func (w *world) brew() {
 		}
 	}
 	w.calmAt = begin + length
+	if w.story == Training {
+		kinds = append(kinds, trainerFaults[:w.IntN(len(trainerFaults)+1)]...)
+		w.brewReplans()
+	}
 	for range count {
 		kind, lasts := pick(w.dice, kinds...), w.upTo(pick(w.dice, time.Second, 5*time.Second, length))
 		w.after(begin+w.upTo(length*3/4), func() {
-			if at := moment(w.IntN(int(moments) + 2)); at < moments {
+			if at := moment(w.IntN(int(storingPlan) + 2)); at < storingPlan {
 				w.ambushes[at] = append(w.ambushes[at], func() { w.strike(kind, lasts) })
 			} else {
 				w.strike(kind, lasts)

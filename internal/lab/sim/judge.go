@@ -50,6 +50,8 @@ type judge struct {
 	sentParts    map[sentPart]bool
 	synced       []copyOnDisk
 	rotted       map[*file]bool
+	origins      map[handInKey]*call
+	finished     map[pass]bool
 
 	clocks          map[stepKey]*roundClock
 	disturbances    []span
@@ -76,6 +78,7 @@ func newJudge(w *world) judge {
 		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		feedbacks: map[uint64]feedback{},
+		origins: map[handInKey]*call{}, finished: map[pass]bool{},
 	}
 }
 
@@ -139,10 +142,13 @@ func (j *judge) followed(p *peer, before *round.Schedule) {
 			p.name, before.Plan, before.Step, before.Epoch, s.Plan, s.Step, s.Epoch)
 	}
 	j.acknowledged[acknowledgement{p.id, s.Plan, s.Step}] = true
+	if before != nil && before.Stage != s.Stage && s.Step > 1 {
+		j.w.tally.Moves++
+	}
 }
 
 func (j *judge) sent(p *peer, f wire.Frame) {
-	if f.Kind <= wire.Result && f.Plan != p.member.Schedule().Plan {
+	if (f.Kind <= wire.Result || f.From == p.id) && f.Plan != p.member.Schedule().Plan {
 		j.violate(plansInOrder, "%s acts under plan %d, having acknowledged %d", p.name, f.Plan, p.member.Schedule().Plan)
 	}
 	if j.w.climate != elections || f.Kind != wire.Part {
@@ -181,6 +187,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	}
 	j.checkSlices(r.Slices, j.checkMembers(r))
 	j.checkAverage(r)
+	j.checkOrigins(r)
 	j.checkCopies(r)
 }
 

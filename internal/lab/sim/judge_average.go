@@ -119,17 +119,13 @@ func (j *judge) averageOf(r *pb.Receipt) []byte { return j.averages[stepKey{r.St
 // delivered checks the bytes that a trainer gets.
 func (j *judge) delivered(p *peer, r *pb.Receipt, data []byte, fetched bool) {
 	j.w.say(p.name, "gets the result of step %d", r.Step)
-	right := j.averageOf(r)
-	if j.w.codec() != reference.Float32 {
-		right = j.w.codec().Plain(right, j.w.layout.Values)
-	}
-	if !bytes.Equal(data, right) {
+	if !bytes.Equal(data, j.w.asFloats(j.averageOf(r))) {
 		j.violate(rightAverage, "%s gets bytes for step %d that are not the receipt's average", p.name, r.Step)
 	}
 	if j.w.tally.Results++; fetched {
 		j.w.tally.Fetched++
 	}
-	if p.trainer.call.averaging {
+	if p.trainer.call.averaging && j.isComplete(r) {
 		j.noteAnswer(r.Step)
 	}
 }
@@ -145,7 +141,7 @@ func (j *judge) kept(f *file) { j.synced = append(j.synced, copyOnDisk{f.machine
 // hasCopy reports whether a peer has done all that it could to keep a step's result.
 func (j *judge) hasCopy(id uint64, r *pb.Receipt) bool {
 	return slices.ContainsFunc(j.synced, func(c copyOnDisk) bool {
-		return c.id == id && c.step == r.Step && (j.rotted[c.file] || bytes.Equal(c.synced, j.averageOf(r)))
+		return c.id == id && c.snapshot == nil && c.step == r.Step && (j.rotted[c.file] || bytes.Equal(c.synced, j.averageOf(r)))
 	})
 }
 
@@ -169,10 +165,13 @@ func (j *judge) removed(f *file) {
 		return
 	}
 	j.synced = slices.DeleteFunc(j.synced, func(c copyOnDisk) bool { return c.file == f })
+	if j.w.hasState() {
+		j.checkStates(f.machine)
+	}
 	id := f.machine.id
 	r := j.w.ledger.receipt(j.w.ledger.stageOf(id, f.step, 0), f.step)
 	counted := slices.ContainsFunc(r.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id && m.OnDisk })
-	if counted && !j.hasCopy(id, r) && f.machine.peer.member.Schedule().GetStep() <= f.step+keptSteps {
+	if f.snapshot == nil && counted && !j.hasCopy(id, r) && f.machine.peer.member.Schedule().GetStep() <= f.step+keptSteps {
 		j.violate(durable, "%s removes its copy of step %d", f.machine.name, f.step)
 	}
 }

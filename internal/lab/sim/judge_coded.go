@@ -13,6 +13,14 @@ type feedback struct {
 
 func (w *world) codec() reference.Codec { return reference.Codecs[w.settings.Codec] }
 
+// asFloats is an average, if there is one, as a trainer gets it.
+func (w *world) asFloats(average []byte) []byte {
+	if average == nil || w.codec() == reference.Float32 {
+		return average
+	}
+	return w.codec().Plain(average, w.layout.Values)
+}
+
 // recode works out what a hand-in must look like on the wire. It goes by the ledger, whatever the peer has heard.
 func (j *judge) recode(p *peer, h *handIn) {
 	var due []byte

@@ -90,7 +90,8 @@ func (j *judge) checkTime(r *pb.Receipt) {
 // checkDrops holds the mild climates to more than the promises, once the swarm has come together.
 func (j *judge) checkDrops(r *pb.Receipt) {
 	w := j.w
-	for _, drop := range r.Dropped {
+	drops := slices.DeleteFunc(slices.Clone(r.Dropped), func(drop *pb.Drop) bool { return j.isMoving(r, drop) })
+	for _, drop := range drops {
 		if p := w.running(drop.Id); p != nil && p.trainer.backIn != 0 && r.Step >= p.trainer.backIn+backWithinRounds {
 			j.violate(progress, "%s is dropped from step %d, though it has been well since round %d: %s", p.name, r.Step, p.trainer.backIn, drop.Detail)
 		}
@@ -101,7 +102,7 @@ func (j *judge) checkDrops(r *pb.Receipt) {
 	if r.Aborted != "" && j.couldCommit(r) {
 		j.violate(nobodyLeft, "step %d is aborted for mere %s: %s", r.Step, w.climate, r.Aborted)
 	}
-	for _, drop := range r.Dropped {
+	for _, drop := range drops {
 		if (!w.byID[drop.Id].struck && !j.isTossUp(r, drop)) || w.climate == hiccups {
 			j.violate(nobodyLeft, "%s is dropped from step %d amid mere %s: %s", w.nameOf(drop.Id), r.Step, w.climate, drop.Detail)
 		}
@@ -159,6 +160,12 @@ func (j *judge) noteAnswer(step uint64) {
 }
 
 func (j *judge) stalled() {
+	if j.isRuined() {
+		j.w.say("world", "the faults have destroyed a stage's state")
+		j.w.tally.Ruined++
+		j.satisfied = true
+		return
+	}
 	var states []string
 	for _, m := range j.w.machines {
 		if p := m.peer; p != nil && p.member.Schedule() != nil {

@@ -59,10 +59,14 @@ func (p *peer) receive(from *peer, sent *parcel) {
 		panic(err)
 	}
 	p.lanes[from.index].note(len(sent.bytes), sent.lag)
-	p.member.Receive(p.clock(), from.id, f)
+	if f.Kind.IsPipeline() {
+		p.station.Receive(p.clock(), from.id, f)
+	} else {
+		p.member.Receive(p.clock(), from.id, f)
+	}
 	clear(f.Payload) // the real buffer is used again
 	p.settle()
-	if f.Kind == wire.Kept {
+	if f.Kind == wire.Kept || p.station.HasTask() {
 		p.trainer.poll()
 	}
 }

@@ -78,6 +78,7 @@ func (l *ledger) storePlan(plan *pb.Plan) {
 	}
 	l.plans = append(l.plans, plan)
 	l.tally.Plans++
+	l.strikeAt(storingPlan)
 	l.say("ledger", "stores %s", l.describePlan(plan))
 }
 

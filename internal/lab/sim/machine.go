@@ -28,7 +28,8 @@ type machine struct {
 	rottingUntil  time.Duration
 	garblingUntil time.Duration // it gets digests wrong
 	habits        habits
-	lastStep      uint64 // as its trainer noted it down
+	computeTakes  time.Duration // for one microbatch
+	lastStep      uint64        // as its trainer noted it down
 }
 
 // newMachine adds a machine. The first few can always aggregate, so that every stage can have an owner.
@@ -51,6 +52,9 @@ func (w *world) newMachine() *machine {
 	}
 	if (w.climate == stormy || w.climate == stragglers) && w.chance(0.03) {
 		m.habits.slowness = time.Second
+	}
+	if w.isPipelined() {
+		m.computeTakes = pick[time.Duration](w.dice, 10, 40, 40, 150) * time.Millisecond
 	}
 	w.machines = append(w.machines, m)
 	m.enrol()

@@ -17,7 +17,7 @@ type Summary struct {
 }
 
 // RunMany simulates count seeds from first on, on all cores. It stops early when ctx ends or enough have failed.
-func RunMany(ctx context.Context, first uint64, count, enoughFailures int) Summary {
+func RunMany(ctx context.Context, first uint64, count, enoughFailures int, stories ...Story) Summary {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var taken atomic.Uint64
@@ -31,7 +31,7 @@ func RunMany(ctx context.Context, first uint64, count, enoughFailures int) Summa
 				if n > uint64(count) {
 					return
 				}
-				result := Run(first+n-1, nil)
+				result := Run(first+n-1, nil, stories...)
 				mu.Lock()
 				if summary.Add(result); len(summary.Failures) >= enoughFailures {
 					stop()
@@ -50,13 +50,18 @@ func (s *Summary) Add(r Result) {
 	if s.Seeds++; r.Violation != nil {
 		s.Failures = append(s.Failures, r)
 	}
-	s.Faults += r.Faults
-	s.Commits += r.Commits
-	s.Retried += r.Retried
-	s.Aborts += r.Aborts
-	s.Plans += r.Plans
-	s.Takeovers += r.Takeovers
-	s.Results += r.Results
-	s.Fetched += r.Fetched
-	s.Simulated += r.Simulated
+	s.add(r.Tally)
+}
+
+func (t *Tally) add(other Tally) {
+	t.Faults += other.Faults
+	t.Commits += other.Commits
+	t.Retried += other.Retried
+	t.Aborts += other.Aborts
+	t.Plans += other.Plans
+	t.Takeovers += other.Takeovers
+	t.Results += other.Results
+	t.Fetched += other.Fetched
+	t.Simulated += other.Simulated
+	t.TrainingTally.add(other.TrainingTally)
 }

@@ -111,7 +111,8 @@ func (p *peer) transmit(id uint64, f wire.Frame) {
 	}
 	lane := &p.lanes[to.index]
 	sent := &parcel{lane: lane, resets: lane.resets, bytes: append(f.AppendHead(make([]byte, 0, 48+len(f.Payload))), f.Payload...)}
-	if len(f.Payload) > 0 && w.befalls(w.corruption) {
+	// Microbatches have no checksum but that of TLS, as they are never stored.
+	if len(f.Payload) > 0 && !f.Kind.IsPipeline() && w.befalls(w.corruption) {
 		sent.bytes[len(sent.bytes)-1-w.IntN(len(f.Payload))] ^= 1 << w.IntN(8)
 	}
 	lane.inFlight++

@@ -7,7 +7,9 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pacing"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/station"
 	"github.com/commonweal/swarmweave/internal/round/member"
+	"github.com/commonweal/swarmweave/internal/state/holder"
 )
 
 // These follow package peer.
@@ -18,18 +20,23 @@ const (
 	fillerLease = 1500 * time.Millisecond
 )
 
-// A peer is one life of a machine's daemon. It stands in for package peer, and drives the real member and pacer.
+// A peer is one life of a machine's daemon. It stands in for package peer, and drives the real member, pacer,
+// station and holder.
 type peer struct {
 	*machine
 	process
 	id      uint64
 	member  *member.Member
+	station *station.Station
+	holder  *holder.Holder
 	trainer trainer
 
 	life, reports uint64
 	address       string
 	leaving       bool
 	reportDue     bool
+	restored      bool
+	stationTicks  bool
 	readAt        time.Duration
 
 	term      *term // where its orders come from
@@ -39,6 +46,7 @@ type peer struct {
 
 	pacer     pacing.Pacer
 	pumpAt    time.Duration // of the earliest pump on the agenda, or never
+	pumping   bool
 	lanes     [mostMachines]lane
 	filler    [mostMachines]float64
 	fillUntil time.Duration
@@ -56,6 +64,10 @@ func (m *machine) boot() {
 	}
 	p := &peer{machine: m, process: w.newProcess(), id: m.id, life: w.Uint64() | 1, pumpAt: never, readAt: w.now}
 	p.member, p.trainer = member.New(m.id, w.chunkValues, m), trainer{peer: p}
+	p.station, p.holder = station.New(m.id, p.life), holder.New(p.clock(), p.member, w.chunkValues, p)
+	if w.isPipelined() && w.chance(0.8) {
+		p.station.Trial(m.computeTakes)
+	}
 	m.peer = p
 	w.say(m.name, "starts (can be dialled: %v, may own: %v)", m.open, m.mayOwn())
 	for i := range p.lanes {
@@ -67,7 +79,10 @@ func (m *machine) boot() {
 		}
 	}
 	files := slices.Clone(m.files)
-	p.soon(w.upTo(time.Second), func() { m.restore(p.member, files) })
+	if slices.ContainsFunc(files, func(f *file) bool { return f.snapshot != nil && !f.removed }) {
+		p.holder.Use()
+	}
+	p.soon(w.upTo(time.Second), func() { p.restore(files) })
 	if m.open {
 		p.soon(6*m.delay, func() {
 			p.address = m.name
@@ -90,7 +105,7 @@ func (p *peer) tick() {
 	p.trainer.poll()
 	p.report(p.traffic(interval))
 	every := reportIdle
-	if s := p.member.Schedule(); p.pace.GetBusy() || (s != nil && p.member.HandedIn(s.Step) != 0) {
+	if s := p.member.Schedule(); p.pace.GetBusy() || p.station.IsBusy() || (s != nil && p.member.HandedIn(s.Step) != 0) {
 		every = reportBusy
 	}
 	p.soon(every, p.tick)
@@ -111,6 +126,10 @@ func (p *peer) report(traffic *pb.Traffic) {
 	p.reports++
 	report := &pb.Report{Life: p.life, Number: p.reports, Address: p.address, Leaving: p.leaving, Traffic: traffic}
 	p.member.Report(p.clock(), report)
+	report.Standing, report.Shift = p.holder.Standing(p.clock()), p.station.Report(p.clock())
+	if traffic != nil && p.station.IsBusy() {
+		traffic.DeliveredBytes, traffic.ReceivedBytes = 0, 0
+	}
 	if digest := report.Progress.GetDigest(); len(digest) > 0 && p.w.now < p.garblingUntil && p.hasWitness() {
 		binary.LittleEndian.PutUint64(digest, p.w.Uint64())
 	}
@@ -139,6 +158,7 @@ func (p *peer) obey(from *term, order *pb.Order) {
 		p.ring()
 	}
 	p.term, p.orderedAt, p.introduce = from, p.w.now, order.Introduce
+	p.holder.Heed(order)
 	if order.Receipt != nil {
 		p.member.Decide(order.Receipt)
 	}
@@ -150,6 +170,8 @@ func (p *peer) obey(from *term, order *pb.Order) {
 	if s := p.member.Schedule(); s != nil && order.Epoch == s.Epoch && order.Pace.GetSerial() == s.Serial {
 		p.follow(order.Pace, s.Schedule)
 	}
+	p.station.Steer(p.clock(), order.Course, p.member)
+	p.station.Measure(p.pace.GetEstimate())
 	p.settle()
 	p.trainer.poll()
 }
@@ -176,7 +198,7 @@ func (p *peer) settle() {
 	for _, letter := range p.member.Letters() {
 		p.transmit(letter.To, letter.Frame)
 	}
-	if p.member.Stirred() {
+	if p.settleStation(); p.member.Stirred() || (p.station.HasParcel() && !p.pumping) {
 		p.wake()
 	}
 	if result := p.member.Holding(); result != p.holding {
@@ -232,8 +254,10 @@ func (p *peer) pump() {
 			p.transmit(flow.To, f)
 		}
 	}
-	p.pumpAt = never
+	p.pumpAt, p.pumping = never, true
+	p.pumpStation()
 	p.settle()
+	p.pumping = false
 	if !wake.IsZero() {
 		p.pumpIn(wake.Sub(now))
 	}

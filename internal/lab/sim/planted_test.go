@@ -14,7 +14,7 @@ import (
 
 var plant = flag.Bool("plant", false, "build the simulator once with each planted bug, which takes a minute or more")
 
-// An edit replaces a piece of a file under internal/round. It is made in a copy, which the compiler is given instead.
+// An edit replaces a piece of a file, whose path starts from internal/round. It is made in a copy, which the compiler is given instead.
 type edit struct{ file, sound, buggy string }
 
 var plantedBugs = []struct {
@@ -93,6 +93,49 @@ var plantedBugs = []struct {
 	{"a peer that was late once is never expected again", []edit{
 		{"conductor/stage.go", "\tseat.absent = false\n", ""},
 		{"conductor/roll.go", "\t\tseat.absent = false\n", ""},
+	}},
+
+	{"a station takes frames of another plan or step", []edit{
+		{"../pipeline/station/station.go", " || f.Plan != s.course.Plan || f.Step != s.course.Step {", " {"},
+	}},
+	{"a station follows a plan that its peer has not acknowledged", []edit{
+		{"../pipeline/station/station.go", " && s.offered.Plan == schedule.Plan && s.offered.Step == schedule.Step {", " {"},
+	}},
+	{"a plan takes over a step whose microbatches have begun", []edit{
+		{"conductor/plans.go", " || s.decided || s.isPiping() {", " || s.decided {"},
+	}},
+	{"a new conductor gives a plan the step that the old one had dealt", []edit{
+		{"conductor/pipeline.go", "return s.isPipelined() && s.step == s.inheritedStep &&", "return false &&"},
+	}},
+	{"microbatches are dealt while a plan for their step is being stored", []edit{
+		{"conductor/pipeline.go", "c.proposal == nil || c.proposal.FirstStep > step", "true"},
+	}},
+	{"a new conductor deals the old one's numbers again", []edit{
+		{"conductor/pipeline.go", "config.Epoch = c.epoch", "config.Epoch = 0"},
+	}},
+	{"a microbatch that a silent peer may have is sent to another", []edit{
+		{"../pipeline/station/microbatch.go", "case !m.parcel.exposed:", "case !m.parcel.exposed || (gone && m.data != nil):"},
+	}},
+	{"a repeated activation is taken twice", []edit{
+		{"../pipeline/station/parcel.go", " && l.fates[ticket] == 0 && !l.isVoid(ticket))", ")"},
+	}},
+	{"a stage closes before its microbatches are done", []edit{
+		{"../pipeline/dealer/dealer.go", "if settled >= d.Pipeline.Microbatches {", "if settled+1 >= d.Pipeline.Microbatches {"},
+	}},
+	{"a moved peer's hand-in counts in its new stage", []edit{
+		{"../state/holder/holder.go", "\t\t\th.member.Withdraw(s.Step)\n", ""},
+	}},
+	{"a gradient for one stage is handed in to another", []edit{
+		{"../state/holder/holder.go", "s.Step == step && s.Stage != at.Stage {", "s == nil {"},
+	}},
+	{"a moved peer replays its old stage's result", []edit{
+		{"../state/holder/catchup.go", "o.Receipt.Stage == at.Stage {\n\t\treceipt = o.Receipt", "true {\n\t\treceipt, at.Stage = o.Receipt, o.Receipt.Stage"},
+	}},
+	{"results go before any snapshot contains them", []edit{
+		{"member/archive.go", " || step > a.keepAfter", ""},
+	}},
+	{"a peer throws away its snapshots", []edit{
+		{"../state/census.go", "if c.isSpare(saved, standing, goal) {", "if saved.Step < goal.Step {"},
 	}},
 }
 

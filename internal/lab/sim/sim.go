@@ -1,4 +1,5 @@
-// Package sim runs the product's member and conductor in a made-up world, and holds them to the four promises.
+// Package sim runs the product's member, conductor, station and holder in a made-up world, and holds them to
+// the four promises.
 //
 // A seed fixes a swarm and a storm of faults. When the storm is over, everybody must be averaging again.
 // Nothing here reads a clock or depends on a goroutine's timing, so a seed replays exactly.
@@ -28,6 +29,8 @@ var codecs = []vector.Codec{vector.Float32, vector.Int8, vector.Float32, vector.
 // A Result is what became of one seed.
 type Result struct {
 	Seed uint64
+	// Story is the last that was told.
+	Story Story
 	// Violation is the first broken promise, or nil.
 	Violation *Violation
 	Tally
@@ -37,6 +40,7 @@ type Result struct {
 type Tally struct {
 	Faults, Commits, Retried, Aborts, Plans, Takeovers, Results, Fetched int
 	Simulated                                                            time.Duration
+	TrainingTally
 }
 
 // A world is everything that one seed makes up.
@@ -46,6 +50,10 @@ type world struct {
 	network
 	transcript io.Writer // nil if nobody reads it
 	tally      Tally
+
+	story      Story
+	stateBytes int
+	activePlan uint64 // the newest that has been announced
 
 	settings *pb.Settings
 	layout   vector.Layout
@@ -65,9 +73,24 @@ type world struct {
 	opening     bool   // the next round is on the agenda
 }
 
-// Run simulates one seed. It tells the story to transcript, unless that is nil.
-func Run(seed uint64, transcript io.Writer) (result Result) {
-	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0))}, transcript: transcript, byID: map[uint64]*machine{}}
+// Run simulates a seed's stories until one fails: both, if none is named. It tells them to transcript, unless that is nil.
+func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
+	if len(stories) == 0 {
+		stories = []Story{Averaging, Training}
+	}
+	for _, story := range stories {
+		earlier := result.Tally
+		result = tell(seed, story, transcript)
+		if result.add(earlier); result.Violation != nil {
+			break
+		}
+	}
+	return result
+}
+
+func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
+	streams := map[Story]uint64{Averaging: 0, Training: 1}
+	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, transcript: transcript, byID: map[uint64]*machine{}}
 	defer func() {
 		switch failure := recover().(type) {
 		case nil:
@@ -77,7 +100,7 @@ func Run(seed uint64, transcript io.Writer) (result Result) {
 			result.Violation = &Violation{noPanic, w.now, fmt.Sprintf("%v\n%s", failure, debug.Stack())}
 		}
 		w.tally.Simulated = w.now
-		result.Seed, result.Tally = seed, w.tally
+		result.Seed, result.Story, result.Tally = seed, story, w.tally
 		w.say("world", "ends after %d events, with the fingerprint %016x", w.count, w.fingerprint)
 	}()
 	w.populate(codecs[seed%uint64(len(codecs))])
@@ -107,6 +130,11 @@ func (w *world) populate(codec vector.Codec) {
 	w.climate = stormy
 	if w.chance(0.45) {
 		w.climate = pick(w.dice, casualties, casualties, casualties, casualties, hiccups, stragglers, elections)
+	}
+	if w.story == Training {
+		peers += w.IntN(3)
+		stages = w.chooseTraining(peers)
+		w.settings.Stages = uint32(stages)
 	}
 	if w.climate == hiccups {
 		w.settings.DeadlineMs = 10000

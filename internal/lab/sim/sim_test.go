@@ -19,6 +19,9 @@ func TestSeeds(t *testing.T) {
 	if s := summary.Tally; s.Retried == 0 || s.Aborts == 0 || s.Takeovers == 0 || s.Fetched == 0 || s.Plans <= summary.Seeds {
 		t.Errorf("the seeds are too tame: %+v", s)
 	}
+	if s := summary.TrainingTally; min(s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned) == 0 || s.Ruined > summary.Seeds/20 {
+		t.Errorf("the training stories are too tame, or too cruel: %+v", s)
+	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

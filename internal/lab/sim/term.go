@@ -25,6 +25,7 @@ type term struct {
 	// hiddenUntil is, by machine, when it can first reach this coordinator.
 	hiddenUntil [mostMachines]time.Duration
 	announced   map[uint32]uint64 // by stage: the serial of the last schedule
+	proposed    uint64            // the version of its last plan
 }
 
 // elect claims a new epoch and starts a conductor from what the ledger then holds.
@@ -55,6 +56,7 @@ func (w *world) elect() *term {
 func (t *term) end() {
 	if !t.dead {
 		t.w.say(t.name, "ends")
+		t.noteOrphan()
 		t.dead, t.w.terms = true, slices.DeleteFunc(t.w.terms, func(other *term) bool { return other == t })
 	}
 }
@@ -72,6 +74,7 @@ func (t *term) drain() {
 		if s := dispatch.Order.Schedule; s != nil && s.Serial > t.announced[s.Stage] {
 			t.announced[s.Stage] = s.Serial
 			w.judge.announced(t, s)
+			w.noteActivation(s)
 		}
 		t.sendOrder(w.running(dispatch.To), dispatch.Order)
 	}
@@ -102,6 +105,7 @@ func (t *term) plan() {
 			t.soon(surveyEvery, t.plan)
 			return
 		}
+		t.proposed = plan.Version
 		w.say(t.name, "writes plan %d", plan.Version)
 		written := proto.CloneOf(plan)
 		w.ledger.write(t, func() { w.ledger.storePlan(written) }, func() {

@@ -21,6 +21,7 @@ type habits struct {
 	twiceUntil      time.Duration // it restarts, and hands in another gradient for the same step
 	scribblingUntil time.Duration // it writes to its input after handing it in
 	eagerUntil      time.Duration // it does not wait for the round, nor for its last result
+	sluggishUntil   time.Duration // its microbatches take ten times as long
 }
 
 // A trainer makes one call after another to its peer.
@@ -30,6 +31,8 @@ type trainer struct {
 	recall uint64 // a past step whose result it will ask for next
 	backIn uint64 // the round in which it first handed in after the faults
 	busy   bool   // computing
+	life   int    // counts its restarts
+	model  model
 }
 
 // A call is one wait for one step, as package peer serves it.
@@ -39,6 +42,10 @@ type call struct {
 	handedIn  bool
 	readingAt time.Duration // when the receipt was last asked of the ledger
 	fetching  bool
+
+	model model // on which its gradient is computed
+	idle  bool  // it takes no microbatches
+	sitting
 }
 
 // openRound lets the trainers hand in the next step.
@@ -86,15 +93,25 @@ func (t *trainer) resume() {
 func (t *trainer) poll() {
 	p := t.peer
 	s := p.member.Schedule()
-	if s == nil || t.busy {
+	if t.busy || (t.call != nil && (t.call.step > s.Step+1 || !t.advance())) {
 		return
 	}
-	if t.call == nil {
-		t.begin(s.Step)
-	} else if t.call.step <= s.Step+1 && t.advance() {
-		t.call = nil
+	if t.call = nil; !t.busy && t.catchUp() && s != nil {
 		t.begin(s.Step)
 	}
+}
+
+// think keeps the trainer busy for a time, and then does something, unless it has been restarted.
+func (t *trainer) think(takes time.Duration, then func()) {
+	life := t.life
+	t.busy = true
+	t.peer.soon(takes, func() {
+		if t.life == life {
+			t.busy = false
+			then()
+			t.poll()
+		}
+	})
 }
 
 // begin computes for a moment, and then makes the next call if there is one to make.
@@ -109,29 +126,35 @@ func (t *trainer) begin(step uint64) {
 	case w.now < p.habits.absentUntil || (step > w.round && w.now >= p.habits.eagerUntil):
 		return
 	default:
-		t.call, p.lastStep = &call{step: step, averaging: true}, step
+		t.call, p.lastStep = &call{step: step, averaging: true, model: t.model, idle: w.now < p.habits.weightlessUntil}, step
 	}
-	t.recall, t.busy = 0, true
+	t.recall = 0
 	thinking := 10*time.Millisecond + w.upTo(150*time.Millisecond)
 	if t.call.averaging {
 		thinking += p.habits.slowness
 	}
-	p.soon(thinking, func() {
-		t.busy = false
-		t.poll()
-	})
+	t.think(thinking, func() {})
 }
 
 // advance reports whether the call is over.
 func (t *trainer) advance() bool {
 	p, c := t.peer, t.call
 	if c.averaging && !c.handedIn {
+		if p.w.isPipelined() {
+			if over, void := t.pipe(); !over {
+				return void
+			}
+		}
 		if earlier := p.member.AwaitedReceipt(c.step); earlier != 0 {
 			t.readMissed(earlier)
 			return false
 		}
 		c.handedIn = true
-		t.handIn(c.step)
+		t.handIn(c)
+	}
+	if c.model.at != nil && p.holder.IsStale(c.model.at) {
+		p.w.say(p.name, "has computed step %d for a stage that it has left", c.step)
+		return true
 	}
 	outcome := p.member.Outcome(c.step)
 	if outcome == nil {
@@ -162,13 +185,12 @@ func (t *trainer) readMissed(step uint64) {
 func (t *trainer) collect(outcome *member.Outcome) bool {
 	p, c := t.peer, t.call
 	if result := outcome.Result(); result != nil {
-		data, damaged := p.w.readBack(result)
-		if len(damaged) == 0 {
+		if data, damaged := p.w.readBack(result); passes(result, damaged) {
 			p.w.judge.delivered(p, outcome.Receipt, data, c.fetching)
+			if c.model.at != nil {
+				t.apply(outcome.Receipt, data)
+			}
 			return true
-		}
-		for _, chunk := range damaged {
-			result.Forget(chunk)
 		}
 	}
 	if !c.fetching {
@@ -199,10 +221,12 @@ type memory []byte
 func (m memory) WriteAt(b []byte, offset int64) (int, error) { return copy(m[offset:], b), nil }
 
 // handIn gives the member a fresh gradient.
-func (t *trainer) handIn(step uint64) {
-	p, w := t.peer, t.peer.w
+func (t *trainer) handIn(c *call) {
+	p, w, step := t.peer, t.peer.w, c.step
 	data, weight := w.gradient(), pick(w.dice, 1, 32, 0.1+w.Float64(), 1e9)
-	if w.now < p.habits.weightlessUntil {
+	if w.isPipelined() {
+		weight = float64(c.tally.Finished)
+	} else if w.now < p.habits.weightlessUntil {
 		weight = 0
 	}
 	if w.now < p.habits.badUntil {
@@ -212,14 +236,20 @@ func (t *trainer) handIn(step uint64) {
 		t.backIn = max(step, w.round)
 	}
 	p.member.MeetTrainer()
-	input, err := p.member.Inspector(step, p.member.Schedule().Stage).Inspect(bytes.NewReader(data), int64(len(data)), weight)
+	stage := p.member.Schedule().Stage
+	if c.model.at != nil {
+		stage = c.model.at.Stage
+	}
+	input, err := p.member.Inspector(step, stage).Inspect(bytes.NewReader(data), int64(len(data)), weight)
+	bound := c.model.at == nil || p.holder.Bind(c.model.at)
 	switch {
 	case err != nil:
 		w.say(p.name, "is refused for step %d: %v", step, err)
 		p.member.Refuse(p.clock(), step, err)
-	case p.member.HandIn(p.clock(), step, input):
+	case bound && p.member.HandIn(p.clock(), step, input):
 		w.say(p.name, "hands in %016x for step %d, with weight %g", input.HandIn, step, weight)
 		w.judge.handedIn(p, step, input.Contribution, data)
+		w.judge.madeBy(p, c, input.Contribution)
 		w.strikeAt(handingIn)
 	}
 	p.settle()
@@ -228,7 +258,7 @@ func (t *trainer) handIn(step uint64) {
 		p.soon(w.upTo(200*time.Millisecond), func() { data[w.IntN(len(data))] ^= 1 })
 	}
 	if w.now < p.habits.twiceUntil && w.chance(0.7) {
-		p.soon(w.upTo(500*time.Millisecond), func() { t.handIn(step) })
+		p.soon(w.upTo(500*time.Millisecond), func() { t.handIn(c) })
 	}
 }
 
@@ -246,13 +276,15 @@ func (w *world) gradient() []byte {
 // readReceipt asks a coordinator for the receipt of a step that the peer missed.
 func (p *peer) readReceipt(step uint64) {
 	w, stage := p.w, int(p.member.Schedule().Stage)
-	if w.isCut(p.index, coordinators) || w.isCut(coordinators, p.index) || w.now < w.ledger.downUntil {
-		return
-	}
-	if receipt := w.ledger.receipt(w.ledger.stageOf(p.id, step, stage), step); receipt != nil {
+	if receipt := w.ledger.receipt(w.ledger.stageOf(p.id, step, stage), step); receipt != nil && p.reachesLedger() {
 		p.soon(p.held()+2*p.delay, func() {
 			p.member.Decide(receipt)
 			p.trainer.poll()
 		})
 	}
+}
+
+func (p *peer) reachesLedger() bool {
+	w := p.w
+	return !w.isCut(p.index, coordinators) && !w.isCut(coordinators, p.index) && w.now >= w.ledger.downUntil
 }

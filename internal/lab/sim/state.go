@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/round/member"
+	"github.com/commonweal/swarmweave/internal/state"
+	"github.com/commonweal/swarmweave/internal/state/holder"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A model is a trainer's weights: a hash of its stage and of all the averages that it has applied.
+type model struct {
+	at      *pb.Position // nil until it has any
+	weights uint64
+}
+
+func firstModel(stage uint32) model { return model{&pb.Position{Stage: stage}, uint64(stage)} }
+
+// after takes a step's average, or nil if it was aborted.
+func (m model) after(average []byte) model {
+	next := model{&pb.Position{Stage: m.at.Stage, Step: m.at.Step + 1}, m.weights}
+	if average != nil {
+		next.weights = xxhash.Sum64(append(binary.LittleEndian.AppendUint64(nil, m.weights), average...))
+	}
+	return next
+}
+
+// dump is the model as a trainer saves it.
+func (m model) dump(sizeBytes int) (data []byte) {
+	for i := m.weights; len(data) < sizeBytes; i++ {
+		data = binary.LittleEndian.AppendUint64(data, i)
+	}
+	return data[:sizeBytes]
+}
+
+// catchUp follows the holder's legs, as package peer does, and reports whether the trainer may compute the open step.
+func (t *trainer) catchUp() bool {
+	p, w := t.peer, t.peer.w
+	if !w.hasState() {
+		return true
+	}
+	if !p.restored {
+		return false
+	}
+	p.member.MeetTrainer()
+	p.holder.NoteTrainer(t.model.at)
+	leg, _ := p.holder.Next(p.clock(), t.model.at) // after an error it asks again
+	p.settle()
+	var data []byte
+	var damaged []int
+	if leg.Move == holder.Load {
+		data, damaged = leg.Result.File.(*file).data, leg.Result.Reading().Audit()
+	} else if leg.Result != nil {
+		data, damaged = w.readBack(leg.Result)
+	}
+	if !passes(leg.Result, damaged) {
+		return false
+	}
+	switch leg.Move {
+	case holder.Wait, holder.Fetch, holder.Train:
+		return leg.Move == holder.Train
+	case holder.Read:
+		t.readStep(leg.At)
+		return false
+	case holder.Seal:
+		p.seal(leg.Snapshot)
+	case holder.Initialise:
+		t.model = firstModel(leg.At.Stage)
+	case holder.Load:
+		t.model = model{&pb.Position{Stage: leg.Snapshot.Stage, Step: leg.Snapshot.Step}, binary.LittleEndian.Uint64(data)}
+		w.judge.loaded(p, t.model, data)
+	case holder.Apply:
+		w.tally.Replays++
+		t.apply(leg.Receipt, data)
+	}
+	t.think(w.upTo(20*time.Millisecond), p.ring)
+	return false
+}
+
+// passes has any damaged chunks fetched again.
+func passes(result *member.Result, damaged []int) bool {
+	for _, chunk := range damaged {
+		result.Forget(chunk)
+	}
+	return len(damaged) == 0
+}
+
+// readStep asks a coordinator for the receipt of a step that the trainer must replay.
+func (t *trainer) readStep(at *pb.Position) {
+	p := t.peer
+	if receipt := p.w.ledger.receipt(int(at.Stage), at.Step); receipt != nil && p.reachesLedger() {
+		t.think(p.held()+2*p.delay, func() { p.holder.Learn(receipt) })
+	}
+}
+
+func (p *peer) seal(whole *holder.Snapshot) {
+	if whole.File.(*file).keep() {
+		p.holder.Add(whole)
+	} else {
+		p.member.DropCopy(whole.Copy)
+	}
+}
+
+// apply is the optimizer's step. The average is nil if the step was aborted.
+func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
+	p, w := t.peer, t.peer.w
+	t.model = t.model.after(average)
+	w.judge.checkModel(p.name, t.model)
+	if saved := t.model; average != nil && state.WantsSave(receipt, p.id) {
+		p.soon(w.upTo(300*time.Millisecond), func() { p.save(saved) })
+	}
+}
+
+func (p *peer) save(m model) {
+	f := &file{machine: p.machine, step: m.at.Step, data: m.dump(p.w.stateBytes), madeAt: p.w.now}
+	fingerprint, chunks := f.inspect()
+	digest := fingerprint.Digest()
+	f.snapshot = &pb.Snapshot{Stage: m.at.Stage, Step: m.at.Step, SizeBytes: uint64(len(f.data)), Digest: digest[:]}
+	if f.keep() {
+		p.w.say(p.name, "saves the state of stage %d after step %d", m.at.Stage, m.at.Step)
+		p.files = append(p.files, f)
+		p.holder.Add(p.holder.Hold(f.snapshot, f, fingerprint, chunks))
+		p.ring()
+	}
+}
+
+// inspect reads a snapshot as package vault does: until it is sealed, checksums say which chunks reached the disk.
+func (f *file) inspect() (fingerprint vector.Fingerprint, chunks vector.Set) {
+	layout := vector.Layout{Values: len(f.data) / vector.ValueBytes, ChunkValues: f.machine.w.chunkValues}
+	fingerprint = vector.NewFingerprint(layout)
+	for chunk := range layout.Chunks() {
+		data := f.data[layout.Offset(chunk):layout.Offset(chunk+1)]
+		checksum, written := f.checksums[layout.Offset(chunk)]
+		if fingerprint.Add(chunk, data); f.checksums == nil || (written && checksum == vector.Checksum(data)) {
+			chunks.Add(chunk)
+		}
+	}
+	return fingerprint, chunks
+}
+
+// restoreSnapshot offers the holder a file of an earlier life.
+func (p *peer) restoreSnapshot(f *file) {
+	fingerprint, chunks := f.inspect()
+	digest := fingerprint.Digest()
+	if s := p.holder.Hold(f.snapshot, f, fingerprint, chunks); bytes.Equal(digest[:], f.snapshot.Digest) && f.keep() {
+		p.holder.Add(s)
+	} else {
+		p.holder.Resume(s)
+	}
+}
+
+// NewSnapshot, NewResult and CanReach make a peer its holder's host.
+func (p *peer) NewSnapshot(s *pb.Snapshot) (member.File, error) {
+	made, err := p.NewFile(s.Step, int64(s.SizeBytes))
+	if f, ok := made.(*file); ok {
+		p.w.say(p.name, "fetches the state of stage %d after step %d", s.Stage, s.Step)
+		f.snapshot, f.checksums = s, map[int64]uint32{}
+		p.ring()
+	}
+	return made, err
+}
+
+func (p *peer) NewResult(step uint64, sizeBytes int64) (member.File, error) {
+	return p.NewFile(step, sizeBytes)
+}
+
+func (p *peer) CanReach(id uint64) bool { return p.w.byID[id].open || p.canSend(id) }

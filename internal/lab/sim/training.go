@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A Story is one of the two runs that a seed makes up.
+type Story string
+
+// The stories.
+const (
+	// Averaging has trainers that only hand in.
+	Averaging Story = "averaging"
+	// Training has a pipeline, a state for each stage, or both, and faults that lie in wait for changes of plan.
+	Training Story = "training"
+)
+
+// A TrainingTally counts what only the training stories have.
+type TrainingTally struct {
+	// Microbatches were committed, in one stage each. Loads are of snapshots, and Replays of missed steps.
+	Microbatches, Loads, Replays int
+	// Moves are of a peer to another stage. Overslept counts the peers that were paused while a plan came into force,
+	// and Orphaned the plans whose conductor was lost between proposing one and its first receipt.
+	Moves, Overslept, Orphaned int
+	// Ruined counts the stories that ended because the faults had left a peer no copy of its stage's state.
+	Ruined int
+}
+
+func (t *TrainingTally) add(other TrainingTally) {
+	t.Microbatches += other.Microbatches
+	t.Loads += other.Loads
+	t.Replays += other.Replays
+	t.Moves += other.Moves
+	t.Overslept += other.Overslept
+	t.Orphaned += other.Orphaned
+	t.Ruined += other.Ruined
+}
+
+var trainerFaults = []fault{
+	{"@ computes slowly", func(_ *world, m *machine, until time.Duration) { m.habits.sluggishUntil = until }},
+	{"@ has its trainer restarted", restartTrainer},
+}
+
+// chooseTraining decides what the trainers do besides averaging, and returns the number of stages.
+func (w *world) chooseTraining(peers int) (stages int) {
+	stages = min(peers, pick(w.dice, 1, 2, 2, 2, mostStages))
+	if stages > 1 && w.chance(0.75) {
+		// With the largest chunks, an activation takes two frames.
+		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.chunkValues)}
+	}
+	if !w.isPipelined() || w.chance(0.6) {
+		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.chunkValues))
+	}
+	w.climate = pick(w.dice, stormy, stormy, stormy, stormy, stormy, hiccups)
+	w.say("world", "each step has %d microbatches, and each stage a state of %d bytes", w.settings.Pipeline.GetMicrobatches(), w.stateBytes)
+	return stages
+}
+
+func (w *world) isPipelined() bool { return w.settings.Pipeline != nil }
+
+func (w *world) hasState() bool { return w.stateBytes > 0 }
+
+// brewReplans has peers join, and meets the plans that follow with pauses and lost coordinators.
+func (w *world) brewReplans() {
+	for range w.IntN(4) {
+		kind := pick(w.dice, sleep, sleep, election, election, zombie, stall, pick(w.dice, trainerFaults...))
+		at, lasts := pick(w.dice, writingPlan, storingPlan), w.upTo(pick(w.dice, time.Second, 8*time.Second))
+		w.after(w.upTo(w.calmAt*3/4), func() {
+			w.ambushes[at] = append(w.ambushes[at], func() { w.strike(kind, lasts) })
+			w.strike(arrival, time.Second)
+		})
+	}
+}
+
+// restartTrainer loses the trainer's state and its gradient. A hand-in stands.
+func restartTrainer(_ *world, m *machine, _ time.Duration) {
+	if p := m.peer; p != nil {
+		p.soon(0, func() {
+			p.station.Rise()
+			p.trainer = trainer{peer: p, life: p.trainer.life + 1}
+			p.settle()
+		})
+	}
+}
+
+// noteActivation counts those who sleep while a plan's first schedule goes out.
+func (w *world) noteActivation(s *pb.Schedule) {
+	if s.Plan <= w.activePlan {
+		return
+	}
+	w.activePlan = s.Plan
+	for _, m := range w.machines {
+		if p := m.peer; p != nil && p.pausedUntil > w.now && p.member.Schedule() != nil {
+			w.tally.Overslept++
+		}
+	}
+}
+
+// noteOrphan counts a plan that a term has proposed, and leaves before any step was decided under it.
+func (t *term) noteOrphan() {
+	used := func(receipts []*pb.Receipt) bool {
+		return len(receipts) > 0 && receipts[len(receipts)-1].Plan >= t.proposed
+	}
+	if t.proposed > 1 && !slices.ContainsFunc(t.w.ledger.receipts, used) {
+		t.w.tally.Orphaned++
+	}
+}
