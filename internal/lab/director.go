@@ -230,6 +230,9 @@ func (d *director) open(step int) {
 		d.markStruck(strike)
 	}
 	d.scheduleFaults(step, scenario.AtPipeline)
+	if r := d.round; slices.ContainsFunc(d.Scenario.Faults, func(f scenario.Fault) bool { return f.Round == step && f.At == scenario.AtPlan }) {
+		d.faults.tasks.Go(func() { d.awaitPlan(r) })
+	}
 	d.mu.Unlock()
 	d.order(rig.Order{Verb: rig.Open, Step: uint64(step), Hosts: poisoned})
 }

@@ -37,6 +37,22 @@ func (d *director) scheduleFaults(round int, moment scenario.Moment) {
 	}
 }
 
+// awaitPlan schedules the faults that wait for a plan to be stored, if one is before the round ends.
+func (d *director) awaitPlan(r *round) {
+	holds := func(host int) bool { return d.own.HasPlanAfter(d.faults.ctx, host, r.step) }
+	for over := false; !over && rig.Sleep(d.faults.ctx, 20*time.Millisecond); {
+		stored := slices.ContainsFunc(d.coordinatorsUnless(cast.Strikes.Away), holds)
+		d.mu.Lock()
+		if stored && d.round == r {
+			d.scheduleFaults(int(r.step), scenario.AtPlan)
+		} else if d.round != r {
+			d.say("round %d ended without a new plan, so the faults that waited for one do not fire", r.step)
+		}
+		over = stored || d.round != r
+		d.mu.Unlock()
+	}
+}
+
 // endFaults leaves a little time for those that are timed from the last rounds: they can still cost a receipt.
 func (d *director) endFaults() {
 	const grace = 10 * time.Second

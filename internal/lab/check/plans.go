@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
 
 // Promise 4: a step runs under one plan, the one in force, and no peer goes back to an older one.
@@ -65,6 +66,26 @@ func (r *run) checkPlans() {
 		}
 		newest[e.ID] = max(newest[e.ID], e.Plan)
 	}
+}
+
+func (r *run) planChanges() (changes PlanChanges) {
+	for step, startS := range r.stepStartS {
+		if step == 1 || r.planInForce(step) == r.planInForce(step-1) {
+			continue
+		}
+		changes.Rounds++
+		for _, f := range r.faults {
+			for _, name := range f.hit {
+				switch _, isPeer := r.peers[name]; {
+				case isPeer && f.Do == scenario.Pause && f.holds(startS):
+					changes.PeersPaused++
+				case !isPeer && f.At == scenario.AtPlan && uint64(f.Round) == step-1 && f.fromS < startS:
+					changes.CoordinatorsLost++
+				}
+			}
+		}
+	}
+	return changes
 }
 
 func (r *round) checkPlacement() {

@@ -49,6 +49,16 @@ type Summary struct {
 	All        Spreads   `json:"all"`
 	FromRound3 Spreads   `json:"from_round_3"`
 	Machines   []Machine `json:"machines"`
+	// PlanChanges shows that the fourth promise was put to the test.
+	PlanChanges PlanChanges `json:"plan_changes"`
+}
+
+// PlanChanges counts the rounds that began under a new plan, and the faults that met them.
+type PlanChanges struct {
+	Rounds int `json:"rounds"`
+	// PeersPaused slept while such a round began. CoordinatorsLost were struck after its plan was stored, and before that.
+	PeersPaused      int `json:"peers_paused"`
+	CoordinatorsLost int `json:"coordinators_lost"`
 }
 
 // Spreads sum up a number of stage-rounds.

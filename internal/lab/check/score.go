@@ -25,7 +25,7 @@ func (r *run) report() (*Report, error) {
 	}
 	report.Steps = r.steps(report.Rounds)
 	report.Costs = r.costs()
-	report.Summary = Summary{All: spreadsOf(report.Rounds, 1), FromRound3: spreadsOf(report.Rounds, 3), Machines: r.machines()}
+	report.Summary = Summary{All: spreadsOf(report.Rounds, 1), FromRound3: spreadsOf(report.Rounds, 3), Machines: r.machines(), PlanChanges: r.planChanges()}
 	for _, m := range report.Summary.Machines {
 		report.Overloaded = report.Overloaded || m.LatePackets*100 > m.Packets
 	}

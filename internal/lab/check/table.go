@@ -27,6 +27,10 @@ func (r *Report) Table() string {
 	text.WriteString(stepTable(r.Steps))
 
 	text.WriteString("\n" + r.Summary.All.line("all rounds:  ") + r.Summary.FromRound3.line("from round 3:"))
+	if c := r.Summary.PlanChanges; c.PeersPaused+c.CoordinatorsLost > 0 {
+		fmt.Fprintf(&text, "%d changes of plan; %d peers were paused across one, and %d coordinators lost before one came into force\n",
+			c.Rounds, c.PeersPaused, c.CoordinatorsLost)
+	}
 	for _, m := range r.Summary.Machines {
 		fmt.Fprintf(&text, "%s: %.0f%% of %d cores busy, %.0f%% at peak; %d of %d packets late\n",
 			cmp.Or(m.Name, "machine"), m.MeanCPUPercent, m.Cores, m.PeakCPUPercent, m.LatePackets, m.Packets)

@@ -119,6 +119,12 @@ func (r *Rig) CoordinatorStatus(ctx context.Context, host int) (status Coordinat
 	return status, err
 }
 
+// HasPlanAfter reports whether a coordinator answers, and holds a plan that begins after a step.
+func (r *Rig) HasPlanAfter(ctx context.Context, host int, step uint64) bool {
+	var plans []trainer.Plan
+	return r.get(ctx, host, "/plans", lookTimeout, &plans) == nil && len(plans) > 0 && plans[len(plans)-1].FirstStep > step
+}
+
 // RecordLedger waits for a coordinator to come up, and records all that it holds.
 func (r *Rig) RecordLedger(ctx context.Context, host int, record *history.Writer) error {
 	const timeout = 15 * time.Second

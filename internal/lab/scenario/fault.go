@@ -33,6 +33,8 @@ const (
 	AtHandIn   Moment = "hand-in"
 	AtPipeline Moment = "pipeline"
 	AtCommit   Moment = "commit"
+	// AtPlan is when the ledger first holds a plan for a later round. A round may never have that moment.
+	AtPlan Moment = "plan"
 )
 
 // An Action is what a fault does.

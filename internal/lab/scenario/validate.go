@@ -166,7 +166,7 @@ var keysOf = map[Action][]string{
 
 func (v *validator) fault(key string, f Fault) {
 	v.between(key+"round", float64(f.Round), 1, float64(v.Work.Rounds))
-	v.require(f.At == AtHandIn || f.At == AtPipeline || f.At == AtCommit, key+"at", "must be hand-in, pipeline or commit")
+	v.require(f.At == AtHandIn || f.At == AtPipeline || f.At == AtCommit || f.At == AtPlan, key+"at", "must be hand-in, pipeline, commit or plan")
 	v.require(f.At != AtPipeline || v.Work.Microbatches > 0, key+"at", "pipeline needs work.microbatches above 0")
 	v.notNegative(key+"after_s", f.AfterS)
 	v.notNegative(key+"for_s", f.ForS)

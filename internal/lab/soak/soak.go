@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
@@ -54,6 +56,7 @@ func Scenario(peers int, length time.Duration, seed uint64) *scenario.Scenario {
 }
 
 // AddPipeline puts a few seconds of microbatches before each round, and moves half of the faults there.
+// It also adds faults that lie in wait for changes of plan.
 func AddPipeline(s *scenario.Scenario, stages int) {
 	perStage := max(2, len(s.StartingPeers())/stages)
 	s.Work.Stages, s.Work.GroupSize = stages, [2]int{max(1, perStage/4), max(2, perStage*3/4)}
@@ -65,6 +68,29 @@ func AddPipeline(s *scenario.Scenario, stages int) {
 	for i := range s.Faults {
 		if random.IntN(2) == 0 {
 			s.Faults[i].At = scenario.AtPipeline
+		}
+	}
+	generator{s, random}.ambushPlans()
+}
+
+// ambushPlans has a peer make way for another, midway between two faults on coordinators. Between the storing of the
+// plan that follows and its first step, the leader is lost, and a peer falls asleep for a step or two.
+func (g generator) ambushPlans() {
+	next := g.deck(func() []scenario.Fault {
+		return []scenario.Fault{
+			{Do: scenario.Kill, Who: "coordinator:leader", ForS: g.between(1, 5), Disk: scenario.DiskKeep},
+			{Do: scenario.Pause, Who: "coordinator:leader", ForS: g.between(2, 5)},
+		}
+	})
+	for _, earlier := range slices.Clone(g.Faults) {
+		round, lostDisk := earlier.Round+coordinatorGap/2, earlier.Disk == scenario.DiskOld || earlier.Disk == scenario.DiskEmpty
+		if !strings.HasPrefix(string(earlier.Who), "coordinator") || lostDisk || round > g.Work.Rounds {
+			continue
+		}
+		g.add(round, scenario.Fault{Do: scenario.Leave, Who: "any"})
+		for _, fault := range []scenario.Fault{next(), {Do: scenario.Pause, Who: "any", ForS: g.between(8, 20)}} {
+			fault.Round, fault.At = round, scenario.AtPlan
+			g.Faults = append(g.Faults, fault)
 		}
 	}
 }
