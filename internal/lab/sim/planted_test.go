@@ -17,10 +17,12 @@ var plant = flag.Bool("plant", false, "build the simulator once with each plante
 // An edit replaces a piece of a file, whose path starts from internal/round. It is made in a copy, which the compiler is given instead.
 type edit struct{ file, sound, buggy string }
 
-var plantedBugs = []struct {
+type plantedBug struct {
 	name  string
 	edits []edit
-}{
+}
+
+var plantedBugs = []plantedBug{
 	{"a restarted trainer's chunks join its old ones", []edit{
 		{"member/step.go", "if held.Contribution != named {\n\t\t// A restarted", "if false {\n\t\t// A restarted"},
 		{"tag.go", "t.add(id, c.HandIn, math.Float64bits(c.Weight))", "t.add(id, math.Float64bits(0))"},
@@ -94,7 +96,9 @@ var plantedBugs = []struct {
 		{"conductor/stage.go", "\tseat.absent = false\n", ""},
 		{"conductor/roll.go", "\t\tseat.absent = false\n", ""},
 	}},
+}
 
+var plantedTrainingBugs = []plantedBug{
 	{"a station takes frames of another plan or step", []edit{
 		{"../pipeline/station/station.go", " || f.Plan != s.course.Plan || f.Step != s.course.Step {", " {"},
 	}},
@@ -141,20 +145,29 @@ var plantedBugs = []struct {
 
 // TestPlantedBugs always sees that each bug can still be planted. With -plant it sees that each is caught.
 func TestPlantedBugs(t *testing.T) {
+	plantAll(t, plantedBugs, Averaging, "^TestSeeds$")
+}
+
+func TestPlantedTrainingBugs(t *testing.T) {
+	plantAll(t, plantedTrainingBugs, Training, "^TestTrainingSeeds$")
+}
+
+func plantAll(t *testing.T, bugs []plantedBug, story Story, test string) {
+	t.Helper()
 	caught := regexp.MustCompile(`seed (\d+) fails .*`)
-	for _, bug := range plantedBugs {
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := writeOverlay(t, bug.edits)
 			if !*plant {
 				return
 			}
-			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSeeds$", ".", "-seeds", "20000")
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", test, ".", "-seeds", "20000")
 			output, err := run.CombinedOutput()
 			if !caught.Match(output) {
 				t.Fatalf("the simulator does not catch it (%v):\n%s", err, output)
 			}
 			seed, _ := strconv.ParseUint(string(caught.FindSubmatch(output)[1]), 10, 64)
-			if Run(seed, nil).Violation != nil {
+			if Run(seed, nil, story).Violation != nil {
 				t.Fatalf("seed %d fails without the bug too: mend that first", seed)
 			}
 			t.Logf("%s", caught.Find(output))

@@ -11,15 +11,25 @@ var (
 	seeds     = flag.Int("seeds", 200, "how many seeds TestSeeds runs")
 )
 
-func TestSeeds(t *testing.T) {
-	summary := RunMany(t.Context(), *firstSeed, *seeds, 1)
+func runSeeds(t *testing.T, story Story, count int) Summary {
+	t.Helper()
+	summary := RunMany(t.Context(), *firstSeed, count, 1, story)
 	for _, failure := range summary.Failures {
-		t.Fatalf("seed %d fails %v\nsee how with: swarmweave lab sim --seed %[1]d -v", failure.Seed, failure.Violation)
+		t.Fatalf("seed %d fails %v\nsee how with: swarmweave lab sim --seed %[1]d --story %[3]s -v", failure.Seed, failure.Violation, story)
 	}
+	return summary
+}
+
+func TestSeeds(t *testing.T) {
+	summary := runSeeds(t, Averaging, *seeds)
 	if s := summary.Tally; s.Retried == 0 || s.Aborts == 0 || s.Takeovers == 0 || s.Fetched == 0 || s.Plans <= summary.Seeds {
 		t.Errorf("the seeds are too tame: %+v", s)
 	}
-	if s := summary.TrainingTally; min(s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned) == 0 || s.Ruined > summary.Seeds/20 {
+}
+
+func TestTrainingSeeds(t *testing.T) {
+	summary := runSeeds(t, Training, *seeds/5) // each takes five times as long
+	if s := summary.TrainingTally; min(s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned) == 0 || s.Ruined > summary.Seeds/10 {
 		t.Errorf("the training stories are too tame, or too cruel: %+v", s)
 	}
 }
@@ -27,12 +37,13 @@ func TestSeeds(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds/10); seed++ {
 		var first, second bytes.Buffer
-		told := Run(seed, &first)
-		Run(seed, &second)
+		story := []Story{Training, Averaging, Averaging, Averaging}[seed%4]
+		told := Run(seed, &first, story)
+		Run(seed, &second, story)
 		if !bytes.Equal(first.Bytes(), second.Bytes()) {
 			t.Fatalf("seed %d tells two stories: look for a map whose order matters", seed)
 		}
-		if silent := Run(seed, nil); silent.Tally != told.Tally {
+		if silent := Run(seed, nil, story); silent.Tally != told.Tally {
 			t.Fatalf("seed %d goes otherwise when nobody listens: %+v, not %+v", seed, silent.Tally, told.Tally)
 		}
 	}
