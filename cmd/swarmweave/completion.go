@@ -11,7 +11,7 @@ func (c completionCommand) Run() error {
 	const bash = "complete -o default -C swarmweave swarmweave"
 	_, err := fmt.Println(map[string]string{
 		"bash": bash,
-		"zsh":  "autoload -U +X bashcompinit && bashcompinit\n" + bash,
+		"zsh":  "autoload -U compinit bashcompinit\n(( $+functions[compdef] )) || compinit\nbashcompinit\n" + bash,
 		"fish": "complete -c swarmweave -a '(COMP_LINE=(commandline -cp) swarmweave)'",
 	}[c.Shell])
 	return err
