@@ -22,11 +22,12 @@ type Suspect struct {
 
 // Blame finds the queue in each link. A queue delays every flow through its link, so a link is blamed only
 // for what nearly all of its flows have in common. Each Delay is left with the lag that no link explains.
+// A queue of up to CrowdedLag is reported, but explains nothing.
 func Blame(links []Suspect, delays []Delay) []time.Duration {
 	through := crossing(len(links), len(delays), func(i int) []int { return delays[i].Links })
 	excused := make([]bool, len(delays))
 	var lags []time.Duration
-	// queue returns what a link's flows have in common, or 0 if that is no queue, and what is typical of them.
+	// queue returns what a link's flows have in common, and what is typical of them.
 	queue := func(link int) (common, typical time.Duration) {
 		lags = lags[:0]
 		for _, i := range through[link] {
@@ -38,16 +39,13 @@ func Blame(links []Suspect, delays []Delay) []time.Duration {
 			return 0, 0
 		}
 		slices.Sort(lags)
-		if common = lags[min(len(lags)/5, 3+len(lags)/25)]; common <= CrowdedLag {
-			return 0, 0
-		}
-		return common, lags[len(lags)/2]
+		return lags[min(len(lags)/5, 3+len(lags)/25)], lags[len(lags)/2]
 	}
 
 	queues, weights := make([]time.Duration, len(links)), make([]float64, len(links))
 	var suspects []int
 	for link := range links {
-		if common, _ := queue(link); common > 0 {
+		if common, _ := queue(link); common > CrowdedLag {
 			const manyWitnesses = 8
 			weights[link] = links[link].Suspicion * float64(min(common, 2*SwampedLag)) * float64(min(len(lags), manyWitnesses))
 			suspects = append(suspects, link)
@@ -56,7 +54,7 @@ func Blame(links []Suspect, delays []Delay) []time.Duration {
 	slices.SortStableFunc(suspects, func(a, b int) int { return cmp.Compare(weights[b], weights[a]) })
 	for _, link := range suspects {
 		common, typical := queue(link)
-		if queues[link] = common; common == 0 {
+		if queues[link] = common; common <= CrowdedLag {
 			continue
 		}
 		for _, i := range through[link] {
@@ -66,6 +64,12 @@ func Blame(links []Suspect, delays []Delay) []time.Duration {
 				excused[i], delays[i].Lag = true, 0
 			}
 			delays[i].Lag = max(0, delays[i].Lag-typical)
+		}
+	}
+	for link := range links {
+		if queues[link] <= CrowdedLag {
+			common, _ := queue(link)
+			queues[link] = min(common, CrowdedLag)
 		}
 	}
 	return queues

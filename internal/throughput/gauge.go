@@ -51,6 +51,8 @@ type Sample struct {
 	// Offered is the rate that flows were given, or 0 if they were running out of bytes.
 	// Carrying little proves nothing unless more was offered.
 	Offered float64
+	// Uplink says that one pacer sends all that the link carries.
+	Uplink bool
 }
 
 // LogValue shows the rate in Mbit/s, and the lag.
@@ -75,6 +77,7 @@ type Gauge struct {
 	confirmed        bool // it was found full at the same rate twice running
 	full             bool
 	lag              time.Duration
+	brim             brim
 
 	changedAt, leaptAt, fellAt, fullAt time.Time
 	calm                               time.Duration
@@ -111,6 +114,9 @@ func (g *Gauge) LogValue() slog.Value { return slog.Float64Value(math.Round(g.ra
 // Pace is what flows may put on the link now. It is less while a queue stands, the more the longer it does.
 func (g *Gauge) Pace() float64 {
 	const perSample, mostSamples = 0.01, 8
+	if g.brim.steering {
+		return min(g.rate*(1+g.brim.excess), g.limit*Headroom)
+	}
 	if !g.full {
 		return g.rate * Headroom
 	}
@@ -228,6 +234,9 @@ func (g *Gauge) Observe(now time.Time, s Sample) {
 	g.window = append(g.window[max(0, len(g.window)-windowSize+1):], s)
 	if len(g.window) >= heldSamples {
 		g.held = max(g.held, g.carried(heldSamples))
+	}
+	if g.steer(now, s) {
+		return
 	}
 	if s.Lag <= CrowdedLag || s.Offered == 0 {
 		g.crowded, g.swamped, g.full, g.lag = 0, 0, false, 0

@@ -166,7 +166,8 @@ func (s *stage) measure(now time.Time) {
 		if link < 2*len(s.seats) && s.seats[link/2].jammedAt[link%2].Equal(now) {
 			offered = max(offered, links.gauges[link].Pace()) // what waits in the sockets is on offer too
 		}
-		return throughput.Sample{Bytes: max(0, bytes), Interval: interval, Lag: queues[link], Offered: offered}
+		steered := link < 2*len(s.seats) && link == uplink(link/2) && !s.rehearsing()
+		return throughput.Sample{Bytes: max(0, bytes), Interval: interval, Lag: queues[link], Offered: offered, Uplink: steered}
 	}
 
 	for _, seat := range s.seats {
