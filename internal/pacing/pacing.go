@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// A sender that wakes late may catch up on this much time at once.
+	// A sender that had nothing to send may start with this much time's worth at once.
 	burst = 6 * time.Millisecond
+	// One that only woke late, as on a busy machine, may catch up on this much. The queue that it makes
+	// fits a router's buffer, and keeps the link busy the next time.
+	lateness = 25 * time.Millisecond
 	// A flow that was held up keeps its claim on this much time.
 	claim = 200 * time.Millisecond
 	// Traffic that is not paced cannot silence the flows for longer than this.
@@ -42,6 +45,7 @@ type Pacer struct {
 	budget  float64
 	readyAt time.Time
 	turn    float64
+	idle    bool // it had budget, and no flow that could use it
 }
 
 // Set replaces the flows and the budget. Flows that go on keep their places in line.
@@ -83,7 +87,11 @@ func rescale(now, until time.Time, factor float64) time.Time {
 // to ask again, or the zero time if only a change in able can help.
 func (p *Pacer) Next(now time.Time, able func(to uint64) bool) (*Flow, time.Time) {
 	if p.readyAt.After(now) {
+		p.idle = false
 		return nil, p.readyAt
+	}
+	if p.idle {
+		p.readyAt = later(p.readyAt, now.Add(-burst))
 	}
 	var next *Flow
 	var wake time.Time
@@ -97,6 +105,7 @@ func (p *Pacer) Next(now time.Time, able func(to uint64) bool) (*Flow, time.Time
 			wake = f.readyAt
 		}
 	}
+	p.idle = next == nil
 	return next, wake
 }
 
@@ -113,7 +122,7 @@ func (p *Pacer) Sent(now time.Time, f *Flow, bytes int) {
 // Charge takes bytes out of the budget, whoever sent them.
 func (p *Pacer) Charge(now time.Time, bytes float64) {
 	if p.budget > 0 && p.readyAt.Sub(now) < mostDebt {
-		p.readyAt = later(p.readyAt, now.Add(-burst)).Add(time.Duration(bytes / p.budget * float64(time.Second)))
+		p.readyAt = later(p.readyAt, now.Add(-lateness)).Add(time.Duration(bytes / p.budget * float64(time.Second)))
 	}
 }
 
