@@ -48,6 +48,8 @@ type Wish struct {
 	Defer bool
 	// Watch asks for silence to be noticed soon.
 	Watch bool
+	// Rate is about the most that will be sent, in bytes a second, or 0 if that is not known.
+	Rate float64
 }
 
 // A Mesh is one peer's connections to all others.
@@ -226,6 +228,7 @@ func (m *Mesh) Tend(now time.Time, wishes map[uint64]Wish) {
 		}
 		n.wish = wish
 		for _, l := range n.lanes {
+			l.socket.suit(wish)
 			if l.tend(now, wish.Watch); l.dialled && now.Sub(n.wishedAt) > lingerFor {
 				l.close()
 			}

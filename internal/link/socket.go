@@ -16,6 +16,10 @@ type socket struct {
 	received, written atomic.Uint64
 	lastRead          atomic.Int64 // since born
 
+	// These are under the mesh's lock.
+	seen  kernelInfo
+	cubic bool
+
 	mu     sync.Mutex
 	corked *[]byte
 }
@@ -61,6 +65,7 @@ func (s *socket) uncork() error {
 func (s *socket) inspect() kernelInfo {
 	const bytesPerAckByte = 55
 	if info, ok := inspect(s.tcp); ok {
+		s.seen = info
 		return info
 	}
 	return kernelInfo{deliveredBytes: s.written.Load(), ackBytes: s.received.Load() / bytesPerAckByte}
@@ -70,6 +75,7 @@ func (s *socket) inspect() kernelInfo {
 type kernelInfo struct {
 	deliveredBytes uint64 // that the other end has acknowledged
 	ackBytes       uint64 // of the packets that only acknowledged
+	unsentBytes    int
 	roundTrip      time.Duration
 	withheld       time.Duration // how long its own pace will keep the unsent bytes, while it has no loss to mend
 }

@@ -10,7 +10,8 @@ import (
 
 // Tune sets a TCP connection up for paced frames. Every option is a wish: without it things are only slower.
 func Tune(conn net.Conn) {
-	chooseCongestionControl(conn)
+	roundTrip, _ := RoundTrip(conn)
+	setCongestionControl(conn, suitsCubic(false, roundTrip, 0, Wish{}))
 	const (
 		tcpRTOMaxMs = 44 // since Linux 6.15
 		unsentBytes = 64 << 10
@@ -24,14 +25,9 @@ func Tune(conn net.Conn) {
 	})
 }
 
-// chooseCongestionControl suits a connection to its path, by the round trip of its handshake.
-//
-// BBR neither takes a stray loss for congestion nor forgets a path's rate between rounds, which long paths need.
-// But it allows only two round trips' worth in flight, so on a short path the smallest queue starves it.
-func chooseCongestionControl(conn net.Conn) {
-	const shortPath = 30 * time.Millisecond
+func setCongestionControl(conn net.Conn, cubic bool) {
 	choices := []string{"bbr"}
-	if roundTrip, ok := RoundTrip(conn); ok && roundTrip < shortPath {
+	if cubic {
 		choices = []string{"cubic", "reno"}
 	}
 	control(conn, func(fd int) {
@@ -61,6 +57,7 @@ func inspect(conn net.Conn) (info kernelInfo, ok bool) {
 			info, ok = kernelInfo{
 				deliveredBytes: tcp.Bytes_acked + sackedBytes(tcp),
 				ackBytes:       ackPacketBytes * uint64(tcp.Segs_out-tcp.Data_segs_out),
+				unsentBytes:    int(tcp.Notsent_bytes),
 				roundTrip:      time.Duration(tcp.Min_rtt) * time.Microsecond,
 			}, true
 			if tcp.Lost == 0 && tcp.Pacing_rate > 0 {

@@ -9,4 +9,6 @@ func Tune(net.Conn) {}
 
 func inspect(net.Conn) (kernelInfo, bool) { return kernelInfo{}, false }
 
+func setCongestionControl(net.Conn, bool) {}
+
 func restart(net.Conn) {}

@@ -331,6 +331,9 @@ func (p *Peer) wishes(now time.Time) map[uint64]link.Wish {
 			if int(flow.Seat) < len(s.Seats) {
 				w := wish(s.Seats[flow.Seat])
 				w.Lanes, w.Watch = int(flow.Lanes), p.pace.Busy
+				if p.pace.Estimate.GetMeasured() && p.sender.rates > 0 {
+					w.Rate = p.sender.uplink * float64(flow.Rate) / p.sender.rates // as in a repair, which fills the uplink
+				}
 				wishes[s.Seats[flow.Seat].Id] = w
 			}
 		}

@@ -29,6 +29,7 @@ type sender struct {
 	filling   map[uint64]bool
 	fillUntil time.Time
 	uplink    float64
+	rates     float64 // of all planned flows together
 	ackShare  float64 // of each byte received, what acknowledging it costs the uplink
 
 	spare    pacing.Pacer
@@ -44,14 +45,14 @@ func (s *sender) follow(now time.Time, schedule *round.Schedule, mine int, pace 
 		return 1
 	}
 	flows := make([]pacing.Flow, 0, len(pace.Flows))
-	s.filling, s.fillUntil = nil, now.Add(fillerLease)
+	s.filling, s.fillUntil, s.rates = nil, now.Add(fillerLease), 0
 	for _, flow := range pace.Flows {
 		if int(flow.Seat) >= len(schedule.Seats) {
 			continue
 		}
 		to := schedule.Seats[flow.Seat].Id
 		flows = append(flows, pacing.Flow{To: to, Rate: rate(flow.Rate), Ceiling: rate(flow.Ceiling), Phase: round.Turn(mine + int(flow.Seat))})
-		if flow.Filler {
+		if s.rates += rate(flow.Rate); flow.Filler {
 			if s.filling == nil {
 				s.filling = map[uint64]bool{}
 			}
