@@ -8,6 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/link"
 	"github.com/commonweal/swarmweave/internal/pacing"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/throughput"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -97,8 +98,8 @@ func (s *sender) serve(now time.Time, fetchers []uint64) {
 
 // pump reduces and sends, one chunk and one write at a time so that the lock is never held for long.
 func (p *Peer) pump(ctx context.Context) {
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
+	alarm := quick.NewAlarm(func() { ring(p.pumpBell) })
+	defer alarm.Stop()
 	for ctx.Err() == nil {
 		p.mu.Lock()
 		now := time.Now()
@@ -112,16 +113,11 @@ func (p *Peer) pump(ctx context.Context) {
 		if worked || sent || served {
 			continue
 		}
-		if wake.IsZero() || (!wakeToServe.IsZero() && wakeToServe.Before(wake)) {
-			wake = wakeToServe
-		}
-		if timer.Stop(); !wake.IsZero() {
-			timer.Reset(wake.Sub(now))
-		}
+		alarm.Set(now, wake)
+		alarm.Set(now, wakeToServe)
 		select {
 		case <-ctx.Done():
 		case <-p.pumpBell:
-		case <-timer.C:
 		}
 	}
 }

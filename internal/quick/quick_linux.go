@@ -7,7 +7,10 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 //nolint:gosec // the kernel needs the buffer's address
@@ -85,4 +88,24 @@ func either(err error, errno syscall.Errno) error {
 		return errno
 	}
 	return err
+}
+
+func newFileAlarm(ring func()) *Alarm {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	file := os.NewFile(uintptr(fd), "alarm")
+	raw, _ := file.SyscallConn() // it fails only for a nil file
+	go func() {
+		// The file need not be read: each expiry wakes this, until the file is closed.
+		_ = raw.Read(func(uintptr) bool {
+			ring()
+			return false
+		})
+	}()
+	return &Alarm{Stop: func() { file.Close() }, arm: func(after time.Duration) {
+		when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}
+		_, _, _ = syscall.RawSyscall6(syscall.SYS_TIMERFD_SETTIME, uintptr(fd), 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0) //nolint:gosec // as in call
+	}}
 }

@@ -12,3 +12,5 @@ func Conn(c net.Conn) net.Conn { return c }
 
 func pread(*os.File, []byte, int64) bool  { return false }
 func pwrite(*os.File, []byte, int64) bool { return false }
+
+func newFileAlarm(func()) *Alarm { return nil }
