@@ -10,7 +10,8 @@ import "time"
 const (
 	// The queue to hold. It is longer than a busy receiver's delays, which must not pass for one.
 	brimLag = 12 * time.Millisecond
-	// A longer one than this is left to the bolder rules.
+	// A longer one may hide a full buffer and more bytes behind it. One longer still is left to the bolder rules.
+	longLag     = 24 * time.Millisecond
 	mostBrimLag = 40 * time.Millisecond
 	// A queue is brought to its length in about this long: twice the time from a report to its order.
 	steerTime = time.Second
@@ -24,6 +25,7 @@ const (
 type brim struct {
 	steering bool
 	excess   float64 // of the pace over the rate
+	long     int     // samples in a row with a long queue
 	short    int     // samples since the queue last had its length
 }
 
@@ -31,18 +33,24 @@ type brim struct {
 func (g *Gauge) steer(now time.Time, s Sample) bool {
 	const nearlyAll, all = 0.9, 0.95
 	known := g.confirmed && !g.IsFallen() && g.step < boldStep
-	filled := len(g.window) >= heldSamples && min(s.Offered, g.carried(heldSamples)) > nearlyAll*g.rate
+	filled := len(g.window) >= heldSamples && g.carried(heldSamples) > nearlyAll*g.rate && (s.Ending || s.Offered > nearlyAll*g.rate)
 	b := &g.brim
 	if b.steering = s.Uplink && known && filled && s.Lag <= mostBrimLag; !b.steering {
 		return false
 	}
-	b.excess = float64(brimLag-s.Lag) / float64(steerTime)
+	if b.long++; s.Lag < longLag {
+		b.long = 0
+	}
+	if b.excess = float64(brimLag-s.Lag)/float64(steerTime) - perSample*float64(min(b.long, mostSamples)); s.Ending {
+		b.excess -= float64(brimLag) / float64(steerTime) // a packet that is lost now would be the tail of the round
+	}
 	g.crowded, g.swamped, g.full, g.lag, g.calmUntil = 0, 0, false, 0, now.Add(longestCalm)
 	switch {
 	case s.Lag >= brimLag*2/3:
 		// A queue that stays too long means that the rate itself is too high.
 		g.set(g.rate * (1 - float64(max(0, s.Lag-CrowdedLag))/float64(steerTime)*float64(s.Interval)/float64(2*steerTime)))
 		b.short, g.peak, g.found, g.usual, g.fullAt = 0, g.rate, g.rate, g.rate, now
+	case s.Ending:
 	case b.short == mostShortSamples:
 		*b, g.confirmed, g.step, g.calmUntil = brim{}, false, doubtStep, now
 	case g.carried(heldSamples) > all*g.rate: // or else it was idle for want of bytes

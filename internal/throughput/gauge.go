@@ -20,6 +20,8 @@ const (
 	// A backlog is worked off in about this long, by pacing slower still, but never below leastPace.
 	drainTime = 2 * time.Second
 	leastPace = 0.8
+	// For each sample that it lasts, up to so many, the pace falls by this much more.
+	perSample, mostSamples = 0.01, 8
 
 	// CrowdedLag is a queue too long to be noise, yet shorter than most routers' buffers.
 	CrowdedLag = 15 * time.Millisecond
@@ -53,6 +55,8 @@ type Sample struct {
 	Offered float64
 	// Uplink says that one pacer sends all that the link carries.
 	Uplink bool
+	// Ending says that the last bytes are about to leave.
+	Ending bool
 }
 
 // LogValue shows the rate in Mbit/s, and the lag.
@@ -113,7 +117,6 @@ func (g *Gauge) LogValue() slog.Value { return slog.Float64Value(math.Round(g.ra
 
 // Pace is what flows may put on the link now. It is less while a queue stands, the more the longer it does.
 func (g *Gauge) Pace() float64 {
-	const perSample, mostSamples = 0.01, 8
 	if g.brim.steering {
 		return min(g.rate*(1+g.brim.excess), g.limit*Headroom)
 	}

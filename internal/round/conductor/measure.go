@@ -22,6 +22,8 @@ const (
 	forgetPathAfter = time.Minute
 	// A link is blamed on the word of this many flows.
 	witnesses = 3
+	// Uplinks drain their queues in a step's last second, which is this long by the time that they hear of it.
+	endingFor = 1500 * time.Millisecond
 	// Fewer peers at a site than this are better described by their own links.
 	leastBehindPort = 3
 )
@@ -161,13 +163,14 @@ func (s *stage) measure(now time.Time) {
 	s.findJams(now, timed, delays)
 	queues := throughput.Blame(s.suspects(links, timed, delays), delays)
 	timeFetches(seen)
+	ending := s.started() && s.restTakes < endingFor
 	sample := func(link int, bytes float64, interval time.Duration) throughput.Sample {
 		offered := at(s.offered, link)
 		if link < 2*len(s.seats) && s.seats[link/2].jammedAt[link%2].Equal(now) {
 			offered = max(offered, links.gauges[link].Pace()) // what waits in the sockets is on offer too
 		}
 		steered := link < 2*len(s.seats) && link == uplink(link/2) && !s.rehearsing()
-		return throughput.Sample{Bytes: max(0, bytes), Interval: interval, Lag: queues[link], Offered: offered, Uplink: steered}
+		return throughput.Sample{Bytes: max(0, bytes), Interval: interval, Lag: queues[link], Offered: offered, Uplink: steered, Ending: ending}
 	}
 
 	for _, seat := range s.seats {
