@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/commonweal/swarmweave/internal/link"
+	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/wire"
 )
 
@@ -33,6 +34,7 @@ func Dial(address string, config *tls.Config, connected func(conn net.Conn, took
 		if err == nil {
 			link.Tune(conn)
 			connected(conn, time.Since(began))
+			conn = quick.Conn(conn)
 		}
 		return conn, err
 	}

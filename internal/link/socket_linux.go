@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/commonweal/swarmweave/internal/quick"
 )
 
 // Tune sets a TCP connection up for paced frames. Every option is a wish: without it things are only slower.
@@ -53,7 +55,7 @@ func restart(conn net.Conn) {
 func inspect(conn net.Conn) (info kernelInfo, ok bool) {
 	const ackPacketBytes = 52
 	control(conn, func(fd int) {
-		if tcp, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		if tcp, err := quick.TCPInfo(fd); err == nil {
 			info, ok = kernelInfo{
 				deliveredBytes: tcp.Bytes_acked + sackedBytes(tcp),
 				ackBytes:       ackPacketBytes * uint64(tcp.Segs_out-tcp.Data_segs_out),

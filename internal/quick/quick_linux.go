@@ -109,3 +109,13 @@ func newFileAlarm(ring func()) *Alarm {
 		_, _, _ = syscall.RawSyscall6(syscall.SYS_TIMERFD_SETTIME, uintptr(fd), 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0) //nolint:gosec // as in call
 	}}
 }
+
+// TCPInfo asks the kernel about a connection.
+//
+//nolint:gosec // as in call
+func TCPInfo(fd int) (*unix.TCPInfo, error) {
+	info, size := new(unix.TCPInfo), uint32(unix.SizeofTCPInfo)
+	_, _, errno := syscall.RawSyscall6(syscall.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info, either(nil, errno)
+}
