@@ -49,7 +49,8 @@ type Wish struct {
 	// Watch asks for silence to be noticed soon.
 	Watch bool
 	// Rate is about the most that will be sent, in bytes a second, or 0 if that is not known.
-	Rate float64
+	// PlannedRate is what is to be sent now.
+	Rate, PlannedRate float64
 }
 
 // A Mesh is one peer's connections to all others.

@@ -9,10 +9,7 @@ const (
 	// Two machines' clocks may run apart by this part of the time that passes.
 	clockDrift = 200e-6
 	// Bytes that the other end has not acknowledged this long after a round trip are stuck.
-	stuckAfter = 450 * time.Millisecond
-	// Flows are paced by what the whole link carries. A connection that holds its bytes back for longer than
-	// this has a stale idea of its path, and would be the tail of the round.
-	mostWithheld = 200 * time.Millisecond
+	stuckAfter   = 450 * time.Millisecond
 	restartEvery = time.Second
 )
 
@@ -72,7 +69,7 @@ func (m *Mesh) Read(now time.Time, roundTrips bool) map[uint64]Reading {
 		r := Reading{Stuck: len(n.lanes) > 0, Unheard: len(n.lanes) > 0 || (!n.awaitedAt.IsZero() && now.Sub(n.awaitedAt) > abandonedAfter)}
 		for _, l := range n.lanes {
 			r.Unheard = r.Unheard && now.Sub(l.awaitedSince(now)) > unheardAfter
-			if roundTrip := l.meter.read(now, l.socket, &r); roundTrip > 0 && (n.roundTrip == 0 || roundTrip < n.roundTrip*9/10) {
+			if roundTrip := l.meter.read(now, l.socket, n.wish.PlannedRate/float64(len(n.lanes)), &r); roundTrip > 0 && (n.roundTrip == 0 || roundTrip < n.roundTrip*9/10) {
 				n.roundTrip, r.RoundTrip = roundTrip, roundTrip
 			}
 			busySince := l.busySince.Load()
@@ -98,13 +95,13 @@ func (m *meter) isStuck(now time.Time, s *socket) bool {
 }
 
 // read adds the lane's figures to a reading, and returns its round trip.
-func (m *meter) read(now time.Time, s *socket, r *Reading) time.Duration {
+func (m *meter) read(now time.Time, s *socket, plannedRate float64, r *Reading) time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	received := s.received.Load()
 	if received > m.received || s.written.Load() > m.delivered {
 		info := s.inspect()
-		if info.withheld > mostWithheld && now.Sub(m.restartedAt) > restartEvery {
+		if info.holdsBack(plannedRate) && now.Sub(m.restartedAt) > restartEvery {
 			m.restartedAt = now
 			restart(s.tcp)
 		}

@@ -77,7 +77,15 @@ type kernelInfo struct {
 	ackBytes       uint64 // of the packets that only acknowledged
 	unsentBytes    int
 	roundTrip      time.Duration
-	withheld       time.Duration // how long its own pace will keep the unsent bytes, while it has no loss to mend
+	pace           float64 // what it allows itself, in bytes a second; 0 while it has a loss to mend
+}
+
+// holdsBack reports whether the connection has a stale idea of its path, and would be the tail of the round.
+// The planned rate comes from what the whole link carries.
+func (k kernelInfo) holdsBack(plannedRate float64) bool {
+	const longS, noticeableS = 0.2, 0.02
+	unsent := float64(k.unsentBytes)
+	return k.pace > 0 && (unsent > longS*k.pace || (unsent > noticeableS*k.pace && k.pace < plannedRate/2))
 }
 
 // RoundTrip is the shortest that the system has seen on a TCP connection, where it will say.

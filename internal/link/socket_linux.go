@@ -62,8 +62,8 @@ func inspect(conn net.Conn) (info kernelInfo, ok bool) {
 				unsentBytes:    int(tcp.Notsent_bytes),
 				roundTrip:      time.Duration(tcp.Min_rtt) * time.Microsecond,
 			}, true
-			if tcp.Lost == 0 && tcp.Pacing_rate > 0 {
-				info.withheld = time.Duration(uint64(tcp.Notsent_bytes) * uint64(time.Second) / tcp.Pacing_rate)
+			if tcp.Lost == 0 {
+				info.pace = float64(tcp.Pacing_rate)
 			}
 		}
 	})

@@ -1580,7 +1580,11 @@ type Pace_Flow struct {
 	Filler bool   `protobuf:"varint,4,opt,name=filler,proto3" json:"filler,omitempty"`
 	Lanes  uint32 `protobuf:"varint,5,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	// Drop the connections, once in this step: their buffers are full of chunks that have changed hands.
-	Flush         bool `protobuf:"varint,6,opt,name=flush,proto3" json:"flush,omitempty"`
+	Flush bool `protobuf:"varint,6,opt,name=flush,proto3" json:"flush,omitempty"`
+	// The owners whose results the sender is to send as well, last chunk first.
+	StandInFor []uint32 `protobuf:"varint,7,rep,packed,name=stand_in_for,json=standInFor,proto3" json:"stand_in_for,omitempty"`
+	// The other end is doing so for the sender.
+	StandsIn      bool `protobuf:"varint,8,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1653,6 +1657,20 @@ func (x *Pace_Flow) GetLanes() uint32 {
 func (x *Pace_Flow) GetFlush() bool {
 	if x != nil {
 		return x.Flush
+	}
+	return false
+}
+
+func (x *Pace_Flow) GetStandInFor() []uint32 {
+	if x != nil {
+		return x.StandInFor
+	}
+	return nil
+}
+
+func (x *Pace_Flow) GetStandsIn() bool {
+	if x != nil {
+		return x.StandsIn
 	}
 	return false
 }
@@ -1894,7 +1912,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"provenDown\x12\x1b\n" +
 	"\tup_filled\x18\x06 \x01(\bR\bupFilled\x12\x1f\n" +
 	"\vdown_filled\x18\a \x01(\bR\n" +
-	"downFilled\"\xec\x02\n" +
+	"downFilled\"\xab\x03\n" +
 	"\x04Pace\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12.\n" +
 	"\x05flows\x18\x02 \x03(\v2\x18.swarmweave.v1.Pace.FlowR\x05flows\x123\n" +
@@ -1902,14 +1920,17 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06keeper\x18\x04 \x01(\bR\x06keeper\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12\x14\n" +
 	"\x05ready\x18\x06 \x01(\bR\x05ready\x12\x16\n" +
-	"\x06budget\x18\a \x01(\x02R\x06budget\x1a\x8c\x01\n" +
+	"\x06budget\x18\a \x01(\x02R\x06budget\x1a\xcb\x01\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x18\n" +
 	"\aceiling\x18\x03 \x01(\x02R\aceiling\x12\x16\n" +
 	"\x06filler\x18\x04 \x01(\bR\x06filler\x12\x14\n" +
 	"\x05lanes\x18\x05 \x01(\rR\x05lanes\x12\x14\n" +
-	"\x05flush\x18\x06 \x01(\bR\x05flush\"\x99\x04\n" +
+	"\x05flush\x18\x06 \x01(\bR\x05flush\x12 \n" +
+	"\fstand_in_for\x18\a \x03(\rR\n" +
+	"standInFor\x12\x1b\n" +
+	"\tstands_in\x18\b \x01(\bR\bstandsIn\"\x99\x04\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +

@@ -252,6 +252,7 @@ func (p *Peer) obey(order *pb.Order) {
 		p.pace, p.pacedAt = order.Pace, now
 		mine, _ := s.Seat(p.credentials.ID)
 		p.sender.follow(now, s, mine, order.Pace)
+		p.member.StandIn(now, order.Pace)
 		ring(p.pumpBell)
 	}
 	p.steer(now, order)
@@ -319,10 +320,14 @@ func (p *Peer) wishes(now time.Time) map[uint64]link.Wish {
 	mine, _ := s.Seat(me)
 	open := s.Seats[mine].Address != ""
 	wish := func(seat *pb.Seat) link.Wish { return link.Wish{Address: seat.Address, Defer: open && seat.Id < me} }
+	isAway := func(seat *pb.Seat) bool {
+		return seat.Drop.GetReason() == pb.Drop_REASON_SILENT || seat.Drop.GetReason() == pb.Drop_REASON_LEFT
+	}
+	// Nobody dials a peer that is away. If it waited for them to, it would report a cut on its return.
+	dialled := open && !isAway(s.Seats[mine])
 	for i, seat := range s.Seats {
-		away := seat.Drop.GetReason() == pb.Drop_REASON_SILENT || seat.Drop.GetReason() == pb.Drop_REASON_LEFT
-		sameGroup := s.GroupOf(i) == s.GroupOf(mine) && (open || seat.Address != "")
-		if i != mine && !away && (sameGroup || (open && seat.Address != "" && len(s.Seats) <= meshedSeats)) {
+		sameGroup := s.GroupOf(i) == s.GroupOf(mine) && (dialled || seat.Address != "")
+		if i != mine && !isAway(seat) && (sameGroup || (open && seat.Address != "" && len(s.Seats) <= meshedSeats)) {
 			wishes[seat.Id] = wish(seat)
 		}
 	}
@@ -330,7 +335,7 @@ func (p *Peer) wishes(now time.Time) map[uint64]link.Wish {
 		for _, flow := range p.pace.Flows {
 			if int(flow.Seat) < len(s.Seats) {
 				w := wish(s.Seats[flow.Seat])
-				w.Lanes, w.Watch = int(flow.Lanes), p.pace.Busy
+				w.Lanes, w.PlannedRate, w.Watch = int(flow.Lanes), float64(flow.Rate), p.pace.Busy
 				if p.pace.Estimate.GetMeasured() && p.sender.rates > 0 {
 					w.Rate = p.sender.uplink * float64(flow.Rate) / p.sender.rates // as in a repair, which fills the uplink
 				}

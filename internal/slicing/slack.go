@@ -10,6 +10,8 @@ const (
 	timeAllowance = 1.0005 // over the least time
 	leeway        = 1.25   // that each aim leaves to the aims after it
 	ampleHeadroom = 0.5    // the part of its spare room that an owner may always use
+	servingLead   = 0.9    // of the slowest download: an owner also has acknowledgements and means to send
+	servingLeeway = 1.1    // less than the others, as a late death makes the slowest rounds
 	sliver        = 1. / 3 // of an equal share
 )
 
@@ -80,7 +82,7 @@ func (m *model) safeBounds(g int, bounds []float64) []float64 {
 		copies := m.groups[g].members - count(owner.Group == g) + m.links
 		servingRates[i] = owner.Up / max(copies, 1)
 	}
-	safe := capped(bounds, servingRates, leeway*max(download, waterLevel(bounds, servingRates, 1)))
+	safe := capped(bounds, servingRates, max(servingLead*download, servingLeeway*waterLevel(bounds, servingRates, 1)))
 	return capped(safe, bounds, max(ampleHeadroom, leeway*waterLevel(safe, bounds, 1)))
 }
 

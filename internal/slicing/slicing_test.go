@@ -56,8 +56,8 @@ func TestSolve(t *testing.T) {
 		{name: "slack buys a small largest share and no slivers", seconds: 40, kinds: []kind{
 			{count: 2, upMbit: 10, downMbit: 100},
 			{count: 2, upMbit: 20, downMbit: 200},
-			{count: 4, upMbit: 100, downMbit: 100, share: 1. / 12},
-			{count: 8, upMbit: 1000, downMbit: 1000, share: 1. / 12},
+			{count: 4, upMbit: 100, downMbit: 100, share: 3.6 * 100 / (15 * 400)},
+			{count: 8, upMbit: 1000, downMbit: 1000, share: 0.095},
 		}},
 		{name: "every owner can serve its slice again in 5 s", seconds: 40, kinds: []kind{
 			{count: 11, upMbit: 10, downMbit: 100, behindNAT: true},

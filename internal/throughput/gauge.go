@@ -79,7 +79,7 @@ type Gauge struct {
 	window           []Sample
 	crowded, swamped int  // for how many samples in a row
 	confirmed        bool // it was found full at the same rate twice running
-	full             bool
+	full, urged      bool
 	lag              time.Duration
 	brim             brim
 
@@ -201,7 +201,16 @@ func (g *Gauge) Urge(now time.Time) {
 	const urgedStep = 0.5
 	if !g.WasFull(now) {
 		g.step, g.mostStep, g.calmUntil = max(g.step, urgedStep), max(g.mostStep, urgedStep), now
+		g.urged = true
 	}
+}
+
+// Relax gives up what was left untested of an urged link's last leap. The next repair would count on it.
+func (g *Gauge) Relax() {
+	if g.urged && !g.IsFallen() {
+		g.Settle()
+	}
+	g.urged = false
 }
 
 // Recover tries the rate that the link had before it fell.

@@ -189,6 +189,7 @@ func (p *peer) follow(pace *pb.Pace, s *pb.Schedule) {
 			p.filler[p.w.byID[flows[i].To].index] = flows[i].Rate
 		}
 	}
+	p.member.StandIn(p.clock(), pace)
 	p.pacer.Set(p.clock(), max(1, float64(pace.Budget)), flows)
 	p.wake()
 }

@@ -18,6 +18,8 @@ type flow struct {
 	missing              int       // what the receiver last said that it lacks
 	partsMissing         int       // the parts among that
 	arrivedAt            time.Time // when something last arrived, or nothing was under way
+	standsInFor          []uint32  // the seats whose results it carries too
+	standInChunks        int
 	filler               bool
 	rate                 float64
 }
@@ -29,7 +31,7 @@ func (f *flow) unsent() int { return f.size() - f.partsSent - f.resultsSent }
 // lacks counts too, beyond what could be under way.
 func (s *stage) left(f *flow) float64 {
 	const underWay = 0.75 // seconds, with the age of the reports
-	return max(s.bytes(f.unsent()), s.bytes(min(f.missing, f.size()))-underWay*f.rate)
+	return max(s.bytes(f.unsent()), s.bytes(min(f.missing, f.size()))-underWay*f.rate) + s.bytes(f.standInChunks)
 }
 
 func (s *stage) route() { s.flows = s.flowsFor(s.slices) }

@@ -48,6 +48,7 @@ func (s *stage) demand(now time.Time, flows []*flow) []throughput.Flow {
 func (s *stage) setPace(now time.Time) {
 	s.pacedAt = now
 	s.appointKeepers(now)
+	s.nameStandIns(now)
 	links := s.links()
 	flows := slices.Concat(s.flows, s.auditions(now))
 	demand := s.demand(now, flows)
@@ -140,6 +141,7 @@ func (s *stage) writePaces(now time.Time, flows []*flow, demand []throughput.Flo
 		paced[i] = pb.Pace_Flow{
 			Seat: uint32(f.to), Rate: float32(f.rate), Ceiling: float32(f.rate * max(1, boost)), Flush: s.seats[f.to].flush,
 			Filler: f.filler || s.rehearsing(), Lanes: lanes[[2]int{min(f.from, f.to), max(f.from, f.to)}],
+			StandInFor: f.standsInFor, StandsIn: f.back != nil && f.back.standsInFor != nil,
 		}
 		pace := s.seats[f.from].pace
 		pace.Flows = append(pace.Flows, &paced[i])

@@ -124,6 +124,8 @@ func (s *stage) finishRehearsal(now time.Time) {
 func (s *stage) tryLinks(now time.Time) {
 	var rates []float64
 	for _, seat := range s.seats {
+		seat.up.Relax()
+		seat.down.Relax()
 		if seat.benched = seat.benched && !s.canMeetDeadline(seat); !seat.benched && seat.measured {
 			rates = append(rates, seat.up.Sure())
 		}

@@ -171,8 +171,8 @@ func timeFetches(seen []*sighting) {
 		}
 	}
 	for seat, rate := range received {
-		if rate < throughput.Least {
-			continue // pings
+		if rate < 8*throughput.Least {
+			continue // pings and letters, from every neighbour
 		}
 		if seat.pursuit.got = max(seat.pursuit.got, rate); 2*full[seat] > rate {
 			seat.pursuit.down = (3*cmp.Or(seat.pursuit.down, rate) + rate) / 4

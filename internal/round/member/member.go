@@ -92,12 +92,17 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 		}
 	}
 	clear(m.lostFrom)
+	m.receiveEarly(now)
+	return true
+}
+
+// receiveEarly looks again at the frames that came before the order which explains them.
+func (m *Member) receiveEarly(now time.Time) {
 	early := m.early
 	m.early, m.earlyBytes = nil, 0
 	for _, e := range early {
 		m.Receive(now, e.from, e.frame)
 	}
-	return true
 }
 
 func sameSeats(a, b *round.Schedule) bool {

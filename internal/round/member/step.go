@@ -97,7 +97,7 @@ func (s *step) beginAttempt() {
 	s.means, s.result, s.resultSquares, s.conflict = make([]holding, len(s.Members)), nil, nil, false
 	for _, stream := range s.streams {
 		if stream != nil {
-			stream.results, stream.means = nil, nil
+			stream.results, stream.means, stream.standsIn = nil, nil, false
 		}
 	}
 }

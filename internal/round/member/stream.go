@@ -34,11 +34,14 @@ type stream struct {
 	partQueue  []int
 	replyQueue []task // means and results, in the order in which they became ready
 
+	standInQueue []int // other owners' results, to be sent from the end
+	standsIn     bool  // it does the same for this peer
+
 	sentAt, heardAt, remindedAt time.Time
 	reminders                   int
 }
 
-func (t *stream) owes() bool { return len(t.partQueue)+len(t.replyQueue) > 0 }
+func (t *stream) owes() bool { return len(t.partQueue)+len(t.replyQueue)+len(t.standInQueue) > 0 }
 
 func (s *step) stream(seat int) *stream {
 	if s.streams[seat] == nil {
@@ -52,7 +55,7 @@ func (s *step) routeAll() {
 	for _, stream := range s.streams {
 		if stream != nil {
 			stream.theirs, stream.shared, stream.theirMeans, stream.bequest = nil, nil, nil, nil
-			stream.partQueue, stream.replyQueue = nil, nil
+			stream.partQueue, stream.replyQueue, stream.standInQueue = nil, nil, nil
 		}
 	}
 	if !s.IsMember(s.me) {
@@ -160,15 +163,22 @@ func (s *step) awaited(stream *stream) (means, results int) {
 	return means, stream.theirs.CountWithout(s.finished())
 }
 
-// next takes the neighbour's next frame from its two queues.
+// next takes the neighbour's next frame from its queues.
 func (s *step) next(now time.Time, stream *stream, buffer []byte) (f wire.Frame, ok bool) {
 	for !ok && stream.owes() {
-		if s.isPartsTurn(stream) {
+		switch {
+		case s.isPartsTurn(stream):
 			f, ok = s.partFrame(stream, stream.partQueue[0], buffer)
 			stream.partQueue = stream.partQueue[1:]
-		} else {
+		case len(stream.replyQueue) > 0:
 			f, ok = s.replyFrame(stream, stream.replyQueue[0], buffer)
 			stream.replyQueue = stream.replyQueue[1:]
+		default:
+			last := len(stream.standInQueue) - 1
+			if chunk := stream.standInQueue[last]; !stream.results.Has(chunk) {
+				f, ok = s.resultFrame(stream, chunk, buffer)
+			}
+			stream.standInQueue = stream.standInQueue[:last]
 		}
 	}
 	if ok {

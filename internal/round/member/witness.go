@@ -10,14 +10,14 @@ import (
 // A hostile member would not check itself, so each peer is a witness of what the others send.
 
 // isHearsay reports whether a mean or a result comes from a member that has no say over that chunk. Only its owners
-// have, until it changes hands: then whoever holds it may pass it on.
+// have, until it changes hands: then whoever holds it may pass it on. So may the stand-in that the conductor names.
 func (s *step) isHearsay(seat int, f wire.Frame) bool {
 	for group := range s.Owners {
 		if s.Owner(group, int(f.Chunk)) == seat && (f.Kind == wire.Result || group == int(f.Group)) {
 			return false
 		}
 	}
-	return !s.Moved.Has(int(f.Chunk))
+	return !s.Moved.Has(int(f.Chunk)) && (f.Kind != wire.Result || !s.stream(seat).standsIn)
 }
 
 // squares has the sum of each chunk's squares, for the chunks of one vector that were seen.
