@@ -59,10 +59,10 @@ func TestSolve(t *testing.T) {
 			{count: 4, upMbit: 100, downMbit: 100, share: 3.6 * 100 / (15 * 400)},
 			{count: 8, upMbit: 1000, downMbit: 1000, share: 0.095},
 		}},
-		{name: "every owner can serve its slice again in 5 s", seconds: 40, kinds: []kind{
+		{name: "every owner can serve its slice again in the least time and a tenth", seconds: 40, kinds: []kind{
 			{count: 11, upMbit: 10, downMbit: 100, behindNAT: true},
-			{count: 8, upMbit: 50, downMbit: 300, share: 5. * 50 / (20 * 400)},
-			{count: 2, upMbit: 1000, downMbit: 1000, share: 0.375},
+			{count: 8, upMbit: 50, downMbit: 300, share: 1.1 * 50 / 2400},
+			{count: 2, upMbit: 1000, downMbit: 1000, share: 0.5 - 4*1.1*50/2400},
 		}},
 		{name: "without slack every link is full", seconds: 4.5, kinds: []kind{
 			{count: 8, upMbit: 100, downMbit: 100, share: 1. / 64},
