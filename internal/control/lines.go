@@ -22,7 +22,9 @@ const (
 	// SeekAfter this long without an order: reports go to the other coordinators too, in case one can relay them.
 	SeekAfter = 1200 * time.Millisecond
 	// RedialAfter this long without a heartbeat on a line.
-	RedialAfter     = 4 * HeartbeatEvery
+	RedialAfter = 4 * HeartbeatEvery
+	// In a larger stage, only about this many peers show a new conductor their schedule.
+	enoughWitnesses = 128
 	greetAgainAfter = time.Second
 )
 
@@ -229,6 +231,9 @@ func (l *Lines) Send(report *pb.Report) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	seeking := l.relayed || time.Since(l.orderedAt) > SeekAfter
+	if seats := len(report.Hello.GetSchedule().GetSeats()); seats > enoughWitnesses && l.credentials.ID%uint64(seats) >= enoughWitnesses {
+		report.Hello.Schedule = nil
+	}
 	if report.Hello.GetSchedule() != nil && l.current != nil {
 		if c := l.current; c.greeted != l.epoch || time.Since(c.greetedAt) > greetAgainAfter {
 			c.greeted, c.greetedAt, seeking = l.epoch, time.Now(), false

@@ -691,7 +691,9 @@ type Pace struct {
 	// The stage has nothing left to rehearse.
 	Ready bool `protobuf:"varint,6,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The most that all flows and acknowledgements together may put on the uplink.
-	Budget        float32 `protobuf:"fixed32,7,opt,name=budget,proto3" json:"budget,omitempty"`
+	Budget float32 `protobuf:"fixed32,7,opt,name=budget,proto3" json:"budget,omitempty"`
+	// The conductor has so many peers that it wants no more reports while they are busy than while they are idle.
+	Crowded       bool `protobuf:"varint,8,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -773,6 +775,13 @@ func (x *Pace) GetBudget() float32 {
 		return x.Budget
 	}
 	return 0
+}
+
+func (x *Pace) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 type Order struct {
@@ -1912,7 +1921,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"provenDown\x12\x1b\n" +
 	"\tup_filled\x18\x06 \x01(\bR\bupFilled\x12\x1f\n" +
 	"\vdown_filled\x18\a \x01(\bR\n" +
-	"downFilled\"\xab\x03\n" +
+	"downFilled\"\xc5\x03\n" +
 	"\x04Pace\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12.\n" +
 	"\x05flows\x18\x02 \x03(\v2\x18.swarmweave.v1.Pace.FlowR\x05flows\x123\n" +
@@ -1920,7 +1929,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06keeper\x18\x04 \x01(\bR\x06keeper\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12\x14\n" +
 	"\x05ready\x18\x06 \x01(\bR\x05ready\x12\x16\n" +
-	"\x06budget\x18\a \x01(\x02R\x06budget\x1a\xcb\x01\n" +
+	"\x06budget\x18\a \x01(\x02R\x06budget\x12\x18\n" +
+	"\acrowded\x18\b \x01(\bR\acrowded\x1a\xcb\x01\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x18\n" +

@@ -46,6 +46,9 @@ func (p *Peer) report(ctx context.Context) {
 		if s := p.member.Schedule(); p.pace.GetBusy() || p.station.IsBusy() || (s != nil && p.member.HandedIn(s.Step) != 0) {
 			every, p.busyAt = reportBusy, now
 		}
+		if p.pace.GetCrowded() {
+			every = reportIdle
+		}
 		report := p.newReport(now)
 		if now.Sub(p.readAt) >= every {
 			p.tick(now)

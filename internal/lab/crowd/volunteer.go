@@ -178,7 +178,7 @@ func (v *volunteer) report(now time.Time) (r *pb.Report, next time.Time) {
 		v.addHello(r)
 	}
 	every := reportIdle
-	if v.pace.GetBusy() || v.hasHandedIn(now) {
+	if (v.pace.GetBusy() || v.hasHandedIn(now)) && !v.pace.GetCrowded() {
 		every = reportBusy
 	}
 	if now.Sub(v.readAt) >= every {

@@ -70,11 +70,11 @@ type Conductor struct {
 	begun        bool // hasBegun, as the stages last saw it
 	bornAt       time.Time
 	tickedAt     time.Time
-	flowsPaced   int       // since the last tick began
 	introducedAt time.Time // when a peer with a seat last said hello
 	heardAt      time.Time // the last report from anyone
 	abreast      func(count int, do func(int))
 	shared       shared
+	turns
 	piping
 
 	census    state.Census
@@ -177,8 +177,7 @@ func (c *Conductor) Revoke(id uint64) {
 func (c *Conductor) Tick(now time.Time) {
 	c.wake(now)
 	c.takeCensus(now)
-	c.flowsPaced = 0
-	c.takeTurns(now, c.stages)
+	c.beginTick(now)
 	c.inStages(c.stages, func(s *stage) { s.tick(now) })
 	c.runPipeline(now)
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {

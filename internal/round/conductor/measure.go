@@ -85,7 +85,7 @@ func (s *stage) pathLimits(place map[uint64]int) map[slicing.Path]float64 {
 }
 
 func (s *seat) hasFreshTraffic(now time.Time) bool {
-	return s.isHome() && s.isSeated() && s.traffic != nil && now.Sub(s.trafficAt) < 2*paceEvery
+	return s.isHome() && s.isSeated() && s.traffic != nil && now.Sub(s.trafficAt) < 2*s.stage.reportEvery()
 }
 
 // A sighting is one flow as its two ends last reported it.

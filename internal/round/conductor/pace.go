@@ -120,7 +120,7 @@ func (s *stage) writePaces(now time.Time, flows []*flow, demand []throughput.Flo
 	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
 	for _, seat := range s.seats {
 		seat.pace = &pb.Pace{
-			Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready,
+			Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,
 			Budget: float32(seat.up.PaceAtLeast(max(s.leastPace(seat), at(s.hurried, uplink(seat.index))))),
 			Estimate: &pb.Estimate{
 				Up: float32(seat.up.Rate()), Down: float32(seat.down.Rate()), Measured: seat.measured,

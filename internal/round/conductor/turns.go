@@ -5,20 +5,64 @@ import (
 	"time"
 )
 
-// Pacing a stage takes time in proportion to its flows, and the commits of all stages wait meanwhile. So a tick
-// paces only so many flows, and other stages wait their turn. Up to 1,000 peers none ever does, and up to 5,000
-// each is still paced four times a second.
-const flowsPerTick = 64_000
+const (
+	// Pacing a stage takes time in proportion to its flows, and the commits of all stages wait meanwhile. So a tick
+	// paces only so many flows, and other stages wait their turn. Up to 1,000 peers none ever does.
+	flowsPerTick = 64_000
+	// Beyond this, or 5,000 peers, stages cannot be paced four times a second, so peers need not report that often.
+	crowdedFlows = flowsPerTick * int(paceEvery/TickEvery)
+	// A crowded conductor paces an idle stage this seldom.
+	idlePaceEvery = 1500 * time.Millisecond
+)
+
+// turns is how a conductor spreads its work over its ticks.
+type turns struct {
+	flowsPaced int // since the last tick began
+	crowded    bool
+}
+
+// beginTick gives the conductor its time anew.
+func (c *Conductor) beginTick(now time.Time) {
+	flows := 0
+	for _, s := range c.stages {
+		flows += s.mostFlows()
+	}
+	c.turns = turns{crowded: flows > crowdedFlows}
+	c.takeTurns(now, c.stages)
+}
 
 // takeTurns postpones the stages that this tick has no time left for, those that have waited least.
 func (c *Conductor) takeTurns(now time.Time, stages []*stage) {
 	for _, s := range slices.SortedStableFunc(slices.Values(stages), func(a, b *stage) int { return a.pacedAt.Compare(b.pacedAt) }) {
-		if s.postponed = c.flowsPaced >= flowsPerTick; !s.postponed && s.isDue(now) {
-			c.flowsPaced += len(s.seats) * min(len(s.seats), int(c.settings.GroupMax))
+		if s.postponed = c.flowsPaced >= flowsPerTick; s.isDue(now) {
+			c.flowsPaced += s.mostFlows()
 		}
 	}
 }
 
+func (s *stage) mostFlows() int { return len(s.seats) * min(len(s.seats), int(s.settings.GroupMax)) }
+
 func (s *stage) isDue(now time.Time) bool {
-	return !s.postponed && !s.decided && now.Sub(s.pacedAt) >= paceEvery-TickEvery/2
+	every := paceEvery
+	if s.crowded && !s.started() && !s.rehearsing() {
+		every = idlePaceEvery
+	}
+	return !s.postponed && !s.decided && now.Sub(s.pacedAt) >= every-TickEvery/2
+}
+
+// canWait reports whether the stage may sit this tick out altogether.
+func (s *stage) canWait(now time.Time) bool {
+	if s.schedule == nil {
+		return s.postponed && s.mayWait
+	}
+	troubled := func(seat *seat) bool { return seat.presumed || (seat.isMember() && seat.isQuiet(now)) }
+	return s.crowded && !s.isDue(now) && !s.changed && !s.retry && !slices.ContainsFunc(s.seats, troubled)
+}
+
+// reportEvery is how often a busy peer reports.
+func (c *Conductor) reportEvery() time.Duration {
+	if c.crowded {
+		return heartbeatEvery
+	}
+	return paceEvery
 }
