@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"log/slog"
+	"os"
+	"runtime/debug"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
@@ -17,6 +19,9 @@ type coordinatorCommand struct {
 }
 
 func (c coordinatorCommand) Run(ctx context.Context, log *slog.Logger) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200) // a collection scans five stacks a volunteer, and commits wait meanwhile
+	}
 	closePage, err := c.openPage(log)
 	if err != nil {
 		return err

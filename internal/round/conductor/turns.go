@@ -55,7 +55,7 @@ func (s *stage) canWait(now time.Time) bool {
 	if s.schedule == nil {
 		return s.postponed && s.mayWait
 	}
-	troubled := func(seat *seat) bool { return seat.presumed || (seat.isMember() && seat.isQuiet(now)) }
+	troubled := func(seat *seat) bool { return seat.presumed || seat.isMember() == seat.isQuiet(now) } // it may be going, or coming back
 	return s.crowded && !s.isDue(now) && !s.changed && !s.retry && !slices.ContainsFunc(s.seats, troubled)
 }
 
