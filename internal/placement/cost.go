@@ -20,6 +20,7 @@ const (
 	conductingS       = 0.5
 	averagingOverhead = 1.1
 	commitS           = 0.5
+	codingRate        = 400e6 // bytes a second that a peer with four cores encodes and decodes, in a lossy codec
 
 	// A stage that cannot work is worse than any number of stages that are merely unsafe.
 	unsafeFlaw = 1
@@ -41,6 +42,7 @@ type load struct {
 	reachableRate float64 // bytes a second, of its reachable peers together
 
 	averagingS float64
+	codingS    float64
 	repairS    float64
 }
 
@@ -90,6 +92,9 @@ func (m *model) tally(position int, peers []int) load {
 // load returns the load of a stage that averages in the given groups.
 func (m *model) load(position int, peers []int, groups [][]int) load {
 	l := m.tally(position, peers)
+	if m.work.GradientBytes > m.work.VectorBytes {
+		l.codingS = m.work.GradientBytes / codingRate
+	}
 	if len(peers) > 1 {
 		transferS, _ := m.transferS(groups)
 		a, b := m.farthestPair(peers)
@@ -101,7 +106,7 @@ func (m *model) load(position int, peers []int, groups [][]int) load {
 }
 
 // roundS is the stage's averaging as a trainer sees it.
-func (l *load) roundS() float64 { return averagingOverhead*l.averagingS + commitS }
+func (l *load) roundS() float64 { return averagingOverhead*l.averagingS + commitS + l.codingS }
 
 // A step is a step's time in its parts, which follow one another.
 type step struct {

@@ -25,7 +25,7 @@ func advise(t *testing.T, targetS float64, links ...string) *Advice {
 
 func TestAdviceNamesTheCodecOrTheLinkThatMeetsATarget(t *testing.T) {
 	advice := advise(t, 20, "2x10/100", "2x20/200", "12x400")
-	for i, wantS := range []float64{44.7, 22.7, 11.8} {
+	for i, wantS := range []float64{44.7, 22.8, 12} {
 		if got := advice.Options[i]; math.Abs(got.RoundS-wantS) > 0.1 {
 			t.Errorf("%s takes %.2f s, want %v", got.Codec, got.RoundS, wantS)
 		}
