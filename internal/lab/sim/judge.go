@@ -78,7 +78,7 @@ func newJudge(w *world) judge {
 		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		feedbacks: map[uint64]feedback{},
-		origins: map[handInKey]*call{}, finished: map[pass]bool{},
+		origins:   map[handInKey]*call{}, finished: map[pass]bool{},
 	}
 }
 
