@@ -92,6 +92,9 @@ func (w *world) brew() {
 	if w.settings.Stages > 1 && w.chance(0.1) {
 		length = 45 * time.Second // long enough for a plan to give up on the dead, and move the living
 	}
+	if w.isLong {
+		length = 2 * keptSteps * time.Second
+	}
 	var kinds []fault
 	count := 1 + w.IntN(pick(w.dice, 6, 12, 30))
 	switch w.climate {

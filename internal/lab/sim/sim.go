@@ -53,6 +53,8 @@ type world struct {
 
 	story      Story
 	stateBytes int
+	isLong     bool   // enough for old results to go
+	saveless   spell  // trainers skip the saves that they are asked for
 	activePlan uint64 // the newest that has been announced
 
 	settings *pb.Settings
@@ -103,7 +105,7 @@ func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
 		result.Seed, result.Story, result.Tally = seed, story, w.tally
 		w.say("world", "ends after %d events, with the fingerprint %016x", w.count, w.fingerprint)
 	}()
-	w.populate(codecs[seed%uint64(len(codecs))])
+	w.populate(seed)
 	w.brew()
 	for !w.judge.satisfied {
 		if w.advance(); w.now > w.calmAt+recoverWithin {
@@ -114,7 +116,8 @@ func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
 }
 
 // populate makes up a run and its first peers. Most are small, as most bugs need only a few peers.
-func (w *world) populate(codec vector.Codec) {
+func (w *world) populate(seed uint64) {
+	codec := codecs[seed%uint64(len(codecs))]
 	peers, stages := pick(w.dice, 1, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 9, 12), 1
 	if peers > 1 && w.chance(0.25) {
 		stages = min(peers, pick(w.dice, 2, 2, mostStages))
@@ -133,7 +136,7 @@ func (w *world) populate(codec vector.Codec) {
 	}
 	if w.story == Training {
 		peers += w.IntN(3)
-		stages = w.chooseTraining(peers)
+		stages = w.chooseTraining(peers, seed)
 		w.settings.Stages = uint32(stages)
 	}
 	if w.climate == hiccups {

@@ -112,7 +112,7 @@ func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
 	p, w := t.peer, t.peer.w
 	t.model = t.model.after(average)
 	w.judge.checkModel(p.name, t.model)
-	if saved := t.model; average != nil && state.WantsSave(receipt, p.id) {
+	if saved := t.model; average != nil && state.WantsSave(receipt, p.id) && !w.befalls(w.saveless) {
 		p.soon(w.upTo(300*time.Millisecond), func() { p.save(saved) })
 	}
 }

@@ -45,7 +45,7 @@ var trainerFaults = []fault{
 }
 
 // chooseTraining decides what the trainers do besides averaging, and returns the number of stages.
-func (w *world) chooseTraining(peers int) (stages int) {
+func (w *world) chooseTraining(peers int, seed uint64) (stages int) {
 	stages = min(peers, pick(w.dice, 1, 2, 2, 2, mostStages))
 	if stages > 1 && w.chance(0.75) {
 		// With the largest chunks, an activation takes two frames.
@@ -55,6 +55,9 @@ func (w *world) chooseTraining(peers int) (stages int) {
 		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.chunkValues))
 	}
 	w.climate = pick(w.dice, stormy, stormy, stormy, stormy, stormy, hiccups)
+	if w.isLong = seed%31 == 0 && !w.isPipelined() && w.climate == stormy; w.isLong {
+		w.saveless = spell{2 * keptSteps * time.Second, pick(w.dice, 0, 0.9, 1)}
+	}
 	w.say("world", "each step has %d microbatches, and each stage a state of %d bytes", w.settings.Pipeline.GetMicrobatches(), w.stateBytes)
 	return stages
 }
