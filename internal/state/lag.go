@@ -5,10 +5,6 @@ import "time"
 // Links are measured low more often than high, and leaving an able peer out is worse than a short wait.
 const benefitOfDoubt = 1.25
 
-// A small fetch is all round trips, and makes a fast link seem slow. If nothing else is known of the link,
-// a fetch that is this near its end is waited for.
-const shortWait = 4 * time.Second
-
 // A peer that is back from a cut has been able for this long by the time that its connections are.
 const noticeTakes = 3 * time.Second
 
@@ -18,8 +14,6 @@ type Lag struct {
 	Bytes, StateBytes, ResultBytes uint64
 	// Up and Down are its link's rates in bytes a second, and infinite while no limit has been found.
 	Up, Down float64
-	// Guessed says that no round has found the downlink's limit, so Down comes from the fetch itself.
-	Guessed bool
 	// Got is the fastest that it has been fetching, or 0 if that has not been seen.
 	Got float64
 	// HeadStart is how long it had been able to fetch when the stage's last step began. It may be negative.
@@ -40,7 +34,6 @@ func (l Lag) Expected(deadline time.Duration) bool {
 	if l.Got > 0 && l.Bytes >= l.StateBytes { // a few results are over before they show a rate
 		pace = min(down, l.Got) // its holders may be slower than its link
 	}
-	hadTime := float64(l.StateBytes)/down < l.HeadStart.Seconds() || (l.HeadStart > -noticeTakes && l.Bytes < l.StateBytes) ||
-		(l.Guessed && l.HeadStart > 0 && float64(l.Bytes)/pace < shortWait.Seconds())
+	hadTime := float64(l.StateBytes)/down < l.HeadStart.Seconds() || (l.HeadStart > -noticeTakes && l.Bytes < l.StateBytes)
 	return hadTime && float64(l.Bytes)/pace+float64(l.ResultBytes)/(l.Up*benefitOfDoubt) < deadline.Seconds()
 }

@@ -117,15 +117,6 @@ func TestAStuckPeerIsOfferedWhatOnlyOneVouchesFor(t *testing.T) {
 	}
 }
 
-func TestAStepWaitsBrieflyForALinkThatOnlyTheFetchHasShown(t *testing.T) {
-	for down, expected := range map[float64]bool{60: false, 100: true} { // 4 s to go, and 2.4
-		lag := state.Lag{Bytes: stateBytes, StateBytes: stateBytes, ResultBytes: resultBytes, Up: down, Down: down, Guessed: true, HeadStart: time.Second}
-		if lag.Expected(10*time.Second) != expected {
-			t.Errorf("at %v bytes a second, expected is %v", down, !expected)
-		}
-	}
-}
-
 func TestAStepWaitsOnlyForAPeerThatHasHadItsTimeAndCanMakeIt(t *testing.T) {
 	starved := state.Lag{Bytes: stateBytes, ResultBytes: resultBytes, Up: 1000, Down: 1000, Got: 10, HeadStart: time.Hour}
 	if starved.Expected(10 * time.Second) {

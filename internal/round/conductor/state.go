@@ -121,7 +121,6 @@ func (c *Conductor) lag(v *volunteer, goal *pb.Position) state.Lag {
 	}
 	way := state.Cheapest(v.last.Standing, c.census.Advise(v.last.Standing, goal, c.resultBytes()))
 	lag := state.Lag{Bytes: way.Bytes, ResultBytes: c.resultBytes(), Up: limit(v.up), Down: cmp.Or(v.pursuit.down, limit(v.down))}
-	lag.Guessed = !v.measured || !v.down.Found()
 	if v.measured {
 		lag.Down = max(lag.Down, v.down.Sure())
 	}
