@@ -97,6 +97,14 @@ func (s *stage) isPiping() bool {
 	})
 }
 
+// awaitsSleeper reports whether a peer fell silent during the microbatches, and may yet be back within a hiccup of
+// the round's start. A short round would be over before that.
+func (s *stage) awaitsSleeper(now time.Time, seat *seat) bool {
+	const hiccupAndRedial = 3500 * time.Millisecond
+	return s.isPipelined() && seat.drop.GetReason() == pb.Drop_REASON_SILENT && now.Sub(s.startedAt) < hiccupAndRedial &&
+		!slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason == pb.Drop_REASON_SILENT })
+}
+
 // addPipeline tells the planner what the microbatches cost. Speeds are relative to the mean of those timed.
 func (s *Survey) addPipeline(settings *pb.Pipeline, present []*volunteer, begun bool) {
 	var sumS, timed float64

@@ -156,7 +156,7 @@ func (s *stage) beLenient(now time.Time) {
 func (s *stage) awaitsVerdict(now time.Time) bool {
 	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
 		presumed := seat.presumed && !seat.isMember() && now.Sub(seat.presumedAt) < longestHiccup
-		return (presumed || s.isAppealing(now, seat)) && seat.silence(now) == nil
+		return ((presumed || s.isAppealing(now, seat)) && seat.silence(now) == nil) || s.awaitsSleeper(now, seat)
 	})
 }
 
@@ -172,7 +172,7 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 		newcomer := reason == pb.Drop_REASON_NO_HAND_IN && seat.last.GetMiss().GetStep()+1 == s.step
 		early := (seat.Known() || newcomer) && now.Sub(s.startedAt) < max(admitWithin, seconds(s.seconds/10))
 		soonBack := seat.droppedAt.After(s.startedAt) && seat.backAt.After(seat.droppedAt) && seat.wasAwayFor < longestHiccup
-		hiccup := reason == pb.Drop_REASON_SILENT && (seat.presumed || soonBack)
+		hiccup := reason == pb.Drop_REASON_SILENT && (seat.presumed || soonBack || s.awaitsSleeper(now, seat))
 		if (!early && !hiccup) || reason == pb.Drop_REASON_CUT_OFF || reason == pb.Drop_REASON_TOO_SLOW || now.After(s.uploadBy(seat)) {
 			return
 		}
