@@ -4,16 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 )
 
-const firstGeneration = 1
-
 // A position is where a log ends. Of two logs, the one that ends later holds all that was confirmed in the other.
 type position struct {
-	// Generation rises with each restore from a backup. It is etcd's cluster ID.
+	// Generation rises with each restore from a backup.
 	Generation  uint64
 	Term, Index uint64
 }
@@ -32,6 +31,14 @@ type report struct {
 	End          position
 	ElectionTerm uint64              // The latest in which it may have voted.
 	Voters       map[string]types.ID // By address, as of the end of its log.
+	// FormerVoters are those before the log's last change of members, if that may never have been confirmed.
+	FormerVoters map[string]types.ID
+	Cluster      clusterID
+}
+
+// addresses are those of all who may vote.
+func (r report) addresses() []string {
+	return union(slices.Collect(maps.Keys(r.Voters)), slices.Collect(maps.Keys(r.FormerVoters)))
 }
 
 // outgrew says whether other's log is a founder's from before anyone joined. It can tell because a run with two voters
@@ -46,6 +53,9 @@ func electing(reports []report) bool {
 	return len(running) > 0 && len(running) > len(running[0].Voters)/2
 }
 
+// termLeap allows for ballots that only a silent member, and a disk that has forgotten them, ever heard of.
+const termLeap = 100
+
 // A resumption says how a member may start when nobody leads.
 type resumption struct {
 	// member is the identity under which the others count its vote.
@@ -54,6 +64,8 @@ type resumption struct {
 	electionTerm uint64
 	// best is the report of a log that holds all that was confirmed. Unless that is its own, it must copy it first.
 	best report
+	// partial means that some voter did not answer.
+	partial bool
 }
 
 // compareLogs decides, when nobody leads, whether own's member may start. The error says what it waits for.
@@ -65,7 +77,7 @@ func compareLogs(own report, others []report, force bool) (resumption, error) {
 	reports := map[string]report{}
 	for _, r := range append([]report{own}, others...) {
 		reports[r.Address] = r
-		start.electionTerm = max(start.electionTerm, r.ElectionTerm+1)
+		start.electionTerm = max(start.electionTerm, r.ElectionTerm+termLeap)
 		// A lone founder confirms nothing, but each of its starts makes its log end later.
 		if r.outgrew(start.best) || (r.End.compare(start.best.End) > 0 && !start.best.outgrew(r)) {
 			start.best = r
@@ -78,9 +90,21 @@ func compareLogs(own report, others []report, force bool) (resumption, error) {
 		return resumption{}, errors.New("this coordinator has no vote, so the others must elect a leader: see that they are up")
 	}
 
+	// While a change of voters is unconfirmed, the former ones may have gone on without this log.
+	for _, voters := range []map[string]types.ID{start.best.Voters, start.best.FormerVoters} {
+		if err := checkEnough(voters, reports, force); len(voters) > 0 && err != nil {
+			return resumption{}, err
+		}
+	}
+	start.partial = slices.ContainsFunc(start.best.addresses(), func(address string) bool { return reports[address].Address == "" })
+	return start, nil
+}
+
+// checkEnough is nil if the reports meet every majority of the voters twice.
+func checkEnough(voters map[string]types.ID, reports map[string]report, force bool) error {
 	var intact, exposed int // A disk is exposed as empty or old if it does not know its own identity.
 	var silent []string
-	for address, member := range start.best.Voters {
+	for address, member := range voters {
 		switch r, answered := reports[address]; {
 		case !answered:
 			silent = append(silent, address)
@@ -90,20 +114,20 @@ func compareLogs(own report, others []report, force bool) (resumption, error) {
 			exposed++
 		}
 	}
-	voters := len(start.best.Voters)
-	majority := voters/2 + 1
-	enough := min(voters, voters-majority+2)
+	count := len(voters)
+	majority := count/2 + 1
+	enough := min(count, count-majority+2)
 	slices.Sort(silent)
 	switch {
 	case intact+exposed < majority:
-		return resumption{}, fmt.Errorf("only %d of %d coordinators answer: start %v; if they are gone for good, make a "+
-			"backup from the newest folder and restore it", intact+exposed, voters, silent)
+		return fmt.Errorf("only %d of %d coordinators answer: start %v; if they are gone for good, make a "+
+			"backup from the newest folder and restore it", intact+exposed, count, silent)
 	case force || intact+min(exposed, 1) >= enough:
-		return start, nil
+		return nil
 	case len(silent) == 0:
-		return resumption{}, fmt.Errorf("%d of %d disks are empty or out of date, so receipts may be lost: bring back "+
-			"their folders, or accept that and restart the coordinators with --force", exposed, voters)
+		return fmt.Errorf("%d of %d disks are empty or out of date, so receipts may be lost: bring back "+
+			"their folders, or accept that and restart the coordinators with --force", exposed, count)
 	}
-	return resumption{}, fmt.Errorf("%d of %d logs must be compared, in case one disk is out of date: start %v; if "+
-		"they are gone for good and no disk was rolled back, restart the rest with --force", enough, voters, silent)
+	return fmt.Errorf("%d of %d logs must be compared, in case one disk is out of date: start %v; if "+
+		"they are gone for good and no disk was rolled back, restart the rest with --force", enough, count, silent)
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ import (
 // A raftLog is a member's log on disk, from its last snapshot on.
 type raftLog struct {
 	Member   types.ID
+	Cluster  clusterID
 	End      position
 	State    *raftpb.HardState
 	Snapshot *walpb.Snapshot
@@ -57,16 +59,19 @@ func readLog(dataDir string) (raftLog, error) {
 	if err = errors.Join(err, proto.Unmarshal(header, &metadata)); err != nil {
 		return raftLog{}, err
 	}
-	end := position{metadata.GetClusterID(), snapshot.GetTerm(), snapshot.GetIndex()}
+	cluster := clusterID(metadata.GetClusterID())
+	end := position{cluster.generation(), snapshot.GetTerm(), snapshot.GetIndex()}
 	if len(entries) > 0 {
 		end.Term, end.Index = entries[len(entries)-1].GetTerm(), entries[len(entries)-1].GetIndex()
 	}
-	return raftLog{types.ID(metadata.GetNodeID()), end, state, snapshot, entries}, nil
+	return raftLog{types.ID(metadata.GetNodeID()), cluster, end, state, snapshot, entries}, nil
 }
 
-// report describes the log, given the members as of any point in it.
-func (l raftLog) report(address string, known []*membership.Member) (report, error) {
+// report describes the log, given the members as of any point in it, and an index up to which it has been applied.
+func (l raftLog) report(address string, known []*membership.Member, applied uint64) (report, error) {
+	r := report{Address: address, Member: l.Member, Cluster: l.Cluster, End: l.End, ElectionTerm: l.State.GetTerm()}
 	members := map[types.ID]*membership.Member{}
+	voters := func() map[string]types.ID { return votersAmong(slices.Collect(maps.Values(members))) }
 	for _, member := range known {
 		members[member.ID] = member.Clone()
 	}
@@ -77,6 +82,10 @@ func (l raftLog) report(address string, known []*membership.Member) (report, err
 		var change raftpb.ConfChange
 		if err := proto.Unmarshal(entry.Data, &change); err != nil {
 			return report{}, err
+		}
+		// Raft proposes a change only once the one before it is confirmed, so none but the last is in doubt.
+		if entry.GetIndex() > max(applied, l.State.GetCommit()) {
+			r.FormerVoters = voters()
 		}
 		switch id := types.ID(change.GetNodeId()); {
 		case change.GetType() == raftpb.ConfChangeRemoveNode:
@@ -90,10 +99,8 @@ func (l raftLog) report(address string, known []*membership.Member) (report, err
 			members[id].IsLearner = false
 		}
 	}
-	return report{
-		Address: address, Member: l.Member, End: l.End, ElectionTerm: l.State.GetTerm(),
-		Voters: votersAmong(slices.Collect(maps.Values(members))),
-	}, nil
+	r.Voters = voters()
+	return r, nil
 }
 
 // reportStopped describes the log of a member that is not running.
@@ -102,11 +109,11 @@ func reportStopped(dataDir, address string) (report, error) {
 	if err != nil {
 		return report{}, err
 	}
-	members, err := readMembers(log.databasePath(dataDir))
+	members, applied, err := readMembers(log.databasePath(dataDir))
 	if err != nil {
 		return report{}, err
 	}
-	return log.report(address, members)
+	return log.report(address, members, applied)
 }
 
 // databasePath finds a stopped member's database. If it died while taking one from its leader, it has two.
@@ -126,30 +133,33 @@ func readDatabase(dataDir string) ([]byte, error) {
 	return os.ReadFile(log.databasePath(dataDir))
 }
 
-func readMembers(databasePath string) (members []*membership.Member, err error) {
+func readMembers(databasePath string) (members []*membership.Member, applied uint64, err error) {
 	database, err := bolt.Open(databasePath, 0o600, &bolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer database.Close()
 	err = database.View(func(tx *bolt.Tx) error {
-		bucket := tx.Bucket(schema.Members.Name())
-		if bucket == nil {
+		bucket, meta := tx.Bucket(schema.Members.Name()), tx.Bucket(schema.Meta.Name())
+		if bucket == nil || meta == nil {
 			return errors.New("the database lists no members")
+		}
+		if _, err := binary.Decode(meta.Get(schema.MetaConsistentIndexKeyName), binary.BigEndian, &applied); err != nil {
+			return err
 		}
 		return bucket.ForEach(func(_, value []byte) error {
 			members = append(members, &membership.Member{})
 			return json.Unmarshal(value, members[len(members)-1])
 		})
 	})
-	return members, err
+	return members, applied, err
 }
 
 // A seed is what a member is made from.
 type seed struct {
-	member     types.ID
-	generation uint64
-	database   io.Reader
+	member   types.ID
+	cluster  clusterID
+	database io.Reader
 	// prepare, if there is one, may edit the stored database, and gives the log that follows it.
 	prepare func(backend.Backend) (raftLog, error)
 }
@@ -192,7 +202,7 @@ func (s seed) beginLog(dataDir string, store backend.Backend) (err error) {
 		return errors.New("the log has moved on since the database was copied")
 	}
 	entries := slices.DeleteFunc(log.Entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() <= index })
-	header, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: new(uint64(s.member)), ClusterID: &s.generation})
+	header, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: new(uint64(s.member)), ClusterID: new(uint64(s.cluster))})
 	if err != nil {
 		return err
 	}

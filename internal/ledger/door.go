@@ -29,6 +29,8 @@ type door struct {
 
 	changingMembers sync.Mutex
 	saving          sync.Mutex
+	// sending is shared by those who send the running member's database.
+	sending sync.RWMutex
 
 	mu      sync.RWMutex
 	server  *etcdserver.EtcdServer // Nil while the member is stopped.
@@ -41,6 +43,7 @@ type door struct {
 
 const (
 	reportPath   = "/ledger/report"
+	fencePath    = "/ledger/fence"
 	knockPath    = "/ledger/knock"
 	admitPath    = "/ledger/admit"
 	promotePath  = "/ledger/promote"
@@ -49,9 +52,9 @@ const (
 	logPath      = "/ledger/log"
 	backupPath   = "/ledger/backup"
 
-	fromHeader       = "Swarmweave-From"
-	memberHeader     = "Swarmweave-Member"
-	generationHeader = "Swarmweave-Generation"
+	fromHeader    = "Swarmweave-From"
+	memberHeader  = "Swarmweave-Member"
+	clusterHeader = "Swarmweave-Cluster"
 )
 
 func openDoor(f *folder, config Config) (*door, error) {
@@ -86,6 +89,7 @@ func openDoor(f *folder, config Config) (*door, error) {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+knockPath, d.handle(func(http.ResponseWriter, *http.Request) error { return nil }))
 	mux.Handle("POST "+reportPath, d.handle(d.serveReport))
+	mux.Handle("POST "+fencePath, d.handle(d.serveFence))
 	mux.Handle("POST "+admitPath, d.handle(d.serveAdmit))
 	mux.Handle("POST "+promotePath, d.handle(d.servePromote))
 	mux.Handle("POST "+retirePath, d.handle(d.serveRetire))

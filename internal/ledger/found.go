@@ -34,7 +34,7 @@ func Init(dir, address string, settings *pb.Settings) error {
 		return err
 	}
 	f := &folder{dir: dir, address: address, authority: identity.NewAuthority()}
-	return f.found(bytes.NewReader(nil), firstGeneration, func(store mvcc.KV) error {
+	return f.found(bytes.NewReader(nil), newClusterID(firstGeneration, settings.Coordinators), func(store mvcc.KV) error {
 		put := func(key string, value []byte) { store.Put([]byte(key), value, lease.NoLease) }
 		put(settingsKey, encoded)
 		put(epochKey, []byte(number(0)))
@@ -69,13 +69,13 @@ func checkSettings(s *pb.Settings) error {
 func (f *folder) refound(database io.Reader, coordinators uint32) error {
 	// The run may have gone on after the copy, and the copy may have been restored before. So epochs leap: by a
 	// million, or to a thousand for each millisecond since 1970 if that is more.
-	clock := uint64(max(0, time.Now().UnixMilli())) << 10
-	return f.found(database, max(firstGeneration+1, clock), func(store mvcc.KV) error {
+	clockMs := uint64(max(0, time.Now().UnixMilli()))
+	return f.found(database, newClusterID(max(firstGeneration+1, clockMs), coordinators), func(store mvcc.KV) error {
 		epoch, err := valueIn(store, epochKey)
 		if err != nil {
 			return err
 		}
-		store.Put([]byte(epochKey), []byte(number(max(numberIn(epoch)+1<<20, clock))), lease.NoLease)
+		store.Put([]byte(epochKey), []byte(number(max(numberIn(epoch)+1<<20, clockMs<<10))), lease.NoLease)
 		return recount(store, coordinators)
 	})
 }
@@ -104,7 +104,7 @@ func valueIn(store mvcc.KV, key string) ([]byte, error) {
 }
 
 // found fills a new folder with a database, edited, in which it is the only member.
-func (f *folder) found(database io.Reader, generation uint64, edit func(mvcc.KV) error) error {
+func (f *folder) found(database io.Reader, cluster clusterID, edit func(mvcc.KV) error) error {
 	if err := checkAddress(f.address); err != nil {
 		return err
 	}
@@ -134,7 +134,7 @@ func (f *folder) found(database io.Reader, generation uint64, edit func(mvcc.KV)
 		records := mvcc.New(zap.NewNop(), store, &lease.FakeLessor{}, mvcc.StoreConfig{})
 		return raftLog{}, errors.Join(edit(records), records.Close())
 	}
-	if err := (seed{founder.ID, generation, database, prepare}).install(f.dataDir()); err != nil {
+	if err := (seed{founder.ID, cluster, database, prepare}).install(f.dataDir()); err != nil {
 		return fmt.Errorf("cannot create the ledger (%w): check --dir and its free space", err)
 	}
 	f.coordinators = []string{f.address}

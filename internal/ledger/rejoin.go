@@ -1,12 +1,12 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
+	"os"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -61,35 +61,47 @@ func (d *door) rejoin(ctx context.Context, force bool) (*etcdserver.EtcdServer, 
 
 // start starts the member in whichever way is safe now, or says why none is.
 func (d *door) start(ctx context.Context, force, patient bool) (*etcdserver.EtcdServer, error) {
-	asked := d.hearOf(slices.Collect(maps.Keys(d.stopped.Voters))...)
+	leader, resumption, err := d.decide(ctx, force, patient)
+	switch {
+	case err != nil:
+		return nil, err
+	case leader != "":
+		return d.startAfresh(ctx, leader)
+	}
+	return d.resume(ctx, resumption)
+}
+
+// decide returns a leader to join, or else how to resume without one.
+func (d *door) decide(ctx context.Context, force, patient bool) (string, resumption, error) {
+	asked := d.hearOf(d.stopped.addresses()...)
 	leader, reports := d.survey(ctx, asked)
 	if leader != nil {
 		if d.stopped.outgrew(*leader) && !force {
-			return nil, fmt.Errorf("%s leads alone on a disk that is older than this one: if this lasts, restart it without "+
+			return "", resumption{}, fmt.Errorf("%s leads alone on a disk that is older than this one: if this lasts, restart it without "+
 				"--force; or restart this coordinator with --force to give up this copy", leader.Address)
 		}
-		return d.startAfresh(ctx, leader.Address)
+		return leader.Address, resumption{}, nil
 	}
 	for _, r := range reports {
 		if r.Leader != "" {
 			d.hearOf(r.Leader)
-			return nil, fmt.Errorf("%s follows %s, which does not answer: check that this coordinator can reach the "+
+			return "", resumption{}, fmt.Errorf("%s follows %s, which does not answer: check that this coordinator can reach the "+
 				"port after that one", r.Address, r.Leader)
 		}
-		d.hearOf(slices.Collect(maps.Keys(r.Voters))...)
+		d.hearOf(r.addresses()...)
 	}
 	if len(d.hearOf()) > len(asked) {
-		return nil, errors.New("there are more coordinators to ask")
+		return "", resumption{}, errors.New("there are more coordinators to ask")
 	}
 	// Resuming would upset their election. But they may never hold one, if they cannot reach each other.
 	if patient && electing(reports) {
-		return nil, errors.New("the others are electing a leader")
+		return "", resumption{}, errors.New("the others are electing a leader")
 	}
-	resumption, err := compareLogs(d.stopped, reports, force)
-	if err != nil {
-		return nil, err
+	r, err := compareLogs(d.stopped, reports, force)
+	if err == nil && r.partial {
+		r, err = compareLogs(d.stopped, d.fence(ctx, reports, r.electionTerm), force)
 	}
-	return d.resume(ctx, resumption)
+	return "", r, err
 }
 
 // startAfresh trusts nothing on this disk: it takes a new identity and a copy of the leader's database.
@@ -100,11 +112,11 @@ func (d *door) startAfresh(ctx context.Context, leader string) (*etcdserver.Etcd
 	}
 	defer response.Body.Close()
 	member, memberErr := types.IDFromString(response.Header.Get(memberHeader))
-	generation, generationErr := types.IDFromString(response.Header.Get(generationHeader))
-	if err := errors.Join(memberErr, generationErr); err != nil {
+	cluster, clusterErr := types.IDFromString(response.Header.Get(clusterHeader))
+	if err := errors.Join(memberErr, clusterErr); err != nil {
 		return nil, err
 	}
-	if err := d.install(leader, seed{member: member, generation: uint64(generation), database: response.Body}); err != nil {
+	if err := d.install(leader, seed{member: member, cluster: clusterID(cluster), database: response.Body}); err != nil {
 		return nil, err
 	}
 	return d.startMember()
@@ -117,6 +129,11 @@ func (d *door) resume(ctx context.Context, r resumption) (*etcdserver.EtcdServer
 			return nil, err
 		}
 	}
+	if len(r.best.Voters) == 1 && !r.best.Cluster.madeForOne() {
+		if err := d.foundAgain(); err != nil {
+			return nil, fmt.Errorf("cannot rewrite %s (%w): check the disk and its free space", d.folder.dataDir(), err)
+		}
+	}
 	err := amendLog(d.folder.dataDir(), func(state *raftpb.HardState, _ position) {
 		state.Term, state.Vote = new(max(state.GetTerm()+1, r.electionTerm)), nil
 	})
@@ -125,6 +142,22 @@ func (d *door) resume(ctx context.Context, r resumption) (*etcdserver.EtcdServer
 	}
 	d.log.Info("compared logs with the other coordinators; resuming")
 	return d.startMember()
+}
+
+// foundAgain gives a lone founder a new cluster ID. Its log is the only one that starts without being compared, so
+// others may have joined since, and be out of reach for now. They must not take it for the member that they knew.
+func (d *door) foundAgain() error {
+	defer d.stopMember() // It reads the log again.
+	log, err := readLog(d.folder.dataDir())
+	if err != nil {
+		return err
+	}
+	database, err := os.ReadFile(log.databasePath(d.folder.dataDir())) // Windows renames no folder with an open file.
+	if err != nil {
+		return err
+	}
+	sameLog := func(backend.Backend) (raftLog, error) { return log, nil }
+	return seed{log.Member, log.Cluster.foundAgain(), bytes.NewReader(database), sameLog}.install(d.folder.dataDir())
 }
 
 func (d *door) copyBest(ctx context.Context, r resumption) error {
@@ -141,13 +174,13 @@ func (d *door) copyBest(ctx context.Context, r resumption) error {
 		}
 		defer response.Body.Close()
 		err = json.NewDecoder(response.Body).Decode(&log)
-		if err == nil && (log.Member != r.best.Member || log.End.compare(r.best.End) < 0) {
+		if err == nil && (log.Member != r.best.Member || log.Cluster != r.best.Cluster || log.End.compare(r.best.End) < 0) {
 			err = errors.New("its log has changed since it was compared")
 		}
-		log.State = &raftpb.HardState{Term: &r.electionTerm}
+		log.State = &raftpb.HardState{Term: new(max(log.State.GetTerm(), r.electionTerm))}
 		return log, err
 	}
-	return d.install(r.best.Address, seed{r.member, r.best.End.Generation, response.Body, fetchLog})
+	return d.install(r.best.Address, seed{r.member, r.best.Cluster, response.Body, fetchLog})
 }
 
 func (d *door) install(source string, s seed) error {
@@ -173,13 +206,23 @@ func (d *door) catchUp(ctx context.Context, server *etcdserver.EtcdServer, force
 			return err
 		}
 		waiting(err)
-		if leaderOf(server) != "" {
+		if time.Since(led) > electionTicks*tick && d.isLed(ctx, server) {
 			led = time.Now()
 		}
 		if time.Since(led) > stallLimit || stopping(server) || pause(ctx, tick/2) != nil {
 			return err
 		}
 	}
+}
+
+// isLed asks the leader in the case of a learner, which holds no elections, and so never notices that its leader is gone.
+func (d *door) isLed(ctx context.Context, server *etcdserver.EtcdServer) bool {
+	own := reportRunning(server, d.from)
+	if _, votes := own.Voters[d.from]; votes || own.Leader == "" {
+		return own.Leader != ""
+	}
+	leader, _ := d.survey(ctx, []string{own.Leader})
+	return leader != nil && leader.Cluster == own.Cluster
 }
 
 func (d *door) becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) error {

@@ -221,6 +221,22 @@ func TestAFounderOnItsFirstDiskWaitsWhileTheOthersAreDown(t *testing.T) {
 	wantSteps(t, 3, nodes...)
 }
 
+// Each lone start rewrites the founder's folder. That must keep what is in the log and not yet in the database.
+func TestAFounderForcedToServeAloneKeepsItsLog(t *testing.T) {
+	t.Parallel()
+	founder, settings := newNode(t, ""), testSettings()
+	settings.Coordinators, founder.config.Force = 3, true
+	check(t, Init(founder.config.Dir, founder.config.Address, settings))
+	open(founder)
+	_, _, term := lead([]*node{founder})
+	commit(t, term, 0, 3)
+	atTheCrash := founder.copyDisk()
+	founder.kill()
+	founder.config.Dir = atTheCrash
+	open(founder)
+	wantSteps(t, 3, founder)
+}
+
 func TestNobodyJoinsARunMadeForOne(t *testing.T) {
 	t.Parallel()
 	_, err := Open(within(t, longWait), newNode(t, newRun(t, 1)[0].config.JoinToken).config)

@@ -31,20 +31,21 @@ func (d *door) report() (report, error) {
 	if r := reportRunning(d.server, d.from); r.Leader != "" {
 		return r, nil
 	}
+	applied := d.server.AppliedIndex()
 	log, err := readLog(d.folder.dataDir())
 	if err != nil {
 		return report{}, err
 	}
-	r, err := log.report(d.folder.address, d.server.Cluster().Members())
+	r, err := log.report(d.folder.address, d.server.Cluster().Members(), applied)
 	r.Running = true
 	return r, err
 }
 
 func reportRunning(server *etcdserver.EtcdServer, address string) report {
-	cluster := server.Cluster()
+	cluster := clusterID(server.Cluster().ID())
 	return report{
-		Address: address, Leader: leaderOf(server),
-		End: position{Generation: uint64(cluster.ID())}, Voters: votersAmong(cluster.Members()),
+		Address: address, Leader: leaderOf(server), Cluster: cluster,
+		End: position{Generation: cluster.generation()}, Voters: votersAmong(server.Cluster().Members()),
 	}
 }
 
@@ -56,6 +57,9 @@ func (d *door) serveAdmit(w http.ResponseWriter, request *http.Request) error {
 	server, err := d.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, caller *membership.Member) error {
 		if count, err := madeFor(ctx, server); err != nil || count == 1 {
 			return cmp.Or(err, errMadeForOne)
+		}
+		if caller != nil && !caller.IsLearner && len(votersAmong(server.Cluster().Members())) <= 2 {
+			return errors.New("the caller is one of two voters, and still runs: see that only one coordinator has its --address")
 		}
 		if caller != nil {
 			if _, err := server.RemoveMember(ctx, uint64(caller.ID)); err != nil {
@@ -70,8 +74,8 @@ func (d *door) serveAdmit(w http.ResponseWriter, request *http.Request) error {
 	}
 	d.remember(addressesOf(server.Cluster().Members()))
 	w.Header().Set(memberHeader, learner.ID.String())
-	w.Header().Set(generationHeader, server.Cluster().ID().String())
-	return sendDatabase(request.Context(), w, server)
+	w.Header().Set(clusterHeader, server.Cluster().ID().String())
+	return d.sendDatabase(request.Context(), w, server)
 }
 
 // servePromote gives its vote to a caller that has caught up.
@@ -128,7 +132,7 @@ func (d *door) serveDatabase(w http.ResponseWriter, request *http.Request) error
 	}
 	d.mu.RUnlock()
 	if server != nil {
-		return sendDatabase(request.Context(), w, server)
+		return d.sendDatabase(request.Context(), w, server)
 	}
 	if err == nil {
 		send(w, int64(len(data)), bytes.NewReader(data))
@@ -156,10 +160,12 @@ func (d *door) serveBackup(w http.ResponseWriter, request *http.Request) error {
 	if err := d.checkFormed(request.Context(), server); err != nil {
 		return err
 	}
-	return sendDatabase(request.Context(), w, server)
+	return d.sendDatabase(request.Context(), w, server)
 }
 
-func sendDatabase(ctx context.Context, w http.ResponseWriter, server *etcdserver.EtcdServer) error {
+func (d *door) sendDatabase(ctx context.Context, w http.ResponseWriter, server *etcdserver.EtcdServer) error {
+	d.sending.RLock()
+	defer d.sending.RUnlock()
 	return whileRunning(ctx, server, func(context.Context) error {
 		snapshot := server.Backend().Snapshot()
 		send(w, snapshot.Size(), snapshot)

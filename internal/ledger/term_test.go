@@ -1,11 +1,16 @@
 package ledger
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -189,3 +194,40 @@ func TestCallsDuringAndAfterCloseFailCleanly(t *testing.T) {
 	wantError(t, term.Commit(ctx, receipt(0, 1, 1)), ErrUnknown)
 	check(t, ctx.Err())
 }
+
+// Shrinking the file holds up every write until all who read it have finished.
+func TestASlowCopyDoesNotHoldUpTidyingOrCommits(t *testing.T) {
+	t.Parallel()
+	l, _, term := lead(newRun(t, 1))
+	ctx, keep := within(t, longWait), retention{receiptsPerStage: 1, receiptBytes: 1 << 20, newestPlans: 1}
+	commit(t, term, 0, 0)
+	for step := range uint64(10) {
+		check(t, term.Commit(ctx, &pb.Receipt{Step: step, Plan: 1, Digest: make([]byte, 100_000)}))
+	}
+	check(t, l.prune(ctx, keep))
+	for range 2 {
+		schema.CreateMetaBucket(l.server.Backend().BatchTx())
+		l.server.Backend().ForceCommit()
+	}
+
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go l.door.serveBackup(pipedResponse{httptest.NewRecorder(), writer}, httptest.NewRequest(http.MethodPost, backupPath, nil)) //nolint:errcheck // It is cut off.
+	must(reader.Read(make([]byte, 1)))
+	tidied := make(chan error, 1)
+	go func() { tidied <- l.tidy(ctx, keep) }()
+	select {
+	case err := <-tidied:
+		check(t, err)
+	case <-ctx.Done():
+		t.Error("tidying waits for the copy")
+	}
+	check(t, term.Commit(t.Context(), receipt(0, 10, 1)))
+}
+
+type pipedResponse struct {
+	http.ResponseWriter
+	body io.Writer
+}
+
+func (r pipedResponse) Write(data []byte) (int, error) { return r.body.Write(data) }

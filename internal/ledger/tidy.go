@@ -25,7 +25,7 @@ type retention struct {
 // The byte budget also bounds what a restarted coordinator copies from the leader.
 var defaultRetention = retention{receiptsPerStage: 4096, receiptBytes: 256 << 20, newestPlans: 64, volunteers: 50_000, slackBytes: 64 << 20}
 
-// tidy has the leader drop old records and their history, and every member shrink its own file.
+// tidy has the leader drop old records and their history, and a member shrink its own file if that keeps nobody waiting long.
 func (l *Ledger) tidy(ctx context.Context, keep retention) error {
 	if _, self := l.Leader(); self {
 		if err := l.prune(ctx, keep); err != nil {
@@ -38,10 +38,16 @@ func (l *Ledger) tidy(ctx context.Context, keep retention) error {
 			schema.CreateMetaBucket(store.BatchTx())
 			store.ForceCommit()
 		}
-		if store.Size() > 2*store.SizeInUse()+keep.slackBytes {
-			return l.server.Defragment()
+		if store.Size() <= 2*store.SizeInUse()+keep.slackBytes {
+			return nil
 		}
-		return nil
+		// Shrinking holds up this member's commits, and first waits for every copy that is being sent, however slowly.
+		// A leader of others is spared, as etcd sends them copies of its own. Its free pages are used again anyway.
+		if _, self := l.Leader(); self && len(l.Coordinators()) > 1 || !l.door.sending.TryLock() {
+			return nil
+		}
+		defer l.door.sending.Unlock()
+		return l.server.Defragment()
 	})
 }
 

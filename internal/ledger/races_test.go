@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+// These tests take a door through the steps of Open by hand, to hold it in states that last only moments.
+
+func (n *node) openDoor() *door {
+	d := must(openDoor(must(openFolder(n.config)), n.config))
+	n.t.Cleanup(d.close)
+	return d
+}
+
+// startUnheard starts the member as if every question to the others had timed out.
+func startUnheard(t *testing.T, d *door) {
+	t.Helper()
+	expired, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := d.start(expired, false, false)
+	check(t, err)
+}
+
+// founderFollows returns a run of three in which another leads, and the disk with which its founder began.
+func founderFollows(t *testing.T) (founder, leader, third *node, firstDisk string, term *Term) {
+	var firstDisks []string
+	nodes := newRun(t, 3, func(n *node) { firstDisks = append(firstDisks, n.copyDisk()) })
+	founder, leader, third = nodes[0], nodes[1], nodes[2]
+	eventually(t, "the lead handed over", func() bool {
+		_ = founder.server.MoveLeader(within(t, patience), uint64(founder.server.Leader()), uint64(leader.server.MemberID()))
+		term, _ = leader.Claim(t.Context())
+		return term != nil
+	})
+	commit(t, term, 0, 3)
+	wantSteps(t, 3, nodes...)
+	return founder, leader, third, firstDisks[0], term
+}
+
+// The leader remembers how far the founder's log went. Told so in a heartbeat, raft would panic.
+func TestAFounderThatStartsAloneIsNotTakenForItsLaterSelf(t *testing.T) {
+	t.Parallel()
+	founder, leader, third, firstDisk, _ := founderFollows(t)
+	founder.kill()
+	founder.config.Dir, founder.config.JoinToken = firstDisk, ""
+	d := founder.openDoor()
+	startUnheard(t, d)
+	eventually(t, "it lead itself", func() bool { return leaderOf(d.member()) == founder.config.Address })
+	d.close()
+	open(founder)
+	wantSteps(t, 3, founder, leader, third)
+}
+
+// Steps 3 to 5 are confirmed by the leader and the founder. With the founder's vote, the third would lead without them.
+func TestAFounderThatStartsAloneElectsNobodyElse(t *testing.T) {
+	t.Parallel()
+	founder, leader, third, firstDisk, term := founderFollows(t)
+	third.server.PauseSending()
+	commit(t, term, 3, 6)
+	leader.kill()
+	founder.kill()
+	third.server.ResumeSending()
+	founder.config.Dir, founder.config.JoinToken = firstDisk, ""
+	d := founder.openDoor()
+	time.Sleep(6 * electionTicks * tick) // The third finds its old streams dead, and its next request waits at the door.
+	startUnheard(t, d)
+	eventually(t, "it follow or lead", func() bool { return d.member().Leader() != 0 })
+	if d.member().Leader() != d.member().MemberID() {
+		t.Error("the founder's first disk elected one that lacks confirmed steps")
+	}
+	d.close()
+	open(founder, leader)
+	wantSteps(t, 6, founder, leader, third)
+}
+
+// A learner never stands for election, so raft never tells it that its leader is gone. And while it says that it has
+// one, the others do not compare logs.
+func TestALearnerGivesUpALeaderThatIsGone(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	leader, others, term := lead(nodes)
+	commit(t, term, 0, 3)
+	others[0].kill()
+	d, ctx := others[0].openDoor(), within(t, longWait)
+	eventually(t, "it admitted", func() bool { _, err := d.start(ctx, false, true); return err == nil })
+	eventually(t, "it follow", func() bool { return leaderOf(d.member()) != "" })
+	leader.kill()
+	others[1].kill()
+	if err := d.catchUp(ctx, d.member(), false, func(error) {}); err == nil || ctx.Err() != nil {
+		t.Fatal("it never gave up:", err)
+	}
+	d.close()
+	open(nodes...)
+	wantSteps(t, 3, nodes...)
+}
+
+// A leader that was only paused may still hold an acknowledgement that the bad disk has forgotten. With one more, from a
+// laggard whose log has been compared already, it would confirm what the next leader lacks.
+func TestThoseWhoseLogsWereComparedNoLongerFollowASilentLeader(t *testing.T) {
+	t.Parallel()
+	forgetful, holders, laggards := amnesia(t, 5, "old")
+	leadersTerm := laggards[0].server.Term()
+	holders[1].openDoor()
+	d, ctx := forgetful.openDoor(), within(t, longWait)
+	eventually(t, "it may resume", func() bool { _, _, err := d.decide(ctx, false, false); return err == nil })
+	for _, n := range laggards {
+		if must(n.door.report()).ElectionTerm <= leadersTerm {
+			t.Errorf("%s would still follow it", n.Address())
+		}
+	}
+}
+
+// A request from an earlier life may arrive late. Granting it would leave a log that looks like a founder's first.
+func TestARunNeverGoesBackToOneVoter(t *testing.T) {
+	t.Parallel()
+	leader, others, _ := lead(newRun(t, 2))
+	if response, err := others[0].door.call(t.Context(), leader.Address(), admitPath); err == nil {
+		response.Body.Close()
+	}
+	if leader.Voters() != 2 {
+		t.Error("one voter is left")
+	}
+}
