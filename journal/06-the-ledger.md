@@ -15,7 +15,8 @@ It opens its port but not its etcd member, and asks the others.
    identity, adds a learner and sends its database. The learner catches up and is promoted.
 2. **Nobody leads.** It waits for enough logs to meet every majority twice: 3 of 3, or 4 of 5. The one that ends last
    then holds all that was confirmed, even if one disk lies. Whoever has less copies that log first. Each starts in a
-   later election term than anyone reported, so a vote that it has forgotten elects nobody.
+   later election term than anyone reported, so a vote that it has forgotten elects nobody. If a voter is silent, those
+   that run first move to such a term too, and report again.
 
 Nothing carries over from one attempt to the next, so it may be killed anywhere. The price: with one of three gone for
 good, a second that restarts waits for `--force`.
@@ -77,12 +78,55 @@ and empty disks. With `-faults 50` and seeds 2 to 5, on 3 and on 5 members, all 
 - One long run stalled because a paused process had vanished. A repeat showed one dying of SIGHUP just as the shell
   that had launched the test exited, which is also when the first stalled. The test now reports how a process ended.
 
+## The founder that was taken for its later self
+
+A test run at a load of 50 died with `tocommit(16) is out of range [lastIndex(1)]`. Only a founder's first disk ends at
+1, and that is the one log that starts without being compared, as it knows of nobody. Starved, it heard no knock in
+time, and started under its old identity. We had kept such a founder from *answering*, but etcd lets anyone with the
+cluster's ID talk raft to it. A heartbeat from a leader that remembered 16 entries crashed it.
+
+It was worse than a crash. For some 150 ms, until it elects itself, it also votes. With the leader down and the third
+lagging, it elected the third, and **3 of 6 confirmed receipts were lost**, in 6 runs of 6.
+Both tests are in `races_test.go`; they start the member as if every question had timed out. The first gives the very
+same panic, with the same numbers.
+
+| Option (only the last was built) | |
+| --- | --- |
+| Listen longer | A timeout proves nothing, however long. |
+| Let in only the members that it knows | A disk from while the second was a learner knows that identity, and dials it. |
+| A new identity at each lone start | Its log mentions the old one, so it would have to be replayed first. |
+| **A new cluster ID at each lone start** | etcd checks it on every connection, both ways, and the log stays as it is. |
+
+So the ID is now a generation and a random *founding*. The price: a lone founder rewrites its folder when it starts, and
+a learner that it had admitted starts over after 8 s. A run made for one does neither.
+
+Reading the rest with the same question found four more. Each has a test that fails without its fix.
+
+| Hole | Cost | Fix |
+| --- | --- | --- |
+| The best log ends in a removal that was never confirmed, so 3 of 4 logs pass for enough, where 4 of 5 are needed. | Confirmed writes | Enough of the former voters must answer too. |
+| Of five, a paused leader completes a write with a forgotten acknowledgement and a member that was compared a moment before. This was a stated assumption. | A confirmed write | Running members move to a later term, then report. The test checks that move; it does not stage the loss. |
+| A late request to be admitted removes one of two voters. The other's log then looks like a first disk, and loses to any older one. | Confirmed writes | It is refused. The test checks the refusal. |
+| A learner holds no elections, so it never gives up a dead leader, and the others do not compare logs while it claims one. | The run, until someone restarts it | It asks that leader, and stops after 8 s. |
+
+A wrong guess: etcd means to answer "forbidden" to a message for a replaced identity, on which the sender would stop
+for good. I wrote a guard, but its test passed without it: in 3.7.4 the answer comes out as an internal error, by
+accident. I took the guard out. Check this when etcd is upgraded.
+
+After these changes, `-faults 50` with seeds 2 to 5 kept all 9,846 confirmed steps through 400 faults.
+
+**The timeout in the same run** was a commit that etcd gave up after 7 s, in `TestTheStoreStaysBounded`. Nothing was
+being tidied: that test tidies between its commits. It needs 1 s of CPU, and had taken 59 s. At the lowest priority,
+beside a busy loop on one core, it also runs out of time. A coordinator repeats such a commit, and the test is unchanged.
+But looking for a link did find one. Shrinking the file blocks all writes and then waits for every reader, such as a
+slow backup or a coordinator that rejoins; with a stalled copy, commits failed with that same message. Now a member
+does not shrink while it sends a copy, or while it leads others.
+
 ## What is still assumed
 
 - At most one bad disk between two moments at which all have caught up.
-- Of five: a leader that is paused through a whole comparison, holding an acknowledgement from the disk that was rolled
-  back, could still complete that one write with a running member just as the others elect. Not tested.
+- A founding (below) is one of four million, drawn at random. A member takes part in fewer than 100 ballots that none
+  of the compared logs has heard of.
 - Loss of power is imitated here by SIGKILL and torn logs.
 - A restore lifts the epoch by a million, or to a figure from the clock if that is more. Restoring one backup twice
   relies on that clock not going back.
-- The roster is never pruned, and a coordinator that is gone for good cannot be retired except by a restore.

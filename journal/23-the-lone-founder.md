@@ -30,6 +30,8 @@ A founder that waits alone still elects itself, so each of its starts makes its 
 others came back, its empty log would have won the comparison, and they would have waited for ever. Now a log with one
 voter always loses to one with several, and a waiting founder that hears of such a log stops and compares.
 
+What was missed: while it waits, it can still vote. [The ledger's journal](06-the-ledger.md) has that loss, and the fix.
+
 ## What is still assumed
 
 - A run with one coordinator trusts its disk. There is nobody to catch up from.
