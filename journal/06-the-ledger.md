@@ -106,7 +106,7 @@ Reading the rest with the same question found four more. Each has a test that fa
 | --- | --- | --- |
 | The best log ends in a removal that was never confirmed, so 3 of 4 logs pass for enough, where 4 of 5 are needed. | Confirmed writes | Enough of the former voters must answer too. |
 | Of five, a paused leader completes a write with a forgotten acknowledgement and a member that was compared a moment before. This was a stated assumption. | A confirmed write | Running members move to a later term, then report. The test checks that move; it does not stage the loss. |
-| A late request to be admitted removes one of two voters. The other's log then looks like a first disk, and loses to any older one. | Confirmed writes | It is refused. The test checks the refusal. |
+| A late request to be admitted removes one of two voters. The other's log then looks like a first disk, and loses to an older one with more voters. | Confirmed writes | It is refused. The test checks the refusal. |
 | A learner holds no elections, so it never gives up a dead leader, and the others do not compare logs while it claims one. | The run, until someone restarts it | It asks that leader, and stops after 8 s. |
 
 A wrong guess: etcd means to answer "forbidden" to a message for a replaced identity, on which the sender would stop
