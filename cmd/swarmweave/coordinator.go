@@ -20,7 +20,7 @@ type coordinatorCommand struct {
 
 func (c coordinatorCommand) Run(ctx context.Context, log *slog.Logger) error {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(200) // a collection scans five stacks a volunteer, and commits wait meanwhile
+		debug.SetGCPercent(300) // a collection scans five stacks a volunteer, and commits wait meanwhile
 	}
 	closePage, err := c.openPage(log)
 	if err != nil {

@@ -42,7 +42,12 @@ func (s *Scribe) Sender(ctx context.Context, send func(*pb.Order) error) func(*p
 		return send
 	}
 	var last draft
+	var lastPace *pb.Pace
 	return func(order *pb.Order) error {
+		if order.SamePace = order.Pace != nil && order.Pace == lastPace; order.SamePace {
+			order.Pace = nil
+		}
+		lastPace = cmp.Or(order.Pace, lastPace)
 		var receipt draft
 		if order.Receipt != nil {
 			receipt = s.draft(order.Receipt, last)
@@ -90,10 +95,16 @@ func newDraft(message proto.Message, dictionary []byte) draft {
 }
 
 // A reader is the other end of a Sender.
-type reader struct{ lastSchedule []byte }
+type reader struct {
+	lastSchedule []byte
+	lastPace     *pb.Pace
+}
 
 // spellOut makes an order what it was before it was sent.
 func (r *reader) spellOut(order *pb.Order) (err error) {
+	if r.lastPace = cmp.Or(order.Pace, r.lastPace); order.SamePace {
+		order.Pace, order.SamePace = r.lastPace, false
+	}
 	if len(order.ShortReceipt) > 0 {
 		order.Receipt = &pb.Receipt{}
 		_, err = r.read(order.ShortReceipt, order.Receipt)

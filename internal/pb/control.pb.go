@@ -806,6 +806,8 @@ type Order struct {
 	// The receipt and the schedule, for a peer that has asked for shorthand: see package control.
 	ShortReceipt  []byte `protobuf:"bytes,8,opt,name=short_receipt,json=shortReceipt,proto3" json:"short_receipt,omitempty"`
 	ShortSchedule []byte `protobuf:"bytes,9,opt,name=short_schedule,json=shortSchedule,proto3" json:"short_schedule,omitempty"`
+	// Shorthand too: the pace is the last that was sent.
+	SamePace      bool `protobuf:"varint,10,opt,name=same_pace,json=samePace,proto3" json:"same_pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +938,13 @@ func (x *Order) GetShortSchedule() []byte {
 		return x.ShortSchedule
 	}
 	return nil
+}
+
+func (x *Order) GetSamePace() bool {
+	if x != nil {
+		return x.SamePace
+	}
+	return false
 }
 
 // A Hello gives a conductor all that it needs to take a peer over from another.
@@ -1940,7 +1949,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05flush\x18\x06 \x01(\bR\x05flush\x12 \n" +
 	"\fstand_in_for\x18\a \x03(\rR\n" +
 	"standInFor\x12\x1b\n" +
-	"\tstands_in\x18\b \x01(\bR\bstandsIn\"\x99\x04\n" +
+	"\tstands_in\x18\b \x01(\bR\bstandsIn\"\xb6\x04\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +
@@ -1955,7 +1964,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\arevoked\x18( \x03(\x06R\arevoked\x12\x17\n" +
 	"\aseen_as\x18) \x01(\tR\x06seenAs\x12#\n" +
 	"\rshort_receipt\x18\b \x01(\fR\fshortReceipt\x12%\n" +
-	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\"\x87\x02\n" +
+	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\x12\x1b\n" +
+	"\tsame_pace\x18\n" +
+	" \x01(\bR\bsamePace\"\x87\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\bdeclared\x18\x01 \x01(\x02H\x00R\bdeclared\x88\x01\x01\x12\x19\n" +
 	"\bup_limit\x18\x02 \x01(\x02R\aupLimit\x12\x1d\n" +

@@ -29,9 +29,9 @@ type crowd struct {
 // Join runs every parts-th volunteer of the script, from part on, and returns what they saw. A volunteer has a
 // connection to each coordinator, so the limit on a process's open files says how many parts there must be.
 func Join(ctx context.Context, script Script, invite identity.Invite, part, parts int) (Record, error) {
-	c := newCrowd(script, invite)
+	c, machine := newCrowd(script, invite), meterMachine()
 	err := c.run(ctx, part, parts)
-	return Record{Script: &script, Outcomes: c.outcomes.sorted()}, err
+	return Record{Script: &script, Outcomes: c.outcomes.sorted(), Machine: machine()}, err
 }
 
 func newCrowd(script Script, invite identity.Invite) *crowd {

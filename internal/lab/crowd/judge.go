@@ -21,6 +21,7 @@ func Judge(w io.Writer, records []Record) error {
 		for _, o := range r.Outcomes {
 			all.add(o)
 		}
+		whole.Machine = Machine{max(whole.Machine.BusyPercent, r.Machine.BusyPercent), max(whole.Machine.StolenPercent, r.Machine.StolenPercent)}
 		whole.Usage, whole.KilledAt = append(whole.Usage, r.Usage...), later(whole.KilledAt, r.KilledAt)
 	}
 	if whole.Outcomes = all.sorted(); len(all) == 0 {
@@ -30,6 +31,7 @@ func Judge(w io.Writer, records []Record) error {
 	err := whole.printCounts(table)
 	whole.printLatencies(table)
 	whole.printUsage(table)
+	fmt.Fprintf(table, "\nNo machine was more than %.0f%% busy, or had more than %.0f%% of its time stolen.\n", whole.Machine.BusyPercent, whole.Machine.StolenPercent)
 	return errors.Join(err, table.Flush())
 }
 

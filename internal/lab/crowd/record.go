@@ -12,6 +12,7 @@ type Record struct {
 	Script   *Script   `json:",omitempty"`
 	Outcomes []Outcome `json:",omitempty"`
 	Usage    []Usage   `json:",omitempty"`
+	Machine  Machine
 	KilledAt time.Time `json:",omitzero"`
 }
 

@@ -32,6 +32,8 @@ func Watch(ctx context.Context, script Script, pid int, dir string, fatalRound u
 	if err != nil {
 		return record, fmt.Errorf("cannot watch process %d (%w): give a running coordinator's --pid, on Linux", pid, err)
 	}
+	machine := meterMachine()
+	defer func() { record.Machine = machine() }()
 	for step := uint64(1); step <= script.Rounds && ctx.Err() == nil; step++ {
 		sleep(ctx, time.Until(script.opening(step)))
 		leading := make(chan bool, 1)

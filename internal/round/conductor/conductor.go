@@ -184,7 +184,7 @@ func (c *Conductor) Tick(now time.Time) {
 		switch v := c.volunteers[id]; {
 		case v.seat == nil && now.Sub(v.reportedAt) > forgetAfter:
 			delete(c.volunteers, id)
-		case now.Sub(v.orderedAt) >= heartbeatEvery && now.Sub(v.reportedAt) < forgetAfter:
+		case now.Sub(v.orderedAt) >= c.remindEvery() && now.Sub(v.reportedAt) < forgetAfter:
 			c.order(v, now, v.reminder(now))
 		}
 	}

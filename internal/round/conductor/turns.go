@@ -36,6 +36,9 @@ func (c *Conductor) takeTurns(now time.Time, stages []*stage) {
 	for _, s := range slices.SortedStableFunc(slices.Values(stages), func(a, b *stage) int { return a.pacedAt.Compare(b.pacedAt) }) {
 		if s.postponed = c.flowsPaced >= flowsPerTick; s.isDue(now) {
 			c.flowsPaced += s.mostFlows()
+			if s.crowded && s.schedule == nil {
+				c.flowsPaced += 2 * s.mostFlows() // it is sliced and announced too
+			}
 		}
 	}
 }
@@ -57,6 +60,14 @@ func (s *stage) canWait(now time.Time) bool {
 	}
 	troubled := func(seat *seat) bool { return seat.presumed || seat.isMember() == seat.isQuiet(now) } // it may be going, or coming back
 	return s.crowded && !s.isDue(now) && !s.changed && !s.retry && !slices.ContainsFunc(s.seats, troubled)
+}
+
+// remindEvery is the longest that a peer goes without an order. A crowd's paces should come before it.
+func (c *Conductor) remindEvery() time.Duration {
+	if c.crowded {
+		return heartbeatEvery * 3 / 2
+	}
+	return heartbeatEvery
 }
 
 // reportEvery is how often a busy peer reports.
