@@ -34,10 +34,11 @@ class Status(Message):
 
 @dataclass(frozen=True)
 class Member(Message):
-    """One contribution to an average."""
+    """One contribution to an average. `hand_in` is a digest of its values."""
 
     id: str
     name: str
+    hand_in: str
     weight: float
 
 

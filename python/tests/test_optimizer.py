@@ -82,3 +82,9 @@ def test_what_would_let_replicas_drift_apart_is_refused(swarm_of):
     optimizer.param_groups[0]["lr"] /= 2
     with pytest.raises(swarmweave.Error, match="pass a scheduler"):
         step(optimizer)
+
+
+def test_peers_that_draw_the_same_samples_are_warned(swarm_of, together):
+    _, *peers = swarm_of(VALUES, "ada", "ben")
+    with pytest.warns(UserWarning, match="its own samples"):
+        together(Optimizer.step, [wrap(peer) for peer in peers])

@@ -1,5 +1,6 @@
 """Data-parallel training."""
 
+import warnings
 from typing import Any
 
 import torch
@@ -50,7 +51,11 @@ class Optimizer:
         Returns the step's receipt, or None if the step did not commit with this peer in it: the peer was late or its
         gradient had a NaN, or the step aborted. That is logged, and the model is current all the same.
         """
-        return self._replica.step(weight)
+        receipt = self._replica.step(weight)
+        hand_ins = [member.hand_in for member in receipt.members if member.weight > 0] if receipt else []
+        if len(set(hand_ins)) < len(hand_ins):
+            warnings.warn("peers compute the same gradients: give each its own samples (torch.seed())", stacklevel=2)
+        return receipt
 
     def _own_part(self, stage: int) -> Part:
         if stage != 0:
