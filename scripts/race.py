@@ -7,6 +7,7 @@ A round lasts from a common start until the last peer has the weighted average i
 """
 
 import argparse
+import contextlib
 import json
 import os
 import statistics
@@ -18,6 +19,7 @@ import torch
 import torch.distributed as dist
 
 import swarmweave
+from swarmweave import vectors
 
 RANK, PEERS = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
 WEIGHT = float(os.environ["LAB_WEIGHT"])
@@ -36,74 +38,83 @@ def gather(topic, value):
     return [json.loads(file.read_text()) for file in files]
 
 
-def with_swarmweave(_):
-    """The average returns the seconds of it that were the peer's, from the request to the reply."""
-    peer = swarmweave.Peer.attach(os.environ["LAB_PEER_DIR"])
-    call, waits_s = peer.client.call, {}
+class Swarmweave:
+    def __init__(self, vector):
+        self.peer = swarmweave.Peer.attach(os.environ["LAB_PEER_DIR"])
+        self.tensors = list(vector.chunk(TENSORS))
 
-    def timed_call(op, **request):
-        began = time.monotonic()
-        reply = call(op, **request)
-        waits_s[op] = time.monotonic() - began
-        return reply
-
-    def average(vector):
-        tensors = list(vector.chunk(TENSORS))
-        if not peer.average(tensors, WEIGHT, out=tensors).counted:
-            raise SystemExit("this peer was dropped")
-        return waits_s["average"]
-
-    peer.client.call = timed_call
-    return average
+    @contextlib.contextmanager
+    def round(self, step):
+        """Yields what is timed."""
+        yield lambda: self.peer.average(self.tensors, WEIGHT, out=self.tensors, step=step)
 
 
-def with_gloo(buckets):
-    os.environ["GLOO_SOCKET_IFNAME"] = "wan0"
-    store = dist.FileStore(str(BOARD / "store"), PEERS)  # a TCP store would look up names, and the lab has no DNS
-    dist.init_process_group("gloo", store=store, rank=RANK, world_size=PEERS, timeout=timedelta(minutes=3))
-    groups = [dist.group.WORLD, *(dist.new_group() for _ in range(buckets - 1))]
-    share = WEIGHT / sum(gather("weights", WEIGHT))
+class BarePeer(Swarmweave):
+    """The peer's time alone, as the lab's own trainers see it: the client's work comes before and after the clock."""
 
-    def average(vector):
-        parts = zip(vector.mul_(share).chunk(buckets), groups, strict=True)
-        for work in [dist.all_reduce(part, group=group, async_op=True) for part, group in parts]:
+    @contextlib.contextmanager
+    def round(self, step):
+        tensors, reply = vectors.named(self.tensors), {}
+        with self.peer.packed(tensors, WEIGHT) as hand_in:
+            yield lambda: reply.update(self.peer.client.call("average", step=step, **hand_in))
+        vectors.read(reply["result"], tensors)
+
+
+class Gloo:
+    def __init__(self, vector, buckets):
+        os.environ["GLOO_SOCKET_IFNAME"] = "wan0"
+        store = dist.FileStore(str(BOARD / "store"), PEERS)  # the lab has no DNS for a TCP store to ask
+        dist.init_process_group("gloo", store=store, rank=RANK, world_size=PEERS, timeout=timedelta(minutes=3))
+        groups = [dist.group.WORLD, *(dist.new_group() for _ in range(buckets - 1))]
+        self.buckets = list(zip(vector.chunk(buckets), groups, strict=True))
+        self.share = WEIGHT / sum(gather("weights", WEIGHT))
+
+    @contextlib.contextmanager
+    def round(self, _step):
+        yield self.average
+
+    def average(self):
+        works = [dist.all_reduce(part.mul_(self.share), group=group, async_op=True) for part, group in self.buckets]
+        for work in works:
             work.wait()
 
-    return average
+
+def time_round(system, vector, step):
+    """Returns the round's seconds, after checking a sample of the average."""
+    sample = vector.normal_()[::9973]
+    mine = WEIGHT, sample.tolist()
+    with system.round(step) as average:
+        ready = gather(f"ready-{step}", [time.monotonic(), *mine])
+        start = max(at for at, _, _ in ready) + 0.2
+        time.sleep(max(0, start - time.monotonic()))
+        average()
+        end = max(gather(f"done-{step}", time.monotonic()))
+    expected = sum(weight * torch.tensor(theirs) for _, weight, theirs in ready) / sum(w for _, w, _ in ready)
+    torch.testing.assert_close(sample, expected)
+    return end - start
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("system", choices=["swarmweave", "gloo"])
-    parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument("systems", nargs="+", choices=["swarmweave", "bare-peer", "gloo"], help="they take turns")
+    parser.add_argument("--rounds", type=int, default=5, help="of each")
     parser.add_argument("--vector-mb", type=float, default=50, help="the scenario's")
     parser.add_argument("--buckets", type=int, default=1, help="gloo: all-reduces at once, on connections of their own")
     flags = parser.parse_args()
     torch.set_num_threads(1)
     torch.manual_seed(RANK)
     BOARD.mkdir(exist_ok=True)
-    average = {"swarmweave": with_swarmweave, "gloo": with_gloo}[flags.system](flags.buckets)
+    vector = torch.empty(int(flags.vector_mb * 1e6 / 4))
+    makers = {"swarmweave": Swarmweave, "bare-peer": BarePeer, "gloo": lambda vector: Gloo(vector, flags.buckets)}
+    systems = {name: makers[name](vector) for name in flags.systems}
 
-    vector, rounds_s = torch.empty(int(flags.vector_mb * 1e6 / 4)), []
-    for number in range(1, flags.rounds + 1):
-        mine = WEIGHT, vector.normal_()[::9973].tolist()
-        ready = gather(f"ready-{number}", [time.monotonic(), *mine])
-        start = max(at for at, _, _ in ready) + 0.2
-        time.sleep(max(0, start - time.monotonic()))
-        began = time.monotonic()
-        waited_s = average(vector)
-        ended = time.monotonic()
-
-        ends = gather(f"done-{number}", [ended, ended - began - waited_s if waited_s else 0])
-        expected = sum(weight * torch.tensor(sample) for _, weight, sample in ready) / sum(w for _, w, _ in ready)
-        torch.testing.assert_close(vector[::9973], expected)
-        rounds_s.append(max(at for at, _ in ends) - start)
+    times_s = {name: [] for name in systems}
+    for step, name in enumerate(flags.systems * flags.rounds, start=1):
+        times_s[name].append(time_round(systems[name], vector, step))
         if RANK == 0:
-            own_ms = sorted(1000 * own_s for _, own_s in ends)
-            client = f"; in Python: median {statistics.median(own_ms):.0f} ms, most {own_ms[-1]:.0f} ms"
-            print(f"round {number}: {rounds_s[-1]:.2f} s{client if waited_s else ''}", flush=True)
-    if RANK == 0:
-        print(f"{flags.system}: median {statistics.median(rounds_s):.2f} s, best {min(rounds_s):.2f} s", flush=True)
+            print(f"round {step}, {name}: {times_s[name][-1]:.2f} s", flush=True)
+    for name, seconds in times_s.items() if RANK == 0 else []:
+        print(f"{name}: median {statistics.median(seconds):.3f} s, best {min(seconds):.3f} s", flush=True)
 
 
 main()

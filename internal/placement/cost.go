@@ -85,7 +85,7 @@ func (m *model) tally(position int, peers []int) load {
 		l.repairS = float64(len(peers)-1) * m.work.VectorBytes / owningRate
 	}
 	l.flaws = brokenFlaw*(count(sites.upToTwo == 0)+count(owners == 0)) +
-		unsafeFlaw*(count(m.severalSites && sites.upToTwo < 2)+count(len(peers) > owners*m.work.GroupMax))
+		unsafeFlaw*(count(l.servers < 2 || m.severalSites && sites.upToTwo < 2)+count(len(peers) > owners*m.work.GroupMax))
 	return l
 }
 

@@ -25,3 +25,14 @@ func TestAHolderThatReturnsGoesBackToItsStage(t *testing.T) {
 		t.Errorf("the last holder of stage 0 is put in stage %d", stage)
 	}
 }
+
+func TestNoStageIsLeftToOnePeerEvenOnOneSite(t *testing.T) {
+	swarm, work := alike(4, 1000, 1000), pipeline(2, 1000)
+	swarm.Peers[0].Compute = 10 // alone, it would outdo the other three
+	pairs := Plan{Stages: [][][]uint64{{{0, 1}}, {{2, 3}}}}
+	for _, previous := range []Plan{{}, pairs} {
+		if plan := must(Replan(previous, swarm, work, 1)); len(plan.Stages[0][0]) != 2 {
+			t.Errorf("after %v comes %v, which one death would stop", previous, plan)
+		}
+	}
+}

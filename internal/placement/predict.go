@@ -100,6 +100,8 @@ func (m *model) flaws(s int, stage StageLoad) []string {
 		flaws = append(flaws, fmt.Sprintf("stage %d has no peer that contributes: add one", s))
 	case stage.Sites == 1 && m.severalSites:
 		flaws = append(flaws, fmt.Sprintf("stage %d lives on one site, whose loss would take its weights: add peers elsewhere", s))
+	case stage.Peers == 1:
+		flaws = append(flaws, fmt.Sprintf("stage %d has one peer, whose loss would take its weights: add another", s))
 	}
 	if stage.Peers > stage.Owners*m.work.GroupMax {
 		flaws = append(flaws, fmt.Sprintf("stage %d has too few peers that can aggregate: add reachable ones", s))

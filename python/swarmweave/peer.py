@@ -115,20 +115,23 @@ class Peer:
         """Waits until the peer has a stage."""
         return self._await(lambda status: status.joined, "a place in the run")
 
-    def average(self, tensors: Tensors, weight: float = 1.0, *, out: Tensors | None = None) -> Average[Tensors]:
+    def average(
+        self, tensors: Tensors, weight: float = 1.0, *, out: Tensors | None = None, step: int = 0
+    ) -> Average[Tensors]:
         """Hands in the tensors as one vector, and waits for the stage's weighted average.
 
         The average comes in new tensors like those given, or in `out`, which may be `tensors` itself. Each call is the
         next step, so a peer that falls behind still gets every average in order. After `Aborted` too the next call is
         the next step. After any other error it is the same step again, and values that the peer had accepted stand.
+        The first call is the step that the stage has reached, unless `step` names one, as after a checkpoint.
         """
-        return self._prepare(tensors, weight, out)()
+        return self._prepare(tensors, weight, out, step)()
 
     def average_async(
-        self, tensors: Tensors, weight: float = 1.0, *, out: Tensors | None = None
+        self, tensors: Tensors, weight: float = 1.0, *, out: Tensors | None = None, step: int = 0
     ) -> futures.Future[Average[Tensors]]:
         """Like `average`, but returns once the tensors are copied. They may then be changed; `out` may not."""
-        finish = self._prepare(tensors, weight, out)
+        finish = self._prepare(tensors, weight, out, step)
         future: futures.Future[Average[Tensors]] = futures.Future()
         future.set_running_or_notify_cancel()
         self._pending = [future]
@@ -163,7 +166,9 @@ class Peer:
         yield {"input": vector.path, "weight": float(weight)}
         self._spare_inputs.append(vector)  # not after an error, when the peer may still be reading it
 
-    def _prepare(self, tensors: Tensors, weight: float, out: Tensors | None) -> Callable[[], Average[Tensors]]:
+    def _prepare(
+        self, tensors: Tensors, weight: float, out: Tensors | None, step: int
+    ) -> Callable[[], Average[Tensors]]:
         """Copies the tensors, and returns the rest of an `average`."""
         given = vectors.named(tensors)
         result = vectors.empty_like(tensors) if out is None else out
@@ -177,7 +182,7 @@ class Peer:
 
         def finish() -> Average[Tensors]:
             futures.wait(earlier)
-            self._step = self._step or status.step
+            self._step = step or self._step or status.step
             with holding:
                 reply, counted = self._decide(hand_in)
             vectors.read(reply["result"], into)

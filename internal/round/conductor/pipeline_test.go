@@ -96,10 +96,10 @@ func evenTroupe(t *testing.T) *troupe {
 }
 
 func TestThePlanFollowsTimedSpeeds(t *testing.T) {
-	r := newTroupe(t, map[uint64]float32{1: 1, 2: 1, 3: 1, 4: 1, 5: 0.25})
-	for id := range uint64(4) {
-		if r.courses[id+1].Stage == r.courses[5].Stage {
-			t.Errorf("peer %d shares a stage with one that is as fast as all the others together", id+1)
+	r := newTroupe(t, map[uint64]float32{1: 1, 2: 1, 3: 1, 4: 1, 5: 1, 6: 0.4, 7: 0.4})
+	for id := range uint64(5) {
+		if stage := r.courses[id+1].Stage; stage == r.courses[6].Stage || stage == r.courses[7].Stage {
+			t.Errorf("peer %d shares a stage with one of the two that are as fast as all the others together", id+1)
 		}
 	}
 }
