@@ -1,0 +1,52 @@
+import collections
+import threading
+import time
+
+import torch
+
+from swarmweave.torch import Part, Stage, activation_bytes
+
+
+def build(stage):
+    layer = torch.nn.Linear(3 + stage, 4, dtype=torch.bfloat16)
+    for parameter in layer.parameters():
+        torch.nn.init.normal_(parameter, generator=torch.Generator().manual_seed(stage))
+    module = torch.nn.Sequential(torch.nn.ReLU(inplace=True), layer)
+    return Part(module, torch.optim.SGD(module.parameters(), lr=0.01, momentum=0.9))
+
+
+def batch(step, microbatch):
+    inputs = torch.full((2, 3), (step + microbatch) % 3, dtype=torch.bfloat16)
+    return inputs, torch.zeros(2, 4, dtype=torch.bfloat16)
+
+
+def test_a_peer_that_is_moved_takes_over_its_new_stages_state(swarm_of, together):
+    size = activation_bytes(torch.empty(2, 4, dtype=torch.bfloat16))
+    swarm, *_ = swarm_of(4 * 4 + 4, stages=2, microbatches=4, activation_bytes=size)
+    peers = [swarm.add_peer(f"peer-{i}", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) for i in range(5)]
+    stages_of = collections.defaultdict(list)  # by peer: the stage of each step that counted it
+    digests = collections.defaultdict(set)  # by stage and step
+    leaver, last_step = [], [10**6]
+
+    def train(peer):
+        stage = Stage(peer, build, batch, torch.nn.functional.mse_loss)
+        while stage.steps < last_step[0] and peer not in leaver:
+            part, work = stage.part, stage.step()
+            if work.receipt and stage.part is part:
+                stages_of[peer].append(work.stage)
+                digests[work.stage, stage.steps].add(part.digest())
+        if peer in leaver:
+            peer.close()
+
+    def leave_a_stage_with_one_peer():
+        while any(len(stages_of[peer]) < 3 for peer in peers):
+            time.sleep(0.05)
+        leaver.append(min(peers, key=lambda peer: peer.status().stage_peers))
+        while not any(len(set(stages_of[peer])) > 1 for peer in peers):
+            time.sleep(0.05)
+        last_step[0] = max(step for _, step in list(digests)) + 5
+
+    threading.Thread(target=leave_a_stage_with_one_peer, daemon=True).start()
+    together(train, peers)
+    assert any(len(set(stages)) > 1 for stages in stages_of.values())
+    assert all(len(seen) == 1 for seen in digests.values())
