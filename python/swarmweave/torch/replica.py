@@ -94,6 +94,7 @@ class Replica:
         self.state: Json | None = None
         self._rates: list[float] = []
         self._troubled_at: float | None = None
+        self._complaint = ""
 
     def current(self) -> Json:
         """Returns the state, after catching up if there is none."""
@@ -134,7 +135,9 @@ class Replica:
 
     def bear(self, error: Error) -> None:
         """Notes an error that catching up will mend, unless it has gone on for too long."""
-        log.warning("%s", error)
+        if str(error) != self._complaint:
+            self._complaint = str(error)
+            log.warning("%s", error)
         if isinstance(error, Unavailable):
             self._troubled_at = self._troubled_at or time.monotonic()
             if time.monotonic() - self._troubled_at > self.peer.client.timeout_s:
@@ -173,6 +176,7 @@ class Replica:
 
     def _reach(self, stage: int, step: int) -> None:
         self.state, self._rates, self._troubled_at = {"stage": stage, "step": step}, self.part.rates(), None
+        self._complaint = ""
 
     def _save(self) -> None:
         file, path = vectors.memory_file()
