@@ -13,6 +13,8 @@ const (
 	reportIdle = 500 * time.Millisecond
 	// Round trips rarely change, so they go in only one report of so many.
 	roundTripsEvery = 40
+	// Those to the coordinators go in all of the first, while its lines are still coming up.
+	firstReadings = 6
 	// The trainer needs the machine's memory between rounds.
 	releaseAfter = 5 * time.Second
 	goodbyeTakes = 400 * time.Millisecond
@@ -97,7 +99,7 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 func (p *Peer) traffic(now time.Time, report *pb.Report) *pb.Traffic {
 	p.readings++
 	roundTrips := p.readings%roundTripsEvery == 2
-	if roundTrips {
+	if roundTrips || p.readings <= firstReadings {
 		report.LandmarksUs = p.lines.RoundTripsUs()
 	}
 	traffic := &pb.Traffic{IntervalUs: uint32(min(now.Sub(p.readAt), time.Hour).Microseconds())}

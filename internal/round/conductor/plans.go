@@ -84,7 +84,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		return nil
 	}
 	var present []*volunteer
-	changed := false
+	changed, sighted := false, false
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
 		v := c.volunteers[id]
 		_, wasPlaced := c.stageByID[id]
@@ -93,14 +93,16 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 			stays = now.Sub(latest(v.reportedAt, v.excusedAt)) < forgetAfter && !v.revoked
 		}
 		if changed = changed || stays != wasPlaced; stays {
-			present = append(present, v)
+			present, sighted = append(present, v), sighted || len(v.landmarks) > v.surveyedLandmarks
 		}
 	}
 	trial := !changed && !c.settled && !c.hasBegun() && !slices.ContainsFunc(c.stages, func(s *stage) bool {
 		return len(s.seats) > 0 && !s.isRehearsed()
 	})
 	routine := c.hasBegun() && now.Sub(c.surveyedAt) > surveyEvery && now.Sub(c.bornAt) > silentAfter
-	if len(present) == 0 || (!changed && !trial && !routine) {
+	// A newcomer may be placed before it has timed every coordinator, and a rehearsal finds no port of a wrong site.
+	sighted = sighted && !c.hasBegun()
+	if len(present) == 0 || (!changed && !trial && !routine && !sighted) {
 		return nil
 	}
 	if changed {
@@ -112,6 +114,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	survey.swarm.Holders = c.census.Holders()
 	for _, v := range present {
 		survey.add(v)
+		v.surveyedLandmarks = len(v.landmarks)
 	}
 	survey.addPipeline(c.settings.Pipeline, present, c.hasBegun())
 	return survey

@@ -54,6 +54,8 @@ type volunteer struct {
 	landmarks map[string]uint32
 	pursuit   pursuit
 
+	surveyedLandmarks int // how many landmarks its site was inferred from
+
 	overdue    bool          // it was dropped as slow, and has not finished a step since
 	missedStep uint64        // the last for which it handed in too late
 	wasAwayFor time.Duration // the length of its last quiet spell
