@@ -129,5 +129,5 @@ A fifth was stopped by seed 382's bug. The last held 423 simulated hours, 512,92
 160,268 plans and 1,247,363 commits, 77,418 of them after a retry. The same seeds guided the fixes, and several bugs
 showed in only one seed of 100,000, so other seeds may well find more.
 
-It does not see the shells, TCP, etcd, the pipeline or the stage state. Any two peers of which one is open can
+It does not see the shells, TCP or etcd; [the pipeline and the state](27-simulating-training.md) came later. Any two peers of which one is open can
 always connect, though a real fetcher knows only the addresses that were in its own schedules.

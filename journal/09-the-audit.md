@@ -101,7 +101,7 @@ scenario. A move is missed if the peer handed in nothing in the step before, whi
 at most 2 s" of each. (We first guessed that the old rule was right, and that run showed otherwise.) But the new rule
 also excused a peer that woke 1 ms into the round, which the format does not. Now the outage must also go on for more
 than 2 s from the round's start. `pipeline-faults` passes. Whether the system waits for a peer that wakes within those
-2 s is not known: our one try missed that window.
+2 s was not known, as our one try missed that window. [It did not, and now does](27-simulating-training.md).
 
 **The simulator's six corrections.**
 
@@ -122,7 +122,8 @@ slow. That was the system's bug.
 **"Still fetching" went from 100 to 40. The old test was not wrong.** It said that a step does not wait for a joiner
 that has not had its time, as the requirement does. The system changed: it now waits up to 4 s, since a small fetch
 makes a link look slow, and an omission is worse. That is a trade, and not a correction. So the old case is
-back as it was, and the system now waits only when that fetch is all it knows of the link.
+back as it was, and the system then waited only when that fetch was all it knew of the link.
+[That wait has since gone](16-stage-state.md).
 
 ## What the stricter simulator found
 

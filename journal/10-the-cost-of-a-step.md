@@ -19,6 +19,11 @@ A step is three times, one after another (`internal/placement/cost.go`).
 - **Averaging.** The slowest stage's linked groups, plus its longest round trip. `slicing` solves this exactly; the
   search uses a bisection in which each owner is bounded by its link and its port. A test holds the two within 10%.
 
+[Measuring](14-measuring-the-pipeline.md) later added three things: the last microbatches' time in queues; a tenth
+and half a second on each averaging, for headers, pacing and the commit; and a head start for the averaging of later
+stages, up to one fill time in the last. With that head start the slowest uplinks belong in the last stages only, and
+`pipeline-640` is predicted at 37.0 s. The table below is of the first model.
+
 Safety is not a price. A stage without a trainer, without an owner, or on one site has a *flaw*, and fewer flaws
 beat any time. That also gives the best effort for a swarm that is still arriving.
 

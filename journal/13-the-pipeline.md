@@ -56,7 +56,8 @@ stages that are nearly always busy have them.
 
 A microbatch is in one place at a time. A sender may choose again only if the last chunk never left, or if the
 receiver hands it back, as one does that has become twice as slow or has nowhere to send. Once the last chunk has left
-for a peer that then falls silent, the microbatch is **lost**, and reported so.
+for a peer that then falls silent, the microbatch is **lost**, and reported so: after 4 s if the coordinator misses
+that peer too, and else after 10.
 
 Running it again would need to know which later stages had counted it, from peers that may only be asleep. We did
 not build that. The price is real: when 5% died 8 s into the simulated step, the first stage committed 3,341 and the
@@ -71,6 +72,11 @@ repeated parcel twice. Frames had never been more than 0.1 s late. Now one in fi
 
 ## When to hand in
 
-All stages hand in together, when the coordinator has seen the first stage's last gradient. A stage or a peer could go
-as soon as it is done, but the step would end no sooner, as the first stage is last. And a round's deadline runs
-from its first hand-in.
+At first all stages handed in together, when the coordinator had seen the first stage's last gradient. I argued that
+the step could end no sooner, as the first stage is last. That was wrong: stages take unequal times to average. In
+`pipeline-640` the last stage is done 5 s before the first, and its 10 Mbit/s uplinks need 6.6 s against the first's 2.
+
+Now a stage goes as soon as its peers have *settled* as many microbatches as the step has: finished, and the gradient
+confirmed. Counting needs no snapshot of reports that are of different ages. If any was lost, or the conductor changed,
+the count proves nothing, and all stages go together as before. Relays come from an edge's own two stages or earlier
+ones, which are still at work. Single peers do not go early, since a round's deadline runs from its first hand-in.

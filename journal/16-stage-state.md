@@ -37,6 +37,18 @@ went on without it at 0.5 to 0.7 s. The eighth took 10.2 s, and it was a member 
 of the other two demands. A peer that could not finish within one deadline, and whose link is slower than the
 steps, never gets in; its receipts say what it lacks.
 
+For a while a step also waited for any joiner that had under 4 s to go on a link that only its fetch had shown, since a
+small fetch makes a fast link seem slow. That broke the first demand to guard the third, so we measured what it bought:
+eight soaks of 3 minutes (20 peers, seeds 2 to 9), each with and without it, side by side.
+
+| | rounds | omitted while catching up | omitted as too slow |
+| --- | --- | --- | --- |
+| with the wait | 326 | 2 | 2 |
+| without | 320 | 1 | 2 |
+
+Nothing, so it is gone. All three omissions while catching up were of peers just back from two faults in a row, and
+none of a joiner.
+
 ## What failed
 
 These runs, and that of `state-slow`, shared a busy machine, so their times are rough.
@@ -82,4 +94,7 @@ of two overlapping cuts 1.3 s before the round and was still fetching; the check
 An earlier pass of seeds 2 and 3 omitted somebody in nine rounds: seven as too slow or cut off, that same peer, and
 the one of item 5.
 
-Not tried: a state of gigabytes, more than 32 peers, and trainers whose saved bytes differ from peer to peer.
+The peer's decisions are now the pure package `state/holder`, and [the simulator](27-simulating-training.md) found three
+bugs in and around them. `pipeline-640` has since run with 19 MB of state on 640 peers.
+
+Not tried: a state of gigabytes, and trainers whose saved bytes differ from peer to peer.

@@ -1,0 +1,82 @@
+# Simulating the pipeline and the state
+
+## The problem
+
+[The simulator](07-the-simulator.md) knew only averaging. The pipeline had stories of its own, but with a made-up
+conductor and one step, so the meeting that the fourth promise is about never came: a plan that changes under
+microbatches, or under a peer that has just computed a gradient for its old stage. The state had only the soak.
+
+## What was built
+
+Each seed now tells a second story, `training`, from a stream of dice of its own. So the first story is as it was:
+500 seeds gave the same counts to the last commit. Changing the one story was the other way, and would have dealt
+every old seed anew.
+
+The guards against mixing were in the peer's shell, which the simulator only imitates. A copy there would have tested
+the copy. So they moved first: into `state/holder` (what to fetch, load or replay, and for which stage a hand-in was
+made) and `Station.Steer` (which course to follow). The simulator drives those, the station and the conductor's dealer.
+
+A story has a pipeline, a state, or both. Besides the usual faults, up to three peers join, and a pause or a lost
+coordinator lies in wait for the writing or the storing of each plan that follows. The judge remembers how every
+gradient was made, and at each receipt demands:
+
+- every microbatch in it is of the receipt's plan and stage, in one member only, and was finished by the next stage;
+- a weight is the number of microbatches, and the gradient comes from the stage's state after the step before;
+- the files that peers have synced, and not removed themselves, still make every stage's state;
+- amid mere hiccups no microbatch is lost, and after any storm two steps in a row have them all.
+
+## What it found
+
+No wrong answer, but five ways to stall or to leave a sound peer out.
+
+| Seed | What happened | Cure |
+| --- | --- | --- |
+| 1820 | Steps of 57 s instead of 2. A stage that averages little never fills its links, and the station took the gauge's floor of 64 kbit/s for the truth. | A figure under 8 Mbit/s counts only if the link was full, and probes can test it. |
+| 6784 | A step never ended. The dealer's patience came from such a figure. | It goes by the peer's own. |
+| 9392 | Two peers never caught up. A result was lost, and the one snapshot past it had only one peer to vouch for it. | A stuck peer is offered that one. |
+| 6544 | A moved peer was dropped as restarted. Its new stage had taken its old hand-in from a stale report. | With a state, a hand-in counts only in the stage that reports it. |
+| 382 | A stage waited for ever for a holder that a later plan had already moved away. | It is not waited for. |
+
+The new judge was wrong twice. It did not excuse a moved peer while it fetched, as the scenario format does. And it
+took a state for recoverable from a file that no receipt names.
+
+One failure was not cured. In seed 2494, 23 s of lost messages dropped one member after another, each drop put off
+giving up, and the round was undecided at 17.07 s of the 17 allowed. Later changes gave that seed another course.
+
+## Planted bugs
+
+`go test ./internal/lab/sim -run PlantedTraining -plant -v`
+
+| Planted bug | Seed | Caught by |
+| --- | --- | --- |
+| a station takes frames of another plan or step | 136 | plans never go back or mix |
+| a station follows a plan that its peer has not acknowledged | 4 | the same |
+| a plan takes over a step whose microbatches have begun | 44 | the same |
+| a new conductor gives a plan the step that the old one had dealt | 1226 | the same |
+| microbatches are dealt while a plan for their step is being stored | 121 | the same |
+| a new conductor deals the old one's numbers again | 156 | a stage counts a microbatch once |
+| a microbatch that a silent peer may have is sent to another | 367 | the same |
+| a repeated activation is taken twice | 14 | the same |
+| a stage closes before its microbatches are done | 32 | nobody is dropped without cause |
+| a moved peer's hand-in counts in its new stage | 113 | gradients come from the stage's state |
+| a moved peer replays its old stage's result | 5 | the same |
+| a gradient for one stage is handed in to another | 113 | the right average |
+| results go before any snapshot contains them | 1023 | a stage's state is kept |
+| a peer throws away its snapshots | 248 | the same |
+
+The last two survived 4,000 seeds at first: keepers hold 64 results, and no story was that long. Now a few are, with
+trainers that skip their saves.
+
+## The soak
+
+The soak met plan changes only by luck, and nothing said whether it had. A fault may now wait `at: plan`, for the moment
+when a plan is stored and not yet in force. The pipeline's soak loses its leader there and puts a peer to sleep, and
+the report counts both.
+
+Its first run omitted two peers. Each had been cut off during the microbatches, and was back within 2 s of the first
+hand-in, by when the round was over. Now a step gives such a peer until 3.5 s after that hand-in. It costs a step
+with a death up to 3 s, and nothing where the averaging takes that long anyway.
+
+## Results
+
+RESULTS27
