@@ -27,7 +27,7 @@ gradient was made, and at each receipt demands:
 
 ## What it found
 
-No wrong answer, but five ways to stall or to leave a sound peer out.
+No wrong answer, but six ways to stall or to leave a sound peer out.
 
 | Seed | What happened | Cure |
 | --- | --- | --- |
@@ -36,6 +36,7 @@ No wrong answer, but five ways to stall or to leave a sound peer out.
 | 9392 | Two peers never caught up. A result was lost, and the one snapshot past it had only one peer to vouch for it. | A stuck peer is offered that one. |
 | 6544 | A moved peer was dropped as restarted. Its new stage had taken its old hand-in from a stale report. | With a state, a hand-in counts only in the stage that reports it. |
 | 382 | A stage waited for ever for a holder that a later plan had already moved away. | It is not waited for. |
+| 9377 | A peer with no microbatches was dropped as slow. Its word that its weight was 0 waited its turn in a flow of 69 bytes a second. | That word is not paced. |
 
 The new judge was wrong twice. It did not excuse a moved peer while it fetched, as the scenario format does. And it
 took a state for recoverable from a file that no receipt names.

@@ -101,6 +101,9 @@ func (s *step) route(stream *stream) {
 			stream.partQueue = append(stream.partQueue, chunk)
 		}
 	}
+	if len(stream.partQueue) > 0 && s.input.Weight == 0 {
+		s.abstain(stream)
+	}
 	s.SortByTurn(stream.partQueue)
 	for _, t := range s.dutyOrder {
 		finished, shared := s.finished().Has(t.chunk), stream.shared.Has(t.chunk)
@@ -108,6 +111,16 @@ func (s *step) route(stream *stream) {
 			stream.replyQueue = append(stream.replyQueue, t)
 		}
 	}
+}
+
+// abstain tells an owner that this peer's weight is 0. It is a letter: a flow with nothing to carry has next to no pace.
+func (s *step) abstain(stream *stream) {
+	if !stream.abstained {
+		s.member.post(s.Seats[stream.seat].Id, wire.Frame{
+			Kind: wire.Part, Plan: s.Plan, Step: s.Step, Attempt: s.Attempt, Chunk: uint32(stream.partQueue[0]), Name: s.input.HandIn,
+		})
+	}
+	stream.abstained, stream.partQueue = true, nil
 }
 
 func addTo(sets *map[int]vector.Set, group, chunk int) {
@@ -199,10 +212,6 @@ func (s *step) isPartsTurn(stream *stream) bool {
 func (s *step) partFrame(stream *stream, chunk int, buffer []byte) (wire.Frame, bool) {
 	f := wire.Frame{Kind: wire.Part, Chunk: uint32(chunk), Name: s.input.HandIn, Weight: s.input.Weight}
 	switch {
-	case f.Weight == 0:
-		news := !stream.abstained
-		stream.abstained = true
-		return f, news
 	case stream.parts.Has(chunk) || stream.results.Has(chunk):
 		return f, false
 	case s.finished().Has(chunk) && s.Moved.Has(chunk):
