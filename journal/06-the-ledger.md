@@ -117,8 +117,12 @@ After these changes, `-faults 50` with seeds 2 to 5 kept all 9,846 confirmed ste
 
 **The timeout in the same run** was a commit that etcd gave up after 7 s, in `TestTheStoreStaysBounded`. Nothing was
 being tidied: that test tidies between its commits. It needs 1 s of CPU, and had taken 59 s. At the lowest priority,
-beside a busy loop on one core, it also runs out of time. A coordinator repeats such a commit, and the test is unchanged.
-But looking for a link did find one. Shrinking the file blocks all writes and then waits for every reader, such as a
+beside a busy loop on one core, it also runs out of time. It failed on the same line again after these changes, at the lowest
+priority and a load of 80. That line also follows the tidying, so I timed it: 2 to 3 ms there, and 9 to 22 ms when
+starved, while commits at other steps took up to 1.6 s. Starved so, other tests fail too, on the old code and the new,
+when a leader steps down under them. A coordinator repeats such a commit, and the tests are unchanged.
+
+But looking for a link did find a weakness. Shrinking the file blocks all writes and then waits for every reader, such as a
 slow backup or a coordinator that rejoins; with a stalled copy, commits failed with that same message. Now a member
 does not shrink while it sends a copy, or while it leads others.
 
