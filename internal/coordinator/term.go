@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round/conductor"
@@ -133,27 +131,13 @@ func abreast(count int, do func(int)) {
 func (c *Coordinator) claim(ctx context.Context) (*ledger.Term, conductor.Config, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*ledgerTimeout)
 	defer cancel()
-	settings := c.ledger.Settings()
-	config := conductor.Config{Settings: settings, ChunkValues: vector.ChunkValues, Log: c.log, Abreast: abreast, LastReceipts: make([]*pb.Receipt, settings.Stages)}
+	config := conductor.Config{Settings: c.ledger.Settings(), ChunkValues: vector.ChunkValues, Log: c.log, Abreast: abreast}
 	claimed, err := c.ledger.Claim(ctx)
 	if err != nil {
 		return nil, config, err
 	}
 	config.Epoch = claimed.Epoch()
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.Go(func() (err error) {
-		config.Plans, err = c.ledger.Plans(ctx)
-		return err
-	})
-	for stage := range settings.Stages {
-		reads.Go(func() (err error) {
-			if config.LastReceipts[stage], err = c.ledger.LastReceipt(ctx, stage); errors.Is(err, ledger.ErrUndecided) {
-				return nil
-			}
-			return err
-		})
-	}
-	err = reads.Wait()
+	config.Plans, config.LastReceipts, err = claimed.Inheritance(ctx)
 	return claimed, config, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -37,6 +38,8 @@ type door struct {
 	raft    http.Handler
 	stopped report // What the log holds, while the member is stopped.
 
+	sentry atomic.Pointer[sentry] // Nil until the member has caught up.
+
 	knownMu sync.Mutex
 	known   []string // Addresses at which there may be a coordinator.
 }
@@ -46,6 +49,7 @@ const (
 	fencePath    = "/ledger/fence"
 	knockPath    = "/ledger/knock"
 	admitPath    = "/ledger/admit"
+	pulsePath    = "/ledger/pulse"
 	promotePath  = "/ledger/promote"
 	retirePath   = "/ledger/retire"
 	databasePath = "/ledger/database"
@@ -91,6 +95,7 @@ func openDoor(f *folder, config Config) (*door, error) {
 	mux.Handle("POST "+reportPath, d.handle(d.serveReport))
 	mux.Handle("POST "+fencePath, d.handle(d.serveFence))
 	mux.Handle("POST "+admitPath, d.handle(d.serveAdmit))
+	mux.Handle("POST "+pulsePath, d.handle(d.servePulses))
 	mux.Handle("POST "+promotePath, d.handle(d.servePromote))
 	mux.Handle("POST "+retirePath, d.handle(d.serveRetire))
 	mux.Handle("POST "+databasePath, d.handle(d.serveDatabase))

@@ -47,7 +47,8 @@ func (d *door) checkFormed(ctx context.Context, server *etcdserver.EtcdServer) e
 	}
 	own = reportRunning(server, d.from) // Somebody may have joined meanwhile.
 	for _, other := range reports {
-		if other.outgrew(own) {
+		// One that joined this founding may know of its own promotion before the founder does.
+		if other.outgrew(own) && other.Cluster != own.Cluster {
 			return errOutgrown
 		}
 	}

@@ -82,6 +82,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 	l.reign, l.endReign = context.WithCancel(context.Background())
 	members := l.Coordinators()
 	door.remember(members)
+	l.background.Go(func() { door.keepVigil(running, server) })
 	l.every(running, tick/2, func() { l.noteLeader() })
 	l.every(running, knockInterval, func() {
 		before := members // One that restarts is no member for a moment, so it takes two looks to forget it.

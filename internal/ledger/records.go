@@ -81,7 +81,11 @@ func (l *Ledger) Receipt(ctx context.Context, stage uint32, step uint64) (*pb.Re
 
 // LastReceipt returns a stage's newest receipt, or ErrUndecided if it has none.
 func (l *Ledger) LastReceipt(ctx context.Context, stage uint32) (*pb.Receipt, error) {
-	found, err := l.read(ctx, clientv3.OpGet(earliestKey(stage)))
+	return l.lastReceipt(ctx, stage)
+}
+
+func (l *Ledger) lastReceipt(ctx context.Context, stage uint32, options ...clientv3.OpOption) (*pb.Receipt, error) {
+	found, err := l.read(ctx, clientv3.OpGet(earliestKey(stage), options...))
 	if err != nil {
 		return nil, err
 	}
@@ -139,8 +143,8 @@ type record[T any] interface {
 	proto.Message
 }
 
-func readAll[T any, R record[T]](ctx context.Context, l *Ledger, fromKey, toKey string) ([]R, error) {
-	found, err := l.read(ctx, clientv3.OpGet(fromKey, clientv3.WithRange(toKey)))
+func readAll[T any, R record[T]](ctx context.Context, l *Ledger, fromKey, toKey string, options ...clientv3.OpOption) ([]R, error) {
+	found, err := l.read(ctx, clientv3.OpGet(fromKey, append(options, clientv3.WithRange(toKey))...))
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
@@ -32,6 +33,7 @@ func (l *Ledger) Claim(ctx context.Context) (*Term, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer time.AfterFunc(tick/5, func() { l.hurry(ctx) }).Stop() // By then, raft has the claim.
 	for epoch := numberIn(guess.value(0)); ; {
 		if _, self := l.Leader(); !self {
 			return nil, ErrDeposed

@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+)
+
+// The first to join may apply its own promotion before a busy founder does. That does not make the founder's disk old.
+func TestAFounderIsNotOutgrownByItsOwnJoiner(t *testing.T) {
+	t.Parallel()
+	founder, settings := newNode(t, ""), testSettings()
+	settings.Coordinators = 3
+	check(t, Init(founder.config.Dir, founder.config.Address, settings))
+	d, joiner := founder.openDoor(), newNode(t, must(ReadToken(founder.config.Dir)).Encode()).openDoor()
+	startUnheard(t, d)
+	ctx := within(t, longWait)
+	eventually(t, "the founder lead", func() bool { return d.becomeVoter(ctx, d.member()) == nil })
+	d.hearOf(joiner.from)
+	own := reportRunning(d.member(), d.from)
+	reportTwoVoters := func(cluster clusterID) {
+		joiner.mu.Lock()
+		defer joiner.mu.Unlock()
+		joiner.stopped = report{Address: joiner.from, Cluster: cluster, End: own.End, Voters: map[string]types.ID{d.from: 1, joiner.from: 2}}
+	}
+	outgrown := func() bool { return errors.Is(d.checkFormed(ctx, d.member()), errOutgrown) }
+
+	reportTwoVoters(own.Cluster ^ 1)
+	eventually(t, "it yield to another founding", outgrown)
+	reportTwoVoters(own.Cluster)
+	if outgrown() {
+		t.Error("it would stop, and leave its learners without a leader")
+	}
+}

@@ -1,0 +1,97 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+// convinced returns a sentry whose vigil says to stand, in the given election term.
+func convinced(n, leader, third *node, electionTerm uint64) (*sentry, standing) {
+	believed := standing{electionTerm, leader.Address(), n.Coordinators()}
+	v := newVigil(n.Address())
+	v.standing = believed
+	v.neighbours[leader.Address()] = &neighbour{heardAt: grace, silence: 2 * grace}
+	v.neighbours[third.Address()] = &neighbour{last: pulse{ElectionTerm: electionTerm, Doubt: &doubt{}}}
+	return &sentry{door: n.door, server: n.server, began: time.Now().Add(-grace), vigil: v}, believed
+}
+
+// The leader is well, so raft itself would hold no election.
+func TestASuccessorStandsAtOnceAndInheritsAll(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	old, others, oldTerm := lead(nodes)
+	commit(t, oldTerm, 0, 3)
+	wantSteps(t, 3, nodes...)
+	var term *Term
+	eventually(t, "the successor lead", func() bool {
+		s, believed := convinced(others[0], old, others[1], others[0].server.Term())
+		s.look(t.Context(), believed) // It reads its log,
+		s.look(t.Context(), believed) // and stands.
+		time.Sleep(electionTicks * tick / 2)
+		term, _ = others[0].Claim(t.Context())
+		return term != nil
+	})
+	for _, n := range []*node{old, others[1]} {
+		n.kill()
+	}
+	plans, last, err := term.Inheritance(within(t, longWait))
+	check(t, err)
+	if len(plans) != 1 || last[0].GetStep() != 2 || last[1] != nil {
+		t.Errorf("it inherited %v and %v", plans, last)
+	}
+}
+
+func TestOnlyThoseWhoHaveCaughtUpSendPulses(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	for _, n := range nodes {
+		eventually(t, "round trips to both others", func() (measured bool) {
+			if s := n.door.sentry.Load(); s != nil {
+				s.with(func(v *vigil, _ time.Duration) {
+					measured = len(v.neighbours) == 2
+					for _, other := range v.neighbours {
+						measured = measured && other.roundTrip > 0
+					}
+				})
+			}
+			return measured
+		})
+	}
+	nodes[2].kill()
+	d := must(openDoor(must(openFolder(nodes[2].config)), nodes[2].config))
+	defer d.close()
+	ctx := within(t, longWait)
+	eventually(t, "it admitted", func() bool { _, err := d.start(ctx, false, true); return err == nil })
+	if response, err := nodes[0].door.call(ctx, d.from, pulsePath); err == nil {
+		response.Body.Close()
+		t.Error("a learner sends pulses")
+	}
+}
+
+func TestHurryingConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	leader, _, term := lead(newRun(t, 3))
+	commit(t, term, 0, 1)
+	leader.server.PauseSending()
+	ctx := within(t, electionTicks*tick)
+	go func() {
+		for l := term.ledger; pause(ctx, tick/5) == nil; {
+			l.hurry(ctx)
+		}
+	}()
+	read := make(chan error)
+	go func() { _, err := leader.Receipt(ctx, 0, 0); read <- err }()
+	wantError(t, term.Commit(ctx, receipt(0, 1, 1)), ErrUnknown)
+	wantError(t, <-read, ErrUnknown)
+}
+
+// Otherwise it would not hear a neighbour that has restarted, and both would stand.
+func TestASentryHangsUpALineThatGoesQuiet(t *testing.T) {
+	t.Parallel()
+	n := newRun(t, 1)[0]
+	eventually(t, "a sentry", func() bool { return n.door.sentry.Load() != nil })
+	mute, listener := n.door.sentry.Load(), &sentry{door: n.door, vigil: newVigil("")}
+	ctx := within(t, longWait)
+	mute.with(func(*vigil, time.Duration) { listener.listen(ctx, n.Address()) })
+	check(t, ctx.Err())
+}
