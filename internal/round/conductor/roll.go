@@ -54,7 +54,8 @@ func (s *stage) callRoll(now time.Time) {
 		case seat.revoked || why.Reason == pb.Drop_REASON_BAD_INPUT || !seat.Known() || (seat.owing && seat.Weight > 0 && !s.hasBequeathed(seat)):
 			s.dropSeat(now, seat, why)
 		default:
-			seat.gone = why
+			// If others still hear it, its reports may be stuck behind chunks that nobody needs any more.
+			seat.gone, seat.flush = why, seat.flush || (seat.isQuiet(now) && !seat.isUnheard(now))
 		}
 	}
 	s.dropUnsafe(now)

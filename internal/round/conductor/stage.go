@@ -381,7 +381,16 @@ func (s *stage) recover(now time.Time) bool {
 			}
 		}
 	}
-	if heard < len(s.seats) && (s.awaitsHellos(now) || (heard == 0 && !s.isSilent(now))) {
+	// Under churn some seat is always dead, and nearly all are as good as all: the rest show the same schedule.
+	expected := len(s.seats)
+	if newest != nil {
+		expected = 0
+		for _, members := range newest.Members {
+			expected += len(members)
+		}
+		expected -= expected / 10
+	}
+	if heard < expected && (s.awaitsHellos(now) || (heard == 0 && !s.isSilent(now))) {
 		return false
 	}
 	s.recovering = false
