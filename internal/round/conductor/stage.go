@@ -381,16 +381,14 @@ func (s *stage) recover(now time.Time) bool {
 			}
 		}
 	}
-	// Under churn some seat is always dead, and nearly all are as good as all: the rest show the same schedule.
-	expected := len(s.seats)
-	if newest != nil {
-		expected = 0
-		for _, members := range newest.Members {
-			expected += len(members)
+	// Under churn some seat is always dead, and nearly all members are as good as all: they show one schedule.
+	unheard := 0
+	for _, seat := range s.seats {
+		if seat.hello == nil && (newest == nil || newest.IsMember(seat.index)) {
+			unheard++
 		}
-		expected -= expected / 10
 	}
-	if heard < expected && (s.awaitsHellos(now) || (heard == 0 && !s.isSilent(now))) {
+	if 10*unheard > heard && (s.awaitsHellos(now) || (heard == 0 && !s.isSilent(now))) {
 		return false
 	}
 	s.recovering = false
@@ -454,7 +452,7 @@ func (s *stage) adopt(now time.Time, schedule *round.Schedule) {
 	for _, owners := range schedule.Owners {
 		s.slices = append(s.slices, owners...)
 	}
-	s.inherited = true
+	s.inherited, s.balancedAt = true, now.Add(balanceEvery) // until it has heard how far they are, all seems unsent
 	s.route()
 }
 

@@ -16,6 +16,9 @@ func TestAStandInIsBelievedOnlyOnceItIsNamed(t *testing.T) {
 		for range 100 {
 			for from, m := range s.members {
 				m.Work()
+				for _, letter := range m.Letters() {
+					s.members[letter.To-1].Receive(s.now, uint64(from+1), letter.Frame)
+				}
 				for to, other := range s.members {
 					if f, ok := m.Next(s.now, uint64(to+1), nil); ok && (from != owner || to != starved) {
 						other.Receive(s.now, uint64(from+1), f)
