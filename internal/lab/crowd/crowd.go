@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -30,8 +32,19 @@ type crowd struct {
 // connection to each coordinator, so the limit on a process's open files says how many parts there must be.
 func Join(ctx context.Context, script Script, invite identity.Invite, part, parts int) (Record, error) {
 	c, machine := newCrowd(script, invite), meterMachine()
+	go script.collectBetweenRounds(ctx)
 	err := c.run(ctx, part, parts)
 	return Record{Script: &script, Outcomes: c.outcomes.sorted(), Machine: machine()}, err
+}
+
+// collectBetweenRounds keeps this process's garbage collector from holding up thousands of volunteers just as their
+// receipts come. Real ones do not share a collector.
+func (s Script) collectBetweenRounds(ctx context.Context) {
+	debug.SetGCPercent(800)
+	for step := uint64(1); step <= s.Rounds && ctx.Err() == nil; step++ {
+		sleep(ctx, time.Until(s.opening(step).Add(-s.Every/4)))
+		runtime.GC()
+	}
 }
 
 func newCrowd(script Script, invite identity.Invite) *crowd {
