@@ -40,7 +40,7 @@ since that step:
 | --- | --- | --- | --- | --- |
 | 8 | 0.46 / 0.86 | 1.9 / 2.1 / 5.6 | 116 | |
 | 18 | 0.83 / 2.28 | 1.8 / 2.1 / 5.6 | 120 | One of the two machines of volunteers had 21% of its time stolen. I cut a second run on it short. |
-| 18 | 0.55 / 1.70 | 2.2 / 2.7 / 6.5 | 121 | One process of volunteers at a time, on one machine. I blamed its garbage collector, cut the next run short, and had it collect between rounds. |
+| 18 | 0.55 / 1.70 | 2.2 / 2.7 / 6.5 | 121 | With fewer and smaller heartbeats, and rarer collections on the leader. One process of volunteers at a time, on one machine. I blamed its garbage collector, cut the next run short, and had it collect between rounds. |
 | 10 | 0.49 / 1.20 | 2.4 / 2.9 / 5.8 | 118 | The round after the takeover, on that machine again. No other round passed 0.98 s. |
 
 Every stage has members on both machines. In the last two runs, those on the faster one had their receipts within 0.75 s
@@ -68,7 +68,8 @@ to find it and then three of silence, and the election comes before that. It is 
 2. **Relaying fed itself.** A peer without orders reports to the others, who relay, which slows the leader further: 5.4 GB at
    2,560. A follower now relays for at most 1,024.
 3. **Hellos.** Each carries a 5 kB schedule, and went to every coordinator with every report until it was answered: 560 Mbit/s
-   into each. Now it goes once, one way. A new conductor had also given up on them after a second, and moved slices on guesses.
+   into each. Now it goes once, one way. A new conductor had also given up on them after a second, and moved slices on guesses;
+   it now waits while they pour in. At the same time I bounded the flows that one tick paces, which alone changed nothing.
 4. **Bytes and packets.** A round's receipts and schedules were over 100 MB in one burst, and the tunnel was at 100%. They are
    now compressed against the stream's last schedule, once for a stage. And a peer without orders tries one other coordinator at a time.
 
@@ -78,8 +79,8 @@ to find it and then three of silence, and the election comes before that. It is 
    | 1,250 seats | 71,144 / 86,990 | 9,818 / 39,559 | 2,544 / 22,250 | 2,469 / 22,934 |
 
    I expected this to meet the aim. The p99 did not move: the leader was also 85% busy while bytes moved.
-5. **Pacing.** Beyond about 5,000 peers, rates are now corrected twice a second and not four times, peers report at that beat, and
-   untroubled stages sit ticks out. This is a price: such a swarm notices a slow link later. With the limit forced down to one
+5. **Reports.** Beyond about 5,000 peers, that bound has rates corrected twice a second and not four times. Peers now report at
+   that beat too, and untroubled stages sit ticks out. This is a price: such a swarm notices a slow link later. With the limit forced down to one
    flow, the simulator found two ways in which a peer then came back a step too late. With both mended, 10,000 seeds pass.
 
 Not built: fan-in through the followers. It would take the connections, half of the leader's time, off it, but every

@@ -35,7 +35,7 @@ path by which a restarting member is removed and added, without the adding.
 
 - **An old token stranded a coordinator.** After the restore, two came back in 2 s and the third never did. Its disk
   was empty, and its token was the first one, which named only the founder, which had been retired. It had survived an
-  empty disk three minutes earlier, while the founder lived. Its log said to check `--join`, and a fresh token mended it in
+  empty disk four minutes earlier, while the founder lived. Its log said to check `--join`, and a fresh token mended it in
   0.5 s. The guide now says to renew the token whenever the coordinators change. The invite from `init` has the same flaw.
 - **For a second after a restart, `status` calls that very coordinator missing**: it shows the leader's view. So the guide
   waits on `/readyz`.
