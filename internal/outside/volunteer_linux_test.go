@@ -78,9 +78,9 @@ func TestTheLocalSocketsAreForTheirOwnUser(t *testing.T) {
 		dialled := make(chan net.Conn)
 		go func() {
 			runtime.LockOSThread() // for good, so the thread ends with this goroutine
-			const nobody, same = 65534, ^uintptr(0)
+			another, same := uintptr(os.Geteuid()+1), ^uintptr(0)
 			var conn net.Conn
-			if _, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, same, nobody, same); errno == 0 {
+			if _, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, same, another, same); errno == 0 {
 				conn = testkit.Must(net.Dial("unix", socket))
 			}
 			dialled <- conn
