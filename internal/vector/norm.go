@@ -3,27 +3,24 @@ package vector
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
-// A Squarer sums the squares of chunks' values, from which their vector's norm follows.
-type Squarer struct {
-	Codec  Codec
-	values []float32
-}
-
-// Sum is NaN or infinite if any value is.
-func (s *Squarer) Sum(chunk []byte) float64 {
+// Squares sums the squares of a chunk's values, from which a vector's norm follows. It is finite only if they all are.
+func (c Codec) Squares(chunk []byte) float64 {
 	square := func(b []byte) float64 {
 		value := float64(math.Float32frombits(binary.LittleEndian.Uint32(b)))
 		return value * value
 	}
-	var a, b, c, d float64 // four sums, so that no addition waits for the last
-	for ; s.Codec == Float32 && len(chunk) >= 4*ValueBytes; chunk = chunk[4*ValueBytes:] {
-		a, b, c, d = a+square(chunk), b+square(chunk[4:]), c+square(chunk[8:]), d+square(chunk[12:])
+	var w, x, y, z float64 // four sums, so that no addition waits for the last
+	for ; c == Float32 && len(chunk) >= 4*ValueBytes; chunk = chunk[4*ValueBytes:] {
+		w, x, y, z = w+square(chunk), x+square(chunk[4:]), y+square(chunk[8:]), z+square(chunk[12:])
 	}
-	s.values = s.Codec.Decode(s.values, chunk)
-	for _, value := range s.values {
-		a += float64(value) * float64(value)
+	var buffer [int8BlockBytes]float32
+	for block := range slices.Chunk(chunk, int8BlockBytes) {
+		for _, value := range c.Decode(buffer[:], block) {
+			w += float64(value) * float64(value)
+		}
 	}
-	return a + b + c + d
+	return w + x + y + z
 }

@@ -29,7 +29,6 @@ type step struct {
 	result        *Result
 	conflict      bool
 	resultSquares squares
-	squarer       vector.Squarer
 
 	duty      []vector.Set // by group: the chunks that this peer owns
 	dutyOrder []task
@@ -56,7 +55,7 @@ func newStep(now time.Time, m *Member, schedule *round.Schedule, me int) *step {
 	return &step{
 		member: m, me: me, begun: now, stash: m.storage.NewStash(),
 		parts: make([]holding, len(schedule.Seats)), streams: make([]*stream, len(schedule.Seats)),
-		Schedule: schedule, mean: vector.Mean{Codec: schedule.Layout.Codec}, squarer: vector.Squarer{Codec: schedule.Layout.Codec},
+		Schedule: schedule, mean: vector.Mean{Codec: schedule.Layout.Codec},
 	}
 }
 

@@ -31,7 +31,7 @@ func (s *step) measure(of *squares, chunk int, data []byte) {
 	if *of == nil {
 		*of = squares{}
 	}
-	(*of)[chunk] = s.squarer.Sum(data)
+	(*of)[chunk] = s.Layout.Codec.Squares(data)
 }
 
 // testimony is given with a whole result. It covers only the chunks that this peer now owns, so none counts twice.
@@ -60,10 +60,15 @@ func (i Inspector) checkNorm(input Input) error {
 	if i.bounds.GetNorm() == 0 {
 		return nil
 	}
-	squarer, buffer, sum := vector.Squarer{Codec: i.layout.Codec}, make([]byte, 0, i.layout.Size(0)), 0.0
-	for chunk := range i.layout.Chunks() {
-		data, _ := input.read(chunk, buffer) // a change is noticed when it is sent
-		sum += squarer.Sum(data)
+	sums := make([]float64, i.layout.Chunks())
+	_ = vector.Recode(i.layout, func(recoder *vector.Recoder, chunk int) error { // for its several cores; it cannot fail
+		data, _ := input.read(chunk, recoder.Buffer()) // a change is noticed when it is sent
+		sums[chunk] = i.layout.Codec.Squares(data)
+		return nil
+	})
+	total := 0.0
+	for _, sum := range sums {
+		total += sum
 	}
-	return round.CheckNorm(i.bounds, i.layout.Codec, sum)
+	return round.CheckNorm(i.bounds, i.layout.Codec, total)
 }
