@@ -41,6 +41,9 @@ func (d *door) checkFormed(ctx context.Context, server *etcdserver.EtcdServer) e
 	if err != nil || len(own.Voters) > wanted/2 {
 		return err
 	}
+	if err := pause(ctx, knockInterval); err != nil { // Asking more often would slow those who are joining.
+		return err
+	}
 	leader, reports := d.survey(ctx, d.hearOf())
 	if leader != nil {
 		reports = append(reports, *leader)
