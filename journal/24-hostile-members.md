@@ -51,7 +51,7 @@ router reset the old connections; one that drops them silently should cost the l
 
 ## Measured
 
-From `revoke` being started to the peer's exit and its connection closed: 0.09 to 0.27 s in five runs, on loopback with
+From `revoke` being started to the peer's exit and its connection closed: 0.09 to 0.27 s in four runs (0.76 s under QEMU), on loopback with
 one coordinator.
 
 `fast-16`, 10 rounds a run, on a machine with 49 to 88% of its cores busy. Median wait in seconds, two runs each:
