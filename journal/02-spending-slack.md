@@ -57,7 +57,8 @@ a quarter, and grouping by campus a further factor of seven.
 `Solve` allows 0.05% over the least time, and then in each group:
 
 1. Bounds "again" by 1.25 times the larger of its best possible value and the slowest member's download of the
-   vector. Serving faster than that member can receive would gain nothing.
+   vector. Serving faster than that member can receive would gain nothing. (Real repairs later made this
+   [tighter](36-the-last-flow.md): 1.1 and 0.9 times. The tables above are from before.)
 2. Lets an owner use half of its spare room, or 1.25 times the least part that would do, if that is more.
 3. Leaves out owners that could hold less than a third of an equal share, as long as the rest cover the vector.
 4. Makes the largest share as small as these bounds allow.

@@ -1,37 +1,47 @@
 # What the soaks found
 
-`swarmweave lab soak --minutes 30 --seed N` runs 64 peers and 3 coordinators under a fault about every 5 s, with a
-deadline of 10 s. The bar is no violation and no omitted peer. **The first half is met, and the second is not.**
-These are all the runs of that length, two at a time on machines of 8 cores. Every round committed.
+`swarmweave lab soak --minutes 30 --seed N` runs 64 peers and 3 coordinators under a fault about every 4 s, with a
+deadline of 10 s. The bar is no violation and no omitted peer. The first ten runs of that length had no violation,
+but **23 of their 3,160 rounds left out a sound peer**, and only two runs were clean.
 
-| Commit | Seed | Rounds | Faults | Violations | Rounds that omit a peer |
+## A wrong guess
+
+From the receipts alone it looked as if the deadline blamed the wrong end of a late flow, and we planned to relieve
+an overdue receiver rather than drop it. We never did. It would have made a round wait past its deadline, and the
+rounds had no business being near the deadline at all.
+
+What helped was to log, twice a second in every late round, the two senders and the two receivers with the most
+bytes outstanding, beside their gauges and what they really carried. Each cause was then plain to see.
+
+## The causes
+
+| What the log showed | Cause | Fix |
+| --- | --- | --- |
+| A gauge at 297 Mbit/s for 18 s, on a link that carried 0.7 | A small vector fits in the sockets, so nothing seemed to be on offer, and the gauge ignored the queue. | Six held-up flows that still move are a *jam*, and count as an offer. Parts in the sockets count as owed. |
+| Slices moved ten times in a round, each time to a sound owner | The same link left pings unanswered, which passed for cuts. | A jammed link has no cuts. No move is made when its parts would not be given time. |
+| One connection at 0.3 Mbit/s between idle peers | BBR's stale estimate. | [Restart it, and name a stand-in.](36-the-last-flow.md) |
+| 50 Mbit/s owners believed to have 500 | A newcomer's claim was trusted, and a new conductor took every rate that was being tried as proven. | A newcomer is no faster than the median until it shows it. Peers hand a new conductor the proven rate. |
+| All slices on four weak peers | A peer cut from a continent was worked around, since 17 cuts are few among 64. | They are counted against its 19 partners. |
+| Eleven peers dropped at once, with nothing missing | The deadline fell between a new schedule and their first report under it. | They get a round trip. So does a crowd that a throttled coordinator has not reached. |
+| A 0.5 Mbit/s peer back on appeal, twice | One burst of late acknowledgements. | An appeal needs the rate kept up for a second. |
+| A sound peer "cannot reach 25" | A new plan gave it the seat number of a peer that was cut, and an old report was read with the new numbers. | Old reports lose their neighbours at a new plan. |
+| A returning peer "cannot reach 6" | It waited for the six behind NAT to dial, and nobody dials a peer that is away. | It does not wait while it is away. |
+| A joiner `catching_up` for a step too many | It lost its head start by nearly catching up; or pings were taken for the rate of its fetch. | Both mended. |
+
+## Step by step
+
+Each row has new seeds except the second, which repeats the first's. They ran two to a machine of 8 cores.
+
+| Build | Runs x minutes | Rounds | Omit a peer | Wait: median | p99, s |
 | --- | --- | --- | --- | --- | --- |
-| `969bc14` | 1 | 313 | 378 | 0 | 4 |
-| | 2 | 328 | 414 | 0 | 0 |
-| | 3 | 306 | 379 | 0 | 2 |
-| | 4 | 323 | 378 | 0 | 3 |
-| | 5 | 312 | 383 | 0 | 0 |
-| | 6 | 303 | 391 | 0 | 3 |
-| `5b90baf` | 7 | 315 | 383 | 0 | 2 |
-| | 8 | 319 | 399 | 0 | 3 |
-| | 9 | 323 | 372 | 0 | 5 |
-| | 10 | 318 | 374 | 0 | 1 |
+| before | 10 x 9 | 974 | 9 | 4.33 | 21.5 |
+| jams, restarts, cuts, claims | 10 x 7 | 835 | 2 | 3.98 | 14.7 |
+| the same | 10 x 8 | 968 | 4 | 3.96 | 16.0 |
+| appeals, head start | 10 x 9 | 1,060 | 2 | 4.09 | 14.1 |
+| seat numbers, stand-ins | 10 x 10 | 1,246 | 4 | 3.81 | 13.4 |
+| returning peers, pings | 8 x 12 | 1,184 | 0 | 3.85 | 13.7 |
 
-That is 23 rounds of 3,160, and two clean seeds do not make a pass. The simulator's fixes between the two commits did
-not help here. Earlier soaks of three minutes omitted a peer in about one round in fifty.
-
-## What is left
-
-Of the 12 rounds in the first six runs, two left out a peer as `catching_up`. In the other ten a sound peer was
-dropped at the deadline, after up to six retries. They have this in common:
-
-- Most of the dropped peers have links of over 100 Mbit/s, and many of the late flows had
-  chunks unsent at high allowed rates. So it looks as if the bytes were asked for late, or stood behind a stalled
-  connection. We have not shown which.
-- The receiver is often the one blamed, and its slices then move to an owner that has even less time. That is how
-  one round loses two or three peers.
-
-The next thing to try is to relieve an owner that is overdue only as a *receiver*, and drop only overdue senders.
+None had a violation. A round that omits a peer counts as the slowest in the p99.
 
 ## Overload
 
