@@ -17,6 +17,8 @@ type Cost struct {
 	// IdleCores is the mean over its dearest long pause, and IdleMemoryMB the most that it held at the end of one.
 	IdleCores    float64 `json:"idle_cores,omitempty"`
 	IdleMemoryMB float64 `json:"idle_memory_mb,omitempty"`
+	// IdleOwnMB leaves out the pages of the binary, which the system can drop at any time.
+	IdleOwnMB float64 `json:"idle_own_mb,omitempty"`
 }
 
 func (r *run) costs() []Cost {
@@ -26,6 +28,7 @@ func (r *run) costs() []Cost {
 		c.Name, c.PeakMemoryMB = e.Name, max(c.PeakMemoryMB, float64(u.PeakBytes)/1e6)
 		if cores := u.CPUS / u.ElapsedS; u.Idle {
 			c.IdleCores, c.IdleMemoryMB = max(c.IdleCores, cores), max(c.IdleMemoryMB, float64(u.ResidentBytes)/1e6)
+			c.IdleOwnMB = max(c.IdleOwnMB, float64(u.ResidentBytes-u.ProgramBytes)/1e6)
 		} else if cores > c.BusyCores {
 			c.BusyCores, c.BusyMbit = cores, 8*float64(r.sentBytes[e.Step][e.Name])/1e6/u.ElapsedS
 		}
@@ -45,11 +48,13 @@ func costLines(costs []Cost) string {
 			worst.BusyCores, worst.BusyMbit = c.BusyCores, c.BusyMbit
 		}
 		worst.PeakMemoryMB = max(worst.PeakMemoryMB, c.PeakMemoryMB)
+		worst.IdleOwnMB = max(worst.IdleOwnMB, c.IdleOwnMB)
 		worst.IdleCores, worst.IdleMemoryMB = max(worst.IdleCores, c.IdleCores), max(worst.IdleMemoryMB, c.IdleMemoryMB)
 	}
 	text := fmt.Sprintf("a busy peer took at most %.0f MB, and %.2f cores to send %.0f Mbit/s\n", worst.PeakMemoryMB, worst.BusyCores, worst.BusyMbit)
 	if worst.IdleMemoryMB > 0 {
-		text += fmt.Sprintf("an idle peer took at most %.1f MB, and %.2f%% of a core\n", worst.IdleMemoryMB, 100*worst.IdleCores)
+		text += fmt.Sprintf("an idle peer took at most %.1f MB (%.1f without its program), and %.2f%% of a core\n",
+			worst.IdleMemoryMB, worst.IdleOwnMB, 100*worst.IdleCores)
 	}
 	return text
 }

@@ -121,5 +121,6 @@ type Usage struct {
 	ElapsedS      float64 `json:"elapsed_s"`
 	CPUS          float64 `json:"cpu_s"`
 	ResidentBytes uint64  `json:"resident_bytes"`
+	ProgramBytes  uint64  `json:"program_bytes"` // the part of the resident that is pages of the binary
 	PeakBytes     uint64  `json:"peak_bytes"`
 }

@@ -39,7 +39,7 @@ func (m *meter) tellCosts(step uint64, idle bool) {
 		if was, known := last[p]; known && (!idle || now.at.Sub(was.at) >= leastIdle) {
 			m.rig.tell(history.Event{Kind: history.Used, Name: m.rig.Cast[p.host].Name, Step: step, Usage: &history.Usage{
 				Idle: idle, ElapsedS: now.at.Sub(was.at).Seconds(), CPUS: now.cpuS - was.cpuS,
-				ResidentBytes: status.VmRSS, PeakBytes: status.VmHWM,
+				ResidentBytes: status.VmRSS, ProgramBytes: status.RssFile, PeakBytes: status.VmHWM,
 			}})
 		}
 	}
