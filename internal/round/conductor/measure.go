@@ -24,6 +24,8 @@ const (
 	witnesses = 3
 	// Uplinks drain their queues in a step's last second, which is this long by the time that they hear of it.
 	endingFor = 1500 * time.Millisecond
+	// A shorter step is all beginning and end, and steering its uplinks could only ever lower them.
+	leastSteeredSeconds = 4
 	// Fewer peers at a site than this are better described by their own links.
 	leastBehindPort = 3
 )
@@ -169,7 +171,7 @@ func (s *stage) measure(now time.Time) {
 		if link < 2*len(s.seats) && s.seats[link/2].jammedAt[link%2].Equal(now) {
 			offered = max(offered, links.gauges[link].Pace()) // what waits in the sockets is on offer too
 		}
-		steered := link < 2*len(s.seats) && link == uplink(link/2) && !s.rehearsing()
+		steered := link < 2*len(s.seats) && link == uplink(link/2) && !s.rehearsing() && s.seconds > leastSteeredSeconds
 		return throughput.Sample{Bytes: max(0, bytes), Interval: interval, Lag: queues[link], Offered: offered, Uplink: steered, Ending: ending}
 	}
 
