@@ -235,6 +235,9 @@ func (p *Peer) announce() {
 
 // obey takes an order from the conductor.
 func (p *Peer) obey(order *pb.Order) {
+	if order.Receipt != nil {
+		p.linger(order.Receipt.Step)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
