@@ -117,10 +117,3 @@ func (m *meter) read(now time.Time, s *socket, plannedRate float64, r *Reading) 
 	m.timed = false
 	return m.roundTrip
 }
-
-// RoundTrip is the shortest seen to a neighbour, or 0.
-func (m *Mesh) RoundTrip(id uint64) time.Duration {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.neighbour(id).roundTrip
-}

@@ -2,7 +2,6 @@ package link
 
 import (
 	"net"
-	"os"
 	"syscall"
 	"time"
 
@@ -32,9 +31,6 @@ func setCongestionControl(conn net.Conn, cubic bool) {
 	choices := []string{"bbr"}
 	if cubic {
 		choices = []string{"cubic", "reno"}
-	}
-	if c := os.Getenv("TRIAL_CONGESTION"); c != "" {
-		choices = []string{c}
 	}
 	control(conn, func(fd int) {
 		for _, choice := range choices {

@@ -63,7 +63,6 @@ type Peer struct {
 	member  *member.Member
 	changed chan struct{} // closed and replaced when a trainer's call may have news
 	sender  sender
-	credits credits
 	reporter
 	piping
 	coding
@@ -182,9 +181,6 @@ func (p *Peer) Receive(from uint64, f wire.Frame) {
 	defer p.mu.Unlock()
 	now := time.Now()
 	p.sender.received(now, len(f.Payload))
-	if p.noteCredit(from, f); f.Kind == wire.Credit {
-		return
-	}
 	p.member.Receive(now, from, f)
 	if f.Kind == wire.Kept {
 		if p.member.Has(f.Step, f.Name) {
@@ -199,9 +195,6 @@ func (p *Peer) Lost(neighbour uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.member.Lost(neighbour)
-	if p.usesCredits() {
-		p.granter().Forgive(neighbour)
-	}
 	p.settle()
 }
 
@@ -235,9 +228,6 @@ func (p *Peer) announce() {
 
 // obey takes an order from the conductor.
 func (p *Peer) obey(order *pb.Order) {
-	if order.Receipt != nil {
-		p.linger(order.Receipt.Step)
-	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -263,7 +253,6 @@ func (p *Peer) obey(order *pb.Order) {
 		mine, _ := s.Seat(p.credentials.ID)
 		p.sender.follow(now, s, mine, order.Pace)
 		p.member.StandIn(now, order.Pace)
-		p.credits.reckonedAt = time.Time{}
 		ring(p.pumpBell)
 	}
 	p.steer(now, order)

@@ -60,9 +60,7 @@ func (s *sender) follow(now time.Time, schedule *round.Schedule, mine int, pace 
 			s.filling[to] = true
 		}
 	}
-	if creditWindows == 0 || len(s.filling) > 0 {
-		s.planned.Set(now, rate(pace.Budget), flows)
-	}
+	s.planned.Set(now, rate(pace.Budget), flows)
 	s.uplink, s.fetchers = rate(pace.Estimate.GetUp()), nil
 }
 
@@ -106,11 +104,7 @@ func (p *Peer) pump(ctx context.Context) {
 		p.mu.Lock()
 		now := time.Now()
 		worked := p.member.Work()
-		wakeToGrant := p.grant(now)
 		sent, wake := p.sendPlanned(now)
-		if wake.IsZero() || (!wakeToGrant.IsZero() && wakeToGrant.Before(wake)) {
-			wake = wakeToGrant
-		}
 		served, wakeToServe := p.sendSpare(now)
 		sent = p.sendMicrobatch(now, &wake) || sent
 		p.member.Stirred() // by the pump itself, which is awake
@@ -129,15 +123,9 @@ func (p *Peer) pump(ctx context.Context) {
 }
 
 func (p *Peer) sendPlanned(now time.Time) (sent bool, wake time.Time) {
-	able := func(to uint64) bool { return (p.member.Owes(to) && p.hasCredit(to)) || p.sender.fills(now, to) }
+	able := func(to uint64) bool { return p.member.Owes(to) || p.sender.fills(now, to) }
 	return p.send(now, &p.sender.planned, able, func(to uint64, buffer []byte) (wire.Frame, bool) {
-		if !p.hasCredit(to) {
-			return wire.Frame{}, false
-		}
 		if f, ok := p.member.Next(now, to, buffer); ok || !p.sender.fills(now, to) {
-			if ok && creditWindows > 0 {
-				p.purse(to, f.Step).Sent++
-			}
 			return f, ok
 		}
 		return wire.Frame{Kind: wire.Filler, Payload: filler}, true

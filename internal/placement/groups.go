@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"math"
-	"os"
 	"slices"
 )
 
@@ -21,15 +20,8 @@ func (m *model) group(peers []int) [][]int {
 	if len(peers) == 0 {
 		return nil
 	}
-	if os.Getenv("TRIAL_GROUPS") == "local" {
-		n := max(1, len(peers)/(m.work.GroupMin+m.work.GroupMin/4))
-		near := m.sorted(peers, func(*peer) float64 { return 0 })
-		if groups := slices.Collect(slices.Chunk(near, (len(peers)+n-1)/n)); m.sound(groups) {
-			return groups
-		}
-	}
 	plain := m.splitEvenly(peers)
-	if len(peers) < 2*m.work.GroupMin || os.Getenv("TRIAL_GROUPS") == "flat" {
+	if len(peers) < 2*m.work.GroupMin {
 		return plain
 	}
 	best, bestS := plain, math.Inf(1)
@@ -170,7 +162,7 @@ func (m *model) regroup(previous [][]int, peers []int) [][]int {
 		}
 	}
 	fresh := m.group(slices.Sorted(slices.Values(peers)))
-	if len(kept) == 0 || os.Getenv("TRIAL_GROUPS") == "local" {
+	if len(kept) == 0 {
 		return fresh
 	}
 	for _, i := range slices.Sorted(maps.Keys(unplaced)) {

@@ -28,8 +28,6 @@ const (
 	Kept
 	// Lack says that the wanted result is not here.
 	Lack
-	// Credit lets the receiver send until it has sent Chunk frames in the step, at about Weight bytes a second.
-	Credit
 	// Filler is traffic that exists only to be measured.
 	Filler
 )

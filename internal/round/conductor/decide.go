@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -137,19 +136,11 @@ func (s *stage) commit(now time.Time, members int) {
 				s.dropSeat(now, seat, seat.dropped(pb.Drop_REASON_DISK_FULL, "too few peers have room for the result, and it has none: free some space on its disk"))
 			}
 		}
-	} else if ((!waiting && 2*holders > active) || s.mayCommitEarly()) && onDisk >= copies && s.hearWitnesses(now) {
+	} else if !waiting && 2*holders > active && onDisk >= copies && s.hearWitnesses(now) {
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag = digest, tag
 		s.store(receipt)
 	}
-}
-
-// mayCommitEarly reports whether the last frames will arrive in about the time that a commit takes.
-func (s *stage) mayCommitEarly() bool {
-	const withinSeconds = 0.75 // with the age of the reports
-	return os.Getenv("TRIAL_COMMIT") == "early" && !slices.ContainsFunc(s.seats, func(seat *seat) bool {
-		return seat.isActive() && (seat.progress == nil || s.bytes(int(seat.progress.ResultsMissing))/seat.down.Sure() > withinSeconds)
-	})
 }
 
 func (s *stage) abort(now time.Time, why string) {

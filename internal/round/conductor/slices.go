@@ -2,7 +2,6 @@ package conductor
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"time"
 
@@ -66,14 +65,7 @@ func (s *stage) shares(now time.Time, without *seat) (slicing.Solution, error) {
 	}
 	solution, err := solve(problem)
 	if err == nil && !s.settings.EqualSlices && !s.rehearsing() {
-		switch os.Getenv("TRIAL_OWNERS") {
-		case "all":
-			solution, err = slicing.Minimax(problem)
-		case "few":
-			solution = withFewOwners(problem, solution)
-		default:
-			solution = withoutWeakOwners(problem, solution)
-		}
+		solution = withoutWeakOwners(problem, solution)
 	}
 	bySeat := make([][]float64, s.groups)
 	for group, shares := range solution.Shares {
@@ -86,30 +78,6 @@ func (s *stage) shares(now time.Time, without *seat) (slicing.Solution, error) {
 	}
 	solution.Shares = bySeat
 	return solution, err
-}
-
-// withFewOwners leaves the vector to the fewest and fastest owners that are predicted to lose under 5% of the time.
-// There are at least two in a group, so that each can have an heir.
-func withFewOwners(problem slicing.Problem, solution slicing.Solution) slicing.Solution {
-	const least, mostSlower = 2, 1.05
-	speed := func(peer slicing.Peer) float64 { return min(peer.Up, peer.Down) }
-	for kept := least; kept < len(problem.Peers); kept += 1 + kept/4 {
-		few := problem
-		few.Peers = slices.Clone(problem.Peers)
-		for i, peer := range problem.Peers {
-			faster := 0
-			for j, other := range problem.Peers {
-				if other.Aggregates && other.Group == peer.Group && cmp.Or(cmp.Compare(speed(other), speed(peer)), i-j) > 0 {
-					faster++
-				}
-			}
-			few.Peers[i].Aggregates = peer.Aggregates && faster < kept
-		}
-		if smaller, err := slicing.Solve(few); err == nil && smaller.Seconds < mostSlower*solution.Seconds {
-			return smaller
-		}
-	}
-	return solution
 }
 
 // withoutWeakOwners spares the peers that need much of the round for their own vector, if the others can do
