@@ -15,7 +15,7 @@ Unless a row says otherwise, figures are single runs on 8-core virtual machines,
   late by the same amount, and what it carries then is its rate.
 - **A rehearsal** runs the round's own traffic with filler before the first step. There is no separate speed test.
 
-Receivers' credits, the other design, has not been built.
+Receivers' credits, the other design, is in [31](31-plan-or-credits.md).
 
 ## What went wrong, in order
 
@@ -36,6 +36,21 @@ rewrote the pacer. A trace of every flow showed that only flows inside one site 
 round for senders hitting one owner in step, and gave each flow a phase. That evened the flows out, but round 1 only
 went from 12.8 s to 11.5: the estimates were the cause.
 
+## The last percents
+
+A 10 Mbit/s peer puts 52.9 MB on the wire for 50, which takes 42.3 s, and `volunteers-16` took 44.5. The trace showed its
+uplink 2% idle: a sample of what it carried is good to only 3%, so the gauge left room. Now a full uplink is **steered by
+its queue** (`throughput/brim.go`), which is held at 12 ms. The small and main stages are those of [31](31-plan-or-credits.md).
+
+| Try | What happened |
+| --- | --- |
+| Hold 10 ms, and leave the gauge's raises on | The small stage went from 1.14 to **1.21**. Raises filled the buffer, and a packet lost near the end costs half a second. |
+| Hold 6 ms, no raises | The main stage went from 1.15 to 1.13. But on a busy machine 4 ms of jitter passed for a queue, and uplinks stuck at 8.8 Mbit/s. |
+| Hold 12 ms, creep up while it is shorter, drain it in the last second, and [CUBIC for thin flows](34-bbr-or-cubic.md) | `volunteers-16` takes 43.3 s, or **1.075**. `fast-16` took 1.41, 1.29 and 1.34. |
+| Steer only in steps of over 4 s | `fast-16` takes 1.31, 1.31 and 1.32, which is no better than the baseline (1.33, 1.31, 1.26). |
+
+A sender that wakes late may now catch up on 25 ms instead of 6. We could not measure a gain from that alone.
+
 ## CPU
 
 640 peers on one machine made a million context switches a second, about ten for each 16 KB frame. Any ordinary
@@ -46,6 +61,9 @@ system call after a sleep wakes Go's monitor thread, which then polls. One stage
 | ordinary calls, 2 threads a peer | 18.8 | 789,000 |
 | `internal/quick`: reads and writes that the scheduler is not told of | 15.1 | 397,000 |
 | and 1 thread a peer, which the lab sets when crowded | 12.9 | 266,000 |
+
+Go's timers and the reports' system calls woke that thread too. With a timer that is a file, and quick calls for those,
+160 peers on 8 cores make 607,000 switches in 6 s instead of 903,000. Their CPU time hardly changed.
 
 The price: a chunk that is not in the page cache holds its thread while the disk works.
 
