@@ -59,7 +59,8 @@ func (s *stage) canWait(now time.Time) bool {
 		return s.postponed && s.mayWait
 	}
 	troubled := func(seat *seat) bool { return seat.presumed || seat.isMember() == seat.isQuiet(now) } // it may be going, or coming back
-	return s.crowded && !s.isDue(now) && !s.changed && !s.retry && !slices.ContainsFunc(s.seats, troubled)
+	overdue := s.started() && now.Sub(s.startedAt) >= s.deadline
+	return s.crowded && !overdue && !s.isDue(now) && !s.changed && !s.retry && !slices.ContainsFunc(s.seats, troubled)
 }
 
 // remindEvery is the longest that a peer goes without an order. A crowd's paces should come before it.
