@@ -3,9 +3,10 @@
 The aim: 10,000 volunteers on five coordinators, a round every 10 s, 1% churn a minute; commits within 1 s at p99, and
 again within 5 s of the leader's death. At the start, 2,560 were too many.
 
-**Where it stands.** In stages of 80, every step commits, nobody living is dropped, and the median commit takes 0.5 s.
-The p99 is **missed**: 1.20 s in the last run, and under 1 s in only one run of four. Commits resume 1.8 to 2.4 s after the
-leader's death, but the last 4 to 9 stages of 125 need up to 6.5 s. **In 8 stages of 1,250 it does not work.**
+**Where it stands.** In stages of 80, every step commits and nobody living is dropped. On one machine of 32 cores the p99
+is **0.74 s**, in both of two runs. Spread over seven small machines it is **missed**: 1.20 s in the last run, and under 1 s in
+one of four. Commits resume 1.4 to 2.4 s after the leader's death, but the last few stages of 125 need 5 s or more: up to 6.5.
+**In 8 stages of 1,250 it does not work.**
 
 ## The load
 
@@ -23,7 +24,15 @@ misbehaves. No real peer has yet run under a crowded conductor.
 
 ## Measured
 
-Five coordinators on five virtual machines of 8 cores, and the volunteers on one or two more. The machines shared their
+On one machine of 32 cores, which had other work too, with `scripts/crowd 10000 125 18` twice and `10000 32 8` once:
+
+| Stages | Commit: median / p99 / most, s | From the death: first / median / last stage, s | Leader: cores, mean / busiest second | MB |
+| --- | --- | --- | --- | --- |
+| 125 | 0.17 / 0.74 / 0.96 | 1.4 / 1.5 / 5.1 | 3.6 / 6.6 | 4,540 |
+| 125 | 0.13 / 0.74 / 0.91 | 1.5 / 1.6 / 4.95 | 3.6 / 7.2 | 4,490 |
+| 32 | 0.34 / 0.94 / 0.97 | 1.8 / 4.1 / 9.7 | 4.2 / 7.0 | 5,090 |
+
+All other figures are of five coordinators on five virtual machines of 8 cores, and the volunteers on one or two more. The machines shared their
 hosts with others, and their network is a tunnel in user space, which took half a core of the leader's.
 
 | Volunteers | Rounds | Commit: median / p99, s | From the death: first / median / last stage, s | Leader: cores, mean / busiest second | MB | Mbit/s in / out | Follower: cores | MB |
@@ -81,7 +90,8 @@ to find it and then three of silence, and the election comes before that. It is 
    I expected this to meet the aim. The p99 did not move: the leader was also 85% busy while bytes moved.
 5. **Reports.** Beyond about 5,000 peers, that bound has rates corrected twice a second and not four times. Peers now report at
    that beat too, and untroubled stages sit ticks out. This is a price: such a swarm notices a slow link later. With the limit forced down to one
-   flow, the simulator found two ways in which a peer then came back a step too late. With both mended, 10,000 seeds pass.
+   flow, the simulator found two ways in which a peer then came back a step too late. With both mended, 10,000 seeds passed. Of 3,000
+   longer ones later, one ran 12 ms past its allowance in a storm of lost messages. Sitting ticks out was not the cause; I found no other.
 
 Not built: fan-in through the followers. It would take the connections, half of the leader's time, off it, but every
 follower's death would then be a fault for a fifth of the swarm. Nor was etcd ever the limit: 125 receipts at once were
@@ -97,8 +107,8 @@ Two runs, and each committed 15 of 48 steps, with a median latency of 1.8 and 2.
 - Each attempt has every volunteer decode 70 kB. In the second run one process of volunteers fell silent under that, so the
   generator cannot say what the coordinators alone would do.
 
-It needs schedules and receipts for each group, and a commit that does not wait for another group's dead. Sizes between
-were not tried.
+It needs schedules and receipts for each group, and a commit that does not wait for another group's dead.
+Stages of 312 still commit in time, but half of them are slow after a takeover.
 
 ## At 100,000
 
