@@ -51,6 +51,11 @@ its queue** (`throughput/brim.go`), which is held at 12 ms. The small and main s
 
 A sender that wakes late may now catch up on 25 ms instead of 6. We could not measure a gain from that alone.
 
+Under faults, `owner-dies` took 46.2 and 46.9 s in its second round, and `stale-keep` 23.6 and 24.1 s. Half
+`mixed-64-faults` had medians of 1.49 and 1.53, against 1.42 in one run from before, mostly in the rounds between faults.
+Other changes lie between those builds, so this may or may not be a cost. One run of `mixed-64`, on a host that was short
+of CPU, began with 12.2, 9.7 and 9.3 s before it settled at 7.1; we did not find out why.
+
 ## CPU
 
 640 peers on one machine made a million context switches a second, about ten for each 16 KB frame. Any ordinary
