@@ -5,13 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/commonweal/swarmweave/internal/wire"
 )
@@ -30,10 +30,13 @@ type caller struct {
 }
 
 func newCaller(f *folder) (caller, error) {
-	roundTripper, err := transport.NewTimeoutTransport(f.tlsInfo(), patience, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
+	roundTripper, err := transport.NewTransport(f.tlsInfo(), patience)
 	if err != nil {
 		return caller{}, err
 	}
+	// Probes end a copy from a machine that has lost power, but not one from a machine that is only slow.
+	probes := net.KeepAliveConfig{Enable: true, Idle: patience, Interval: time.Second, Count: 5}
+	roundTripper.DialContext = (&net.Dialer{Timeout: patience, KeepAliveConfig: probes}).DialContext
 	roundTripper.MaxIdleConnsPerHost = 2 // Spare each call a handshake.
 	return caller{f.address, &http.Client{Transport: roundTripper}, &sync.Map{}}, nil
 }
