@@ -56,7 +56,7 @@ Three members behind delaying proxies, on a busy machine (load 40 to 165 on 32 c
 | restart to voting, small store | 0.20 / 0.23 | 1.9 / 2.0 | 5.7 / 6.0 |
 | 640 enrol at once (mean) | 0.6 | 0.5 | 0.9 |
 
-So the aim of 2 s is met up to 100 ms, and missed at 300. With 8 stages of 8 kB receipts the file stops growing at
+So the aim of 2 s is met up to 100 ms, and missed at 300 ([until later](37-failover.md)). With 8 stages of 8 kB receipts the file stops growing at
 540 MB (256 MB of receipts; flat from round 6,000 to 9,000). A restart copies all of it: 3 s on loopback, and by
 arithmetic 43 s at 100 Mbit/s, during which the other two carry on.
 

@@ -105,7 +105,7 @@ func BenchmarkFailover(b *testing.B) {
 		var elected, claimed, rejoined []time.Duration
 		for b.Loop() {
 			leader, others, _ := lead(nodes)
-			time.Sleep(2 * time.Second) // Let the last to rejoin open its streams.
+			time.Sleep(grace + time.Second) // Let the leader settle, and the last to rejoin open its streams.
 			began, electionTerm := time.Now(), leader.server.Term()
 			leader.kill()
 			eventually(b, "a leader", func() bool {
