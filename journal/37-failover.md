@@ -52,9 +52,21 @@ Changes of leader. Every round committed in each of these runs.
 | starved: the whole lab at nice 19 on a core with two busy loops, for 150 s | 0 | 0 |
 
 So a pause of 0.7 to about 1.2 s now costs a takeover, where it used to be waited out. Nothing that notices a silent
-death within 0.7 s can avoid that. No fault set off a second election.
+death within 0.7 s can avoid that. No pause or cut led to more than one new epoch.
 
-CROWD
+With [10,000 volunteers](28-ten-thousand.md) on two machines of 8 cores, and all five coordinators on a third, the only
+change of leader in each run was the one after the kill. Seconds from it:
+
+| | to "conducting" | to the first / median / last stage's receipt | steps committed |
+| --- | --- | --- | --- |
+| raft alone | 1.2 | 3.2 / 4.5 / 6.1 | 1,000 of 1,000 |
+| now, first run | 1.5 | 26 / 38 / 46 | **63 of 984** |
+| now, second run | 0.8 | 1.8 / 2.3 / 7.4 | 1,000 of 1,000 |
+
+The first run fell behind while the crowd was still joining, before anyone stood, and never caught up. Its busiest
+machine was 92% busy, against 74% in the others. I did not find the cause, and one run of raft alone cannot rule out
+this change. With everything on one machine of 8 cores, both designs collapsed: raft alone went through 4 epochs and the
+new one through 7, in which no successor ever stood by agreement.
 
 ## What failed
 
