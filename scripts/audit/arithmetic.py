@@ -1,11 +1,14 @@
-"""What a receipt fixes, written from docs/local-api.md alone."""
+"""What a receipt fixes, and the codecs, written from docs/local-api.md alone."""
 
 import numpy as np
 from blake3 import blake3
 
-VALUES = 150_001  # the last chunk is short
+VALUES = 150_001  # the last chunk is short, and so is the last block of each codec
 CHUNK_BYTES = 16_384
+STATE_BYTES = 400_003
 NO_DATA = "0000000000000001"
+INT8_BLOCK = np.dtype([("scale", "<u2"), ("codes", "i1", 126)])
+OF_A_GROUP, OF_ALL_GROUPS = 2654435769, 1779033703
 
 
 def gradient(seed):
@@ -17,15 +20,69 @@ def digest(data):
     return blake3(b"".join(hashes)).hexdigest()
 
 
-def mean(weighted):
+def padded(vector, block):
+    return np.pad(vector, (0, -len(vector) % block))
+
+
+def widen(bfloat16):
+    return (bfloat16.astype("<u4") << 16).view("<f4")
+
+
+def encode(codec, vector, thresholds):
+    if codec == "float32":
+        return vector.tobytes()
+    if codec == "bfloat16":
+        bits = padded(vector, 2).view("<u4")
+        return ((bits + 0x7FFF + (bits >> 16 & 1)) >> 16).astype("<u2").tobytes()
+    values = padded(vector, 126).reshape(-1, 126)
+    least = np.abs(values).max(axis=1).astype(np.float64) / 127
+    blocks = np.zeros(len(values), INT8_BLOCK)
+    below = least.astype("<f4").view("<u4") >> 16
+    blocks["scale"] = below + (widen(below) < least)
+    scales = widen(blocks["scale"])[:, None]
+    ratios = np.divide(values, scales, out=np.zeros_like(values), where=scales > 0).astype(np.float64)
+    blocks["codes"] = np.floor(np.trunc(ratios * 2**23) / 2**23 + padded(thresholds, 126).reshape(-1, 126))
+    return blocks.tobytes()
+
+
+def decode(codec, data):
+    if codec == "float32":
+        return np.frombuffer(data, "<f4")
+    if codec == "bfloat16":
+        return widen(np.frombuffer(data, "<u2"))[:VALUES]
+    blocks = np.frombuffer(data, INT8_BLOCK)
+    return (blocks["codes"] * widen(blocks["scale"])[:, None]).astype("<f4").ravel()[:VALUES]
+
+
+def contribution(codec, vector, feedback):
+    """Returns the coded contribution, and the feedback that comes of it if it counts."""
+    if codec == "float32":
+        return vector.tobytes(), None
+    halves = np.full(VALUES, 0.5)
+    total = vector if feedback is None else vector + feedback
+    coded = encode(codec, total, halves)
+    return coded, decode(codec, encode(codec, total - decode(codec, coded), halves))
+
+
+def mean(codec, step, factor, weighted):
     sums, total = np.zeros(VALUES), 0.0
-    for weight, vector in weighted:
-        sums += weight * vector.astype(np.float64)
+    for weight, coded in weighted:
+        sums += weight * decode(codec, coded).astype(np.float64)
         total += weight
-    return total, (sums / total).astype("<f4")
+    thresholds = (factor * step + 3144134277 * np.arange(VALUES)) % 2**32 / 2**32
+    return total, encode(codec, (sums / total).astype("<f4"), thresholds)
 
 
-def average(groups):
-    """Takes, for each group in order, its members' (weight, vector)."""
-    means = [mean(group) for group in groups if group]
-    return (means[0] if len(means) == 1 else mean(means))[1].tobytes()
+def average(codec, step, groups):
+    """Takes, for each group in order, its members' (weight, contribution). Returns the coded result."""
+    means = [mean(codec, step, OF_A_GROUP, group) for group in groups]
+    return (means[0] if len(means) == 1 else mean(codec, step, OF_ALL_GROUPS, means))[1]
+
+
+def first_state(stage):
+    return blake3(b"stage %d" % stage).digest(STATE_BYTES)
+
+
+def next_state(state, result_digest):
+    """Stands in for an optimizer: every byte depends on all results so far, and on their order."""
+    return blake3(state + result_digest.encode()).digest(STATE_BYTES) if result_digest else state

@@ -21,7 +21,7 @@ ISOLATED = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--mount-
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("trials", nargs="*", metavar="TRIAL", help="trials or swarms from trials.py; default: all")
+    parser.add_argument("trials", nargs="*", metavar="TRIAL", help="trials or swarms from trials/; default: all")
     parser.add_argument("--binary", type=os.path.abspath, default="bin/swarmweave")
     parser.add_argument("--out", type=pathlib.Path, default="out/audit", help="for each swarm's logs and record")
     parser.add_argument("--seed", type=int, default=1)
@@ -29,12 +29,12 @@ def main():
     args = parser.parse_args()
     chosen = {
         name: [t for t in trials if not args.trials or {name, t.__name__} & set(args.trials)]
-        for name, (_, _, trials) in SWARMS.items()
+        for name, (_, trials) in SWARMS.items()
     }
     if args.inside:
         return audit(args, args.inside, chosen[args.inside])
     if not any(chosen.values()):
-        parser.error("there is no such trial: see scripts/audit/trials.py")
+        parser.error("there is no such trial: see scripts/audit/trials")
     runs = [subprocess.Popen([*ISOLATED, sys.executable, *sys.argv, "--inside", n]) for n in chosen if chosen[n]]
     failed = [run for run in runs if run.wait() != 0]
     print(f"The audit failed. The logs and records are in {args.out}." if failed else "Every promise held.")
@@ -46,39 +46,25 @@ def audit(args, name, trials):
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir(parents=True)
     sh("mount", "-t", "tmpfs", "tmpfs", "/dev/shm")  # also takes what peers with full disks leave there
-    stages, peers, _ = SWARMS[name]
-    swarm = Swarm(args.binary, pathlib.Path("/dev/shm"), out, args.seed, stages, peers)
+    swarm = Swarm(args.binary, pathlib.Path("/dev/shm"), out, args.seed, SWARMS[name][0])
     for _ in range(4):
         swarm.settle()
     for trial in trials:
-        began = time.monotonic()
+        began = time.time()
         swarm.note("trial", {"name": trial.__name__, "from": began, "clock": time.strftime("%X")})
         for part in (trial, Swarm.settle):
             try:
                 part(swarm)
             except Stuck as stuck:
                 swarm.note("stuck", f"{trial.__name__}: {stuck}")
-        print(f"{name}: {trial.__name__} ran for {time.monotonic() - began:.0f} s", flush=True)
+        print(f"{name}: {trial.__name__} ran for {time.time() - began:.0f} s", flush=True)
     swarm.stop()
-    (out / "record.json").write_text(json.dumps(swarm.record))
-    return report(name, json.loads((out / "record.json").read_text()))
-
-
-def report(name, entries):
-    record = judge.Record(entries)
-    found = judge.violations(record) + [f"{rule} missed a planted lie" for rule in judge.blind_rules(entries)]
-    print(
-        f"{name}: {len(found)} violations in {len(record.commits)} commits"
-        f" ({sum(r['attempt'] > 1 for r in record.commits)} retried),"
-        f" {len(record.receipts) - len(record.commits)} aborts,"
-        f" {len(record.entries['plan'])} plans and {sum('got' in c for c in record.calls)} results read;"
-        f" longest wait {max(w for _, w in judge.waits(record)):.1f} s;"
-        f" this machine stalled for at most {max(record.entries['stall_s'], default=0):.1f} s",
-        *(f"{name}: BROKEN {line}" for line in found[:20]),
-        sep="\n",
-        flush=True,
-    )
-    return bool(found)
+    broken = False
+    for i, history in enumerate(swarm.histories):
+        path = out / f"record-{i}.json"
+        path.write_text(json.dumps(history))
+        broken |= judge.report(name + " restored" * i, json.loads(path.read_text()))
+    return broken
 
 
 if __name__ == "__main__":

@@ -33,24 +33,8 @@ class Machine(Program):
         self.holder = subprocess.Popen(["unshare", "-n", "sh", "-c", "echo; read _"], stdin=PIPE, stdout=PIPE)
         self.holder.stdout.readline()
         self.enter = ["nsenter", "-t", str(self.holder.pid), "-n"]
-        sh(
-            "ip",
-            "link",
-            "add",
-            f"port{number}",
-            "up",
-            "master",
-            "switch",
-            "type",
-            "veth",
-            "peer",
-            "name",
-            "eth0",
-            "address",
-            self.mac,
-            "netns",
-            self.holder.pid,
-        )
+        far_end = f"peer name eth0 address {self.mac} netns {self.holder.pid}"
+        sh(*f"ip link add port{number} up master switch type veth {far_end}".split())
         sh(*self.enter, "sh", "-c", f"ip link set lo up; ip addr add {self.ip}/24 dev eth0; ip link set eth0 up")
 
     def route(self, others, cut):
@@ -62,13 +46,12 @@ class Machine(Program):
         """Takes an image such as a backup tool would, for swap_disk."""
         image = self.disk.with_name(self.name + ".image")
         shutil.rmtree(image, ignore_errors=True)
-        self.pause()
-        sh("cp", "-a", self.dir, image)
-        self.wake()
+        with self.asleep():
+            sh("cp", "-a", self.dir, image)
         return image
 
     def swap_disk(self, image=None):
-        shutil.rmtree(self.dir)
+        shutil.rmtree(self.dir, ignore_errors=True)
         if image:
             sh("cp", "-a", image, self.dir)
 

@@ -1,4 +1,4 @@
-"""Runs the real binary, and waits for it. It needs nothing but Python."""
+"""Runs the real binary, and waits for it."""
 
 import contextlib
 import http.client
@@ -41,6 +41,17 @@ class Program:
         process.kill()
         process.wait()
 
+    def stop(self):
+        self.process.terminate()
+        wait_for(f"{self.name} to stop", self.crashed)
+        self.kill()
+
+    @contextlib.contextmanager
+    def asleep(self):
+        self.pause()
+        yield
+        self.wake()
+
     def pause(self):
         self.paused = True
         self.process.send_signal(signal.SIGSTOP)
@@ -72,3 +83,28 @@ class Program:
                 return json.load(response) if response.status == 200 else None
             except (OSError, http.client.HTTPException):
                 return None
+
+
+class Reader:
+    """Records what a coordinator says of the ledger: each receipt and plan when it is new or changed, and all steps."""
+
+    def __init__(self, coordinator, note):
+        self.coordinator, self.note, self.seen = coordinator, note, set()
+
+    def watch(self):
+        while True:
+            self.read()
+            time.sleep(1)
+
+    def read(self):
+        asked_at = time.time()
+        receipts, plans = self.coordinator.get("/receipts"), self.coordinator.get("/plans")
+        if receipts is not None:
+            steps = [(r["stage"], r["step"]) for r in receipts]
+            self.note("listing", {"name": self.coordinator.name, "asked_at": asked_at, "steps": steps})
+        for kind, entries in (("stored", receipts), ("plan", plans)):
+            for entry in entries or []:
+                if (text := json.dumps(entry)) not in self.seen:
+                    self.seen.add(text)
+                    self.note(kind, entry)
+        return receipts is not None and plans is not None

@@ -1,131 +1,114 @@
-"""One run: three coordinators, some peers and their trainers, and the record of what they said."""
+"""One run: its coordinators, some peers and their trainers, and the record of what they said."""
 
 import collections
 import contextlib
+import dataclasses
+import itertools
 import random
 import threading
 import time
 
-import arithmetic
+from learner import kind_of_trainer
 from machines import Machine, make_network, sh
-from programs import Stuck, wait_for
+from programs import Reader, Stuck, wait_for
 
 from trainer import Trainer
 
-DEADLINE_S = 6
-
 
 class Swarm:
-    def __init__(self, binary, disks, out, seed, stages, peers):
-        self.binary, self.disks, self.out, self.seed = binary, disks, out, seed
-        self.random = random.Random(seed)
-        self.record = collections.defaultdict(list)
-        self.machines, self.trainers = [], []
+    def __init__(self, binary, disks, out, seed, settings):
+        self.binary, self.disks, self.out, self.seed, self.settings = binary, disks, out, seed, settings
+        self.random, self.numbers, self.peer_numbers = random.Random(seed), itertools.count(1), itertools.count()
+        self.record = collections.defaultdict(list, settings=[dataclasses.asdict(settings)])
+        self.histories = [self.record]  # a restore begins another
+        self.machines, self.coordinators, self.readers, self.trainers = [], [], [], []
         make_network()
-        self.coordinators = [self.add_machine(f"coordinator-{i}", 600) for i in range(3)]
-        self.found(stages)
-        for _ in range(peers):
+        self.found()
+        for _ in range(settings.peers):
             self.add_peer()
-        for coordinator in self.coordinators:
-            threading.Thread(target=self.watch, args=(coordinator,), daemon=True).start()
         threading.Thread(target=self.time_stalls, daemon=True).start()
 
     def note(self, kind, entry):
         self.record[kind].append(entry)
 
+    def run(self, machine, *words):
+        return sh(*machine.enter, self.binary, *words, "--dir", machine.dir)
+
     def add_machine(self, name, disk_mb):
-        self.machines.append(Machine(name, len(self.machines) + 1, self.disks, self.out, disk_mb))
+        self.machines.append(Machine(name, next(self.numbers), self.disks, self.out, disk_mb))
         return self.machines[-1]
 
-    def found(self, stages):
-        first = self.coordinators[0]
-        sh(
-            *first.enter,
-            self.binary,
-            "init",
-            "--dir",
-            first.dir,
-            "--address",
-            f"{first.ip}:7300",
-            "--coordinators",
-            len(self.coordinators),
-            "--stages",
-            stages,
-            "--values",
-            arithmetic.VALUES,
-            "--group-min",
-            2,
-            "--group-max",
-            4,
-            "--deadline",
-            f"{DEADLINE_S}s",
-        )
-        first.command = [self.binary, "coordinator", "--dir", first.dir]
-        first.start()
-        for c in self.coordinators[1:]:
-            self.give_token(c)
-            c.start()
+    def found(self):
+        founder = self.add_coordinator()
+        self.first_disk = self.disks / "first.image"
+        sh("cp", "-a", founder.dir, self.first_disk)
+        founder.start()
+        for _ in range(1, self.settings.coordinators):
+            self.add_coordinator().start()
         self.await_voters()
-        self.give_token(first)
-        self.invite = sh(*first.enter, self.binary, "invite", "--dir", first.dir)
+        if len(self.coordinators) > 1:
+            self.renew_tokens()
+        self.invite = self.run(founder, "invite")
 
-    def give_token(self, c):
-        first = self.coordinators[0]
-        token = sh(*first.enter, self.binary, "invite", "--dir", first.dir, "--coordinator")
-        c.command = [self.binary, "coordinator", "--dir", c.dir, "--address", f"{c.ip}:7300", "--join", token]
+    def add_coordinator(self):
+        c = self.add_machine(f"coordinator-{len(self.readers)}", 600)
+        c.command = [self.binary, "coordinator", "--dir", c.dir, "--address", f"{c.ip}:7300"]
+        if self.coordinators:
+            c.command += ["--join", self.run(self.coordinators[0], "invite", "--coordinator")]
+        else:
+            self.run(c, "init", "--address", f"{c.ip}:7300", *self.settings.init_flags())
+        self.coordinators.append(c)
+        self.readers.append(Reader(c, self.note))
+        threading.Thread(target=self.readers[-1].watch, daemon=True).start()
+        return c
 
-    def add_peer(self):
+    def renew_tokens(self):
+        token = self.run(self.coordinators[0], "invite", "--coordinator")
+        for c in self.coordinators:
+            c.command[6:] = ["--join", token]
+
+    def add_peer(self, invite=None):
         """The limits keep bytes in flight for most of a step. Peer 1 has zero throughput, and peer 2 no weight."""
-        i = len(self.trainers)
+        i = next(self.peer_numbers)
         peer = self.add_machine(f"peer-{i}", 100)
-        peer.command = [
-            self.binary,
-            "peer",
-            self.invite,
-            "--dir",
-            peer.dir,
-            "--name",
-            peer.name,
-            "--up-limit-mbit",
-            str(20 + 10 * (i % 4)),
-            "--down-limit-mbit",
-            "60",
-        ]
+        peer.command = [self.binary, "peer", invite or self.invite, "--dir", peer.dir, "--name", peer.name]
+        peer.command += [f"--up-limit-mbit={20 + 10 * (i % 4)}", "--down-limit-mbit=60"]
         if i == 1:
-            peer.command += ["--declared-mbit", "0"]
+            peer.command += ["--declared-mbit=0"]
             self.note("zero_throughput", peer.name)
         peer.start()
-        self.trainers.append(Trainer(peer, 0 if i == 2 else 0.7 + 3.1 * i, self.note, self.seed))
+        self.trainers.append(kind_of_trainer(self.settings)(peer, 0 if i == 2 else 0.7 + 3.1 * i, self.note, self.seed))
         return self.trainers[-1]
 
-    def watch(self, coordinator):
-        while True:
-            self.read_ledger(coordinator)
-            time.sleep(1)
-
-    def read_ledger(self, coordinator):
-        asked_at = time.monotonic()
-        receipts = coordinator.get("/receipts")
-        if receipts is None:
-            return False
-        known = {(r["stage"], r["step"]): r for r in self.record["stored"]}
-        self.record["stored"] += [r for r in receipts if known.get((r["stage"], r["step"])) != r]
-        steps = [(r["stage"], r["step"]) for r in receipts]
-        self.note("listing", {"name": coordinator.name, "asked_at": asked_at, "steps": steps})
-        plans = coordinator.get("/plans")
-        self.record["plan"] += [p for p in plans or [] if p not in self.record["plan"]]
-        return plans is not None
+    @contextlib.contextmanager
+    def new_history(self, known_step, known_plans):
+        """The body restores a backup. The record then goes on from what that had, which must include the known."""
+        old, self.record = self.record, collections.defaultdict(list)
+        self.histories.append(self.record)
+        yield
+        restored = wait_for("the restored ledger", lambda: self.coordinators[0].get("/receipts"))
+        last = max(known_step, *(r["step"] for r in restored))
+        self.record["plan"] += known_plans
+        for kind in ("settings", "zero_throughput", "barred", "election"):
+            self.record[kind] += old[kind]
+        for kind in ("call", "stored", "state"):
+            self.record[kind] += [entry for entry in old[kind] if entry["step"] <= last]
+        for reader in self.readers:
+            reader.seen.clear()
 
     def time_stalls(self):
         """On an overloaded machine the times mean little, so the report says how late a sleeper woke."""
         while True:
-            before = time.monotonic()
+            before = time.time()
             time.sleep(0.1)
-            if (late_s := time.monotonic() - before - 0.1) > 0.2:
+            if (late_s := time.time() - before - 0.1) > 0.2:
                 self.note("stall_s", late_s)
 
     def await_voters(self):
-        wait_for("three voters", lambda: all((c.get("/status") or {}).get("voters") == 3 for c in self.coordinators))
+        def all_vote():
+            return all((c.get("/status") or {}).get("voters") == len(self.coordinators) for c in self.coordinators)
+
+        wait_for("every coordinator to vote", all_vote)
 
     def leader(self):
         def find():
@@ -135,17 +118,21 @@ class Swarm:
         return wait_for("a leader", find)
 
     def roles(self):
-        """Returns the leader, and then the other two."""
+        """Returns the leader, and then the others."""
         leader = self.leader()
         return [leader, *(c for c in self.coordinators if c != leader)]
 
     def await_commit(self, trainers):
         """Waits until each has been counted in a step that it handed in from now on."""
-        now = time.monotonic()
+        now = time.time()
         try:
             wait_for("a commit", lambda: all(t.complete_at > now for t in trainers))
         except Stuck as stuck:
             raise Stuck(f"{stuck} with {[t.peer.name for t in trainers if t.complete_at <= now]}") from None
+
+    def await_steps(self, steps):
+        for _ in range(steps):
+            self.await_commit(self.trainers[:1])
 
     def just_after_commit(self, trainer, strike):
         """Strikes in the instant in which the trainer has a result, and returns that call."""
@@ -160,17 +147,21 @@ class Swarm:
         return [t for t in self.trainers if t not in chosen]
 
     @contextlib.contextmanager
-    def during(self, kind):
-        span = {"from": time.monotonic(), "to": float("inf")}
+    def during(self, kind, **details):
+        span = {"from": time.time(), "to": float("inf"), **details}
         self.note(kind, span)
         try:
             yield
         finally:
-            span["to"] = time.monotonic()
+            span["to"] = time.time()
+
+    def may_drop(self, suspects, most):
+        peers = [t.peer.name for t in self.trainers]
+        return self.during("may_drop", peers=peers, suspects=[peer.name for peer in suspects], most=most)
 
     @contextlib.contextmanager
     def cut(self, side, other_side=None, one_way=False):
-        other_side = other_side or [m for m in self.machines if m not in side]
+        other_side = [m for m in self.machines if m not in side] if other_side is None else other_side
         routes = [(m, other_side) for m in side] + [(m, side) for m in other_side if not one_way]
         for machine, others in routes:
             machine.route(others, cut=True)
@@ -198,9 +189,9 @@ class Swarm:
     def stop(self):
         for trainer in self.trainers:
             trainer.stopped = True
-        for coordinator in self.coordinators:
+        for reader in self.readers:
             with contextlib.suppress(Stuck):  # settle has reported it
-                wait_for("the ledger", lambda c=coordinator: self.read_ledger(c), 10)
+                wait_for("the ledger", reader.read, 10 if reader.coordinator.process else 0)
         for machine in self.machines:
             if machine.process:
                 machine.kill()

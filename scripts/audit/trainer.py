@@ -3,11 +3,14 @@
 import contextlib
 import json
 import os
+import pathlib
 import random
 import threading
 import time
+import uuid
 
 import arithmetic
+from settings import MAX_WEIGHT
 
 COMPUTE_S = 0.15
 # The peer promises to end a call after 90 s without a coordinator.
@@ -15,6 +18,8 @@ HUNG_S = 100
 
 
 class Trainer:
+    state = None
+
     def __init__(self, peer, weight, note, seed):
         self.peer, self.weight, self.note = peer, weight, note
         self.random = random.Random(f"{seed} {peer.name}")
@@ -42,19 +47,20 @@ class Trainer:
 
     def call(self, request, sent, on_accepted=None):
         """Makes one request. It hangs up if on_accepted returns true."""
-        call = {"name": self.peer.name, "life": self.peer.life, "op": request["op"], "step": request["step"], **sent}
-        call["sent_at"] = time.monotonic()
-        self.note("call", call)  # at once: the hand-in may count even if no reply comes
+        call = {"id": uuid.uuid4().hex, "name": self.peer.name, "step": 0, "sent_at": time.time(), **request, **sent}
         try:
-            with self.peer.connect("peer.sock", HUNG_S) as conn, conn.makefile() as lines:
+            with self.peer.connect("peer.sock", HUNG_S) as conn, conn.makefile("rb") as lines:
+                call["life"] = self.peer.life
+                self.note("call", call)  # first: the hand-in may count even if no reply comes
                 conn.sendall(json.dumps(request).encode() + b"\n")
-                for line in lines:
-                    reply = json.loads(line)
+                for reply in map(json.loads, lines):
                     if "event" not in reply:
                         self.take(call, reply)
                         break
-                    if reply["event"] == "accepted":
-                        call.update(accepted=reply["hand_in"], accepted_at=time.monotonic())
+                    if "task" in reply:
+                        conn.sendall(self.answer(call, reply["event"], reply["task"], lines))
+                    elif reply["event"] == "accepted":
+                        call.update(accepted=reply["hand_in"], accepted_at=time.time())
                         if on_accepted and on_accepted():
                             break
                     elif self.when_holding:
@@ -62,17 +68,19 @@ class Trainer:
                         strike(call["step"])
         except (OSError, json.JSONDecodeError) as error:
             call["hung"] = isinstance(error, TimeoutError)
+        if "life" in call:
+            self.note("call", call)
         return call
 
     def take(self, call, reply):
-        replied_at, life = time.monotonic(), self.peer.life
+        replied_at, life = time.time(), self.peer.life
         if "result" in reply:
             try:
                 with open(reply["result"], "rb") as result:
                     call["got"] = arithmetic.digest(result.read())
             except FileNotFoundError:
                 call["vanished"] = self.peer.process is not None and self.peer.life == life
-        call.update(reply=reply, replied_at=replied_at)
+        call.update(reply=reply, replied_at=replied_at, step=call["step"] or reply.get("receipt", {}).get("step", 0))
         if call["op"] == "average" and "got" in call:
             self.complete_at = call["sent_at"]
             after, self.after_reply = self.after_reply, None
@@ -82,19 +90,22 @@ class Trainer:
     def result(self, step):
         return self.call({"op": "result", "step": step}, {})
 
-    def average(self, step, seed=None, spoil=None, on_accepted=None):
-        seed = seed or self.random.getrandbits(60)
+    def average(self, step, seed=None, spoil=None, on_accepted=None, weight=None, **sent):
+        seed, weight = seed or self.random.getrandbits(60), self.weight if weight is None else weight
         vector = arithmetic.gradient(seed)
-        data = spoil(vector) if spoil else vector.tobytes()
-        path = self.peer.disk.with_name(f"input-{self.peer.name}-{threading.get_ident()}-{seed}")
-        path.write_bytes(data)
-        hand_in = arithmetic.digest(data)[:16] if self.weight else arithmetic.NO_DATA
-        try:
+        with self.input_file(spoil(vector) if spoil else vector.tobytes()) as path:
             return self.call(
-                {"op": "average", "step": step, "weight": self.weight, "input": str(path)},
-                {"seed": seed, "weight": self.weight, "hand_in": hand_in, "valid": not spoil or not self.weight},
+                {"op": "average", "step": step, "weight": weight, "input": str(path), "state": self.state},
+                {"seed": seed, "valid": not weight or (not spoil and weight <= MAX_WEIGHT), **sent},
                 on_accepted and (lambda: on_accepted(path)),
             )
+
+    @contextlib.contextmanager
+    def input_file(self, data):
+        path = pathlib.Path("/dev/shm", f"input-{uuid.uuid4().hex}")
+        path.write_bytes(data)
+        try:
+            yield path
         finally:
             path.unlink()
 

@@ -1,0 +1,85 @@
+"""Trainers that follow the loops of docs/local-api.md: one with a stage's state, and one with microbatches too."""
+
+import json
+import pathlib
+import time
+
+import arithmetic
+from settings import ACTIVATION_BYTES
+
+from trainer import COMPUTE_S, Trainer
+
+
+class Learner(Trainer):
+    state, weights, life = None, b"", None  # the state's name, its bytes, and the peer's life that they came from
+    saves = True
+
+    def train(self):
+        while not self.stopped:
+            if self.life != self.peer.life:
+                self.state, self.life = None, self.peer.life
+            call = self.call({"op": "catch_up", "state": self.state}, {})
+            reply = call.get("reply", {})
+            if reply.get("current"):
+                time.sleep(COMPUTE_S)
+                self.apply(self.work(self.state["step"] + 1))
+            elif "state" in reply:
+                self.load(reply["state"])
+            elif not self.apply(call):
+                time.sleep(COMPUTE_S)
+
+    def work(self, step):
+        return self.average(step)
+
+    def load(self, state):
+        path = state.get("path")
+        try:
+            weights = pathlib.Path(path).read_bytes() if path else arithmetic.first_state(state["stage"])
+            self.hold({"stage": state["stage"], "step": state["step"]}, weights, path)
+        except FileNotFoundError:
+            if self.peer.process and self.life == self.peer.life:
+                self.note("stuck", f"{self.peer.name} named a state that was gone: {path}")
+
+    def apply(self, call):
+        reply = call.get("reply", {})
+        if "got" not in call and ("error" in reply or not reply.get("receipt", {}).get("aborted")):
+            return False
+        self.hold({**self.state, "step": self.state["step"] + 1}, arithmetic.next_state(self.weights, call.get("got")))
+        if reply.get("save") and self.saves:
+            with self.input_file(self.weights) as path:
+                self.call({"op": "save", "state": self.state, "input": str(path)}, {})
+        return True
+
+    def hold(self, state, weights, path=None):
+        self.state, self.weights = state, weights
+        self.note("state", {**state, "name": self.peer.name, "digest": arithmetic.digest(weights), "loaded": bool(path)})
+
+
+class Stage(Learner):
+    """Answers each task with fresh random bytes, so that the judge can follow a microbatch from peer to peer."""
+
+    in_a_task = None  # called once
+
+    def work(self, step):
+        call = self.call({"op": "pipeline", "step": step, "state": self.state}, {})
+        if tally := call.get("reply", {}).get("tally"):
+            return self.average(step, weight=tally["finished"], passes=call["id"])
+        return {}
+
+    def answer(self, call, event, task, lines):
+        received = lines.read(task["bytes"])
+        if len(received) < task["bytes"]:
+            raise ConnectionResetError
+        at_the_end = task["stage"] == (task["stages"] - 1 if event == "forward" else 0)
+        output = b"" if at_the_end else self.random.randbytes(self.random.randint(8, ACTIVATION_BYTES))
+        names = {way: data and arithmetic.digest(data)[:16] or None for way, data in (("in", received), ("out", output))}
+        self.note("task", {"call": call["id"], "step": call["step"], "event": event, **task, **names})
+        strike, self.in_a_task = self.in_a_task, None
+        if strike:
+            strike()
+        time.sleep(0.005)
+        return json.dumps({"bytes": len(output)}).encode() + b"\n" + output
+
+
+def kind_of_trainer(settings):
+    return Stage if settings.microbatches else Learner if settings.stateful else Trainer

@@ -1,0 +1,77 @@
+"""What clients sent and got, arranged for the rules, with every average computed anew from the gradients."""
+
+import collections
+
+import arithmetic
+from settings import Settings
+
+
+def key(receipt):
+    return receipt["stage"], receipt["step"]
+
+
+class Record:
+    def __init__(self, entries):
+        self.entries = collections.defaultdict(list, entries)
+        self.settings = Settings(**self.entries["settings"][0])
+        self.calls = list({c["id"]: dict(c) for c in self.entries["call"]}.values())  # noted before and after
+        self.told = [c for c in self.calls if "receipt" in c.get("reply", {})]
+        self.every_receipt = self.entries["stored"] + [c["reply"]["receipt"] for c in self.told]
+        self.receipts = {key(r): r for r in self.every_receipt}
+        self.commits = sorted((r for r in self.receipts.values() if not r.get("aborted")), key=lambda r: r["step"])
+        self.hand_ins = collections.defaultdict(list)
+        for call in self.calls:
+            if call["op"] == "average":
+                self.hand_ins[call["name"], call["step"]].append(call)
+        self.known_at = {}  # when a trainer first heard of each outcome
+        for call in sorted(self.told, key=lambda c: c["replied_at"]):
+            self.known_at.setdefault(key(call["reply"]["receipt"]), call["replied_at"])
+        self.coded, self.decoded = {}, {}  # the digests that each commit must have
+        feedback = {}
+        for receipt in self.commits:
+            self.replay(receipt, feedback)
+
+    def replay(self, receipt, feedback):
+        """Names the hand-ins of a commit's members, and averages those that it counts."""
+        codec, groups = self.settings.codec, collections.defaultdict(list)
+        for member in receipt["members"]:
+            counted = None
+            for call in self.hand_ins[member["name"], receipt["step"]]:
+                if not call["valid"]:
+                    continue
+                if not call["weight"]:
+                    call["hand_in"] = arithmetic.NO_DATA
+                    continue
+                life = call["id"] if self.overtaken(call) else (call["name"], call["life"], receipt["stage"])
+                coded, rest = arithmetic.contribution(codec, arithmetic.gradient(call["seed"]), feedback.get(life))
+                call["hand_in"] = arithmetic.digest(coded)[:16]
+                if call["hand_in"] == member["hand_in"] and not counted:
+                    counted = {life: rest}
+                    groups[member["group"]].append((member["weight"], coded))
+            feedback |= counted or {}
+        if groups:
+            result = arithmetic.average(codec, receipt["step"], [groups[g] for g in sorted(groups)])
+            self.coded[key(receipt)] = arithmetic.digest(result)
+            self.decoded[key(receipt)] = arithmetic.digest(arithmetic.decode(codec, result).tobytes())
+
+    def overtaken(self, call):
+        """A hand-in that comes after the next step's gets no feedback, and leaves none."""
+        later = self.hand_ins.get((call["name"], call["step"] + 1), [])
+        return any(c["life"] == call["life"] and 0 < c.get("accepted_at", 0) < call["sent_at"] for c in later)
+
+    def sent(self, receipt, member):
+        """Returns the calls that could be a member's contribution."""
+        calls = self.hand_ins[member["name"], receipt["step"]]
+        return [c for c in calls if (c.get("hand_in"), c["weight"]) == (member["hand_in"], member["weight"])]
+
+    def sent_at(self, receipt, member):
+        return min((c["sent_at"] for c in self.sent(receipt, member)), default=0)
+
+    def within(self, span):
+        """Returns the outcomes of the steps that began and ended within a span of time."""
+        return [
+            r
+            for (stage, step), r in self.receipts.items()
+            if span["from"] < self.known_at.get((stage, step - 1), 0)
+            and self.known_at.get((stage, step), span["to"]) < span["to"]
+        ]

@@ -1,0 +1,25 @@
+"""What the ledger and the disks must hold through any fault."""
+
+from record import key
+
+
+def nothing_lost(record):
+    for listing in record.entries["listing"]:
+        listed = {tuple(step) for step in listing["steps"]}
+        if lost := [step for step, at in record.known_at.items() if at < listing["asked_at"] and step not in listed]:
+            yield f"{listing['name']} answered without the confirmed {lost[-1]}"
+    for r in record.commits:
+        if (kept := sum(m.get("on_disk", False) for m in r["members"])) < min(3, len(r["members"])):
+            yield f"{key(r)} was confirmed with {len(r['members'])} members, but on {kept} disks"
+
+
+def minority_commits_nothing(record):
+    for span in record.entries["nothing_may_commit"]:
+        for r in record.commits:
+            late = any(record.sent_at(r, m) > span["from"] for m in r["members"])
+            if late and record.known_at.get(key(r), span["to"]) < span["to"]:
+                yield f"{key(r)} committed without a majority that remembers"
+
+
+def recovers(record):
+    yield from record.entries["stuck"]

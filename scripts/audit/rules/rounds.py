@@ -1,0 +1,122 @@
+"""The four promises. Each rule yields what it finds broken."""
+
+import collections
+import itertools
+
+import arithmetic
+from record import key
+from settings import DEADLINE_S
+
+# Past the deadline: the time for news to travel, and for each retry to move its bytes.
+NEWS_S, RETRY_S = 2, 2
+
+
+def one_outcome(record):
+    for receipt in record.every_receipt:
+        if receipt != record.receipts[key(receipt)]:
+            yield f"{key(receipt)} has two receipts"
+    for stage, step in record.receipts:
+        if step > 1 and (stage, step - 1) not in record.receipts:
+            yield f"{stage, step - 1} has no receipt"
+
+
+def counted_once(record):
+    counts = collections.Counter((r["step"], m["name"]) for r in record.commits for m in r["members"])
+    yield from (f"step {step} counts {name} {n} times" for (step, name), n in counts.items() if n > 1)
+    for r in record.commits:
+        for both in {m["id"] for m in r["members"]} & {d["id"] for d in r.get("dropped", [])}:
+            yield f"{key(r)} both counts and drops {both}"
+
+
+def true_average(record):
+    for r in record.commits:
+        if strangers := [m["name"] for m in r["members"] if not record.sent(r, m)]:
+            yield f"{key(r)} counts what {strangers} never handed in, or what had to be refused"
+        elif record.coded.get(key(r)) != r["digest"]:
+            yield f"{key(r)} is not the average of its members"
+
+
+def same_bytes(record):
+    for call in record.calls:
+        reply, who = call.get("reply", {}), f"{call['name']}, step {call['step']}"
+        if call.get("hung") or call.get("vanished"):
+            yield f"{who}: the call hung, or its result file was gone"
+        if "got" in call and call["got"] != record.decoded.get((reply["receipt"]["stage"], call["step"])):
+            yield f"{who}: got other bytes than were committed"
+        if reply and call["op"] in ("average", "result") and ("error" in reply) == ("result" in reply):
+            yield f"{who}: a reply needs either an error or a result"
+
+
+def told_the_truth(record):
+    for call in record.told:
+        reply, who = call["reply"], f"{call['name']}, step {call['step']}"
+        counted = [m["hand_in"] for m in reply["receipt"]["members"] or [] if m["name"] == call["name"]]
+        if call["op"] == "average" and "result" in reply and reply["hand_in"] not in counted:
+            yield f"{who}: told of success, but not counted"
+        if reply.get("error", {}).get("code") == "dropped" and call.get("hand_in") in counted and call["weight"]:
+            yield f"{who}: told that it was dropped, but counted"
+    for (name, step), calls in record.hand_ins.items():
+        for life in {c["life"] for c in calls}:
+            if len({c["accepted"] for c in calls if c["life"] == life and "accepted" in c}) > 1:
+                yield f"{name}, step {step}: the first hand-in did not stand"
+
+
+def slices_cover(record):
+    for r in record.commits:
+        names = {m["id"]: m["name"] for m in r["members"]}
+        for group in {m["group"] for m in r["members"] if m["weight"] > 0} | {s["group"] for s in r["slices"]}:
+            spans = sorted((s["from"], s["to"]) for s in r["slices"] if s["group"] == group)
+            if [0] + [to for _, to in spans] != [start for start, _ in spans] + [arithmetic.VALUES]:
+                yield f"{key(r)}: the slices of group {group} leave a gap or overlap"
+        for s in r["slices"]:
+            if s["owner"] not in names:
+                yield f"{key(r)}: an owner is no member"
+        for s in r["slices"] + r["first_slices"]:
+            if names.get(s["owner"]) in record.entries["zero_throughput"]:
+                yield f"{key(r)}: a peer of zero throughput owns a slice"
+
+
+def waits(record):
+    """Yields each commit that coordinators did not disturb, and its time from the first member's hand-in."""
+    for r in record.commits:
+        accepted = [c["accepted_at"] for m in r["members"] for c in record.sent(r, m) if "accepted_at" in c]
+        before = record.known_at.get((r["stage"], r["step"] - 1))
+        if accepted and before and key(r) in record.known_at:
+            start, end = max(min(accepted), before), record.known_at[key(r)]
+            if not any(e["from"] < end and start < e["to"] for e in record.entries["election"]):
+                yield r, end - start
+
+
+def within_deadline(record):
+    for r, wait_s in waits(record):
+        if wait_s > DEADLINE_S + NEWS_S + RETRY_S * (r["attempt"] - 1):
+            yield f"{key(r)} took {wait_s:.1f} s in {r['attempt']} attempts"
+
+
+def fewest_dropped(record):
+    """A trial names the peers that its fault may cost, and how many of them. Nobody else may be left out."""
+    for span in record.entries["may_drop"]:
+        for r in record.within(span):
+            missing = set(span["peers"]) - {m["name"] for m in r["members"] or []}
+            if r.get("aborted") or len(missing) > span["most"] or missing - set(span["suspects"]):
+                yield f"{key(r)} went without {sorted(missing)}: {r.get('aborted') or r.get('dropped')}"
+
+
+def one_plan(record):
+    plans = sorted({str(p): p for p in record.entries["plan"]}.values(), key=lambda p: p["version"])
+    for older, newer in itertools.pairwise(plans):
+        if older["version"] == newer["version"] or older["first_step"] > newer["first_step"]:
+            yield f"plans {older['version']} and {newer['version']} contradict each other"
+    for r in record.commits:
+        plan = [p for p in plans if p["first_step"] <= r["step"]][-1]
+        if r["plan"] != plan["version"]:
+            yield f"{key(r)} was made under plan {r['plan']}, not {plan['version']}"
+        elif not {m["id"] for m in r["members"]} <= {peer for group in plan["stages"][r["stage"]] for peer in group}:
+            yield f"{key(r)} has a member that its plan does not place there"
+
+
+def barred_never_count(record):
+    for bar in record.entries["barred"]:
+        for r in record.commits:
+            if any(m["name"] == bar["name"] and record.sent_at(r, m) > bar["from"] for m in r["members"]):
+                yield f"{key(r)} counts {bar['name']}, who was revoked or had no valid invite"

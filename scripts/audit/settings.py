@@ -1,0 +1,29 @@
+"""What a run is made with. The record has a copy, so that the judge needs nothing else."""
+
+import dataclasses
+
+from arithmetic import VALUES
+
+DEADLINE_S = 6
+ACTIVATION_BYTES = 20_000
+MAX_WEIGHT, MAX_NORM = 100, 120  # an honest gradient's norm is 112
+
+
+@dataclasses.dataclass
+class Settings:
+    coordinators: int = 3
+    stages: int = 1
+    peers: int = 7
+    codec: str = "float32"
+    microbatches: int = 0
+    stateful: bool = False
+    bounded: bool = False
+
+    def init_flags(self):
+        flags = {"coordinators": self.coordinators, "stages": self.stages, "codec": self.codec, "values": VALUES}
+        flags |= {"group-min": 2, "group-max": 4, "deadline": f"{DEADLINE_S}s"}
+        if self.microbatches:
+            flags |= {"microbatches": self.microbatches, "activation-bytes": ACTIVATION_BYTES}
+        if self.bounded:
+            flags |= {"max-weight": MAX_WEIGHT, "max-norm": MAX_NORM}
+        return [f"--{name}={value}" for name, value in flags.items()]

@@ -1,0 +1,77 @@
+"""The swarms, which run side by side. After each trial all faults end, and everybody must take part again."""
+
+from settings import Settings
+
+from trials import coordinators, disks, door, network, plans, trainers, training
+
+RESTARTS = [
+    trainers.bad_habits,
+    trainers.stragglers,
+    trainers.another_gradient_after_a_restart,
+    trainers.the_same_gradient_from_an_empty_disk,
+    trainers.a_member_dies_holding_the_result,
+]
+BAD_DISKS = [
+    coordinators.leader_keeps_its_peers,
+    coordinators.minority,
+    coordinators.old_disk_while_the_leader_is_down,
+    coordinators.empty_disk_while_the_leader_is_down,
+    coordinators.founder_on_its_first_disk,
+    coordinators.founder_on_an_empty_disk,
+    coordinators.founder_alone_on_its_first_disk,
+    coordinators.bad_disks_under_a_leader,
+    coordinators.all_coordinators_die,
+]
+SWARMS = {
+    "trainers": (Settings(), [*RESTARTS, trainers.a_peer_is_cloned]),
+    "disks": (
+        Settings(),
+        [
+            disks.missed_commit,
+            disks.damaged_results,
+            disks.full_disks,
+            disks.stage_dies_after_a_commit,
+            disks.everything_dies,
+            disks.leaders_disk_fills,
+        ],
+    ),
+    "network": (Settings(), [network.cuts_cost_the_fewest, network.hiccups_cost_nobody, network.cuts_between_peers]),
+    "plans": (Settings(stages=2, peers=6), [plans.plans_change, plans.a_stage_empties, plans.mayhem]),
+    "three": (Settings(peers=5), [coordinators.leader_sleeps, *BAD_DISKS]),
+    "five": (Settings(peers=5, coordinators=5), BAD_DISKS),
+    "operator": (
+        Settings(peers=5, bounded=True),
+        [
+            door.over_the_bounds,
+            door.bad_invites,
+            door.revocation,
+            coordinators.upgrade,
+            coordinators.replacement,
+            coordinators.backup_and_restore,
+        ],
+    ),
+    "bfloat16": (Settings(codec="bfloat16", coordinators=1), [*RESTARTS, coordinators.the_only_coordinator_restarts]),
+    "int8": (Settings(codec="int8"), [disks.missed_commit, disks.damaged_results, disks.everything_dies, plans.mayhem]),
+    "state": (
+        Settings(stateful=True),
+        [
+            training.late_joiners,
+            training.old_and_empty_disks,
+            training.damaged_states,
+            training.two_keepers_lose_their_disks,
+            training.nobody_saves,
+            plans.mayhem,
+        ],
+    ),
+    "pipeline": (
+        Settings(stateful=True, stages=3, peers=9, microbatches=24),
+        [
+            training.a_calm_pipeline,
+            training.deaths_among_microbatches,
+            coordinators.leader_sleeps,
+            plans.plans_change,
+            plans.mayhem,
+            disks.everything_dies,
+        ],
+    ),
+}

@@ -1,0 +1,90 @@
+"""Disks that are lost, old, damaged or full."""
+
+import contextlib
+import time
+
+
+def missed_commit(s):
+    """Whether it slept, died or lost its disk, a peer gets the bytes of a step that it missed."""
+    sleeper, dead, wiped, old = away = s.trainers[3:7]
+    image = old.peer.copy_disk()
+    s.await_commit(s.trainers)
+    time.sleep(0.3)
+    sleeper.peer.pause()
+    for trainer in away[1:]:
+        trainer.peer.kill()
+    wiped.peer.swap_disk()
+    old.peer.swap_disk(image)
+    step = s.just_after_commit(s.trainers[0], lambda _: None)["step"]
+    s.await_commit(s.others(*away))
+    s.settle()
+    for trainer in (sleeper, dead, wiped, old):
+        s.demand_result(trainer, step)
+        s.demand_result(trainer, step + 1)
+
+
+def damaged_results(s):
+    """All copies of a result but one are damaged, while their peers run and while they are down."""
+    for restart in (False, True):
+        call = s.just_after_commit(s.trainers[0], lambda _: None)
+        s.await_commit(s.trainers)
+        spared = s.random.choice([m["name"] for m in call["reply"]["receipt"]["members"] if m.get("on_disk")])
+        victims = [t for t in s.trainers if t.peer.name != spared]
+        for trainer in victims:
+            if restart:
+                trainer.peer.kill()
+            for path in trainer.peer.dir.rglob(f"step-{call['step']}-*"):
+                with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+                    file.seek(s.random.randrange(500_000))
+                    file.truncate() if s.random.random() < 0.3 else file.write(b"bit rot")
+            if restart:
+                trainer.peer.start()
+        for trainer in victims:
+            s.demand_result(trainer, call["step"])
+
+
+def full_disks(s):
+    for full in (s.trainers[3:5], s.trainers[2:]):
+        with contextlib.ExitStack() as disks:
+            for trainer in full:
+                disks.enter_context(trainer.peer.full_disk())
+            for _ in range(4):
+                s.await_commit(s.others(*full))
+        s.settle()
+
+
+def stage_dies_after_a_commit(s):
+    """All its peers die, and all but one of those that kept the result lose their disks."""
+
+    def strike(_):
+        for trainer in s.trainers:
+            trainer.peer.kill()
+
+    call = s.just_after_commit(s.trainers[0], strike)
+    keepers = [m["name"] for m in call["reply"]["receipt"]["members"] if m.get("on_disk")]
+    spared = s.random.choice(keepers)
+    for trainer in s.trainers:
+        if trainer.peer.name != spared:
+            trainer.peer.swap_disk()
+        trainer.peer.start()
+    for trainer in s.trainers:
+        s.demand_result(trainer, call["step"])
+
+
+def everything_dies(s):
+    with s.during("election"):
+        call = s.just_after_commit(s.trainers[0], lambda _: [m.kill() for m in s.machines])
+        s.settle()
+    for trainer in s.trainers:
+        s.demand_result(trainer, call["step"])
+
+
+def leaders_disk_fills(s):
+    leader = s.leader()
+    with s.during("election"):
+        with leader.full_disk():
+            time.sleep(3)
+            s.await_commit(s.trainers)
+        if leader.crashed():  # stopping is a fair answer to a full disk
+            leader.kill()
+        s.settle()

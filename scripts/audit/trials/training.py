@@ -1,0 +1,69 @@
+"""Stages that have a state, and microbatches. A trainer forgets its state whenever its peer restarts."""
+
+import contextlib
+import time
+
+
+def late_joiners(s):
+    """They come after everybody's 16th step is saved. One is killed while it fetches."""
+    s.await_steps(18)
+    joiners = [s.add_peer(), s.add_peer()]
+    time.sleep(s.random.uniform(0.5, 2))
+    joiners[0].peer.kill()
+
+
+def old_and_empty_disks(s):
+    old, wiped, sleeper = away = s.trainers[3:6]
+    image = old.peer.copy_disk()
+    s.await_steps(3)
+    sleeper.peer.pause()
+    for trainer, disk in ((old, image), (wiped, None)):
+        trainer.peer.kill()
+        trainer.peer.swap_disk(disk)
+    for _ in range(5):
+        s.await_commit(s.others(*away))
+
+
+def damaged_states(s):
+    """All peers restart, and every saved state is damaged but those of one that keeps results."""
+    call = s.just_after_commit(s.trainers[0], lambda _: [t.peer.kill() for t in s.trainers])
+    spared = s.random.choice([m["name"] for m in call["reply"]["receipt"]["members"] if m.get("on_disk")])
+    for trainer in s.trainers:
+        for path in (trainer.peer.dir / "state").rglob("*") if trainer.peer.name != spared else []:
+            with contextlib.suppress(IsADirectoryError), open(path, "r+b") as file:
+                file.seek(s.random.randrange(path.stat().st_size + 1))
+                file.write(b"bit rot")
+
+
+def nobody_saves(s):
+    """For longer than results are otherwise kept. Then all restart, so those results are all that there is."""
+    for trainer in s.trainers:
+        trainer.saves = False
+    s.await_steps(70)
+    for trainer in s.trainers:
+        trainer.peer.kill()
+        trainer.saves = True
+
+
+def two_keepers_lose_their_disks(s):
+    call = s.just_after_commit(s.trainers[0], lambda _: [t.peer.kill() for t in s.trainers])
+    keepers = s.random.sample([m["name"] for m in call["reply"]["receipt"]["members"] if m.get("on_disk")], 2)
+    for trainer in s.trainers:
+        if trainer.peer.name in keepers:
+            trainer.peer.swap_disk()
+
+
+def a_calm_pipeline(s):
+    with s.during("calm"):
+        s.await_steps(6)
+
+
+def deaths_among_microbatches(s):
+    """A peer is killed, and another frozen, with a task in its trainer's hands."""
+    for strike in ("kill", "pause", "kill"):
+        victim = s.random.choice(s.trainers)
+        victim.in_a_task = getattr(victim.peer, strike)
+        for _ in range(2):
+            s.await_commit(s.others(victim))
+        victim.in_a_task = None
+        s.settle()
