@@ -9,15 +9,20 @@ from settings import ACTIVATION_BYTES
 
 from trainer import COMPUTE_S, Trainer
 
+CHECKPOINTS = 40
+
 
 class Learner(Trainer):
     state, weights, life = None, b"", None  # the state's name, its bytes, and the peer's life that they came from
     saves = True
+    goes_back_to = None  # a step whose state it takes from its own checkpoints at the next restart
 
     def train(self):
+        self.checkpoints = {}
         while not self.stopped:
             if self.life != self.peer.life:
-                self.state, self.life = None, self.peer.life
+                self.state, self.weights = self.checkpoints.get(self.goes_back_to, (None, b""))
+                self.life, self.goes_back_to = self.peer.life, None
             call = self.call({"op": "catch_up", "state": self.state}, {})
             reply = call.get("reply", {})
             if reply.get("current"):
@@ -51,7 +56,8 @@ class Learner(Trainer):
         return True
 
     def hold(self, state, weights, path=None):
-        self.state, self.weights = state, weights
+        self.state, self.weights = self.checkpoints[state["step"]] = state, weights
+        self.checkpoints.pop(state["step"] - CHECKPOINTS, None)
         self.note("state", {**state, "name": self.peer.name, "digest": arithmetic.digest(weights), "loaded": bool(path)})
 
 

@@ -63,6 +63,7 @@ SWARMS = {
             plans.mayhem,
         ],
     ),
+    "restore": (Settings(stateful=True, peers=6), [training.states_after_a_restore]),
     "pipeline": (
         Settings(stateful=True, stages=3, peers=9, microbatches=24),
         [

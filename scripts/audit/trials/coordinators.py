@@ -152,11 +152,19 @@ def replacement(s):
 
 
 def backup_and_restore(s):
-    """As docs/operating.md has it. The steps after the backup are decided again, with other gradients."""
+    """The steps after the backup are decided again, with other gradients, and their old results must not return."""
+    last = restore(s, lost_steps=5)
+    s.await_steps(8)
+    for trainer in s.trainers:
+        s.demand_result(trainer, last + 3)
+
+
+def restore(s, lost_steps):
+    """Follows docs/operating.md, and returns the backup's last step."""
     host, backup = s.coordinators[1], s.disks / "backup.zip"
     known_step, known_plans = s.trainers[0].status()["step"] - 1, list(s.record["plan"])
     s.run(host, "backup", backup)
-    s.await_steps(5)
+    s.await_steps(lost_steps)
     with s.during("election"):
         for coordinator in s.coordinators:
             coordinator.kill()
@@ -167,11 +175,11 @@ def backup_and_restore(s):
             for coordinator in s.coordinators:
                 coordinator.start()
             s.await_voters()
+            last = max(r["step"] for r in wait_for("the restored ledger", lambda: host.get("/receipts")))
     with s.during("election"):
         tempt(s)  # running peers refuse to go back
         for trainer in s.trainers:
             trainer.peer.kill()
+            trainer.goes_back_to = last
         s.settle()
-    s.await_steps(8)
-    for trainer in s.trainers:
-        s.demand_result(trainer, known_step + 3)
+    return last
