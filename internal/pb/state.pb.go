@@ -157,7 +157,9 @@ type Standing struct {
 	// Nobody gives the result that the trainer needs next.
 	Stuck bool `protobuf:"varint,5,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// Since the peer started.
-	AgeMs         uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The step of the state that its trainer loaded when it last changed stage, or 0.
+	MovedAfter    uint64 `protobuf:"varint,7,opt,name=moved_after,json=movedAfter,proto3" json:"moved_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *Standing) GetStuck() bool {
 func (x *Standing) GetAgeMs() uint64 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Standing) GetMovedAfter() uint64 {
+	if x != nil {
+		return x.MovedAfter
 	}
 	return 0
 }
@@ -433,14 +442,16 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\"\xf3\x01\n" +
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\"\x94\x02\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
 	"\bfetching\x18\x03 \x01(\v2\x17.swarmweave.v1.SnapshotR\bfetching\x12#\n" +
 	"\rfetched_bytes\x18\x04 \x01(\x04R\ffetchedBytes\x12\x14\n" +
 	"\x05stuck\x18\x05 \x01(\bR\x05stuck\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\xa9\x01\n" +
+	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x1f\n" +
+	"\vmoved_after\x18\a \x01(\x04R\n" +
+	"movedAfter\"\xa9\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1a2\n" +

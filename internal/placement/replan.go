@@ -16,6 +16,8 @@ const (
 	replanEffort = 0.2
 	// moveToll is the share of a step charged for any move, even with no state to fetch: connections go cold.
 	moveToll = 0.0005
+	// secondMoveToll is for a peer that has just moved. Only a step twice as long is worse.
+	secondMoveToll = 1
 	// paybackSteps is the number of steps within which a move must earn back the fetching of its state.
 	paybackSteps = 20
 	// movesPerPeer caps the moves of one replan.
@@ -135,6 +137,7 @@ type tolled struct {
 type tolledLoad struct {
 	load
 	arrivals int
+	again    int     // of them, those that have just moved
 	fetchS   float64 // lost to the stage, once
 }
 
@@ -171,6 +174,7 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 			staying.add(p.Site)
 		case t.home[i] != position && t.home[i] != joiner:
 			l.arrivals++
+			l.again += count(p.JustMoved)
 			l.fetchS += t.m.fetchS(p, &l.load, len(peers))
 		}
 	}
@@ -192,14 +196,14 @@ func (m *model) fetchS(p *peer, l *load, size int) float64 {
 }
 
 func (t tolled) Total(stages []tolledLoad, boundaries []float64) search.Cost {
-	loads, moves, fetchS := make([]load, len(stages)), 0, 0.0
+	loads, moves, again, fetchS := make([]load, len(stages)), 0, 0, 0.0
 	for s, l := range stages {
 		loads[s] = l.load
-		moves += l.arrivals
+		moves, again = moves+l.arrivals, again+l.again
 		fetchS += l.fetchS
 	}
 	cost := t.Objective.Total(loads, boundaries)
-	cost.Seconds = cost.Seconds*(1+moveToll*float64(moves)) + fetchS/paybackSteps
+	cost.Seconds = cost.Seconds*(1+moveToll*float64(moves)+secondMoveToll*float64(again)) + fetchS/paybackSteps
 	cost.Flaws += unsafeFlaw * 2 * max(0, moves-t.mostMoves)
 	return cost
 }

@@ -1,12 +1,24 @@
 package state
 
-import "time"
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
 
 // Links are measured low more often than high, and leaving an able peer out is worse than a short wait.
 const benefitOfDoubt = 1.25
 
 // A peer that is back from a cut has been able for this long by the time that its connections are.
 const noticeTakes = 3 * time.Second
+
+// A move costs a peer a step or two, so it gets this many before the next.
+const stepsBetweenMoves = 100
+
+// HasJustMoved reports whether a peer should be left in its stage. The standing may be nil.
+func HasJustMoved(s *pb.Standing) bool {
+	return s.GetMovedAfter() > 0 && s.Trainer.GetStep() < s.MovedAfter+stepsBetweenMoves
+}
 
 // A Lag is how far a peer is behind its stage when a step opens.
 type Lag struct {
@@ -34,6 +46,6 @@ func (l Lag) Expected(deadline time.Duration) bool {
 	if l.Got > 0 && l.Bytes >= l.StateBytes { // a few results are over before they show a rate
 		pace = min(down, l.Got) // its holders may be slower than its link
 	}
-	hadTime := float64(l.StateBytes)/down < l.HeadStart.Seconds() || (l.HeadStart > -noticeTakes && l.Bytes < l.StateBytes)
+	hadTime := float64(l.StateBytes)/down < l.HeadStart.Seconds() || (l.HeadStart > -noticeTakes && l.StateBytes == 0)
 	return hadTime && float64(l.Bytes)/pace+float64(l.ResultBytes)/(l.Up*benefitOfDoubt) < deadline.Seconds()
 }

@@ -131,6 +131,7 @@ func TestAStepWaitsOnlyForAPeerThatHasHadItsTimeAndCanMakeIt(t *testing.T) {
 		"one result short":      {resultBytes, 1, -time.Second, true},
 		"just joined":           {stateBytes, math.Inf(1), -time.Second, false},
 		"still fetching":        {stateBytes, 100, time.Second, false},
+		"half fetched":          {stateBytes / 2, 100, 0, false},
 		"has had its time":      {stateBytes, 100, 3 * time.Second, true},
 		"held up by holders":    {stateBytes, math.Inf(1), time.Second, true},
 		"cannot make it at all": {stateBytes, 10, time.Hour, false},

@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/netmap"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/placement"
+	"github.com/commonweal/swarmweave/internal/state"
 )
 
 const (
@@ -132,6 +133,7 @@ func (s *Survey) add(v *volunteer) {
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
 		ID: v.id, Up: v.up.Sure(), Down: v.down.Sure(),
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless,
+		JustMoved: state.HasJustMoved(v.last.GetStanding()),
 	})
 	if v.seat != nil {
 		if p := v.seat.stage.ports[v.site]; p != nil {

@@ -43,8 +43,9 @@ type Holder struct {
 	replay   *member.Copy // the last result that was fetched
 	advice   *pb.Advice
 
-	trainer *pb.Position
-	stuck   bool
+	trainer    *pb.Position
+	stuck      bool
+	movedAfter uint64
 	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
 	madeIn map[uint64]uint32
 }
@@ -104,7 +105,7 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 		return nil
 	}
 	h.drop(func(s *Snapshot) bool { return s.Result() == nil }) // the disk has damaged it
-	standing := &pb.Standing{Trainer: h.trainer, Stuck: h.stuck, AgeMs: uint64(now.Sub(h.bornAt).Milliseconds())}
+	standing := &pb.Standing{Trainer: h.trainer, Stuck: h.stuck, MovedAfter: h.movedAfter, AgeMs: uint64(now.Sub(h.bornAt).Milliseconds())}
 	for _, s := range h.saved {
 		standing.Saved = append(standing.Saved, s.Snapshot)
 	}
@@ -142,6 +143,9 @@ func (h *Holder) NoteTrainer(at *pb.Position) {
 	h.Use()
 	if h.trainer == nil || at == nil || h.trainer.Step != at.Step {
 		h.stuck = false
+	}
+	if h.trainer != nil && at != nil && h.trainer.Stage != at.Stage {
+		h.movedAfter = at.Step
 	}
 	h.trainer = at
 }
