@@ -67,3 +67,10 @@ go test ./internal/lab/planning -run - -bench . -benchtime 10x -scenarios FOLDER
 go test ./internal/placement -run - -bench Exhaustive -benchtime 240x
 go test ./internal/placement/search -run - -bench DTFM -benchtime 10x -data FOLDER
 ```
+
+After [the model changed](10-the-cost-of-a-step.md), and a start with the slow links last was added, on 4 idle cores:
+0.68 s for `cities-640`, 3.4 s for 10,000 peers, and 0.04 s for a replan that moves at most 2.5% and costs at most 2.3%
+more than a fresh plan. All 240 small swarms were optimal, and DT-FM's totals were the same.
+
+With a state, a peer that has moved within 100 steps is moved again only to mend a flaw or halve the step. A soak had
+moved three peers twice in 29 steps, and each move costs its peer a step.

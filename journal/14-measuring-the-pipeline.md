@@ -25,36 +25,79 @@ to**, in earlier runs; `deep` only in made-up time. Those earlier runs shared 8 
 17.3, 14.3 to 15.1 and 14.5 to 15.0 s. `deep` ran beside other work. Two swarms were not fitted to: the first step of `pipeline-faults` took 10.0 s
 against 10.2, and that of a soak 6.3 against 5.6.
 
-## `pipeline-640` misses its bar
+## Swarms that it was not fitted to
 
-The bar is 43.0 s. The one whole run took **52.0, 46.5, 48.7, 56.5, 50.4 and 46.3 s** a step, where the plans
-predicted 41 to 42. The third step lost 5% of the peers and committed 3,452 microbatches; the undisturbed ones
-committed all 4,000 in every stage. That is 71 to 86 microbatches a second, with no violation and no omitted peer.
-We have not found where the extra 5 to 15 s go, and random placement at this size was run only in made-up time.
+The model was then frozen, with the head start and the overheads of [10](10-the-cost-of-a-step.md). Eight swarms were
+written to be unlike those five and each other, and each was run once, for four steps, on a machine of 8 cores.
 
-Before it there were three runs, each on a machine that other work was also loading.
-
-| Run | microbatches, s | step, s | cores busy | committed in every stage |
+| `scenarios/unseen/` | what is odd | predicted, s | measured, s | worst error |
 | --- | --- | --- | --- | --- |
-| first | never began | | | |
-| second | 80.6 | 99.4 | 91% | 4,000, and no peer dropped |
-| third | 60.4 | 76.0 | 92% | 4,000, and no peer dropped |
+| `campuses` | three shared ports | 23.3 | 22.3 to 22.8 | 5% |
+| `oceans` | round trips of 300 ms, loss | 19.7 | 20.5 to 21.2 | 7% |
+| `giants` | compute differs thirtyfold | 35.9 | 36.9 to 37.3 | 4% |
+| `homes` | 100 peers, bound by their uplinks | 33.1 | 30.3 to 30.8 | 9% |
+| `pair` | two stages, 30 MB, 60 microbatches | 30.2 | 29.4 to 30.8 | 3% |
+| `long` | twelve stages | 21.9 | 21.6 to 22.0 | 1% |
+| `helpers` | every activation relayed, int8 | 29.1 | 28.9 to 30.7 | 5% |
+| `flat` | no pipeline | 7.8 | 7.3 to 7.4 | 6% |
 
-These are first steps. Both runs were stopped in their second, so the checker never judged them, and the loss of 5%
-was not reached. In the third, profiles gave the swarm about 12 cores and the emulators
-6, and another swarm took 10. Peers and trainers waited for a core, and the peers timed that as slow compute.
+The prediction is the report's: the plan that the coordinator made, priced on the true links. For `flat` it is that
+of `swarmweave plan`. It is of an undisturbed step, and does not know `--microbatches equal`.
 
-In made-up time the microbatches take 35.3 s. On the small swarms, real times were from 7% less to 10% more than
-made-up ones. With 6.5 s of averaging, that suggests 39 to 45 s on an idle machine: too hopeful, as it turned out.
+**The plan is only as good as the measurements.** In one run of `pipeline-links` the rehearsal found a shared port of
+30 Mbit/s that was not there. The planner built around it, and steps took 31 s, where a good plan takes 16. LINKS
 
-| Microbatches only, in made-up time, s | weighted | equal |
-| --- | --- | --- |
-| planned | 35.3 | 135.3 |
-| random | 37.8 | 94.5 |
+## Where `pipeline-640` lost its time
 
-So weighting alone gains a factor of 2.5, and placement alone nothing: the planner counts on weighting, and makes
-stages of very different sizes. On top of weighting it gains 7%. On real links, `pipeline-compute` took 53.9 s with
-random stages and equal microbatches, against 15.5.
+The bar is 1.4 times the floors: 43.0 s, and 45.0 once 5% have left. On one busy machine steps took 46.3 to 56.5 s,
+where the plans predicted 41 to 42. We blamed the machine, and were wrong: on ten machines that were a third busy
+they took 44.5 to 61.9 s. So we logged every pass of every trainer.
+
+| Step, first run | 1 | 2 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- |
+| 99% of the microbatches are back, s | 36.0 | 34.4 | 36.9 | 35.9 | 35.8 |
+| the last one is, s | 42.4 | 55.2 | 42.8 | 50.8 | 37.7 |
+| and then the averaging, s | 6.8 | 6.6 | 6.6 | 6.5 | 6.6 |
+
+The pipeline ran as predicted. The rest was a handful of gradients, each stuck for 7 to 28 s on its way from the last
+stage, whose peers mostly have 10 Mbit/s. Made-up time could not show it, since it has no TCP.
+
+- **Stations paced at all of the uplink.** A queue that once formed never drained. Now they use 93%, and rest after a probe.
+- **A probe could lie.** Chunks that TCP has held back arrive in a bunch. One 10 Mbit/s line was believed to carry 33,
+  and so never probed again. Ordinary parcels now wear such a belief down.
+- **A gradient in the socket counted as gone**, so a clogged peer looked free. It now counts until it is confirmed,
+  and a neighbour with gradients waiting for it sends fewer microbatches.
+- **One connection could stay at 1 Mbit/s** on a link with room. The link layer now restarts such a connection's
+  congestion control, for the averaging's sake too.
+- **The last stage waited 5 s to begin the longest averaging.** [Now it does not](13-the-pipeline.md#when-to-hand-in).
+
+| Run, and what was new | 1 | 2 | 3, 5% die | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| nothing; 20 lost in step 1 | 49.3 | 61.9 | 55.4 | 49.4 | 57.5 | 44.5 |
+| pace, probes, counting, early hand-in; overloaded | 50.4 | 42.4 | 48.6 | 41.9 | 41.6 | 45.6 |
+| the restart, and fewer to a clogged way; 4 lost in step 1 | 43.3 | 37.6 | 42.3 | 39.9 | 38.8 | 40.3 |
+| 10 s before a live neighbour is given up; overloaded | 41.0 | 38.1 | 43.2 | 42.5 | 41.9 | 39.9 |
+| **on twelve machines, at `b03e07e`** | **41.3** | **38.9** | **41.6** | **40.8** | **40.6** | **40.6** |
+
+The changes were not measured one by one. In the last run no promise was broken and nobody was omitted. Every
+undisturbed step committed all 4,000 microbatches in every stage, at 1.26 to 1.34 times the floors, and within 10% of
+its prediction. The third committed 3,290 in the first stage: each death loses what was on its way through that peer.
+The machines are virtual, have 8 cores each, and differ in speed.
+
+## What placement and weighting gain
+
+The first two steps of `pipeline-640`, one run each, on nine or twelve machines.
+
+| | step, s | microbatches a second | against neither |
+| --- | --- | --- | --- |
+| neither: `--placement random --microbatches equal` | 102.9, 102.9 | 38.9 | |
+| placement alone | 126.7, 124.7 | 31.8 | 0.82 |
+| weighting alone | 46.9, 44.7 | 87.4 | 2.25 |
+| both | 41.3, 38.9 | 99.8 | 2.57 |
+
+Weighting is most of it. Placement alone does harm, because the planner counts on weighting and makes stages of very
+different sizes. On top of weighting it gains 14%. In made-up time, and without the averaging, we had found 94.5, 135.3,
+37.8 and 35.3 s.
 
 ## What went wrong on the way
 
@@ -75,3 +118,4 @@ random stages and equal microbatches, against 15.5.
   [A review](09-the-audit.md) narrowed that.
 
 Two soaks of 24 peers in 3 stages, with 64 faults in 60 steps, had no violation and no omitted peer.
+[Harder ones](27-simulating-training.md) followed.

@@ -81,6 +81,16 @@ func TestPeersMoveOnlyWhenItPays(t *testing.T) {
 	}
 }
 
+func TestAPeerThatHasJustMovedStays(t *testing.T) {
+	swarm, plan := lopsided()
+	for i := range swarm.Peers {
+		swarm.Peers[i].JustMoved = true
+	}
+	if moved := must(Replan(plan, swarm, pipeline(2, 1000), 1)).Moved(plan); len(moved) != 0 {
+		t.Errorf("moved %v again", moved)
+	}
+}
+
 func TestAStageKeepsHoldersOnTwoSites(t *testing.T) {
 	for seed := range uint64(20) {
 		swarm, work := uneven(10, seeded(seed)), pipeline(3, 1000)
