@@ -45,7 +45,8 @@ The prediction is the report's: the plan that the coordinator made, priced on th
 of `swarmweave plan`. It is of an undisturbed step, and does not know `--microbatches equal`.
 
 **The plan is only as good as the measurements.** In one run of `pipeline-links` the rehearsal found a shared port of
-30 Mbit/s that was not there. The planner built around it, and steps took 31 s, where a good plan takes 16. LINKS
+30 Mbit/s that was not there. The planner built around it, and steps took 31 s, where a good plan takes 16.
+Two more runs each found such a port, and took 15.0 to 18.2 s; an earlier one took 16.1 to 22.0. This is not cured.
 
 ## Where `pipeline-640` lost its time
 

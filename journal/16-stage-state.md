@@ -46,8 +46,10 @@ eight soaks of 3 minutes (20 peers, seeds 2 to 9), each with and without it, sid
 | with the wait | 326 | 2 | 2 |
 | without | 320 | 1 | 2 |
 
-Nothing, so it is gone. All three omissions while catching up were of peers just back from two faults in a row, and
-none of a joiner.
+Nothing, so it went. But then `state-large` had a step of 10 s. A rule meant for peers that need only results had also
+been letting in any joiner with a part of the snapshot, and had hidden the first rule. Without both, the same eight soaks
+omitted two peers in 336 rounds, as silent and as late, and none as catching up. In `state-large` the steps take 2.4 s
+while the joiners fetch, and the eighth 5.9 s while they replay. That one wait stays: the scenario format counts them from then on.
 
 ## What failed
 
@@ -94,7 +96,7 @@ of two overlapping cuts 1.3 s before the round and was still fetching; the check
 An earlier pass of seeds 2 and 3 omitted somebody in nine rounds: seven as too slow or cut off, that same peer, and
 the one of item 5.
 
-The peer's decisions are now the pure package `state/holder`, and [the simulator](27-simulating-training.md) found three
+The peer's decisions are now the pure package `state/holder`, and [the simulator](27-simulating-training.md) found four
 bugs in and around them. `pipeline-640` has since run with 19 MB of state on 640 peers.
 
 Not tried: a state of gigabytes, and trainers whose saved bytes differ from peer to peer.

@@ -27,10 +27,11 @@ gradient was made, and at each receipt demands:
 
 ## What it found
 
-No wrong answer, but six ways to stall or to leave a sound peer out.
+No wrong answer, but one way to lose a state, and six to stall or to leave a sound peer out.
 
 | Seed | What happened | Cure |
 | --- | --- | --- |
+| 17639 | **A moved peer deleted the last copies of its old stage's results.** That stage had never saved, and only a snapshot reminded a peer of a stage that it had left. | Results stay until every stage has saved past them. |
 | 1820 | Steps of 57 s instead of 2. A stage that averages little never fills its links, and the station took the gauge's floor of 64 kbit/s for the truth. | A figure under 8 Mbit/s counts only if the link was full, and probes can test it. |
 | 6784 | A step never ended. The dealer's patience came from such a figure. | It goes by the peer's own. |
 | 9392 | Two peers never caught up. A result was lost, and the one snapshot past it had only one peer to vouch for it. | A stuck peer is offered that one. |
@@ -80,4 +81,16 @@ with a death up to 3 s, and nothing where the averaging takes that long anyway.
 
 ## Results
 
-RESULTS27
+Seeds 1 to 40,000, with both stories, held 4.1 million microbatches, 9,290 pauses across a change of plan and 28,394 plans
+that lost their conductor. Four failed. One was 17639, since cured. **Three still fail**, none with a wrong answer:
+
+- 25954 and 29009: after the storm, a sound peer is dropped as slow. In the first, its link is believed to carry
+  0.1 Mbit/s, and nothing in so small a round shows better.
+- 36115: the judge wants a peer counted that joined 0.8 s before. That is its error, and it has not been loosened.
+
+In 344 stories the faults destroyed every copy of a state that some peer could reach.
+The judge then asks for no progress.
+
+Four soaks of 24 peers in 3 stages had 107 steps and 147 faults. Their 44 changes of plan met 12 paused peers and 10 lost
+coordinators. No promise was broken. Three of 321 rounds omitted a peer as cut off, which we have not traced.
+Four earlier ones had omitted one so, and three that the planner had [moved twice](11-searching-and-replanning.md).

@@ -42,6 +42,7 @@ type stock struct {
 	offer    *pb.Source
 	newest   *pb.Source
 	safeStep uint64
+	decided  uint64
 }
 
 // Take counts the snapshots of peers that can be heard. Decided has each stage's last decided step.
@@ -63,6 +64,7 @@ func Take(peers []Peer, decided []uint64) Census {
 
 func takeStock(peers []Peer, stage int, decided uint64) (s stock) {
 	var newest []uint64 // of each holder
+	s.decided = decided
 	placed := 0
 	for _, p := range peers {
 		if p.Stage == stage {
@@ -140,8 +142,13 @@ func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 			advice.Sources = append(advice.Sources, &pb.Source{Snapshot: source.Snapshot, Holders: source.Holders[:min(len(source.Holders), mostHolders)]})
 		}
 	}
+	for _, other := range c.stages {
+		// It may have the last copies for a stage that it has left, and after a restart it cannot tell which.
+		if other.safeStep < other.decided {
+			advice.SafeStep = min(advice.SafeStep, other.safeStep)
+		}
+	}
 	for _, saved := range standing.Saved {
-		advice.SafeStep = min(advice.SafeStep, c.stock(saved.Stage).safeStep) // a stage that it has left may need it yet
 		if c.isSpare(saved, standing, goal) {
 			advice.Spare = append(advice.Spare, saved)
 		}

@@ -39,7 +39,7 @@ func TestOneDivergedTrainerIsNotBelieved(t *testing.T) {
 }
 
 func TestResultsAreKeptUntilThreeDisksHaveASnapshotOfThem(t *testing.T) {
-	peers := []state.Peer{holder(1, snapshot(0, 10, "c")), holder(2, snapshot(0, 9, "b")), holder(3, snapshot(0, 4, "a")), holder(4)}
+	peers := []state.Peer{holder(1, snapshot(0, 10, "c")), holder(2, snapshot(0, 9, "b")), holder(3, snapshot(0, 4, "a")), holder(4, snapshot(1, 10, "z"))}
 	if safe := advise(&pb.Standing{}, 0, peers...).SafeStep; safe != 4 {
 		t.Errorf("step %d is called safe, want 4", safe)
 	}
@@ -104,6 +104,12 @@ func TestTheCheapestWayIsTaken(t *testing.T) {
 	}
 	if way := state.Cheapest(&pb.Standing{}, advise(&pb.Standing{}, 0)); way.Start != state.Scratch || way.Bytes != 10*resultBytes {
 		t.Errorf("with nothing saved: %+v", way)
+	}
+}
+
+func TestResultsAreKeptForAStageThatAPeerMayHaveLeft(t *testing.T) {
+	if safe := advise(&pb.Standing{}, 0, holder(1, snapshot(0, 10, "saved"))).SafeStep; safe != 0 {
+		t.Errorf("step %d is called safe, though stage 1 has never saved", safe)
 	}
 }
 
