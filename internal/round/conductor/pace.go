@@ -194,12 +194,14 @@ func (s *stage) allowances(links links, demand []throughput.Flow, left float64) 
 	return capacities
 }
 
-// hurry stops trusting low estimates once a step is far behind its plan and a third of its time is gone. Each link is
-// then given what it needs to finish well before the deadline, and TCP is left to find out whether it can.
+// hurry stops trusting low estimates once a third of a step's time is gone, if it is far behind its plan or would
+// end near the deadline. Each link is then given what it needs to finish well before that, and TCP is left to find out
+// whether it can.
 func (s *stage) hurry(now time.Time, links links, demand []throughput.Flow, capacities []float64) {
 	s.hurried = nil
 	elapsed := now.Sub(s.startedAt)
-	if !s.started() || elapsed < s.deadline/3 || elapsed.Seconds() < 1.5*s.plannedSeconds+1 {
+	behind := elapsed.Seconds() > 1.5*s.plannedSeconds+1 || elapsed+s.restTakes > s.deadline*9/10
+	if !s.started() || elapsed < s.deadline/3 || !behind {
 		return
 	}
 	s.hurried = make([]float64, len(capacities))
