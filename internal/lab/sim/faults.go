@@ -275,7 +275,7 @@ func (w *world) findOwner(stage int) {
 		return
 	}
 	m := w.newMachine()
-	m.open, m.declared, w.recruitedAt = true, nil, w.now
+	m.open, m.declared, m.newcomerIn, w.recruitedAt = true, nil, w.round+1, w.now
 	m.boot()
 }
 

@@ -103,6 +103,9 @@ func (j *judge) checkDrops(r *pb.Receipt) {
 		j.violate(nobodyLeft, "step %d is aborted for mere %s: %s", r.Step, w.climate, r.Aborted)
 	}
 	for _, drop := range drops {
+		if drop.Reason == pb.Drop_REASON_NO_HAND_IN && r.Step <= w.byID[drop.Id].newcomerIn {
+			continue
+		}
 		if (!w.byID[drop.Id].struck && !j.isTossUp(r, drop)) || w.climate == hiccups {
 			j.violate(nobodyLeft, "%s is dropped from step %d amid mere %s: %s", w.nameOf(drop.Id), r.Step, w.climate, drop.Detail)
 		}

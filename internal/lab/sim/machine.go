@@ -7,13 +7,14 @@ import (
 
 // A machine is a volunteer's computer: what outlasts its peer's restarts.
 type machine struct {
-	w      *world
-	index  int
-	name   string
-	id     uint64 // lost with the disk
-	peer   *peer  // nil while none runs
-	gone   bool   // for good
-	struck bool   // by a fault; or it joined late, or claims more than it has
+	w          *world
+	index      int
+	name       string
+	id         uint64 // lost with the disk
+	peer       *peer  // nil while none runs
+	gone       bool   // for good
+	struck     bool   // by a fault; or it joined late, or claims more than it has
+	newcomerIn uint64 // the first round to open after it was recruited, which need not count it
 
 	pathsTroubled bool // by a cut from some peer, a slow link or a hiccup
 
