@@ -78,7 +78,7 @@ var plantedBugs = []plantedBug{
 		{"conductor/decide.go", "if s.proposal != nil && s.step >= s.proposal.FirstStep {", "if false {"},
 	}},
 	{"a new conductor forgets what the peers were doing", []edit{
-		{"conductor/stage.go", "if newest != nil {\n\t\ts.adopt(", "if false {\n\t\ts.adopt("},
+		{"conductor/takeover.go", "if newest != nil {\n\t\ts.adopt(", "if false {\n\t\ts.adopt("},
 	}},
 	{"a peer of zero throughput owns slices", []edit{
 		{"conductor/volunteer.go", "*v.hello.Declared > 0", "*v.hello.Declared >= 0"},

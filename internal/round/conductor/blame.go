@@ -1,0 +1,83 @@
+package conductor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// cover picks few seats that between them have an end of every troubled flow: each flow has two ends,
+// and mutual blame must cost the fewest peers. Among equals it picks the one that is cut from the most others,
+// then the one with the fewest alibis, the one that has lagged with the most in this step, and the slowest.
+func (s *stage) cover(troubled [][2]int) (picked []int) {
+	if len(troubled) == 0 {
+		return nil
+	}
+	speed := func(index int) float64 { return min(s.seats[index].up.Rate(), s.seats[index].down.Rate()) }
+	for _, f := range s.flows {
+		if f.missing > f.unsent() { // sent, and not arrived
+			s.seats[f.from].lagsWith(s.seats[f.to])
+		}
+	}
+	lagged := func(index int) int { return s.seats[index].laggedWith.CountWithout() }
+	alibis := s.alibis(troubled)
+	for troubled = slices.Clone(troubled); len(troubled) > 0; {
+		ends := make([]int, len(s.seats))
+		for _, f := range troubled {
+			ends[f[0]]++
+			ends[f[1]]++
+		}
+		worst := 0
+		for index, count := range ends {
+			if cmp.Or(count-ends[worst], s.seats[index].cuts-s.seats[worst].cuts, alibis[worst]-alibis[index],
+				lagged(index)-lagged(worst), cmp.Compare(speed(worst), speed(index))) > 0 {
+				worst = index
+			}
+		}
+		picked = append(picked, worst)
+		troubled = slices.DeleteFunc(troubled, func(f [2]int) bool { return f[0] == worst || f[1] == worst })
+	}
+	return picked
+}
+
+// alibis counts, for each end of a troubled flow, its flows in the same direction on which all that was sent has arrived.
+func (s *stage) alibis(troubled [][2]int) []int {
+	sends, receives := make([]bool, len(s.seats)), make([]bool, len(s.seats))
+	for _, f := range troubled {
+		sends[f[0]], receives[f[1]] = true, true
+	}
+	alibis := make([]int, len(s.seats))
+	for _, f := range s.flows {
+		if f.unsent() == f.size() || f.missing > f.unsent() {
+			continue
+		}
+		if sends[f.from] {
+			alibis[f.from]++
+		}
+		if receives[f.to] {
+			alibis[f.to]++
+		}
+	}
+	return alibis
+}
+
+func (s *seat) lagsWith(other *seat) {
+	s.laggedWith.Add(other.index)
+	other.laggedWith.Add(s.index)
+}
+
+// describe names a few flows for the log.
+func (s *stage) describe(flows [][2]int) string {
+	const few = 3
+	var names []string
+	for _, f := range flows[:min(len(flows), few)] {
+		from, to := s.seats[f[0]], s.seats[f[1]]
+		name := fmt.Sprintf("%s(%v)>%s(%v)", from.name, from.up.LogValue(), to.name, to.down.LogValue())
+		if flow := s.flowBetween(f[0], f[1]); flow != nil {
+			name += fmt.Sprintf("[%d unsent, %d missing, %.2f Mbit/s]", flow.unsent(), flow.missing, 8e-6*flow.rate)
+		}
+		names = append(names, name)
+	}
+	return fmt.Sprintf("%d: %s", len(flows), strings.Join(names, " "))
+}
