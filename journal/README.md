@@ -1,0 +1,59 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+Files are numbered as they were begun, and their figures are those of the day.
+
+## The averaging
+
+- [The design](01-the-design.md)
+- [Spending the slack](02-spending-slack.md)
+- [Pacing and measuring](08-pacing-and-measuring.md)
+- [Repair: what a death costs](17-repair.md)
+- [The last flow](36-the-last-flow.md)
+- [Paced from the plan, or driven by credits](31-plan-or-credits.md)
+- [One flat butterfly, or linked groups](32-flat-or-linked.md)
+- [All capable owners, or few](33-all-owners-or-few.md)
+- [BBR or CUBIC](34-bbr-or-cubic.md)
+- [Where the commit's round trips go](35-the-commits-round-trips.md)
+- [Codecs](22-codecs.md)
+
+## Measured at scale
+
+- [The baseline](15-the-baseline.md)
+- [The main job, in full](19-the-main-job.md)
+- [Five gigabytes](25-five-gigabytes.md)
+- [A light peer](26-a-light-peer.md)
+- [Ten thousand volunteers](28-ten-thousand.md)
+- [Against gloo](21-against-gloo.md)
+
+## Placement and the pipeline
+
+- [The cost of a step](10-the-cost-of-a-step.md)
+- [Searching and replanning](11-searching-and-replanning.md)
+- [Inferring round trips and sites](12-inferring-round-trips.md)
+- [Microbatches](13-the-pipeline.md)
+- [Measuring the pipeline](14-measuring-the-pipeline.md)
+- [A stage's state](16-stage-state.md)
+
+## Coordinators
+
+- [The ledger: etcd that does not vote with amnesia](06-the-ledger.md)
+- [The founder that ran alone](23-the-lone-founder.md)
+- [Failover: agree on a successor, instead of drawing lots](37-failover.md)
+- [Running it for months: the roster, retiring, and what trying the guide found](29-operating.md)
+
+## For trainers, volunteers and organisers
+
+- [The Python client](20-the-python-client.md)
+- [Strangers, hostile members and home routers](24-hostile-members.md)
+- [Seeing it](30-seeing-it.md)
+
+## Testing
+
+- [The emulated network](03-the-emulated-network.md)
+- [The lab's runner](04-the-lab.md)
+- [The judge: how a run is checked and scored](05-the-judge.md)
+- [The simulator](07-the-simulator.md)
+- [Simulating the pipeline and the state](27-simulating-training.md)
+- [The audit: a second opinion on the judge, and on the promises](09-the-audit.md)
+- [What the soaks found](18-what-the-soaks-found.md)
