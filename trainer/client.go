@@ -18,6 +18,8 @@ type Client struct {
 	OnEvent func(Reply)
 	// State, if set, is the one that the trainer has. Hand-ins then count only in its stage.
 	State *State
+	// History, if set, is that of the reply or receipt which led to State. A State of a lost step is then refused.
+	History string
 }
 
 // Status asks the peer about itself.
@@ -56,7 +58,7 @@ func (c Client) work(ctx context.Context, request Request, pass Pass) (Reply, er
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
-	request.State = c.State
+	request.State, request.History = c.State, c.History
 	if err := json.NewEncoder(conn).Encode(request); err != nil {
 		return Reply{}, fmt.Errorf("ask the peer: %w", err)
 	}

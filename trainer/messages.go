@@ -22,7 +22,9 @@ type Request struct {
 	Input string `json:"input,omitempty"`
 	// State is the one that the trainer has, in a run whose stages have one.
 	State *State `json:"state,omitempty"`
-	Model *Model `json:"model,omitempty"`
+	// History is that of the last receipt applied to State, or else that with which State was loaded. It is optional.
+	History string `json:"history,omitempty"`
+	Model   *Model `json:"model,omitempty"`
 }
 
 // The events that may precede a final Reply.
@@ -48,6 +50,8 @@ type Reply struct {
 
 	// State is one for the trainer to take in place of its own.
 	State *State `json:"state,omitempty"`
+	// History names the results that State came from.
+	History string `json:"history,omitempty"`
 	// Current says that the trainer has its stage's state, and may compute the next step.
 	Current bool `json:"current,omitempty"`
 	// Save asks for the state that comes of applying Result.
@@ -57,14 +61,15 @@ type Reply struct {
 // The codes of an Error.
 const (
 	CodeBadRequest  = "bad_request"
-	CodeBadInput    = "bad_input"   // wrong length, NaN or Inf, a negative weight, or over the run's bounds
-	CodeWrongStep   = "wrong_step"  // the stage has not reached that step
-	CodeDropped     = "dropped"     // the step committed without this hand-in; the reply has its receipt
-	CodeAborted     = "aborted"     // the step has no average; the reply has its receipt
-	CodeUnavailable = "unavailable" // the outcome is not known here yet; ask again
-	CodeStale       = "stale"       // the peer has moved to another stage; catch up
-	CodeWrongModel  = "wrong_model" // the stage's trainers have another model
-	CodeNotSaved    = "not_saved"   // the disk did not take a state
+	CodeBadInput    = "bad_input"    // wrong length, NaN or Inf, a negative weight, or over the run's bounds
+	CodeWrongStep   = "wrong_step"   // the stage has not reached that step
+	CodeDropped     = "dropped"      // the step committed without this hand-in; the reply has its receipt
+	CodeAborted     = "aborted"      // the step has no average; the reply has its receipt
+	CodeUnavailable = "unavailable"  // the outcome is not known here yet; ask again
+	CodeStale       = "stale"        // the peer has moved to another stage; catch up
+	CodeWrongModel  = "wrong_model"  // the stage's trainers have another model
+	CodeNotSaved    = "not_saved"    // the disk did not take a state
+	CodeLostHistory = "lost_history" // a restore or a forced start has lost steps that the peer or the trainer has seen
 )
 
 // An Error says what is wrong and what to do.
@@ -121,6 +126,8 @@ type Receipt struct {
 	Digest      string   `json:"digest"`
 	Aborted     string   `json:"aborted,omitempty"`
 	ElapsedS    float64  `json:"elapsed_s"`
+	// History names the stage's results up to this step.
+	History string `json:"history"`
 }
 
 // A Member is one contribution to an average.

@@ -62,6 +62,8 @@ type News struct {
 	BeyondNAT net.IP
 	// Mismatch is set once a coordinator has said that it is too old for this peer.
 	Mismatch string
+	// HistoryLost is set once a conductor has said that the ledger lacks a step which this peer has seen.
+	HistoryLost bool
 }
 
 type line struct {
@@ -189,6 +191,10 @@ func (l *Lines) accept(line *line, client pb.CoordinatorClient, order *pb.Order)
 func (l *Lines) note(line *line, order *pb.Order) {
 	if len(order.Revoked) > len(l.news.Revoked) {
 		l.news.Revoked = order.Revoked
+		l.tell()
+	}
+	if order.HistoryLost { // its epoch may have gone back with the ledger
+		l.news.HistoryLost = true
 		l.tell()
 	}
 	if order.SeenAs == "" {

@@ -19,6 +19,9 @@ type attendee struct {
 	relayed bool // the stream is another coordinator's, on the peer's behalf
 	orders  *control.Mailbox[pb.Order]
 	end     context.CancelCauseFunc
+	// The term in which the peer's history was last checked, and the outcome. Only the stream's reader uses them.
+	tracedIn    uint64
+	historyLost bool
 
 	// Guarded by the coordinator's lock.
 	sentAt       time.Time
@@ -39,6 +42,7 @@ func mergeOrders(older, newer *pb.Order) *pb.Order {
 	if newer.Revoked == nil {
 		newer.Revoked = older.Revoked
 	}
+	newer.HistoryLost = newer.HistoryLost || older.HistoryLost
 	if newer.SeenAs = cmp.Or(newer.SeenAs, older.SeenAs); newer.Epoch == 0 {
 		older.Coordinators, older.Revoked = newer.Coordinators, newer.Revoked
 		return older
@@ -92,7 +96,7 @@ func (c *Coordinator) Attend(stream pb.Coordinator_AttendServer) error {
 // hear gives a report to the conductor, if that is here.
 func (c *Coordinator) hear(a *attendee, report *pb.Report) bool {
 	t := c.conducting.Load()
-	if t != nil {
+	if t != nil && c.sharesHistory(t, a, report) {
 		select {
 		case t.reports <- letter{a, report}:
 		case <-t.ctx.Done():

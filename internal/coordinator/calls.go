@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/control"
+	"github.com/commonweal/swarmweave/internal/history"
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -105,14 +106,22 @@ func (c *Coordinator) Outcome(ctx context.Context, request *pb.OutcomeRequest) (
 	if err != nil {
 		return nil, err
 	}
-	stage, err := c.stageOf(ctx, who.ID, request)
+	var stage uint32
 	var receipt *pb.Receipt
+	if err = c.trace(ctx, request.Seen); err == nil {
+		stage, err = c.stageOf(ctx, who.ID, request)
+	}
 	if err == nil {
 		receipt, err = c.ledger.Receipt(ctx, stage, request.Step)
 	}
-	if errors.Is(err, ledger.ErrPruned) {
+	switch {
+	case errors.Is(err, history.ErrLost):
+		return nil, status.Error(codes.DataLoss, "the ledger has lost a step that this peer has seen: restart the peer")
+	case errors.Is(err, ledger.ErrPruned):
 		return nil, status.Errorf(codes.OutOfRange, "step %d is too long ago for its receipt to be kept: carry on from a newer step", request.Step)
-	} else if err != nil {
+	case errors.Is(err, ledger.ErrUndecided):
+		return nil, status.Error(codes.NotFound, err.Error())
+	case err != nil:
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return receipt, nil

@@ -27,6 +27,7 @@ type Coordinator struct {
 	running     sync.WaitGroup
 	scribe      control.Scribe
 	relay       relay
+	traced      traced
 	// conducting is term, for those that cannot wait for the lock.
 	conducting atomic.Pointer[term]
 

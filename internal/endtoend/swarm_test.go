@@ -27,12 +27,13 @@ const (
 	limitBytesPerSecond = 1e6
 )
 
-// A swarm is a run with one coordinator.
+// A swarm is a run, with one coordinator unless a test starts its own.
 type swarm struct {
 	*testing.T
 	ctx        context.Context
 	dir        string
 	log        *slog.Logger
+	founder    ledger.Config
 	token      identity.Token
 	volunteers []*volunteer
 }
@@ -46,6 +47,13 @@ type volunteer struct {
 }
 
 func newSwarm(t *testing.T, groupMax uint32, changes ...func(*pb.Settings)) *swarm {
+	s := newRun(t, groupMax, changes...)
+	s.coordinate(s.founder)
+	return s
+}
+
+// newRun starts no coordinator.
+func newRun(t *testing.T, groupMax uint32, changes ...func(*pb.Settings)) *swarm {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testkit.Patience)
 	t.Cleanup(cancel)
@@ -59,15 +67,18 @@ func newSwarm(t *testing.T, groupMax uint32, changes ...func(*pb.Settings)) *swa
 		os.RemoveAll(s.dir)
 	})
 
-	config := ledger.Config{Dir: filepath.Join(s.dir, "coordinator"), Log: s.log}
+	s.founder = ledger.Config{Dir: filepath.Join(s.dir, "coordinator"), Address: testkit.CoordinatorAddress(t), Log: s.log}
 	settings := &pb.Settings{Values: values, Stages: 1, GroupMin: 1, GroupMax: groupMax, DeadlineMs: uint32(testkit.Patience.Milliseconds())}
 	for _, change := range changes {
 		change(settings)
 	}
-	testkit.Check(t, ledger.Init(config.Dir, testkit.CoordinatorAddress(t), settings))
-	s.token = testkit.Must(ledger.ReadToken(config.Dir))
-	s.background(func(ctx context.Context) error { return coordinator.Run(ctx, config) })
+	testkit.Check(t, ledger.Init(s.founder.Dir, s.founder.Address, settings))
+	s.token = testkit.Must(ledger.ReadToken(s.founder.Dir))
 	return s
+}
+
+func (s *swarm) coordinate(config ledger.Config) (stop func()) {
+	return s.background(func(ctx context.Context) error { return coordinator.Run(ctx, config) })
 }
 
 // background runs a daemon until it is stopped, or the test ends.

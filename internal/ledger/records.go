@@ -67,7 +67,20 @@ var (
 // Receipt returns a step's outcome, ErrUndecided or ErrPruned. Like all reads, it sees everything confirmed before it
 // began, and waits for a majority until ctx ends.
 func (l *Ledger) Receipt(ctx context.Context, stage uint32, step uint64) (*pb.Receipt, error) {
-	found, err := l.read(ctx, clientv3.OpGet(receiptKey(stage, step)), clientv3.OpGet(earliestKey(stage)))
+	return l.receipt(ctx, stage, step)
+}
+
+// ReceiptAtHand is Receipt, but asks the other coordinators only if this one's copy has not reached the step.
+func (l *Ledger) ReceiptAtHand(ctx context.Context, stage uint32, step uint64) (*pb.Receipt, error) {
+	receipt, err := l.receipt(ctx, stage, step, clientv3.WithSerializable())
+	if errors.Is(err, ErrUndecided) {
+		return l.receipt(ctx, stage, step)
+	}
+	return receipt, err
+}
+
+func (l *Ledger) receipt(ctx context.Context, stage uint32, step uint64, options ...clientv3.OpOption) (*pb.Receipt, error) {
+	found, err := l.read(ctx, clientv3.OpGet(receiptKey(stage, step), options...), clientv3.OpGet(earliestKey(stage), options...))
 	switch {
 	case err != nil:
 		return nil, err

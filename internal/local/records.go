@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -17,6 +18,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		Stage: int(r.Stage), Step: r.Step, Plan: r.Plan, Attempt: int(r.Attempt), Epoch: r.Epoch, Values: r.Values,
 		Codec: vector.Codec(r.Codec).String(), Slices: slices(r, r.Slices), FirstSlices: slices(r, r.FirstSlices),
 		Digest: hex.EncodeToString(r.Digest), Aborted: r.Aborted, ElapsedS: float64(r.ElapsedMs) / 1000,
+		History: history.Format(r.History),
 	}
 	for _, m := range r.Members {
 		receipt.Members = append(receipt.Members, trainer.Member{

@@ -215,7 +215,9 @@ type OutcomeRequest struct {
 	// The stage to read if the step's plan did not place the caller.
 	Stage uint32 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
 	// Read that stage wherever the caller was.
-	Exact         bool `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`
+	Exact bool `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`
+	// As in a Report. A caller that has seen a lost step gets no receipt.
+	Seen          []*Mark `protobuf:"bytes,4,rep,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,13 @@ func (x *OutcomeRequest) GetExact() bool {
 		return x.Exact
 	}
 	return false
+}
+
+func (x *OutcomeRequest) GetSeen() []*Mark {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
 }
 
 type RevokeRequest struct {
@@ -803,6 +812,8 @@ type Order struct {
 	Revoked []uint64 `protobuf:"fixed64,40,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	// At the start of a line: the IP address from which the peer seems to call.
 	SeenAs string `protobuf:"bytes,41,opt,name=seen_as,json=seenAs,proto3" json:"seen_as,omitempty"`
+	// The ledger has lost a step that this peer has seen, so its reports are not heard.
+	HistoryLost bool `protobuf:"varint,42,opt,name=history_lost,json=historyLost,proto3" json:"history_lost,omitempty"`
 	// The receipt and the schedule, for a peer that has asked for shorthand: see package control.
 	ShortReceipt  []byte `protobuf:"bytes,8,opt,name=short_receipt,json=shortReceipt,proto3" json:"short_receipt,omitempty"`
 	ShortSchedule []byte `protobuf:"bytes,9,opt,name=short_schedule,json=shortSchedule,proto3" json:"short_schedule,omitempty"`
@@ -924,6 +935,13 @@ func (x *Order) GetSeenAs() string {
 		return x.SeenAs
 	}
 	return ""
+}
+
+func (x *Order) GetHistoryLost() bool {
+	if x != nil {
+		return x.HistoryLost
+	}
+	return false
 }
 
 func (x *Order) GetShortReceipt() []byte {
@@ -1426,6 +1444,8 @@ type Report struct {
 	HasTrainer bool      `protobuf:"varint,10,opt,name=has_trainer,json=hasTrainer,proto3" json:"has_trainer,omitempty"`
 	Leaving    bool      `protobuf:"varint,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Standing   *Standing `protobuf:"bytes,20,opt,name=standing,proto3" json:"standing,omitempty"`
+	// For each stage, the latest step of which the peer has had a receipt or a snapshot in this life.
+	Seen []*Mark `protobuf:"bytes,21,rep,name=seen,proto3" json:"seen,omitempty"`
 	// Round trips to the coordinators, by address: landmarks for placement.
 	LandmarksUs   map[string]uint32 `protobuf:"bytes,12,rep,name=landmarks_us,json=landmarksUs,proto3" json:"landmarks_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -1577,6 +1597,13 @@ func (x *Report) GetLeaving() bool {
 func (x *Report) GetStanding() *Standing {
 	if x != nil {
 		return x.Standing
+	}
+	return nil
+}
+
+func (x *Report) GetSeen() []*Mark {
+	if x != nil {
+		return x.Seen
 	}
 	return nil
 }
@@ -1889,11 +1916,12 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x0fDialBackRequest\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\")\n" +
 	"\rDialBackReply\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"P\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"y\n" +
 	"\x0eOutcomeRequest\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
-	"\x05exact\x18\x03 \x01(\bR\x05exact\"I\n" +
+	"\x05exact\x18\x03 \x01(\bR\x05exact\x12'\n" +
+	"\x04seen\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\"I\n" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12$\n" +
 	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xc8\x01\n" +
@@ -1949,7 +1977,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05flush\x18\x06 \x01(\bR\x05flush\x12 \n" +
 	"\fstand_in_for\x18\a \x03(\rR\n" +
 	"standInFor\x12\x1b\n" +
-	"\tstands_in\x18\b \x01(\bR\bstandsIn\"\xb6\x04\n" +
+	"\tstands_in\x18\b \x01(\bR\bstandsIn\"\xd9\x04\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +
@@ -1962,7 +1990,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\awaiting\x18\x15 \x01(\v2\x17.swarmweave.v1.PositionR\awaiting\x12\"\n" +
 	"\fcoordinators\x18\a \x03(\tR\fcoordinators\x12\x18\n" +
 	"\arevoked\x18( \x03(\x06R\arevoked\x12\x17\n" +
-	"\aseen_as\x18) \x01(\tR\x06seenAs\x12#\n" +
+	"\aseen_as\x18) \x01(\tR\x06seenAs\x12!\n" +
+	"\fhistory_lost\x18* \x01(\bR\vhistoryLost\x12#\n" +
 	"\rshort_receipt\x18\b \x01(\fR\fshortReceipt\x12%\n" +
 	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\x12\x1b\n" +
 	"\tsame_pace\x18\n" +
@@ -2023,7 +2052,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\arefused\x18\x04 \x01(\tR\arefused\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xcd\x05\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xf6\x05\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -2043,7 +2072,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"hasTrainer\x12\x18\n" +
 	"\aleaving\x18\v \x01(\bR\aleaving\x123\n" +
-	"\bstanding\x18\x14 \x01(\v2\x17.swarmweave.v1.StandingR\bstanding\x12I\n" +
+	"\bstanding\x18\x14 \x01(\v2\x17.swarmweave.v1.StandingR\bstanding\x12'\n" +
+	"\x04seen\x18\x15 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x12I\n" +
 	"\flandmarks_us\x18\f \x03(\v2&.swarmweave.v1.Report.LandmarksUsEntryR\vlandmarksUs\x1a>\n" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2093,64 +2123,67 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Progress_Flow)(nil),     // 19: swarmweave.v1.Progress.Flow
 	(*Traffic_Neighbour)(nil), // 20: swarmweave.v1.Traffic.Neighbour
 	nil,                       // 21: swarmweave.v1.Report.LandmarksUsEntry
-	(*Drop)(nil),              // 22: swarmweave.v1.Drop
-	(Codec)(0),                // 23: swarmweave.v1.Codec
-	(*Slice)(nil),             // 24: swarmweave.v1.Slice
-	(*Bounds)(nil),            // 25: swarmweave.v1.Bounds
-	(*Receipt)(nil),           // 26: swarmweave.v1.Receipt
-	(*Course)(nil),            // 27: swarmweave.v1.Course
-	(*Advice)(nil),            // 28: swarmweave.v1.Advice
-	(*Position)(nil),          // 29: swarmweave.v1.Position
-	(*Shift)(nil),             // 30: swarmweave.v1.Shift
-	(*Standing)(nil),          // 31: swarmweave.v1.Standing
-	(*Model)(nil),             // 32: swarmweave.v1.Model
-	(*ModelReply)(nil),        // 33: swarmweave.v1.ModelReply
-	(*Volunteer)(nil),         // 34: swarmweave.v1.Volunteer
+	(*Mark)(nil),              // 22: swarmweave.v1.Mark
+	(*Drop)(nil),              // 23: swarmweave.v1.Drop
+	(Codec)(0),                // 24: swarmweave.v1.Codec
+	(*Slice)(nil),             // 25: swarmweave.v1.Slice
+	(*Bounds)(nil),            // 26: swarmweave.v1.Bounds
+	(*Receipt)(nil),           // 27: swarmweave.v1.Receipt
+	(*Course)(nil),            // 28: swarmweave.v1.Course
+	(*Advice)(nil),            // 29: swarmweave.v1.Advice
+	(*Position)(nil),          // 30: swarmweave.v1.Position
+	(*Shift)(nil),             // 31: swarmweave.v1.Shift
+	(*Standing)(nil),          // 32: swarmweave.v1.Standing
+	(*Model)(nil),             // 33: swarmweave.v1.Model
+	(*ModelReply)(nil),        // 34: swarmweave.v1.ModelReply
+	(*Volunteer)(nil),         // 35: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	22, // 0: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	23, // 1: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
-	6,  // 2: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	24, // 3: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	25, // 4: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	18, // 5: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	8,  // 6: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	26, // 7: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	7,  // 8: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	27, // 9: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	9,  // 10: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	28, // 11: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	29, // 12: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 13: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 14: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	19, // 15: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	13, // 16: swarmweave.v1.Progress.testimony:type_name -> swarmweave.v1.Testimony
-	20, // 17: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	11, // 18: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	15, // 19: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	16, // 20: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	12, // 21: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	30, // 22: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	14, // 23: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	31, // 24: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	21, // 25: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 26: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 27: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	32, // 28: swarmweave.v1.Coordinator.CheckModel:input_type -> swarmweave.v1.Model
-	17, // 29: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 30: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 31: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 32: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 33: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	33, // 34: swarmweave.v1.Coordinator.CheckModel:output_type -> swarmweave.v1.ModelReply
-	10, // 35: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	26, // 36: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	34, // 37: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	32, // [32:38] is the sub-list for method output_type
-	26, // [26:32] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	22, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
+	23, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	24, // 2: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
+	6,  // 3: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
+	25, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	26, // 5: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	18, // 6: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	8,  // 7: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	27, // 8: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	7,  // 9: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	28, // 10: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	9,  // 11: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	29, // 12: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	30, // 13: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 14: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 15: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	19, // 16: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	13, // 17: swarmweave.v1.Progress.testimony:type_name -> swarmweave.v1.Testimony
+	20, // 18: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	11, // 19: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	15, // 20: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	16, // 21: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	12, // 22: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	31, // 23: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	14, // 24: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	32, // 25: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	22, // 26: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	21, // 27: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	0,  // 28: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 29: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	33, // 30: swarmweave.v1.Coordinator.CheckModel:input_type -> swarmweave.v1.Model
+	17, // 31: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 32: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 33: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 34: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 35: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	34, // 36: swarmweave.v1.Coordinator.CheckModel:output_type -> swarmweave.v1.ModelReply
+	10, // 37: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	27, // 38: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	35, // 39: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	34, // [34:40] is the sub-list for method output_type
+	28, // [28:34] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

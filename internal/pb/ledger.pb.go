@@ -617,7 +617,9 @@ type Receipt struct {
 	// Why the round aborted. Empty if it committed.
 	Aborted string `protobuf:"bytes,13,opt,name=aborted,proto3" json:"aborted,omitempty"`
 	// From the first hand-in to the decision, on the coordinator's clock.
-	ElapsedMs     uint32 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	ElapsedMs uint32 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// Names the stage's results up to this one: see package history.
+	History       uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +755,13 @@ func (x *Receipt) GetAborted() string {
 func (x *Receipt) GetElapsedMs() uint32 {
 	if x != nil {
 		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *Receipt) GetHistory() uint64 {
+	if x != nil {
+		return x.History
 	}
 	return 0
 }
@@ -995,7 +1004,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x12REASON_CATCHING_UP\x10\n" +
 	"\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\v\x12\x12\n" +
-	"\x0eREASON_REVOKED\x10(\"\x9e\x05\n" +
+	"\x0eREASON_REVOKED\x10(\"\xb8\x05\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1013,7 +1022,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x03tag\x18\f \x01(\x06R\x03tag\x12\x18\n" +
 	"\aaborted\x18\r \x01(\tR\aaborted\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x1a\xae\x01\n" +
+	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x12\x18\n" +
+	"\ahistory\x18\x0f \x01(\x06R\ahistory\x1a\xae\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

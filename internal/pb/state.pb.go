@@ -76,20 +76,83 @@ func (x *Position) GetStep() uint64 {
 	return 0
 }
 
-// A Snapshot names the bytes that a trainer saved at a position.
-type Snapshot struct {
+// A Mark is a position, and the history that led to it. After a restore, a step's number alone may mean several things.
+type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	Step          uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	SizeBytes     uint64                 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	History       uint64                 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Mark) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *Mark) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Mark) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+// A Snapshot names the bytes that a trainer saved at a position.
+type Snapshot struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Stage     uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Step      uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Digest    []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	SizeBytes uint64                 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// That of the step's receipt.
+	History       uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -101,7 +164,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -114,7 +177,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{1}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Snapshot) GetStage() uint32 {
@@ -145,6 +208,13 @@ func (x *Snapshot) GetSizeBytes() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 // A Standing is how far a peer has come. One that has never had to do with a state reports none.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -166,7 +236,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +248,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +261,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Standing) GetTrainer() *Position {
@@ -254,7 +324,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +336,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +349,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Source) GetSnapshot() *Snapshot {
@@ -314,7 +384,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +396,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +409,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Advice) GetGoal() *Position {
@@ -387,7 +457,7 @@ type Source_Holder struct {
 
 func (x *Source_Holder) Reset() {
 	*x = Source_Holder{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +469,7 @@ func (x *Source_Holder) String() string {
 func (*Source_Holder) ProtoMessage() {}
 
 func (x *Source_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +482,7 @@ func (x *Source_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source_Holder.ProtoReflect.Descriptor instead.
 func (*Source_Holder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3, 0}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Source_Holder) GetId() uint64 {
@@ -436,13 +506,18 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x19swarmweave/v1/state.proto\x12\rswarmweave.v1\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\x04R\x04step\"k\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\"J\n" +
+	"\x04Mark\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\"\x85\x01\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\"\x94\x02\n" +
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x18\n" +
+	"\ahistory\x18\x05 \x01(\x06R\ahistory\"\x94\x02\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -477,24 +552,25 @@ func file_swarmweave_v1_state_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_state_proto_rawDescData
 }
 
-var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Position)(nil),      // 0: swarmweave.v1.Position
-	(*Snapshot)(nil),      // 1: swarmweave.v1.Snapshot
-	(*Standing)(nil),      // 2: swarmweave.v1.Standing
-	(*Source)(nil),        // 3: swarmweave.v1.Source
-	(*Advice)(nil),        // 4: swarmweave.v1.Advice
-	(*Source_Holder)(nil), // 5: swarmweave.v1.Source.Holder
+	(*Mark)(nil),          // 1: swarmweave.v1.Mark
+	(*Snapshot)(nil),      // 2: swarmweave.v1.Snapshot
+	(*Standing)(nil),      // 3: swarmweave.v1.Standing
+	(*Source)(nil),        // 4: swarmweave.v1.Source
+	(*Advice)(nil),        // 5: swarmweave.v1.Advice
+	(*Source_Holder)(nil), // 6: swarmweave.v1.Source.Holder
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	0, // 0: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	1, // 1: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	1, // 2: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	1, // 3: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	5, // 4: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	2, // 1: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	2, // 2: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	2, // 3: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	6, // 4: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
 	0, // 5: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	3, // 6: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
-	1, // 7: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
+	4, // 6: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
+	2, // 7: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
 	8, // [8:8] is the sub-list for method output_type
 	8, // [8:8] is the sub-list for method input_type
 	8, // [8:8] is the sub-list for extension type_name
@@ -513,7 +589,7 @@ func file_swarmweave_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_state_proto_rawDesc), len(file_swarmweave_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,8 +107,11 @@ func (p *Peer) status() *trainer.Status {
 	defer p.mu.Unlock()
 	status := &trainer.Status{ID: identity.FormatID(p.credentials.ID), Name: p.credentials.Name, Reachable: p.address != ""}
 	status.Connected = time.Since(p.lines.LastOrderAt()) < outOfTouchAfter
+	if p.stranded {
+		status.Dropped = errStranded.Message
+	}
 	s := p.member.Schedule()
-	if s == nil {
+	if s == nil || p.stranded {
 		return status
 	}
 	status.Joined, status.Ready = true, p.pace.GetReady() && p.pace.Serial == s.Serial

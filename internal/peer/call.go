@@ -56,6 +56,9 @@ func (c *call) conclude(reply trainer.Reply, err error) trainer.Reply {
 }
 
 func (c *call) outcome() (reply trainer.Reply, err error) {
+	if err := c.checkTrainer(); err != nil {
+		return reply, err
+	}
 	switch c.Op {
 	case trainer.OpSave:
 		return c.save()
@@ -150,7 +153,10 @@ func (c *call) awaitOr(bell <-chan struct{}, check func(now time.Time) (done boo
 	defer tick.Stop()
 	for {
 		c.mu.Lock()
-		done, err := check(time.Now())
+		done, err := false, error(errStranded)
+		if !c.stranded {
+			done, err = check(time.Now())
+		}
 		changed, pacedAt := c.changed, c.pacedAt
 		c.mu.Unlock()
 		if done || err != nil {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/control"
+	"github.com/commonweal/swarmweave/internal/history"
 	"github.com/commonweal/swarmweave/internal/local"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round/member"
@@ -21,10 +22,8 @@ import (
 // catchUp returns the next thing that brings the trainer nearer its stage: a state to load, a result to apply,
 // or word that it is there.
 func (c *call) catchUp() (trainer.Reply, error) {
-	select {
-	case <-c.state.checked:
-	case <-c.ctx.Done():
-		return trainer.Reply{}, c.ctx.Err()
+	if err := c.await(func(time.Time) (bool, error) { return c.state.checked, nil }); err != nil {
+		return trainer.Reply{}, err
 	}
 	c.mu.Lock()
 	c.member.MeetTrainer()
@@ -83,7 +82,8 @@ func replyWith(leg holder.Leg) trainer.Reply {
 	case holder.Initialise:
 		return trainer.Reply{State: &trainer.State{Stage: int(leg.At.Stage)}}
 	case holder.Load:
-		return trainer.Reply{State: &trainer.State{Stage: int(s.Stage), Step: s.Step, Path: s.File.(*vault.File).Name()}}
+		loaded := &trainer.State{Stage: int(s.Stage), Step: s.Step, Path: s.File.(*vault.File).Name()}
+		return trainer.Reply{State: loaded, History: history.Format(s.History)}
 	case holder.Apply:
 		return trainer.Reply{Receipt: local.Receipt(leg.Receipt)} // of an aborted step
 	default:
@@ -92,6 +92,9 @@ func replyWith(leg holder.Leg) trainer.Reply {
 }
 
 func (c *call) seal(whole *holder.Snapshot) error {
+	if err := c.checkFetched(whole); err != nil {
+		return err
+	}
 	err := whole.File.(*vault.File).Seal()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -120,6 +123,7 @@ func (c *call) readStep(at *pb.Position) error {
 	return c.awaitNews()
 }
 
+// askLedger reads a receipt, unless the ledger has lost a step that the peer has seen.
 func (c *call) askLedger(request *pb.OutcomeRequest) (*pb.Receipt, error) {
 	client := c.lines.Client()
 	if client == nil {
@@ -127,5 +131,16 @@ func (c *call) askLedger(request *pb.OutcomeRequest) (*pb.Receipt, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, control.RedialAfter)
 	defer cancel()
-	return client.Outcome(ctx, request)
+	c.mu.Lock()
+	request.Seen = c.seen.Latest()
+	c.mu.Unlock()
+	receipt, err := client.Outcome(ctx, request)
+	if status.Code(err) == codes.DataLoss {
+		c.strand()
+	} else if err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.seen.Note(history.MarkOf(receipt))
+	}
+	return receipt, err
 }

@@ -34,6 +34,9 @@ func (p *Peer) heedNews(ctx context.Context) {
 		if news.Moves != known.Moves {
 			ring(p.movedBell)
 		}
+		if news.HistoryLost {
+			p.strand()
+		}
 		if news.Mismatch != known.Mismatch {
 			p.log.Warn("a coordinator cannot serve this peer", "why", news.Mismatch)
 		}

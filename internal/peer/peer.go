@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/control"
+	"github.com/commonweal/swarmweave/internal/history"
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/link"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -78,6 +79,8 @@ type Peer struct {
 	holding   *member.Result
 	keeping   *member.Result
 	state     holdings
+	seen      history.Witness
+	stranded  bool // the ledger has lost a step that it has seen
 }
 
 // Run is a peer from its start until ctx ends, when it leaves politely.
@@ -124,7 +127,7 @@ func newPeer(config Config, credentials *identity.Credentials, results *shelf.Sh
 
 func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*shelf.File) (err error) {
 	p.log.Info("started", "id", identity.FormatID(p.credentials.ID), "name", p.credentials.Name, "port", p.port)
-	p.openVault()
+	snapshots := p.openVault()
 
 	// The work outlives ctx by a moment, to say goodbye.
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -134,6 +137,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*shel
 	p.lines = control.NewLines(work, &p.running, p.credentials, p.knownCoordinators(), p.obey)
 	p.running.Go(func() { p.mesh.Serve(listener) })
 	p.running.Go(func() { p.restore(work, kept) })
+	p.running.Go(func() { p.checkVault(work, snapshots) })
 	p.running.Go(func() { p.pump(work) })
 	p.running.Go(func() { p.tickStation(work) })
 	p.running.Go(func() { p.report(work) })
@@ -230,6 +234,9 @@ func (p *Peer) announce() {
 func (p *Peer) obey(order *pb.Order) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if order.HistoryLost || p.stranded {
+		return
+	}
 	now := time.Now()
 	if order.Introduce != p.introduce || order.Epoch != p.epoch {
 		p.introduce, p.epoch = order.Introduce, order.Epoch
@@ -273,6 +280,7 @@ func (p *Peer) flush(s *round.Schedule, pace *pb.Pace) {
 }
 
 func (p *Peer) decide(receipt *pb.Receipt) {
+	p.seen.Note(history.MarkOf(receipt))
 	if p.member.Outcome(receipt.Step) == nil {
 		p.member.Decide(receipt)
 		p.announce()

@@ -34,6 +34,10 @@ type reporter struct {
 
 // report is the peer's clock. It reports at a steady beat, with traffic, and at once when there is news.
 func (p *Peer) report(ctx context.Context) {
+	select { // so that the conductor learns at once of the snapshots of an earlier life
+	case <-p.state.traced:
+	case <-time.After(tracePatience):
+	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -44,6 +48,10 @@ func (p *Peer) report(ctx context.Context) {
 		case <-timer.C:
 		}
 		p.mu.Lock()
+		if p.stranded {
+			p.mu.Unlock()
+			return
+		}
 		now, every := time.Now(), reportIdle
 		if s := p.member.Schedule(); p.pace.GetBusy() || p.station.IsBusy() || (s != nil && p.member.HandedIn(s.Step) != 0) {
 			every, p.busyAt = reportBusy, now
@@ -80,7 +88,7 @@ func (p *Peer) tick(now time.Time) {
 
 func (p *Peer) newReport(now time.Time) *pb.Report {
 	p.number++
-	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, Leaving: p.leaving}
+	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, Leaving: p.leaving, Seen: p.seen.Latest()}
 	p.member.Report(now, report)
 	report.Standing = p.state.Standing(now)
 	if p.introduce || p.epoch == 0 {

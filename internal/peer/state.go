@@ -1,11 +1,14 @@
 package peer
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/state/holder"
@@ -17,25 +20,45 @@ import (
 // holdings are what a peer has of the stages' states.
 type holdings struct {
 	*holder.Holder
-	vault   vault.Vault
-	checked chan struct{} // closed when the files of an earlier life have been read
+	vault vault.Vault
+	// The files of an earlier life are first traced in the ledger, and then checked against their digests.
+	traced  chan struct{}
+	checked bool
 }
 
-// openVault starts to check the snapshots of an earlier life.
-func (p *Peer) openVault() {
+// openVault returns the snapshots of an earlier life.
+func (p *Peer) openVault() []*vault.File {
 	dir, _ := filepath.Abs(filepath.Join(p.config.Dir, "state")) // it worked for the results
-	p.state = holdings{holder.New(time.Now(), p.member, vector.ChunkValues, host{p}), vault.Vault{Dir: dir, Quota: p.shelf.Quota}, make(chan struct{})}
+	p.state = holdings{
+		Holder: holder.New(time.Now(), p.member, vector.ChunkValues, host{p}),
+		vault:  vault.Vault{Dir: dir, Quota: p.shelf.Quota}, traced: make(chan struct{}),
+	}
 	files := p.state.vault.Files()
-	if len(files) > 0 {
+	if p.state.checked = len(files) == 0; !p.state.checked {
 		p.state.Use()
 	}
-	p.running.Go(func() {
-		defer close(p.state.checked)
-		for _, file := range files {
+	return files
+}
+
+// checkVault takes up those snapshots of an earlier life that are of the ledger's history.
+func (p *Peer) checkVault(ctx context.Context, files []*vault.File) {
+	usable := make([]bool, len(files))
+	var tracing sync.WaitGroup
+	for i, file := range files {
+		tracing.Go(func() { usable[i] = p.traceFile(ctx, file) })
+	}
+	tracing.Wait()
+	close(p.state.traced)
+	for i, file := range files {
+		if usable[i] {
 			p.restoreSnapshot(file)
 		}
-		ring(p.reportBell)
-	})
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.state.checked = true
+	p.announce()
+	ring(p.reportBell)
 }
 
 func (p *Peer) restoreSnapshot(file *vault.File) {
@@ -113,7 +136,13 @@ func (c *call) save() (trainer.Reply, error) {
 		return failure(trainer.CodeBadInput, "cannot read the state %q (%v): give the absolute path of a file", c.Input, err), nil
 	}
 	defer input.Close()
-	file, contents, err := c.state.vault.Save(input, sizeBytes, position(c.State))
+	mark, err := c.markOf(position(c.State))
+	if errors.Is(err, history.ErrTooOld) {
+		return failure(trainer.CodeNotSaved, "step %d is too long ago for its state to be of use: catch up, and save a newer one", c.State.Step), nil
+	} else if err != nil {
+		return trainer.Reply{}, err
+	}
+	file, contents, err := c.state.vault.Save(input, sizeBytes, mark)
 	if err != nil {
 		return failure(trainer.CodeNotSaved, "the state was not saved (%v): check the file, and the free space in %s", err, c.config.Dir), nil
 	}

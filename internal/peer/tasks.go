@@ -106,6 +106,9 @@ func (w *workbench) trial() error {
 }
 
 func (w *workbench) pipeline() (station.Tally, error) {
+	if err := w.checkTrainer(); err != nil {
+		return station.Tally{}, err
+	}
 	w.mu.Lock()
 	w.member.MeetTrainer()
 	w.mu.Unlock()

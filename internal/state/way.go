@@ -15,7 +15,8 @@ import (
 
 // Same reports whether two snapshots are one. Either may be nil, which is the same as nothing.
 func Same(a, b *pb.Snapshot) bool {
-	return a != nil && b != nil && a.Stage == b.Stage && a.Step == b.Step && a.SizeBytes == b.SizeBytes && bytes.Equal(a.Digest, b.Digest)
+	return a != nil && b != nil && a.Stage == b.Stage && a.Step == b.Step && a.History == b.History &&
+		a.SizeBytes == b.SizeBytes && bytes.Equal(a.Digest, b.Digest)
 }
 
 // A Start is where a way begins.

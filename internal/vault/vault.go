@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	nameFormat    = "stage-%d-step-%d-bytes-%d-%x-"
+	nameFormat    = "stage-%d-step-%d-bytes-%d-%x-history-%x-"
 	checksumBytes = 4
 	// A snapshot has 1 TB at most.
 	mostBytes = 1 << 40
@@ -61,7 +61,8 @@ func (v Vault) Files() (files []*File) {
 	entries, _ := os.ReadDir(v.Dir) // what cannot be read is fetched again
 	for _, entry := range entries {
 		path, s := filepath.Join(v.Dir, entry.Name()), &pb.Snapshot{}
-		if _, err := fmt.Sscanf(entry.Name(), nameFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest); err != nil || !isValid(s) {
+		// A name without a history is still a snapshot's, and only the ledger can say what it is worth.
+		if _, _ = fmt.Sscanf(entry.Name(), nameFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest, &s.History); !isValid(s) {
 			os.Remove(path)
 		} else if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
 			files = append(files, newFile(file, s))
@@ -78,7 +79,7 @@ func (v Vault) Create(s *pb.Snapshot) (*File, error) {
 	if err := os.MkdirAll(v.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.CreateTemp(v.Dir, fmt.Sprintf(nameFormat, s.Stage, s.Step, s.SizeBytes, s.Digest))
+	file, err := os.CreateTemp(v.Dir, fmt.Sprintf(nameFormat, s.Stage, s.Step, s.SizeBytes, s.Digest, s.History))
 	if err != nil {
 		return nil, err
 	}
@@ -91,9 +92,9 @@ func (v Vault) Create(s *pb.Snapshot) (*File, error) {
 }
 
 // Save copies a trainer's file, and returns once the copy would survive a loss of power.
-func (v Vault) Save(input *os.File, sizeBytes int64, at *pb.Position) (*File, Contents, error) {
+func (v Vault) Save(input *os.File, sizeBytes int64, at *pb.Mark) (*File, Contents, error) {
 	defer quick.Hurry()()
-	source := newFile(input, &pb.Snapshot{Stage: at.Stage, Step: at.Step, SizeBytes: uint64(sizeBytes)})
+	source := newFile(input, &pb.Snapshot{Stage: at.Stage, Step: at.Step, History: at.History, SizeBytes: uint64(sizeBytes)})
 	named, err := vector.Scan(source, source.Layout, func(int, []byte) error { return nil })
 	if err != nil {
 		return nil, Contents{}, err
@@ -162,6 +163,15 @@ func (f *File) Inspect() Contents {
 		return nil
 	})
 	return Contents{fingerprint, chunks}
+}
+
+// SetAside closes the file and moves it to a folder from which nothing is removed. It returns where the file now is.
+func (f *File) SetAside(dir string) (string, error) {
+	path := filepath.Join(dir, filepath.Base(f.Name()))
+	if err := errors.Join(f.Close(), os.MkdirAll(dir, 0o700), os.Rename(f.Name(), path)); err != nil {
+		return f.Name(), err
+	}
+	return path, errors.Join(atomicfile.SyncDir(dir), atomicfile.SyncDir(filepath.Dir(dir)))
 }
 
 // Remove deletes the file in the background. A trainer that has it open can go on reading.

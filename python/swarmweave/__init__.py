@@ -3,7 +3,7 @@
 `Peer` averages numpy arrays and torch tensors. `swarmweave.torch` has the wrappers that train: `Optimizer` and `Stage`.
 """
 
-from .errors import Aborted, BadInput, Error, PeerGone, Timeout, Unavailable, WrongModel
+from .errors import Aborted, BadInput, Error, LostHistory, PeerGone, Timeout, Unavailable, WrongModel
 from .local import LocalSwarm
 from .messages import Receipt, Status
 from .peer import Average, Peer
@@ -14,6 +14,7 @@ __all__ = [
     "BadInput",
     "Error",
     "LocalSwarm",
+    "LostHistory",
     "Peer",
     "PeerGone",
     "Receipt",

@@ -41,10 +41,15 @@ class NotSaved(Error):
     """The disk did not take a state."""
 
 
+class LostHistory(Error):
+    """A restore or a forced start has lost steps that the trainer or its peer has seen."""
+
+
 BY_CODE: dict[str, type[Error]] = {
     "aborted": Aborted,
     "bad_input": BadInput,
     "dropped": Dropped,
+    "lost_history": LostHistory,
     "not_saved": NotSaved,
     "stale": Stale,
     "unavailable": Unavailable,

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -153,7 +154,7 @@ func (s *stage) store(receipt *pb.Receipt) {
 	if s.proposal != nil && s.step >= s.proposal.FirstStep {
 		return // the step may be about to change plans
 	}
-	s.decided = true
+	s.decided, receipt.History = true, history.Extend(s.last.GetHistory(), receipt)
 	s.share(func(all *shared) { all.out.Receipts = append(all.out.Receipts, receipt) })
 }
 

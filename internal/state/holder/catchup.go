@@ -32,7 +32,7 @@ const (
 	Wait Move = iota
 	// Fetch is under way: connect to those Asked, and post the member's letters.
 	Fetch
-	// Seal the Snapshot, which has arrived whole. Then Add it, or drop its copy.
+	// Seal the Snapshot, which has arrived whole. Then Add or Postpone it, or drop its copy.
 	Seal
 	// Read the receipt of the step At from the ledger, and call Learn or Miss.
 	Read

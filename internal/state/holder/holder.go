@@ -89,6 +89,12 @@ func (h *Holder) Resume(s *Snapshot) bool {
 	return true
 }
 
+// Postpone takes back a snapshot that cannot be sealed yet, so that Next names it again.
+func (h *Holder) Postpone(whole *Snapshot) {
+	h.abandonFetch()
+	h.fetching = whole
+}
+
 func (h *Holder) drop(doomed func(*Snapshot) bool) {
 	h.saved = slices.DeleteFunc(h.saved, func(s *Snapshot) bool {
 		if !doomed(s) {

@@ -12,6 +12,7 @@ from typing import IO, Any
 import torch
 
 from .. import vectors
+from ..client import Pass
 from ..errors import Aborted, BadInput, Dropped, Error, NotSaved, Stale, Timeout, Unavailable
 from ..messages import Json, Receipt
 from ..peer import Peer
@@ -92,6 +93,7 @@ class Replica:
         self.peer, self._build = peer, build
         # None while the part holds no whole state, as after an interrupted update. Catching up then loads one.
         self.state: Json | None = None
+        self._history = ""  # of the state
         self._rates: list[float] = []
         self._troubled_at: float | None = None
         self._complaint = ""
@@ -102,18 +104,22 @@ class Replica:
             self.catch_up()
         return self.state
 
+    def call(self, op: str, do: Pass | None = None, **request: Any) -> Json:
+        """Makes a request that names the state and its history, so that the peer can refuse one of a lost step."""
+        return self.peer.client.call(op, do, state=self.state, history=self._history, **request)
+
     def catch_up(self) -> None:
         """Loads states and applies missed steps until the next gradient would count."""
         while True:
             try:
-                reply = self.peer.client.call("catch_up", state=self.state)
+                reply = self.call("catch_up")
             except Unavailable as error:
                 self.bear(error)
                 continue
             if reply.get("current"):
                 return
             if "state" in reply:
-                self._load(reply["state"])
+                self._load(reply["state"], reply.get("history", ""))
             else:
                 self._apply(reply)
 
@@ -147,19 +153,19 @@ class Replica:
     def _average(self, state: Json, weight: float) -> Json:
         with self.peer.packed(self.part.gradients(), weight) as hand_in:
             try:
-                return self.peer.client.call("average", step=state["step"] + 1, state=state, **hand_in)
+                return self.call("average", step=state["step"] + 1, **hand_in)
             except BadInput as error:
                 self.peer.client.call("result", step=state["step"] + 1)  # or the trainer would compute it again
                 raise Dropped(f"this peer's gradient is left out: {error}") from error
 
-    def _load(self, state: Json) -> None:
+    def _load(self, state: Json, history: str) -> None:
         self.state, path = None, state.get("path")
         self.part = self._build(state["stage"])
         self.peer.check_model(self.part.parameters(), state["stage"], "" if path else self.part.digest())
         if path:
             self.part.load(path)
         log.info("has the state of stage %d after step %d", state["stage"], state["step"])
-        self._reach(state["stage"], state["step"])
+        self._reach(state["stage"], state["step"], history)
 
     def _apply(self, reply: Json) -> Receipt:
         receipt = Receipt.parse(reply["receipt"])
@@ -169,14 +175,14 @@ class Replica:
             self.part.optimizer.step()
             if self.part.scheduler:
                 self.part.scheduler.step()
-        self._reach(receipt.stage, receipt.step)
+        self._reach(receipt.stage, receipt.step, reply["receipt"]["history"])
         if reply.get("save"):
             self._save()
         return receipt
 
-    def _reach(self, stage: int, step: int) -> None:
+    def _reach(self, stage: int, step: int, history: str) -> None:
         self.state, self._rates, self._troubled_at = {"stage": stage, "step": step}, self.part.rates(), None
-        self._complaint = ""
+        self._history, self._complaint = history, ""
 
     def _save(self) -> None:
         file, path = vectors.memory_file()
@@ -184,6 +190,6 @@ class Replica:
             self.part.save(file)
             file.flush()
             try:
-                self.peer.client.call("save", state=self.state, input=path)
+                self.call("save", input=path)
             except NotSaved as error:
                 log.warning("%s", error)  # other peers save too, and results are kept until they have

@@ -78,7 +78,7 @@ class Stage:
 
         self.part.optimizer.zero_grad()
         try:
-            finished = replica.peer.client.call("pipeline", do, step=work.step, state=state)["tally"]["finished"]
+            finished = replica.call("pipeline", do, step=work.step)["tally"]["finished"]
         except (Stale, Unavailable) as error:
             replica.bear(error)
             replica.catch_up()

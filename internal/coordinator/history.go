@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/commonweal/swarmweave/internal/history"
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// sharesHistory reports whether the conductor may hear a peer. One that has seen a lost step would offer that step's
+// states to others. The ledger can only go back between two terms, so each stream is checked once in each.
+func (c *Coordinator) sharesHistory(t *term, a *attendee, report *pb.Report) bool {
+	if epoch := t.ledger.Epoch(); a.tracedIn != epoch {
+		ctx, cancel := context.WithTimeout(t.ctx, ledgerTimeout)
+		defer cancel()
+		err := c.trace(ctx, report.Seen)
+		if a.historyLost = errors.Is(err, history.ErrLost); a.historyLost {
+			c.log.Warn("a peer has seen steps that the ledger has lost; it must be restarted", "peer", identity.FormatID(a.id), "name", a.name)
+		} else if err != nil {
+			return false // its next report tries again
+		}
+		a.tracedIn = epoch
+	}
+	if a.historyLost {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		a.send(&pb.Order{Epoch: a.tracedIn, HistoryLost: true})
+	}
+	return !a.historyLost
+}
+
+// trace returns history.ErrLost if the ledger has lost a step that a peer has seen.
+func (c *Coordinator) trace(ctx context.Context, seen []*pb.Mark) error {
+	read := func(stage uint32, step uint64) (*pb.Receipt, error) {
+		receipt, err := c.ledger.ReceiptAtHand(ctx, stage, step)
+		switch {
+		case errors.Is(err, ledger.ErrUndecided):
+			return nil, history.ErrLost
+		case errors.Is(err, ledger.ErrPruned):
+			return nil, history.ErrTooOld
+		}
+		return receipt, err
+	}
+	for _, mark := range seen[:min(len(seen), int(c.ledger.Settings().Stages))] {
+		if c.traced.has(mark) {
+			continue
+		}
+		if err := history.Trace(mark, read); err == nil {
+			c.traced.note(mark)
+		} else if !errors.Is(err, history.ErrTooOld) {
+			return err
+		}
+	}
+	return nil
+}
+
+// traced marks spare a new conductor from reading the same receipt for each of a stage's peers.
+type traced struct {
+	mu      sync.Mutex
+	witness history.Witness
+}
+
+func (t *traced) has(mark *pb.Mark) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	known := t.witness.Recall(mark.Stage, mark.Step)
+	return known != nil && known.History == mark.History
+}
+
+func (t *traced) note(mark *pb.Mark) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.witness.Note(mark)
+}

@@ -1,0 +1,132 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/history"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/state/holder"
+	"github.com/commonweal/swarmweave/internal/vault"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+const (
+	asideFolder = "set-aside"
+	// A peer that has started with snapshots holds its first report back for this long at most.
+	tracePatience = time.Second
+	// It looks this often whether a line has come up.
+	linePoll = 20 * time.Millisecond
+)
+
+var errStranded = failure(trainer.CodeLostHistory, "the run has been restored or forced, and has lost steps that this peer has seen: "+
+	"stop the trainer, restart the peer, and start the trainer on weights from before those steps, or on none").Error
+
+// strand ends the peer's part in the run. It does not exit: if it came back by itself, its trainer might never notice.
+func (p *Peer) strand() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.stranded {
+		p.stranded = true
+		p.log.Error(errStranded.Message)
+		p.announce()
+	}
+}
+
+// readHistory is a history.Reader that waits for the ledger.
+func (c *call) readHistory(stage uint32, step uint64) (*pb.Receipt, error) {
+	for {
+		receipt, err := c.askLedger(&pb.OutcomeRequest{Stage: stage, Step: step, Exact: true})
+		switch status.Code(err) {
+		case codes.OK:
+			return receipt, nil
+		case codes.NotFound:
+			return nil, history.ErrLost
+		case codes.OutOfRange:
+			return nil, history.ErrTooOld
+		}
+		if err := c.awaitNews(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// markOf returns the mark that the ledger has for a position. It is at hand for any step that a trainer was just given.
+func (c *call) markOf(at *pb.Position) (*pb.Mark, error) {
+	c.mu.Lock()
+	mark := c.seen.Recall(at.Stage, at.Step)
+	c.mu.Unlock()
+	if mark != nil {
+		return mark, nil
+	}
+	receipt, err := c.readHistory(at.Stage, at.Step)
+	return history.MarkOf(receipt), err
+}
+
+// checkTrainer refuses a trainer whose state is of a lost step. Unless it names its history, that shows only while
+// the ledger has not reached the step again.
+func (c *call) checkTrainer() error {
+	if c.State == nil || c.State.Step == 0 {
+		return nil
+	}
+	mark, err := c.markOf(position(c.State))
+	switch {
+	case errors.Is(err, history.ErrLost), err == nil && c.History != "" && c.History != history.Format(mark.History):
+		return failure(trainer.CodeLostHistory, "the run has no step %d in stage %d from which the trainer's state could come; a restore or a "+
+			"forced start may have lost it. Keep a copy of the weights, then load ones from before the lost steps, or catch up with no state",
+			c.State.Step, c.State.Stage).Error
+	case errors.Is(err, history.ErrTooOld):
+		return nil // no step can be computed on it
+	}
+	return err
+}
+
+// traceFile reports whether a snapshot of an earlier life is of the ledger's history. If not, it sets the file aside.
+func (p *Peer) traceFile(ctx context.Context, file *vault.File) bool {
+	for ; ctx.Err() == nil; sleep(ctx, linePoll) {
+		if p.lines.Client() == nil {
+			continue
+		}
+		c := &call{Peer: p, ctx: ctx, began: time.Now()}
+		switch err := history.Trace(history.MarkOf(file.Snapshot), c.readHistory); {
+		case err == nil:
+			return true
+		case errors.Is(err, errStranded):
+			return false
+		case errors.Is(err, history.ErrLost), errors.Is(err, history.ErrTooOld):
+			p.setAside(file, err)
+			return false
+		}
+	}
+	return false
+}
+
+func (p *Peer) setAside(file *vault.File, why error) {
+	path, err := file.SetAside(filepath.Join(filepath.Dir(p.state.vault.Dir), asideFolder))
+	p.log.Warn("set a state aside; no trainer will be given it. Delete it once you are sure that nobody needs these weights",
+		"why", why, "stage", file.Snapshot.Stage, "step", file.Snapshot.Step, "path", path)
+	if err != nil {
+		p.log.Warn("could not move that state; check the disk", "error", err)
+	}
+}
+
+// checkFetched traces a snapshot before the peer holds it. Its step is then among those that the peer has seen.
+func (c *call) checkFetched(whole *holder.Snapshot) error {
+	err := history.Trace(history.MarkOf(whole.Snapshot), c.readHistory)
+	if err == nil || errors.Is(err, history.ErrTooOld) {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !errors.Is(err, history.ErrLost) {
+		c.state.Postpone(whole)
+		return err
+	}
+	c.member.DropCopy(whole.Copy) // its holders still have it
+	return failure(trainer.CodeUnavailable, "the state that was on offer is of a step that the run has lost; ask again").Error
+}
