@@ -2,6 +2,7 @@ package trainer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -60,7 +61,7 @@ func (c Client) work(ctx context.Context, request Request, pass Pass) (Reply, er
 
 	request.State, request.History = c.State, c.History
 	if err := json.NewEncoder(conn).Encode(request); err != nil {
-		return Reply{}, fmt.Errorf("ask the peer: %w", err)
+		return Reply{}, cmp.Or(ctx.Err(), fmt.Errorf("ask the peer: %w", err))
 	}
 	for replies := (&desk{conn: conn, lines: bufio.NewReader(conn)}); ; {
 		switch reply, err := replies.next(pass); {
