@@ -119,7 +119,7 @@ func (s *stage) isAppealing(now time.Time, seat *seat) bool {
 // hearAppeals takes back the peers whose links have recovered in time.
 func (s *stage) hearAppeals(now time.Time) {
 	for _, seat := range s.seats {
-		if !s.started() && seat.benched && s.canMeetDeadline(seat) {
+		if seat.benched && s.isYoung(now) && !seat.wasDroppedInRound() && s.canMeetDeadline(seat) {
 			seat.benched = false // its audition ended just after the step opened
 		}
 		if s.isAppealing(now, seat) && s.canMeetDeadline(seat) && !seat.isQuiet(now) && seat.cuts == 0 {
@@ -183,10 +183,10 @@ func (s *stage) lateUploads(now time.Time) (late [][2]int, uploaded bool) {
 }
 
 // blameUpload returns the ends that may be to blame for overdue parts: not the owner, if they set out too late
-// or their sender has gone quiet.
+// or their sender is quiet, or has just been.
 func (s *stage) blameUpload(now time.Time, from, owner *seat) [2]int {
 	needed := latencyAllowance + seconds(float64(s.layout.Bytes())/from.up.Rate())
-	if from.isQuiet(now) || from.handedInAt.Sub(s.startedAt) > max(s.deadline-needed, s.deadline/10) {
+	if from.isQuiet(now) || now.Sub(from.backAt) < silentAfter || from.handedInAt.Sub(s.startedAt) > max(s.deadline-needed, s.deadline/10) {
 		return [2]int{from.index, from.index}
 	}
 	return s.blame(from, owner)

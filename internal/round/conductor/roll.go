@@ -161,6 +161,15 @@ func (s *stage) awaitsVerdict(now time.Time) bool {
 	})
 }
 
+// isYoung reports whether a retry would still cost the step little.
+func (s *stage) isYoung(now time.Time) bool {
+	return !s.started() || now.Sub(s.startedAt) < max(admitWithin, seconds(s.seconds/10))
+}
+
+func (s *seat) wasDroppedInRound() bool {
+	return s.stage.started() && s.droppedAt.After(s.stage.startedAt)
+}
+
 // readmit lets a peer that is able again into the step, if that is cheap or if only a hiccup put it out.
 func (s *stage) readmit(now time.Time, seat *seat) {
 	reason := seat.drop.Reason
@@ -171,10 +180,11 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 	if s.started() {
 		// A newcomer that handed in for the last step just before this one began is heard of a moment too late.
 		newcomer := reason == pb.Drop_REASON_NO_HAND_IN && seat.last.GetMiss().GetStep()+1 == s.step
-		early := (seat.Known() || newcomer) && now.Sub(s.startedAt) < max(admitWithin, seconds(s.seconds/10))
-		soonBack := seat.droppedAt.After(s.startedAt) && seat.backAt.After(seat.droppedAt) && seat.wasAwayFor < longestHiccup
+		early := (seat.Known() || newcomer) && s.isYoung(now)
+		late := reason == pb.Drop_REASON_TOO_SLOW && seat.wasDroppedInRound()
+		soonBack := seat.wasDroppedInRound() && seat.backAt.After(seat.droppedAt) && seat.wasAwayFor < longestHiccup
 		hiccup := reason == pb.Drop_REASON_SILENT && (seat.presumed || soonBack || s.awaitsSleeper(now, seat))
-		if (!early && !hiccup) || reason == pb.Drop_REASON_CUT_OFF || reason == pb.Drop_REASON_TOO_SLOW || now.After(s.uploadBy(seat)) {
+		if (!early && !hiccup) || reason == pb.Drop_REASON_CUT_OFF || late || now.After(s.uploadBy(seat)) {
 			return
 		}
 	} else if reason == pb.Drop_REASON_CUT_OFF && !seat.cutAt.IsZero() {
