@@ -154,7 +154,8 @@ func (s *stage) store(receipt *pb.Receipt) {
 	if s.proposal != nil && s.step >= s.proposal.FirstStep {
 		return // the step may be about to change plans
 	}
-	s.decided, receipt.History = true, history.Extend(s.last.GetHistory(), receipt)
+	receipt.History = history.Extend(s.last.GetHistory(), receipt)
+	s.decided = true
 	s.share(func(all *shared) { all.out.Receipts = append(all.out.Receipts, receipt) })
 }
 
