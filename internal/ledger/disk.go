@@ -10,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -217,6 +219,23 @@ func (s seed) beginLog(dataDir string, store backend.Backend) (err error) {
 		file.Close())
 }
 
+// awaitLog returns once a stopped member's log can be locked, because etcd ends the process if it cannot. A child that
+// this process forks holds the lock until it has started, even if the file has been closed here.
+func awaitLog(dataDir string) error {
+	syscall.ForkLock.RLock() // No child gets hold of this look.
+	defer syscall.ForkLock.RUnlock()
+	dir := datadir.ToWALDir(dataDir)
+	names, err := fileutil.ReadDir(dir, fileutil.WithExt(".wal"))
+	for _, name := range names {
+		file, lockErr := fileutil.LockFile(filepath.Join(dir, name), os.O_RDWR, fileutil.PrivateFileMode)
+		if lockErr != nil {
+			return lockErr
+		}
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
 // amendLog changes the election term, vote or commit index with which a stopped member will start.
 func amendLog(dataDir string, amend func(state *raftpb.HardState, end position)) error {
 	log, err := readLog(dataDir)
@@ -226,6 +245,9 @@ func amendLog(dataDir string, amend func(state *raftpb.HardState, end position))
 	// Mend the torn last write that a loss of power leaves, as etcd itself would.
 	if !wal.Repair(zap.NewNop(), datadir.ToWALDir(dataDir)) {
 		return errors.New("the log is damaged")
+	}
+	if err := awaitLog(dataDir); err != nil {
+		return err
 	}
 	file, err := wal.Open(zap.NewNop(), datadir.ToWALDir(dataDir), log.Snapshot)
 	if err != nil {

@@ -129,6 +129,9 @@ func (d *door) member() *etcdserver.EtcdServer {
 func (d *door) startMember() (*etcdserver.EtcdServer, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if err := awaitLog(d.folder.dataDir()); err != nil {
+		return nil, err
+	}
 	config := memberConfig(d.folder.dataDir(), d.folder.address, d.log)
 	config.PeerTLSInfo = d.folder.tlsInfo()
 	server, err := etcdserver.NewServer(config)

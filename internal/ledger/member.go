@@ -84,10 +84,11 @@ func etcdLogger(log *slog.Logger) *zap.Logger {
 		return zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}),
 			zapcore.AddSync(slog.NewLogLogger(log.With("part", "etcd").Handler(), as).Writer()), from)
 	}
+	loudly := zap.WithFatalHook(zapcore.WriteThenPanic) // The log may be a file that nobody looks at.
 	if log.Enabled(context.Background(), slog.LevelDebug) {
-		return zap.New(core(zapcore.WarnLevel, slog.LevelDebug))
+		return zap.New(core(zapcore.WarnLevel, slog.LevelDebug), loudly)
 	}
-	return zap.New(core(zapcore.DPanicLevel, slog.LevelError))
+	return zap.New(core(zapcore.DPanicLevel, slog.LevelError), loudly)
 }
 
 // newMember makes an identity that no earlier member had.

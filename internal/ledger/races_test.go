@@ -2,8 +2,13 @@ package ledger
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 )
 
 // These tests take a door through the steps of Open by hand, to hold it in states that last only moments.
@@ -121,4 +126,17 @@ func TestARunNeverGoesBackToOneVoter(t *testing.T) {
 	if leader.Voters() != 2 {
 		t.Error("one voter is left")
 	}
+}
+
+// A child that was forked while the log was open holds its lock for a moment. etcd would end the process.
+func TestAMemberWaitsForItsLogToBeUnlocked(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, "")
+	check(t, Init(n.config.Dir, n.config.Address, testSettings()))
+	d := n.openDoor()
+	path := must(filepath.Glob(filepath.Join(datadir.ToWALDir(d.folder.dataDir()), "*.wal")))[0]
+	held := must(fileutil.LockFile(path, os.O_RDWR, fileutil.PrivateFileMode))
+	time.AfterFunc(electionTicks*tick, func() { held.Close() })
+	_, err := d.startMember()
+	check(t, err)
 }
