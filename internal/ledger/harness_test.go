@@ -181,12 +181,30 @@ func receipt(stage uint32, step, plan uint64) *pb.Receipt {
 	return &pb.Receipt{Stage: stage, Step: step, Plan: plan, Digest: fmt.Append(nil, "digest of ", step)}
 }
 
+// settle repeats a call until its outcome is known, as a coordinator must. A member that stands still for a second may
+// set off an election at any time, and the call that is under way then ends with ErrUnknown.
+func settle(t testing.TB, call func(context.Context) error) error {
+	for ctx := within(t, longWait); ; {
+		if err := call(ctx); !errors.Is(err, ErrUnknown) || pause(ctx, tick) != nil {
+			return err
+		}
+	}
+}
+
+func storePlan(t testing.TB, term *Term, plan *pb.Plan) error {
+	return settle(t, func(ctx context.Context) error { return term.StorePlan(ctx, plan) })
+}
+
+func storeReceipt(t testing.TB, term *Term, receipt *pb.Receipt) error {
+	return settle(t, func(ctx context.Context) error { return term.Commit(ctx, receipt) })
+}
+
 // commit commits steps [from, to) of stage 0, under plan 1.
 func commit(t testing.TB, term *Term, from, to uint64) {
 	t.Helper()
-	check(t, term.StorePlan(t.Context(), &pb.Plan{Version: 1}))
+	check(t, storePlan(t, term, &pb.Plan{Version: 1}))
 	for step := from; step < to; step++ {
-		check(t, term.Commit(t.Context(), receipt(0, step, 1)))
+		check(t, storeReceipt(t, term, receipt(0, step, 1)))
 	}
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -114,7 +115,7 @@ func TestAMinorityCommitsNothing(t *testing.T) {
 	_, _, term := lead(others)
 	old.server.ResumeSending()
 	wantSteps(t, 3, old)
-	wantError(t, oldTerm.Commit(within(t, longWait), stale), ErrDeposed)
+	wantError(t, storeReceipt(t, oldTerm, stale), ErrDeposed)
 	_, err = old.Claim(t.Context())
 	wantError(t, err, ErrDeposed)
 	commit(t, term, 3, 4)
@@ -124,25 +125,26 @@ func TestAMinorityCommitsNothing(t *testing.T) {
 func TestTheStoreStaysBounded(t *testing.T) {
 	t.Parallel()
 	l, _, term := lead(newRun(t, 1))
-	ctx := within(t, longWait)
 	keep := retention{receiptsPerStage: 10, receiptBytes: 8 * 450_000, newestPlans: 1}
+	tidy := func(ctx context.Context) error { return l.tidy(ctx, keep) }
 	// A plan begins at every fourth step, and supersedes one that never comes into force.
 	var version uint64
 	for step := range uint64(60) {
 		for i := 0; i < 2 && step%4 == 0; i++ {
 			version++
-			check(t, term.StorePlan(ctx, &pb.Plan{Version: version, FirstStep: step}))
+			check(t, storePlan(t, term, &pb.Plan{Version: version, FirstStep: step}))
 		}
 		large := receipt(1, step, version)
 		large.Digest = make([]byte, 100_000)
-		check(t, term.Commit(ctx, receipt(0, step, version)))
-		check(t, term.Commit(ctx, large))
+		check(t, storeReceipt(t, term, receipt(0, step, version)))
+		check(t, storeReceipt(t, term, large))
 		if step == 30 || step == 59 {
-			check(t, l.tidy(ctx, keep))
+			check(t, settle(t, tidy))
 		}
 	}
-	check(t, l.tidy(ctx, keep))
+	check(t, settle(t, tidy))
 
+	ctx := within(t, longWait)
 	if byCount, byBytes := len(must(l.Receipts(ctx, 0, 0))), len(must(l.Receipts(ctx, 1, 0))); byCount != 10 || byBytes != 4 {
 		t.Errorf("kept %d small receipts and %d large", byCount, byBytes)
 	}
@@ -158,10 +160,10 @@ func TestTheStoreStaysBounded(t *testing.T) {
 	}
 	_, err := l.Receipt(ctx, 0, 49)
 	wantError(t, err, ErrPruned)
-	wantError(t, term.Commit(ctx, receipt(0, 49, 26)), ErrConflict)
-	check(t, term.Commit(ctx, receipt(0, 60, 30)))
-	check(t, term.Commit(ctx, receipt(2, 51, 26))) // A kept plan can still be used.
-	check(t, term.StorePlan(ctx, &pb.Plan{Version: 31, FirstStep: 61}))
+	wantError(t, storeReceipt(t, term, receipt(0, 49, 26)), ErrConflict)
+	check(t, storeReceipt(t, term, receipt(0, 60, 30)))
+	check(t, storeReceipt(t, term, receipt(2, 51, 26))) // A kept plan can still be used.
+	check(t, storePlan(t, term, &pb.Plan{Version: 31, FirstStep: 61}))
 }
 
 func TestTheLastReceiptIsAlwaysKept(t *testing.T) {
