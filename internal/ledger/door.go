@@ -27,6 +27,8 @@ type door struct {
 	folder *folder
 	log    *slog.Logger
 	http   *http.Server
+	// electionTicks is a field so that tests can have members that never lose patience.
+	electionTicks int
 
 	changingMembers sync.Mutex
 	saving          sync.Mutex
@@ -87,7 +89,7 @@ func openDoor(f *folder, config Config) (*door, error) {
 			"stop what uses it, which may be this coordinator, or choose another --address", err)
 	}
 
-	d := &door{caller: caller, folder: f, log: config.Log, known: f.coordinators}
+	d := &door{caller: caller, folder: f, log: config.Log, electionTicks: electionTicks, known: f.coordinators}
 	undoInstall(f.dataDir())
 	d.stopMember()
 	mux := http.NewServeMux()
@@ -133,7 +135,7 @@ func (d *door) startMember() (*etcdserver.EtcdServer, error) {
 		return nil, err
 	}
 	config := memberConfig(d.folder.dataDir(), d.folder.address, d.log)
-	config.PeerTLSInfo = d.folder.tlsInfo()
+	config.PeerTLSInfo, config.ElectionTicks = d.folder.tlsInfo(), d.electionTicks
 	server, err := etcdserver.NewServer(config)
 	if err != nil {
 		return nil, err

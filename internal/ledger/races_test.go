@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // These tests take a door through the steps of Open by hand, to hold it in states that last only moments.
@@ -125,6 +127,61 @@ func TestARunNeverGoesBackToOneVoter(t *testing.T) {
 	}
 	if leader.Voters() != 2 {
 		t.Error("one voter is left")
+	}
+}
+
+// steadfastPair returns a leader and a follower, of a run made for three, that never lose patience with each other: they
+// keep no vigil, and raft would wait for an hour. So however slow the machine is, an election is a third's doing.
+func steadfastPair(t *testing.T) (leader, follower *door) {
+	steadfast := func(n *node) *door {
+		d := n.openDoor()
+		d.electionTicks = int(time.Hour / tick)
+		return d
+	}
+	founder, settings := newNode(t, ""), testSettings()
+	settings.Coordinators = 3
+	check(t, Init(founder.config.Dir, founder.config.Address, settings))
+	leader, follower = steadfast(founder), steadfast(newNode(t, must(ReadToken(founder.config.Dir)).Encode()))
+	startUnheard(t, leader)
+	self := uint64(leader.member().MemberID())
+	eventually(t, "the founder lead", func() bool {
+		check(t, leader.member().Process(t.Context(), &raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: &self, To: &self}))
+		return leaderOf(leader.member()) == leader.from
+	})
+	_, err := follower.rejoin(within(t, longWait), false)
+	check(t, err)
+	return leader, follower
+}
+
+func TestAReturningMemberDoesNotDisturbTheLeader(t *testing.T) {
+	t.Parallel()
+	leader, follower := steadfastPair(t)
+	electionTerm := leader.member().Term()
+	n := newNode(t, must(ReadToken(leader.folder.dir)).Encode())
+	open(n)
+	oldDisk := n.copyDisk()
+	for step, disk := range []string{"its own", "from a later election", "old", "empty"} {
+		epoch := numberIn(must(n.read(within(t, longWait), clientv3.OpGet(epochKey))).value(0))
+		commit(t, &Term{n.Ledger, epoch}, uint64(step), uint64(step+1))
+		n.kill()
+		switch disk {
+		case "from a later election":
+			check(t, amendLog(filepath.Join(n.config.Dir, "ledger"), func(state *raftpb.HardState, _ position) { *state.Term++ }))
+		case "old":
+			n.config.Dir = oldDisk
+		case "empty":
+			n.config.Dir = t.TempDir()
+		}
+		open(n)
+		wantSteps(t, uint64(step+1), n)
+		for _, d := range []*door{leader, follower} {
+			if leaderOf(d.member()) != leader.from || must(readLog(d.folder.dataDir())).State.GetTerm() != electionTerm {
+				t.Fatalf("with a disk that is %s, it disturbed %s", disk, d.from)
+			}
+		}
+		if n.Voters() != 3 {
+			t.Fatalf("with a disk that is %s, %d vote", disk, n.Voters())
+		}
 	}
 }
 

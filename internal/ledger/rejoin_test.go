@@ -19,18 +19,14 @@ func TestFailoverAndReturn(t *testing.T) {
 	changed := others[0].LeaderChanged()
 	old.kill()
 	<-changed
-	leader, _, next := lead(others)
+	_, _, next := lead(others)
 	if next.Epoch() <= term.Epoch() {
 		t.Fatalf("epoch %d follows %d", next.Epoch(), term.Epoch())
 	}
 	commit(t, next, 5, 10)
 
-	electionTerm := leader.server.Term()
 	open(old)
 	awaitVoters(nodes)
-	if leader.server.Term() != electionTerm {
-		t.Error("the returning member disturbed the leader")
-	}
 	commit(t, next, 10, 11)
 	wantSteps(t, 11, nodes...)
 }
@@ -155,8 +151,7 @@ func TestForceTrustsABareMajority(t *testing.T) {
 func TestABadDiskWhileTheRestRun(t *testing.T) {
 	t.Parallel()
 	nodes := newRun(t, 3)
-	leader, others, term := lead(nodes)
-	electionTerm := leader.server.Term()
+	_, others, term := lead(nodes)
 	for i, badDisk := range []string{others[0].copyDisk(), t.TempDir()} {
 		commit(t, term, uint64(i), uint64(i+1))
 		others[0].kill()
@@ -164,9 +159,6 @@ func TestABadDiskWhileTheRestRun(t *testing.T) {
 		open(others[0])
 		wantSteps(t, uint64(i+1), others[0])
 		awaitVoters(nodes)
-	}
-	if leader.server.Term() != electionTerm {
-		t.Error("the returning member disturbed the leader")
 	}
 }
 
