@@ -24,6 +24,7 @@ import (
 // etcd's own traffic on when it does. Only holders of the run's authority get through its TLS.
 type door struct {
 	caller
+	sweeper
 	folder *folder
 	log    *slog.Logger
 	http   *http.Server

@@ -225,6 +225,6 @@ func (l *Ledger) insist(ctx context.Context, conditions []clientv3.Cmp, then, ot
 
 // read sees everything that was confirmed, by any coordinator, before it began, unless all the gets are serializable.
 func (l *Ledger) read(ctx context.Context, gets ...clientv3.Op) (outcome, error) {
-	defer sweepIfSlow(ctx, l.server)()
+	defer l.door.watch(ctx, l.server)()
 	return l.insist(ctx, nil, gets, nil)
 }

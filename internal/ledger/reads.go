@@ -2,33 +2,49 @@ package ledger
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
 // etcd asks again every 500 ms while a read waits for a majority, and takes the first answer. It has room for one more.
 // Each after that stops the member's whole raft loop for a second, which is enough to lose a leader, unless another
-// read comes and discards it. So a slow read is followed by another, until one is quick.
+// read comes and discards it. So a slow read is followed by others, until one is quick.
 
 // slowRead is when etcd asks for the third time.
 const slowRead = time.Second
 
-// A confirmer is a member, which can wait until it holds all that is confirmed.
-type confirmer interface {
+// A reader is a member, which can wait until it holds all that is confirmed.
+type reader interface {
 	LinearizableReadNotify(context.Context) error
 }
 
+// A sweeper makes those reads, one at a time.
+type sweeper struct{ busy atomic.Bool }
+
 // confirm returns once the member holds all that was confirmed before the call.
-func confirm(ctx context.Context, member confirmer) error {
-	defer sweepIfSlow(ctx, member)()
+func (s *sweeper) confirm(ctx context.Context, member reader) error {
+	defer s.watch(ctx, member)()
 	return member.LinearizableReadNotify(ctx)
 }
 
-// sweepIfSlow is called as a read begins. If its caller gives up, etcd still goes on asking.
-func sweepIfSlow(ctx context.Context, member confirmer) (ended func()) {
-	sweep := time.AfterFunc(slowRead, func() { _ = confirm(context.WithoutCancel(ctx), member) })
+// watch is called as a read begins.
+func (s *sweeper) watch(ctx context.Context, member reader) (ended func()) {
+	slow := time.AfterFunc(slowRead, func() { s.sweep(context.WithoutCancel(ctx), member) })
 	return func() {
-		if ctx.Err() == nil {
-			sweep.Stop()
+		if ctx.Err() == nil { // If the caller has given up, etcd has not.
+			slow.Stop()
 		}
+	}
+}
+
+func (s *sweeper) sweep(ctx context.Context, member reader) {
+	if s.busy.Swap(true) {
+		return
+	}
+	defer s.busy.Store(false)
+	for slow := true; slow; {
+		began := time.Now()
+		_ = member.LinearizableReadNotify(ctx) // It fails at once if the member has stopped.
+		slow = time.Since(began) >= slowRead
 	}
 }

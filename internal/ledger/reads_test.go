@@ -10,31 +10,30 @@ import (
 
 // A stalled member answers no read until a given time.
 type stalled struct {
-	until        time.Time
-	waiting, all atomic.Int32
+	until time.Time
+	reads atomic.Int32
 }
 
 func (s *stalled) LinearizableReadNotify(ctx context.Context) error {
-	s.all.Add(1)
-	s.waiting.Add(1)
-	defer s.waiting.Add(-1)
+	s.reads.Add(1)
 	return pause(ctx, time.Until(s.until))
 }
 
-func TestASlowReadIsFollowedByAnotherUntilOneIsQuick(t *testing.T) {
+func TestSlowReadsAreFollowedByOthersUntilOneIsQuick(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		member := &stalled{until: time.Now().Add(slowRead * 7 / 2)}
-		wantError(t, confirm(within(t, tick), member), context.DeadlineExceeded)
-		time.Sleep(3 * slowRead)
-		if member.waiting.Load() == 0 {
-			t.Error("nothing will discard the late answers")
+		var s sweeper
+		member := &stalled{until: time.Now().Add(5 * slowRead)}
+		for range 10 {
+			wantError(t, s.confirm(within(t, tick), member), context.DeadlineExceeded)
 		}
-		before := member.all.Load()
 		time.Sleep(longWait)
-		check(t, confirm(t.Context(), member))
+		if sweeps := member.reads.Swap(0) - 10; sweeps != 2 {
+			t.Errorf("%d reads followed: one should wait out the stall, and one discard the late answers", sweeps)
+		}
+		check(t, s.confirm(t.Context(), member))
 		time.Sleep(longWait)
-		if more := member.all.Load() - before - 1; more != 0 {
-			t.Errorf("%d reads followed quick ones", more)
+		if sweeps := member.reads.Load() - 1; sweeps != 0 {
+			t.Errorf("%d reads followed a quick one", sweeps)
 		}
 	})
 }

@@ -232,7 +232,7 @@ func (d *door) becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) e
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err := confirm(ctx, server); err != nil {
+	if err := d.confirm(ctx, server); err != nil {
 		return err
 	}
 	if self := server.Cluster().Member(server.MemberID()); self != nil && !self.IsLearner {

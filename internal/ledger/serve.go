@@ -110,7 +110,7 @@ func (d *door) changeMembers(request *http.Request, change memberChange) (*etcds
 		}
 	}()
 	// Go on only if a majority follows, and the caller still waits. From then on, finish even if it dies.
-	if err := errors.Join(confirm(ctx, server), request.Context().Err()); err != nil {
+	if err := errors.Join(d.confirm(ctx, server), request.Context().Err()); err != nil {
 		return nil, err
 	}
 	for _, member := range server.Cluster().Members() {
@@ -154,7 +154,7 @@ func (d *door) serveBackup(w http.ResponseWriter, request *http.Request) error {
 	if server == nil {
 		return errMemberStopped
 	}
-	if err := confirm(request.Context(), server); err != nil {
+	if err := d.confirm(request.Context(), server); err != nil {
 		return err
 	}
 	if err := d.checkFormed(request.Context(), server); err != nil {
