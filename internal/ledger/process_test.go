@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"syscall"
 	"testing"
@@ -32,6 +33,9 @@ func TestMain(m *testing.M) {
 	if config := os.Getenv(childVariable); config != "" {
 		conduct(config)
 	}
+	// Go would run a test on every core, though other packages use them too. Each test has up to five members, and
+	// those of 32 tests can starve each other until none keeps a leader. The command line still has the last word.
+	must(0, flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), 8))))
 	os.Exit(m.Run())
 }
 
