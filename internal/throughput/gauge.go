@@ -301,7 +301,11 @@ func (g *Gauge) lower(now time.Time, offered float64) {
 // find takes a rate as the link's limit, and decides when and how to try it again.
 func (g *Gauge) find(now time.Time, rate float64) {
 	const same = 0.93
-	if rate < g.peak/2 {
+	// A link that was never full has no usual rate but what it has carried, and it may fall in several steps.
+	if rate < 0.7*g.peak {
+		g.usual = max(g.usual, g.peak)
+	}
+	if rate < g.peak/2 || (rate < g.usual/2 && !g.IsFallen()) {
 		g.fellAt = now
 	}
 	if rate < 0.8*g.rate {
