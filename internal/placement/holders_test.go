@@ -36,3 +36,17 @@ func TestNoStageIsLeftToOnePeerEvenOnOneSite(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyStageGetsASecondHolderButNeverTheLast(t *testing.T) {
+	for peers, want := range map[int]int{1: 0, 2: 1} {
+		swarm, plan := alike(peers, 1000, 1000), Plan{Stages: [][][]uint64{{nil}, {}}}
+		swarm.Holders = map[uint64]int{}
+		for i, p := range swarm.Peers {
+			swarm.Peers[i].Site, swarm.Holders[p.ID] = i, 0
+			plan.Stages[0][0] = append(plan.Stages[0][0], p.ID)
+		}
+		if moved := must(Replan(plan, swarm, pipeline(2, 1000), 1)).Moved(plan); len(moved) != want {
+			t.Errorf("of %d holders, %v move to the empty stage, want %d of them", peers, moved, want)
+		}
+	}
+}

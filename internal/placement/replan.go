@@ -23,16 +23,18 @@ const (
 	// movesPerPeer caps the moves of one replan.
 	movesPerPeer = 0.05
 
-	// Risking a stage's weights is worse than any other flaw.
-	lastCopyFlaw = brokenFlaw << 10
+	// Risking a stage's weights is worse than any other flaw. Their second site is given up only to mend a stage
+	// that cannot work, as no step ends without it.
+	lastCopyFlaw   = brokenFlaw << 10
+	secondCopyFlaw = brokenFlaw / 2
 
 	joiner = -1
 )
 
 // Replan fits the previous plan to the swarm as it is now. It drops the departed and places the joiners.
 // Others change stage only if that mends a flaw or clearly pays for fetching the state, and every stage keeps
-// holders of its weights on two sites, if it had them. With nothing worth changing, the result is Equal to previous.
-// A previous plan without stages means that there is none.
+// holders of its weights on two sites, if it had them and no other stage needs one of them to work at all.
+// With nothing worth changing, the result is Equal to previous. A previous plan without stages means that there is none.
 func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 	if len(previous.Stages) == 0 {
 		return Place(swarm, work, seed)
@@ -178,7 +180,9 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 			l.fetchS += t.m.fetchS(p, &l.load, len(peers))
 		}
 	}
-	l.flaws += lastCopyFlaw * (t.holders[position].upToTwo - staying.upToTwo)
+	if lost := t.holders[position].upToTwo - staying.upToTwo; lost > 0 {
+		l.flaws += secondCopyFlaw*lost + lastCopyFlaw*count(staying.upToTwo == 0)
+	}
 	return l
 }
 
