@@ -40,7 +40,8 @@ Under DT-FM's cost the tour is everything. Without it the totals were 8.11, 38.3
 
 Joiners go where they help most. Then a downhill search may move up to 5% of the others. Each move pays a toll, and
 its share of the stage's work for as long as it fetches the state, spread over 20 steps. Moves that would leave a
-stage's weights on fewer than two sites are ruled out. The result is taken only if it mends a flaw or gains 1%.
+stage's weights on fewer than two sites are ruled out, unless another stage cannot work without them; the last copy
+never moves. The result is taken only if it mends a flaw or gains 1%.
 I first asked for 2%, which was too timid. Over 100 losses of 5% from `cities-640`:
 
 | least gain, toll a move | median step | worst step | replans with moves | most moved |

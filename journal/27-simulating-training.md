@@ -82,11 +82,9 @@ with a death up to 3 s, and nothing where the averaging takes that long anyway.
 ## Results
 
 Seeds 1 to 40,000, with both stories, held 4.1 million microbatches, 9,290 pauses across a change of plan and 28,394 plans
-that lost their conductor. Four failed. One was 17639, since cured. **Three still fail**, none with a wrong answer:
-
-- 25954 and 29009: after the storm, a sound peer is dropped as slow. In the first, its link is believed to carry
-  0.1 Mbit/s, and nothing in so small a round shows better.
-- 36115: the judge wants a peer counted that joined 0.8 s before. That is its error, and it has not been loosened.
+that lost their conductor. Four failed, none with a wrong answer. One was 17639, since cured. In 25954 and 29009 a sound
+peer was dropped as slow after the storm; ec32de2 cured both. In 36115 the judge wanted a peer counted that had joined
+0.8 s before. That was its error, corrected in 1875ec3.
 
 In 344 stories the faults destroyed every copy of a state that some peer could reach.
 The judge then asks for no progress.
@@ -94,3 +92,19 @@ The judge then asks for no progress.
 Four soaks of 24 peers in 3 stages had 107 steps and 147 faults. Their 44 changes of plan met 12 paused peers and 10 lost
 coordinators. No promise was broken. Three of 321 rounds omitted a peer as cut off, which we have not traced.
 Four earlier ones had omitted one so, and three that the planner had [moved twice](11-searching-and-replanning.md).
+
+## Three more, in 100,000 seeds
+
+All three failed on progress, in the training story.
+
+- 68351: both of two peers held stage 0's state, and stage 1 stayed empty for ever. The planner priced giving up a
+  state's second site like losing its last copy, far above a stage that cannot work. Now it is half of that stage's price.
+  The last copy still never moves.
+- 67378: we guessed that a moved peer was stuck on aborted steps. It was stuck on a committed one. Both members of step 3
+  had come back with old disks, and a fetcher asked only those whom the receipt names. A newcomer that had replayed the
+  step held the last copy, and nobody asked it. Now a replay that gets nothing for 3 s asks the whole stage.
+  That is a second chance and no promise: a peer keeps only the last result that it replayed.
+- 66622 **still fails**, and the error is in the simulator's network. It times a frame once, at the rate of the moment
+  when it begins. One of 16 kB began on a slow link at 15.3 s and held it for 38.6 s, though its sender was dead and the
+  fault ended at 20 s. All that the peer's next life sent waited behind it. In a trial in which the rest of a frame goes at
+  full speed once the fault ends, the seed passes. That changes the test, so it is not in.

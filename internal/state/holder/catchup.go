@@ -142,7 +142,7 @@ func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
 func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	if h.replay != nil && (h.replay.Receipt.Step != receipt.Step || !bytes.Equal(h.replay.Receipt.Digest, receipt.Digest)) {
 		h.member.DropCopy(h.replay)
-		h.replay = nil
+		h.replay, h.askAround = nil, false
 	}
 	if h.replay == nil {
 		layout := round.LayoutOf(receipt, h.chunkValues)
@@ -152,11 +152,26 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 		}
 		h.replay = h.member.AddCopy(receipt.Step, vector.Digest(receipt.Digest), file, layout, vector.NewFingerprint(layout), nil)
 	}
-	leg, stalled := h.fetch(now, h.replay, h.member.Holders(receipt))
-	if h.stuck = stalled > stuckAfter; stalled > giveUpAfter {
+	leg, stalled := h.fetch(now, h.replay, h.holdersOf(receipt))
+	h.stuck = stalled > stuckAfter
+	if h.askAround = h.askAround || h.stuck; stalled > giveUpAfter {
 		return leg, lost(receipt.Step)
 	}
 	return leg, nil
+}
+
+// holdersOf lists whom to ask for a result. Once its receipt's members have failed, that is the rest of the stage
+// too: one that came later and replayed the step may have the last copy.
+func (h *Holder) holdersOf(receipt *pb.Receipt) []uint64 {
+	holders := h.member.Holders(receipt)
+	if s := h.member.Schedule(); h.askAround && s != nil {
+		for _, seat := range s.Seats {
+			if !slices.Contains(holders, seat.Id) {
+				holders = append(holders, seat.Id)
+			}
+		}
+	}
+	return holders
 }
 
 // Learn takes the receipt that a Read has found.

@@ -37,11 +37,12 @@ type Holder struct {
 	bornAt      time.Time
 	inUse       bool // the disk had snapshots, or a trainer has spoken of a state
 
-	saved    []*Snapshot
-	fetching *Snapshot
-	receipt  *pb.Receipt  // the last that was read from the ledger
-	replay   *member.Copy // the last result that was fetched
-	advice   *pb.Advice
+	saved     []*Snapshot
+	fetching  *Snapshot
+	receipt   *pb.Receipt  // the last that was read from the ledger
+	replay    *member.Copy // the last result that was fetched
+	askAround bool         // for that result, as its fetch was stuck
+	advice    *pb.Advice
 
 	trainer    *pb.Position
 	stuck      bool
