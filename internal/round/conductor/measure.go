@@ -231,7 +231,7 @@ func at(byLink []float64, link int) float64 {
 
 // suspects says which links are asked first about a delay: the fullest, and when every flow lags, ports
 // before uplinks before downlinks. A port that was never found full is suspect only while the flows inside
-// its site, which share all their other links, do not lag.
+// its site, which share all their other links, do not lag, and the far ends' own links cannot be the cause.
 func (s *stage) suspects(links links, timed []*sighting, delays []throughput.Delay) []throughput.Suspect {
 	const portFirst, uplinkFirst = 3, 2
 	suspects, busy := make([]throughput.Suspect, len(links.gauges)), make([]int, len(links.gauges))
@@ -265,14 +265,36 @@ func (s *stage) suspects(links links, timed []*sighting, delays []throughput.Del
 			prompt[f.from.site]++
 		}
 	}
+	alibis := countAlibis(len(links.gauges), delays)
 	for site, up := range links.ports {
 		for _, link := range [2]int{up, up + 1} {
-			if links.gauges[link] == nil && prompt[site] >= witnesses && at(s.offered, link) > 0 {
+			if links.gauges[link] == nil && prompt[site] >= witnesses && alibis[link] > 0 && at(s.offered, link) > 0 {
 				suspects[link].Suspicion = 2 * portFirst
 			}
 		}
 	}
 	return suspects
+}
+
+// countAlibis counts, for each shared link, its flows whose two access links both carry some flow promptly, less its
+// other flows. Home lines that are all full, and send to one site only, look just like a full port at that site.
+func countAlibis(links int, delays []throughput.Delay) []int {
+	prompt, surplus := make([]bool, links), make([]int, links)
+	for _, d := range delays {
+		if d.Lag <= throughput.CrowdedLag {
+			prompt[d.Links[0]], prompt[d.Links[1]] = true, true
+		}
+	}
+	for _, d := range delays {
+		for _, shared := range d.Links[2:] {
+			if prompt[d.Links[0]] && prompt[d.Links[1]] {
+				surplus[shared]++
+			} else {
+				surplus[shared]--
+			}
+		}
+	}
+	return surplus
 }
 
 // findPorts starts to gauge a site's port when the site's traffic to others lags and its own does not.

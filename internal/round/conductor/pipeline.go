@@ -97,12 +97,15 @@ func (s *stage) isPiping() bool {
 	})
 }
 
-// awaitsSleeper reports whether a peer fell silent during the microbatches, and may yet be back within a hiccup of
-// the round's start. A short round would be over before that.
-func (s *stage) awaitsSleeper(now time.Time, seat *seat) bool {
-	const hiccupAndRedial = 3500 * time.Millisecond
-	return s.isPipelined() && seat.drop.GetReason() == pb.Drop_REASON_SILENT && now.Sub(s.startedAt) < hiccupAndRedial &&
-		!slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason == pb.Drop_REASON_SILENT })
+// awaitsReturn reports whether a peer fell silent or was cut off during the microbatches, and may yet be back within
+// a hiccup of the round's start. A short round would be over before that.
+func (s *stage) awaitsReturn(now time.Time, seat *seat) bool {
+	// A cut is known to be over only when all its lanes have been dialled again.
+	const hiccupAndRedial, hiccupAndLanes = 3500 * time.Millisecond, 5500 * time.Millisecond
+	reason, age := seat.drop.GetReason(), now.Sub(s.startedAt)
+	soon := (reason == pb.Drop_REASON_SILENT && age < hiccupAndRedial) || (reason == pb.Drop_REASON_CUT_OFF && age < min(hiccupAndLanes, s.deadline))
+	return s.isPipelined() && soon &&
+		!slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason == reason })
 }
 
 // addPipeline tells the planner what the microbatches cost. Speeds are relative to the mean of those timed.

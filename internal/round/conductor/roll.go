@@ -157,7 +157,7 @@ func (s *stage) beLenient(now time.Time) {
 func (s *stage) awaitsVerdict(now time.Time) bool {
 	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
 		presumed := seat.presumed && !seat.isMember() && now.Sub(seat.presumedAt) < longestHiccup
-		return ((presumed || s.isAppealing(now, seat)) && seat.silence(now) == nil) || s.awaitsSleeper(now, seat)
+		return ((presumed || s.isAppealing(now, seat)) && seat.silence(now) == nil) || s.awaitsReturn(now, seat)
 	})
 }
 
@@ -177,18 +177,19 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 		return // after a takeover everybody's silence starts anew, which is no sign of life
 	}
 	defer func() { seat.presumed = false }()
+	if reason == pb.Drop_REASON_CUT_OFF && (!seat.cutAt.IsZero() || seat.isQuiet(now)) {
+		return
+	}
 	if s.started() {
 		// A newcomer that handed in for the last step just before this one began is heard of a moment too late.
 		newcomer := reason == pb.Drop_REASON_NO_HAND_IN && seat.last.GetMiss().GetStep()+1 == s.step
 		early := (seat.Known() || newcomer) && s.isYoung(now)
-		late := reason == pb.Drop_REASON_TOO_SLOW && seat.wasDroppedInRound()
+		mustAppeal := reason == pb.Drop_REASON_CUT_OFF || (reason == pb.Drop_REASON_TOO_SLOW && seat.wasDroppedInRound())
 		soonBack := seat.wasDroppedInRound() && seat.backAt.After(seat.droppedAt) && seat.wasAwayFor < longestHiccup
-		hiccup := reason == pb.Drop_REASON_SILENT && (seat.presumed || soonBack || s.awaitsSleeper(now, seat))
-		if (!early && !hiccup) || reason == pb.Drop_REASON_CUT_OFF || late || now.After(s.uploadBy(seat)) {
+		hiccup := (reason == pb.Drop_REASON_SILENT && (seat.presumed || soonBack)) || s.awaitsReturn(now, seat)
+		if (!hiccup && (!early || mustAppeal)) || now.After(s.uploadBy(seat)) {
 			return
 		}
-	} else if reason == pb.Drop_REASON_CUT_OFF && !seat.cutAt.IsZero() {
-		return
 	}
 	s.log.Info("admitted", "stage", s.index, "step", s.step, "peer", seat.name)
 	seat.drop, seat.gone, s.retry = nil, nil, true
