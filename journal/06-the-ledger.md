@@ -120,11 +120,51 @@ being tidied: that test tidies between its commits. It needs 1 s of CPU, and had
 beside a busy loop on one core, it also runs out of time. It failed on the same line again after these changes, at the lowest
 priority and a load of 80. That line also follows the tidying, so I timed it: 2 to 3 ms there, and 9 to 22 ms when
 starved, while commits at other steps took up to 1.6 s. Starved so, other tests fail too, on the old code and the new,
-when a leader steps down under them. A coordinator repeats such a commit, and the tests are unchanged.
+when a leader steps down under them. A coordinator repeats such a commit, and now the tests do too (see below).
 
 But looking for a link did find a weakness. Shrinking the file blocks all writes and then waits for every reader, such as a
 slow backup or a coordinator that rejoins; with a stalled copy, commits failed with that same message. Now a member
 does not shrink while it sends a copy, or while it leads others.
+
+## Tests that failed on a loaded machine
+
+Six tests failed at loads of 50 to 100, and the end-to-end tests once exited without a word. There were five causes.
+
+**A forked child held the log's lock.** The silent exit had left its log file behind: "failed to open WAL: file already
+locked". Another test was forking just then, and a child shares every lock until it has started. etcd then calls
+`os.Exit`. The ledger's own tests died the same way once while I measured. A member now waits for the lock, and etcd's
+fatal errors panic, so that they are seen.
+
+**A slow read stopped raft.** etcd asks again every 500 ms, takes the first answer and has room for a second. Each further
+answer blocks its raft loop for 1 s, a whole election timeout. Only another read discards them, so one now follows any
+read that took 1 s (`reads.go`). With ten reads on a follower, at a round trip of 560 ms:
+
+| | raft stopped for 1 s | a read takes |
+| --- | --- | --- |
+| before | 10 times | 1.1 s |
+| now | never | 2.0 s, as it queues behind the extra one |
+
+Quicker reads are untouched. It is no full cure: a starved run of the whole package still had 7 such stops, against 15.
+I cannot say how many of the failures it caused.
+
+**The tests took "unknown" for a failure.** Most had failed on a commit that a change of leader cut short, or that etcd
+gave up after 7 s. The ledger promises only that repeating it tells the outcome. The tests now repeat it, as a
+coordinator does. A refusal still fails them.
+
+**"It disturbed the leader" was a timed test in disguise.** Any election failed it, even one that starvation caused. Now
+the two that stay never lose patience, so an election can only be the doing of the one that returns. It returns on four
+kinds of disk. Two planted bugs are caught: starting on its own log, and standing once it has caught up.
+
+**The tests starved each other.** On 32 cores Go runs 32 at once, with about a hundred members. Short of processor time,
+a message between two of them took seconds, and runs did not form within the minute. Now at most eight run at once.
+Whole runs of the package under the race detector, on 8 cores beside 16 busy loops, with `GOMAXPROCS=32`:
+
+| | 32 tests at once | 8 |
+| --- | --- | --- |
+| before | 8 tests failed | one run died of the lock, one passed |
+| now | 4 tests failed | 3 runs of 3 passed |
+
+So under such starvation the cap does the most. Without the busy loops, ten runs in a row passed, in 39 to 51 s each.
 
 ## What is still assumed
 
