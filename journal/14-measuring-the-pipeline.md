@@ -46,7 +46,23 @@ of `swarmweave plan`. It is of an undisturbed step, and does not know `--microba
 
 **The plan is only as good as the measurements.** In one run of `pipeline-links` the rehearsal found a shared port of
 30 Mbit/s that was not there. The planner built around it, and steps took 31 s, where a good plan takes 16.
-Two more runs each found such a port, and took 15.0 to 18.2 s; an earlier one took 16.1 to 22.0. This is not cured.
+Two more runs each found such a port, and took 15.0 to 18.2 s; an earlier one took 16.1 to 22.0.
+
+We logged every flow's lag at those moments. All owners were at one site, and everybody else was on a home line that
+sent only to them. The rehearsal fills those uplinks, so all that entered the site lagged and nothing inside it did:
+just what a full port looks like. Now a port is suspect only if most of its flows have, at both ends, an access link
+that carries some other flow promptly.
+
+| Ports found | before | after |
+| --- | --- | --- |
+| `pipeline-links`, which has none | in 3 of 6 runs | in 0 of 12; steps of 14.3 to 15.8 s |
+| soaks of 3 stages, which have none | 19 in 9 runs | 0 in 24 |
+| `campus-48`: its two, both ways | in 2 of 2 runs; rounds of 9.4 s | in 3 of 3; 6.6 to 6.8 s |
+| `unseen/campuses`, by stage and direction | 12, 14 | 12, 15 |
+
+One run of `campus-48` on each side also found a third port, at about 680 Mbit/s. The one that we looked at had its
+machine 82% busy. We did not trace that, nor why the rounds got faster. The rule has a price: a real port whose far ends talk to nobody else is now put
+down to their own links, which are then underrated. Lags alone cannot tell the two apart.
 
 ## Where `pipeline-640` lost its time
 

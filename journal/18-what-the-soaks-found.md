@@ -43,6 +43,34 @@ Each row has new seeds except the second, which repeats the first's. They ran tw
 
 None had a violation. A round that omits a peer counts as the slowest in the p99.
 
+## With a pipeline
+
+Soaks of 24 peers in 3 stages omitted a peer as `cut_off` in about one round of a hundred. We suspected lanes that
+nobody had watched during the microbatches. Wrong: the two cuts that we traced were real. They began during the
+microbatches and ended just after the first hand-in, which makes them a hiccup of the round. But the peer had been
+dropped seconds before, its time to appeal had run out, and nothing else lets a cut peer into a round that has begun.
+Now a pipeline's round waits up to 5.5 s from its start, 2 for the hiccup and the rest to dial again, and takes the
+peer back once nobody reports the cut. A lasting cut costs that wait once. `scenarios/pipeline-cuts.yaml` has 15 such cuts.
+
+| | Runs x minutes | Rounds | Omit a peer | Violations |
+| --- | --- | --- | --- | --- |
+| `pipeline-cuts`, before | 2 | 96 | 9 | 0 |
+| after | 5 | 240 | 0 | 0 |
+| soak, before, seeds 11 to 19 | 9 x 7 | 1,359 | 2 | 0 |
+| after, the same and 21 to 23 | 12 x 7 | 1,806 | 0 | 1 |
+| after, seeds 31 to 42 | 12 x 9 | 2,325 | 0 | 1 |
+
+They ran three to five to a machine. So few omissions in the soaks prove little; the scenario is the evidence.
+Three other things came up.
+
+- **A group without first slices** (seed 31). Its only member came back after the first hand-in, and the receipt listed
+  no first slices for it. The average was right. That is mended, and has a test, but no soak has run since.
+- **A stage lost both peers that could aggregate** (seed 11, before), and aborted one round. That is the other omission.
+- **A round was decided after 13.5 s, where 13 are allowed** (seed 13). Its main owner was throttled to 0.5 Mbit/s, and
+  the gauge stayed at 200: a jam needs six flows, and the stage had six peers. **This is not cured.** We tried three flows for small
+  stages, in runs that throttle the largest owner eight times. Two without the change had no violation. Two with it had
+  three, at 16 s, each after slices had moved off the slow owner, with no retry. So we took it back.
+
 ## Overload
 
 Ten soaks at once on one machine of 32 cores collapsed: mass drops at the deadline, aborted rounds, and one abort that

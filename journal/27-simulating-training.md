@@ -90,7 +90,7 @@ In 344 stories the faults destroyed every copy of a state that some peer could r
 The judge then asks for no progress.
 
 Four soaks of 24 peers in 3 stages had 107 steps and 147 faults. Their 44 changes of plan met 12 paused peers and 10 lost
-coordinators. No promise was broken. Three of 321 rounds omitted a peer as cut off, which we have not traced.
+coordinators. No promise was broken. Three of 321 rounds omitted a peer as cut off, [since cured](18-what-the-soaks-found.md#with-a-pipeline).
 Four earlier ones had omitted one so, and three that the planner had [moved twice](11-searching-and-replanning.md).
 
 ## Three more, in 100,000 seeds

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/slicing"
 	"github.com/commonweal/swarmweave/internal/throughput"
@@ -268,9 +269,10 @@ func (s *stage) setSlices(now time.Time, next []round.Slice) {
 	if moved {
 		s.log.Info("resliced", "stage", s.index, "step", s.step, "after", now.Sub(s.startedAt), "slices", len(next))
 	}
-	if len(s.firstSlices) == 0 {
-		s.firstSlices = s.sliceMessages()
-	}
+	// A group that had no member or no owner at the first hand-in has its first slices only now.
+	s.firstSlices = append(s.firstSlices, slices.DeleteFunc(s.sliceMessages(), func(slice *pb.Slice) bool {
+		return slices.ContainsFunc(s.firstSlices, func(first *pb.Slice) bool { return first.Group == slice.Group })
+	})...)
 	for index, unsent := range s.unsentParts() {
 		if seat := s.seats[index]; seat.Known() && seat.isMember() {
 			s.extend(now, seat, max(0, unsent-before[index]), forced)
