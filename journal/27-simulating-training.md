@@ -93,10 +93,13 @@ Four soaks of 24 peers in 3 stages had 107 steps and 147 faults. Their 44 change
 coordinators. No promise was broken. Three of 321 rounds omitted a peer as cut off, [since cured](18-what-the-soaks-found.md#with-a-pipeline).
 Four earlier ones had omitted one so, and three that the planner had [moved twice](11-searching-and-replanning.md).
 
-## Three more, in 100,000 seeds
+## Five more, in 100,000 seeds
 
-All three failed on progress, in the training story.
+None had a wrong answer. The first is in the averaging story, and the others failed on progress in training.
 
+- 88426: an owner's downlink slowed, and a sound sender was dropped for it. By the deadline the owner's two short flows had
+  arrived, each after a stall of 2 s, and they counted as its alibis. Now a flow that stood still for 1.5 s with both
+  ends awake is no alibi for the rest of the step, and the owner is dropped. Averaging seeds 70,000 to 94,999 then all passed.
 - 68351: both of two peers held stage 0's state, and stage 1 stayed empty for ever. The planner priced giving up a
   state's second site like losing its last copy, far above a stage that cannot work. Now it is half of that stage's price.
   The last copy still never moves.
@@ -104,7 +107,8 @@ All three failed on progress, in the training story.
   had come back with old disks, and a fetcher asked only those whom the receipt names. A newcomer that had replayed the
   step held the last copy, and nobody asked it. Now a replay that gets nothing for 3 s asks the whole stage.
   That is a second chance and no promise: a peer keeps only the last result that it replayed.
-- 66622 **still fails**, and the error is in the simulator's network. It times a frame once, at the rate of the moment
-  when it begins. One of 16 kB began on a slow link at 15.3 s and held it for 38.6 s, though its sender was dead and the
-  fault ended at 20 s. All that the peer's next life sent waited behind it. In a trial in which the rest of a frame goes at
-  full speed once the fault ends, the seed passes. That changes the test, so it is not in.
+- 66622 and 94725 **still fail**, and the error is in the simulator's network. It times a frame once, at the rate of the
+  moment when it begins, so a slow link outlasts its fault. In the first, 16 kB began at 15.3 s and held the link for
+  38.6 s, though the sender was dead and the fault ended at 20 s. In the second, 2.6 kB began 0.2 s before the fault's end
+  and held it for 17.9 s. The peer's later frames waited behind them. In a trial in which the rest of a frame goes at full
+  speed once the fault ends, both seeds pass. That changes the test, so it is not in.

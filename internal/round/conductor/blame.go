@@ -16,7 +16,7 @@ func (s *stage) cover(troubled [][2]int) (picked []int) {
 	}
 	speed := func(index int) float64 { return min(s.seats[index].up.Rate(), s.seats[index].down.Rate()) }
 	for _, f := range s.flows {
-		if f.missing > f.unsent() { // sent, and not arrived
+		if f.hasLagged() {
 			s.seats[f.from].lagsWith(s.seats[f.to])
 		}
 	}
@@ -41,7 +41,7 @@ func (s *stage) cover(troubled [][2]int) (picked []int) {
 	return picked
 }
 
-// alibis counts, for each end of a troubled flow, its flows in the same direction on which all that was sent has arrived.
+// alibis counts, for each end of a troubled flow, its flows in the same direction on which all that was sent came promptly.
 func (s *stage) alibis(troubled [][2]int) []int {
 	sends, receives := make([]bool, len(s.seats)), make([]bool, len(s.seats))
 	for _, f := range troubled {
@@ -49,7 +49,7 @@ func (s *stage) alibis(troubled [][2]int) []int {
 	}
 	alibis := make([]int, len(s.seats))
 	for _, f := range s.flows {
-		if f.unsent() == f.size() || f.missing > f.unsent() {
+		if f.unsent() == f.size() || f.hasLagged() {
 			continue
 		}
 		if sends[f.from] {
@@ -61,6 +61,10 @@ func (s *stage) alibis(troubled [][2]int) []int {
 	}
 	return alibis
 }
+
+// hasLagged reports whether the flow has sent what has not arrived, or was long in arriving. On a slow link
+// the short flows end first, and they must not clear it of the blame for the long one.
+func (f *flow) hasLagged() bool { return f.stalled || f.missing > f.unsent() }
 
 func (s *seat) lagsWith(other *seat) {
 	s.laggedWith.Add(other.index)

@@ -8,6 +8,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/round"
 )
 
+// A flow has stalled when none of what it has sent arrives for this long.
+const stalledAfter = 1500 * time.Millisecond
+
 // A flow is what one seat owes another in the current attempt, in chunks.
 type flow struct {
 	from, to             int
@@ -18,6 +21,7 @@ type flow struct {
 	missing              int       // what the receiver last said that it lacks
 	partsMissing         int       // the parts among that
 	arrivedAt            time.Time // when something last arrived, or nothing was under way
+	stalled              bool      // at some time in this step, nothing arrived for a while though both ends were awake
 	standsInFor          []uint32  // the seats whose results it carries too
 	standInChunks        int
 	filler               bool
@@ -77,7 +81,8 @@ func (s *stage) flowsFor(cut []round.Slice) []*flow {
 		if f := flows.find(old.from, old.to); f != nil {
 			// Chunks go out evenly over a slice, so a slice that shrinks loses sent and unsent ones alike.
 			f.partsSent = old.partsSent * min(f.parts, old.parts) / max(1, old.parts)
-			f.rate, f.missing = old.rate, old.missing*min(f.size(), old.size())/max(1, old.size())
+			f.rate, f.stalled = old.rate, old.stalled
+			f.missing = old.missing * min(f.size(), old.size()) / max(1, old.size())
 			f.partsMissing = old.partsMissing * min(f.parts, old.parts) / max(1, old.parts)
 			if !s.retry {
 				f.resultsSent = old.resultsSent * min(f.results, old.results) / max(1, old.results)
@@ -126,6 +131,9 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 			missing := int(r.GetPartsMissing() + max(r.GetResultsMissing(), r.GetMeansMissing()))
 			if missing <= back.unsent() || missing < back.missing || back.arrivedAt.IsZero() {
 				back.arrivedAt = now
+			}
+			if from := s.seats[back.from]; !from.isQuiet(now) && now.Sub(latest(back.arrivedAt, from.backAt, seat.backAt)) > stalledAfter {
+				back.stalled = true
 			}
 			back.missing, back.partsMissing = missing, int(r.GetPartsMissing())
 		}
