@@ -107,8 +107,9 @@ None had a wrong answer. The first is in the averaging story, and the others fai
   had come back with old disks, and a fetcher asked only those whom the receipt names. A newcomer that had replayed the
   step held the last copy, and nobody asked it. Now a replay that gets nothing for 3 s asks the whole stage.
   That is a second chance and no promise: a peer keeps only the last result that it replayed.
-- 66622 and 94725 **still fail**, and the error is in the simulator's network. It times a frame once, at the rate of the
+- 66622 and 94725: the error was in the simulator's network. It times a frame once, at the rate of the
   moment when it begins, so a slow link outlasts its fault. In the first, 16 kB began at 15.3 s and held the link for
   38.6 s, though the sender was dead and the fault ended at 20 s. In the second, 2.6 kB began 0.2 s before the fault's end
-  and held it for 17.9 s. The peer's later frames waited behind them. In a trial in which the rest of a frame goes at full
-  speed once the fault ends, both seeds pass. That changes the test, so it is not in.
+  and held it for 17.9 s. The peer's later frames waited behind them. Now the rest of a frame goes at full speed
+  once *all* faults are over, and both seeds pass with the same faults. An independent review wrote that rule: ours sped a
+  frame up when its own fault ended, even if another still held.

@@ -85,6 +85,10 @@ func (m *machine) serve(l *link) {
 	w, c := m.w, l.queue[0]
 	c.lag += w.now + m.held() - c.queuedAt
 	takes := m.held() + time.Duration(float64(len(c.bytes))/l.rateAt(w.now)*float64(time.Second))
+	// A frame that began on a slow link stays slow through any later fault, but not once the faults are over.
+	if left := max(0, w.calmAt-w.now-m.held()); w.now < l.slowUntil && takes > m.held()+left {
+		takes = m.held() + left + time.Duration((float64(len(c.bytes))-left.Seconds()*l.slowRate)/l.rate*float64(time.Second))
+	}
 	if c.isVoid() {
 		takes = 0
 	}
