@@ -67,9 +67,11 @@ Three other things came up.
   no first slices for it. The average was right. That is mended, and has a test, but no soak has run since.
 - **A stage lost both peers that could aggregate** (seed 11, before), and aborted one round. That is the other omission.
 - **A round was decided after 13.5 s, where 13 are allowed** (seed 13). Its main owner was throttled to 0.5 Mbit/s, and
-  the gauge stayed at 200: a jam needs six flows, and the stage had six peers. **This is not cured.** We tried three flows for small
-  stages, in runs that throttle the largest owner eight times. Two without the change had no violation. Two with it had
-  three, at 16 s, each after slices had moved off the slow owner, with no retry. So we took it back.
+  the gauge stayed at 200: a jam needs six flows, and the stage had six peers. Asking only three flows of a small stage
+  made it worse: three violations at 16 s in two runs, each after slices had moved with no retry. The real hole was that
+  a move, and a slow owner's serving, could put the deadline off without limit. Now only a retry puts it off by more than
+  2 s. `scenarios/pipeline-jams.yaml` throttles the largest owner eight times: three runs with that limit, and three with
+  the limit and the smaller jam, had no violation and no omission. Both are kept.
 
 ## Overload
 

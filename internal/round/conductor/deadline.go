@@ -22,17 +22,17 @@ func (s *stage) uploadBy(seat *seat) time.Time { return s.startedAt.Add(s.deadli
 
 // extend gives a member the time to upload some chunks again, and no more: churn must not shelter a straggler.
 func (s *stage) extend(now time.Time, seat *seat, chunks int, repair bool) {
-	again := seconds(doomMargin * s.bytes(chunks) / max(seat.up.Rate(), s.neededRate()))
+	again, before := seconds(doomMargin*s.bytes(chunks)/max(seat.up.Rate(), s.neededRate())), seat.extra
 	seat.extra += again
-	// The new schedule takes a round trip too. Moves that nothing forced cannot put the deadline off for ever.
-	by := now.Add(again + latencyAllowance)
-	if last := s.startedAt.Add(s.deadline + latencyAllowance); !repair && by.After(last) {
-		by = last
-	} else if repair && chunks > 0 {
+	by := now.Add(again + latencyAllowance) // the new schedule takes a round trip too
+	if repair && chunks > 0 {
 		by = by.Add(min(s.repairTakes, latencyAllowance)) // they share every link with the second download
 	}
 	if seat.doomedAt.IsZero() {
 		seat.extra += max(0, by.Sub(s.uploadBy(seat)))
+	}
+	if !repair {
+		seat.extra = min(seat.extra, max(before, latencyAllowance)) // only a retry puts the deadline off for longer
 	}
 }
 
@@ -217,12 +217,15 @@ func (s *stage) lateDownloads(now time.Time) (late [][2]int) {
 			if seat.progress != nil {
 				missing = int(seat.progress.ResultsMissing)
 			}
-			needed := max(serving, s.bytes(missing)/max(seat.down.Rate(), s.neededRate()))
-			seat.toDownload = missing
-			seat.downloadBy = latest(s.uploadBy(seat), now.Add(latencyAllowance+seconds(doomMargin*needed)))
-			if seat.down.Found() && seat.down.Rate() < s.neededRate() {
-				seat.downloadBy = latest(s.uploadBy(seat), now)
+			own := s.bytes(missing) / max(seat.down.Rate(), s.neededRate())
+			takes := latencyAllowance + seconds(doomMargin*max(serving, own))
+			if s.number == 1 { // an owner that cannot serve in time is a straggler too
+				takes = min(takes, max(s.startedAt.Add(s.deadline+latencyAllowance).Sub(now), quietAfter/2+seconds(doomMargin*own)))
 			}
+			if seat.down.Found() && seat.down.Rate() < s.neededRate() {
+				takes = 0
+			}
+			seat.toDownload, seat.downloadBy = missing, latest(s.uploadBy(seat), now.Add(takes))
 		}
 	}
 	for _, owner := range s.seats {

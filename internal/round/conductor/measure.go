@@ -215,7 +215,7 @@ func (s *stage) findJams(now time.Time, timed []*sighting, delays []throughput.D
 		}
 	}
 	for link, flows := range heldUp {
-		if flows >= 2*witnesses && moving[link] {
+		if flows >= min(2*witnesses, max(witnesses, len(s.seats)/2)) && moving[link] {
 			s.seats[link/2].jammedAt[link%2] = now
 		}
 	}
