@@ -143,14 +143,18 @@ func steadfastPair(t *testing.T) (leader, follower *door) {
 	check(t, Init(founder.config.Dir, founder.config.Address, settings))
 	leader, follower = steadfast(founder), steadfast(newNode(t, must(ReadToken(founder.config.Dir)).Encode()))
 	startUnheard(t, leader)
-	self := uint64(leader.member().MemberID())
-	eventually(t, "the founder lead", func() bool {
-		check(t, leader.member().Process(t.Context(), &raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: &self, To: &self}))
-		return leaderOf(leader.member()) == leader.from
-	})
+	elect(t, leader)
 	_, err := follower.rejoin(within(t, longWait), false)
 	check(t, err)
 	return leader, follower
+}
+
+func elect(t *testing.T, d *door) {
+	self := uint64(d.member().MemberID())
+	eventually(t, d.from+" lead", func() bool {
+		check(t, d.member().Process(t.Context(), &raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: &self, To: &self}))
+		return leaderOf(d.member()) == d.from
+	})
 }
 
 func TestAReturningMemberDoesNotDisturbTheLeader(t *testing.T) {
@@ -160,11 +164,21 @@ func TestAReturningMemberDoesNotDisturbTheLeader(t *testing.T) {
 	n := newNode(t, must(ReadToken(leader.folder.dir)).Encode())
 	open(n)
 	oldDisk := n.copyDisk()
-	for step, disk := range []string{"its own", "from a later election", "old", "empty"} {
+	for step, disk := range []string{"its own", "from a later election", "old", "empty", "the last leader's"} {
 		epoch := numberIn(must(n.read(within(t, longWait), clientv3.OpGet(epochKey))).value(0))
 		commit(t, &Term{n.Ledger, epoch}, uint64(step), uint64(step+1))
+		if disk == "the last leader's" {
+			check(t, leader.member().MoveLeader(within(t, longWait), uint64(leader.member().MemberID()), uint64(n.server.MemberID())))
+			wantSteps(t, uint64(step+1), n)
+		}
 		n.kill()
 		switch disk {
+		case "the last leader's":
+			if must(readLog(follower.folder.dataDir())).End.compare(must(readLog(leader.folder.dataDir())).End) > 0 {
+				leader, follower = follower, leader
+			}
+			elect(t, leader)
+			electionTerm = must(readLog(leader.folder.dataDir())).State.GetTerm()
 		case "from a later election":
 			check(t, amendLog(filepath.Join(n.config.Dir, "ledger"), func(state *raftpb.HardState, _ position) { *state.Term++ }))
 		case "old":
