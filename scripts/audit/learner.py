@@ -10,10 +10,13 @@ from settings import ACTIVATION_BYTES
 from trainer import COMPUTE_S, Trainer
 
 CHECKPOINTS = 40
+NO_CHECKPOINT = None, b"", None
 
 
 class Learner(Trainer):
     state, weights, life = None, b"", None  # the state's name, its bytes, and the peer's life that they came from
+    history, names_history = None, False
+    refusals = 0  # how often it was told `lost_history`
     saves = True
     goes_back_to = None  # a step whose state it takes from its own checkpoints at the next restart
 
@@ -21,7 +24,7 @@ class Learner(Trainer):
         self.checkpoints = {}
         while not self.stopped:
             if self.life != self.peer.life:
-                self.state, self.weights = self.checkpoints.get(self.goes_back_to, (None, b""))
+                self.state, self.weights, self.history = self.checkpoints.get(self.goes_back_to, NO_CHECKPOINT)
                 self.life, self.goes_back_to = self.peer.life, None
             call = self.call({"op": "catch_up", "state": self.state}, {})
             reply = call.get("reply", {})
@@ -29,18 +32,25 @@ class Learner(Trainer):
                 time.sleep(COMPUTE_S)
                 self.apply(self.work(self.state["step"] + 1))
             elif "state" in reply:
-                self.load(reply["state"])
+                self.load(reply["state"], reply.get("history"))
             elif not self.apply(call):
                 time.sleep(COMPUTE_S)
+
+    def call(self, request, *rest):
+        call = super().call(request | {"history": self.history} if self.names_history else request, *rest)
+        if call.get("reply", {}).get("error", {}).get("code") == "lost_history":
+            self.refusals += 1
+            self.state, self.weights, self.history = NO_CHECKPOINT
+        return call
 
     def work(self, step):
         return self.average(step)
 
-    def load(self, state):
+    def load(self, state, history):
         path = state.get("path")
         try:
             weights = pathlib.Path(path).read_bytes() if path else arithmetic.first_state(state["stage"])
-            self.hold({"stage": state["stage"], "step": state["step"]}, weights, path)
+            self.hold({"stage": state["stage"], "step": state["step"]}, weights, history, path)
         except FileNotFoundError:
             if self.peer.process and self.life == self.peer.life:
                 self.note("stuck", f"{self.peer.name} named a state that was gone: {path}")
@@ -49,14 +59,15 @@ class Learner(Trainer):
         reply = call.get("reply", {})
         if "got" not in call and ("error" in reply or not reply.get("receipt", {}).get("aborted")):
             return False
-        self.hold({**self.state, "step": self.state["step"] + 1}, arithmetic.next_state(self.weights, call.get("got")))
+        weights = arithmetic.next_state(self.weights, call.get("got"))
+        self.hold({**self.state, "step": self.state["step"] + 1}, weights, reply["receipt"]["history"])
         if reply.get("save") and self.saves:
             with self.input_file(self.weights) as path:
                 self.call({"op": "save", "state": self.state, "input": str(path)}, {})
         return True
 
-    def hold(self, state, weights, path=None):
-        self.state, self.weights = self.checkpoints[state["step"]] = state, weights
+    def hold(self, state, weights, history, path=None):
+        self.state, self.weights, self.history = self.checkpoints[state["step"]] = state, weights, history
         self.checkpoints.pop(state["step"] - CHECKPOINTS, None)
         self.note("state", {**state, "name": self.peer.name, "digest": arithmetic.digest(weights), "loaded": bool(path)})
 

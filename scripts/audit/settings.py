@@ -17,6 +17,7 @@ class Settings:
     codec: str = "float32"
     microbatches: int = 0
     stateful: bool = False
+    names_history: bool = False
     bounded: bool = False
 
     def init_flags(self):

@@ -78,6 +78,7 @@ class Swarm:
             self.note("zero_throughput", peer.name)
         peer.start()
         self.trainers.append(kind_of_trainer(self.settings)(peer, 0 if i == 2 else 0.7 + 3.1 * i, self.note, self.seed))
+        self.trainers[-1].names_history = self.settings.names_history
         return self.trainers[-1]
 
     @contextlib.contextmanager

@@ -2,7 +2,7 @@
 
 from settings import Settings
 
-from trials import coordinators, disks, door, network, plans, trainers, training
+from trials import coordinators, disks, door, lost, network, plans, trainers, training
 
 RESTARTS = [
     trainers.bad_habits,
@@ -47,7 +47,7 @@ SWARMS = {
             door.revocation,
             coordinators.upgrade,
             coordinators.replacement,
-            coordinators.backup_and_restore,
+            lost.backup_and_restore,
         ],
     ),
     "bfloat16": (Settings(codec="bfloat16", coordinators=1), [*RESTARTS, coordinators.the_only_coordinator_restarts]),
@@ -63,7 +63,9 @@ SWARMS = {
             plans.mayhem,
         ],
     ),
-    "restore": (Settings(stateful=True, peers=6), [training.states_after_a_restore]),
+    "restore": (Settings(stateful=True, peers=6), [lost.states_after_a_restore]),
+    "absent": (Settings(stateful=True, peers=9, names_history=True), [lost.away_through_two_restores]),
+    "forced": (Settings(stateful=True, peers=9, names_history=True, codec="int8"), [lost.away_through_a_forced_start]),
     "pipeline": (
         Settings(stateful=True, stages=3, peers=9, microbatches=24),
         [

@@ -1,4 +1,4 @@
-"""Coordinators that sleep, die, forget, are replaced and are restored. Each trial suits three or five."""
+"""Coordinators that sleep, die, forget and are replaced. Each trial suits three or five."""
 
 import time
 
@@ -149,37 +149,3 @@ def replacement(s):
         s.coordinators[0].kill()
         s.await_steps(2)
         s.settle()
-
-
-def backup_and_restore(s):
-    """The steps after the backup are decided again, with other gradients, and their old results must not return."""
-    last = restore(s, lost_steps=5)
-    s.await_steps(8)
-    for trainer in s.trainers:
-        s.demand_result(trainer, last + 3)
-
-
-def restore(s, lost_steps):
-    """Follows docs/operating.md, and returns the backup's last step."""
-    host, backup = s.coordinators[1], s.disks / "backup.zip"
-    known_step, known_plans = s.trainers[0].status()["step"] - 1, list(s.record["plan"])
-    s.run(host, "backup", backup)
-    s.await_steps(lost_steps)
-    with s.during("election"):
-        for coordinator in s.coordinators:
-            coordinator.kill()
-            coordinator.swap_disk()
-        time.sleep(2)
-        with s.new_history(known_step, known_plans):
-            s.run(host, "restore", backup, "--address", f"{host.ip}:7300", "--coordinators", len(s.coordinators))
-            for coordinator in s.coordinators:
-                coordinator.start()
-            s.await_voters()
-            last = max(r["step"] for r in wait_for("the restored ledger", lambda: host.get("/receipts")))
-    with s.during("election"):
-        tempt(s)  # running peers refuse to go back
-        for trainer in s.trainers:
-            trainer.peer.kill()
-            trainer.goes_back_to = last
-        s.settle()
-    return last

@@ -3,8 +3,6 @@
 import contextlib
 import time
 
-from trials.coordinators import restore
-
 
 def late_joiners(s):
     """They come after everybody's 16th step is saved. One is killed while it fetches."""
@@ -53,15 +51,6 @@ def two_keepers_lose_their_disks(s):
     for trainer in s.trainers:
         if trainer.peer.name in keepers:
             trainer.peer.swap_disk()
-
-
-def states_after_a_restore(s):
-    """The peers' disks have states from the lost steps. Trainers restart while those steps are decided again."""
-    restore(s, lost_steps=20)
-    for trainer in s.trainers[1:]:
-        s.await_steps(2)
-        trainer.peer.kill()
-        s.settle()
 
 
 def a_calm_pipeline(s):
