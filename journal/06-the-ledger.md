@@ -153,7 +153,8 @@ coordinator does. A refusal still fails them.
 
 **"It disturbed the leader" was a timed test in disguise.** Any election failed it, even one that starvation caused. Now
 the two that stay never lose patience, so an election can only be the doing of the one that returns. It returns on four
-kinds of disk. Two planted bugs are caught: starting on its own log, and standing once it has caught up.
+kinds of disk, and since [a review](09-the-audit.md#the-last-changes-to-tests-reviewed) as the last leader too.
+Two planted bugs are caught: starting on its own log, and standing once it has caught up.
 
 **The tests starved each other.** On 32 cores Go runs 32 at once, with about a hundred members. Short of processor time,
 a message between two of them took seconds, and runs did not form within the minute. Now at most eight run at once.

@@ -144,3 +144,65 @@ In seed 70275 three peers were all cut from each other, and only one could own. 
 as it counted a peer that had been out since an earlier step. We changed the judge. A review found the old rule
 wrong and the new one too loose: that peer must also still be cut from the one that is blamed.
 Then 100,000 seeds of 100,000 passed.
+
+## The second audit
+
+The audit was extended to states, microbatches, codecs, five coordinators and the operator's steps.
+
+**It found a wrong answer.** After a restore, `catch_up` gave trainers states of the lost steps, and their weights
+diverged in silence. That is [fixed](38-lost-history.md). On the same build, the other eleven swarms made 988 commits with
+no violation, after one correction to the checker, which is reviewed below.
+
+On five real machines, with five coordinators, `int8` with a state, and a pipeline, it met partitions, a pause, power
+loss, and old and empty disks. In 1,845 commits and 15,527 results read, none was wrong and no receipt was lost. The
+deadline was not judged there. Two things were not clean:
+
+- `true_path` raised five alarms, all in the last step. Two machines' records had been copied before that step began.
+- One peer got `unavailable` for results that were about 65 or more steps old. The promise is 64.
+
+### Lost steps again
+
+Somebody else then tried to break the fix. Five of nine peers miss a forced start, or two restores, and are not
+restarted until the steps that they saw have been decided again. One is awake, one paused, one cut off, and two are dead.
+Two trainers then restart on their lost weights, and name their history.
+
+It held, with two seeds. The running peers said `lost_history` and were never counted, both trainers were refused, and
+every state of a lost step was in `set-aside`, unchanged. The forced trial fails with any one of three checks turned off:
+that of files, of running peers, or of trainers. Lost steps with several stages were not tried.
+
+## The last changes to tests, reviewed
+
+Each was made after a failure, and reviewed by someone who wrote neither it nor the system.
+
+**A recruit need not count in the first round after it joins (1875ec3). The old test was wrong, and the new one stands.**
+The format makes a joiner eligible from the second round that starts after it. In seed 36115 the recruit started at
+38.1 s, and round 10, the first, opened at 38.5 s. It is counted in round 11. The excuse covers no later round, only
+recruits, and only the reason "no hand-in".
+
+**A lossy hand-in that comes after the next step's gets no feedback. The old checker was wrong, and the new one stands.**
+It followed the page, which left this case out. The peer has behaved so since codecs came, and `TestFeedbackIsNeverUsedTwice`
+demands it: the later step's hand-in has already taken the feedback. So the page was false, and no average was. The
+checker still demands one exact hand-in, and not either of two. On the record that failed, the change touches 3 of
+432 contributions, all in one step.
+
+**The ledger's tests repeat a write whose outcome is unknown. The old ones were wrong, and the new ones stand.** `Commit`
+has always said that a caller must. A ledger that says "unknown" needlessly would now pass them, so we planted that:
+`TestCommitRules` and `TestStagesCommitAtOnceAndEachStepOnce` catch it.
+
+**"The returning member disturbed the leader". The old test was wrong, and the new one too loose.** The old one blamed
+that member for any election. But one of its cases was the return of the former leader, and the new test had none.
+We planted a former leader that stands again once it is back:
+
+| Test | Caught it in |
+| --- | --- |
+| the old one | 3 runs of 3 |
+| its replacement | 0 of 3 |
+| the replacement, with that case added | 3 of 3; without the bug it passed 30 of 30, on two cores |
+
+The two that stay still cannot time out, so a return that merely stalls the leader goes unseen there. The audit's
+`upgrade` would see it only if it cost a peer its step.
+
+**At most eight of the ledger's tests run at once. That is a lighter load, and not a correction.** No test's limit, fault
+or seed changed, and the crowding was an accident of the machine. But with 32 at once on starved cores, four tests still
+fail, and the cap hides that. All four ran out of time; none lost a write. Such starvation once
+[found a real bug](06-the-ledger.md#the-founder-that-was-taken-for-its-later-self), so try `-parallel 32` now and then.

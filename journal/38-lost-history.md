@@ -54,4 +54,4 @@ peers off, they hang on a peer that is never told.
   aside, which costs a peer that was away for 4,096 steps some disk. A running one is let in.
 - Until a running peer reaches the new ledger, it answers from what it has.
 - The simulator's ledger never goes back, and the checks are in the shells, so only those tests and the audit try them.
-  No test has a running peer sleep until its lost steps have been decided again.
+  [The audit](09-the-audit.md#lost-steps-again) now also keeps running peers away until their lost steps are decided again.
