@@ -3,6 +3,8 @@
 import contextlib
 import time
 
+from programs import wait_for
+
 
 def missed_commit(s):
     """Whether it slept, died or lost its disk, a peer gets the bytes of a step that it missed."""
@@ -76,7 +78,18 @@ def everything_dies(s):
         call = s.just_after_commit(s.trainers[0], lambda _: [m.kill() for m in s.machines])
         s.settle()
     for trainer in s.trainers:
-        s.demand_result(trainer, call["step"])
+        if not was_in_an_abort(s, trainer, call["step"]):
+            s.demand_result(trainer, call["step"])
+
+
+def was_in_an_abort(s, trainer, step):
+    """A stage that had not yet committed the step may abort it. Its peers must then say so, as the ledger does."""
+    plan = [p for p in wait_for("the plans", lambda: s.leader().get("/plans")) if p["first_step"] <= step][-1]
+    peer = wait_for("a status", trainer.status)["id"]
+    for r in wait_for("the receipts", lambda: s.leader().get("/receipts")):
+        if r["step"] == step and r.get("aborted") and any(peer in group for group in plan["stages"][r["stage"]]):
+            return wait_for("the abort", lambda r=r: trainer.result(step).get("reply", {}).get("receipt") == r, 30)
+    return False
 
 
 def leaders_disk_fills(s):
