@@ -172,7 +172,7 @@ that of files, of running peers, or of trainers. Lost steps with several stages 
 
 ## The last changes to tests, reviewed
 
-Each was made after a failure. All but the last were reviewed by someone who wrote neither them nor the system.
+Each was made after a failure, and reviewed by someone who wrote neither it nor the system.
 
 **A recruit need not count in the first round after it joins (1875ec3). The old test was wrong, and the new one stands.**
 The format makes a joiner eligible from the second round that starts after it. In seed 36115 the recruit started at
@@ -207,8 +207,12 @@ or seed changed, and the crowding was an accident of the machine. But with 32 at
 fail, and the cap hides that. All four ran out of time; none lost a write. Such starvation once
 [found a real bug](06-the-ledger.md#the-founder-that-was-taken-for-its-later-self), so try `-parallel 32` now and then.
 
-**`everything_dies` asked for the result of an aborted step. This change has not been reviewed.** In a pipeline it killed
+**`everything_dies` asked for the result of an aborted step (8d87df6). The old trial was wrong, and the new one stands.**
+In a pipeline it killed
 everything as stage 1 committed step 50, and then demanded that step's result of every peer. But stage 2 had not committed.
 Its trainers lost their gradients and handed in weight 0, so it aborted, as [it may](../docs/promises.md), and its peers
 said so. Now a peer is excused only if the plan placed it in a stage whose receipt is an abort, and it must give that
 very receipt. On the failed run's record, that excuses the six peers of stage 2, and none of the other seven.
+The review found that the logs show one decision for stage 2's step 50, the abort, made after the restart. Every committed
+stage must still give its result, and a commit that a trainer or a reader of the ledger saw cannot become an abort:
+planted in that record, it fails `one_outcome`.
