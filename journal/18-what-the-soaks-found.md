@@ -43,6 +43,29 @@ Each row has new seeds except the second, which repeats the first's. They ran tw
 
 None had a violation. A round that omits a peer counts as the slowest in the p99.
 
+## Thirty minutes, again
+
+Each run had 429 to 478 faults. None had a violation, and every round committed. **The bar is still not met every time.**
+
+| Commit | Seeds | Rounds | Omit a peer | Clean runs |
+| --- | --- | --- | --- | --- |
+| `fe40d3d` | 1 to 8 | 2,948 | 4 | 5 of 8 |
+| `161004f` | 3 to 6, 101 to 104 | 3,019 | 8 | 4 of 8 |
+
+Between them, two causes were mended: a benched peer that passed its audition just after a step began is now let in,
+and a sender that was just away is blamed before its receiver. What is left:
+
+- **`catching_up`, five of the last eight.** In four, the peer's downlink was believed to carry 0.3 to 0.6 MB/s of its 12, so it was not
+  expected to finish in time. The rate timed from a fetch (`timeFetches`) is the suspect.
+- Seed 6, round 336, both times: two throttles overlap, and the judge counts the peer as able from the end of the first,
+  while the second still holds it to 0.4 Mbit/s. That looks like the judge's error. It has not been changed.
+- One `silent` and one `too_slow`, not traced.
+- Earlier, a peer of weight 0 with an uplink of 0.3 Mbit/s could not get its reports out. Its connections are now cleared, but no test shows that this is enough.
+
+One regression was found only by rerunning `stale-keep`: in one run of three, a link that recovered got no share back in
+seven rounds. A gauge did not count as fallen if its link had never been full, or fell in steps. We inferred that from
+the code and a unit test. In both runs since, it had 7% in round 7.
+
 ## With a pipeline
 
 Soaks of 24 peers in 3 stages omitted a peer as `cut_off` in about one round of a hundred. We suspected lanes that

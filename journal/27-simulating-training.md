@@ -113,3 +113,11 @@ None had a wrong answer. The first is in the averaging story, and the others fai
   and held it for 17.9 s. The peer's later frames waited behind them. Now the rest of a frame goes at full speed
   once *all* faults are over, and both seeds pass with the same faults. An independent review wrote that rule: ours sped a
   frame up when its own fault ended, even if another still held.
+
+## Three that still fail
+
+At `5a3ccc0`, seeds 1 to 100,000 all pass the averaging story, and three fail in training. None has a wrong answer.
+
+- 48154 and 92801: a stage's only member comes back on an old disk, and its trainer asks for ever for the result of a step
+  that it has meanwhile replayed. It seems that `result` asks only the receipt's members, and does not use a replayed copy.
+- 44228: a plan moves a stage's only possible owner there while it is paused, and the step aborts before it has the state.

@@ -121,3 +121,8 @@ By arithmetic, in the order in which they would come:
 
 The ledger would hold: a plan of 800 kB, and 7 MB of receipts a round, though only the last 35 rounds' would be kept. So the
 next step is to spread the stages over the coordinators, with an epoch for each.
+
+## With the faster failover
+
+One run at `3c7819a`, `scripts/crowd 10000 125 18`, on a machine that other work also loaded: all 2,250 steps committed, with
+a p99 of 0.78 s. After the leader's death the first stage committed in 3.2 s, the median in 4.3 and **the last in 7.6**.
