@@ -49,7 +49,7 @@ and trainers hear only of stored receipts. The simulator's zombie conductors hol
 ## A partial cut is still slow
 
 In `mixed-64-faults` the bar for the round with the cut is 15.0 s. Three late runs took 12.4, **16.3** and 11.2 s, on a
-machine that was busy with other work. In the first two the cut was noticed 7 s after it began, instead of 4, and in the
+machine that was busy with other work; a fourth, on the idle machine, took 11.3. In the first two the cut was noticed 7 s after it began, instead of 4, and in the
 second its peer was then dropped, which cost a second download. We guessed that the cut passed for a jam, and changed that
 rule. But six runs of that round alone noticed it after 4 to 4.6 s, with the change or without, so we took it back.
 The cause is not known.

@@ -126,3 +126,4 @@ next step is to spread the stages over the coordinators, with an epoch for each.
 
 One run at `3c7819a`, `scripts/crowd 10000 125 18`, on a machine that other work also loaded: all 2,250 steps committed, with
 a p99 of 0.78 s. After the leader's death the first stage committed in 3.2 s, the median in 4.3 and **the last in 7.6**.
+On the idle machine, at `49234c9`, the p99 was 0.74 s, and those three times were 1.4, 1.6 and 4.98 s.
