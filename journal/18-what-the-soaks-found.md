@@ -51,11 +51,12 @@ Each run had 429 to 478 faults. None had a violation, and every round committed.
 | --- | --- | --- | --- | --- |
 | `fe40d3d` | 1 to 8 | 2,948 | 4 | 5 of 8 |
 | `161004f` | 3 to 6, 101 to 104 | 3,019 | 8 | 4 of 8 |
+| `5a3ccc0` | 201 to 204 | 1,511 | 2, both `catching_up` | 3 of 4 |
 
-Between them, two causes were mended: a benched peer that passed its audition just after a step began is now let in,
+Between the first two, two causes were mended: a benched peer that passed its audition just after a step began is now let in,
 and a sender that was just away is blamed before its receiver. What is left:
 
-- **`catching_up`, five of the last eight.** In four, the peer's downlink was believed to carry 0.3 to 0.6 MB/s of its 12, so it was not
+- **`catching_up`, five of the second row's eight.** In four, the peer's downlink was believed to carry 0.3 to 0.6 MB/s of its 12, so it was not
   expected to finish in time. The rate timed from a fetch (`timeFetches`) is the suspect.
 - Seed 6, round 336, both times: two throttles overlap, and the judge counts the peer as able from the end of the first,
   while the second still holds it to 0.4 Mbit/s. That looks like the judge's error. It has not been changed.
