@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/local"
+	"github.com/commonweal/swarmweave/internal/shown"
 	"github.com/commonweal/swarmweave/internal/watch/page"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -78,7 +79,7 @@ func (c *Coordinator) receipts(ctx context.Context, last uint64) ([]*trainer.Rec
 			return nil, err
 		}
 		for _, receipt := range receipts {
-			all = append(all, local.Receipt(receipt))
+			all = append(all, shown.Receipt(receipt))
 		}
 	}
 	return all, nil
@@ -88,7 +89,7 @@ func (c *Coordinator) plans(ctx context.Context) ([]trainer.Plan, error) {
 	stored, err := c.ledger.Plans(ctx)
 	plans := make([]trainer.Plan, len(stored))
 	for i, plan := range stored {
-		plans[i] = local.Plan(plan)
+		plans[i] = shown.Plan(plan)
 	}
 	return plans, err
 }

@@ -1,4 +1,5 @@
-// Package local is what the peer's and the coordinator's local sockets have in common.
+// Package local is how a daemon is reached from its own machine: on a Unix socket that only its user may open, or
+// by HTTP on a port that is guarded against the web sites in that user's browser.
 package local
 
 import (

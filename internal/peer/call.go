@@ -13,10 +13,10 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/identity"
-	"github.com/commonweal/swarmweave/internal/local"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/round/member"
+	"github.com/commonweal/swarmweave/internal/shown"
 	"github.com/commonweal/swarmweave/internal/state"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
@@ -73,7 +73,7 @@ func (c *call) outcome() (reply trainer.Reply, err error) {
 		if receipt, err := c.awaitSeat(); err != nil {
 			return reply, err
 		} else if receipt != nil {
-			return trainer.Reply{Receipt: local.Receipt(receipt)}, c.leftOut(receipt)
+			return trainer.Reply{Receipt: shown.Receipt(receipt)}, c.leftOut(receipt)
 		}
 	}
 	layout, err := c.awaitStep()
@@ -90,7 +90,7 @@ func (c *call) outcome() (reply trainer.Reply, err error) {
 	if err != nil {
 		return reply, err
 	}
-	reply.Receipt = local.Receipt(receipt)
+	reply.Receipt = shown.Receipt(receipt)
 	me := c.credentials.ID
 	if i := slices.IndexFunc(receipt.Members, func(m *pb.Receipt_Member) bool { return m.Id == me }); i >= 0 {
 		reply.HandIn = identity.FormatID(receipt.Members[i].HandIn)

@@ -10,9 +10,9 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/history"
-	"github.com/commonweal/swarmweave/internal/local"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round/member"
+	"github.com/commonweal/swarmweave/internal/shown"
 	"github.com/commonweal/swarmweave/internal/state"
 	"github.com/commonweal/swarmweave/internal/state/holder"
 	"github.com/commonweal/swarmweave/internal/vault"
@@ -39,7 +39,7 @@ func (c *call) catchUp() (trainer.Reply, error) {
 		case leg.Move == holder.Read:
 			err = c.readStep(leg.At)
 		case leg.Move == holder.Apply && leg.Result != nil:
-			reply := trainer.Reply{Receipt: local.Receipt(leg.Receipt), Save: state.WantsSave(leg.Receipt, c.credentials.ID)}
+			reply := trainer.Reply{Receipt: shown.Receipt(leg.Receipt), Save: state.WantsSave(leg.Receipt, c.credentials.ID)}
 			if reply.Result, err = c.deliver(leg.Receipt, leg.Result, reading); reply.Result != "" {
 				return reply, nil
 			}
@@ -85,7 +85,7 @@ func replyWith(leg holder.Leg) trainer.Reply {
 		loaded := &trainer.State{Stage: int(s.Stage), Step: s.Step, Path: s.File.(*vault.File).Name()}
 		return trainer.Reply{State: loaded, History: history.Format(s.History)}
 	case holder.Apply:
-		return trainer.Reply{Receipt: local.Receipt(leg.Receipt)} // of an aborted step
+		return trainer.Reply{Receipt: shown.Receipt(leg.Receipt)} // of an aborted step
 	default:
 		return trainer.Reply{Current: true}
 	}

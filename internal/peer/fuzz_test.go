@@ -16,10 +16,10 @@ import (
 	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/link"
-	"github.com/commonweal/swarmweave/internal/local"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/shelf"
+	"github.com/commonweal/swarmweave/internal/shown"
 	"github.com/commonweal/swarmweave/internal/testkit"
 	"github.com/commonweal/swarmweave/internal/testkit/garble"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -86,7 +86,7 @@ func FuzzOrders(f *testing.F) {
 			now := time.Now()
 			p.member.HandIn(now, step, testkit.Must(member.Inspector{}.Inspect(nil, 0, 0)))
 			if o := p.member.Outcome(step - 1); o != nil {
-				local.Receipt(o.Receipt)
+				shown.Receipt(o.Receipt)
 				p.member.Fetch(now, step-1)
 			}
 			p.member.Work()

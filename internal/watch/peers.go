@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/local"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/shown"
 )
 
 // The states of a peer.
@@ -168,7 +168,7 @@ func (r *Record) credit(round *Round, receipt *pb.Receipt) {
 		p.Parts = push(p.Parts, Part{Step: round.Step, Stage: uint16(round.Stage), Weight: float32(member.Weight), Share: shares[member.Id]}, mostParts)
 	}
 	for _, drop := range receipt.Dropped {
-		p, reason := r.peer(drop.Id, drop.Name), local.Reason(drop.Reason)
+		p, reason := r.peer(drop.Id, drop.Name), shown.Reason(drop.Reason)
 		p.Missed++
 		p.Parts = push(p.Parts, Part{Step: round.Step, Stage: uint16(round.Stage), Dropped: true}, mostParts)
 		if n := len(p.Absences); n > 0 && p.Absences[n-1].Reason == reason && p.Absences[n-1].ToStep+1 == round.Step {

@@ -1,4 +1,5 @@
-package local
+// Package shown turns the ledger's records into what trainers and people are shown.
+package shown
 
 import (
 	"encoding/hex"
@@ -16,7 +17,7 @@ import (
 func Receipt(r *pb.Receipt) *trainer.Receipt {
 	receipt := &trainer.Receipt{
 		Stage: int(r.Stage), Step: r.Step, Plan: r.Plan, Attempt: int(r.Attempt), Epoch: r.Epoch, Values: r.Values,
-		Codec: vector.Codec(r.Codec).String(), Slices: slices(r, r.Slices), FirstSlices: slices(r, r.FirstSlices),
+		Codec: vector.Codec(r.Codec).String(), Slices: slicesOf(r, r.Slices), FirstSlices: slicesOf(r, r.FirstSlices),
 		Digest: hex.EncodeToString(r.Digest), Aborted: r.Aborted, ElapsedS: float64(r.ElapsedMs) / 1000,
 		History: history.Format(r.History),
 	}
@@ -37,7 +38,8 @@ func Reason(reason pb.Drop_Reason) string {
 	return strings.ToLower(strings.TrimPrefix(reason.String(), "REASON_"))
 }
 
-func slices(r *pb.Receipt, stored []*pb.Slice) []trainer.Slice {
+// slicesOf counts in values, where the ledger counts in chunks.
+func slicesOf(r *pb.Receipt, stored []*pb.Slice) []trainer.Slice {
 	layout := round.LayoutOf(r, vector.ChunkValues)
 	slices := make([]trainer.Slice, len(stored))
 	for i, s := range stored {
