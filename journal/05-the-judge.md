@@ -58,6 +58,7 @@ within 0.003%, and both refused 18. The other two have no weight at all, which o
 - The smaller side of a cut is excused only if the other holds a peer of its stage, or most coordinators.
   Sides are weighed in running processes.
 - "Becomes able again" needs a kill, or a round in which the peer was unable. A pause between rounds is neither.
+  After throttles, it is the first moment at which the link that failed the round is fast enough again.
 
 **Floor.** A stage's own floor has a shared port to itself. The even spread takes only the step's eligible peers.
 
@@ -83,6 +84,10 @@ A peer that is left out, and still asks, must be told within 10 s.
 - A joiner's hand-in went to stage 0, which is all that its status knew, and its `dropped` to its real stage.
   It would have seemed never told. Both were found by reading, before any real run.
 - A cut's other side was looked for among the peers that handed in, so it could vanish. It now comes from the plan.
+- A throttled peer was able again when the first of its throttles ended, even if another still held it to a trickle. So
+  a harmless extra throttle made it eligible a round sooner. [A soak](18-what-the-soaks-found.md) showed that. Taking
+  the last end instead would let a mild throttle that lasts excuse a peer for good, so the judge asks the link itself.
+  Of overlapping pauses and cuts it still takes the first end, which can only count against the system.
 
 ## Tests
 

@@ -59,7 +59,8 @@ and a sender that was just away is blamed before its receiver. What is left:
 - **`catching_up`, five of the second row's eight.** In four, the peer's downlink was believed to carry 0.3 to 0.6 MB/s of its 12, so it was not
   expected to finish in time. The rate timed from a fetch (`timeFetches`) is the suspect.
 - Seed 6, round 336, both times: two throttles overlap, and the judge counts the peer as able from the end of the first,
-  while the second still holds it to 0.4 Mbit/s. That looks like the judge's error. It has not been changed.
+  while the second still holds it to 0.4 Mbit/s. That was the judge's error, and [is mended](05-the-judge.md#what-we-got-wrong-first).
+  The table has the old judge's counts.
 - One `silent` and one `too_slow`, not traced.
 - Earlier, a peer of weight 0 with an uplink of 0.3 Mbit/s could not get its reports out. Its connections are now cleared, but no test shows that this is enough.
 

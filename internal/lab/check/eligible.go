@@ -58,10 +58,8 @@ func (r *run) follow(peer scenario.Peer) {
 		if !r.runsThrough(peer.Name, round.window(p)) {
 			continue
 		}
-		if causes, unable := round.unable(p); unable {
-			if len(causes) > 0 {
-				returns = append(returns, firstEndS(causes))
-			}
+		if ableS, unable := round.unable(p); unable {
+			returns = append(returns, ableS...)
 			continue
 		}
 		returning := slices.ContainsFunc(slices.Concat(returns, round.restartsOf(p)),
@@ -128,8 +126,9 @@ func (r *round) tooSoonFor(p *part, ableS float64) bool {
 	return starts < startsToReturn
 }
 
-// unable reports whether a pause, a cut or its link keeps a running peer from the round.
-func (r *round) unable(p *part) (causes []*fault, _ bool) {
+// unable reports whether a pause, a cut or its link keeps a running peer from the round. If faults are the cause,
+// it also returns the moment at which the peer is able again.
+func (r *round) unable(p *part) (ableS []float64, _ bool) {
 	window := r.window(p)
 	var outages, throttles []*fault
 	for _, f := range r.faults {
@@ -141,10 +140,15 @@ func (r *round) unable(p *part) (causes []*fault, _ bool) {
 			throttles = append(throttles, f)
 		}
 	}
-	if r.noHiccup(window, spansOf(outages)) {
-		return outages, true
+	switch {
+	case r.noHiccup(window, spansOf(outages)):
+		return []float64{firstEndS(outages)}, true
+	case !r.linkFails(p, throttles, never):
+		return nil, false
+	case len(throttles) == 0:
+		return nil, true
 	}
-	return throttles, !r.linkSuffices(p, throttles) || r.tooSlowForS(p, throttles) > trickleS+timerS
+	return []float64{r.linkRecoversS(p, throttles)}, true
 }
 
 // noHiccup reports whether outages take more than a hiccup of a round. A round may be shorter than that, and need not
@@ -198,29 +202,49 @@ func (r *round) cutsOff(f *fault, name string) bool {
 	return side > 0
 }
 
-// linkSuffices follows the peer's link through its changes, so a short throttle does not fail it.
-func (r *round) linkSuffices(p *part, throttles []*fault) bool {
-	lateS := r.latenessS(p)
-	usable := span{r.startS + lateS, r.startS + lateS + usableShare*(r.Work.DeadlineS-lateS)}
-	vectors := 0.0
-	for _, piece := range pieces(usable, spansOf(throttles)) {
-		vectors += (piece.toS - piece.fromS) / floor.OwnTransferS(r.linkAt(p.Peer, piece.fromS), r.Work.WireMB())
+// linkFails reports whether its link keeps a peer from the round, if the link changes no more after frozenS.
+func (r *round) linkFails(p *part, throttles []*fault, frozenS float64) bool {
+	transferS := func(atS float64) float64 {
+		return floor.OwnTransferS(r.linkAt(p.Peer, min(atS, frozenS)), r.Work.WireMB())
 	}
-	const rounding = 1e-6
-	return vectors >= 1-rounding
-}
-
-// tooSlowForS is how long in the round the peer's link was at a rate that could not meet the deadline.
-// For longer than trickleS that excuses it: no system can know that the link will recover,
-// and one that must drop a straggler early cannot be blamed for doing so.
-func (r *round) tooSlowForS(p *part, throttles []*fault) (seconds float64) {
+	// The link is followed through its changes, so a short throttle does not fail it.
+	vectors := 0.0
+	for _, piece := range pieces(r.usable(p), spansOf(throttles)) {
+		vectors += (piece.toS - piece.fromS) / transferS(piece.fromS)
+	}
+	// But a rate that cannot meet the deadline does, after trickleS: no system can know that the link will recover,
+	// and one that must drop a straggler early cannot be blamed for doing so.
+	trickledS := 0.0
 	for _, piece := range pieces(r.window(p), spansOf(throttles)) {
-		if floor.OwnTransferS(r.linkAt(p.Peer, piece.fromS), r.Work.WireMB()) > r.Work.DeadlineS-r.latenessS(p) {
-			seconds += piece.toS - piece.fromS
+		if transferS(piece.fromS) > r.Work.DeadlineS-r.latenessS(p) {
+			trickledS += piece.toS - piece.fromS
 		}
 	}
-	return seconds
+	return vectors < wholeVector || trickledS > trickleS+timerS
 }
+
+// linkRecoversS is the first moment at which a link that has failed the round is fast enough again. That need not be
+// when one of the throttles ends: another may still hold the link down, or a milder one may have replaced it.
+func (r *round) linkRecoversS(p *part, throttles []*fault) float64 {
+	usable := r.usable(p)
+	for _, piece := range pieces(span{r.startS, never}, spansOf(r.faultsOn[p.Name])) {
+		link := r.linkAt(p.Peer, piece.fromS)
+		sound := link == p.Peer || (usable.toS-usable.fromS)/floor.OwnTransferS(link, r.Work.WireMB()) >= wholeVector
+		if sound && r.linkFails(p, throttles, piece.fromS) {
+			return piece.fromS
+		}
+	}
+	return never
+}
+
+// usable is the time in which an eligible peer's link must be able to move the vector.
+func (r *round) usable(p *part) span {
+	lateS := r.latenessS(p)
+	return span{r.startS + lateS, r.startS + lateS + usableShare*(r.Work.DeadlineS-lateS)}
+}
+
+// wholeVector allows for rounding.
+const wholeVector = 1 - 1e-6
 
 // latenessS is how much later than the stage's first the scenario has a peer hand in. Its real
 // lateness may be the system's doing.

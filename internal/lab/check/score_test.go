@@ -101,6 +101,45 @@ func TestATrickleExcusesOnlyAfterFourSeconds(t *testing.T) {
 	}
 }
 
+// Throttles keep home-0 from round 1, and are gone or harmless a second into round 2. The second start after its link
+// has recovered is that of round 3 if the link does so before round 2, and else that of round 4.
+func TestAPeerIsAbleAgainWhenItsLinkIs(t *testing.T) {
+	throttle := func(upMbit, fromS, toS float64) scenario.Fault {
+		return scenario.Fault{Round: 1, Do: scenario.Throttle, UpMbit: upMbit, AfterS: fromS, ForS: toS - fromS}
+	}
+	const trickle, mild, early, late, end = mbit / 99, mbit / 2, periodS / 2, periodS + 1, 4 * periodS
+	mildDown := scenario.Fault{Round: 1, Do: scenario.Throttle, DownMbit: mild, AfterS: 10, ForS: 5}
+	for name, c := range map[string]struct {
+		throttles []scenario.Fault
+		from      uint64
+	}{
+		"one that ends early":             {[]scenario.Fault{throttle(trickle, 0, early)}, 3},
+		"one that ends late":              {[]scenario.Fault{throttle(trickle, 0, late)}, 4},
+		"a second outlasts the first":     {[]scenario.Fault{throttle(trickle, 0, 3.5), throttle(trickle, 2, late)}, 4},
+		"a harmless one comes first":      {[]scenario.Fault{throttle(trickle, 0, 1), throttle(trickle, 2, late)}, 4},
+		"one is on the other direction":   {[]scenario.Fault{throttle(trickle, 0, late), mildDown}, 4},
+		"a mild one interrupts it":        {[]scenario.Fault{throttle(trickle, 0, late), throttle(mild, 1, 2)}, 4},
+		"a mild one outlasts it":          {[]scenario.Fault{throttle(mild, 0, end), throttle(trickle, 1, early)}, 3},
+		"a mild one replaces it":          {[]scenario.Fault{throttle(trickle, 0, late), throttle(mild, 10, end)}, 3},
+		"a harmless one follows recovery": {[]scenario.Fault{throttle(trickle, 0, 10), throttle(trickle, periodS-2, late)}, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			out := []string{"home-0"}
+			r := newRecord(t, map[uint64][]string{1: out, 2: out, 3: out, 4: out})
+			r.replyAfter(1, periodS-1) // so that every throttle begins in the round
+			for _, f := range c.throttles {
+				r.fire(f, out)
+			}
+			for _, round := range r.judge(t).Rounds {
+				if eligible := slices.Equal(round.Omitted, out); eligible != (round.Round >= c.from) {
+					t.Errorf("round %d: eligible is %v, but should begin with round %d", round.Round, eligible, c.from)
+				}
+			}
+		})
+	}
+}
+
 func TestTheLargerSideOfACutStaysEligible(t *testing.T) {
 	r := newRecord(t, map[uint64][]string{2: {"home-0", "home-1", "nat-0"}}, twoRounds)
 	r.fire(scenario.Fault{Round: 2, Do: scenario.Cut}, []string{"home-0", "home-1"}, "nat-0")
