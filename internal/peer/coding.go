@@ -75,7 +75,7 @@ func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading membe
 		if !c.passes(result, audit(reading)) {
 			return "", nil
 		}
-		return fileOf(result).Name(), nil
+		return pathOf(result), nil
 	}
 	defer quick.Hurry()()
 	file, err := c.shelf.NewScratch(layout.Plain().Bytes())

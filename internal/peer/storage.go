@@ -39,7 +39,8 @@ func asFile(file *shelf.File, err error) (member.File, error) {
 	return file, nil
 }
 
-func fileOf(r *member.Result) *shelf.File { return r.File.(*shelf.File) }
+// pathOf names a result's file. That is on the shelf, or in the vault if a snapshot has the same bytes.
+func pathOf(r *member.Result) string { return r.File.(interface{ Name() string }).Name() }
 
 // limitDisk gives old results a quarter of the volunteer's limit. The rest is for the round, and the stage's state.
 func (p *Peer) limitDisk() {
@@ -70,7 +71,7 @@ func audit(reading member.Reading) (damaged []int) {
 
 // keep puts a whole result on disk, and tells the conductor how that went.
 func (p *Peer) keep(r *member.Result) {
-	err := fileOf(r).Keep()
+	err := r.File.(*shelf.File).Keep()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r.OnDisk, r.DiskFailed, p.keeping = err == nil, err != nil, nil

@@ -44,7 +44,7 @@ func (s *stage) decide(now time.Time) {
 	case !s.ownerlessAt.IsZero():
 		// An owner may yet come back, but not be admitted after the deadline.
 		hopeless := now.Sub(s.startedAt) > s.deadline && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isMember() && seat.aggregates() })
-		if hopeless || now.Sub(latest(s.ownerlessAt, s.startedAt)) > silentAfter {
+		if hopeless || (now.Sub(latest(s.ownerlessAt, s.startedAt)) > silentAfter && !s.awaitsOwner(now)) {
 			s.abort(now, "no peer can aggregate: the stage needs one that others can dial (open its port) and that does not declare 0 Mbit/s")
 		}
 	case known == members:

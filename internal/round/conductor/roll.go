@@ -161,9 +161,9 @@ func (s *stage) awaitsVerdict(now time.Time) bool {
 	})
 }
 
-// isYoung reports whether a retry would still cost the step little.
+// isYoung reports whether a retry would still cost the step little. Without an owner it has got nowhere.
 func (s *stage) isYoung(now time.Time) bool {
-	return !s.started() || now.Sub(s.startedAt) < max(admitWithin, seconds(s.seconds/10))
+	return !s.started() || !s.ownerlessAt.IsZero() || now.Sub(s.startedAt) < max(admitWithin, seconds(s.seconds/10))
 }
 
 func (s *seat) wasDroppedInRound() bool {

@@ -156,6 +156,14 @@ func (s *stage) awaitsHolders(now time.Time) bool {
 	})
 }
 
+// awaitsOwner gives a peer that could aggregate until the deadline to catch up. Only a step without any owner
+// waits so, as it would otherwise be lost.
+func (s *stage) awaitsOwner(now time.Time) bool {
+	return now.Sub(s.startedAt) <= s.deadline && slices.ContainsFunc(s.seats, func(seat *seat) bool {
+		return seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP && seat.aggregates() && seat.absence(now) == nil
+	})
+}
+
 // timeFetches learns a fetcher's downlink: what it receives while most of its holders' bytes are held up.
 // The gauges cannot, as a fetch fills the link on purpose. They are not shown its lag, or they might blame a holder.
 func timeFetches(seen []*sighting) {

@@ -144,8 +144,9 @@ func (a *archive) remove(doomed func(*Result) bool) {
 		if o := a.outcomes[r.step]; o != nil && o.result == r {
 			o.result = nil
 		}
-		r.File.Remove()
-		r.clear()
+		if !slices.ContainsFunc(a.copies, func(c *Copy) bool { return c.result == r }) {
+			r.discard()
+		}
 		return true
 	})
 }

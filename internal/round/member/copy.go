@@ -24,19 +24,18 @@ func (m *Member) AddCopy(step uint64, digest vector.Digest, file File, layout ve
 	return c
 }
 
-// DropCopy removes a copy and its file.
+// DropCopy removes a copy, and its file unless Fetch has made that a step's result.
 func (m *Member) DropCopy(c *Copy) {
 	m.archive.copies = slices.DeleteFunc(m.archive.copies, func(other *Copy) bool { return other == c })
-	c.result.File.Remove()
-	c.result.clear()
+	if !slices.Contains(m.archive.results, c.result) {
+		c.result.discard()
+	}
 }
 
 // HeldBytes is about how much of the copy is here.
 func (c *Copy) HeldBytes() int64 {
 	return c.result.layout.Offset(c.result.layout.Chunks() - c.result.missing)
 }
-
-func (r *Result) clear() { r.have, r.missing = nil, r.layout.Chunks() }
 
 // FetchCopy is Fetch for a copy. The holders may change from call to call; the best come first.
 func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []uint64, stalled time.Duration) {
@@ -49,11 +48,7 @@ func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []ui
 	f := c.fetch
 	f.wantedUntil = now.Add(fetchLease)
 	f.holders = slices.DeleteFunc(f.holders, func(h *holder) bool { return !slices.Contains(holders, h.id) })
-	for _, id := range holders {
-		if id != m.id && !slices.ContainsFunc(f.holders, func(h *holder) bool { return h.id == id }) {
-			f.holders = append(f.holders, &holder{id: id})
-		}
-	}
+	f.add(slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return id == m.id }))
 	if c.result.whole() {
 		m.archive.prepare(&c.Outcome) // it came out wrong, so the fetch turns wary
 		c.result.clear()

@@ -19,6 +19,8 @@ const (
 	holderPatience = 1500 * time.Millisecond
 	// A fetch goes on for this long after the last call to Fetch.
 	fetchLease = 2 * time.Second
+	// StuckAfter is how long a fetch gets nothing from a result's Holders before it turns to its PossibleHolders.
+	StuckAfter = 3 * time.Second
 )
 
 // A fetch gathers a committed result from the peers that hold it.
@@ -46,9 +48,10 @@ func (m *Member) Fetch(now time.Time, step uint64) (holders []uint64, stalled ti
 	if o == nil || len(o.Receipt.Digest) != len(vector.Digest{}) || o.Result() != nil {
 		return nil, 0
 	}
-	spare := func(r *Result) bool { return r.step == step && r.matches(o.Receipt) }
-	if i := slices.IndexFunc(m.archive.results, spare); i >= 0 {
-		o.result = m.archive.results[i] // the first copy was damaged, and there is a second
+	if here := m.Find(step, o.Receipt.Digest); here != nil { // the step was replayed, or had a second file
+		if o.result = here; !slices.Contains(m.archive.results, here) {
+			m.archive.results = append(m.archive.results, here)
+		}
 		return nil, 0
 	}
 	if o.fetch == nil || now.After(o.fetch.wantedUntil) {
@@ -57,6 +60,9 @@ func (m *Member) Fetch(now time.Time, step uint64) (holders []uint64, stalled ti
 	o.fetch.wantedUntil, o.fetch.wantedInStep = now.Add(fetchLease), step
 	if m.step != nil {
 		o.fetch.wantedInStep = m.step.Step
+	}
+	if now.Sub(o.fetch.gainedAt) > StuckAfter {
+		o.fetch.add(m.PossibleHolders(o.Receipt))
 	}
 	m.archive.ask(now, o)
 	return o.fetch.busy(), now.Sub(o.fetch.gainedAt)
@@ -73,10 +79,17 @@ func (f *fetch) busy() (holders []uint64) {
 
 func (m *Member) newFetch(now time.Time, receipt *pb.Receipt) *fetch {
 	f := &fetch{name: vector.Digest(receipt.Digest).Short(), batch: batchChunks, gainedAt: now}
-	for _, id := range m.Holders(receipt) {
-		f.holders = append(f.holders, &holder{id: id})
-	}
+	f.add(m.Holders(receipt))
 	return f
+}
+
+// add puts those at the back of the line that are not in it.
+func (f *fetch) add(ids []uint64) {
+	for _, id := range ids {
+		if !slices.ContainsFunc(f.holders, func(h *holder) bool { return h.id == id }) {
+			f.holders = append(f.holders, &holder{id: id})
+		}
+	}
 }
 
 // Holders lists whom to ask for a result: first the keepers, then the owners, whose links are good and open.
@@ -99,6 +112,20 @@ func (m *Member) Holders(receipt *pb.Receipt) (ids []uint64) {
 	for _, member := range members {
 		if member.Id != m.id {
 			ids = append(ids, member.Id)
+		}
+	}
+	return ids
+}
+
+// PossibleHolders is Holders and then the rest of the stage. One that the step did not count, but that has fetched
+// or replayed it since, may have the last copy.
+func (m *Member) PossibleHolders(receipt *pb.Receipt) []uint64 {
+	ids := m.Holders(receipt)
+	if s := m.Schedule(); s != nil {
+		for _, seat := range s.Seats {
+			if seat.Id != m.id && !slices.Contains(ids, seat.Id) {
+				ids = append(ids, seat.Id)
+			}
 		}
 	}
 	return ids

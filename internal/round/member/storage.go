@@ -112,6 +112,13 @@ func (r *Result) Forget(chunk int) {
 	}
 }
 
+func (r *Result) clear() { r.have, r.missing = nil, r.layout.Chunks() }
+
+func (r *Result) discard() {
+	r.File.Remove()
+	r.clear()
+}
+
 // A Reading reads a whole result back. That is slow, and needs no lock.
 type Reading struct{ source }
 

@@ -14,11 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-const (
-	// A result that nobody gives for this long is passed over, if there is a snapshot that contains it.
-	stuckAfter  = 3 * time.Second
-	giveUpAfter = 20 * time.Second
-)
+const giveUpAfter = 20 * time.Second
 
 // ErrNoRoom is what Next wraps when a file cannot be made. Its other errors say that nobody gives what is needed.
 var ErrNoRoom = errors.New("cannot store what the trainer needs to catch up")
@@ -152,26 +148,16 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 		}
 		h.replay = h.member.AddCopy(receipt.Step, vector.Digest(receipt.Digest), file, layout, vector.NewFingerprint(layout), nil)
 	}
-	leg, stalled := h.fetch(now, h.replay, h.holdersOf(receipt))
-	h.stuck = stalled > stuckAfter
+	holders := h.member.Holders
+	if h.askAround {
+		holders = h.member.PossibleHolders
+	}
+	leg, stalled := h.fetch(now, h.replay, holders(receipt))
+	h.stuck = stalled > member.StuckAfter // the step is then passed over, if there is a snapshot that contains it
 	if h.askAround = h.askAround || h.stuck; stalled > giveUpAfter {
 		return leg, lost(receipt.Step)
 	}
 	return leg, nil
-}
-
-// holdersOf lists whom to ask for a result. Once its receipt's members have failed, that is the rest of the stage
-// too: one that came later and replayed the step may have the last copy.
-func (h *Holder) holdersOf(receipt *pb.Receipt) []uint64 {
-	holders := h.member.Holders(receipt)
-	if s := h.member.Schedule(); h.askAround && s != nil {
-		for _, seat := range s.Seats {
-			if !slices.Contains(holders, seat.Id) {
-				holders = append(holders, seat.Id)
-			}
-		}
-	}
-	return holders
 }
 
 // Learn takes the receipt that a Read has found.

@@ -32,7 +32,7 @@ func TestAStuckReplayAsksTheWholeStage(t *testing.T) {
 	for s := range 6 {
 		after := time.Duration(s) * time.Second
 		leg := testkit.Must(h.Next(began.Add(after), &pb.Position{}))
-		if slices.Contains(leg.Asked, newcomer) != (after > stuckAfter+time.Second) {
+		if slices.Contains(leg.Asked, newcomer) != (after > member.StuckAfter+time.Second) {
 			t.Errorf("after %v it asks %v", after, leg.Asked)
 		}
 	}
