@@ -7,10 +7,18 @@ import (
 	"strings"
 )
 
+// ends are the seats at the two ends of a flow. If only one can be to blame for it, that one is both.
+type ends struct{ from, to int }
+
+func (e ends) has(seat int) bool { return e.from == seat || e.to == seat }
+
+// sorted is the same for a flow and the one that comes back.
+func (e ends) sorted() ends { return ends{min(e.from, e.to), max(e.from, e.to)} }
+
 // cover picks few seats that between them have an end of every troubled flow: each flow has two ends,
 // and mutual blame must cost the fewest peers. Among equals it picks the one that is cut from the most others,
 // then the one with the fewest alibis, the one that has lagged with the most in this step, and the slowest.
-func (s *stage) cover(troubled [][2]int) (picked []int) {
+func (s *stage) cover(troubled []ends) (picked []int) {
 	if len(troubled) == 0 {
 		return nil
 	}
@@ -23,29 +31,29 @@ func (s *stage) cover(troubled [][2]int) (picked []int) {
 	lagged := func(index int) int { return s.seats[index].laggedWith.CountWithout() }
 	alibis := s.alibis(troubled)
 	for troubled = slices.Clone(troubled); len(troubled) > 0; {
-		ends := make([]int, len(s.seats))
+		blamed := make([]int, len(s.seats))
 		for _, f := range troubled {
-			ends[f[0]]++
-			ends[f[1]]++
+			blamed[f.from]++
+			blamed[f.to]++
 		}
 		worst := 0
-		for index, count := range ends {
-			if cmp.Or(count-ends[worst], s.seats[index].cuts-s.seats[worst].cuts, alibis[worst]-alibis[index],
+		for index, count := range blamed {
+			if cmp.Or(count-blamed[worst], s.seats[index].cuts-s.seats[worst].cuts, alibis[worst]-alibis[index],
 				lagged(index)-lagged(worst), cmp.Compare(speed(worst), speed(index))) > 0 {
 				worst = index
 			}
 		}
 		picked = append(picked, worst)
-		troubled = slices.DeleteFunc(troubled, func(f [2]int) bool { return f[0] == worst || f[1] == worst })
+		troubled = slices.DeleteFunc(troubled, func(f ends) bool { return f.has(worst) })
 	}
 	return picked
 }
 
 // alibis counts, for each end of a troubled flow, its flows in the same direction on which all that was sent came promptly.
-func (s *stage) alibis(troubled [][2]int) []int {
+func (s *stage) alibis(troubled []ends) []int {
 	sends, receives := make([]bool, len(s.seats)), make([]bool, len(s.seats))
 	for _, f := range troubled {
-		sends[f[0]], receives[f[1]] = true, true
+		sends[f.from], receives[f.to] = true, true
 	}
 	alibis := make([]int, len(s.seats))
 	for _, f := range s.flows {
@@ -72,13 +80,13 @@ func (s *seat) lagsWith(other *seat) {
 }
 
 // describe names a few flows for the log.
-func (s *stage) describe(flows [][2]int) string {
+func (s *stage) describe(flows []ends) string {
 	const few = 3
 	var names []string
 	for _, f := range flows[:min(len(flows), few)] {
-		from, to := s.seats[f[0]], s.seats[f[1]]
+		from, to := s.seats[f.from], s.seats[f.to]
 		name := fmt.Sprintf("%s(%v)>%s(%v)", from.name, from.up.LogValue(), to.name, to.down.LogValue())
-		if flow := s.flowBetween(f[0], f[1]); flow != nil {
+		if flow := s.flowBetween(f.from, f.to); flow != nil {
 			name += fmt.Sprintf("[%d unsent, %d missing, %.2f Mbit/s]", flow.unsent(), flow.missing, 8e-6*flow.rate)
 		}
 		names = append(names, name)

@@ -17,10 +17,10 @@ func TestAFlowThatStalledIsNoAlibi(t *testing.T) {
 			})
 		}
 		s.flows = []*flow{
-			{from: sender, to: owner, parts: 9, partsSent: 9, missing: 6},
-			{from: other, to: owner, parts: 4, partsSent: 4, stalled: stalled},
+			{ends: ends{sender, owner}, parts: 9, partsSent: 9, missing: 6},
+			{ends: ends{other, owner}, parts: 4, partsSent: 4, stalled: stalled},
 		}
-		if blamed := s.cover([][2]int{{sender, owner}}); !slices.Equal(blamed, []int{want}) {
+		if blamed := s.cover([]ends{{sender, owner}}); !slices.Equal(blamed, []int{want}) {
 			t.Errorf("the other flow stalled: %v; blamed %v, want %d", stalled, blamed, want)
 		}
 	}

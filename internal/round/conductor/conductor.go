@@ -1,8 +1,3 @@
-// Package conductor is the coordinator's side of the averaging protocol. One conductor, for one epoch, runs
-// the rounds of all stages: it says who owns what and how fast to send, drops whom it must, and decides.
-//
-// Nothing that it says is final until the ledger has stored it, and the ledger refuses an old epoch.
-// So a conductor that has been replaced without knowing can waste time, but never decide a step.
 package conductor
 
 import (
@@ -62,7 +57,7 @@ type Conductor struct {
 	revoked      map[uint64]bool
 	stages       []*stage
 	plans        []*pb.Plan
-	stageByID    map[uint64]int // in the newest plan
+	stageByID    map[uint64]int // in the newest plan, which need not be in force yet
 	proposal     *pb.Plan       // on its way into the ledger
 	surveyedAt   time.Time
 	trials       int  // plans made from rehearsals, before the first step
@@ -91,7 +86,7 @@ func New(now time.Time, config Config) *Conductor {
 	}
 	c.stageByID = placementOf(c.newestPlan()).StageOf()
 	for index := range int(config.Settings.Stages) {
-		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}, ports: map[int]*port{}, portLagged: map[[2]int]int{}, paths: map[pair]*path{}}
+		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}, ports: map[int]*port{}, portLagged: map[portSide]int{}, paths: map[pair]*path{}}
 		if index < len(config.LastReceipts) {
 			s.last = config.LastReceipts[index]
 		}

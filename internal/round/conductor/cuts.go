@@ -30,7 +30,7 @@ func (s *stage) settleCuts(now time.Time) {
 		suspect := s.seats[index]
 		keeping, err := s.shares(now, nil)
 		dropping, droppingErr := s.shares(now, suspect)
-		others := len(slices.DeleteFunc(slices.Clone(cuts), func(cut [2]int) bool { return cut[0] != index && cut[1] != index }))
+		others := len(slices.DeleteFunc(slices.Clone(cuts), func(cut ends) bool { return !cut.has(index) }))
 		cheap := 3*others < len(s.flowsFrom(index)) && s.mayMove(now) && keeping.Seconds < keepCutUpTo*dropping.Seconds+1
 		if err == nil && (droppingErr != nil || others == 1 || cheap) {
 			return
@@ -40,12 +40,11 @@ func (s *stage) settleCuts(now time.Time) {
 	}
 }
 
-// findCuts lists the pairs of active members of which one has not heard the other for seconds, and reports
-// whether the list has stopped growing, or has had long enough to.
-func (s *stage) findCuts(now time.Time) (cuts [][2]int, ripe bool) {
+// unheardPairs finds the pairs of which one has not heard the other for seconds, and nothing else explains it.
+func (s *stage) unheardPairs(now time.Time) map[pair]bool {
 	unheard := map[pair]bool{}
 	for _, seat := range s.seats {
-		if !seat.isSeated() || seat.isQuiet(now) {
+		if !seat.isSeated() || seat.isQuiet(now) || s.trickles(now, seat) {
 			continue
 		}
 		for _, n := range seat.traffic.GetNeighbours() {
@@ -53,24 +52,33 @@ func (s *stage) findCuts(now time.Time) (cuts [][2]int, ripe bool) {
 				continue
 			}
 			other := s.seats[n.Seat]
-			ends := pair{min(seat.id, other.id), max(seat.id, other.id)}
+			if other == seat || other.hello == nil || other.isQuiet(now) || s.trickles(now, other) {
+				continue
+			}
 			// A cut makes flows stick, and so can shake a gauge. Where one is known, the rest of it is believed.
-			known := seat.cuts > 0 || other.cuts > 0
-			if other != seat && other.hello != nil && !s.trickles(now, seat) && !s.trickles(now, other) && !other.isQuiet(now) && (known || (!seat.isShaken(now) && !other.isShaken(now))) {
-				unheard[ends] = true
-				p := s.path(now, ends)
+			if known := seat.cuts > 0 || other.cuts > 0; known || (!seat.isShaken(now) && !other.isShaken(now)) {
+				ids := pair{min(seat.id, other.id), max(seat.id, other.id)}
+				unheard[ids] = true
+				p := s.path(now, ids)
 				p.cutAt = cmp.Or(p.cutAt, now)
 			}
 		}
 	}
+	return unheard
+}
+
+// findCuts lists the unheard pairs of active members, and reports whether the list has stopped growing,
+// or has had long enough to.
+func (s *stage) findCuts(now time.Time) (cuts []ends, ripe bool) {
+	unheard := s.unheardPairs(now)
 	seatOf := make(map[uint64]*seat, len(s.seats))
 	for _, seat := range s.seats {
 		seatOf[seat.id], seat.cutAt, seat.cuts = seat, time.Time{}, 0
 	}
 	ripe, overripe := true, false
-	for _, ends := range s.pathOrder() {
-		p, a, b := s.paths[ends], seatOf[ends.from], seatOf[ends.to]
-		if !unheard[ends] {
+	for _, ids := range s.pathOrder() {
+		p, a, b := s.paths[ids], seatOf[ids.from], seatOf[ids.to]
+		if !unheard[ids] {
 			p.cutAt = time.Time{}
 			continue
 		}
@@ -83,35 +91,13 @@ func (s *stage) findCuts(now time.Time) (cuts [][2]int, ripe bool) {
 		}
 		if a.isActive() && b.isActive() {
 			alive := a.reportedAt.After(p.cutAt) && b.reportedAt.After(p.cutAt) // or it is a death
-			cuts, ripe = append(cuts, [2]int{a.index, b.index}), ripe && alive && now.Sub(p.cutAt) >= cutPatience
+			cuts, ripe = append(cuts, ends{a.index, b.index}), ripe && alive && now.Sub(p.cutAt) >= cutPatience
 			overripe = overripe || (alive && now.Sub(p.cutAt) >= 3*cutPatience)
 		}
 	}
 	ripe = ripe || overripe
 	s.cutsAreRipe = ripe && len(cuts) > 0
 	return cuts, ripe
-}
-
-// relieveStalled is the last resort of a step that is far behind. Where a flow is all sent and for seconds does
-// not arrive, the likelier end owns nothing more and gets fresh connections. Whatever the cause, that leaves
-// only its own vector to wait for.
-func (s *stage) relieveStalled(now time.Time) {
-	const fewestOwners = 4
-	var stalled [][2]int
-	for _, f := range s.flows {
-		from, to := s.seats[f.from], s.seats[f.to]
-		if s.hurried != nil && s.mayMove(now) && f.unsent() == 0 && f.missing > 0 && now.Sub(f.arrivedAt) > latencyAllowance &&
-			to.progress != nil && from.isActive() && to.isActive() && !from.isQuiet(now) && !to.isQuiet(now) {
-			stalled = append(stalled, [2]int{f.from, f.to})
-		}
-	}
-	owners := len(slices.DeleteFunc(slices.Clone(s.seats), func(seat *seat) bool { return !s.mayOwn(seat) }))
-	for _, index := range s.cover(stalled) {
-		if seat := s.seats[index]; !seat.relieved && s.owns(seat) && owners > fewestOwners {
-			s.log.Info("relieved of its slices", "stage", s.index, "step", s.step, "peer", seat.name)
-			seat.relieved, seat.flush, owners = true, true, owners-1
-		}
-	}
 }
 
 // trickles reports whether a link is so full that its pings go unanswered. That is for the deadline to judge.

@@ -2,7 +2,6 @@ package conductor
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -14,8 +13,6 @@ import (
 )
 
 const (
-	// A commit needs the result on this many disks. One more is asked, so that the slowest does not count.
-	copiesOnDisk = 3
 	// A round that should be over, by every member's deadline, is aborted this much later.
 	abortAfter = 5 * time.Second
 	// A retry is given time, so a peer that always disagrees would otherwise keep the round open for ever.
@@ -179,41 +176,4 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 		})
 	}
 	return receipt
-}
-
-// appointKeepers asks enough members to put the result on disk: ones that others can fetch from, at
-// several sites. While the round waits for disks alone, one more is asked at each call.
-func (s *stage) appointKeepers(now time.Time) {
-	var able []*seat
-	keepers, sites, holding := 0, map[int]bool{}, true
-	for _, seat := range s.seats {
-		switch {
-		case !seat.isActive() || seat.isQuiet(now) || seat.progress.GetDiskFailed():
-			continue
-		case seat.keeper:
-			keepers, sites[seat.site] = keepers+1, true
-		default:
-			able = append(able, seat)
-		}
-		holding = holding && len(seat.progress.GetDigest()) > 0
-	}
-	worth := func(seat *seat) float64 {
-		worth := seat.up.Sure()
-		if seat.address() == "" {
-			worth /= 1000
-		}
-		if sites[seat.site] {
-			worth /= 4
-		}
-		return worth
-	}
-	wanted := copiesOnDisk + 1
-	if holding {
-		wanted = keepers + 1
-	}
-	for ; keepers < wanted && len(able) > 0; keepers++ {
-		best := slices.MaxFunc(able, func(a, b *seat) int { return cmp.Compare(worth(a), worth(b)) })
-		best.keeper, sites[best.site] = true, true
-		able = slices.DeleteFunc(able, func(other *seat) bool { return other == best })
-	}
 }

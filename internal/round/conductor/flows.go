@@ -13,7 +13,7 @@ const stalledAfter = 1500 * time.Millisecond
 
 // A flow is what one seat owes another in the current attempt, in chunks.
 type flow struct {
-	from, to             int
+	ends
 	back                 *flow // the other way, if there is one
 	parts, partsSent     int
 	results, resultsSent int       // means for a co-owner count as results
@@ -46,7 +46,7 @@ func (s *stage) flowsFor(cut []round.Slice) []*flow {
 	between := func(from, to int) *flow {
 		f := flows.find(from, to)
 		if f == nil {
-			if f = flows.add(from, to, flow{from: from, to: to, back: flows.find(to, from)}); f.back != nil {
+			if f = flows.add(from, to, flow{ends: ends{from, to}, back: flows.find(to, from)}); f.back != nil {
 				f.back.back = f
 			}
 		}

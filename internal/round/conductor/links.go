@@ -8,6 +8,27 @@ const mostCrossed = 5
 func uplink(seat int) int   { return 2 * seat }
 func downlink(seat int) int { return 2*seat + 1 }
 
+// A way is one direction of an access link or a port.
+type way int
+
+const (
+	outbound way = iota
+	inbound
+)
+
+// access returns the seat whose own link this is, and which way. The seat is nil for a port or a path.
+func (s *stage) access(link int) (*seat, way) {
+	if link/2 >= len(s.seats) {
+		return nil, 0
+	}
+	return s.seats[link/2], way(link % 2)
+}
+
+func (s *stage) isUplink(link int) bool {
+	seat, way := s.access(link)
+	return seat != nil && way == outbound
+}
+
 // links numbers all that can hold a stage's flows up: access links first, then ports, then slow paths.
 type links struct {
 	gauges []*throughput.Gauge // nil for a port that has never been full
@@ -34,9 +55,9 @@ func (s *stage) links() links {
 		}
 		l.portOf = append(l.portOf, l.ports[seat.site])
 	}
-	for _, ends := range s.pathOrder() {
-		if p := s.paths[ends]; p.gauge != nil {
-			l.paths[ends], l.gauges = len(l.gauges), append(l.gauges, p.gauge)
+	for _, ids := range s.pathOrder() {
+		if p := s.paths[ids]; p.gauge != nil {
+			l.paths[ids], l.gauges = len(l.gauges), append(l.gauges, p.gauge)
 		}
 	}
 	s.numbered = l
@@ -74,4 +95,12 @@ func (l links) capacities() []float64 {
 
 func (l links) seconds(flows []throughput.Flow) []float64 {
 	return throughput.Seconds(l.capacities(), flows)
+}
+
+// at reads a figure of the last pace, which may have known fewer links.
+func at(byLink []float64, link int) float64 {
+	if link < len(byLink) {
+		return byLink[link]
+	}
+	return 0
 }

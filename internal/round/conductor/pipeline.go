@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
@@ -95,65 +94,4 @@ func (s *stage) isPiping() bool {
 	return s.isPipelined() && s.step == s.inheritedStep && slices.ContainsFunc(s.seats, func(seat *seat) bool {
 		return seat.hello == nil || (seat.last.Shift.GetAsked() && seat.last.Shift.Step == s.step)
 	})
-}
-
-// awaitsReturn reports whether a peer fell silent or was cut off during the microbatches, and may yet be back within
-// a hiccup of the round's start. A short round would be over before that.
-func (s *stage) awaitsReturn(now time.Time, seat *seat) bool {
-	// A cut is known to be over only when all its lanes have been dialled again.
-	const hiccupAndRedial, hiccupAndLanes = 3500 * time.Millisecond, 5500 * time.Millisecond
-	reason, age := seat.drop.GetReason(), now.Sub(s.startedAt)
-	soon := (reason == pb.Drop_REASON_SILENT && age < hiccupAndRedial) || (reason == pb.Drop_REASON_CUT_OFF && age < min(hiccupAndLanes, s.deadline))
-	return s.isPipelined() && soon &&
-		!slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason == reason })
-}
-
-// addPipeline tells the planner what the microbatches cost. Speeds are relative to the mean of those timed.
-func (s *Survey) addPipeline(settings *pb.Pipeline, present []*volunteer, begun bool) {
-	var sumS, timed float64
-	for i, v := range present {
-		peer := &s.swarm.Peers[i]
-		if peer.MemoryBytes = float64(v.hello.GetStageMemoryBytes()); settings.GetMicrobatches() == 0 {
-			continue
-		}
-		// A weight of 0 may only mean that the last step had no microbatch for it.
-		peer.Contributes = !v.last.GetShift().GetIdle()
-		if computeS := v.last.GetShift().GetComputeS(); pipeline.IsPositive(computeS) {
-			peer.Compute, sumS, timed = 1/float64(computeS), sumS+float64(computeS), timed+1
-		}
-	}
-	if s.random = settings.GetRandomPlacement() && !begun; settings.GetRandomPlacement() {
-		return // later replans see only the averaging, and so leave the stages as chance made them
-	}
-	s.work.Microbatches, s.work.ActivationBytes, s.work.ComputeS = int(settings.GetMicrobatches()), float64(settings.GetActivationBytes()), 1
-	if timed > 0 {
-		s.work.ComputeS = sumS / timed
-	}
-	for i := range s.swarm.Peers {
-		s.swarm.Peers[i].Compute *= s.work.ComputeS
-	}
-}
-
-// search returns the survey's plan, and notes the neighbours that it matches.
-func (s *Survey) search() (placement.Plan, error) {
-	if s.random {
-		return placement.Random(s.swarm, s.work, 1)
-	}
-	plan, err := placement.Replan(s.previous, s.swarm, s.work, 1)
-	if err != nil || s.work.Microbatches == 0 {
-		return plan, err
-	}
-	prediction, err := placement.Predict(plan, s.swarm, s.work)
-	for _, stage := range prediction.Stages {
-		s.matched = append(s.matched, stage.Neighbours...)
-	}
-	s.prediction = prediction
-	return plan, err
-}
-
-func (c *Conductor) notePrediction(survey *Survey) {
-	if c.matched = survey.matched; survey.prediction.StepS > 0 && (survey.trial || c.hasBegun()) {
-		c.log.Info("surveyed", "peers", len(survey.swarm.Peers), "moves", len(survey.placed.Moved(survey.previous)),
-			"predicted_step", seconds(survey.prediction.StepS), "of_it_averaging", seconds(survey.prediction.AveragingS), "bottleneck", survey.prediction.Bottleneck)
-	}
 }

@@ -1,11 +1,8 @@
 package conductor
 
 import (
-	"cmp"
 	"slices"
 	"time"
-
-	"github.com/commonweal/swarmweave/internal/throughput"
 )
 
 const (
@@ -19,12 +16,6 @@ const (
 	rehearsalsAtOnce = 2
 	// But however many there are, they take no more turns than this.
 	rehearsalTurns = 8
-
-	// A benched peer's link is tried for this long, a few times in each step, against a few owners.
-	auditionFor      = 4 * time.Second
-	auditionPartners = 3
-	// It is sent this many times what the deadline needs.
-	auditionMargin = 1.6
 )
 
 // A rehearsal runs a stage's real pattern of traffic with filler while the stage is idle. It measures the
@@ -117,93 +108,4 @@ func (s *stage) finishRehearsal(now time.Time) {
 			seat.benched = seat.up.Found() && seat.contributes() && doomMargin*seat.up.Rate() < s.neededRate()
 		}
 	}
-}
-
-// tryLinks readies the gauges for a new step. No link starts one on an estimate that would miss the deadline.
-// A newcomer is taken to be as fast as the slowest member, and whatever it claims, no faster than most.
-func (s *stage) tryLinks(now time.Time) {
-	var rates []float64
-	for _, seat := range s.seats {
-		seat.up.Relax()
-		seat.down.Relax()
-		if seat.benched = seat.benched && !s.canMeetDeadline(seat); !seat.benched && seat.measured {
-			rates = append(rates, seat.up.Sure())
-		}
-		s.tryLink(now, seat)
-	}
-	slices.Sort(rates)
-	for _, seat := range s.seats {
-		for _, gauge := range [2]*throughput.Gauge{seat.up, seat.down} {
-			if !seat.measured && len(rates) > 0 {
-				gauge.Doubt(rates[len(rates)/2])
-				gauge.Try(now, rates[0])
-			}
-		}
-	}
-}
-
-// tryLink has traffic test whether a link is fast enough for the deadline.
-func (s *stage) tryLink(now time.Time, seat *seat) {
-	seat.triedAt = now
-	for _, gauge := range [2]*throughput.Gauge{seat.up, seat.down} {
-		if seat.benched || (seat.measured && gauge.Rate() < s.neededRate()) {
-			gauge.Try(now, auditionMargin*s.neededRate())
-		}
-	}
-}
-
-// neighbourly is filler among the peers behind a port. The round's own flows may all cross the port, and so
-// never show what the peers could do for each other.
-func (s *stage) neighbourly() (flows []*flow) {
-	const partners = 4
-	bySite := map[int][]*seat{}
-	for _, seat := range s.seats {
-		if s.ports[seat.site] != nil && seat.isActive() && seat.aggregates() {
-			near := bySite[seat.site]
-			for _, other := range near[max(0, len(near)-partners):] {
-				for _, f := range [2]flow{{from: seat.index, to: other.index}, {from: other.index, to: seat.index}} {
-					if s.flowBetween(f.from, f.to) == nil {
-						f.parts, f.filler = 1+s.layout.Chunks()/partners, true
-						flows = append(flows, &f)
-					}
-				}
-			}
-			bySite[seat.site] = append(near, seat)
-		}
-	}
-	return flows
-}
-
-// isAuditioning reports whether a benched peer's link is being tried: while the stage works, and until it passes.
-func (s *stage) isAuditioning(now time.Time, seat *seat) bool {
-	due := (s.started() || now.Sub(s.openedAt) < auditionFor) && now.Sub(seat.triedAt) < auditionFor && !seat.isUnheard(now)
-	return (due || s.isAppealing(now, seat)) && !s.canMeetDeadline(seat)
-}
-
-// auditions are the flows of filler on which benched peers show what their links can do now.
-func (s *stage) auditions(now time.Time) (flows []*flow) {
-	if s.rehearsing() {
-		return s.neighbourly()
-	}
-	for _, seat := range s.seats {
-		if seat.benched && now.Sub(seat.triedAt) > max(auditionFor, seconds(s.seconds/3)) {
-			s.tryLink(now, seat)
-		}
-	}
-	if !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.benched }) {
-		return nil
-	}
-	partners := slices.DeleteFunc(slices.Clone(s.seats), func(seat *seat) bool { return !seat.isActive() || !seat.aggregates() })
-	slices.SortStableFunc(partners, func(a, b *seat) int { return cmp.Compare(b.up.Sure(), a.up.Sure()) })
-	partners = partners[:min(len(partners), auditionPartners)]
-	for _, seat := range s.seats {
-		for _, partner := range partners {
-			if size := 1 + s.layout.Chunks()/len(partners); seat.benched && !seat.isMember() && s.isAuditioning(now, seat) {
-				flows = append(flows,
-					&flow{from: seat.index, to: partner.index, parts: size, filler: true},
-					&flow{from: partner.index, to: seat.index, results: size, filler: true})
-			}
-		}
-	}
-	return flows
 }

@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// A peer that was not expected may join a step this long after its first hand-in, when a retry costs little.
-	admitWithin = 1500 * time.Millisecond
-	// A member that was dropped for silence gets its place back if it was away for less than this.
-	longestHiccup = 4500 * time.Millisecond
 	// When more than this many peers that others hear are lost to the conductor, the trouble is not theirs.
 	manyMute = 3
 	// Near a round's end, repair starts after this much silence, if it is no longer than cheapRepair or half the round.
@@ -23,19 +19,10 @@ const (
 
 // callRoll decides who is a member.
 func (s *stage) callRoll(now time.Time) {
-	s.beLenient(now)
+	s.spareTheUnreached(now)
+	s.spareTheMute(now)
 	s.hearAppeals(now)
-	trainers, present := 0, 0
-	for _, seat := range s.seats {
-		if seat.silence(now) == nil {
-			present++
-			if seat.last.GetHasTrainer() {
-				trainers++
-			}
-		}
-	}
-	// While the stage is starting up, a peer without a trainer is waited for. Later it must show one first.
-	running := s.last != nil && 2*trainers > present
+	running := s.isRunning(now)
 	s.emptyBench(now)
 	for _, seat := range s.seats {
 		if s.schedule != nil && s.schedule.Seats[seat.index].Address != seat.address() {
@@ -61,17 +48,11 @@ func (s *stage) callRoll(now time.Time) {
 	s.dropUnsafe(now)
 }
 
-// emptyBench gives the benched another try when nobody else could aggregate, or be their audition's partner.
-func (s *stage) emptyBench(now time.Time) {
-	serves := func(seat *seat) bool {
-		return !seat.benched && !seat.absent && seat.aggregates() && seat.absence(now) == nil
-	}
-	if s.started() || slices.ContainsFunc(s.seats, serves) {
-		return
-	}
-	for _, seat := range s.seats {
-		seat.benched = false
-	}
+// isRunning reports whether most peers have trainers. Until then one without is waited for. Later it must show one first.
+func (s *stage) isRunning(now time.Time) bool {
+	present := s.count(func(seat *seat) bool { return seat.silence(now) == nil })
+	trainers := s.count(func(seat *seat) bool { return seat.silence(now) == nil && seat.last.GetHasTrainer() })
+	return s.last != nil && 2*trainers > present
 }
 
 // excuse says why a seat cannot work in this step, or is nil.
@@ -124,76 +105,37 @@ func (s *stage) isLeftBehind(now time.Time, seat *seat) bool {
 	return mute && !swamped && (seat.progress == nil || !seat.Known())
 }
 
-// beLenient lets a crowd of peers that only the conductor has lost, or that its orders do not reach, stay on.
-func (s *stage) beLenient(now time.Time) {
-	isMute := func(seat *seat) bool { return seat.isQuiet(now) && now.Sub(seat.overheardAt) < silentAfter }
-	mute, behind, unconfirmed := 0, 0, 0
-	for _, seat := range s.seats {
-		if seat.isActive() && seat.progress == nil && now.Sub(seat.progressAt) > quietAfter {
-			unconfirmed++
-		}
-		if seat.isMember() && isMute(seat) {
-			mute++
-		}
-		if seat.isMember() && !seat.behindAt.IsZero() && seat.reportedAt.Sub(seat.behindAt) > latencyAllowance {
-			behind++
-		}
+// spareTheUnreached gives more time to a crowd that the conductor's orders do not reach: the trouble is not theirs.
+func (s *stage) spareTheUnreached(now time.Time) {
+	if now.Sub(s.startedAt) >= 2*s.deadline {
+		return
 	}
-	if unconfirmed > max(manyMute, len(s.seats)/4) && s.number > 1 && now.Sub(s.startedAt) < 2*s.deadline {
-		s.reprieve(now) // nobody can send parts again before the order to do so has reached it
+	// Nobody can send parts again before the order to do so has reached it.
+	unconfirmed := s.count(func(seat *seat) bool {
+		return seat.isActive() && seat.progress == nil && now.Sub(seat.progressAt) > quietAfter
+	})
+	if s.number > 1 && unconfirmed > max(manyMute, len(s.seats)/4) {
+		s.reprieve(now)
 	}
-	if behind > manyMute && now.Sub(s.startedAt) < 2*s.deadline {
+	// These are heard, but report an old schedule, which would soon pass for a cut of their own.
+	behind := s.count(func(seat *seat) bool {
+		return seat.isMember() && !seat.behindAt.IsZero() && seat.reportedAt.Sub(seat.behindAt) > latencyAllowance
+	})
+	if behind > manyMute {
 		s.reprieve(now)
 		for _, seat := range s.seats {
 			seat.behindAt = time.Time{}
 		}
 	}
+}
+
+// spareTheMute lets a crowd stay on that the conductor has lost and other peers still hear.
+func (s *stage) spareTheMute(now time.Time) {
+	isMute := func(seat *seat) bool { return seat.isQuiet(now) && now.Sub(seat.overheardAt) < silentAfter }
+	mute := s.count(func(seat *seat) bool { return seat.isMember() && isMute(seat) })
 	for _, seat := range s.seats {
 		seat.patient = mute > manyMute && isMute(seat) && now.Sub(seat.reportedAt) < s.deadline
 	}
-}
-
-// awaitsVerdict reports whether a peer is out of the step that may still turn out to be alive, or fast enough.
-func (s *stage) awaitsVerdict(now time.Time) bool {
-	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
-		presumed := seat.presumed && !seat.isMember() && now.Sub(seat.presumedAt) < longestHiccup
-		return ((presumed || s.isAppealing(now, seat)) && seat.silence(now) == nil) || s.awaitsReturn(now, seat)
-	})
-}
-
-// isYoung reports whether a retry would still cost the step little. Without an owner it has got nowhere.
-func (s *stage) isYoung(now time.Time) bool {
-	return !s.started() || !s.ownerlessAt.IsZero() || now.Sub(s.startedAt) < max(admitWithin, seconds(s.seconds/10))
-}
-
-func (s *seat) wasDroppedInRound() bool {
-	return s.stage.started() && s.droppedAt.After(s.stage.startedAt)
-}
-
-// readmit lets a peer that is able again into the step, if that is cheap or if only a hiccup put it out.
-func (s *stage) readmit(now time.Time, seat *seat) {
-	reason := seat.drop.Reason
-	if seat.hello == nil {
-		return // after a takeover everybody's silence starts anew, which is no sign of life
-	}
-	defer func() { seat.presumed = false }()
-	if reason == pb.Drop_REASON_CUT_OFF && (!seat.cutAt.IsZero() || seat.isQuiet(now)) {
-		return
-	}
-	if s.started() {
-		// A newcomer that handed in for the last step just before this one began is heard of a moment too late.
-		newcomer := reason == pb.Drop_REASON_NO_HAND_IN && seat.last.GetMiss().GetStep()+1 == s.step
-		early := (seat.Known() || newcomer) && s.isYoung(now)
-		mustAppeal := reason == pb.Drop_REASON_CUT_OFF || (reason == pb.Drop_REASON_TOO_SLOW && seat.wasDroppedInRound())
-		soonBack := seat.wasDroppedInRound() && seat.backAt.After(seat.droppedAt) && seat.wasAwayFor < longestHiccup
-		hiccup := (reason == pb.Drop_REASON_SILENT && (seat.presumed || soonBack)) || s.awaitsReturn(now, seat)
-		if (!hiccup && (!early || mustAppeal)) || now.After(s.uploadBy(seat)) {
-			return
-		}
-	}
-	s.log.Info("admitted", "stage", s.index, "step", s.step, "peer", seat.name)
-	seat.drop, seat.gone, s.retry = nil, nil, true
-	s.noteHandIn(now, seat)
 }
 
 func (s *stage) dropSeat(now time.Time, seat *seat, why *pb.Drop) {
@@ -219,33 +161,4 @@ func (s *stage) dropUnsafe(now time.Time) {
 			}
 		}
 	}
-}
-
-// noteMiss expects an absent peer again if it has missed a step only because nobody waited for it.
-// Otherwise a trainer that is slower than a round, though well within the deadline, could never come back.
-func (s *stage) noteMiss(now time.Time, seat *seat) {
-	miss := seat.last.Miss
-	if miss.GetStep() <= seat.missedStep || miss.Step >= s.step {
-		return
-	}
-	seat.missedStep = miss.Step
-	startedAt, known := s.recentStarts[miss.Step]
-	if known && now.Sub(startedAt)-time.Duration(miss.AgeMs)*time.Millisecond < s.deadline {
-		seat.absent = false
-	}
-}
-
-// learnFrom carries what a step showed about a peer into the next.
-func (s *seat) learnFrom(receipt *pb.Receipt) {
-	if s.Known() {
-		s.weightless = s.Weight == 0
-	}
-	if s.isActive() && receipt.Aborted == "" {
-		s.measured, s.overdue = true, false
-	}
-}
-
-func seconds(s float64) time.Duration {
-	const longest = 1e6
-	return time.Duration(min(s, longest) * float64(time.Second))
 }

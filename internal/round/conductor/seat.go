@@ -117,3 +117,13 @@ func (s *seat) order(now time.Time) *pb.Order {
 func (s *seat) awaits(receipt *pb.Receipt) bool {
 	return s.last.GetProgress() != nil && s.last.Step == receipt.GetStep() && s.last.Stage == receipt.GetStage() && s.last.Plan == receipt.GetPlan()
 }
+
+// learnFrom carries what a step showed about a peer into the next.
+func (s *seat) learnFrom(receipt *pb.Receipt) {
+	if s.Known() {
+		s.weightless = s.Weight == 0
+	}
+	if s.isActive() && receipt.Aborted == "" {
+		s.measured, s.overdue = true, false
+	}
+}

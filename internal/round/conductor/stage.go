@@ -22,7 +22,7 @@ type stage struct {
 	heard        []*seat             // whose reports it has yet to take in
 	reported     []*pb.Progress_Flow // by seat: scratch for noteProgress
 	ports        map[int]*port       // by site
-	portLagged   map[[2]int]int      // by site and direction: for how many samples in a row
+	portLagged   map[portSide]int    // for how many samples in a row
 	paths        map[pair]*path
 	numbered     links     // as of the last call to links
 	loads        []float64 // by link: the part of its pace that flows were given
@@ -71,20 +71,23 @@ type attempt struct {
 
 func (s *stage) started() bool { return !s.startedAt.IsZero() }
 
-// open begins the step after the last receipt, under the plan in force for it.
-func (s *stage) open(now time.Time) {
-	keepers := map[uint64]bool{}
-	for _, member := range s.last.GetMembers() {
-		if member.OnDisk && len(keepers) <= copiesOnDisk {
-			keepers[member.Id] = true
+func (s *stage) count(counts func(*seat) bool) (count int) {
+	for _, seat := range s.seats {
+		if counts(seat) {
+			count++
 		}
 	}
+	return count
+}
+
+// open begins the step after the last receipt, under the plan in force for it.
+func (s *stage) open(now time.Time) {
 	step := s.last.GetStep() + 1
 	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, number: 1, changed: true}
 	if s.plan == nil || s.index >= len(s.plan.Stages) {
 		return
 	}
-	groups := s.plan.Stages[s.index].Groups
+	groups, keepers := s.plan.Stages[s.index].Groups, s.lastKeepers()
 	s.groups = len(groups)
 	for group, peers := range groups {
 		for _, id := range peers.Peers {
@@ -114,7 +117,7 @@ func (s *stage) tick(now time.Time) {
 	s.callRoll(now)
 	if due {
 		s.settleCuts(now)
-		s.relieveStalled(now)
+		s.relieveStuck(now)
 	}
 	if s.started() {
 		s.dropLate(now)

@@ -60,7 +60,7 @@ func (s *stage) nameStandIns(now time.Time) {
 
 // isStarved reports whether the peer lacks results, and gets less than half of what its link could bring.
 func (s *seat) isStarved(now time.Time) bool {
-	if s.progress.GetResultsMissing() == 0 || !s.hasFreshTraffic(now) || now.Sub(s.jammedAt[1]) < quietAfter {
+	if s.progress.GetResultsMissing() == 0 || !s.hasFreshTraffic(now) || now.Sub(s.jammedAt[inbound]) < quietAfter {
 		return false
 	}
 	return 2*float64(s.traffic.ReceivedBytes) < s.down.Sure()*float64(s.traffic.IntervalUs)/1e6

@@ -39,7 +39,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		if v.last.GetStanding() == nil {
 			continue
 		}
-		stage, ok := c.newestStage(v.id)
+		stage, ok := c.stageByID[v.id]
 		if !ok {
 			stage = -1
 		}

@@ -45,7 +45,7 @@ type volunteer struct {
 
 	up, down  *throughput.Gauge
 	measured  bool
-	jammedAt  [2]time.Time // up and down: when many flows were last held up in the link
+	jammedAt  [2]time.Time // by way: when many flows were last held up in the link
 	traffic   *pb.Traffic  // its latest
 	trafficAt time.Time
 	unseen    pb.Traffic // the totals that the gauges have not seen yet
@@ -181,4 +181,12 @@ func (v *volunteer) reminder(now time.Time) *pb.Order {
 		return &pb.Order{}
 	}
 	return v.seat.order(now)
+}
+
+// isWaking reports whether the peer is just back from a hiccup, so that its flows lag by the hiccup's length.
+func (v *volunteer) isWaking(now time.Time) bool { return now.Sub(v.wokeAt) < quietAfter }
+
+// isShaken reports whether the peer has lately had trouble that would explain any of its flows'.
+func (v *volunteer) isShaken(now time.Time) bool {
+	return v.isQuiet(now) || now.Sub(latest(v.backAt, v.up.FellAt(), v.down.FellAt())) < silentAfter
 }

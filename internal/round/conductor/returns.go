@@ -1,0 +1,96 @@
+package conductor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	// A peer that was not expected may join a step this long after its first hand-in, when a retry costs little.
+	admitWithin = 1500 * time.Millisecond
+	// A member that was dropped for silence gets its place back if it was away for less than this.
+	longestHiccup = 4500 * time.Millisecond
+)
+
+// readmit lets a peer that is able again into the step, if it may return.
+func (s *stage) readmit(now time.Time, seat *seat) {
+	if seat.hello == nil {
+		return // after a takeover everybody's silence starts anew, which is no sign of life
+	}
+	if s.mayReturn(now, seat) {
+		s.log.Info("admitted", "stage", s.index, "step", s.step, "peer", seat.name)
+		seat.drop, seat.gone, s.retry = nil, nil, true
+		s.noteHandIn(now, seat)
+	}
+	seat.presumed = false
+}
+
+// mayReturn is true before the round. In it, a return costs a retry, so that must be cheap, or the drop a mere hiccup.
+func (s *stage) mayReturn(now time.Time, seat *seat) bool {
+	reason := seat.drop.Reason
+	switch {
+	case reason == pb.Drop_REASON_CUT_OFF && (!seat.cutAt.IsZero() || seat.isQuiet(now)):
+		return false
+	case !s.started():
+		return true
+	case now.After(s.uploadBy(seat)):
+		return false
+	case seat.hadHiccup() || s.awaitsReturn(now, seat):
+		return true
+	case reason == pb.Drop_REASON_CUT_OFF || (reason == pb.Drop_REASON_TOO_SLOW && seat.wasDroppedInRound()):
+		return false // it must appeal
+	}
+	// A newcomer that handed in for the last step just before this one began is heard of a moment too late.
+	newcomer := reason == pb.Drop_REASON_NO_HAND_IN && seat.last.GetMiss().GetStep()+1 == s.step
+	return (seat.Known() || newcomer) && s.isYoung(now)
+}
+
+// hadHiccup reports whether a peer that was dropped for silence was only presumed gone, or soon came back.
+func (s *seat) hadHiccup() bool {
+	soonBack := s.wasDroppedInRound() && s.backAt.After(s.droppedAt) && s.wasAwayFor < longestHiccup
+	return s.drop.Reason == pb.Drop_REASON_SILENT && (s.presumed || soonBack)
+}
+
+// isYoung reports whether a retry would still cost the step little. Without an owner it has got nowhere.
+func (s *stage) isYoung(now time.Time) bool {
+	return !s.started() || !s.ownerlessAt.IsZero() || now.Sub(s.startedAt) < max(admitWithin, seconds(s.seconds/10))
+}
+
+func (s *seat) wasDroppedInRound() bool {
+	return s.stage.started() && s.droppedAt.After(s.stage.startedAt)
+}
+
+// awaitsVerdict reports whether a peer is out of the step that may still turn out to be alive, or fast enough.
+func (s *stage) awaitsVerdict(now time.Time) bool {
+	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
+		presumed := seat.presumed && !seat.isMember() && now.Sub(seat.presumedAt) < longestHiccup
+		return ((presumed || s.isAppealing(now, seat)) && seat.silence(now) == nil) || s.awaitsReturn(now, seat)
+	})
+}
+
+// awaitsReturn reports whether a peer fell silent or was cut off during the microbatches, and may yet be back within
+// a hiccup of the round's start. A short round would be over before that.
+func (s *stage) awaitsReturn(now time.Time, seat *seat) bool {
+	// A cut is known to be over only when all its lanes have been dialled again.
+	const hiccupAndRedial, hiccupAndLanes = 3500 * time.Millisecond, 5500 * time.Millisecond
+	reason, age := seat.drop.GetReason(), now.Sub(s.startedAt)
+	soon := (reason == pb.Drop_REASON_SILENT && age < hiccupAndRedial) || (reason == pb.Drop_REASON_CUT_OFF && age < min(hiccupAndLanes, s.deadline))
+	return s.isPipelined() && soon &&
+		!slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason == reason })
+}
+
+// noteMiss expects an absent peer again if it has missed a step only because nobody waited for it.
+// Otherwise a trainer that is slower than a round, though well within the deadline, could never come back.
+func (s *stage) noteMiss(now time.Time, seat *seat) {
+	miss := seat.last.Miss
+	if miss.GetStep() <= seat.missedStep || miss.Step >= s.step {
+		return
+	}
+	seat.missedStep = miss.Step
+	startedAt, known := s.recentStarts[miss.Step]
+	if known && now.Sub(startedAt)-time.Duration(miss.AgeMs)*time.Millisecond < s.deadline {
+		seat.absent = false
+	}
+}

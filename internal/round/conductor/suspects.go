@@ -1,0 +1,98 @@
+package conductor
+
+import (
+	"math"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/throughput"
+)
+
+// A link is blamed on the word of this many flows.
+const witnesses = 3
+
+// suspects says which links are asked first about a delay: the fullest, and when every flow lags, ports
+// before uplinks before downlinks. A port that was never found full is suspect only while the flows inside
+// its site, which share all their other links, do not lag, and the far ends' own links cannot be the cause.
+func (s *stage) suspects(links links, timed []*sighting, delays []throughput.Delay) []throughput.Suspect {
+	const portFirst, uplinkFirst = 3, 2
+	suspects, busy := make([]throughput.Suspect, len(links.gauges)), make([]int, len(links.gauges))
+	for _, f := range s.flows {
+		if s.left(f) > 0 {
+			for _, link := range links.crossed(s.seats[f.from], s.seats[f.to]) {
+				busy[link]++
+			}
+		}
+	}
+	for link, gauge := range links.gauges {
+		suspect := &suspects[link]
+		suspect.Witnesses = max(busy[link]/3, min(witnesses, len(s.seats)/2))
+		switch suspect.Suspicion = 1 + math.Pow(at(s.loads, link), 2); {
+		case gauge == nil:
+			suspect.Suspicion = 0
+		case link >= len(links.gauges)-len(links.paths):
+			suspect.Suspicion, suspect.Witnesses = 0.01, 1
+		case link >= 2*len(s.seats):
+			suspect.Suspicion *= portFirst
+		case s.isUplink(link):
+			suspect.Suspicion *= uplinkFirst
+		}
+	}
+	prompt := map[int]int{}
+	for i, f := range timed {
+		const promptPerLagging = 7
+		if f.from.site == f.to.site && delays[i].Lag > throughput.CrowdedLag {
+			prompt[f.from.site] -= promptPerLagging
+		} else if f.from.site == f.to.site {
+			prompt[f.from.site]++
+		}
+	}
+	alibis := countAlibis(len(links.gauges), delays)
+	for site, up := range links.ports {
+		for _, link := range [2]int{up, up + 1} {
+			if links.gauges[link] == nil && prompt[site] >= witnesses && alibis[link] > 0 && at(s.offered, link) > 0 {
+				suspects[link].Suspicion = 2 * portFirst
+			}
+		}
+	}
+	return suspects
+}
+
+// countAlibis counts, for each shared link, its flows whose two access links both carry some flow promptly, less its
+// other flows. Home lines that are all full, and send to one site only, look just like a full port at that site.
+func countAlibis(links int, delays []throughput.Delay) []int {
+	prompt, surplus := make([]bool, links), make([]int, links)
+	for _, d := range delays {
+		if d.Lag <= throughput.CrowdedLag {
+			prompt[d.Links[0]], prompt[d.Links[1]] = true, true
+		}
+	}
+	for _, d := range delays {
+		for _, shared := range d.Links[2:] {
+			if prompt[d.Links[0]] && prompt[d.Links[1]] {
+				surplus[shared]++
+			} else {
+				surplus[shared]--
+			}
+		}
+	}
+	return surplus
+}
+
+// findJams notes the access links on which many flows are held up, and yet move. Across a cut nothing moves.
+func (s *stage) findJams(now time.Time, timed []*sighting, delays []throughput.Delay) {
+	heldUp, moving := make([]int, 2*len(s.seats)), make([]bool, 2*len(s.seats))
+	for i, f := range timed {
+		for _, link := range delays[i].Links[:2] {
+			if delays[i].Lag >= stuckLag {
+				heldUp[link]++
+				moving[link] = moving[link] || f.rate() > throughput.Least
+			}
+		}
+	}
+	for link, flows := range heldUp {
+		if flows >= min(2*witnesses, max(witnesses, len(s.seats)/2)) && moving[link] {
+			seat, way := s.access(link)
+			seat.jammedAt[way] = now
+		}
+	}
+}
