@@ -22,8 +22,7 @@ type pursuit struct {
 	placed int // its stage in the newest plan, or -1
 	life   uint64
 	goal   *pb.Position
-	down   float64   // what its downlink carried when a fetch filled it, or 0
-	got    float64   // the most that its holders have given it in a second
+	fetch  fetchTiming
 	behind bool      // by more than one result
 	since  time.Time // when it fell behind, or became able to do something about it
 }
@@ -69,13 +68,13 @@ func (c *Conductor) pursue(now time.Time, v *volunteer) {
 	case p.goal == nil:
 		return
 	case v.silence(now) != nil:
-		p.since, p.down, p.got = now.Add(-redialWithin), 0, 0
+		p.since, p.fetch = now.Add(-redialWithin), fetchTiming{}
 		return
 	case was.goal != nil && was.goal.Stage != p.goal.Stage, !p.behind && v.seat != nil && v.seat.isMember():
-		p.since, p.down, p.got = now, 0, 0
+		p.since, p.fetch = now, fetchTiming{}
 		return
 	case !p.behind:
-		p.down, p.got = 0, 0 // it keeps its head start until it is back in a step, which may leave it behind again
+		p.fetch = fetchTiming{} // it keeps its head start until it is back in a step, which may leave it behind again
 		return
 	}
 	if now.Sub(v.orderedAt) >= censusEvery {
@@ -120,12 +119,12 @@ func (c *Conductor) lag(v *volunteer, goal *pb.Position) state.Lag {
 		return math.Inf(1)
 	}
 	way := state.Cheapest(v.last.Standing, c.census.Advise(v.last.Standing, goal, c.resultBytes()))
-	lag := state.Lag{Bytes: way.Bytes, ResultBytes: c.resultBytes(), Up: limit(v.up), Down: cmp.Or(v.pursuit.down, limit(v.down))}
+	lag := state.Lag{Bytes: way.Bytes, ResultBytes: c.resultBytes(), Up: limit(v.up), Down: cmp.Or(v.pursuit.fetch.down(), limit(v.down))}
 	if v.measured {
 		lag.Down = max(lag.Down, v.down.Sure())
 	}
 	if way.Start == state.Holders {
-		lag.StateBytes, lag.Got = way.Source.Snapshot.SizeBytes, v.pursuit.got
+		lag.StateBytes, lag.Got = way.Source.Snapshot.SizeBytes, v.pursuit.fetch.got()
 	}
 	return lag
 }
@@ -162,27 +161,4 @@ func (s *stage) awaitsOwner(now time.Time) bool {
 	return now.Sub(s.startedAt) <= s.deadline && slices.ContainsFunc(s.seats, func(seat *seat) bool {
 		return seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP && seat.aggregates() && seat.absence(now) == nil
 	})
-}
-
-// timeFetches learns a fetcher's downlink: what it receives while most of its holders' bytes are held up.
-// The gauges cannot, as a fetch fills the link on purpose. They are not shown its lag, or they might blame a holder.
-func timeFetches(seen []*sighting) {
-	const heldUp = 2 * throughput.CrowdedLag
-	received, full := map[*seat]float64{}, map[*seat]float64{}
-	for _, f := range seen {
-		if !f.to.pursuit.behind {
-			continue
-		}
-		if received[f.to] += f.received; f.lag > heldUp {
-			full[f.to] += f.received
-		}
-	}
-	for seat, rate := range received {
-		if rate < 8*throughput.Least {
-			continue // pings and letters, from every neighbour
-		}
-		if seat.pursuit.got = max(seat.pursuit.got, rate); 2*full[seat] > rate {
-			seat.pursuit.down = (3*cmp.Or(seat.pursuit.down, rate) + rate) / 4
-		}
-	}
 }
