@@ -84,7 +84,7 @@ var plantedBugs = []plantedBug{
 		{"conductor/volunteer.go", "*v.hello.Declared > 0", "*v.hello.Declared >= 0"},
 	}},
 	{"a moved slice leaves a gap", []edit{
-		{"conductor/slices.go", "release(slice.To, end)", "release(slice.To+1, end)"},
+		{"conductor/move.go", "release(slice.To, end)", "release(slice.To+1, end)"},
 	}},
 	{"a straggler is waited for", []edit{
 		{"conductor/deadline.go", "return s.startedAt.Add(s.deadline + seat.extra)", "return s.startedAt.Add(2*s.deadline + seat.extra)"},
@@ -94,7 +94,7 @@ var plantedBugs = []plantedBug{
 	}},
 	{"a peer that was late once is never expected again", []edit{
 		{"conductor/stage.go", "\tseat.absent = false\n", ""},
-		{"conductor/roll.go", "\t\tseat.absent = false\n", ""},
+		{"conductor/returns.go", "\t\tseat.absent = false\n", ""},
 	}},
 }
 
