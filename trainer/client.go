@@ -1,12 +1,8 @@
 package trainer
 
 import (
-	"bufio"
-	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
-	"net"
 )
 
 // SocketName is the local API's socket in a peer's folder.
@@ -25,7 +21,7 @@ type Client struct {
 
 // Status asks the peer about itself.
 func (c Client) Status(ctx context.Context) (Status, error) {
-	reply, err := c.call(ctx, Request{Op: OpStatus})
+	reply, err := c.call(ctx, Request{Op: OpStatus}, nil)
 	if err != nil {
 		return Status{}, err
 	}
@@ -38,43 +34,47 @@ func (c Client) Status(ctx context.Context) (Status, error) {
 // Average hands in the vector in the file input and waits for the step's outcome.
 // The peer's refusals are of type *Error; the reply may hold a receipt even then.
 func (c Client) Average(ctx context.Context, step uint64, input string, weight float64) (Reply, error) {
-	return c.call(ctx, Request{Op: OpAverage, Step: step, Input: input, Weight: weight})
+	return c.call(ctx, Request{Op: OpAverage, Step: step, Input: input, Weight: weight}, nil)
 }
 
 // Result waits for a step's outcome without handing anything in, and fetches the average if need be.
 func (c Client) Result(ctx context.Context, step uint64) (Reply, error) {
-	return c.call(ctx, Request{Op: OpResult, Step: step})
+	return c.call(ctx, Request{Op: OpResult, Step: step}, nil)
 }
 
-func (c Client) call(ctx context.Context, request Request) (Reply, error) {
-	return c.work(ctx, request, nil)
+// CheckModel returns an *Error with CodeWrongModel unless the model is its stage's.
+func (c Client) CheckModel(ctx context.Context, model Model) error {
+	_, err := c.call(ctx, Request{Op: OpModel, Model: &model}, nil)
+	return err
 }
 
-// work makes a request, and has pass do any tasks that come of it.
-func (c Client) work(ctx context.Context, request Request, pass Pass) (Reply, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "unix", c.Socket)
-	if err != nil {
-		return Reply{}, fmt.Errorf("no peer answers (start one with `swarmweave peer`): %w", err)
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+// Save gives the peer the client's State as the file input, and returns once it is on disk.
+func (c Client) Save(ctx context.Context, input string) error {
+	_, err := c.call(ctx, Request{Op: OpSave, Input: input}, nil)
+	return err
+}
 
-	request.State, request.History = c.State, c.History
-	if err := json.NewEncoder(conn).Encode(request); err != nil {
-		return Reply{}, cmp.Or(ctx.Err(), fmt.Errorf("ask the peer: %w", err))
+// CatchUp returns what brings the client's State, which may be nil, nearer to its stage's: a State to load,
+// or the next step's Receipt with the Result to apply (none if it aborted). Call it until the reply is Current.
+func (c Client) CatchUp(ctx context.Context) (Reply, error) {
+	return c.call(ctx, Request{Op: OpCatchUp}, nil)
+}
+
+// A Pass does a task of the given event. The input is good only during the call, and the output until the next.
+type Pass func(event string, task Task, input []byte) (output []byte)
+
+// Trial has the peer time pass. A trainer that will take no microbatches gives nil.
+func (c Client) Trial(ctx context.Context, pass Pass) error {
+	_, err := c.call(ctx, Request{Op: OpTrial, Idle: pass == nil}, pass)
+	return err
+}
+
+// Pipeline calls pass for each task of a step, and returns when the step's microbatches are over. A trainer that
+// takes none gives a nil pass. After an error, whatever the passes have summed must be thrown away.
+func (c Client) Pipeline(ctx context.Context, step uint64, pass Pass) (Tally, error) {
+	reply, err := c.call(ctx, Request{Op: OpPipeline, Step: step, Idle: pass == nil}, pass)
+	if err != nil || reply.Tally == nil {
+		return Tally{}, err
 	}
-	for replies := (&desk{conn: conn, lines: bufio.NewReader(conn)}); ; {
-		switch reply, err := replies.next(pass); {
-		case err != nil && ctx.Err() != nil:
-			return Reply{}, ctx.Err()
-		case err != nil:
-			return Reply{}, fmt.Errorf("the peer went away; ask for the step's result when it is back: %w", err)
-		case reply.Error != nil:
-			return reply, reply.Error
-		case reply.Event == "":
-			return reply, nil
-		case c.OnEvent != nil:
-			c.OnEvent(reply)
-		}
-	}
+	return *reply.Tally, nil
 }

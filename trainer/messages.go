@@ -4,11 +4,22 @@ package trainer
 
 // The operations of a Request.
 const (
-	OpStatus  = "status"
+	// OpStatus asks the peer about itself.
+	OpStatus = "status"
+	// OpAverage hands in a vector, and waits for the step's outcome.
 	OpAverage = "average"
-	OpResult  = "result"
-	OpSave    = "save"
+	// OpResult waits for a step's outcome without handing anything in.
+	OpResult = "result"
+	// OpModel compares the trainer's model with its stage's. The first that fits the run becomes the stage's, for good.
+	OpModel = "model"
+	// OpSave gives the peer the trainer's state to keep.
+	OpSave = "save"
+	// OpCatchUp asks for what brings the trainer's state nearer to its stage's.
 	OpCatchUp = "catch_up"
+	// OpTrial has the peer time one microbatch, so that the first plan can count on the trainer's speed.
+	OpTrial = "trial"
+	// OpPipeline works on a step's microbatches until they are over.
+	OpPipeline = "pipeline"
 )
 
 // A Request is one line of JSON on the peer's socket.
@@ -33,6 +44,16 @@ const (
 	EventAccepted = "accepted"
 	// EventHolding says that the peer holds a whole result and waits for the commit.
 	EventHolding = "holding"
+)
+
+// The events that carry a Task, which the trainer must answer.
+const (
+	// EventForward asks for the stage's output. The trainer keeps what the backward pass will need.
+	EventForward = "forward"
+	// EventBackward asks for the gradient of the stage's input. The trainer adds that of its weights to its sum.
+	EventBackward = "backward"
+	// EventTrial asks for both passes on made-up data, of which nothing is kept or sent.
+	EventTrial = "trial"
 )
 
 // A Reply is one line of JSON in answer. One with an Event is followed by more.
@@ -108,58 +129,49 @@ type Status struct {
 	Dropped string `json:"dropped,omitempty"`
 }
 
-// A Receipt is the one outcome of a stage's step. With the inputs, it fixes every bit of the result.
-type Receipt struct {
-	Stage   int    `json:"stage"`
-	Step    uint64 `json:"step"`
-	Plan    uint64 `json:"plan"`
-	Attempt int    `json:"attempt"`
-	Epoch   uint64 `json:"epoch"`
-	Values  uint64 `json:"values"`
-	// Codec is how the values travelled: float32, bfloat16 or int8. Digest and the hand-ins name the coded vectors.
-	Codec string `json:"codec"`
-	// Members are in the order in which they were summed.
-	Members     []Member `json:"members"`
-	Slices      []Slice  `json:"slices"`
-	FirstSlices []Slice  `json:"first_slices"`
-	Dropped     []Drop   `json:"dropped,omitempty"`
-	Digest      string   `json:"digest"`
-	Aborted     string   `json:"aborted,omitempty"`
-	ElapsedS    float64  `json:"elapsed_s"`
-	// History names the stage's results up to this step.
-	History string `json:"history"`
+// A State is a stage's weights and optimizer state after a step. That of step 0 is the one that training starts from.
+type State struct {
+	Stage int    `json:"stage"`
+	Step  uint64 `json:"step"`
+	// Path, in a reply, names a read-only file with the bytes that a trainer saved. Without one, start afresh.
+	Path string `json:"path,omitempty"`
 }
 
-// A Member is one contribution to an average.
-type Member struct {
-	ID          string  `json:"id"`
-	Name        string  `json:"name"`
-	Group       int     `json:"group"`
-	HandIn      string  `json:"hand_in"`
-	Weight      float64 `json:"weight"`
-	Unconfirmed bool    `json:"unconfirmed,omitempty"`
-	OnDisk      bool    `json:"on_disk,omitempty"`
+// A Model says what a stage's vector is made of.
+type Model struct {
+	Stage   uint32   `json:"stage"`
+	Tensors []Tensor `json:"tensors"`
+	// Start is any digest of the weights before step 1. A trainer that does not start from there leaves it out.
+	Start string `json:"start,omitempty"`
 }
 
-// A Slice is the values [From, To) that one owner reduced for one group.
-type Slice struct {
-	Group int    `json:"group"`
-	Owner string `json:"owner"` // an ID
-	From  uint64 `json:"from"`
-	To    uint64 `json:"to"`
+// A Tensor is one run of values in the vector. Its name is for messages, and is not compared.
+type Tensor struct {
+	Name  string   `json:"name"`
+	Shape []uint64 `json:"shape"`
 }
 
-// A Drop says why a peer is not in an average.
-type Drop struct {
-	ID     string `json:"id"`
-	Name   string `json:"name"`
-	Reason string `json:"reason"`
-	Detail string `json:"detail"`
+// A Task is one pass of one microbatch. Its line is followed by Bytes of input.
+type Task struct {
+	Plan   uint64 `json:"plan"`
+	Stage  int    `json:"stage"`
+	Stages int    `json:"stages"`
+	// Microbatch, with the step, chooses the samples: the first stage reads their data, and the last their labels.
+	Microbatch uint64 `json:"microbatch"`
+	Bytes      int    `json:"bytes"`
+	// Forget lists earlier microbatches whose backward pass will never come. Drop them first.
+	Forget []uint64 `json:"forget,omitempty"`
 }
 
-// A Plan lists, for each stage in order, its groups of peer IDs.
-type Plan struct {
-	Version   uint64       `json:"version"`
-	FirstStep uint64       `json:"first_step"`
-	Stages    [][][]string `json:"stages"`
+// An Answer ends a task. Its line is followed by Bytes of output.
+type Answer struct {
+	Bytes int `json:"bytes"`
+}
+
+// A Tally is what came of a trainer's microbatches in one step.
+type Tally struct {
+	// Finished counts its backward passes. It is the weight to hand in.
+	Finished int `json:"finished"`
+	// Lost lists those that came to this peer and do not count here, because a peer with them was lost.
+	Lost []uint64 `json:"lost,omitempty"`
 }

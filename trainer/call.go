@@ -1,0 +1,72 @@
+package trainer
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+)
+
+// call makes a request, has pass do any tasks that come of it, and returns the final reply.
+func (c Client) call(ctx context.Context, request Request, pass Pass) (Reply, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", c.Socket)
+	if err != nil {
+		return Reply{}, fmt.Errorf("no peer answers (start one with `swarmweave peer`): %w", err)
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+
+	request.State, request.History = c.State, c.History
+	if err := json.NewEncoder(conn).Encode(request); err != nil {
+		return Reply{}, cmp.Or(ctx.Err(), fmt.Errorf("ask the peer: %w", err))
+	}
+	peer := line{conn: conn, incoming: bufio.NewReader(conn)}
+	for {
+		switch reply, err := peer.next(pass); {
+		case err != nil:
+			return Reply{}, cmp.Or(ctx.Err(), fmt.Errorf("the peer went away; ask for the step's result when it is back: %w", err))
+		case reply.Error != nil:
+			return reply, reply.Error
+		case reply.Event == "":
+			return reply, nil
+		case c.OnEvent != nil:
+			c.OnEvent(reply)
+		}
+	}
+}
+
+// A line is one call's connection.
+type line struct {
+	conn     net.Conn
+	incoming *bufio.Reader
+	input    []byte // reused from task to task
+}
+
+// next returns the next reply that is not a task, and does the tasks before it.
+func (l *line) next(pass Pass) (Reply, error) {
+	for {
+		var reply Reply
+		text, err := l.incoming.ReadBytes('\n')
+		if err == nil {
+			err = json.Unmarshal(text, &reply)
+		}
+		if err != nil || reply.Task == nil || pass == nil {
+			return reply, err
+		}
+		l.input = slices.Grow(l.input[:0], reply.Task.Bytes)[:reply.Task.Bytes]
+		if _, err := io.ReadFull(l.incoming, l.input); err != nil {
+			return reply, err
+		}
+		l.answer(pass(reply.Event, *reply.Task, l.input))
+	}
+}
+
+// answer ignores errors, because a peer that refuses an answer says why in its next reply.
+func (l *line) answer(output []byte) {
+	header, _ := json.Marshal(Answer{Bytes: len(output)})
+	_, _ = (&net.Buffers{append(header, '\n'), output}).WriteTo(l.conn)
+}

@@ -1,0 +1,57 @@
+package trainer
+
+// A Receipt is the one outcome of a stage's step. With the inputs, it fixes every bit of the result.
+type Receipt struct {
+	Stage   int    `json:"stage"`
+	Step    uint64 `json:"step"`
+	Plan    uint64 `json:"plan"`
+	Attempt int    `json:"attempt"`
+	Epoch   uint64 `json:"epoch"`
+	Values  uint64 `json:"values"`
+	// Codec is how the values travelled: float32, bfloat16 or int8. Digest and the hand-ins name the coded vectors.
+	Codec string `json:"codec"`
+	// Members are in the order in which they were summed.
+	Members     []Member `json:"members"`
+	Slices      []Slice  `json:"slices"`
+	FirstSlices []Slice  `json:"first_slices"`
+	Dropped     []Drop   `json:"dropped,omitempty"`
+	Digest      string   `json:"digest"`
+	Aborted     string   `json:"aborted,omitempty"`
+	ElapsedS    float64  `json:"elapsed_s"`
+	// History names the stage's results up to this step.
+	History string `json:"history"`
+}
+
+// A Member is one contribution to an average.
+type Member struct {
+	ID          string  `json:"id"`
+	Name        string  `json:"name"`
+	Group       int     `json:"group"`
+	HandIn      string  `json:"hand_in"`
+	Weight      float64 `json:"weight"`
+	Unconfirmed bool    `json:"unconfirmed,omitempty"`
+	OnDisk      bool    `json:"on_disk,omitempty"`
+}
+
+// A Slice is the values [From, To) that one owner reduced for one group.
+type Slice struct {
+	Group int    `json:"group"`
+	Owner string `json:"owner"` // an ID
+	From  uint64 `json:"from"`
+	To    uint64 `json:"to"`
+}
+
+// A Drop says why a peer is not in an average.
+type Drop struct {
+	ID     string `json:"id"`
+	Name   string `json:"name"`
+	Reason string `json:"reason"`
+	Detail string `json:"detail"`
+}
+
+// A Plan lists, for each stage in order, its groups of peer IDs.
+type Plan struct {
+	Version   uint64       `json:"version"`
+	FirstStep uint64       `json:"first_step"`
+	Stages    [][][]string `json:"stages"`
+}
