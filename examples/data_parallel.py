@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import torch
 from torch.nn.utils import parameters_to_vector
@@ -12,16 +13,21 @@ import swarmweave
 import swarmweave.torch
 from volunteers import Volunteers
 
-# Each volunteer's link in Mbit/s, and the samples that it computes in a step.
+
+class Machine(NamedTuple):
+    link_mbit: int
+    samples: int  # that it computes in a step
+
+
 VOLUNTEERS = {
-    "ada": (400, 8),
-    "ben": (400, 8),
-    "cai": (200, 4),
-    "dee": (200, 4),
-    "eli": (100, 2),
-    "fay": (100, 2),
-    "gus": (50, 1),
-    "hal": (50, 1),
+    "ada": Machine(400, 8),
+    "ben": Machine(400, 8),
+    "cai": Machine(200, 4),
+    "dee": Machine(200, 4),
+    "eli": Machine(100, 2),
+    "fay": Machine(100, 2),
+    "gus": Machine(50, 1),
+    "hal": Machine(50, 1),
 }
 
 
@@ -56,6 +62,8 @@ def replay(receipts: list[swarmweave.Receipt], seed: int) -> torch.nn.Module:
 
 @dataclass
 class Run:
+    """The final weights of each volunteer that lived, and every step's receipt."""
+
     weights: dict[str, torch.Tensor]
     receipts: list[swarmweave.Receipt]
 
@@ -66,11 +74,12 @@ def run(steps: int, faults: bool = False, codec: str | None = None, seed: int = 
 
         def start(names: list[str], together: bool) -> None:
             for name in names:
-                volunteers.join(name, up_limit_mbit=VOLUNTEERS[name][0], down_limit_mbit=VOLUNTEERS[name][0])
-            for name in names if together else []:
-                volunteers.peers[name].wait_for(peers=len(names))
+                mbit = VOLUNTEERS[name].link_mbit
+                volunteers.join(name, up_limit_mbit=mbit, down_limit_mbit=mbit)
+            if together:
+                volunteers.await_peers(in_each_stage=len(names))
             for name in names:
-                volunteers.train(name, train, name, VOLUNTEERS[name][1], steps, seed)
+                volunteers.train(name, train, name, VOLUNTEERS[name].samples, steps, seed)
 
         start([name for name in VOLUNTEERS if not (faults and name == "dee")], together=True)
         if faults:

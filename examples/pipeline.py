@@ -19,6 +19,18 @@ CUTS = [slice(0, 2), slice(2, 3), slice(3, 4), slice(4, 6)]
 REPLICAS, MICROBATCHES, SAMPLES = 2, 8, 4
 
 
+@dataclass
+class Note:
+    """What one replica saw of one step: its own microbatches, and its stage's count, weights and mean gradient."""
+
+    step: int
+    stage: int
+    microbatches: list[int]
+    counted: int
+    weights: Tensor
+    gradient: Tensor
+
+
 def build(stage: int) -> Part:
     module = lm.build()[CUTS[stage]]
     return Part(module, lm.optimizer(module))
@@ -41,19 +53,7 @@ def train(peer: swarmweave.Peer, steps: int, notes: Path) -> None:
             counted = int(sum(member.weight for member in work.receipt.members))
             note = Note(work.step, work.stage, work.microbatches, counted, weights, gradient_of(module))
             torch.save(vars(note), peer.dir / "note")
-            (peer.dir / "note").rename(notes / f"{work.step}-{peer.dir.name}")
-
-
-@dataclass
-class Note:
-    """What one replica saw of one step: its own microbatches, and its stage's count, weights and mean gradient."""
-
-    step: int
-    stage: int
-    microbatches: list[int]
-    counted: int
-    weights: Tensor
-    gradient: Tensor
+            (peer.dir / "note").rename(notes / f"{work.step}-{peer.dir.name}")  # so that a kill leaves no half
 
 
 def gradient_of(module: nn.Module) -> Tensor:
@@ -97,11 +97,11 @@ def run(steps: int, faults: bool = False, placement: str = "random") -> dict[int
         activation_bytes=activation_bytes(torch.empty(SAMPLES, lm.CONTEXT, lm.WIDTH)),
     )
     with swarm, Volunteers(swarm) as volunteers:
-        (notes := swarm.dir / "notes").mkdir()
+        notes = swarm.dir / "notes"
+        notes.mkdir()
         for index in range(REPLICAS * len(CUTS)):
             volunteers.join(f"peer-{index}")
-        for peer in volunteers.peers.values():
-            peer.wait_for(peers=REPLICAS)
+        volunteers.await_peers(in_each_stage=REPLICAS)
         for name in volunteers.peers:
             volunteers.train(name, train, steps, notes)
         if faults:

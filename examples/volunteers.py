@@ -19,6 +19,8 @@ PROCESSES.set_forkserver_preload(["torch._dynamo", "swarmweave.torch", "language
 
 
 class Volunteers:
+    """Starts, kills and waits for volunteers. Leaving its `with` block ends their trainers."""
+
     def __init__(self, swarm: swarmweave.LocalSwarm) -> None:
         self.swarm = swarm
         self.peers: dict[str, swarmweave.Peer] = {}
@@ -40,6 +42,10 @@ class Volunteers:
         assert daemon
         trainer.kill()
         daemon.kill()
+
+    def await_peers(self, in_each_stage: int) -> None:
+        for peer in self.peers.values():
+            peer.wait_for(peers=in_each_stage)
 
     def await_step(self, step: int) -> None:
         self._await(lambda: any(peer.status().step >= step for peer in self.peers.values()))

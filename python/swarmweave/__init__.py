@@ -4,7 +4,7 @@
 """
 
 from .errors import Aborted, BadInput, Error, LostHistory, PeerGone, Timeout, Unavailable, WrongModel
-from .local import LocalSwarm
+from .local_swarm import LocalSwarm
 from .messages import Receipt, Status
 from .peer import Average, Peer
 

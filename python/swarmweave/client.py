@@ -22,7 +22,9 @@ Pass = Callable[[str, Json, bytearray], bytes]
 class Client:
     """Talks to the peer that listens on `path`. It may be used from several threads."""
 
-    def __init__(self, path: Path, timeout_s: float, last_words: Callable[[], str] = str) -> None:
+    def __init__(self, path: Path, timeout_s: float, last_words: Callable[[], str] = lambda: "") -> None:
+        if not hasattr(socket, "AF_UNIX"):
+            raise Error("this Python has no Unix sockets: on Windows, run the trainer and its peer under WSL")
         self.path = path
         self.timeout_s = timeout_s
         self.last_words = last_words
@@ -42,6 +44,7 @@ class Client:
         return reply
 
     def gone(self, how: str) -> PeerGone:
+        """Explains a missing peer, in its own last words if it has left any."""
         return PeerGone(self.last_words() or f"the peer at {self.path} {how}: start it again, with `swarmweave peer`")
 
 
@@ -83,7 +86,7 @@ class _Line:
                 data = self.connection.recv(1 << 18)
             except TimeoutError:
                 waited_s += TICK_S
-                self._bear(waited_s)
+                self._check_patience(waited_s)
                 continue
             except ConnectionError:
                 data = b""
@@ -93,8 +96,8 @@ class _Line:
             return
         raise PeerGone("this Peer has been closed: start or attach another")
 
-    def _bear(self, waited_s: float) -> None:
-        """A step may take an hour, but a peer that runs always has a status at once."""
+    def _check_patience(self, waited_s: float) -> None:
+        """Raises if the wait is too long. A step may take an hour, but a sound peer gives its status at once."""
         if self.op == "status":
             if waited_s >= min(FROZEN_AFTER_S, self.client.timeout_s):
                 raise self.client.gone(f"has been silent for {waited_s:g} s")

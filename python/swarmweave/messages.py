@@ -1,4 +1,4 @@
-"""The parts of the local API's messages that a trainer has use for. trainer/messages.go has them all."""
+"""The parts of the local API's messages that a trainer has use for. The Go package `trainer` has them all."""
 
 from dataclasses import dataclass, fields
 from typing import Any, Self
@@ -29,7 +29,7 @@ class Status(Message):
     reachable: bool
     up_mbit: float
     down_mbit: float
-    codec: str = ""
+    codec: str
 
 
 @dataclass(frozen=True)
@@ -66,6 +66,7 @@ class Receipt(Message):
     members: list[Member]
     dropped: list[Drop]
     codec: str
+    history: str
     aborted: str = ""
 
     @classmethod

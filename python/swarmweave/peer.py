@@ -3,7 +3,6 @@
 import contextlib
 import math
 import os
-import socket
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -18,6 +17,7 @@ from .daemon import Daemon, Flag
 from .errors import Aborted, BadInput, Dropped, Error, PeerGone, Timeout
 from .messages import Json, Receipt, Status
 
+SOCKET = "peer.sock"
 DEFAULT_DIR = "swarmweave-peer"
 DEFAULT_TIMEOUT_S = 3600.0
 START_TIMEOUT_S = 60.0
@@ -44,15 +44,13 @@ class Peer:
     """
 
     def __init__(self, dir: str | Path, timeout_s: float, daemon: Daemon | None = None) -> None:
-        if not hasattr(socket, "AF_UNIX"):
-            raise Error("this Python has no Unix sockets: on Windows, run the trainer and its peer under WSL")
         self.dir, self.daemon = Path(dir), daemon
-        self.client = Client(self.dir / "peer.sock", timeout_s, daemon.last_words if daemon else str)
+        self.client = Client(self.dir / SOCKET, timeout_s, daemon.last_words if daemon else lambda: "")
         self._spare_inputs: list[vectors.Input] = []
-        self._checked: Json | None = None
+        self._checked_model: Json | None = None
         self._values = 0
-        self._step = 0
-        self._pending: list[futures.Future[Any]] = []
+        self._next_step = 0  # 0 until the first average
+        self._pending: list[futures.Future[Any]] = []  # the last average_async, which the next average follows
 
     @classmethod
     def start(
@@ -70,7 +68,7 @@ class Peer:
         """
         if not (invite := invite or os.environ.get("SWARMWEAVE_INVITE")):
             raise Error("a peer needs the run's invite: pass it, or set SWARMWEAVE_INVITE")
-        if cls(dir, timeout_s)._answers():
+        if _answers(dir):
             raise Error(f"a peer already runs in {dir}: use Peer.attach, or give this one another dir")
         Path(dir).mkdir(mode=0o700, parents=True, exist_ok=True)
         daemon = Daemon("peer", Path(dir) / "peer.log", {"SWARMWEAVE_INVITE": invite}, dir=dir, **flags)
@@ -78,9 +76,10 @@ class Peer:
         with contextlib.ExitStack() as unless_started:
             unless_started.callback(peer.close)
             deadline = time.monotonic() + min(timeout_s, START_TIMEOUT_S)
-            while not peer._answers():
+            while not _answers(dir):
                 if daemon.process.poll() is not None or time.monotonic() > deadline:
                     raise PeerGone(daemon.last_words() or f"the peer has not got into the run. {daemon.tail()}")
+                time.sleep(POLL_S)
             unless_started.pop_all()
         return peer
 
@@ -148,9 +147,9 @@ class Peer:
     def check_model(self, tensors: vectors.Named, stage: int, start: str = "") -> None:
         """Raises `WrongModel` unless the shapes, and any digest of the first weights, are those of the stage."""
         model = {"stage": stage, "tensors": vectors.shapes(tensors), "start": start}
-        if model != self._checked:
+        if model != self._checked_model:
             self.client.call("model", model=model)
-            self._checked = model
+            self._checked_model = model
 
     @contextlib.contextmanager
     def packed(self, tensors: vectors.Named, weight: float) -> Iterator[Json]:
@@ -182,32 +181,24 @@ class Peer:
 
         def finish() -> Average[Tensors]:
             futures.wait(earlier)
-            self._step = step or self._step or status.step
+            self._next_step = step or self._next_step or status.step
             with holding:
                 reply, counted = self._decide(hand_in)
             vectors.read(reply["result"], into)
-            self._step += 1
+            self._next_step += 1
             return Average(result, Receipt.parse(reply["receipt"]), counted)
 
         return finish
 
     def _decide(self, hand_in: Json) -> tuple[Json, bool]:
+        """Returns the next step's reply, and whether the hand-in counted in it."""
         try:
-            return self.client.call("average", step=self._step, **hand_in), True
+            return self.client.call("average", step=self._next_step, **hand_in), True
         except Dropped:
-            return self.client.call("result", step=self._step), False
+            return self.client.call("result", step=self._next_step), False
         except Aborted:
-            self._step += 1
+            self._next_step += 1
             raise
-
-    def _answers(self) -> bool:
-        """A peer's socket is there from its start, but is silent until the peer is enrolled."""
-        try:
-            Client(self.client.path, timeout_s=1).call("status")
-        except PeerGone:
-            time.sleep(POLL_S)
-            return False
-        return True
 
     def _await(self, enough: Callable[[Status], bool], what: str) -> Status:
         deadline = time.monotonic() + self.client.timeout_s
@@ -216,3 +207,12 @@ class Peer:
                 raise Timeout(f"the peer has waited {self.client.timeout_s:g} s for {what}: see its log. {status}")
             time.sleep(POLL_S)
         return status
+
+
+def _answers(dir: str | Path) -> bool:
+    """A peer's socket is there from its start, but is silent until the peer is enrolled."""
+    try:
+        Client(Path(dir) / SOCKET, timeout_s=1).call("status")
+    except PeerGone:
+        return False
+    return True

@@ -8,7 +8,8 @@ import torch
 from ..errors import Error
 from ..messages import Receipt
 from ..peer import Peer
-from .replica import Part, Replica
+from .part import Part
+from .replica import Replica
 
 
 class Optimizer:
@@ -26,7 +27,7 @@ class Optimizer:
         scheduler: torch.optim.lr_scheduler.LRScheduler | None = None,
     ) -> None:
         self.part = Part(model, optimizer, scheduler)
-        # Refused now, the peer is never one that a step waits for.
+        # Check before catching up, so that no step comes to wait for a peer with the wrong model.
         peer.check_model(self.part.parameters(), 0, self.part.digest() if peer.placed().step == 1 else "")
         self._replica = Replica(peer, self._own_part)
         self._replica.catch_up()
@@ -35,8 +36,7 @@ class Optimizer:
     @property
     def steps(self) -> int:
         """The swarm's steps so far, which the model contains. It can rise by more than one in a `step`."""
-        steps: int = self._replica.current()["step"]
-        return steps
+        return self._replica.current().step
 
     @property
     def param_groups(self) -> list[dict[str, Any]]:

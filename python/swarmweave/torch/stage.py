@@ -8,7 +8,8 @@ import torch
 from ..errors import Stale, Unavailable
 from ..messages import Json, Receipt
 from ..peer import Peer
-from .replica import Part, Replica, raw
+from .part import Part, raw_bytes
+from .replica import Replica
 
 # An activation travels as a line like "float32 8 64 128", padded to this length, and then its bytes.
 HEADER_BYTES = 64
@@ -58,13 +59,12 @@ class Stage:
     @property
     def steps(self) -> int:
         """The swarm's steps so far, which the part contains."""
-        steps: int = self._replica.current()["step"]
-        return steps
+        return self._replica.current().step
 
     def step(self) -> Work:
         """Works on the next step's microbatches, and updates the part with the mean gradient of all its stage's."""
         replica, state = self._replica, self._replica.current()
-        work = Work(state["stage"], state["step"] + 1)
+        work = Work(state.stage, state.step + 1)
         kept: dict[int, tuple[torch.Tensor, torch.Tensor]] = {}
 
         def do(event: str, task: Json, data: bytearray) -> bytes:
@@ -80,7 +80,7 @@ class Stage:
         try:
             finished = replica.call("pipeline", do, step=work.step)["tally"]["finished"]
         except (Stale, Unavailable) as error:
-            replica.bear(error)
+            replica.tolerate(error)
             replica.catch_up()
             return work
         for gradient in self.part.gradients().values():
@@ -108,7 +108,7 @@ class Stage:
 
 def _encode(tensor: torch.Tensor) -> bytes:
     header = " ".join([str(tensor.dtype).removeprefix("torch."), *map(str, tensor.shape)])
-    return header.ljust(HEADER_BYTES).encode() + raw(tensor)
+    return header.ljust(HEADER_BYTES).encode() + raw_bytes(tensor)
 
 
 def _decode(data: bytearray) -> torch.Tensor:
