@@ -2,6 +2,7 @@ package endtoend_test
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -125,7 +126,12 @@ func TestAJoinerHearsOfAMissedStepBeforeItHasASeat(t *testing.T) {
 	s.wantAverage(s.handInAll(1, all)...)
 	early := s.handInAll(2, all[:2])
 	time.Sleep(time.Second) // step 2 begins, so the joiner's plan must wait for step 3
-	s.wantRefusal(s.handIn(s.add(1)[0], 1, gradient(), 1), trainer.CodeDropped, "joined after", "result")
+	joiner := s.add(1)[0]
+	testkit.Eventually(t, "the joiner's socket", func() bool {
+		conn, err := net.Dial("unix", joiner.Socket)
+		return err == nil && conn.Close() == nil
+	})
+	s.wantRefusal(s.handIn(joiner, 1, gradient(), 1), trainer.CodeDropped, "joined after", "result")
 	s.wantAverage(append(early, s.handIn(all[2], 2, gradient(), 1))...)
 }
 
