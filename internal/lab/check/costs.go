@@ -51,7 +51,11 @@ func costLines(costs []Cost) string {
 		worst.IdleOwnMB = max(worst.IdleOwnMB, c.IdleOwnMB)
 		worst.IdleCores, worst.IdleMemoryMB = max(worst.IdleCores, c.IdleCores), max(worst.IdleMemoryMB, c.IdleMemoryMB)
 	}
-	text := fmt.Sprintf("a busy peer took at most %.0f MB, and %.2f cores to send %.0f Mbit/s\n", worst.PeakMemoryMB, worst.BusyCores, worst.BusyMbit)
+	text := fmt.Sprintf("a busy peer took at most %.0f MB, and %.2f cores", worst.PeakMemoryMB, worst.BusyCores)
+	if worst.BusyMbit > 0 { // on loopback nothing counts the bytes
+		text += fmt.Sprintf(" to send %.0f Mbit/s", worst.BusyMbit)
+	}
+	text += "\n"
 	if worst.IdleMemoryMB > 0 {
 		text += fmt.Sprintf("an idle peer took at most %.1f MB (%.1f without its program), and %.2f%% of a core\n",
 			worst.IdleMemoryMB, worst.IdleOwnMB, 100*worst.IdleCores)
