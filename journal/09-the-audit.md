@@ -56,7 +56,8 @@ socket buffers. The cut now lasts until the leader is back.
 
 ### Found
 
-In 1,788 commits and 9,862 results read, no byte was wrong and no receipt lost.
+In 1,788 commits and 9,862 results read, no byte was wrong and no receipt lost. Seven more runs, after later
+fixes, added 2,168 commits and 12,467 results, with no violation.
 
 | Finding | |
 | --- | --- |
