@@ -15,7 +15,7 @@ linters:
     depguard:
       rules:
         product:
-          files: ["$all", "!$test", "!**/internal/lab/**", "!**/internal/testkit/**", "!**/cmd/swarmweave/**", "!**/cmd/benchmarks/**"]
+          files: ["$all", "!$test", "!**/internal/lab/**", "!**/internal/testkit/**", "!**/cmd/swarmweave/lab*.go", "!**/cmd/benchmarks/**"]
           deny:
             - pkg: github.com/commonweal/swarmweave/internal/lab
               desc: the product must not know that it is being measured

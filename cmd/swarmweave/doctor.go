@@ -31,7 +31,8 @@ func (c doctorCommand) Run(ctx context.Context) (err error) {
 	}
 	var findings []doctor.Finding
 	doctor.Examine(ctx, config, func(f doctor.Finding) {
-		if findings = append(findings, f); c.JSON {
+		findings = append(findings, f)
+		if c.JSON {
 			return
 		}
 		fmt.Printf("%-8s %-12s %s\n", f.Grade, f.Check, watch.Printable(f.Found))
@@ -40,7 +41,7 @@ func (c doctorCommand) Run(ctx context.Context) (err error) {
 		}
 	})
 	if c.JSON {
-		err = printAs(true, findings, nil)
+		err = printJSON(findings)
 	}
 	if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Grade == doctor.Failure }) {
 		return errors.New("this machine cannot take part yet: mend what failed, and run the doctor again")

@@ -2,13 +2,13 @@ package main
 
 // labCommands run swarms on an emulated network and judge them from outside.
 type labCommands struct {
-	Run       labRunCommand    `cmd:"" help:"Run a scenario as real processes, and judge it."`
-	Exec      labExecCommand   `cmd:"" help:"Run any command on each of a scenario's peers, behind its emulated link."`
-	Check     labCheckCommand  `cmd:"" help:"Judge a run against the four promises, and score it."`
-	Soak      labSoakCommand   `cmd:"" help:"Run random faults of every kind for a while, and judge the run."`
-	Sim       labSimCommand    `cmd:"" help:"Run the protocol through made-up faults in a simulator that replays from a seed."`
-	Crowd     labCrowdCommands `cmd:"" help:"Load real coordinators with thousands of volunteers that move no vectors."`
-	Floor     labFloorCommand  `cmd:"" help:"Print the least time in which a scenario's starting swarm could average."`
-	Calibrate LabCalibrate     `cmd:"" help:"Check that the emulated network delivers the rates and round trips asked of it."`
-	Sweep     labSweepCommand  `cmd:"" hidden:"" help:"Clean up after the lab that started this process."`
+	Run       labRunCommand       `cmd:"" help:"Run a scenario as real processes, and judge it."`
+	Exec      labExecCommand      `cmd:"" help:"Run any command on each of a scenario's peers, behind its emulated link."`
+	Check     labCheckCommand     `cmd:"" help:"Judge a run against the four promises, and score it."`
+	Soak      labSoakCommand      `cmd:"" help:"Run random faults of every kind for a while, and judge the run."`
+	Sim       labSimCommand       `cmd:"" help:"Run the protocol through made-up faults in a simulator that replays from a seed."`
+	Crowd     labCrowdCommands    `cmd:"" help:"Load real coordinators with thousands of volunteers that move no vectors."`
+	Floor     labFloorCommand     `cmd:"" help:"Print the least time in which a scenario's starting swarm could average."`
+	Calibrate labCalibrateCommand `cmd:"" help:"Check that the emulated network delivers the rates and round trips asked of it."`
+	Sweep     labSweepCommand     `cmd:"" hidden:"" help:"Clean up after the lab that started this process."`
 }

@@ -8,11 +8,10 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/wan/calibrate"
 )
 
-// LabCalibrate is `swarmweave lab calibrate`.
-type LabCalibrate struct{}
+type labCalibrateCommand struct{}
 
 // Run prints each reading as it is taken, and fails if any is off.
-func (LabCalibrate) Run(ctx context.Context) error {
+func (labCalibrateCommand) Run(ctx context.Context) error {
 	if err := wan.Enter(); err != nil {
 		return err
 	}

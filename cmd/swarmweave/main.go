@@ -1,4 +1,5 @@
 // Command swarmweave averages gradients among volunteers. This package is flags and wiring only.
+// The files lab*.go have the commands that measure and predict, and no other may import the lab.
 package main
 
 import (

@@ -50,22 +50,9 @@ type peerCommand struct {
 }
 
 func (c peerCommand) Run(ctx context.Context, log *slog.Logger, line *terminal.Line) error {
-	const mbit = 1e6 / 8
-	invite, err := identity.ParseInvite(c.Invite)
+	config, err := c.config(log)
 	if err != nil {
 		return err
-	}
-	if c.Name, err = c.name(); err != nil {
-		return err
-	}
-	if c.DeclaredMbit != nil {
-		*c.DeclaredMbit *= mbit
-	}
-	if min(c.UpLimitMbit, c.DownLimitMbit) < 0 || (c.DeclaredMbit != nil && *c.DeclaredMbit < 0) {
-		return errors.New("speeds cannot be negative")
-	}
-	if c.MemoryMB < leastMemoryMB || c.Cores < 1 {
-		return fmt.Errorf("a peer needs --memory-mb %d and --cores 1, at least", leastMemoryMB)
 	}
 	stopWatching, err := c.watch(ctx, line)
 	if err != nil {
@@ -73,10 +60,34 @@ func (c peerCommand) Run(ctx context.Context, log *slog.Logger, line *terminal.L
 	}
 	defer stopWatching()
 	quick.Narrow(c.Cores)
-	debug.SetMemoryLimit(int64(heapPart * 1e6 * float64(c.MemoryMB)))
-	return peer.Run(ctx, peer.Config{
-		Invite: invite, Dir: c.Dir, Name: c.Name, Port: c.Port, AskRouter: c.AskRouter, Declared: c.DeclaredMbit,
-		UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, MemoryBytes: int64(chunksPart * 1e6 * float64(c.MemoryMB)), Log: log,
-		DiskBytes: int64(c.DiskMB) * 1e6, StageMemoryBytes: c.StageMemoryMB * 1e6,
-	})
+	debug.SetMemoryLimit(c.memoryBytes(heapPart))
+	return peer.Run(ctx, config)
 }
+
+// config checks the flags, and turns their units into bytes.
+func (c peerCommand) config(log *slog.Logger) (config peer.Config, err error) {
+	const mbit = 1e6 / 8
+	config = peer.Config{
+		Dir: c.Dir, Port: c.Port, AskRouter: c.AskRouter, Log: log,
+		UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit,
+		MemoryBytes: c.memoryBytes(chunksPart), DiskBytes: int64(c.DiskMB) * 1e6, StageMemoryBytes: c.StageMemoryMB * 1e6,
+	}
+	if c.DeclaredMbit != nil {
+		config.Declared = new(*c.DeclaredMbit * mbit)
+	}
+	if config.Invite, err = identity.ParseInvite(c.Invite); err != nil {
+		return config, err
+	}
+	if config.Name, err = c.name(); err != nil {
+		return config, err
+	}
+	if min(c.UpLimitMbit, c.DownLimitMbit) < 0 || (c.DeclaredMbit != nil && *c.DeclaredMbit < 0) {
+		return config, errors.New("speeds cannot be negative")
+	}
+	if c.MemoryMB < leastMemoryMB || c.Cores < 1 {
+		return config, fmt.Errorf("a peer needs --memory-mb %d and --cores 1, at least", leastMemoryMB)
+	}
+	return config, nil
+}
+
+func (c peerCommand) memoryBytes(part float64) int64 { return int64(part * 1e6 * float64(c.MemoryMB)) }

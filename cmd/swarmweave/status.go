@@ -3,10 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -91,13 +88,4 @@ func peerStatus(ctx context.Context, dir string) (trainer.Status, error) {
 		return status, fmt.Errorf("the peer there has not joined a run yet, or is paused (see its log): %w", err)
 	}
 	return status, err
-}
-
-func printAs[T any](asJSON bool, answer T, table func(io.Writer, T) error) error {
-	if !asJSON {
-		return table(os.Stdout, answer)
-	}
-	encoder := json.NewEncoder(os.Stdout)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(answer)
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -82,7 +81,7 @@ func (*desk) Attend(stream pb.Coordinator_AttendServer) error {
 }
 
 func (d *desk) dial(as *identity.Credentials) pb.CoordinatorClient {
-	conn := testkit.Must(control.Dial(d.address, as.DialCoordinator(), func(net.Conn, time.Duration) {}))
+	conn := testkit.Must(control.Dial(d.address, as.DialCoordinator()))
 	d.t.Cleanup(func() { conn.Close() })
 	return pb.NewCoordinatorClient(conn)
 }

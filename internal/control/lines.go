@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/link"
@@ -23,6 +22,7 @@ const (
 	SeekAfter = 1200 * time.Millisecond
 	// RedialAfter this long without a heartbeat on a line.
 	RedialAfter = 4 * HeartbeatEvery
+	redialPause = 300 * time.Millisecond
 	// In a larger stage, only about this many peers show a new conductor their schedule.
 	enoughWitnesses = 128
 	greetAgainAfter = time.Second
@@ -52,20 +52,6 @@ type Lines struct {
 	movedTo   string
 }
 
-// News is what any coordinator may tell a peer, whether or not it conducts.
-type News struct {
-	Coordinators []string
-	Revoked      []identity.ID
-	// Moves counts the times that a coordinator has seen the peer come back from another address.
-	Moves int
-	// BeyondNAT is a coordinator that sees the peer under another address than its own, or nil.
-	BeyondNAT net.IP
-	// Mismatch is set once a coordinator has said that it is too old for this peer.
-	Mismatch string
-	// HistoryLost is set once a conductor has said that the ledger lacks a step which this peer has seen.
-	HistoryLost bool
-}
-
 type line struct {
 	address string
 	reports *Mailbox[pb.Report]
@@ -82,7 +68,10 @@ type line struct {
 
 // NewLines dials the coordinators of an invite, and passes the conductor's orders to obey until ctx ends.
 func NewLines(ctx context.Context, running *sync.WaitGroup, credentials *identity.Credentials, invited []string, obey func(*pb.Order)) *Lines {
-	l := &Lines{Refused: make(chan error, 1), Told: make(chan struct{}, 1), ctx: ctx, credentials: credentials, invited: invited, obey: obey, running: running, all: map[string]*line{}}
+	l := &Lines{
+		Refused: make(chan error, 1), Told: make(chan struct{}, 1),
+		ctx: ctx, credentials: credentials, invited: invited, obey: obey, running: running, all: map[string]*line{},
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.keep(invited)
@@ -110,29 +99,37 @@ func (l *Lines) keep(addresses []string) {
 // hold keeps one line up.
 func (l *Lines) hold(ctx context.Context, line *line) {
 	for {
-		err := l.attend(ctx, line)
-		l.mu.Lock()
-		if line.client = nil; status.Code(err) == codes.Unimplemented && l.news.Mismatch == "" {
-			l.news.Mismatch = fmt.Sprintf("%s: %s", line.address, status.Convert(err).Message())
-			l.tell()
-		}
-		l.mu.Unlock()
-		if code := status.Code(err); code == codes.PermissionDenied || code == codes.FailedPrecondition {
-			select {
-			case l.Refused <- fmt.Errorf("the coordinator at %s refuses this peer: %s", line.address, status.Convert(err).Message()):
-			default:
-			}
-		}
+		l.lose(line, l.attend(ctx, line))
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(300 * time.Millisecond):
+		case <-time.After(redialPause):
 		}
 	}
 }
 
+// lose marks a line as down, and passes on any reason that dialling again will not mend.
+func (l *Lines) lose(line *line, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	line.client = nil
+	switch why := status.Convert(err); why.Code() {
+	case codes.Unimplemented:
+		if l.news.Mismatch == "" {
+			l.news.Mismatch = fmt.Sprintf("%s: %s", line.address, why.Message())
+			l.tell()
+		}
+	case codes.PermissionDenied, codes.FailedPrecondition:
+		select {
+		case l.Refused <- fmt.Errorf("the coordinator at %s refuses this peer: %s", line.address, why.Message()):
+		default:
+		}
+	}
+}
+
+// attend dials a line, and takes its orders until it breaks or goes quiet.
 func (l *Lines) attend(ctx context.Context, line *line) error {
-	conn, err := Dial(line.address, l.credentials.DialCoordinator(), func(conn net.Conn, took time.Duration) {
+	conn, err := dialWatched(line.address, l.credentials.DialCoordinator(), func(conn net.Conn, took time.Duration) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		line.conn, line.roundTrip = conn, took
@@ -188,47 +185,6 @@ func (l *Lines) accept(line *line, client pb.CoordinatorClient, order *pb.Order)
 	return true
 }
 
-func (l *Lines) note(line *line, order *pb.Order) {
-	if len(order.Revoked) > len(l.news.Revoked) {
-		l.news.Revoked = order.Revoked
-		l.tell()
-	}
-	if order.HistoryLost { // its epoch may have gone back with the ledger
-		l.news.HistoryLost = true
-		l.tell()
-	}
-	if order.SeenAs == "" {
-		return
-	}
-	own, far := line.conn.LocalAddr().(*net.TCPAddr).IP, line.conn.RemoteAddr().(*net.TCPAddr).IP
-	if seen := net.ParseIP(order.SeenAs); !seen.Equal(own) && !own.IsLoopback() {
-		l.news.BeyondNAT = far
-	} else if far.Equal(l.news.BeyondNAT) {
-		l.news.BeyondNAT = nil
-	}
-	// Either may change alone: the machine's own address in the home, or the home's.
-	whereabouts := own.String() + " as " + order.SeenAs
-	if line.whereabouts != "" && line.whereabouts != whereabouts && l.movedTo != whereabouts {
-		l.news.Moves, l.movedTo = l.news.Moves+1, whereabouts
-		l.tell()
-	}
-	line.whereabouts = whereabouts
-}
-
-func (l *Lines) tell() {
-	select {
-	case l.Told <- struct{}{}:
-	default:
-	}
-}
-
-// News returns all that the coordinators have told.
-func (l *Lines) News() News {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.news
-}
-
 // Send gives a report to the conductor, and to another coordinator while the way to it is in doubt.
 //
 // A hello with a schedule is large, and a new conductor gets one from every peer at once. So Send takes it out of
@@ -268,16 +224,6 @@ func (l *Lines) longestUntried() (longest *line) {
 		}
 	}
 	return longest
-}
-
-// MergeReports keeps the hello of a report that was never sent, if its schedule is still the one followed.
-func MergeReports(older, newer *pb.Report) *pb.Report {
-	if older.Hello.GetSchedule() == nil || newer.Hello != nil || older.Epoch != newer.Epoch || older.Serial != newer.Serial {
-		return newer
-	}
-	merged := proto.CloneOf(newer) // other lines may be sending it
-	merged.Hello = older.Hello
-	return merged
 }
 
 // Client returns a coordinator that is up, the conducting one if possible, or nil.

@@ -60,8 +60,8 @@ func (c *Coordinator) status(context.Context) (Status, error) {
 	status := Status{Address: c.ledger.Address(), Voters: c.ledger.Voters()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.term != nil {
-		status.Leading, status.Peers = true, c.term.conductor.Connected(time.Now())
+	if t := c.term.Load(); t != nil {
+		status.Leading, status.Peers = true, t.conductor.Connected(time.Now())
 	}
 	return status, nil
 }
@@ -86,7 +86,7 @@ func (c *Coordinator) receipts(ctx context.Context, last uint64) ([]*trainer.Rec
 }
 
 func (c *Coordinator) plans(ctx context.Context) ([]trainer.Plan, error) {
-	stored, err := c.ledger.Plans(ctx)
+	stored, err := c.ledger.Plans(ctx, 0)
 	plans := make([]trainer.Plan, len(stored))
 	for i, plan := range stored {
 		plans[i] = shown.Plan(plan)

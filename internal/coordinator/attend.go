@@ -5,11 +5,16 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
 	"github.com/commonweal/swarmweave/internal/control"
+	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round/conductor"
 )
 
 // An attendee is one peer's stream to this coordinator.
@@ -29,31 +34,27 @@ type attendee struct {
 	revoked      int      // how many it has been told of
 }
 
+// attendeeOf names the peer on a new stream, which is its own or a relay's.
+func (c *Coordinator) attendeeOf(ctx context.Context) (*attendee, error) {
+	who, err := c.caller(ctx, identity.Peer, identity.Coordinator)
+	if err != nil {
+		return nil, err
+	}
+	a := &attendee{id: who.ID, name: who.Name, relayed: who.Role == identity.Coordinator, orders: control.NewMailbox(control.MergeOrders)}
+	if a.relayed {
+		ids, names := metadata.ValueFromIncomingContext(ctx, peerIDHeader), metadata.ValueFromIncomingContext(ctx, peerNameHeader)
+		if len(ids) != 1 || len(names) != 1 {
+			return nil, status.Error(codes.InvalidArgument, "a relay must name its peer")
+		}
+		a.name = names[0]
+		a.id, err = strconv.ParseUint(ids[0], 16, 64)
+	}
+	return a, err
+}
+
 func (a *attendee) send(order *pb.Order) {
 	order.Relayed, a.sentAt = order.Relayed || a.relayed, time.Now()
 	a.orders.Put(order)
-}
-
-// mergeOrders keeps from an order that was never sent whatever the next one does not replace.
-func mergeOrders(older, newer *pb.Order) *pb.Order {
-	if newer.Coordinators == nil {
-		newer.Coordinators = older.Coordinators
-	}
-	if newer.Revoked == nil {
-		newer.Revoked = older.Revoked
-	}
-	newer.HistoryLost = newer.HistoryLost || older.HistoryLost
-	if newer.SeenAs = cmp.Or(newer.SeenAs, older.SeenAs); newer.Epoch == 0 {
-		older.Coordinators, older.Revoked = newer.Coordinators, newer.Revoked
-		return older
-	}
-	if older.Epoch == newer.Epoch {
-		newer.Receipt = cmp.Or(newer.Receipt, older.Receipt)
-		newer.Schedule = cmp.Or(newer.Schedule, older.Schedule)
-		newer.Course = cmp.Or(newer.Course, older.Course)
-		newer.Pace = cmp.Or(newer.Pace, older.Pace)
-	}
-	return newer
 }
 
 // Attend serves a peer's standing line.
@@ -64,38 +65,58 @@ func (c *Coordinator) Attend(stream pb.Coordinator_AttendServer) error {
 	if err != nil {
 		return err
 	}
+	a.end = end
 	caller, from := control.CallerOf(ctx)
-	host, _, _ := net.SplitHostPort(from.String())
-	c.mu.Lock()
-	if c.attendees[a], a.end = true, end; slices.Contains(c.revoked, a.id) {
-		end(errRevoked) // just now, or behind a relay
-	}
-	a.coordinators, a.revoked = c.ledger.Coordinators(), len(c.revoked)
-	a.send(&pb.Order{Coordinators: a.coordinators, Revoked: c.revoked, SeenAs: host})
-	c.mu.Unlock()
+	c.welcome(a, from)
 	defer c.dismiss(a)
-
 	go func() {
 		defer end(nil)
-		var forwarding *forwarding
-		for {
-			report, err := stream.Recv()
-			if err != nil || caller.Throttle(ctx, report) != nil {
-				return
-			}
-			c.vet(a.id, report)
-			if !c.hear(a, report) && !a.relayed {
-				forwarding = c.forward(ctx, a, forwarding, report)
-			}
-		}
+		c.listen(ctx, a, caller, stream)
 	}()
 	err = a.orders.Drain(ctx, c.scribe.Sender(ctx, stream.Send))
 	return cmp.Or(context.Cause(ctx), err)
 }
 
+// welcome enters an attendee, and tells it the news.
+func (c *Coordinator) welcome(a *attendee, from net.Addr) {
+	host, _, _ := net.SplitHostPort(from.String())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.attendees[a] = true
+	if slices.Contains(c.revoked, a.id) {
+		a.end(errRevoked) // just now, or behind a relay
+	}
+	a.coordinators, a.revoked = c.ledger.Coordinators(), len(c.revoked)
+	a.send(&pb.Order{Coordinators: a.coordinators, Revoked: c.revoked, SeenAs: host})
+}
+
+func (c *Coordinator) dismiss(a *attendee) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.attendees, a)
+	if t := c.term.Load(); t != nil && t.routes[a.id].attendee == a {
+		delete(t.routes, a.id)
+	}
+}
+
+// listen passes an attendee's reports to the conductor, here or elsewhere, until its stream ends.
+func (c *Coordinator) listen(ctx context.Context, a *attendee, caller *control.Caller, stream pb.Coordinator_AttendServer) {
+	var forwarding *forwarding
+	for {
+		report, err := stream.Recv()
+		if err != nil || caller.Throttle(ctx, report) != nil {
+			return
+		}
+		c.vet(a.id, report)
+		if !c.hear(a, report) && !a.relayed {
+			forwarding = c.forward(ctx, a, forwarding, report)
+		}
+	}
+}
+
 // hear gives a report to the conductor, if that is here.
 func (c *Coordinator) hear(a *attendee, report *pb.Report) bool {
-	t := c.conducting.Load()
+	t := c.term.Load()
 	if t != nil && c.sharesHistory(t, a, report) {
 		select {
 		case t.reports <- letter{a, report}:
@@ -103,29 +124,6 @@ func (c *Coordinator) hear(a *attendee, report *pb.Report) bool {
 		}
 	}
 	return t != nil
-}
-
-func (c *Coordinator) deliver(t *term, letters []letter) {
-	c.drive(t, func(now time.Time) {
-		arrivals := make([]conductor.Arrival, len(letters))
-		for i, l := range letters {
-			a, report := l.from, l.report
-			if r := t.routes[a.id]; c.attendees[a] && (r.life != report.Life || r.number < report.Number) {
-				t.routes[a.id] = route{a, report.Life, report.Number}
-			}
-			arrivals[i] = conductor.Arrival{ID: a.id, Name: a.name, Report: report}
-		}
-		t.conductor.Hear(now, arrivals...)
-	})
-}
-
-func (c *Coordinator) dismiss(a *attendee) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.attendees, a)
-	if c.term != nil && c.term.routes[a.id].attendee == a {
-		delete(c.term.routes, a.id)
-	}
 }
 
 // beat shows every attendee that its line is alive, and tells it when the coordinators or the revoked change.

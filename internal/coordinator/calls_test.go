@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -43,7 +42,7 @@ func FuzzCalls(f *testing.F) {
 		}
 	})
 	dial := func(as *identity.Credentials) *grpc.ClientConn {
-		conn := testkit.Must(control.Dial(address, as.DialCoordinator(), func(net.Conn, time.Duration) {}))
+		conn := testkit.Must(control.Dial(address, as.DialCoordinator()))
 		f.Cleanup(func() { conn.Close() })
 		return conn
 	}

@@ -29,7 +29,7 @@ func newClinic(w *watcher) *clinic {
 
 // Needs says what the run asks of a machine.
 func (c *clinic) Needs(ctx context.Context, _ *pb.NeedsRequest) (*pb.NeedsReply, error) {
-	if _, _, err := c.watcher.caller(ctx, identity.Peer); err != nil {
+	if _, err := c.watcher.caller(ctx, identity.Peer); err != nil {
 		return nil, err
 	}
 	settings := c.watcher.ledger.Settings()
@@ -58,7 +58,7 @@ func (c *clinic) Download(_ *pb.DownloadRequest, stream pb.Clinic_DownloadServer
 // try runs one trial at a time. The call must have a deadline, at which gRPC ends it even if the caller stalls.
 func (c *clinic) try(ctx context.Context, trial func(context.Context) error) error {
 	busy := status.Error(codes.ResourceExhausted, "the coordinator is timing other links")
-	if _, _, err := c.watcher.caller(ctx, identity.Peer); err != nil {
+	if _, err := c.watcher.caller(ctx, identity.Peer); err != nil {
 		return err
 	}
 	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > speed.Longest {

@@ -28,13 +28,12 @@ type Coordinator struct {
 	scribe      control.Scribe
 	relay       relay
 	traced      traced
-	// conducting is term, for those that cannot wait for the lock.
-	conducting atomic.Pointer[term]
+	// term is nil unless this coordinator conducts. It changes only under the lock, for which reports need not wait.
+	term atomic.Pointer[term]
 
 	mu        sync.Mutex
 	attendees map[*attendee]bool
 	revoked   []identity.ID // it only grows, so orders may share it
-	term      *term         // nil unless this coordinator conducts
 }
 
 // Run is a coordinator from its start until ctx ends.
@@ -53,6 +52,7 @@ func Run(ctx context.Context, config ledger.Config) error {
 	return nil
 }
 
+// serve answers peers and the organiser until ctx ends or the ledger stops.
 func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	credentials, err := l.Authority().NewCoordinator()
 	if err != nil {

@@ -7,18 +7,19 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/history"
 	"github.com/commonweal/swarmweave/internal/identity"
-	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // sharesHistory reports whether the conductor may hear a peer. One that has seen a lost step would offer that step's
 // states to others. The ledger can only go back between two terms, so each stream is checked once in each.
 func (c *Coordinator) sharesHistory(t *term, a *attendee, report *pb.Report) bool {
-	if epoch := t.ledger.Epoch(); a.tracedIn != epoch {
+	if epoch := t.ledger.Epoch; a.tracedIn != epoch {
 		ctx, cancel := context.WithTimeout(t.ctx, ledgerTimeout)
 		defer cancel()
 		err := c.trace(ctx, report.Seen)
-		if a.historyLost = errors.Is(err, history.ErrLost); a.historyLost {
+		a.historyLost = errors.Is(err, history.ErrLost)
+		if a.historyLost {
 			c.log.Warn("a peer has seen steps that the ledger has lost; it must be restarted", "peer", identity.FormatID(a.id), "name", a.name)
 		} else if err != nil {
 			return false // its next report tries again
@@ -38,9 +39,9 @@ func (c *Coordinator) trace(ctx context.Context, seen []*pb.Mark) error {
 	read := func(stage uint32, step uint64) (*pb.Receipt, error) {
 		receipt, err := c.ledger.ReceiptAtHand(ctx, stage, step)
 		switch {
-		case errors.Is(err, ledger.ErrUndecided):
+		case errors.Is(err, records.ErrUndecided):
 			return nil, history.ErrLost
-		case errors.Is(err, ledger.ErrPruned):
+		case errors.Is(err, records.ErrPruned):
 			return nil, history.ErrTooOld
 		}
 		return receipt, err

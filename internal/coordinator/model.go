@@ -13,7 +13,7 @@ import (
 
 // CheckModel refuses a model that is not its stage's. The first that fits the run becomes the stage's.
 func (c *Coordinator) CheckModel(ctx context.Context, theirs *pb.Model) (*pb.ModelReply, error) {
-	who, _, err := c.caller(ctx, identity.Peer)
+	who, err := c.caller(ctx, identity.Peer)
 	if err != nil {
 		return nil, err
 	}

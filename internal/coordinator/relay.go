@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,8 +14,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// The headers with which a coordinator says for whom it attends.
 const (
+	// The headers with which a coordinator says for whom it attends.
 	peerIDHeader   = "swarmweave-peer"
 	peerNameHeader = "swarmweave-name-bin"
 	// A forwarding ends when the peer has stopped using it.
@@ -39,7 +38,7 @@ func (r *relay) to(leader string, credentials *identity.Credentials) (*grpc.Clie
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.leader != leader {
-		conn, err := control.Dial(leader, credentials.DialCoordinator(), func(net.Conn, time.Duration) {})
+		conn, err := control.Dial(leader, credentials.DialCoordinator())
 		if err != nil {
 			return nil, err
 		}
@@ -100,7 +99,8 @@ func (c *Coordinator) carry(a *attendee, f *forwarding) {
 	if err != nil {
 		return
 	}
-	stream, err := pb.NewCoordinatorClient(conn).Attend(metadata.AppendToOutgoingContext(f.ctx, peerIDHeader, identity.FormatID(a.id), peerNameHeader, a.name))
+	onBehalf := metadata.AppendToOutgoingContext(f.ctx, peerIDHeader, identity.FormatID(a.id), peerNameHeader, a.name)
+	stream, err := pb.NewCoordinatorClient(conn).Attend(onBehalf)
 	if err != nil {
 		return
 	}

@@ -4,20 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/identity"
-	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
-
-var errRevoked = status.Error(codes.PermissionDenied, "it was revoked; ask the run's organiser why")
 
 // Revoke asks the coordinators that a token names, one after the other, to put a peer out of the run.
 func Revoke(ctx context.Context, token identity.Token, request *pb.RevokeRequest) (*pb.Volunteer, error) {
@@ -40,7 +34,7 @@ func Revoke(ctx context.Context, token identity.Token, request *pb.RevokeRequest
 }
 
 func revokeAt(ctx context.Context, address string, as *identity.Credentials, request *pb.RevokeRequest) (*pb.Volunteer, error) {
-	conn, err := control.Dial(address, as.DialCoordinator(), func(net.Conn, time.Duration) {})
+	conn, err := control.Dial(address, as.DialCoordinator())
 	if err != nil {
 		return nil, err
 	}
@@ -48,46 +42,4 @@ func revokeAt(ctx context.Context, address string, as *identity.Credentials, req
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	return pb.NewCoordinatorClient(conn).Revoke(ctx, request)
-}
-
-// Revoke is for those who hold the run's key, and can therefore make a coordinator's certificate.
-func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*pb.Volunteer, error) {
-	if _, _, err := c.caller(ctx, identity.Coordinator); err != nil {
-		return nil, err
-	}
-	volunteer, err := c.ledger.Volunteer(ctx, request.Peer)
-	if errors.Is(err, ledger.ErrNoSuchPeer) {
-		return nil, status.Error(codes.NotFound, err.Error())
-	}
-	if err == nil && request.AndItsInvite && volunteer.Name != "" {
-		err = c.ledger.Withdraw(ctx, volunteer.Ticket)
-	}
-	if err == nil {
-		err = c.ledger.Revoke(ctx, volunteer.Id)
-	}
-	return volunteer, err
-}
-
-// bar puts a revoked peer out of this coordinator and its rounds. The next beat tells the other peers.
-func (c *Coordinator) bar(id identity.ID) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if slices.Contains(c.revoked, id) {
-		return
-	}
-	c.revoked = append(c.revoked, id)
-	for a := range c.attendees {
-		if a.id == id {
-			a.end(errRevoked)
-		}
-	}
-	if c.term != nil {
-		c.term.conductor.Revoke(id)
-	}
-}
-
-func (c *Coordinator) isRevoked(id identity.ID) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.Contains(c.revoked, id)
 }

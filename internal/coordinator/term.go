@@ -6,14 +6,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round/conductor"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 const (
-	ledgerTimeout = 3 * time.Second
+	ledgerTimeout   = 3 * time.Second
+	claimAgainAfter = 100 * time.Millisecond
 	// Newcomers that arrive within this of each other share a plan.
 	surveyEvery = 100 * time.Millisecond
 	// Reports wait for the conductor, which takes them all at once. Beyond this many, their streams wait.
@@ -24,7 +25,7 @@ const (
 type term struct {
 	ctx       context.Context
 	end       context.CancelCauseFunc
-	ledger    *ledger.Term
+	ledger    *records.Term
 	conductor *conductor.Conductor
 	routes    map[uint64]route
 	reports   chan letter
@@ -47,9 +48,9 @@ func (c *Coordinator) leadWhenElected(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := c.ledger.LeaderChanged()
 		var retry <-chan time.Time
-		if _, self := c.ledger.Leader(); self {
+		if c.ledger.Leads() {
 			c.log.Info("stopped conducting", "why", c.conduct(ctx, changed))
-			retry = time.After(100 * time.Millisecond)
+			retry = time.After(claimAgainAfter)
 		}
 		select {
 		case <-ctx.Done():
@@ -78,17 +79,9 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 		ctx: ctx, end: end, ledger: claimed, conductor: conductor.New(time.Now(), config), routes: map[uint64]route{},
 		reports: make(chan letter, mostWaiting), stored: make(chan *pb.Receipt, config.Settings.Stages),
 	}
-	c.log.Info("conducting", "epoch", claimed.Epoch())
-	c.mu.Lock()
-	c.term = t
-	for _, id := range c.revoked {
-		t.conductor.Revoke(id)
-	}
-	c.conducting.Store(t)
-	for a := range c.attendees {
-		a.send(&pb.Order{Epoch: claimed.Epoch(), Introduce: true})
-	}
-	c.mu.Unlock()
+	c.log.Info("conducting", "epoch", claimed.Epoch)
+	c.takeOffice(t)
+	defer c.leaveOffice()
 	c.running.Go(func() { c.plan(t) })
 
 	for tick := time.Tick(conductor.TickEvery); ctx.Err() == nil; {
@@ -103,32 +96,30 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 			c.drive(t, func(now time.Time) { t.conductor.Stored(now, waiting(t.stored, first)...) })
 		}
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.term = nil
-	c.conducting.Store(nil)
 	return context.Cause(ctx)
 }
 
-// waiting adds what a channel holds now. Only the channel's one reader may call it.
-func waiting[T any](channel <-chan T, taken ...T) []T {
-	for range len(channel) {
-		taken = append(taken, <-channel)
+// takeOffice lets reports through to a new conductor, and asks every attendee to introduce itself.
+func (c *Coordinator) takeOffice(t *term) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, id := range c.revoked {
+		t.conductor.Revoke(id)
 	}
-	return taken
+	c.term.Store(t)
+	for a := range c.attendees {
+		a.send(&pb.Order{Epoch: t.ledger.Epoch, Introduce: true})
+	}
 }
 
-// abreast gives each job a goroutine of its own.
-func abreast(count int, do func(int)) {
-	var jobs sync.WaitGroup
-	for i := range count {
-		jobs.Go(func() { do(i) })
-	}
-	jobs.Wait()
+func (c *Coordinator) leaveOffice() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.term.Store(nil)
 }
 
 // claim takes a new epoch and only then reads the ledger, so that no older conductor's write can follow.
-func (c *Coordinator) claim(ctx context.Context) (*ledger.Term, conductor.Config, error) {
+func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Config, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*ledgerTimeout)
 	defer cancel()
 	config := conductor.Config{Settings: c.ledger.Settings(), ChunkValues: vector.ChunkValues, Log: c.log, Abreast: abreast}
@@ -136,9 +127,24 @@ func (c *Coordinator) claim(ctx context.Context) (*ledger.Term, conductor.Config
 	if err != nil {
 		return nil, config, err
 	}
-	config.Epoch = claimed.Epoch()
+	config.Epoch = claimed.Epoch
 	config.Plans, config.LastReceipts, err = claimed.Inheritance(ctx)
 	return claimed, config, err
+}
+
+// deliver gives the conductor some reports, and notes the way back to each sender.
+func (c *Coordinator) deliver(t *term, letters []letter) {
+	c.drive(t, func(now time.Time) {
+		arrivals := make([]conductor.Arrival, len(letters))
+		for i, l := range letters {
+			a, report := l.from, l.report
+			if r := t.routes[a.id]; c.attendees[a] && (r.life != report.Life || r.number < report.Number) {
+				t.routes[a.id] = route{a, report.Life, report.Number}
+			}
+			arrivals[i] = conductor.Arrival{ID: a.id, Name: a.name, Report: report}
+		}
+		t.conductor.Hear(now, arrivals...)
+	})
 }
 
 // drive gives the conductor an event, and does what it then wants done.
@@ -157,14 +163,17 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 		}
 	}
 	for _, receipt := range out.Receipts {
-		c.running.Go(func() {
-			began := time.Now()
-			if t.store(func(ctx context.Context) error { return t.ledger.Commit(ctx, receipt) }) {
-				t.stored <- receipt
-				c.log.Info("decided", "stage", receipt.Stage, "step", receipt.Step, "members", len(receipt.Members), "attempt", receipt.Attempt,
-					"elapsed_ms", receipt.ElapsedMs, "stored_in", time.Since(began), "aborted", receipt.Aborted)
-			}
-		})
+		c.running.Go(func() { c.commit(t, receipt) })
+	}
+}
+
+// commit stores a receipt, and only then lets the conductor announce it.
+func (c *Coordinator) commit(t *term, receipt *pb.Receipt) {
+	began := time.Now()
+	if t.store(func(ctx context.Context) error { return t.ledger.Commit(ctx, receipt) }) {
+		t.stored <- receipt
+		c.log.Info("decided", "stage", receipt.Stage, "step", receipt.Step, "members", len(receipt.Members), "attempt", receipt.Attempt,
+			"elapsed_ms", receipt.ElapsedMs, "stored_in", time.Since(began), "aborted", receipt.Aborted)
 	}
 }
 
@@ -177,7 +186,7 @@ func (t *term) store(write func(context.Context) error) bool {
 		if err == nil {
 			return true
 		}
-		if !errors.Is(err, ledger.ErrUnknown) {
+		if !errors.Is(err, records.ErrUnknown) {
 			t.end(err)
 		}
 		time.Sleep(conductor.TickEvery)
@@ -189,7 +198,8 @@ func (t *term) store(write func(context.Context) error) bool {
 func (c *Coordinator) plan(t *term) {
 	for ; t.ctx.Err() == nil; time.Sleep(surveyEvery) {
 		var survey *conductor.Survey
-		if c.drive(t, func(now time.Time) { survey = t.conductor.Survey(now) }); survey == nil {
+		c.drive(t, func(now time.Time) { survey = t.conductor.Survey(now) })
+		if survey == nil {
 			continue
 		}
 		if err := survey.Place(); err != nil {
@@ -202,4 +212,21 @@ func (c *Coordinator) plan(t *term) {
 			c.drive(t, t.conductor.PlanStored)
 		}
 	}
+}
+
+// waiting adds what a channel holds now. Only the channel's one reader may call it.
+func waiting[T any](channel <-chan T, taken ...T) []T {
+	for range len(channel) {
+		taken = append(taken, <-channel)
+	}
+	return taken
+}
+
+// abreast gives each job a goroutine of its own.
+func abreast(count int, do func(int)) {
+	var jobs sync.WaitGroup
+	for i := range count {
+		jobs.Go(func() { do(i) })
+	}
+	jobs.Wait()
 }

@@ -57,8 +57,8 @@ func (w *watcher) run(ctx context.Context) {
 // glance asks the conductor, wherever it is. It returns nil if there is none.
 func (w *watcher) glance(ctx context.Context, every time.Duration) (glance *pb.Glance) {
 	w.mu.Lock()
-	if w.term != nil {
-		glance = w.term.conductor.Glance(time.Now())
+	if t := w.term.Load(); t != nil {
+		glance = t.conductor.Glance(time.Now())
 	}
 	w.mu.Unlock()
 	if glance != nil {
@@ -96,7 +96,7 @@ func (w *watcher) heardOf(within time.Duration) []string {
 
 // Peek gives another coordinator the latest glance.
 func (w *watcher) Peek(ctx context.Context, request *pb.PeekRequest) (*pb.Glance, error) {
-	if _, _, err := w.caller(ctx, identity.Coordinator); err != nil {
+	if _, err := w.caller(ctx, identity.Coordinator); err != nil {
 		return nil, err
 	}
 	if slices.Contains(w.ledger.Coordinators(), request.Address) {
@@ -115,15 +115,17 @@ func (w *watcher) readLedger(ctx context.Context) {
 	var from uint64
 	var lacks bool
 	for stage := range w.ledger.Settings().Stages {
-		if w.WithRecord(func(r *watch.Record) { from, lacks = r.LacksReceipts(int(stage)) }); lacks {
+		w.WithRecord(func(r *watch.Record) { from, lacks = r.LacksReceipts(int(stage)) })
+		if lacks {
 			receipts, _ := w.ledger.Receipts(ctx, stage, from)
 			for _, receipt := range receipts {
 				w.WithRecord(func(r *watch.Record) { r.Decided(time.Now(), receipt) })
 			}
 		}
 	}
-	if w.WithRecord(func(r *watch.Record) { from, lacks = r.LacksPlans() }); lacks {
-		plans, _ := w.ledger.PlansFrom(ctx, from)
+	w.WithRecord(func(r *watch.Record) { from, lacks = r.LacksPlans() })
+	if lacks {
+		plans, _ := w.ledger.Plans(ctx, from)
 		for _, plan := range plans {
 			w.WithRecord(func(r *watch.Record) { r.Planned(time.Now(), plan) })
 		}

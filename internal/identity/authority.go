@@ -41,7 +41,7 @@ func (a *Authority) SignPeer(key ed25519.PublicKey, name string) ([]byte, error)
 // NewCoordinator makes credentials for one coordinator. They need no saving: it makes new ones at each start.
 func (a *Authority) NewCoordinator() (*Credentials, error) { return a.issue(Coordinator, "") }
 
-// NewPeer makes the credentials of an enrolled peer that has no folder, as tests and load generators need.
+// NewPeer makes the credentials of an enrolled peer that has no folder, for tests.
 func (a *Authority) NewPeer(name string) (*Credentials, error) { return a.issue(Peer, name) }
 
 func (a *Authority) issue(role Role, name string) (*Credentials, error) {

@@ -31,11 +31,11 @@ const (
 
 // Encode returns the invite as one word, to copy and paste.
 func (i Invite) Encode() string {
-	return seal(invitePrefix, slices.Concat(i.Pin[:], i.Ticket), i.Coordinators)
+	return pack(invitePrefix, slices.Concat(i.Pin[:], i.Ticket), i.Coordinators)
 }
 
 // Encode returns the token as one word, to copy and paste.
-func (t Token) Encode() string { return seal(tokenPrefix, t.Authority.key.Seed(), t.Coordinators) }
+func (t Token) Encode() string { return pack(tokenPrefix, t.Authority.key.Seed(), t.Coordinators) }
 
 // ParseInvite reads what Invite.Encode wrote.
 func ParseInvite(text string) (Invite, error) {
@@ -43,7 +43,7 @@ func ParseInvite(text string) (Invite, error) {
 		return Invite{}, errors.New("this is a coordinator's secret token, not an invite: " +
 			"keep it private, and make an invite with `swarmweave invite`")
 	}
-	head, coordinators, err := unseal(text, invitePrefix, len(Pin{})+ticketBytes)
+	head, coordinators, err := unpack(text, invitePrefix, len(Pin{})+ticketBytes)
 	if err != nil {
 		return Invite{}, fmt.Errorf("the invite %w: copy all of it again, or ask the run's organiser for a new one", err)
 	}
@@ -52,20 +52,20 @@ func ParseInvite(text string) (Invite, error) {
 
 // ParseToken reads what Token.Encode wrote.
 func ParseToken(text string) (Token, error) {
-	seed, coordinators, err := unseal(text, tokenPrefix, ed25519.SeedSize)
+	seed, coordinators, err := unpack(text, tokenPrefix, ed25519.SeedSize)
 	if err != nil {
 		return Token{}, fmt.Errorf("the token %w: copy all that `swarmweave invite --coordinator` prints", err)
 	}
 	return Token{Coordinators: coordinators, Authority: &Authority{ed25519.NewKeyFromSeed(seed)}}, nil
 }
 
-// seal writes prefix, then in base64: a head of fixed length, the addresses, and a checksum of both.
-func seal(prefix string, head []byte, addresses []string) string {
+// pack writes prefix, then in base64: a head of fixed length, the addresses, and a checksum of both.
+func pack(prefix string, head []byte, addresses []string) string {
 	body := append(head, strings.Join(addresses, " ")...)
 	return prefix + base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(body, crc32.ChecksumIEEE(body)))
 }
 
-func unseal(text, prefix string, headBytes int) (head []byte, addresses []string, err error) {
+func unpack(text, prefix string, headBytes int) (head []byte, addresses []string, err error) {
 	// Mail and chat programs wrap long lines.
 	encoded, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), prefix)
 	if !ok {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 var (
@@ -20,11 +22,11 @@ var (
 
 func TestInviteSurvivesLineWraps(t *testing.T) {
 	text := invite.Encode()
-	parsed := must(ParseInvite(" " + text[:70] + "\r\n  " + text[70:] + "\n"))
+	parsed := testkit.Must(ParseInvite(" " + text[:70] + "\r\n  " + text[70:] + "\n"))
 	if !reflect.DeepEqual(parsed, invite) {
 		t.Fatalf("got %+v", parsed)
 	}
-	if ticket := must(parsed.Pin.ReadTicket(parsed.Ticket)); !ticket.Expires.Equal(expiry) || ticket.MaxUses != 3 {
+	if ticket := testkit.Must(parsed.Pin.ReadTicket(parsed.Ticket)); !ticket.Expires.Equal(expiry) || ticket.MaxUses != 3 {
 		t.Errorf("got %+v", ticket)
 	}
 }
@@ -41,7 +43,7 @@ func TestEveryTypoAndTruncationIsNoticed(t *testing.T) {
 }
 
 func TestATokenIsNoInvite(t *testing.T) {
-	if !reflect.DeepEqual(must(ParseToken(token.Encode())), token) {
+	if !reflect.DeepEqual(testkit.Must(ParseToken(token.Encode())), token) {
 		t.Error("the token changed")
 	}
 	if _, err := ParseInvite(token.Encode()); err == nil || !strings.Contains(err.Error(), "secret") {
@@ -57,11 +59,11 @@ func FuzzInviteAndToken(f *testing.F) {
 	f.Add(token.Encode(), bytes.Repeat([]byte("long "), 30))
 	f.Fuzz(func(t *testing.T, text string, body []byte) {
 		// Sealing gets the fuzzer past the checksum.
-		for _, text := range []string{text, seal(invitePrefix, body, nil), seal(tokenPrefix, body, nil)} {
-			if i, err := ParseInvite(text); err == nil && !reflect.DeepEqual(must(ParseInvite(i.Encode())), i) {
+		for _, text := range []string{text, pack(invitePrefix, body, nil), pack(tokenPrefix, body, nil)} {
+			if i, err := ParseInvite(text); err == nil && !reflect.DeepEqual(testkit.Must(ParseInvite(i.Encode())), i) {
 				t.Error("the invite changed")
 			}
-			if k, err := ParseToken(text); err == nil && !reflect.DeepEqual(must(ParseToken(k.Encode())), k) {
+			if k, err := ParseToken(text); err == nil && !reflect.DeepEqual(testkit.Must(ParseToken(k.Encode())), k) {
 				t.Error("the token changed")
 			}
 		}

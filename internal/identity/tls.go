@@ -15,10 +15,7 @@ func (c *Credentials) DialPeer(id ID) *tls.Config {
 }
 
 // DialCoordinator is for anyone to call any of the run's coordinators.
-func (c *Credentials) DialCoordinator() *tls.Config { return c.AcceptCoordinators() }
-
-// AcceptCoordinators is for a server that only coordinators may call.
-func (c *Credentials) AcceptCoordinators() *tls.Config {
+func (c *Credentials) DialCoordinator() *tls.Config {
 	return c.config("a coordinator of this run", func(p Party) bool { return p.Role == Coordinator })
 }
 
@@ -40,7 +37,7 @@ func (c *Credentials) config(expected string, admits func(Party) bool) *tls.Conf
 		SessionTicketsDisabled: true,
 		// This skips only the check of host names, clocks and public roots. The handshake still proves that the
 		// other side holds its certificate's key, and VerifyConnection judges that certificate.
-		InsecureSkipVerify: true, //nolint:gosec // See above.
+		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			party, err := c.Who(state)
 			if err == nil && !admits(party) {

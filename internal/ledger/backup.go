@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"archive/zip"
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -49,10 +50,7 @@ func Backup(ctx context.Context, dir, path string) (current bool, err error) {
 			"start the other coordinators, or stop this one to back up what its disk holds", err)
 	}
 	defer response.Body.Close()
-	return true, f.writeBackup(path, func(w io.Writer) error {
-		_, err := io.Copy(w, response.Body)
-		return err
-	})
+	return true, f.writeBackup(path, bufio.NewReader(response.Body))
 }
 
 // backupStopped replays a copy of the log to its very end: the last entries may have been confirmed elsewhere.
@@ -86,18 +84,15 @@ func (f *folder) backupStopped(ctx context.Context, path string) error {
 	}
 	snapshot := server.Backend().Snapshot()
 	defer snapshot.Close()
-	return f.writeBackup(path, func(w io.Writer) error {
-		_, err := snapshot.WriteTo(w)
-		return err
-	})
+	return f.writeBackup(path, snapshot)
 }
 
-func (f *folder) writeBackup(path string, writeDatabase func(io.Writer) error) error {
+func (f *folder) writeBackup(path string, database io.WriterTo) error {
 	reader, writer := io.Pipe()
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		writer.CloseWithError(writeArchive(writer, f.token(), writeDatabase))
+		writer.CloseWithError(writeArchive(writer, f.token(), database))
 	}()
 	err := atomicfile.Write(path, reader)
 	_ = reader.Close()
@@ -108,7 +103,7 @@ func (f *folder) writeBackup(path string, writeDatabase func(io.Writer) error) e
 	return nil
 }
 
-func writeArchive(w io.Writer, token identity.Token, writeDatabase func(io.Writer) error) error {
+func writeArchive(w io.Writer, token identity.Token, database io.WriterTo) error {
 	archive := zip.NewWriter(w)
 	file, err := archive.Create(tokenFile)
 	if err == nil {
@@ -120,7 +115,8 @@ func writeArchive(w io.Writer, token identity.Token, writeDatabase func(io.Write
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeDatabase(file), archive.Close())
+	_, err = database.WriteTo(file)
+	return errors.Join(err, archive.Close())
 }
 
 // Restore makes dir the folder of the first of so many coordinators of the run in a backup. Invites, tokens and

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
@@ -14,10 +15,10 @@ func TestBackupAndRestore(t *testing.T) {
 	nodes, ctx := newRun(t, 3), within(t, longWait)
 	leader, others, term := lead(nodes)
 	ticket := leader.Authority().SignTicket(time.Time{}, 1)
-	check(t, leader.Enrol(ctx, ticket, newVolunteer()))
+	testkit.Check(t, leader.Enrol(ctx, ticket, newVolunteer()))
 	commit(t, term, 0, 3)
 	running, stopped := filepath.Join(t.TempDir(), "running"), filepath.Join(t.TempDir(), "stopped")
-	if !must(Backup(ctx, others[0].config.Dir, running)) {
+	if !testkit.Must(Backup(ctx, others[0].config.Dir, running)) {
 		t.Error("a running coordinator's backup is not current")
 	}
 	_, _, term = lead(nodes)
@@ -25,7 +26,7 @@ func TestBackupAndRestore(t *testing.T) {
 	for _, n := range nodes {
 		n.kill()
 	}
-	if must(Backup(ctx, leader.config.Dir, stopped)) {
+	if testkit.Must(Backup(ctx, leader.config.Dir, stopped)) {
 		t.Error("a stopped coordinator's backup claims to be current")
 	}
 
@@ -35,13 +36,13 @@ func TestBackupAndRestore(t *testing.T) {
 	}{{running, 3}, {running, 3}, {stopped, 5}} {
 		leader.kill()
 		leader.config.Dir = t.TempDir()
-		check(t, Restore(backup.path, leader.config.Dir, leader.config.Address, 1))
+		testkit.Check(t, Restore(backup.path, leader.config.Dir, leader.config.Address, 1))
 		open(leader)
 		wantSteps(t, backup.steps, leader)
-		wantError(t, leader.Enrol(ctx, ticket, newVolunteer()), ErrRefused)
-		usedEpoch := term.Epoch()
-		if _, _, term = lead([]*node{leader}); term.Epoch() <= usedEpoch {
-			t.Errorf("epoch %d follows %d", term.Epoch(), usedEpoch)
+		wantError(t, leader.Enrol(ctx, ticket, newVolunteer()), records.ErrRefused)
+		usedEpoch := term.Epoch
+		if _, _, term = lead([]*node{leader}); term.Epoch <= usedEpoch {
+			t.Errorf("epoch %d follows %d", term.Epoch, usedEpoch)
 		}
 		commit(t, term, backup.steps, 6)
 	}
@@ -49,19 +50,19 @@ func TestBackupAndRestore(t *testing.T) {
 	// The old disks have longer logs than the restored one, and must still give way to it.
 	leader.kill()
 	leader.config.Dir = t.TempDir()
-	check(t, Restore(running, leader.config.Dir, leader.config.Address, 3))
+	testkit.Check(t, Restore(running, leader.config.Dir, leader.config.Address, 3))
 	leader.begin()
 	eventually(t, "the restored one lead", func() bool {
-		found, _ := must(newCaller(must(readFolder(others[0].config.Dir)))).survey(ctx, []string{leader.config.Address})
+		found, _ := testkit.Must(newCaller(testkit.Must(readFolder(others[0].config.Dir)))).survey(ctx, []string{leader.config.Address})
 		return found != nil
 	})
 	open(nodes...)
 	awaitVoters(nodes)
 	wantSteps(t, 3, nodes...)
 
-	damaged := must(os.ReadFile(running))
+	damaged := testkit.Must(os.ReadFile(running))
 	damaged[len(damaged)/2] ^= 1
-	check(t, os.WriteFile(running, damaged, 0o600))
+	testkit.Check(t, os.WriteFile(running, damaged, 0o600))
 	if Restore(running, t.TempDir(), testkit.CoordinatorAddress(t), 1) == nil {
 		t.Error("restored a damaged backup")
 	}

@@ -17,7 +17,7 @@ import (
 func behindProxy(roundTrip time.Duration) func(*node) {
 	return func(n *node) {
 		n.config.listenAt = shiftPort(testkit.CoordinatorAddress(n.t), 1)
-		listener := must(net.Listen("tcp", shiftPort(n.config.Address, 1)))
+		listener := testkit.Must(net.Listen("tcp", shiftPort(n.config.Address, 1)))
 		n.t.Cleanup(func() { listener.Close() })
 		go func() {
 			for {
@@ -91,7 +91,7 @@ func BenchmarkCommit(b *testing.B) {
 				})
 			}
 			stages.Wait()
-			check(b, errors.Join(errs...))
+			testkit.Check(b, errors.Join(errs...))
 			times = append(times, took...)
 		}
 		reportSpread(b, "commit", times)
@@ -136,7 +136,7 @@ func BenchmarkEnrol640(b *testing.B) {
 				crowd.Go(func() { errs[i] = nodes[i%3].Enrol(b.Context(), ticket, newVolunteer()) })
 			}
 			crowd.Wait()
-			check(b, errors.Join(errs...))
+			testkit.Check(b, errors.Join(errs...))
 		}
 	})
 }
@@ -157,7 +157,7 @@ func BenchmarkFullStore(b *testing.B) {
 			})
 		}
 		stages.Wait()
-		check(b, errors.Join(append(errs, leader.tidy(b.Context(), defaultRetention))...))
+		testkit.Check(b, errors.Join(append(errs, leader.tidy(b.Context(), defaultRetention))...))
 		b.Logf("%d MB after %d rounds", leader.server.Backend().Size()/1e6, from+1000)
 	}
 	others[0].kill()

@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"math/rand/v2"
-
-	"go.etcd.io/etcd/client/pkg/v3/types"
 )
 
 // A clusterID is etcd's name for a run: members exchange no raft message unless they have the same. Its high bits are
@@ -27,7 +25,6 @@ func newClusterID(generation uint64, coordinators uint32) clusterID {
 
 func (id clusterID) generation() uint64 { return uint64(id >> foundingBits) }
 func (id clusterID) madeForOne() bool   { return id&lastFounding == 0 }
-func (id clusterID) String() string     { return types.ID(id).String() }
 
 // foundAgain draws at random, because an old disk does not know which foundings came after it.
 func (id clusterID) foundAgain() clusterID {

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"pgregory.net/rapid"
+
+	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 // Entry 10 is confirmed on some majority. One disk may then be anything older. Whoever happens to answer, no member
@@ -48,7 +50,7 @@ func TestALogFromBeforeAnyoneJoinedGivesWayHoweverLateItEnds(t *testing.T) {
 	founder := report{"a:1", "", false, 1, position{1, 8, 12}, 8, map[string]types.ID{"a:1": 1}, nil, 0}
 	joiner := report{"b:1", "", false, 2, position{1, 2, 9}, 2, map[string]types.ID{"a:1": 1, "b:1": 2}, nil, 0}
 	for _, both := range [][]report{{founder, joiner}, {joiner, founder}} {
-		if start := must(compareLogs(both[0], both[1:], false)); start.best.Address != joiner.Address {
+		if start := testkit.Must(compareLogs(both[0], both[1:], false)); start.best.Address != joiner.Address {
 			t.Errorf("%s resumed with %+v", both[0].Address, start)
 		}
 	}
@@ -59,7 +61,7 @@ func TestALogFromBeforeAnyoneJoinedGivesWayHoweverLateItEnds(t *testing.T) {
 
 func FuzzReport(f *testing.F) {
 	own := report{"a:1", "", false, 1, position{1, 2, 3}, 2, map[string]types.ID{"a:1": 1, "b:1": 2}, nil, 0}
-	f.Add(must(json.Marshal(report{"b:1", "", false, 2, position{1, 2, 4}, 2, own.Voters, nil, 0})))
+	f.Add(testkit.Must(json.Marshal(report{"b:1", "", false, 2, position{1, 2, 4}, 2, own.Voters, nil, 0})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		other, err := decodeReport(data)
 		if err != nil {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -72,19 +73,11 @@ func openDoor(f *folder, config Config) (*door, error) {
 	if err != nil {
 		return nil, err
 	}
-	listenAt := config.listenAt
-	if listenAt == "" {
-		listenAt = shiftPort(f.address, 1)
-	}
-	// The address may be a router's, so listen on every interface, unless it is meant for this machine alone.
-	if host, port, _ := net.SplitHostPort(listenAt); host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		listenAt = ":" + port
-	}
 	secure, err := f.tlsInfo().ServerConfig()
 	if err != nil {
 		return nil, err
 	}
-	tcp, err := net.Listen("tcp", listenAt)
+	tcp, err := net.Listen("tcp", listenAddress(cmp.Or(config.listenAt, shiftPort(f.address, 1))))
 	if err != nil {
 		return nil, fmt.Errorf("the ledger needs the port after the coordinator's (%w): "+
 			"stop what uses it, which may be this coordinator, or choose another --address", err)
@@ -93,6 +86,25 @@ func openDoor(f *folder, config Config) (*door, error) {
 	d := &door{caller: caller, folder: f, log: config.Log, electionTicks: electionTicks, known: f.coordinators}
 	undoInstall(f.dataDir())
 	d.stopMember()
+	listener := porch{tcp, lobby.New(mostStrangers)}
+	d.http = &http.Server{
+		Handler: d.routes(), ConnState: listener.note,
+		ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute,
+		ErrorLog: slog.NewLogLogger(d.log.Handler(), slog.LevelDebug),
+	}
+	go func() { _ = d.http.Serve(tls.NewListener(listener, secure)) }() // It ends at close.
+	return d, nil
+}
+
+// listenAddress is every interface, as the address may be a router's, unless that is meant for this machine alone.
+func listenAddress(address string) string {
+	if host, port, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return ":" + port
+	}
+	return address
+}
+
+func (d *door) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+knockPath, d.handle(func(http.ResponseWriter, *http.Request) error { return nil }))
 	mux.Handle("POST "+reportPath, d.handle(d.serveReport))
@@ -105,14 +117,7 @@ func openDoor(f *folder, config Config) (*door, error) {
 	mux.Handle("POST "+logPath, d.handle(d.serveLog))
 	mux.Handle("POST "+backupPath, d.handle(d.serveBackup))
 	mux.HandleFunc("/", d.serveRaft)
-	listener := porch{tcp, lobby.New(mostStrangers)}
-	d.http = &http.Server{
-		ConnState: listener.note,
-		Handler:   mux, ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute,
-		ErrorLog: slog.NewLogLogger(d.log.Handler(), slog.LevelDebug),
-	}
-	go func() { _ = d.http.Serve(tls.NewListener(listener, secure)) }() // It ends at close.
-	return d, nil
+	return mux
 }
 
 func (d *door) close() {

@@ -6,12 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/commonweal/swarmweave/internal/atomicfile"
 	"github.com/commonweal/swarmweave/internal/identity"
@@ -150,26 +147,3 @@ func (f *folder) remember(coordinators []string) error {
 	f.coordinators = updated.coordinators
 	return nil
 }
-
-func union(lists ...[]string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
-}
-
-func checkAddress(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	number, _ := strconv.Atoi(port)
-	if err != nil || host == "" || strings.ContainsAny(host, " /@?#%") || net.ParseIP(host).IsUnspecified() ||
-		number < 1 || number > 65533 || port != strconv.Itoa(number) {
-		return fmt.Errorf("%q is not a coordinator's address: give --address as the HOST:PORT at which others reach it", address)
-	}
-	return nil
-}
-
-// shiftPort converts between a coordinator's address and its ledger's, which is one port higher.
-func shiftPort(address string, by int) string {
-	host, port, _ := net.SplitHostPort(address)
-	number, _ := strconv.Atoi(port)
-	return net.JoinHostPort(host, strconv.Itoa(number+by))
-}
-
-func urlOf(address string) string { return "https://" + shiftPort(address, 1) }

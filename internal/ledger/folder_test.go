@@ -15,8 +15,8 @@ import (
 func TestMistakesSayWhatToDo(t *testing.T) {
 	t.Parallel()
 	dir, address := t.TempDir(), testkit.CoordinatorAddress(t)
-	check(t, Init(dir, address, testSettings()))
-	squatter := must(net.Listen("tcp", shiftPort(address, 1)))
+	testkit.Check(t, Init(dir, address, testSettings()))
+	squatter := testkit.Must(net.Listen("tcp", shiftPort(address, 1)))
 	defer squatter.Close()
 	token := identity.Token{Coordinators: []string{testkit.CoordinatorAddress(t)}, Authority: identity.NewAuthority()}.Encode()
 	opening := func(config Config) error {
@@ -46,8 +46,8 @@ func TestOnlyCoordinatorsReachEtcd(t *testing.T) {
 	l := newRun(t, 1)[0]
 	ledgerPair := func(authority *identity.Authority) []tls.Certificate {
 		certificate, key, err := authority.LedgerPEM()
-		check(t, err)
-		return []tls.Certificate{must(tls.X509KeyPair(certificate, key))}
+		testkit.Check(t, err)
+		return []tls.Certificate{testkit.Must(tls.X509KeyPair(certificate, key))}
 	}
 	reaches := func(certificates []tls.Certificate, version uint16) bool {
 		client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{
@@ -64,7 +64,7 @@ func TestOnlyCoordinatorsReachEtcd(t *testing.T) {
 		t.Error("a coordinator was refused")
 	}
 	for who, reached := range map[string]bool{
-		"a peer":         reaches(must(l.Authority().NewPeer("ada")).AcceptRun().Certificates, tls.VersionTLS13),
+		"a peer":         reaches(testkit.Must(l.Authority().NewPeer("ada")).AcceptRun().Certificates, tls.VersionTLS13),
 		"another run":    reaches(ledgerPair(identity.NewAuthority()), tls.VersionTLS13),
 		"no certificate": reaches([]tls.Certificate{{}}, tls.VersionTLS13),
 		"TLS 1.2":        reaches(ledgerPair(l.Authority()), tls.VersionTLS12),

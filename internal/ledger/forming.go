@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
-	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 )
 
 // A disk on which its founder is the only member cannot know whether others joined later. So a run says from the start
@@ -23,11 +23,13 @@ var (
 // madeFor returns the number of coordinators with which the run was created or restored.
 func madeFor(ctx context.Context, server *etcdserver.EtcdServer) (count int, err error) {
 	err = whileRunning(ctx, server, func(ctx context.Context) error {
-		found, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(settingsKey), Serializable: true})
-		if err != nil || len(found.Kvs) == 0 {
-			return errors.Join(errors.New("cannot read the run's settings"), err)
-		}
-		settings, err := decode[pb.Settings](found.Kvs[0].Value)
+		settings, err := records.ReadSettings(func(key string) ([]byte, error) {
+			found, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(key), Serializable: true})
+			if err != nil || len(found.Kvs) == 0 {
+				return nil, errors.Join(errors.New("cannot read the run's settings"), err)
+			}
+			return found.Kvs[0].Value, nil
+		})
 		count = max(1, int(settings.GetCoordinators()))
 		return err
 	})

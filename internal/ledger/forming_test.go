@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
+
+	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 // The first to join may apply its own promotion before a busy founder does. That does not make the founder's disk old.
@@ -12,8 +14,8 @@ func TestAFounderIsNotOutgrownByItsOwnJoiner(t *testing.T) {
 	t.Parallel()
 	founder, settings := newNode(t, ""), testSettings()
 	settings.Coordinators = 3
-	check(t, Init(founder.config.Dir, founder.config.Address, settings))
-	d, joiner := founder.openDoor(), newNode(t, must(ReadToken(founder.config.Dir)).Encode()).openDoor()
+	testkit.Check(t, Init(founder.config.Dir, founder.config.Address, settings))
+	d, joiner := founder.openDoor(), newNode(t, testkit.Must(ReadToken(founder.config.Dir)).Encode()).openDoor()
 	startUnheard(t, d)
 	ctx := within(t, longWait)
 	eventually(t, "the founder lead", func() bool { return d.becomeVoter(ctx, d.member()) == nil })

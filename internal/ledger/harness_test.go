@@ -9,26 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 // longWait only keeps a broken test from hanging. No test judges speed.
 const longWait = 60 * time.Second
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func wantError(t testing.TB, err, want error) {
 	t.Helper()
@@ -80,9 +67,9 @@ func newRun(t testing.TB, count int, prepare ...func(*node)) []*node {
 	nodes := []*node{newNode(t, "")}
 	settings := testSettings()
 	settings.Coordinators = uint32(count)
-	check(t, Init(nodes[0].config.Dir, nodes[0].config.Address, settings))
+	testkit.Check(t, Init(nodes[0].config.Dir, nodes[0].config.Address, settings))
 	for len(nodes) < count {
-		nodes = append(nodes, newNode(t, must(ReadToken(nodes[0].config.Dir)).Encode()))
+		nodes = append(nodes, newNode(t, testkit.Must(ReadToken(nodes[0].config.Dir)).Encode()))
 	}
 	for _, n := range nodes {
 		for _, do := range prepare {
@@ -92,9 +79,9 @@ func newRun(t testing.TB, count int, prepare ...func(*node)) []*node {
 	open(nodes...)
 	awaitVoters(nodes)
 	for _, n := range nodes {
-		eventually(t, "the addresses saved", func() bool { return len(must(ReadToken(n.config.Dir)).Coordinators) == count })
+		eventually(t, "the addresses saved", func() bool { return len(testkit.Must(ReadToken(n.config.Dir)).Coordinators) == count })
 	}
-	nodes[0].config.JoinToken = must(ReadToken(nodes[0].config.Dir)).Encode()
+	nodes[0].config.JoinToken = testkit.Must(ReadToken(nodes[0].config.Dir)).Encode()
 	return nodes
 }
 
@@ -159,7 +146,7 @@ func (n *node) copyDisk() string {
 }
 
 // lead waits for one of the nodes to lead, and returns it, the others, and its new Term.
-func lead(nodes []*node) (leader *node, others []*node, term *Term) {
+func lead(nodes []*node) (leader *node, others []*node, term *records.Term) {
 	t := nodes[0].t
 	eventually(t, "a leader", func() bool {
 		for i, n := range nodes {
@@ -185,26 +172,26 @@ func receipt(stage uint32, step, plan uint64) *pb.Receipt {
 // set off an election at any time, and the call that is under way then ends with ErrUnknown.
 func settle(t testing.TB, call func(context.Context) error) error {
 	for ctx := within(t, longWait); ; {
-		if err := call(ctx); !errors.Is(err, ErrUnknown) || pause(ctx, tick) != nil {
+		if err := call(ctx); !errors.Is(err, records.ErrUnknown) || pause(ctx, tick) != nil {
 			return err
 		}
 	}
 }
 
-func storePlan(t testing.TB, term *Term, plan *pb.Plan) error {
+func storePlan(t testing.TB, term *records.Term, plan *pb.Plan) error {
 	return settle(t, func(ctx context.Context) error { return term.StorePlan(ctx, plan) })
 }
 
-func storeReceipt(t testing.TB, term *Term, receipt *pb.Receipt) error {
+func storeReceipt(t testing.TB, term *records.Term, receipt *pb.Receipt) error {
 	return settle(t, func(ctx context.Context) error { return term.Commit(ctx, receipt) })
 }
 
 // commit commits steps [from, to) of stage 0, under plan 1.
-func commit(t testing.TB, term *Term, from, to uint64) {
+func commit(t testing.TB, term *records.Term, from, to uint64) {
 	t.Helper()
-	check(t, storePlan(t, term, &pb.Plan{Version: 1}))
+	testkit.Check(t, storePlan(t, term, &pb.Plan{Version: 1}))
 	for step := from; step < to; step++ {
-		check(t, storeReceipt(t, term, receipt(0, step, 1)))
+		testkit.Check(t, storeReceipt(t, term, receipt(0, step, 1)))
 	}
 }
 
@@ -213,7 +200,7 @@ func wantSteps(t testing.TB, end uint64, nodes ...*node) {
 	t.Helper()
 	for _, n := range nodes {
 		receipts, err := n.Receipts(within(t, longWait), 0, 0)
-		check(t, err)
+		testkit.Check(t, err)
 		if uint64(len(receipts)) != end {
 			t.Fatalf("%s has %d receipts, not %d", n.Address(), len(receipts), end)
 		}

@@ -1,13 +1,14 @@
-// Package ledger keeps what a run's coordinators must agree on: settings, roster, plans and receipts.
+// Package ledger is one coordinator's copy of what all must agree on. Package records says what that is.
 //
-// Each coordinator embeds one etcd member. The records are in records.go, term.go and roster.go. The rest sees to
-// what etcd does not: that a member on an old or empty disk catches up before it votes (start with compare.go).
+// Each coordinator embeds one etcd member. This package sees to what etcd does not:
+//   - that a member on an old or empty disk catches up before it votes (compare.go decides, rejoin.go acts);
+//   - that a dead leader is replaced at once (vigil.go decides, sentry.go acts);
+//   - the port at which coordinators ask each other for both (door.go answers, caller.go asks);
+//   - founding a run, backing it up, and retiring a coordinator.
 package ledger
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -15,10 +16,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/identity"
-	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 )
 
 // Config says how to open a coordinator's ledger.
@@ -38,12 +38,11 @@ type Config struct {
 
 // A Ledger is one coordinator's voting, caught-up copy of the run's records. It is safe for concurrent use.
 type Ledger struct {
-	folder   *folder
-	door     *door
-	server   *etcdserver.EtcdServer
-	client   *clientv3.Client
-	settings *pb.Settings
-	log      *slog.Logger
+	*records.Book
+	folder *folder
+	door   *door
+	server *etcdserver.EtcdServer
+	client *clientv3.Client
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -75,35 +74,33 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 		return nil, err
 	}
 	running, stop := context.WithCancel(context.Background())
-	l := &Ledger{
-		folder: folder, door: door, server: server, client: v3client.New(server),
-		settings: &pb.Settings{}, log: config.Log, stop: stop,
-	}
+	l := &Ledger{folder: folder, door: door, server: server, client: v3client.New(server), stop: stop}
 	l.reign, l.endReign = context.WithCancel(context.Background())
-	members := l.Coordinators()
-	door.remember(members)
-	l.background.Go(func() { door.keepVigil(running, server) })
-	l.every(running, tick/2, func() { l.noteLeader() })
-	l.every(running, knockInterval, func() {
-		before := members // One that restarts is no member for a moment, so it takes two looks to forget it.
-		members = l.Coordinators()
-		door.remember(union(before, members))
-	})
-	l.every(running, knockInterval, func() { door.knock(running, l.Coordinators()) })
-	l.every(running, tidyInterval, func() {
-		if err := l.tidy(running, defaultRetention); err != nil && running.Err() == nil {
-			l.log.Warn("could not tidy the ledger; it will be tried again", "error", err)
-		}
-	})
-	found, err := l.read(ctx, clientv3.OpGet(settingsKey))
-	if err == nil {
-		err = proto.Unmarshal(found.value(0), l.settings)
-	}
-	if err != nil {
+	l.keepInTouch(running)
+	if l.Book, err = records.Open(ctx, store{l}, folder.authority.Pin()); err != nil {
 		l.Close()
 		return nil, err
 	}
+	l.every(running, tidyInterval, func() {
+		if err := l.tidy(running, defaultRetention); err != nil && running.Err() == nil {
+			config.Log.Warn("could not tidy the ledger; it will be tried again", "error", err)
+		}
+	})
 	return l, nil
+}
+
+// keepInTouch starts following who the coordinators are and which of them leads, until ctx ends.
+func (l *Ledger) keepInTouch(ctx context.Context) {
+	members := l.Coordinators()
+	l.door.remember(members)
+	l.background.Go(func() { l.door.keepVigil(ctx, l.server) })
+	l.every(ctx, tick/2, func() { l.noteLeader() })
+	l.every(ctx, knockInterval, func() {
+		before := members // One that restarts is no member for a moment, so it takes two looks to forget it.
+		members = l.Coordinators()
+		l.door.remember(union(before, members))
+	})
+	l.every(ctx, knockInterval, func() { l.door.knock(ctx, l.Coordinators()) })
 }
 
 func (l *Ledger) every(ctx context.Context, interval time.Duration, do func()) {
@@ -139,9 +136,6 @@ func (l *Ledger) Done() <-chan struct{} { return l.server.StopNotify() }
 // Authority returns the run's authority.
 func (l *Ledger) Authority() *identity.Authority { return l.folder.authority }
 
-// Settings returns the run's settings. Do not change them.
-func (l *Ledger) Settings() *pb.Settings { return l.settings }
-
 // Address returns this coordinator's HOST:PORT.
 func (l *Ledger) Address() string { return l.folder.address }
 
@@ -155,6 +149,12 @@ func (l *Ledger) Voters() int { return len(votersAmong(l.server.Cluster().Member
 func (l *Ledger) Leader() (address string, self bool) {
 	address, _ = l.noteLeader()
 	return address, address == l.folder.address
+}
+
+// Leads says whether this coordinator is the leader.
+func (l *Ledger) Leads() bool {
+	_, self := l.Leader()
+	return self
 }
 
 // LeaderChanged is closed when Leader's answer next changes. Call it before Leader, so as to miss no change.
@@ -173,58 +173,4 @@ func (l *Ledger) noteLeader() (leader string, reign context.Context) {
 		l.reign, l.endReign = context.WithCancel(context.Background())
 	}
 	return l.leader, l.reign
-}
-
-// ErrUnknown means that no majority answered in time. A write may or may not have happened: repeat it to find out.
-var ErrUnknown = errors.New("no majority of the coordinators answered")
-
-// An outcome is what a transaction did.
-type outcome struct{ *clientv3.TxnResponse }
-
-// value returns what the transaction's i-th operation read, or nil.
-func (o outcome) value(i int) []byte {
-	if values := o.values(i); len(values) > 0 {
-		return values[0]
-	}
-	return nil
-}
-
-func (o outcome) values(i int) (values [][]byte) {
-	for _, pair := range o.Responses[i].GetResponseRange().GetKvs() {
-		values = append(values, pair.Value)
-	}
-	return values
-}
-
-// try runs one transaction. It gives up when the leader changes, as what was sent to the old one is never answered.
-func (l *Ledger) try(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (outcome, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	_, reign := l.noteLeader()
-	defer context.AfterFunc(reign, cancel)()
-	var response *clientv3.TxnResponse
-	err := whileRunning(ctx, l.server, func(ctx context.Context) (err error) {
-		response, err = l.client.Txn(ctx).If(conditions...).Then(then...).Else(otherwise...).Commit()
-		return err
-	})
-	if err != nil {
-		return outcome{}, fmt.Errorf("%w (%w): check that most of them are up and reach each other", ErrUnknown, err)
-	}
-	return outcome{response}, nil
-}
-
-// insist repeats a transaction that is safe to repeat until it is answered.
-func (l *Ledger) insist(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (outcome, error) {
-	for {
-		result, err := l.try(ctx, conditions, then, otherwise)
-		if err == nil || stopping(l.server) || pause(ctx, tick) != nil {
-			return result, err
-		}
-	}
-}
-
-// read sees everything that was confirmed, by any coordinator, before it began, unless all the gets are serializable.
-func (l *Ledger) read(ctx context.Context, gets ...clientv3.Op) (outcome, error) {
-	defer l.door.watch(ctx, l.server)()
-	return l.insist(ctx, nil, gets, nil)
 }

@@ -21,6 +21,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 )
 
 const (
@@ -28,9 +29,7 @@ const (
 	tick          = 50 * time.Millisecond
 	electionTicks = 20
 
-	maxRecordBytes = 8 << 20
-	maxStoreBytes  = 8 << 30
-	maxTxnOps      = 128
+	maxStoreBytes = 8 << 30
 )
 
 func init() {
@@ -58,8 +57,8 @@ func memberConfig(dataDir, address string, log *slog.Logger) config.ServerConfig
 		MaxSnapFiles:           2,
 		MaxWALFiles:            2,
 		QuotaBackendBytes:      maxStoreBytes,
-		MaxRequestBytes:        maxRecordBytes,
-		MaxTxnOps:              maxTxnOps,
+		MaxRequestBytes:        records.MaxBytes,
+		MaxTxnOps:              records.MaxOperations,
 		BackendFreelistType:    bolt.FreelistMapType,
 
 		Logger:                      logger,

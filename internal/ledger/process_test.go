@@ -19,7 +19,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 var (
@@ -35,7 +37,7 @@ func TestMain(m *testing.M) {
 	}
 	// Go would run a test on every core, though other packages use them too. Each test has up to five members, and
 	// those of 32 tests can starve each other until none keeps a leader. The command line still has the last word.
-	must(0, flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), 8))))
+	testkit.Must(0, flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), 8))))
 	os.Exit(m.Run())
 }
 
@@ -47,10 +49,10 @@ func conduct(configJSON string) {
 		os.Exit(0)
 	}()
 	var config Config
-	must(0, json.Unmarshal([]byte(configJSON), &config))
+	testkit.Must(0, json.Unmarshal([]byte(configJSON), &config))
 	config.Log = slog.Default().With("node", config.Address)
 	ctx := context.Background()
-	l := must(Open(ctx, config))
+	l := testkit.Must(Open(ctx, config))
 	fmt.Println("open")
 	for ; !stopping(l.server); time.Sleep(tick) {
 		term, err := l.Claim(ctx)
@@ -61,9 +63,9 @@ func conduct(configJSON string) {
 		if last, err := l.LastReceipt(ctx, 0); err == nil {
 			step = last.Step + 1
 		}
-		for err == nil || errors.Is(err, ErrUnknown) && !stopping(l.server) {
+		for err == nil || errors.Is(err, records.ErrUnknown) && !stopping(l.server) {
 			if err = term.Commit(ctx, receipt(0, step, 1)); err == nil {
-				fmt.Println(step, term.Epoch())
+				fmt.Println(step, term.Epoch)
 				step++
 			}
 			time.Sleep(10 * time.Millisecond)
@@ -88,13 +90,13 @@ type process struct {
 }
 
 func (p *process) start() {
-	p.command = exec.Command(must(os.Executable()))
+	p.command = exec.Command(testkit.Must(os.Executable()))
 	config := Config{Dir: p.config.Dir, Address: p.config.Address, JoinToken: p.config.JoinToken}
-	p.command.Env = append(os.Environ(), childVariable+"="+string(must(json.Marshal(config))))
+	p.command.Env = append(os.Environ(), childVariable+"="+string(testkit.Must(json.Marshal(config))))
 	p.command.Stderr = p.t.Output()
-	must(p.command.StdinPipe())
-	lines := bufio.NewScanner(must(p.command.StdoutPipe()))
-	check(p.t, p.command.Start())
+	testkit.Must(p.command.StdinPipe())
+	lines := bufio.NewScanner(testkit.Must(p.command.StdoutPipe()))
+	testkit.Check(p.t, p.command.Start())
 	p.heard.Go(func() {
 		for w := p.witness; lines.Scan(); {
 			w.Lock()
@@ -168,9 +170,9 @@ func TestRealProcesses(t *testing.T) {
 			for fault := range *faults {
 				leader := w.awaitProgress(t, count)
 				if fault%8 == 0 {
-					check(t, leader.command.Process.Signal(syscall.SIGSTOP))
+					testkit.Check(t, leader.command.Process.Signal(syscall.SIGSTOP))
 					eventually(t, "another leader", func() bool { return w.awaitProgress(t, count) != leader })
-					check(t, leader.command.Process.Signal(syscall.SIGCONT))
+					testkit.Check(t, leader.command.Process.Signal(syscall.SIGCONT))
 					continue
 				}
 				random.Shuffle(count, func(i, j int) { processes[i], processes[j] = processes[j], processes[i] })
@@ -201,7 +203,7 @@ func TestRealProcesses(t *testing.T) {
 
 			open(nodes...)
 			for _, n := range nodes {
-				receipts := must(n.Receipts(t.Context(), 0, 0))
+				receipts := testkit.Must(n.Receipts(t.Context(), 0, 0))
 				for step, epoch := range w.epochs {
 					if i := step - receipts[0].Step; step >= receipts[0].Step && (i >= uint64(len(receipts)) || receipts[i].Epoch != epoch) {
 						t.Fatalf("%s has lost step %d of epoch %d", n.Address(), step, epoch)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -11,12 +12,15 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 // These tests take a door through the steps of Open by hand, to hold it in states that last only moments.
 
 func (n *node) openDoor() *door {
-	d := must(openDoor(must(openFolder(n.config)), n.config))
+	d := testkit.Must(openDoor(testkit.Must(openFolder(n.config)), n.config))
 	n.t.Cleanup(d.close)
 	return d
 }
@@ -27,11 +31,11 @@ func startUnheard(t *testing.T, d *door) {
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err := d.start(expired, false, false)
-	check(t, err)
+	testkit.Check(t, err)
 }
 
 // founderFollows returns a run of three in which another leads, and the disk with which its founder began.
-func founderFollows(t *testing.T) (founder, leader, third *node, firstDisk string, term *Term) {
+func founderFollows(t *testing.T) (founder, leader, third *node, firstDisk string, term *records.Term) {
 	var firstDisks []string
 	nodes := newRun(t, 3, func(n *node) { firstDisks = append(firstDisks, n.copyDisk()) })
 	founder, leader, third = nodes[0], nodes[1], nodes[2]
@@ -112,7 +116,7 @@ func TestThoseWhoseLogsWereComparedNoLongerFollowASilentLeader(t *testing.T) {
 	d, ctx := forgetful.openDoor(), within(t, longWait)
 	eventually(t, "it may resume", func() bool { _, _, err := d.decide(ctx, false, false); return err == nil })
 	for _, n := range laggards {
-		if must(n.door.report()).ElectionTerm <= leadersTerm {
+		if testkit.Must(n.door.report()).ElectionTerm <= leadersTerm {
 			t.Errorf("%s would still follow it", n.Address())
 		}
 	}
@@ -140,19 +144,19 @@ func steadfastPair(t *testing.T) (leader, follower *door) {
 	}
 	founder, settings := newNode(t, ""), testSettings()
 	settings.Coordinators = 3
-	check(t, Init(founder.config.Dir, founder.config.Address, settings))
-	leader, follower = steadfast(founder), steadfast(newNode(t, must(ReadToken(founder.config.Dir)).Encode()))
+	testkit.Check(t, Init(founder.config.Dir, founder.config.Address, settings))
+	leader, follower = steadfast(founder), steadfast(newNode(t, testkit.Must(ReadToken(founder.config.Dir)).Encode()))
 	startUnheard(t, leader)
 	elect(t, leader)
 	_, err := follower.rejoin(within(t, longWait), false)
-	check(t, err)
+	testkit.Check(t, err)
 	return leader, follower
 }
 
 func elect(t *testing.T, d *door) {
 	self := uint64(d.member().MemberID())
 	eventually(t, d.from+" lead", func() bool {
-		check(t, d.member().Process(t.Context(), &raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: &self, To: &self}))
+		testkit.Check(t, d.member().Process(t.Context(), &raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: &self, To: &self}))
 		return leaderOf(d.member()) == d.from
 	})
 }
@@ -161,26 +165,26 @@ func TestAReturningMemberDoesNotDisturbTheLeader(t *testing.T) {
 	t.Parallel()
 	leader, follower := steadfastPair(t)
 	electionTerm := leader.member().Term()
-	n := newNode(t, must(ReadToken(leader.folder.dir)).Encode())
+	n := newNode(t, testkit.Must(ReadToken(leader.folder.dir)).Encode())
 	open(n)
 	oldDisk := n.copyDisk()
 	for step, disk := range []string{"its own", "from a later election", "old", "empty", "the last leader's"} {
-		epoch := numberIn(must(n.read(within(t, longWait), clientv3.OpGet(epochKey))).value(0))
-		commit(t, &Term{n.Ledger, epoch}, uint64(step), uint64(step+1))
+		epoch := testkit.Must(strconv.ParseUint(string(testkit.Must(store{n.Ledger}.Read(within(t, longWait), clientv3.OpGet("epoch"))).Value(0)), 16, 64))
+		commit(t, &records.Term{Book: n.Book, Epoch: epoch}, uint64(step), uint64(step+1))
 		if disk == "the last leader's" {
-			check(t, leader.member().MoveLeader(within(t, longWait), uint64(leader.member().MemberID()), uint64(n.server.MemberID())))
+			testkit.Check(t, leader.member().MoveLeader(within(t, longWait), uint64(leader.member().MemberID()), uint64(n.server.MemberID())))
 			wantSteps(t, uint64(step+1), n)
 		}
 		n.kill()
 		switch disk {
 		case "the last leader's":
-			if must(readLog(follower.folder.dataDir())).End.compare(must(readLog(leader.folder.dataDir())).End) > 0 {
+			if testkit.Must(readLog(follower.folder.dataDir())).End.compare(testkit.Must(readLog(leader.folder.dataDir())).End) > 0 {
 				leader, follower = follower, leader
 			}
 			elect(t, leader)
-			electionTerm = must(readLog(leader.folder.dataDir())).State.GetTerm()
+			electionTerm = testkit.Must(readLog(leader.folder.dataDir())).State.GetTerm()
 		case "from a later election":
-			check(t, amendLog(filepath.Join(n.config.Dir, "ledger"), func(state *raftpb.HardState, _ position) { *state.Term++ }))
+			testkit.Check(t, amendLog(filepath.Join(n.config.Dir, "ledger"), func(state *raftpb.HardState, _ position) { *state.Term++ }))
 		case "old":
 			n.config.Dir = oldDisk
 		case "empty":
@@ -189,7 +193,7 @@ func TestAReturningMemberDoesNotDisturbTheLeader(t *testing.T) {
 		open(n)
 		wantSteps(t, uint64(step+1), n)
 		for _, d := range []*door{leader, follower} {
-			if leaderOf(d.member()) != leader.from || must(readLog(d.folder.dataDir())).State.GetTerm() != electionTerm {
+			if leaderOf(d.member()) != leader.from || testkit.Must(readLog(d.folder.dataDir())).State.GetTerm() != electionTerm {
 				t.Fatalf("with a disk that is %s, it disturbed %s", disk, d.from)
 			}
 		}
@@ -203,11 +207,11 @@ func TestAReturningMemberDoesNotDisturbTheLeader(t *testing.T) {
 func TestAMemberWaitsForItsLogToBeUnlocked(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, "")
-	check(t, Init(n.config.Dir, n.config.Address, testSettings()))
+	testkit.Check(t, Init(n.config.Dir, n.config.Address, testSettings()))
 	d := n.openDoor()
-	path := must(filepath.Glob(filepath.Join(datadir.ToWALDir(d.folder.dataDir()), "*.wal")))[0]
-	held := must(fileutil.LockFile(path, os.O_RDWR, fileutil.PrivateFileMode))
+	path := testkit.Must(filepath.Glob(filepath.Join(datadir.ToWALDir(d.folder.dataDir()), "*.wal")))[0]
+	held := testkit.Must(fileutil.LockFile(path, os.O_RDWR, fileutil.PrivateFileMode))
 	time.AfterFunc(electionTicks*tick, func() { held.Close() })
 	_, err := d.startMember()
-	check(t, err)
+	testkit.Check(t, err)
 }

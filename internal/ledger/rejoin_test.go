@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 func TestFailoverAndReturn(t *testing.T) {
@@ -20,8 +22,8 @@ func TestFailoverAndReturn(t *testing.T) {
 	old.kill()
 	<-changed
 	_, _, next := lead(others)
-	if next.Epoch() <= term.Epoch() {
-		t.Fatalf("epoch %d follows %d", next.Epoch(), term.Epoch())
+	if next.Epoch <= term.Epoch {
+		t.Fatalf("epoch %d follows %d", next.Epoch, term.Epoch)
 	}
 	commit(t, next, 5, 10)
 
@@ -62,7 +64,7 @@ func TestAllRestart(t *testing.T) {
 				n.kill()
 				// As if it had died between the two renames that replace its ledger.
 				dataDir := filepath.Join(n.config.Dir, "ledger")
-				check(t, os.Rename(dataDir, dataDir+staleSuffix))
+				testkit.Check(t, os.Rename(dataDir, dataDir+staleSuffix))
 			}
 			open(nodes...)
 			_, _, term = lead(nodes)
@@ -218,7 +220,7 @@ func TestAFounderForcedToServeAloneKeepsItsLog(t *testing.T) {
 	t.Parallel()
 	founder, settings := newNode(t, ""), testSettings()
 	settings.Coordinators, founder.config.Force = 3, true
-	check(t, Init(founder.config.Dir, founder.config.Address, settings))
+	testkit.Check(t, Init(founder.config.Dir, founder.config.Address, settings))
 	open(founder)
 	_, _, term := lead([]*node{founder})
 	commit(t, term, 0, 3)
@@ -243,14 +245,14 @@ func TestATornOrDamagedLog(t *testing.T) {
 	wantSteps(t, 3, nodes...)
 	for i, n := range nodes {
 		n.kill()
-		path := must(filepath.Glob(filepath.Join(n.config.Dir, "ledger", "member", "wal", "*.wal")))[0]
-		data := must(os.ReadFile(path))
+		path := testkit.Must(filepath.Glob(filepath.Join(n.config.Dir, "ledger", "member", "wal", "*.wal")))[0]
+		data := testkit.Must(os.ReadFile(path))
 		if end := (len(bytes.TrimRight(data, "\x00")) + 7) &^ 7; i == 0 {
 			data[end/2] ^= 0xff
 		} else { // A record's length reached the disk, and its bytes did not.
 			binary.LittleEndian.PutUint64(data[end:], 2048)
 		}
-		check(t, os.WriteFile(path, data, 0o600))
+		testkit.Check(t, os.WriteFile(path, data, 0o600))
 	}
 	open(nodes...)
 	wantSteps(t, 3, nodes...)
@@ -283,7 +285,7 @@ func TestLongLogs(t *testing.T) {
 	others[1].config.Dir = oldDisk
 	open(nodes...)
 	wantSteps(t, 3, nodes...)
-	if revoked := must(others[1].Revoked(t.Context())); len(revoked) != 2500 {
+	if revoked := testkit.Must(others[1].Revoked(t.Context())); len(revoked) != 2500 {
 		t.Errorf("%d of 2500 are left", len(revoked))
 	}
 }

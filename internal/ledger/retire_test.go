@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 func TestRetiringACoordinator(t *testing.T) {
@@ -29,14 +31,14 @@ func TestRetiringACoordinator(t *testing.T) {
 	eventually(t, "it retired", func() bool { return Retire(t.Context(), stays.config.Dir, goes.config.Address) == nil })
 	awaitVoters([]*node{leader, stays})
 	eventually(t, "it left out of invites", func() bool {
-		return !slices.Contains(must(ReadToken(stays.config.Dir)).Coordinators, goes.config.Address)
+		return !slices.Contains(testkit.Must(ReadToken(stays.config.Dir)).Coordinators, goes.config.Address)
 	})
 
 	// Had it kept its vote, these two would now wait for its log.
 	leader.kill()
 	stays.kill()
 	open(leader, stays)
-	successor := newNode(t, must(ReadToken(stays.config.Dir)).Encode())
+	successor := newNode(t, testkit.Must(ReadToken(stays.config.Dir)).Encode())
 	open(successor)
 	awaitVoters([]*node{leader, stays, successor})
 	wantSteps(t, 3, leader, stays, successor)

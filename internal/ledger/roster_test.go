@@ -10,12 +10,16 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 func newVolunteer() *pb.Volunteer {
-	stranger := must(identity.NewStranger(identity.Pin{}))
+	stranger := testkit.Must(identity.NewStranger(identity.Pin{}))
 	return &pb.Volunteer{Id: stranger.ID, Name: "volunteer", PublicKey: stranger.PublicKey}
 }
 
@@ -31,7 +35,7 @@ func TestACrowdEnrolsUpToTheLimit(t *testing.T) {
 			first, again := nodes[i%3].Enrol(ctx, ticket, volunteer), nodes[(i+1)%3].Enrol(ctx, ticket, volunteer)
 			if first == nil && again == nil {
 				enrolled.Add(1)
-			} else if !errors.Is(first, ErrRefused) || !errors.Is(again, ErrRefused) {
+			} else if !errors.Is(first, records.ErrRefused) || !errors.Is(again, records.ErrRefused) {
 				t.Errorf("first %v, then %v", first, again)
 			}
 		})
@@ -48,7 +52,7 @@ func TestRefusals(t *testing.T) {
 	valid, expired := l.Authority().SignTicket(time.Now().Add(time.Hour), 0), l.Authority().SignTicket(time.Unix(1, 0), 0)
 	refused := func(ticket []byte, volunteer *pb.Volunteer, why string) {
 		t.Helper()
-		if err := l.Enrol(ctx, ticket, volunteer); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), why) {
+		if err := l.Enrol(ctx, ticket, volunteer); !errors.Is(err, records.ErrRefused) || !strings.Contains(err.Error(), why) {
 			t.Errorf("got %v, want %q", err, why)
 		}
 	}
@@ -56,25 +60,25 @@ func TestRefusals(t *testing.T) {
 	refused(expired, ada, "expired")
 	refused(identity.NewAuthority().SignTicket(time.Time{}, 0), ada, "not made by this run")
 	refused(valid, &pb.Volunteer{Id: ada.Id, Name: "thief", PublicKey: bob.PublicKey}, "does not follow")
-	check(t, l.Enrol(ctx, valid, ada))
-	check(t, l.Enrol(ctx, expired, ada))
-	must(l.client.Put(ctx, volunteerKey(bob.Id), must(encode(&pb.Volunteer{Id: bob.Id, PublicKey: ada.PublicKey}))))
+	testkit.Check(t, l.Enrol(ctx, valid, ada))
+	testkit.Check(t, l.Enrol(ctx, expired, ada))
+	testkit.Must(l.client.Put(ctx, "volunteer/"+identity.FormatID(bob.Id), string(testkit.Must(proto.Marshal(&pb.Volunteer{Id: bob.Id, PublicKey: ada.PublicKey})))))
 	refused(valid, bob, "another peer has this ID")
 
-	check(t, l.Revoke(ctx, ada.Id))
+	testkit.Check(t, l.Revoke(ctx, ada.Id))
 	refused(valid, ada, "revoked")
 	seen := make(chan identity.ID, 8)
 	watching, stop := context.WithCancel(ctx)
 	var watch sync.WaitGroup
 	watch.Go(func() { _ = l.WatchRevoked(watching, func(id identity.ID) { seen <- id }) })
 	first := <-seen
-	check(t, l.Revoke(ctx, bob.Id))
+	testkit.Check(t, l.Revoke(ctx, bob.Id))
 	if second := <-seen; first != ada.Id || second != bob.Id {
 		t.Errorf("saw %x and %x", first, second)
 	}
 	stop()
 	watch.Wait()
-	if revoked := must(l.Revoked(ctx)); len(revoked) != 2 || !slices.Contains(revoked, bob.Id) {
+	if revoked := testkit.Must(l.Revoked(ctx)); len(revoked) != 2 || !slices.Contains(revoked, bob.Id) {
 		t.Errorf("revoked: %x", revoked)
 	}
 }
@@ -86,23 +90,23 @@ func TestTheRosterForgetsThoseLongGone(t *testing.T) {
 	var ids []uint64
 	for range 12 {
 		volunteer := newVolunteer()
-		check(t, l.Enrol(ctx, ticket, volunteer))
+		testkit.Check(t, l.Enrol(ctx, ticket, volunteer))
 		ids = append(ids, volunteer.Id)
 	}
 	for version, placed := range [][]uint64{ids[:4], ids[1:2]} {
 		stage := &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: placed}}}
-		check(t, term.StorePlan(ctx, &pb.Plan{Version: uint64(version + 1), FirstStep: uint64(5*version + 5), Stages: []*pb.Plan_Stage{stage}}))
+		testkit.Check(t, term.StorePlan(ctx, &pb.Plan{Version: uint64(version + 1), FirstStep: uint64(5*version + 5), Stages: []*pb.Plan_Stage{stage}}))
 	}
 	for step, version := range map[uint64]uint64{4: 0, 5: 1, 9: 1, 10: 2} {
-		if got := must(l.PlanFor(ctx, step)).Version; got != version {
+		if got := testkit.Must(l.PlanFor(ctx, step)).Version; got != version {
 			t.Errorf("step %d is under plan %d, not %d", step, got, version)
 		}
 	}
 	keep := defaultRetention
-	keep.volunteers = 3
-	check(t, l.tidy(ctx, keep))
+	keep.Volunteers = 3
+	testkit.Check(t, l.tidy(ctx, keep))
 	for i, id := range ids {
-		found := must(l.Volunteer(ctx, identity.FormatID(id))) // All can still be revoked.
+		found := testkit.Must(l.Volunteer(ctx, identity.FormatID(id))) // All can still be revoked.
 		if kept := found.Name != ""; found.Id != id || kept != (i == 1 || i >= 9) {
 			t.Errorf("volunteer %d is now %v", i, found)
 		}

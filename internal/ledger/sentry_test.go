@@ -3,6 +3,9 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 // convinced returns a sentry whose vigil says to stand, in the given election term.
@@ -22,7 +25,7 @@ func TestASuccessorStandsAtOnceAndInheritsAll(t *testing.T) {
 	old, others, oldTerm := lead(nodes)
 	commit(t, oldTerm, 0, 3)
 	wantSteps(t, 3, nodes...)
-	var term *Term
+	var term *records.Term
 	eventually(t, "the successor lead", func() bool {
 		s, believed := convinced(others[0], old, others[1], others[0].server.Term())
 		s.look(t.Context(), believed) // It reads its log,
@@ -35,7 +38,7 @@ func TestASuccessorStandsAtOnceAndInheritsAll(t *testing.T) {
 		n.kill()
 	}
 	plans, last, err := term.Inheritance(within(t, longWait))
-	check(t, err)
+	testkit.Check(t, err)
 	if len(plans) != 1 || last[0].GetStep() != 2 || last[1] != nil {
 		t.Errorf("it inherited %v and %v", plans, last)
 	}
@@ -58,7 +61,7 @@ func TestOnlyThoseWhoHaveCaughtUpSendPulses(t *testing.T) {
 		})
 	}
 	nodes[2].kill()
-	d := must(openDoor(must(openFolder(nodes[2].config)), nodes[2].config))
+	d := testkit.Must(openDoor(testkit.Must(openFolder(nodes[2].config)), nodes[2].config))
 	defer d.close()
 	ctx := within(t, longWait)
 	eventually(t, "it admitted", func() bool { _, err := d.start(ctx, false, true); return err == nil })
@@ -74,15 +77,15 @@ func TestHurryingConfirmsNothing(t *testing.T) {
 	commit(t, term, 0, 1)
 	leader.server.PauseSending()
 	ctx := within(t, electionTicks*tick)
-	go func() {
-		for l := term.ledger; pause(ctx, tick/5) == nil; {
-			l.hurry(ctx)
+	go func(s store) {
+		for pause(ctx, tick/5) == nil {
+			s.Hurry(ctx)
 		}
-	}()
+	}(store{leader.Ledger})
 	read := make(chan error)
 	go func() { _, err := leader.Receipt(ctx, 0, 0); read <- err }()
-	wantError(t, term.Commit(ctx, receipt(0, 1, 1)), ErrUnknown)
-	wantError(t, <-read, ErrUnknown)
+	wantError(t, term.Commit(ctx, receipt(0, 1, 1)), records.ErrUnknown)
+	wantError(t, <-read, records.ErrUnknown)
 }
 
 // Otherwise it would not hear a neighbour that has restarted, and both would stand.
@@ -93,5 +96,5 @@ func TestASentryHangsUpALineThatGoesQuiet(t *testing.T) {
 	mute, listener := n.door.sentry.Load(), &sentry{door: n.door, vigil: newVigil("")}
 	ctx := within(t, longWait)
 	mute.with(func(*vigil, time.Duration) { listener.listen(ctx, n.Address()) })
-	check(t, ctx.Err())
+	testkit.Check(t, ctx.Err())
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -13,7 +14,9 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 func TestCommitRules(t *testing.T) {
@@ -31,48 +34,48 @@ func TestCommitRules(t *testing.T) {
 		what      string
 		got, want error
 	}{
-		{"no plan yet", commit(0, 3, 1), ErrConflict},
-		{"a version skipped", plan(2, 0), ErrConflict},
+		{"no plan yet", commit(0, 3, 1), records.ErrConflict},
+		{"a version skipped", plan(2, 0), records.ErrConflict},
 		{"the first plan", plan(1, 2), nil},
 		{"the same plan again", plan(1, 2), nil},
-		{"another plan of that version", plan(1, 3), ErrConflict},
-		{"before the first plan", commit(0, 1, 1), ErrConflict},
-		{"plan 0", commit(0, 1, 0), ErrConflict},
-		{"no such stage", commit(8, 3, 1), ErrConflict},
-		{"a step without a successor", commit(0, never, 1), ErrConflict},
+		{"another plan of that version", plan(1, 3), records.ErrConflict},
+		{"before the first plan", commit(0, 1, 1), records.ErrConflict},
+		{"plan 0", commit(0, 1, 0), records.ErrConflict},
+		{"no such stage", commit(8, 3, 1), records.ErrConflict},
+		{"a step without a successor", commit(0, math.MaxUint64, 1), records.ErrConflict},
 		{"a stage begins anywhere", commit(0, 3, 1), nil},
 		{"the same receipt again", commit(0, 3, 1), nil},
-		{"another receipt of that step", term.Commit(ctx, rival), ErrConflict},
-		{"an earlier step", commit(0, 2, 1), ErrConflict},
-		{"a step skipped", commit(0, 5, 1), ErrConflict},
-		{"a plan for a decided step", plan(2, 3), ErrConflict},
+		{"another receipt of that step", term.Commit(ctx, rival), records.ErrConflict},
+		{"an earlier step", commit(0, 2, 1), records.ErrConflict},
+		{"a step skipped", commit(0, 5, 1), records.ErrConflict},
+		{"a plan for a decided step", plan(2, 3), records.ErrConflict},
 		{"a plan for later", plan(2, 5), nil},
-		{"a plan for before the last plan", plan(3, 4), ErrConflict},
-		{"too new a plan", commit(0, 4, 2), ErrConflict},
+		{"a plan for before the last plan", plan(3, 4), records.ErrConflict},
+		{"too new a plan", commit(0, 4, 2), records.ErrConflict},
 		{"the old plan, still in force", commit(0, 4, 1), nil},
-		{"too old a plan", commit(0, 5, 1), ErrConflict},
+		{"too old a plan", commit(0, 5, 1), records.ErrConflict},
 		{"a plan that supersedes", plan(3, 5), nil},
-		{"the superseded plan", commit(0, 5, 2), ErrConflict},
-		{"a plan not yet stored", commit(0, 5, 4), ErrConflict},
+		{"the superseded plan", commit(0, 5, 2), records.ErrConflict},
+		{"a plan not yet stored", commit(0, 5, 4), records.ErrConflict},
 		{"the superseding plan", commit(0, 5, 3), nil},
 		{"a stage that lags", commit(1, 2, 1), nil},
 	} {
 		t.Run(step.what, func(t *testing.T) { wantError(t, step.got, step.want) })
 	}
 
-	must(l.Claim(ctx))
-	wantError(t, commit(0, 6, 3), ErrDeposed)
-	wantError(t, plan(4, 9), ErrDeposed)
-	check(t, commit(0, 5, 3)) // It was stored in time.
+	testkit.Must(l.Claim(ctx))
+	wantError(t, commit(0, 6, 3), records.ErrDeposed)
+	wantError(t, plan(4, 9), records.ErrDeposed)
+	testkit.Check(t, commit(0, 5, 3)) // It was stored in time.
 
-	if last := must(l.LastReceipt(ctx, 0)); last.Step != 5 || last.Epoch != term.Epoch() {
+	if last := testkit.Must(l.LastReceipt(ctx, 0)); last.Step != 5 || last.Epoch != term.Epoch {
 		t.Errorf("the last receipt is %v", last)
 	}
 	_, err := l.LastReceipt(ctx, 2)
-	wantError(t, err, ErrUndecided)
+	wantError(t, err, records.ErrUndecided)
 	_, err = l.Receipt(ctx, 0, 6)
-	wantError(t, err, ErrUndecided)
-	if receipts, plans := must(l.Receipts(ctx, 0, 4)), must(l.Plans(ctx)); len(receipts) != 2 || len(plans) != 3 {
+	wantError(t, err, records.ErrUndecided)
+	if receipts, plans := testkit.Must(l.Receipts(ctx, 0, 4)), testkit.Must(l.Plans(ctx, 0)); len(receipts) != 2 || len(plans) != 3 {
 		t.Errorf("got %v and %v", receipts, plans)
 	}
 }
@@ -108,16 +111,16 @@ func TestAMinorityCommitsNothing(t *testing.T) {
 	old.server.PauseSending()
 	stale := receipt(0, 3, 1)
 	stale.Digest = []byte("stale")
-	wantError(t, oldTerm.Commit(within(t, longWait), stale), ErrUnknown)
+	wantError(t, oldTerm.Commit(within(t, longWait), stale), records.ErrUnknown)
 	_, err := old.Receipt(within(t, 100*time.Millisecond), 0, 0)
-	wantError(t, err, ErrUnknown)
+	wantError(t, err, records.ErrUnknown)
 
 	_, _, term := lead(others)
 	old.server.ResumeSending()
 	wantSteps(t, 3, old)
-	wantError(t, storeReceipt(t, oldTerm, stale), ErrDeposed)
+	wantError(t, storeReceipt(t, oldTerm, stale), records.ErrDeposed)
 	_, err = old.Claim(t.Context())
-	wantError(t, err, ErrDeposed)
+	wantError(t, err, records.ErrDeposed)
 	commit(t, term, 3, 4)
 	wantSteps(t, 4, nodes...)
 }
@@ -125,31 +128,31 @@ func TestAMinorityCommitsNothing(t *testing.T) {
 func TestTheStoreStaysBounded(t *testing.T) {
 	t.Parallel()
 	l, _, term := lead(newRun(t, 1))
-	keep := retention{receiptsPerStage: 10, receiptBytes: 8 * 450_000, newestPlans: 1}
+	keep := retention{Retention: records.Retention{ReceiptsPerStage: 10, ReceiptBytes: 8 * 450_000, NewestPlans: 1}}
 	tidy := func(ctx context.Context) error { return l.tidy(ctx, keep) }
 	// A plan begins at every fourth step, and supersedes one that never comes into force.
 	var version uint64
 	for step := range uint64(60) {
 		for i := 0; i < 2 && step%4 == 0; i++ {
 			version++
-			check(t, storePlan(t, term, &pb.Plan{Version: version, FirstStep: step}))
+			testkit.Check(t, storePlan(t, term, &pb.Plan{Version: version, FirstStep: step}))
 		}
 		large := receipt(1, step, version)
 		large.Digest = make([]byte, 100_000)
-		check(t, storeReceipt(t, term, receipt(0, step, version)))
-		check(t, storeReceipt(t, term, large))
+		testkit.Check(t, storeReceipt(t, term, receipt(0, step, version)))
+		testkit.Check(t, storeReceipt(t, term, large))
 		if step == 30 || step == 59 {
-			check(t, settle(t, tidy))
+			testkit.Check(t, settle(t, tidy))
 		}
 	}
-	check(t, settle(t, tidy))
+	testkit.Check(t, settle(t, tidy))
 
 	ctx := within(t, longWait)
-	if byCount, byBytes := len(must(l.Receipts(ctx, 0, 0))), len(must(l.Receipts(ctx, 1, 0))); byCount != 10 || byBytes != 4 {
+	if byCount, byBytes := len(testkit.Must(l.Receipts(ctx, 0, 0))), len(testkit.Must(l.Receipts(ctx, 1, 0))); byCount != 10 || byBytes != 4 {
 		t.Errorf("kept %d small receipts and %d large", byCount, byBytes)
 	}
 	var versions []uint64
-	for _, plan := range must(l.Plans(ctx)) {
+	for _, plan := range testkit.Must(l.Plans(ctx, 0)) {
 		versions = append(versions, plan.Version)
 	}
 	if !slices.Equal(versions, []uint64{26, 28, 30}) {
@@ -159,17 +162,11 @@ func TestTheStoreStaysBounded(t *testing.T) {
 		t.Errorf("the database takes %d bytes for 0.4 MB of receipts", size)
 	}
 	_, err := l.Receipt(ctx, 0, 49)
-	wantError(t, err, ErrPruned)
-	wantError(t, storeReceipt(t, term, receipt(0, 49, 26)), ErrConflict)
-	check(t, storeReceipt(t, term, receipt(0, 60, 30)))
-	check(t, storeReceipt(t, term, receipt(2, 51, 26))) // A kept plan can still be used.
-	check(t, storePlan(t, term, &pb.Plan{Version: 31, FirstStep: 61}))
-}
-
-func TestTheLastReceiptIsAlwaysKept(t *testing.T) {
-	if got := receiptsToKeep([]uint64{1, 100}, 5, 10); got != 1 {
-		t.Errorf("kept %d", got)
-	}
+	wantError(t, err, records.ErrPruned)
+	wantError(t, storeReceipt(t, term, receipt(0, 49, 26)), records.ErrConflict)
+	testkit.Check(t, storeReceipt(t, term, receipt(0, 60, 30)))
+	testkit.Check(t, storeReceipt(t, term, receipt(2, 51, 26))) // A kept plan can still be used.
+	testkit.Check(t, storePlan(t, term, &pb.Plan{Version: 31, FirstStep: 61}))
 }
 
 func TestCallsDuringAndAfterCloseFailCleanly(t *testing.T) {
@@ -193,20 +190,20 @@ func TestCallsDuringAndAfterCloseFailCleanly(t *testing.T) {
 	time.Sleep(2 * tick)
 	l.Close()
 	callers.Wait()
-	wantError(t, term.Commit(ctx, receipt(0, 1, 1)), ErrUnknown)
-	check(t, ctx.Err())
+	wantError(t, term.Commit(ctx, receipt(0, 1, 1)), records.ErrUnknown)
+	testkit.Check(t, ctx.Err())
 }
 
 // Shrinking the file holds up every write until all who read it have finished.
 func TestASlowCopyDoesNotHoldUpTidyingOrCommits(t *testing.T) {
 	t.Parallel()
 	l, _, term := lead(newRun(t, 1))
-	ctx, keep := within(t, longWait), retention{receiptsPerStage: 1, receiptBytes: 1 << 20, newestPlans: 1}
+	ctx, keep := within(t, longWait), retention{Retention: records.Retention{ReceiptsPerStage: 1, ReceiptBytes: 1 << 20, NewestPlans: 1}}
 	commit(t, term, 0, 0)
 	for step := range uint64(10) {
-		check(t, term.Commit(ctx, &pb.Receipt{Step: step, Plan: 1, Digest: make([]byte, 100_000)}))
+		testkit.Check(t, term.Commit(ctx, &pb.Receipt{Step: step, Plan: 1, Digest: make([]byte, 100_000)}))
 	}
-	check(t, l.prune(ctx, keep))
+	testkit.Check(t, l.prune(ctx, keep))
 	for range 2 {
 		schema.CreateMetaBucket(l.server.Backend().BatchTx())
 		l.server.Backend().ForceCommit()
@@ -215,16 +212,16 @@ func TestASlowCopyDoesNotHoldUpTidyingOrCommits(t *testing.T) {
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go l.door.serveBackup(pipedResponse{httptest.NewRecorder(), writer}, httptest.NewRequest(http.MethodPost, backupPath, nil)) //nolint:errcheck // It is cut off.
-	must(reader.Read(make([]byte, 1)))
+	testkit.Must(reader.Read(make([]byte, 1)))
 	tidied := make(chan error, 1)
 	go func() { tidied <- l.tidy(ctx, keep) }()
 	select {
 	case err := <-tidied:
-		check(t, err)
+		testkit.Check(t, err)
 	case <-ctx.Done():
 		t.Error("tidying waits for the copy")
 	}
-	check(t, term.Commit(t.Context(), receipt(0, 10, 1)))
+	testkit.Check(t, term.Commit(t.Context(), receipt(0, 10, 1)))
 }
 
 type pipedResponse struct {

@@ -149,7 +149,7 @@ func (s *siege) wantHangUp(conn net.Conn, after []byte) {
 }
 
 func (s *siege) call(config *tls.Config) pb.CoordinatorClient {
-	conn := testkit.Must(control.Dial(s.address, config, func(net.Conn, time.Duration) {}))
+	conn := testkit.Must(control.Dial(s.address, config))
 	s.Cleanup(func() { conn.Close() })
 	return pb.NewCoordinatorClient(conn)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 	"time"
 
@@ -73,7 +72,7 @@ func askAll(ctx context.Context, credentials *identity.Credentials, config Confi
 }
 
 func ask(ctx context.Context, address string, credentials *identity.Credentials, config Config) ([]byte, error) {
-	conn, err := control.Dial(address, credentials.DialCoordinator(), func(net.Conn, time.Duration) {})
+	conn, err := control.Dial(address, credentials.DialCoordinator())
 	if err != nil {
 		return nil, err
 	}

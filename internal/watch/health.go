@@ -29,7 +29,8 @@ func (r *Record) isBlind(now time.Time) bool {
 
 func (r *Record) health(now time.Time, o Overview) Health {
 	if !o.InTouch {
-		return Health{Stalled, []string{"No conductor answers this coordinator. Rounds need a majority of the coordinators: check that they run, and reach each other."}}
+		return Health{Stalled, []string{"No conductor answers this coordinator. " +
+			"Rounds need a majority of the coordinators: check that they run, and reach each other."}}
 	}
 	stalls, idleness, strains := stallsOf(o), r.idleness(now, o), r.strains(o)
 	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains)...)}

@@ -3,12 +3,10 @@ package watch
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/slicing"
 )
 
 // A Pace is who or what a round waits for.
@@ -25,56 +23,6 @@ type Pace struct {
 
 // Links within this of the slowest are as slow, for all that the estimates can tell.
 const alike = 0.8
-
-// links are those of the members that work in a stage's open attempt.
-type links struct {
-	seats       []*pb.Glance_Seat
-	ports       []*pb.Glance_Port
-	vectorBytes float64
-}
-
-func newLinks(stage *pb.Glance_Stage, vectorBytes uint64) links {
-	idle := func(seat *pb.Glance_Seat) bool { return seat.Drop != nil || seat.Silent }
-	return links{slices.DeleteFunc(slices.Clone(stage.Seats), idle), stage.Ports, float64(vectorBytes)}
-}
-
-func needS(link *pb.Glance_Link) float64 {
-	if link.GetRate() == 0 {
-		return 0
-	}
-	return float64(link.Bytes) / float64(link.Rate)
-}
-
-// ownS is the time that a peer needs to upload its own vector, which no slicing can shorten.
-func (l links) ownS(seat *pb.Glance_Seat) float64 {
-	if !seat.Contributes {
-		return 0
-	}
-	return l.vectorBytes / max(1, float64(seat.Up.GetRate()))
-}
-
-// floorS is the least time in which the estimated links could move the bytes, with the best slices and no round
-// trips. It is 0 if they could not. The peers for which without is true are left out.
-func (l links) floorS(without func(*pb.Glance_Seat) bool) float64 {
-	rate := func(link *pb.Glance_Link) float64 { return cmp.Or(float64(link.GetRate()), math.Inf(1)) }
-	problem := slicing.Problem{Bytes: l.vectorBytes}
-	for _, port := range l.ports {
-		problem.Ports = append(problem.Ports, slicing.Port{Up: rate(port.Up), Down: rate(port.Down)})
-	}
-	for _, seat := range l.seats {
-		if without == nil || !without(seat) {
-			problem.Peers = append(problem.Peers, slicing.Peer{
-				Up: float64(seat.Up.GetRate()), Down: float64(seat.Down.GetRate()), Group: int(seat.Group),
-				Contributes: seat.Contributes, Aggregates: seat.Aggregates, Port: int(seat.Port),
-			})
-		}
-	}
-	solution, err := slicing.Minimax(problem)
-	if err != nil || len(problem.Peers) < 2 {
-		return 0
-	}
-	return rounded(solution.Seconds)
-}
 
 // slowest returns the link that needs longest for its part in the attempt, or nil.
 func (l links) slowest() (pace *Pace) {
@@ -185,4 +133,36 @@ func (l links) advise(pace *Pace, floorS float64) string {
 	default:
 		return fmt.Sprintf("%s for its own vector. Without the stage's %d uplinks that are as slow, the floor would be %s.", need, count, Duration(withoutS))
 	}
+}
+
+// pacing returns the slowest round of the last step, up to a given one, that the record saw.
+func (r *Record) pacing(step uint64) (slowest *Round) {
+	for _, round := range r.rounds {
+		if round.Step > step || round.Pace == nil {
+			continue
+		}
+		if slowest == nil || cmp.Or(cmp.Compare(round.Step, slowest.Step), cmp.Compare(round.WaitS, slowest.WaitS)) > 0 {
+			slowest = round
+		}
+	}
+	if slowest == nil || slowest.PipingS <= slowest.WaitS {
+		return slowest
+	}
+	return r.narrowest(*slowest)
+}
+
+// narrowest blames a step that was mostly microbatches on the stage that could carry the fewest.
+func (r *Record) narrowest(averaging Round) *Round {
+	narrowest := new(averaging)
+	for _, round := range r.rounds {
+		if round.Step == averaging.Step && round.MicrobatchesPerS > 0 && (narrowest.MicrobatchesPerS == 0 || round.MicrobatchesPerS < narrowest.MicrobatchesPerS) {
+			narrowest = new(*round)
+		}
+	}
+	narrowest.Pace = &Pace{
+		Kind: "microbatches", Text: fmt.Sprintf("the microbatches, of which the stage can carry only %s a second", Figure(narrowest.MicrobatchesPerS)),
+		Advice: fmt.Sprintf("They took %s, so more or faster peers there would help. Averaging then took %s, and waited for %s.",
+			Duration(averaging.PipingS), Duration(averaging.WaitS), averaging.Pace.Text),
+	}
+	return narrowest
 }

@@ -111,7 +111,8 @@ func (r *Record) seePeers(now time.Time) {
 }
 
 func (p *Peer) see(now time.Time, seat *pb.Glance_Seat, state string) {
-	switch p.State = state; {
+	p.State = state
+	switch {
 	case seat.Silent:
 		p.State, p.Remark = Silent, Printable(seat.Drop.GetDetail())
 		return
@@ -124,7 +125,8 @@ func (p *Peer) see(now time.Time, seat *pb.Glance_Seat, state string) {
 	}
 	p.SeenAtMs, p.Measured, p.Reachable = now.UnixMilli(), seat.Measured, seat.Reachable
 	p.UpMbit, p.DownMbit = inMbit(seat.Up), inMbit(seat.Down)
-	if reading := (Reading{p.SeenAtMs, p.UpMbit, p.DownMbit}); p.Measured && (len(p.Readings) == 0 || reading.isNews(p.Readings[len(p.Readings)-1])) {
+	reading := Reading{p.SeenAtMs, p.UpMbit, p.DownMbit}
+	if p.Measured && (len(p.Readings) == 0 || reading.isNews(p.Readings[len(p.Readings)-1])) {
 		p.Readings = push(p.Readings, reading, mostReadings)
 	}
 }

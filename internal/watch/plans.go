@@ -51,7 +51,7 @@ func (r *Record) Planned(now time.Time, stored *pb.Plan) {
 		}
 	}
 	if before.GetVersion()+1 == stored.Version {
-		r.compare(&plan, stagesOf(before), stagesOf(stored))
+		r.compare(&plan, before.StagesByPeer(), stored.StagesByPeer())
 	}
 	r.plans = push(r.plans, plan, mostPlans)
 }
@@ -75,18 +75,6 @@ func (r *Record) compare(plan *Plan, was, is map[uint64]int) {
 			add(&plan.Left, id)
 		}
 	}
-}
-
-func stagesOf(plan *pb.Plan) map[uint64]int {
-	stages := map[uint64]int{}
-	for index, stage := range plan.GetStages() {
-		for _, group := range stage.Groups {
-			for _, id := range group.Peers {
-				stages[id] = index
-			}
-		}
-	}
-	return stages
 }
 
 // Plans returns the newest plans, oldest first.

@@ -54,6 +54,17 @@ type Totals struct {
 	Drops map[string]int `json:"drops"`
 }
 
+func (t *Totals) count(round *Round) {
+	if round.Aborted != "" {
+		t.Aborted++
+		return
+	}
+	t.Committed++
+	if round.Attempts > 1 {
+		t.Repaired++
+	}
+}
+
 // A Note is something that went wrong.
 type Note struct {
 	AtMs  int64  `json:"at_ms,omitempty"`
@@ -101,69 +112,6 @@ func (r *Record) See(now time.Time, glance *pb.Glance) {
 	}
 	r.seePeers(now)
 	r.forgetTimelines()
-}
-
-func (r *Record) lastStep(stage int) uint64 {
-	if r.latest[stage] == nil {
-		return 0
-	}
-	return r.latest[stage].Step
-}
-
-// LacksReceipts says from which step a stage's receipts should be read, if the latest glance shows that there are new ones.
-func (r *Record) LacksReceipts(stage int) (fromStep uint64, lacks bool) {
-	if r.glance == nil {
-		return 0, false
-	}
-	open := r.glance.Stages[stage].Step
-	fromStep = max(r.lastStep(stage)+1, open-min(open, backfillSteps))
-	return fromStep, fromStep < open
-}
-
-// Decided takes a stage's next receipt.
-func (r *Record) Decided(now time.Time, receipt *pb.Receipt) {
-	at := turn{int(receipt.Stage), receipt.Step}
-	if at.stage >= len(r.latest) || at.step <= r.lastStep(at.stage) {
-		return
-	}
-	round := newRound(receipt)
-	if timeline := r.timelines[at]; timeline != nil {
-		round.EndedAtMs, r.activeAt = now.UnixMilli(), now
-		timeline.close(round, receipt)
-	}
-	switch {
-	case round.Aborted != "":
-		r.totals.Aborted++
-		r.note(round, Who{}, "The round aborted: "+round.Aborted)
-	case round.Attempts > 1:
-		r.totals.Repaired++
-		fallthrough
-	default:
-		r.totals.Committed++
-	}
-	r.latest[at.stage], r.rounds = round, push(r.rounds, round, mostRounds)
-	r.credit(round, receipt)
-}
-
-func (r *Record) note(round *Round, who Who, text string) {
-	r.notes = push(r.notes, Note{AtMs: round.EndedAtMs, Stage: round.Stage, Step: round.Step, Who: who, Text: text}, mostNotes)
-}
-
-// forgetTimelines drops the oldest step's, until the rest fit.
-func (r *Record) forgetTimelines() {
-	for {
-		lanes, oldest := 0, (*Timeline)(nil)
-		for at, timeline := range r.timelines {
-			lanes += len(timeline.Lanes)
-			if at.step < r.glance.Stages[at.stage].Step && (oldest == nil || at.step < oldest.Step) {
-				oldest = timeline
-			}
-		}
-		if oldest == nil || (lanes <= mostLanes && len(r.timelines) <= mostRounds+len(r.latest)) {
-			return
-		}
-		delete(r.timelines, turn{oldest.Stage, oldest.Step})
-	}
 }
 
 // push appends to a list that keeps only its newest items.

@@ -60,6 +60,8 @@ func counted(count int, noun string) string {
 
 func inSeconds(ms uint32) float64 { return float64(ms) / 1000 }
 
+// inMbit is a link's rate in Mbit/s, to two decimals.
 func inMbit(link *pb.Glance_Link) float32 { return float32(link.GetRate()/1250) / 100 }
 
-func rounded(seconds float64) float64 { return math.Round(seconds*1000) / 1000 }
+// rounded keeps three decimals.
+func rounded(figure float64) float64 { return math.Round(figure*1000) / 1000 }

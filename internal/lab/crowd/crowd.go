@@ -3,7 +3,6 @@ package crowd
 import (
 	"context"
 	"fmt"
-	"net"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -88,7 +87,7 @@ func (c *crowd) enrol(ctx context.Context, name, address string) (*identity.Cred
 	if err != nil {
 		return nil, err
 	}
-	conn, err := control.Dial(address, stranger.DialCoordinator(), func(net.Conn, time.Duration) {})
+	conn, err := control.Dial(address, stranger.DialCoordinator())
 	if err != nil {
 		return nil, err
 	}

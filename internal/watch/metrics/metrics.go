@@ -123,7 +123,8 @@ func Readiness(check func() error) http.HandlerFunc {
 func ofPeer(look func() (trainer.Status, error)) http.Handler {
 	return scrape(func(s sheet) {
 		status, err := look()
-		if s.flag("peer_ready", "1 if the peer is placed, measured and hears a conductor.", err == nil && status.Ready && status.Connected); err != nil {
+		s.flag("peer_ready", "1 if the peer is placed, measured and hears a conductor.", err == nil && status.Ready && status.Connected)
+		if err != nil {
 			return
 		}
 		s.flag("peer_reachable", "1 if others can dial the peer.", status.Reachable)

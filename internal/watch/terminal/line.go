@@ -62,7 +62,8 @@ func (l *Line) show(text string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	runes := []rune(text)
-	if runes = runes[:min(len(runes), max(0, l.width()-1))]; string(runes) != string(l.shown) { // one that wrapped could not be redrawn
+	runes = runes[:min(len(runes), max(0, l.width()-1))] // one that wrapped could not be redrawn
+	if string(runes) != string(l.shown) {
 		fmt.Fprint(l.to, l.blank(), string(runes))
 		l.shown = runes
 	}
@@ -79,7 +80,8 @@ func (l *Line) Follow(ctx context.Context, look func() (trainer.Status, error)) 
 		case <-time.After(wait):
 		}
 		status, err := look()
-		if wait = idle; status.HandedIn {
+		wait = idle
+		if status.HandedIn {
 			wait = busy
 		}
 		switch {

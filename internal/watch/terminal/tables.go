@@ -40,13 +40,18 @@ func Run(to io.Writer, o watch.Overview) error {
 	if p := o.Pacing; p != nil {
 		fmt.Fprintf(to, "Step %d waited for stage %d: %s.\n%s\n", p.Step, p.Stage, p.Pace.Text, p.Pace.Advice)
 	}
-	fmt.Fprintf(to, "\nPeers: %d at work, %d out, %d silent, %d waiting for a seat.\n", o.Peers[watch.Member], o.Peers[watch.Out], o.Peers[watch.Silent], o.Peers[watch.Waiting])
+	fmt.Fprintf(to, "\nPeers: %d at work, %d out, %d silent, %d waiting for a seat.\n",
+		o.Peers[watch.Member], o.Peers[watch.Out], o.Peers[watch.Silent], o.Peers[watch.Waiting])
 	for _, c := range o.Coordinators {
 		fmt.Fprintf(to, "Coordinator %s is %s.\n", c.Address, c.State)
 	}
 	fmt.Fprintln(to)
+	return stages(to, o.Stages)
+}
+
+func stages(to io.Writer, all []watch.Stage) error {
 	t := newTable(to, "STAGE", "STEP", "NOW", "PEERS", "LAST WAIT", "FLOOR", "SLOWEST LINK")
-	for index, stage := range o.Stages {
+	for index, stage := range all {
 		now, wait, floor, slowest := stage.Phase, "-", "-", "-"
 		if stage.ElapsedS > 0 {
 			now = fmt.Sprintf("%s %.0f%%", now, 100*stage.Progress)
@@ -95,7 +100,8 @@ func Receipts(to io.Writer, receipts []trainer.Receipt) error {
 		if more := len(r.Dropped) - mostNamed; more > 0 {
 			remarks = append(remarks, fmt.Sprintf("and %d more", more))
 		}
-		t.row(r.Step, r.Stage, r.Plan, watch.Duration(r.ElapsedS), r.Attempt, len(r.Members), cmp.Or(r.Digest[:min(len(r.Digest), digestDigits)], "-"), strings.Join(remarks, ", "))
+		digest := cmp.Or(r.Digest[:min(len(r.Digest), digestDigits)], "-")
+		t.row(r.Step, r.Stage, r.Plan, watch.Duration(r.ElapsedS), r.Attempt, len(r.Members), digest, strings.Join(remarks, ", "))
 	}
 	return t.Flush()
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -18,7 +17,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -26,8 +24,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/commonweal/swarmweave/internal/atomicfile"
 )
 
 // A raftLog is a member's log on disk, from its last snapshot on.
@@ -155,68 +151,6 @@ func readMembers(databasePath string) (members []*membership.Member, applied uin
 		})
 	})
 	return members, applied, err
-}
-
-// A seed is what a member is made from.
-type seed struct {
-	member   types.ID
-	cluster  clusterID
-	database io.Reader
-	// prepare, if there is one, may edit the stored database, and gives the log that follows it.
-	prepare func(backend.Backend) (raftLog, error)
-}
-
-// install replaces dataDir with a new member. After a crash, undoInstall leaves the old member or the new.
-func (s seed) install(dataDir string) error {
-	fresh, stale := dataDir+".new", dataDir+staleSuffix
-	if err := errors.Join(os.RemoveAll(fresh), os.RemoveAll(stale), os.MkdirAll(datadir.ToSnapDir(fresh), 0o700)); err != nil {
-		return err
-	}
-	if err := atomicfile.Write(datadir.ToBackendFileName(fresh), s.database); err != nil {
-		return err
-	}
-	store := backend.NewDefaultBackend(zap.NewNop(), datadir.ToBackendFileName(fresh))
-	if err := errors.Join(s.beginLog(fresh, store), store.Close(), atomicfile.SyncDir(fresh)); err != nil {
-		return err
-	}
-	if err := os.Rename(dataDir, stale); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return errors.Join(atomicfile.Rename(fresh, dataDir), os.RemoveAll(stale))
-}
-
-const staleSuffix = ".old"
-
-// undoInstall puts the old member back if a crash left none. Otherwise the rename fails, as it should.
-func undoInstall(dataDir string) { _ = os.Rename(dataDir+staleSuffix, dataDir) }
-
-// beginLog writes a log that begins where the database ends.
-func (s seed) beginLog(dataDir string, store backend.Backend) (err error) {
-	var log raftLog
-	if s.prepare != nil {
-		if log, err = s.prepare(store); err != nil {
-			return err
-		}
-		store.ForceCommit()
-	}
-	index, term := schema.ReadConsistentIndex(store.ReadTx())
-	if log.Snapshot.GetIndex() > index {
-		return errors.New("the log has moved on since the database was copied")
-	}
-	entries := slices.DeleteFunc(log.Entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() <= index })
-	header, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: new(uint64(s.member)), ClusterID: new(uint64(s.cluster))})
-	if err != nil {
-		return err
-	}
-	file, err := wal.Create(zap.NewNop(), datadir.ToWALDir(dataDir), header)
-	if err != nil {
-		return err
-	}
-	// etcd insists on a ConfState here, but takes the members from the database.
-	return errors.Join(
-		file.SaveSnapshot(&walpb.Snapshot{Index: &index, Term: &term, ConfState: &raftpb.ConfState{}}),
-		file.Save(&raftpb.HardState{Term: new(max(term, log.State.GetTerm())), Commit: &index}, entries),
-		file.Close())
 }
 
 // awaitLog returns once a stopped member's log can be locked, because etcd ends the process if it cannot. A child that

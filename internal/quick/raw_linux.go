@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-//nolint:gosec // the kernel needs the buffer's address
+// call makes a system call on a buffer without telling the scheduler, and again if a signal interrupts it.
 func call(trap, fd uintptr, b []byte, offset int64) (int, syscall.Errno) {
 	for {
 		n, _, errno := syscall.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), uintptr(offset), 0, 0)
@@ -68,6 +68,7 @@ func (c conn) Write(b []byte) (written int, err error) {
 func pread(f *os.File, b []byte, offset int64) bool {
 	return transfer(syscall.SYS_PREAD64, f, b, offset)
 }
+
 func pwrite(f *os.File, b []byte, offset int64) bool {
 	return transfer(syscall.SYS_PWRITE64, f, b, offset)
 }
@@ -106,13 +107,11 @@ func newFileAlarm(ring func()) *Alarm {
 	}()
 	return &Alarm{Stop: func() { file.Close() }, arm: func(after time.Duration) {
 		when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}
-		_, _, _ = syscall.RawSyscall6(syscall.SYS_TIMERFD_SETTIME, uintptr(fd), 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0) //nolint:gosec // as in call
+		_, _, _ = syscall.RawSyscall6(syscall.SYS_TIMERFD_SETTIME, uintptr(fd), 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
 	}}
 }
 
 // TCPInfo asks the kernel about a connection.
-//
-//nolint:gosec // as in call
 func TCPInfo(fd int) (*unix.TCPInfo, error) {
 	info, size := new(unix.TCPInfo), uint32(unix.SizeofTCPInfo)
 	_, _, errno := syscall.RawSyscall6(syscall.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,

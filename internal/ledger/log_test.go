@@ -7,12 +7,14 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 // FuzzLog is the log that another coordinator sends, and the changes of members in it.
 func FuzzLog(f *testing.F) {
-	change := must(proto.Marshal(&raftpb.ConfChange{NodeId: new(uint64(7)), Context: must(json.Marshal(newMember("a:1")))}))
-	f.Add(must(json.Marshal(raftLog{Member: 7, State: &raftpb.HardState{}, Entries: []*raftpb.Entry{{}}})), change)
+	change := testkit.Must(proto.Marshal(&raftpb.ConfChange{NodeId: new(uint64(7)), Context: testkit.Must(json.Marshal(newMember("a:1")))}))
+	f.Add(testkit.Must(json.Marshal(raftLog{Member: 7, State: &raftpb.HardState{}, Entries: []*raftpb.Entry{{}}})), change)
 	f.Fuzz(func(_ *testing.T, text, change []byte) {
 		var log raftLog
 		if json.Unmarshal(text, &log) == nil {
@@ -30,17 +32,17 @@ func TestAnUnconfirmedRemovalDoesNotShrinkTheComparison(t *testing.T) {
 		members = append(members, newMember(address))
 	}
 	reportOf := func(i int, end position, applied uint64, entries ...*raftpb.Entry) report {
-		return must(raftLog{Member: members[i].ID, End: end, Entries: entries}.report(addressOf(members[i]), members, applied))
+		return testkit.Must(raftLog{Member: members[i].ID, End: end, Entries: entries}.report(addressOf(members[i]), members, applied))
 	}
-	removal := &raftpb.Entry{Index: new(uint64(10)), Type: new(raftpb.EntryConfChange), Data: must(proto.Marshal(
+	removal := &raftpb.Entry{Index: new(uint64(10)), Type: new(raftpb.EntryConfChange), Data: testkit.Must(proto.Marshal(
 		&raftpb.ConfChange{Type: new(raftpb.ConfChangeRemoveNode), NodeId: new(uint64(members[4].ID))}))}
 	a, others := reportOf(0, position{1, 2, 10}, 9, removal), []report{reportOf(1, position{1, 2, 9}, 9), reportOf(2, position{1, 2, 9}, 9)}
 
 	if _, err := compareLogs(a, others, false); err == nil {
 		t.Error("three of five were enough")
 	}
-	if start := must(compareLogs(a, append(others, reportOf(3, position{1, 3, 20}, 20)), false)); start.best.Address != "d:1" {
+	if start := testkit.Must(compareLogs(a, append(others, reportOf(3, position{1, 3, 20}, 20)), false)); start.best.Address != "d:1" {
 		t.Errorf("resumed with %+v", start)
 	}
-	must(compareLogs(reportOf(0, a.End, 10, removal), others, false)) // Once it is confirmed, three of four are enough.
+	testkit.Must(compareLogs(reportOf(0, a.End, 10, removal), others, false)) // Once it is confirmed, three of four are enough.
 }

@@ -1,4 +1,4 @@
-package ledger
+package records
 
 import (
 	"bytes"
@@ -15,25 +15,13 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-const (
-	volunteerPrefix = "volunteer/"
-	revokedPrefix   = "revoked/"
-)
-
-func volunteerKey(id identity.ID) string { return volunteerPrefix + number(id) }
-func revokedKey(id identity.ID) string   { return revokedPrefix + number(id) }
-
-// usesKey counts a ticket's uses by how often it was written. So enrolments need not read it, nor wait for each other.
-func usesKey(ticket uint64) string      { return "uses/" + number(ticket) }
-func withdrawnKey(ticket uint64) string { return "withdrawn/" + number(ticket) }
-
 // ErrRefused means that a volunteer may not enrol, however often it tries. The error's text is for the volunteer.
 var ErrRefused = errors.New("enrolment refused")
 
 // Enrol adds a volunteer to the roster, given the signed ticket from its invite. Any coordinator may call it.
 // Enrolling the same key again succeeds and uses nothing up.
-func (l *Ledger) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.Volunteer) error {
-	ticket, err := l.Authority().Pin().ReadTicket(signedTicket)
+func (b *Book) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.Volunteer) error {
+	ticket, err := b.pin.ReadTicket(signedTicket)
 	if err = errors.Join(err, identity.CheckName(volunteer.Name)); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
@@ -46,14 +34,9 @@ func (l *Ledger) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.V
 	if err != nil {
 		return err
 	}
-	writes := func(key string) clientv3.Cmp { return clientv3.Version(key) }
-	conditions := []clientv3.Cmp{
-		clientv3.Compare(writes(volunteerKey(volunteer.Id)), "=", 0),
-		clientv3.Compare(writes(revokedKey(volunteer.Id)), "=", 0),
-		clientv3.Compare(writes(withdrawnKey(ticket.ID)), "=", 0),
-	}
+	conditions := []clientv3.Cmp{unwritten(volunteerKey(volunteer.Id)), unwritten(revokedKey(volunteer.Id)), unwritten(withdrawnKey(ticket.ID))}
 	if ticket.MaxUses > 0 {
-		conditions = append(conditions, clientv3.Compare(writes(usesKey(ticket.ID)), "<", int64(ticket.MaxUses)))
+		conditions = append(conditions, clientv3.Compare(clientv3.Version(usesKey(ticket.ID)), "<", int64(ticket.MaxUses)))
 	}
 	enrol := []clientv3.Op{clientv3.OpPut(volunteerKey(volunteer.Id), encoded), clientv3.OpPut(usesKey(ticket.ID), "")}
 	look := []clientv3.Op{clientv3.OpGet(volunteerKey(volunteer.Id)), clientv3.OpGet(revokedKey(volunteer.Id)), clientv3.OpGet(withdrawnKey(ticket.ID))}
@@ -61,22 +44,26 @@ func (l *Ledger) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.V
 	if expired {
 		enrol = look
 	}
-	result, err := l.insist(ctx, conditions, enrol, look)
+	result, err := b.store.Insist(ctx, conditions, enrol, look)
 	if err != nil || result.Succeeded && !expired {
 		return err
 	}
+	return whyNotEnrolled(result, volunteer, ticket, expired)
+}
 
-	enrolled, err := decode[pb.Volunteer](result.value(0))
+// whyNotEnrolled is given what Enrol looked at. It returns nil if the volunteer was enrolled before.
+func whyNotEnrolled(result Outcome, volunteer *pb.Volunteer, ticket identity.Ticket, expired bool) error {
+	enrolled, err := decode[pb.Volunteer](result.Value(0))
 	switch {
 	case err != nil:
 		return err
-	case len(result.values(1)) > 0:
+	case len(result.pairs(1)) > 0:
 		return fmt.Errorf("%w: this peer was revoked; ask the run's organiser why", ErrRefused)
 	case bytes.Equal(enrolled.PublicKey, volunteer.PublicKey):
 		return nil
 	case enrolled.Id != 0:
 		return fmt.Errorf("%w: another peer has this ID; start again with an empty --dir", ErrRefused)
-	case len(result.values(2)) > 0:
+	case len(result.pairs(2)) > 0:
 		return fmt.Errorf("%w: the invite was withdrawn; ask the run's organiser for a new one", ErrRefused)
 	case expired:
 		return fmt.Errorf("%w: the invite expired at %s; ask the run's organiser for a new one",
@@ -90,18 +77,18 @@ var ErrNoSuchPeer = errors.New("cannot tell which peer is meant")
 
 // Volunteer finds a peer in the roster by its ID, or by a name that no other has. The roster forgets, and a
 // certificate does not expire, so any ID will do: of one that is not in the roster, only the ID is filled in.
-func (l *Ledger) Volunteer(ctx context.Context, idOrName string) (*pb.Volunteer, error) {
-	found, err := l.read(ctx, clientv3.OpGet(volunteerPrefix, clientv3.WithPrefix()))
+func (b *Book) Volunteer(ctx context.Context, idOrName string) (*pb.Volunteer, error) {
+	roster, err := readAll[pb.Volunteer](ctx, b, volunteerKey(0), clientv3.GetPrefixRangeEnd(volunteerPrefix))
 	if err != nil {
 		return nil, err
 	}
 	var named *pb.Volunteer
 	var ids []string
-	for _, value := range found.values(0) {
-		switch volunteer, err := decode[pb.Volunteer](value); {
-		case err != nil || identity.FormatID(volunteer.Id) == idOrName:
-			return volunteer, err
-		case volunteer.Name == idOrName:
+	for _, volunteer := range roster {
+		switch idOrName {
+		case identity.FormatID(volunteer.Id):
+			return volunteer, nil
+		case volunteer.Name:
 			named, ids = volunteer, append(ids, identity.FormatID(volunteer.Id))
 		}
 	}
@@ -115,43 +102,36 @@ func (l *Ledger) Volunteer(ctx context.Context, idOrName string) (*pb.Volunteer,
 }
 
 // Withdraw keeps anyone else from enrolling with a ticket.
-func (l *Ledger) Withdraw(ctx context.Context, ticket uint64) error {
-	_, err := l.insist(ctx, nil, []clientv3.Op{clientv3.OpPut(withdrawnKey(ticket), "")}, nil)
+func (b *Book) Withdraw(ctx context.Context, ticket uint64) error {
+	_, err := b.store.Insist(ctx, nil, []clientv3.Op{clientv3.OpPut(withdrawnKey(ticket), "")}, nil)
 	return err
 }
 
 // Revoke bars a peer from the run for good.
-func (l *Ledger) Revoke(ctx context.Context, id identity.ID) error {
-	_, err := l.insist(ctx, nil, []clientv3.Op{clientv3.OpPut(revokedKey(id), number(id))}, nil)
+func (b *Book) Revoke(ctx context.Context, id identity.ID) error {
+	_, err := b.store.Insist(ctx, nil, []clientv3.Op{clientv3.OpPut(revokedKey(id), number(id))}, nil)
 	return err
 }
 
 // Revoked returns every revoked peer.
-func (l *Ledger) Revoked(ctx context.Context) ([]identity.ID, error) {
-	found, err := l.read(ctx, clientv3.OpGet(revokedPrefix, clientv3.WithPrefix()))
-	if err != nil {
-		return nil, err
-	}
-	var ids []identity.ID
-	for _, value := range found.values(0) {
-		ids = append(ids, numberIn(value))
-	}
-	return ids, nil
+func (b *Book) Revoked(ctx context.Context) ([]identity.ID, error) {
+	ids, _, err := b.readNumbers(ctx, revokedKey(0), clientv3.GetPrefixRangeEnd(revokedPrefix))
+	return ids, err
 }
 
 // WatchRevoked calls revoked at least once for each peer that is or becomes revoked, until ctx ends or the ledger stops.
-func (l *Ledger) WatchRevoked(ctx context.Context, revoked func(identity.ID)) error {
+func (b *Book) WatchRevoked(ctx context.Context, revoked func(identity.ID)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for { // A watch ends if it falls behind the tidying.
-		found, err := l.read(ctx, clientv3.OpGet(revokedPrefix, clientv3.WithPrefix()))
+		found, err := b.store.Read(ctx, clientv3.OpGet(revokedPrefix, clientv3.WithPrefix()))
 		if err != nil {
 			return err
 		}
-		for _, value := range found.values(0) {
-			revoked(numberIn(value))
+		for _, pair := range found.pairs(0) {
+			revoked(numberIn(pair.Value))
 		}
-		for changes := range l.client.Watch(ctx, revokedPrefix, clientv3.WithPrefix(), clientv3.WithRev(found.Header.Revision+1)) {
+		for changes := range b.store.Watch(ctx, revokedPrefix, clientv3.WithPrefix(), clientv3.WithRev(found.Header.Revision+1)) {
 			for _, event := range changes.Events {
 				revoked(numberIn(event.Kv.Value))
 			}

@@ -1,8 +1,3 @@
-// Package quick reads and writes without telling Go's scheduler.
-//
-// A paced peer sleeps between frames, and every ordinary system call after a sleep wakes the runtime's monitor
-// thread, which then polls for a while. That was half of a peer's context switches. These calls are for
-// non-blocking sockets, and for single chunks of files that are in the page cache.
 package quick
 
 import "os"

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/testkit"
 )
 
 // A stalled member answers no read until a given time.
@@ -30,7 +32,7 @@ func TestSlowReadsAreFollowedByOthersUntilOneIsQuick(t *testing.T) {
 		if sweeps := member.reads.Swap(0) - 10; sweeps != 2 {
 			t.Errorf("%d reads followed: one should wait out the stall, and one discard the late answers", sweeps)
 		}
-		check(t, s.confirm(t.Context(), member))
+		testkit.Check(t, s.confirm(t.Context(), member))
 		time.Sleep(longWait)
 		if sweeps := member.reads.Load() - 1; sweeps != 0 {
 			t.Errorf("%d reads followed a quick one", sweeps)

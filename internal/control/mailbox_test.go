@@ -1,4 +1,4 @@
-package coordinator
+package control
 
 import (
 	"testing"
@@ -26,7 +26,7 @@ func TestAnOvertakenOrderLeavesWhatTheNextDoesNotReplace(t *testing.T) {
 			&pb.Order{Epoch: 1, Schedule: first, Coordinators: after},
 		},
 	} {
-		if got := mergeOrders(c.older, c.newer); !proto.Equal(got, c.want) {
+		if got := MergeOrders(c.older, c.newer); !proto.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
 	}

@@ -1,4 +1,4 @@
-package ledger
+package records
 
 import (
 	"context"
@@ -21,37 +21,52 @@ var (
 
 // A Term is the right to store plans and commit receipts. It ends when anyone claims a newer one.
 type Term struct {
-	ledger *Ledger
-	epoch  uint64
+	Book *Book
+	// Epoch is higher than that of every earlier Term.
+	Epoch uint64
 }
 
 // Claim takes a new epoch. Once it returns, no older Term can write, so what is read next is final. It fails with
 // ErrDeposed unless this coordinator leads. A leader whose Term is deposed by a rival's late claim just claims again.
-func (l *Ledger) Claim(ctx context.Context) (*Term, error) {
+func (b *Book) Claim(ctx context.Context) (*Term, error) {
 	// The local copy is only a guess that saves a round trip.
-	guess, err := l.read(ctx, clientv3.OpGet(epochKey, clientv3.WithSerializable()))
+	guess, err := b.store.Read(ctx, clientv3.OpGet(epochKey, clientv3.WithSerializable()))
 	if err != nil {
 		return nil, err
 	}
-	defer time.AfterFunc(tick/5, func() { l.hurry(ctx) }).Stop() // By then, raft has the claim.
-	for epoch := numberIn(guess.value(0)); ; {
-		if _, self := l.Leader(); !self {
+	const proposedWithin = 10 * time.Millisecond // By then, raft has the claim.
+	defer time.AfterFunc(proposedWithin, func() { b.store.Hurry(ctx) }).Stop()
+	for epoch := numberIn(guess.Value(0)); ; {
+		if !b.store.Leads() {
 			return nil, ErrDeposed
 		}
-		result, err := l.try(ctx, []clientv3.Cmp{is(epochKey, "=", epoch)},
+		result, err := b.store.Try(ctx, []clientv3.Cmp{is(epochKey, "=", epoch)},
 			[]clientv3.Op{clientv3.OpPut(epochKey, number(epoch+1))}, []clientv3.Op{clientv3.OpGet(epochKey)})
 		if err != nil {
 			return nil, err
 		}
 		if result.Succeeded {
-			return &Term{l, epoch + 1}, nil
+			return &Term{b, epoch + 1}, nil
 		}
-		epoch = numberIn(result.value(0))
+		epoch = numberIn(result.Value(0))
 	}
 }
 
-// Epoch is higher than that of every earlier Term.
-func (t *Term) Epoch() uint64 { return t.epoch }
+// Inheritance returns the kept plans, and each stage's last receipt or nil. It asks no other coordinator: the claim
+// has been applied to this copy, and so has all that earlier Terms wrote.
+func (t *Term) Inheritance(ctx context.Context) (plans []*pb.Plan, last []*pb.Receipt, err error) {
+	b, local := t.Book, clientv3.WithSerializable()
+	if plans, err = readAll[pb.Plan](ctx, b, planKey(0), planKey(never), local); err != nil {
+		return nil, nil, err
+	}
+	last = make([]*pb.Receipt, b.settings.Stages)
+	for stage := range b.settings.Stages {
+		if last[stage], err = b.lastReceipt(ctx, stage, local); err != nil && !errors.Is(err, ErrUndecided) {
+			return nil, nil, err
+		}
+	}
+	return plans, last, nil
+}
 
 // StorePlan stores the plan with the next version; the first is 1. No stage may have a receipt at or after its first
 // step, which may equal the previous plan's but not precede it. It fails, and may be repeated, as Commit does.
@@ -64,14 +79,14 @@ func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) error {
 		return err
 	}
 	conditions := []clientv3.Cmp{
-		is(epochKey, "=", t.epoch),
+		is(epochKey, "=", t.Epoch),
 		is(firstStepKey(plan.Version), "=", never),
 		is(earliestPrefix, "<", plan.FirstStep+1).WithPrefix(),
 	}
 	if plan.Version > 1 {
 		conditions = append(conditions, is(firstStepKey(plan.Version-1), "<", plan.FirstStep+1))
 	}
-	result, err := t.ledger.try(ctx, conditions, []clientv3.Op{
+	result, err := t.Book.store.Try(ctx, conditions, []clientv3.Op{
 		clientv3.OpPut(planKey(plan.Version), encoded),
 		clientv3.OpPut(firstStepKey(plan.Version), number(plan.FirstStep)),
 		clientv3.OpPut(firstStepKey(plan.Version+1), number(never)),
@@ -79,7 +94,7 @@ func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) error {
 	if err != nil || result.Succeeded {
 		return err
 	}
-	if stored, err := decode[pb.Plan](result.value(1)); err != nil || proto.Equal(stored, plan) {
+	if stored, err := decode[pb.Plan](result.Value(1)); err != nil || proto.Equal(stored, plan) {
 		return err
 	}
 	return t.refusal(result, "plan %d is not the next version, or step %d is too early for it", plan.Version, plan.FirstStep)
@@ -91,16 +106,16 @@ func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) error {
 // It returns nil if the receipt is stored, even by an earlier call of this Term whose outcome was unknown. Otherwise
 // the error is ErrDeposed, ErrConflict or ErrUnknown. After ErrUnknown, announce nothing: repeat the call.
 func (t *Term) Commit(ctx context.Context, receipt *pb.Receipt) error {
-	if receipt.Epoch != t.epoch {
-		receipt.Epoch = t.epoch
+	if receipt.Epoch != t.Epoch {
+		receipt.Epoch = t.Epoch
 	}
 	encoded, err := encode(receipt)
 	if err != nil {
 		return err
 	}
 	stage, step := receipt.Stage, receipt.Step
-	result, err := t.ledger.try(ctx, []clientv3.Cmp{
-		is(epochKey, "=", t.epoch),
+	result, err := t.Book.store.Try(ctx, []clientv3.Cmp{
+		is(epochKey, "=", t.Epoch),
 		is(earliestKey(stage), "<", step+1),
 		atLeast(latestKey(stage), step),
 		is(firstStepKey(receipt.Plan), "<", step+1),
@@ -114,26 +129,18 @@ func (t *Term) Commit(ctx context.Context, receipt *pb.Receipt) error {
 	if err != nil || result.Succeeded {
 		return err
 	}
-	if stored, err := decode[pb.Receipt](result.value(1)); err != nil || proto.Equal(stored, receipt) {
+	if stored, err := decode[pb.Receipt](result.Value(1)); err != nil || proto.Equal(stored, receipt) {
 		return err
 	}
-	if next := numberIn(result.value(2)); next != 0 && next != step {
+	if next := numberIn(result.Value(2)); next != 0 && next != step {
 		return t.refusal(result, "stage %d is at step %d, not %d", stage, next, step)
 	}
 	return t.refusal(result, "plan %d is not in force for stage %d at step %d", receipt.Plan, stage, step)
 }
 
-// atLeast makes up for etcd's lack of ">=".
-func atLeast(key string, n uint64) clientv3.Cmp {
-	if n == 0 {
-		return clientv3.Compare(clientv3.Version(key), ">", 0)
-	}
-	return is(key, ">", n-1)
-}
-
 // refusal explains a failed transaction whose first read was the epoch.
-func (t *Term) refusal(result outcome, format string, arguments ...any) error {
-	if numberIn(result.value(0)) != t.epoch {
+func (t *Term) refusal(result Outcome, format string, arguments ...any) error {
+	if numberIn(result.Value(0)) != t.Epoch {
 		return ErrDeposed
 	}
 	return fmt.Errorf("%w: %s", ErrConflict, fmt.Sprintf(format, arguments...))

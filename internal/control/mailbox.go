@@ -1,0 +1,93 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A Mailbox holds the one message that waits for a stream. Messages carry whole states, so a slow stream
+// costs its reader old news, and its writer nothing.
+type Mailbox[M any] struct {
+	merge func(older, newer *M) *M
+	full  chan struct{}
+
+	mu      sync.Mutex
+	waiting *M
+}
+
+// NewMailbox returns an empty mailbox. Merge says what is left of a message that another overtakes.
+func NewMailbox[M any](merge func(older, newer *M) *M) *Mailbox[M] {
+	return &Mailbox[M]{merge: merge, full: make(chan struct{}, 1)}
+}
+
+// Put never blocks.
+func (b *Mailbox[M]) Put(message *M) {
+	b.mu.Lock()
+	if b.waiting != nil {
+		message = b.merge(b.waiting, message)
+	}
+	b.waiting = message
+	b.mu.Unlock()
+	select {
+	case b.full <- struct{}{}:
+	default:
+	}
+}
+
+// Drain sends the mailbox's messages until that fails or ctx ends.
+func (b *Mailbox[M]) Drain(ctx context.Context, send func(*M) error) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-b.full:
+		}
+		b.mu.Lock()
+		message := b.waiting
+		b.waiting = nil
+		b.mu.Unlock()
+		if message != nil {
+			if err := send(message); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// MergeReports keeps the hello of a report that was never sent, if its schedule is still the one followed.
+func MergeReports(older, newer *pb.Report) *pb.Report {
+	if older.Hello.GetSchedule() == nil || newer.Hello != nil || older.Epoch != newer.Epoch || older.Serial != newer.Serial {
+		return newer
+	}
+	merged := proto.CloneOf(newer) // other lines may be sending it
+	merged.Hello = older.Hello
+	return merged
+}
+
+// MergeOrders keeps from an order that was never sent whatever the next one does not replace.
+func MergeOrders(older, newer *pb.Order) *pb.Order {
+	if newer.Coordinators == nil {
+		newer.Coordinators = older.Coordinators
+	}
+	if newer.Revoked == nil {
+		newer.Revoked = older.Revoked
+	}
+	newer.HistoryLost = newer.HistoryLost || older.HistoryLost
+	newer.SeenAs = cmp.Or(newer.SeenAs, older.SeenAs)
+	if newer.Epoch == 0 { // no conductor's, so it replaces only news
+		older.Coordinators, older.Revoked = newer.Coordinators, newer.Revoked
+		return older
+	}
+	if older.Epoch == newer.Epoch {
+		newer.Receipt = cmp.Or(newer.Receipt, older.Receipt)
+		newer.Schedule = cmp.Or(newer.Schedule, older.Schedule)
+		newer.Course = cmp.Or(newer.Course, older.Course)
+		newer.Pace = cmp.Or(newer.Pace, older.Pace)
+	}
+	return newer
+}

@@ -1,0 +1,52 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/history"
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Outcome reads a step's receipt for the stage in which the step's plan put the caller.
+func (c *Coordinator) Outcome(ctx context.Context, request *pb.OutcomeRequest) (*pb.Receipt, error) {
+	who, err := c.caller(ctx, identity.Peer)
+	if err != nil {
+		return nil, err
+	}
+	var stage uint32
+	var receipt *pb.Receipt
+	if err = c.trace(ctx, request.Seen); err == nil {
+		stage, err = c.stageOf(ctx, who.ID, request)
+	}
+	if err == nil {
+		receipt, err = c.ledger.Receipt(ctx, stage, request.Step)
+	}
+	switch {
+	case errors.Is(err, history.ErrLost):
+		return nil, status.Error(codes.DataLoss, "the ledger has lost a step that this peer has seen: restart the peer")
+	case errors.Is(err, records.ErrPruned):
+		return nil, status.Errorf(codes.OutOfRange, "step %d is too long ago for its receipt to be kept: carry on from a newer step", request.Step)
+	case errors.Is(err, records.ErrUndecided):
+		return nil, status.Error(codes.NotFound, err.Error())
+	case err != nil:
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return receipt, nil
+}
+
+func (c *Coordinator) stageOf(ctx context.Context, id uint64, request *pb.OutcomeRequest) (uint32, error) {
+	if request.Exact {
+		return request.Stage, nil
+	}
+	plan, err := c.ledger.PlanFor(ctx, request.Step)
+	if stage, placed := plan.StagesByPeer()[id]; placed {
+		return uint32(stage), nil
+	}
+	return request.Stage, err
+}

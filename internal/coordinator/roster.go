@@ -1,0 +1,90 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/control"
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+var errRevoked = status.Error(codes.PermissionDenied, "it was revoked; ask the run's organiser why")
+
+// caller says who makes a call. It refuses the revoked, and anyone in another role.
+func (c *Coordinator) caller(ctx context.Context, roles ...identity.Role) (identity.Party, error) {
+	who, _ := control.CallerOf(ctx)
+	switch {
+	case !slices.Contains(roles, who.Role):
+		return who.Party, status.Errorf(codes.PermissionDenied, "a %s may not make this call: it needs the key of a %s of the run", who.Role, roles[0])
+	case c.isRevoked(who.ID):
+		return who.Party, errRevoked
+	}
+	return who.Party, nil
+}
+
+// Enrol trades an invite's ticket for a certificate.
+func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.EnrolReply, error) {
+	who, err := c.caller(ctx, identity.Stranger)
+	if err != nil {
+		return nil, err
+	}
+	if err := identity.CheckName(request.Name); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	err = c.ledger.Enrol(ctx, request.Ticket, &pb.Volunteer{Id: identity.IDOf(who.PublicKey), Name: request.Name, PublicKey: who.PublicKey})
+	if errors.Is(err, records.ErrRefused) {
+		return nil, status.Error(codes.PermissionDenied, err.Error())
+	} else if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	certificate, err := c.authority.SignPeer(who.PublicKey, request.Name)
+	return &pb.EnrolReply{Certificate: certificate}, err
+}
+
+// Revoke is for those who hold the run's key, and can therefore make a coordinator's certificate.
+func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*pb.Volunteer, error) {
+	if _, err := c.caller(ctx, identity.Coordinator); err != nil {
+		return nil, err
+	}
+	volunteer, err := c.ledger.Volunteer(ctx, request.Peer)
+	if errors.Is(err, records.ErrNoSuchPeer) {
+		return nil, status.Error(codes.NotFound, err.Error())
+	}
+	if err == nil && request.AndItsInvite && volunteer.Name != "" {
+		err = c.ledger.Withdraw(ctx, volunteer.Ticket)
+	}
+	if err == nil {
+		err = c.ledger.Revoke(ctx, volunteer.Id)
+	}
+	return volunteer, err
+}
+
+// bar puts a revoked peer out of this coordinator and its rounds. The next beat tells the other peers.
+func (c *Coordinator) bar(id identity.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if slices.Contains(c.revoked, id) {
+		return
+	}
+	c.revoked = append(c.revoked, id)
+	for a := range c.attendees {
+		if a.id == id {
+			a.end(errRevoked)
+		}
+	}
+	if t := c.term.Load(); t != nil {
+		t.conductor.Revoke(id)
+	}
+}
+
+func (c *Coordinator) isRevoked(id identity.ID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Contains(c.revoked, id)
+}

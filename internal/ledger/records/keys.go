@@ -1,0 +1,77 @@
+package records
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/commonweal/swarmweave/internal/identity"
+)
+
+// The keys are laid out so that etcd itself can judge every rule, within the transaction that writes.
+const (
+	settingsKey = "settings"
+	epochKey    = "epoch"
+
+	planPrefix      = "plan/"
+	firstStepPrefix = "first-step/"
+	earliestPrefix  = "earliest/"
+	volunteerPrefix = "volunteer/"
+	revokedPrefix   = "revoked/"
+
+	// never is the first step of the plan that is not yet stored, and the latest step of a stage that has not begun.
+	never = math.MaxUint64
+)
+
+func planKey(version uint64) string      { return planPrefix + number(version) }
+func firstStepKey(version uint64) string { return firstStepPrefix + number(version) }
+
+// earliestKey and latestKey bound the step of a stage's next receipt. After its first, they are equal.
+func earliestKey(stage uint32) string { return earliestPrefix + number(uint64(stage)) }
+func latestKey(stage uint32) string   { return "latest/" + number(uint64(stage)) }
+
+func receiptKey(stage uint32, step uint64) string {
+	return "receipt/" + number(uint64(stage)) + "/" + number(step)
+}
+
+// sizeKey holds a receipt's length, so that tidying need not read receipts.
+func sizeKey(stage uint32, step uint64) string {
+	return "size/" + number(uint64(stage)) + "/" + number(step)
+}
+
+func volunteerKey(id identity.ID) string { return volunteerPrefix + number(id) }
+func revokedKey(id identity.ID) string   { return revokedPrefix + number(id) }
+
+// usesKey counts a ticket's uses by how often it was written. So enrolments need not read it, nor wait for each other.
+func usesKey(ticket uint64) string      { return "uses/" + number(ticket) }
+func withdrawnKey(ticket uint64) string { return "withdrawn/" + number(ticket) }
+
+func modelKey(stage uint32) string { return "model/" + number(uint64(stage)) }
+
+const numberDigits = 16
+
+// number writes n so that text sorts as numbers do.
+func number(n uint64) string { return fmt.Sprintf("%0*x", numberDigits, n) }
+
+// numberIn returns the number with which a key or value ends, or zero.
+func numberIn(text []byte) uint64 {
+	n, _ := strconv.ParseUint(string(text[max(0, len(text)-numberDigits):]), 16, 64)
+	return n
+}
+
+func is(key, relation string, n uint64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.Value(key), relation, number(n))
+}
+
+// atLeast makes up for etcd's lack of ">=".
+func atLeast(key string, n uint64) clientv3.Cmp {
+	if n == 0 {
+		return clientv3.Compare(clientv3.Version(key), ">", 0)
+	}
+	return is(key, ">", n-1)
+}
+
+// unwritten holds if a key has no value.
+func unwritten(key string) clientv3.Cmp { return clientv3.Compare(clientv3.Version(key), "=", 0) }

@@ -1,0 +1,111 @@
+package records
+
+import (
+	"context"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// A Retention bounds the records.
+type Retention struct {
+	ReceiptsPerStage int
+	ReceiptBytes     uint64 // For all stages together.
+	NewestPlans      int    // Kept even if no receipt needs them.
+	Volunteers       int    // The latest to enrol. Those in the newest plan are kept besides.
+}
+
+// Prune drops old records. It needs no Term: what is too old to keep stays so, whoever leads by the time it is deleted.
+func (b *Book) Prune(ctx context.Context, keep Retention) error {
+	receipts, oldestStep, err := b.receiptDeletes(ctx, keep)
+	if err != nil {
+		return err
+	}
+	versions, firstSteps, err := b.readNumbers(ctx, firstStepKey(0), firstStepKey(never))
+	if err != nil {
+		return err
+	}
+	plans := planDeletes(versions, firstSteps, oldestStep, keep.NewestPlans)
+	volunteers, err := b.rosterDeletes(ctx, keep.Volunteers)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(slices.Concat(receipts, plans, volunteers), MaxOperations) {
+		if _, err := b.store.Try(ctx, nil, batch, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receiptDeletes also returns the oldest step of which any stage will still have a receipt, or 0 if none has any.
+func (b *Book) receiptDeletes(ctx context.Context, keep Retention) (deletes []clientv3.Op, oldestStep uint64, err error) {
+	var keptFrom []uint64
+	for stage := range b.settings.Stages {
+		steps, sizes, err := b.readNumbers(ctx, sizeKey(stage, 0), sizeKey(stage, never))
+		if err != nil {
+			return nil, 0, err
+		}
+		if len(steps) == 0 {
+			continue
+		}
+		from := steps[len(steps)-receiptsToKeep(sizes, keep.ReceiptsPerStage, keep.ReceiptBytes/uint64(b.settings.Stages))]
+		keptFrom = append(keptFrom, from)
+		if from > steps[0] {
+			deletes = append(deletes,
+				clientv3.OpDelete(receiptKey(stage, 0), clientv3.WithRange(receiptKey(stage, from))),
+				clientv3.OpDelete(sizeKey(stage, 0), clientv3.WithRange(sizeKey(stage, from))))
+		}
+	}
+	if len(keptFrom) == 0 {
+		return nil, 0, nil
+	}
+	return deletes, slices.Min(keptFrom), nil
+}
+
+// receiptsToKeep says how many of a stage's newest receipts fit. The last always does.
+func receiptsToKeep(sizes []uint64, maxCount int, maxBytes uint64) (count int) {
+	var bytes uint64
+	for _, size := range slices.Backward(sizes) {
+		if bytes += size; count > 0 && (count == maxCount || bytes > maxBytes) {
+			break
+		}
+		count++
+	}
+	return count
+}
+
+// planDeletes drops the plans that are in force for no step from oldestStep on. A kept plan also needs the next
+// version's first step, which is where it ends. The last of versions is the plan that is not yet stored.
+func planDeletes(versions, firstSteps []uint64, oldestStep uint64, newest int) (deletes []clientv3.Op) {
+	previousKept := false
+	for i, version := range versions[:max(0, len(versions)-1-newest)] {
+		kept := versions[i+1] == version+1 && firstSteps[i+1] > max(firstSteps[i], oldestStep)
+		if !kept {
+			deletes = append(deletes, clientv3.OpDelete(planKey(version)))
+		}
+		if !kept && !previousKept {
+			deletes = append(deletes, clientv3.OpDelete(firstStepKey(version)))
+		}
+		previousKept = kept
+	}
+	return deletes
+}
+
+// rosterDeletes forgets volunteers that enrolled long ago and are gone. One that returns needs only its certificate.
+func (b *Book) rosterDeletes(ctx context.Context, newest int) (deletes []clientv3.Op, err error) {
+	found, err := b.store.Read(ctx, clientv3.OpGet(volunteerPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly(),
+		clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend)))
+	if err != nil {
+		return nil, err
+	}
+	plan, err := b.PlanFor(ctx, never)
+	placed := plan.StagesByPeer()
+	roster := found.pairs(0)
+	for _, line := range roster[:max(0, len(roster)-newest)] {
+		if _, isPlaced := placed[numberIn(line.Key)]; !isPlaced {
+			deletes = append(deletes, clientv3.OpDelete(string(line.Key)))
+		}
+	}
+	return deletes, err
+}

@@ -1,0 +1,75 @@
+package records
+
+import (
+	"context"
+	"errors"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+var (
+	// ErrUndecided means that a step has no receipt yet.
+	ErrUndecided = errors.New("the step has no receipt yet")
+	// ErrPruned means that a step is older than the stage's oldest kept receipt. It can never be committed.
+	ErrPruned = errors.New("the step is older than the receipts that are kept")
+)
+
+// Receipt returns a step's outcome, ErrUndecided or ErrPruned. Like all reads, it sees everything confirmed before it
+// began, and waits for a majority until ctx ends.
+func (b *Book) Receipt(ctx context.Context, stage uint32, step uint64) (*pb.Receipt, error) {
+	return b.receipt(ctx, stage, step)
+}
+
+// ReceiptAtHand is Receipt, but asks the other coordinators only if this one's copy has not reached the step.
+func (b *Book) ReceiptAtHand(ctx context.Context, stage uint32, step uint64) (*pb.Receipt, error) {
+	receipt, err := b.receipt(ctx, stage, step, clientv3.WithSerializable())
+	if errors.Is(err, ErrUndecided) {
+		return b.receipt(ctx, stage, step)
+	}
+	return receipt, err
+}
+
+func (b *Book) receipt(ctx context.Context, stage uint32, step uint64, options ...clientv3.OpOption) (*pb.Receipt, error) {
+	found, err := b.store.Read(ctx, clientv3.OpGet(receiptKey(stage, step), options...), clientv3.OpGet(earliestKey(stage), options...))
+	switch {
+	case err != nil:
+		return nil, err
+	case found.Value(0) != nil:
+		return decode[pb.Receipt](found.Value(0))
+	case step < numberIn(found.Value(1)):
+		return nil, ErrPruned
+	}
+	return nil, ErrUndecided
+}
+
+// LastReceipt returns a stage's newest receipt, or ErrUndecided if it has none.
+func (b *Book) LastReceipt(ctx context.Context, stage uint32) (*pb.Receipt, error) {
+	return b.lastReceipt(ctx, stage)
+}
+
+func (b *Book) lastReceipt(ctx context.Context, stage uint32, options ...clientv3.OpOption) (*pb.Receipt, error) {
+	found, err := b.store.Read(ctx, clientv3.OpGet(earliestKey(stage), options...))
+	if err != nil {
+		return nil, err
+	}
+	next := numberIn(found.Value(0))
+	if next == 0 {
+		return nil, ErrUndecided
+	}
+	// Receipts never change, so this needs no second round trip.
+	last, err := b.store.Read(ctx, clientv3.OpGet(receiptKey(stage, next-1), clientv3.WithSerializable()))
+	if err != nil {
+		return nil, err
+	}
+	if last.Value(0) == nil { // It was overtaken and pruned meanwhile.
+		return b.LastReceipt(ctx, stage)
+	}
+	return decode[pb.Receipt](last.Value(0))
+}
+
+// Receipts returns a stage's kept receipts from a step on, in order.
+func (b *Book) Receipts(ctx context.Context, stage uint32, fromStep uint64) ([]*pb.Receipt, error) {
+	return readAll[pb.Receipt](ctx, b, receiptKey(stage, fromStep), receiptKey(stage, never))
+}

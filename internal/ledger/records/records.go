@@ -1,0 +1,129 @@
+// Package records is what the ledger holds, and the rules for adding to it: settings, roster, models, plans and receipts.
+//
+// It knows etcd only as a Store that runs transactions. Its tests are in package ledger, which has a real one.
+package records
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// The most that one transaction may carry.
+const (
+	MaxBytes      = 8 << 20
+	MaxOperations = 128
+)
+
+// ErrUnknown means that no majority answered in time. A write may or may not have happened: repeat it to find out.
+var ErrUnknown = errors.New("no majority of the coordinators answered")
+
+// A Store is one coordinator's way to what all have agreed on. Its transactions fail only with ErrUnknown.
+type Store interface {
+	// Try runs a transaction once.
+	Try(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (Outcome, error)
+	// Insist repeats a transaction that is safe to repeat until it is answered.
+	Insist(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (Outcome, error)
+	// Read sees everything that was confirmed, by any coordinator, before it began, unless all the gets are serializable.
+	Read(ctx context.Context, gets ...clientv3.Op) (Outcome, error)
+	// Watch follows the changes to some keys.
+	Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan
+	// Leads says whether this coordinator is the leader.
+	Leads() bool
+	// Hurry speeds up a new leader's first write.
+	Hurry(ctx context.Context)
+}
+
+// An Outcome is what a transaction did.
+type Outcome struct{ *clientv3.TxnResponse }
+
+// Value returns what the transaction's i-th operation read, or nil.
+func (o Outcome) Value(i int) []byte {
+	if pairs := o.pairs(i); len(pairs) > 0 {
+		return pairs[0].Value
+	}
+	return nil
+}
+
+func (o Outcome) pairs(i int) []*mvccpb.KeyValue { return o.Responses[i].GetResponseRange().GetKvs() }
+
+// A Book reads and writes one run's records. It is safe for concurrent use.
+type Book struct {
+	store    Store
+	pin      identity.Pin
+	settings *pb.Settings
+}
+
+// Open returns the records in the store of the run that pin names.
+func Open(ctx context.Context, store Store, pin identity.Pin) (*Book, error) {
+	settings, err := ReadSettings(func(key string) ([]byte, error) {
+		found, err := store.Read(ctx, clientv3.OpGet(key))
+		if err != nil {
+			return nil, err
+		}
+		return found.Value(0), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Book{store, pin, settings}, nil
+}
+
+// Settings returns the run's settings. Do not change them.
+func (b *Book) Settings() *pb.Settings { return b.settings }
+
+type record[T any] interface {
+	*T
+	proto.Message
+}
+
+func readAll[T any, R record[T]](ctx context.Context, b *Book, fromKey, toKey string, options ...clientv3.OpOption) ([]R, error) {
+	found, err := b.store.Read(ctx, clientv3.OpGet(fromKey, append(options, clientv3.WithRange(toKey))...))
+	if err != nil {
+		return nil, err
+	}
+	var records []R
+	for _, pair := range found.pairs(0) {
+		decoded, err := decode[T, R](pair.Value)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, decoded)
+	}
+	return records, nil
+}
+
+// readNumbers returns the numbers with which the keys in a range end, and those that they hold.
+func (b *Book) readNumbers(ctx context.Context, fromKey, toKey string) (keys, values []uint64, err error) {
+	found, err := b.store.Read(ctx, clientv3.OpGet(fromKey, clientv3.WithRange(toKey)))
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, pair := range found.pairs(0) {
+		keys, values = append(keys, numberIn(pair.Key)), append(values, numberIn(pair.Value))
+	}
+	return keys, values, nil
+}
+
+func decode[T any, R record[T]](value []byte) (R, error) {
+	decoded := R(new(T))
+	if err := proto.Unmarshal(value, decoded); err != nil {
+		return nil, fmt.Errorf("a record is damaged (%w): restart this coordinator, so that it copies the ledger again", err)
+	}
+	return decoded, nil
+}
+
+func encode(message proto.Message) (string, error) {
+	encoded, err := proto.Marshal(message)
+	if err == nil && len(encoded) > MaxBytes-4096 { // The rest of the transaction takes a little.
+		err = fmt.Errorf("a record of %d bytes is too large for the ledger: use more stages", len(encoded))
+	}
+	return string(encoded), err
+}

@@ -1,0 +1,81 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const maxStages = 1024
+
+// CheckSettings says whether a run can have these, in the words of `swarmweave init`.
+func CheckSettings(s *pb.Settings) error {
+	switch {
+	case s.GetValues() == 0:
+		return errors.New("--values must be at least 1: give the length of a stage's vector")
+	case s.Stages < 1 || s.Stages > maxStages:
+		return fmt.Errorf("--stages must be from 1 to %d", maxStages)
+	case s.GroupMin < 1 || s.GroupMin > s.GroupMax:
+		return errors.New("--group-min must be from 1 to --group-max")
+	case s.DeadlineMs == 0 || s.DeadlineMs == math.MaxUint32:
+		return errors.New("--deadline must be from 1ms to 49 days")
+	case !(s.Bounds.GetWeight() >= 0 && s.Bounds.GetNorm() >= 0):
+		return errors.New("--max-weight and --max-norm must be positive, or 0 for no bound")
+	case s.Pipeline.GetMicrobatches() > 1e6 || s.Pipeline.GetActivationBytes() > 1e9:
+		return errors.New("--microbatches may be a million at most, and --activation-bytes a billion")
+	}
+	return nil
+}
+
+// ReadSettings is given a way to look up one key.
+func ReadSettings(get func(key string) ([]byte, error)) (*pb.Settings, error) {
+	encoded, err := get(settingsKey)
+	if err != nil {
+		return nil, err
+	}
+	return decode[pb.Settings](encoded)
+}
+
+// A Database is a ledger that no coordinator runs yet.
+type Database interface {
+	Get(key string) ([]byte, error)
+	Put(key, value string)
+}
+
+// Found writes what a new run begins with.
+func Found(database Database, settings *pb.Settings) error {
+	encoded, err := encode(settings)
+	if err != nil {
+		return err
+	}
+	database.Put(settingsKey, encoded)
+	database.Put(epochKey, number(0))
+	database.Put(firstStepKey(1), number(never))
+	for stage := range settings.Stages {
+		database.Put(earliestKey(stage), number(0))
+		database.Put(latestKey(stage), number(never))
+	}
+	return nil
+}
+
+// Refound lets a run go on from a copy of its records, with so many coordinators.
+//
+// The run may have gone on after the copy, and the copy may have been restored before. So epochs leap: by a
+// million, or to a thousand for each millisecond since 1970 if that is more.
+func Refound(database Database, coordinators uint32, clockMs uint64) error {
+	epoch, err := database.Get(epochKey)
+	if err != nil {
+		return err
+	}
+	database.Put(epochKey, number(max(numberIn(epoch)+1<<20, clockMs<<10)))
+	settings, err := ReadSettings(database.Get)
+	if err != nil {
+		return err
+	}
+	settings.Coordinators = coordinators
+	encoded, err := encode(settings)
+	database.Put(settingsKey, encoded)
+	return err
+}

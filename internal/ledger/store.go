@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/commonweal/swarmweave/internal/ledger/records"
+)
+
+// A store is the ledger as package records uses it.
+type store struct{ *Ledger }
+
+// Try gives up when the leader changes, as what was sent to the old one is never answered.
+func (s store) Try(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (records.Outcome, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	_, reign := s.noteLeader()
+	defer context.AfterFunc(reign, cancel)()
+	var response *clientv3.TxnResponse
+	err := whileRunning(ctx, s.server, func(ctx context.Context) (err error) {
+		response, err = s.client.Txn(ctx).If(conditions...).Then(then...).Else(otherwise...).Commit()
+		return err
+	})
+	if err != nil {
+		return records.Outcome{}, fmt.Errorf("%w (%w): check that most of them are up and reach each other", records.ErrUnknown, err)
+	}
+	return records.Outcome{TxnResponse: response}, nil
+}
+
+func (s store) Insist(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (records.Outcome, error) {
+	for {
+		result, err := s.Try(ctx, conditions, then, otherwise)
+		if err == nil || stopping(s.server) || pause(ctx, tick) != nil {
+			return result, err
+		}
+	}
+}
+
+func (s store) Read(ctx context.Context, gets ...clientv3.Op) (records.Outcome, error) {
+	defer s.door.watch(ctx, s.server)()
+	return s.Insist(ctx, nil, gets, nil)
+}
+
+// Hurry saves a new leader's first write a round trip. Raft sends each follower one entry, and no more until it is
+// answered. An answered heartbeat makes it send again, all that it has by then. This one acknowledges nothing.
+func (s store) Hurry(ctx context.Context) {
+	self := s.server.MemberID()
+	for _, voter := range votersAmong(s.server.Cluster().Members()) {
+		if voter != self {
+			// It names no election term, because etcd tells only that of the last entry that it has applied.
+			answer := &raftpb.Message{Type: new(raftpb.MsgHeartbeatResp), From: new(uint64(voter)), To: new(uint64(self))}
+			_ = s.server.Process(ctx, answer) // Without it, the write is only slower.
+		}
+	}
+}
+
+func (s store) Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan {
+	return s.client.Watch(ctx, key, options...)
+}
