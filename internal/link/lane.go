@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/wire"
 )
 
@@ -19,15 +18,20 @@ const (
 	pingFrame
 	pongFrame // its header echoes the ping's clock
 
-	headerBytes    = 8
-	largestFrame   = 2 << 20
-	mostLetters    = 32
-	pingWatched    = time.Second
-	pingIdle       = 5 * time.Second
-	unheardAfter   = 2500 * time.Millisecond
-	abandonedAfter = 3500 * time.Millisecond
+	headerBytes  = 8
+	largestFrame = 2 << 20
 )
 
+const (
+	// A lane is pinged after this much silence: soon if its neighbour is watched.
+	pingWatched, pingIdle = time.Second, 5 * time.Second
+	// If nothing has come this long after the ping, that is reported, and then the lane is closed.
+	unheardAfter, abandonedAfter = 2500 * time.Millisecond, 3500 * time.Millisecond
+
+	mostLetters = 32
+)
+
+// A letter is a small frame, a ping or a pong. It goes out between batches, and is lost if too many wait.
 type letter struct {
 	kind  byte
 	stamp uint32
@@ -50,13 +54,14 @@ type lane struct {
 	awaited   atomic.Bool  // the sender found it busy
 	openedAt  time.Time
 	pingedAt  time.Time
+	head      []byte // the writing goroutine's scratch
 
 	meter meter
 }
 
 func newLane(m *Mesh, conn net.Conn, secure func(net.Conn) *tls.Conn) *lane {
 	l := &lane{
-		mesh: m, openedAt: time.Now(), socket: &socket{Conn: quick.Conn(conn), tcp: conn, born: m.born},
+		mesh: m, openedAt: time.Now(), socket: newSocket(conn, m.born),
 		batches: make(chan *Batch, 1), letters: make(chan letter, mostLetters), closed: make(chan struct{}),
 	}
 	l.tls = secure(l.socket)
@@ -80,7 +85,7 @@ func (l *lane) send(batch *Batch) {
 	l.batches <- batch
 }
 
-func (l *lane) post(kind byte, f wire.Frame) { l.enqueue(letter{kind, l.mesh.stamp(time.Now()), f}) }
+func (l *lane) post(f wire.Frame) { l.enqueue(letter{dataFrame, l.mesh.stamp(time.Now()), f}) }
 
 func (l *lane) enqueue(letter letter) {
 	select {
@@ -114,50 +119,57 @@ func (l *lane) tend(now time.Time, watch bool) {
 	}
 }
 
+// write sends letters and batches until the lane closes.
 func (l *lane) write() {
 	defer l.close()
-	var head []byte
-	// The header has a TLS record of its own, so that its arrival is seen at once, not after the payload's.
-	put := func(kind byte, stamp uint32, f *wire.Frame) {
-		head = append(head[:0], make([]byte, headerBytes)...)
-		if kind == dataFrame {
-			head = f.AppendHead(head)
-		}
-		binary.LittleEndian.PutUint32(head, uint32(kind)|uint32(len(head)-headerBytes+len(f.Payload))<<8)
-		binary.LittleEndian.PutUint32(head[4:], stamp)
-		// A corked socket cannot fail, and a closed one fails again in uncork.
-		_, _ = l.tls.Write(head)
-		_, _ = l.tls.Write(f.Payload)
-	}
-	for {
-		var err error
+	var err error
+	for err == nil {
 		select {
 		case <-l.closed:
 			return
 		case letter := <-l.letters:
 			l.socket.cork()
-			put(letter.kind, letter.stamp, &letter.frame)
+			l.put(letter.kind, letter.stamp, &letter.frame)
 			err = l.socket.uncork()
 		case batch := <-l.batches:
-			l.mesh.up.spend(batch.Bytes(), l.closed)
-			l.socket.cork()
-			for i := range batch.frames {
-				put(dataFrame, batch.stamp, &batch.frames[i])
-			}
-			batch.Release()
-			if err = l.socket.uncork(); err == nil {
-				l.busySince.Store(0)
-			}
-			if l.awaited.Swap(false) {
-				l.mesh.handler.Writable()
-			}
-		}
-		if err != nil {
-			return
+			err = l.writeBatch(batch)
 		}
 	}
 }
 
+func (l *lane) writeBatch(batch *Batch) error {
+	l.mesh.up.spend(batch.Bytes(), l.closed)
+	l.socket.cork()
+	for i := range batch.frames {
+		l.put(dataFrame, batch.stamp, &batch.frames[i])
+	}
+	batch.Release()
+	err := l.socket.uncork()
+	if err == nil {
+		l.busySince.Store(0)
+	}
+	if l.awaited.Swap(false) {
+		l.mesh.handler.Writable()
+	}
+	return err
+}
+
+// put writes a frame to the corked socket. The header has a TLS record of its own, so that its arrival is seen at
+// once, not after the payload's.
+func (l *lane) put(kind byte, stamp uint32, f *wire.Frame) {
+	l.head = append(l.head[:0], make([]byte, headerBytes)...)
+	if kind == dataFrame {
+		l.head = f.AppendHead(l.head)
+	}
+	size := len(l.head) - headerBytes + len(f.Payload)
+	binary.LittleEndian.PutUint32(l.head, uint32(kind)|uint32(size)<<8)
+	binary.LittleEndian.PutUint32(l.head[4:], stamp)
+	// A corked socket cannot fail, and a closed one fails again in uncork.
+	_, _ = l.tls.Write(l.head)
+	_, _ = l.tls.Write(f.Payload)
+}
+
+// read takes what arrives until the lane closes, or breaks the protocol.
 func (l *lane) read() {
 	defer l.close()
 	var header [headerBytes]byte

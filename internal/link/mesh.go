@@ -4,29 +4,11 @@ package link
 
 import (
 	"context"
-	"crypto/tls"
-	"net"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/identity"
-	"github.com/commonweal/swarmweave/internal/lobby"
 	"github.com/commonweal/swarmweave/internal/wire"
-)
-
-const (
-	dialTimeout      = 2500 * time.Millisecond
-	handshakeTimeout = 5 * time.Second
-	// A neighbour that is back should be found before the next round needs it.
-	redialWithin = 500 * time.Millisecond
-	// Of two peers that could dial each other, one waits this long for the other to.
-	deferTo = time.Second
-	// A lane that this peer dialled is closed when it has not been wished for this long.
-	lingerFor = 30 * time.Second
-
-	mostLanes     = 18
-	mostStrangers = 256
 )
 
 // A Handler hears from the mesh. Its methods are called from many goroutines, with no lock held.
@@ -67,152 +49,12 @@ type Mesh struct {
 	barred     map[uint64]bool
 }
 
-type neighbour struct {
-	id    uint64
-	lanes []*lane
-	next  int // lanes take turns
-
-	wish        Wish
-	wishedAt    time.Time // the last time
-	awaitedAt   time.Time // since when it has been wished for and not heard; zero once it is
-	dialling    int
-	dialAt      time.Time
-	dialFailure int
-	lost        bool
-	letters     []wire.Frame // waiting for a lane
-	roundTrip   time.Duration
-}
-
 // New returns a mesh without connections. It closes them all when ctx ends.
 func New(ctx context.Context, credentials *identity.Credentials, handler Handler) *Mesh {
-	return &Mesh{credentials: credentials, handler: handler, ctx: ctx, born: time.Now(), neighbours: map[uint64]*neighbour{}, barred: map[uint64]bool{}}
-}
-
-// Serve accepts other peers until the mesh's context ends, and then waits for all lanes to close.
-func (m *Mesh) Serve(listener net.Listener) {
-	context.AfterFunc(m.ctx, func() { listener.Close() })
-	config, strangers := forLanes(m.credentials.AcceptRun()), lobby.New(mostStrangers)
-	for m.ctx.Err() == nil {
-		conn, err := listener.Accept()
-		if err != nil {
-			time.Sleep(50 * time.Millisecond) // out of descriptors, or closing
-			continue
-		}
-		if strangers.Enter(time.Now(), conn) {
-			m.running.Go(func() {
-				l, err := m.shake(conn, func(c net.Conn) *tls.Conn { return tls.Server(c, config) })
-				strangers.Leave(conn)
-				if err == nil {
-					m.run(l)
-				}
-			})
-		}
+	return &Mesh{
+		credentials: credentials, handler: handler, ctx: ctx, born: time.Now(),
+		neighbours: map[uint64]*neighbour{}, barred: map[uint64]bool{},
 	}
-	m.running.Wait()
-}
-
-func forLanes(config *tls.Config) *tls.Config {
-	config.DynamicRecordSizingDisabled, config.NextProtos = true, wire.Spoken.Protocols()
-	return config
-}
-
-func (m *Mesh) shake(conn net.Conn, secure func(net.Conn) *tls.Conn) (*lane, error) {
-	Tune(conn)
-	l := newLane(m, conn, secure)
-	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
-	defer cancel()
-	err := l.tls.HandshakeContext(ctx)
-	var who identity.Party
-	if err == nil {
-		who, err = m.credentials.Who(l.tls.ConnectionState())
-	}
-	if err == nil && who.Role != identity.Peer {
-		err = identity.ErrWrongParty // a coordinator that only wanted to see whether this peer answers
-	}
-	if err != nil {
-		conn.Close()
-		return nil, err
-	}
-	l.to = who.ID
-	return l, nil
-}
-
-func (m *Mesh) dial(n *neighbour, address string) {
-	config := forLanes(m.credentials.DialPeer(n.id))
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(m.ctx, "tcp", address)
-	var l *lane
-	if err == nil {
-		l, err = m.shake(conn, func(c net.Conn) *tls.Conn { return tls.Client(c, config) })
-	}
-	if err == nil {
-		l.dialled = true
-		m.run(l)
-		return
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	n.dialling--
-	n.dialFailure++
-	n.dialAt = time.Now().Add(min(time.Duration(n.dialFailure)*100*time.Millisecond, redialWithin))
-}
-
-// run serves a lane until it closes.
-func (m *Mesh) run(l *lane) {
-	m.mu.Lock()
-	n := m.neighbour(l.to)
-	if l.dialled {
-		n.dialling, n.dialFailure = n.dialling-1, 0
-	}
-	if m.barred[l.to] {
-		m.mu.Unlock()
-		l.close()
-		return
-	}
-	for _, oldest := range n.lanes[:max(0, len(n.lanes)+1-mostLanes)] {
-		oldest.close()
-	}
-	n.lanes, n.awaitedAt = append(n.lanes, l), time.Time{}
-	for _, letter := range n.letters {
-		l.post(dataFrame, letter)
-	}
-	n.letters = nil
-	m.mu.Unlock()
-	m.confess(n)
-	m.handler.Writable()
-
-	defer context.AfterFunc(m.ctx, l.close)()
-	l.ping(time.Now())
-	m.running.Go(l.write)
-	l.read()
-
-	m.mu.Lock()
-	n.lanes, n.lost = slices.DeleteFunc(n.lanes, func(other *lane) bool { return other == l }), true
-	if len(n.lanes) == 0 {
-		n.awaitedAt = l.awaitedSince(time.Now())
-	}
-	if now := time.Now(); now.Sub(l.openedAt) > deferTo {
-		m.connect(now, n) // at once, but not over and over if the neighbour keeps hanging up
-	}
-	m.mu.Unlock()
-	m.confess(n)
-}
-
-// confess tells the handler of a lost lane, once there is another on which it can act.
-func (m *Mesh) confess(n *neighbour) {
-	m.mu.Lock()
-	tell := n.lost && len(n.lanes) > 0
-	n.lost = n.lost && !tell
-	m.mu.Unlock()
-	if tell {
-		m.handler.Lost(n.id)
-	}
-}
-
-func (m *Mesh) neighbour(id uint64) *neighbour {
-	if m.neighbours[id] == nil {
-		m.neighbours[id] = &neighbour{id: id}
-	}
-	return m.neighbours[id]
 }
 
 // Tend dials, pings and closes lanes as the wishes call for. Call it a few times a second, and when they change.
@@ -224,40 +66,15 @@ func (m *Mesh) Tend(now time.Time, wishes map[uint64]Wish) {
 	}
 	for id, n := range m.neighbours {
 		wish, wished := wishes[id]
-		if wish.Address != n.wish.Address {
-			n.dialAt, n.dialFailure = time.Time{}, 0
-		}
-		n.wish = wish
-		for _, l := range n.lanes {
-			l.socket.suit(wish)
-			if l.tend(now, wish.Watch); l.dialled && now.Sub(n.wishedAt) > lingerFor {
-				l.close()
-			}
-		}
+		n.tend(now, wish)
 		switch {
 		case wished:
 			m.connect(now, n)
-		case len(n.lanes)+n.dialling == 0 && now.Sub(n.wishedAt) > lingerFor:
+		case len(n.lanes)+n.dialling == 0 && n.isUnwanted(now):
 			delete(m.neighbours, id)
 		default:
 			n.awaitedAt = time.Time{}
 		}
-	}
-}
-
-func (m *Mesh) connect(now time.Time, n *neighbour) {
-	if len(n.lanes) == 0 && n.awaitedAt.IsZero() {
-		n.awaitedAt = now
-	}
-	if n.wish.Address == "" || m.barred[n.id] || now.Before(n.dialAt) || m.ctx.Err() != nil {
-		return
-	}
-	if n.wish.Defer && (len(n.lanes) > 0 || now.Sub(n.awaitedAt) < deferTo) {
-		return
-	}
-	for ; len(n.lanes)+n.dialling < min(max(1, n.wish.Lanes), mostLanes/2); n.dialling++ {
-		address := n.wish.Address
-		m.running.Go(func() { m.dial(n, address) })
 	}
 }
 
@@ -280,18 +97,6 @@ func (m *Mesh) Bar(id uint64) {
 	m.Reset(id)
 }
 
-// free returns the next lane that is not writing, or nil.
-func (n *neighbour) free() *lane {
-	for range n.lanes {
-		n.next %= len(n.lanes)
-		if l := n.lanes[n.next]; l.busySince.Load() == 0 {
-			return l
-		}
-		n.next++
-	}
-	return nil
-}
-
 // CanSend reports whether a lane to the neighbour would take a batch now.
 func (m *Mesh) CanSend(to uint64) bool {
 	m.mu.Lock()
@@ -300,6 +105,7 @@ func (m *Mesh) CanSend(to uint64) bool {
 	if n == nil {
 		return false
 	}
+	// Marked first, so that a lane which comes free just after the look still calls Writable.
 	for _, l := range n.lanes {
 		l.awaited.Store(true)
 	}
@@ -330,7 +136,7 @@ func (m *Mesh) Post(to uint64, f wire.Frame) {
 	defer m.mu.Unlock()
 	switch n := m.neighbour(to); {
 	case len(n.lanes) > 0:
-		n.lanes[len(n.lanes)-1].post(dataFrame, f)
+		n.lanes[len(n.lanes)-1].post(f)
 	case len(n.letters) < mostLetters/2:
 		n.letters, n.wishedAt = append(n.letters, f), time.Now()
 	}

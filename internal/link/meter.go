@@ -9,8 +9,7 @@ const (
 	// Two machines' clocks may run apart by this part of the time that passes.
 	clockDrift = 200e-6
 	// Bytes that the other end has not acknowledged this long after a round trip are stuck.
-	stuckAfter   = 450 * time.Millisecond
-	restartEvery = time.Second
+	stuckAfter = 450 * time.Millisecond
 )
 
 // A meter times the frames that arrive on one lane. The two clocks need not agree: the shortest transit
@@ -25,13 +24,14 @@ type meter struct {
 
 	received, delivered, acks uint64 // at the last reading
 	awaited                   uint64 // a count of bytes written, which delivered has yet to reach
-	awaitedAt, restartedAt    time.Time
+	awaitedAt                 time.Time
 }
 
 func (m *meter) noteTransit(now time.Time, transitUs uint32) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	lag := time.Duration(int32(transitUs-m.shortestUs))*time.Microsecond - time.Duration(float64(now.Sub(m.shortestAt))*clockDrift)
+	drift := time.Duration(float64(now.Sub(m.shortestAt)) * clockDrift)
+	lag := time.Duration(int32(transitUs-m.shortestUs))*time.Microsecond - drift
 	if lag <= 0 || m.shortestAt.IsZero() {
 		m.shortestUs, m.shortestAt, lag = transitUs, now, 0
 	}
@@ -66,22 +66,40 @@ func (m *Mesh) Read(now time.Time, roundTrips bool) map[uint64]Reading {
 	defer m.mu.Unlock()
 	readings := make(map[uint64]Reading, len(m.neighbours))
 	for id, n := range m.neighbours {
-		r := Reading{Stuck: len(n.lanes) > 0, Unheard: len(n.lanes) > 0 || (!n.awaitedAt.IsZero() && now.Sub(n.awaitedAt) > abandonedAfter)}
-		for _, l := range n.lanes {
-			r.Unheard = r.Unheard && now.Sub(l.awaitedSince(now)) > unheardAfter
-			if roundTrip := l.meter.read(now, l.socket, n.wish.PlannedRate/float64(len(n.lanes)), &r); roundTrip > 0 && (n.roundTrip == 0 || roundTrip < n.roundTrip*9/10) {
-				n.roundTrip, r.RoundTrip = roundTrip, roundTrip
-			}
-			busySince := l.busySince.Load()
-			blocked := busySince != 0 && now.Sub(m.born)-time.Duration(busySince) > stuckAfter
-			r.Stuck = (l.meter.isStuck(now, l.socket) || blocked) && r.Stuck
-		}
+		r := n.read(now)
 		if roundTrips {
 			r.RoundTrip = n.roundTrip
 		}
 		readings[id] = r
 	}
 	return readings
+}
+
+func (n *neighbour) read(now time.Time) Reading {
+	if len(n.lanes) == 0 {
+		return Reading{Unheard: !n.awaitedAt.IsZero() && now.Sub(n.awaitedAt) > abandonedAfter}
+	}
+	r := Reading{Stuck: true, Unheard: true} // until some lane is not
+	plannedRate := n.wish.PlannedRate / float64(len(n.lanes))
+	for _, l := range n.lanes {
+		if now.Sub(l.awaitedSince(now)) <= unheardAfter {
+			r.Unheard = false
+		}
+		roundTrip := l.meter.read(now, l.socket, plannedRate, &r)
+		if roundTrip > 0 && (n.roundTrip == 0 || roundTrip < n.roundTrip*9/10) {
+			n.roundTrip, r.RoundTrip = roundTrip, roundTrip
+		}
+		if !l.meter.isStuck(now, l.socket) && !l.isBlocked(now) {
+			r.Stuck = false
+		}
+	}
+	return r
+}
+
+// isBlocked reports whether one write has kept the lane busy for long.
+func (l *lane) isBlocked(now time.Time) bool {
+	busySince := l.busySince.Load()
+	return busySince != 0 && now.Sub(l.mesh.born)-time.Duration(busySince) > stuckAfter
 }
 
 // isStuck reports whether bytes that were written a while ago are still not delivered.
@@ -101,9 +119,8 @@ func (m *meter) read(now time.Time, s *socket, plannedRate float64, r *Reading) 
 	received := s.received.Load()
 	if received > m.received || s.written.Load() > m.delivered {
 		info := s.inspect()
-		if info.holdsBack(plannedRate) && now.Sub(m.restartedAt) > restartEvery {
-			m.restartedAt = now
-			restart(s.tcp)
+		if info.holdsBack(plannedRate) {
+			s.congestion.restart(now)
 		}
 		delivered, acks := max(info.deliveredBytes, m.delivered), max(info.ackBytes, m.acks)
 		r.ReceivedBytes += received - m.received

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/quick"
 )
 
 // A socket is the connection under TLS. It counts bytes, and can gather many records into one write.
@@ -17,11 +19,15 @@ type socket struct {
 	lastRead          atomic.Int64 // since born
 
 	// These are under the mesh's lock.
-	seen  kernelInfo
-	cubic bool
+	seen       kernelInfo // at the last inspection
+	congestion congestion
 
 	mu     sync.Mutex
-	corked *[]byte
+	corked *[]byte // what is gathered, or nil
+}
+
+func newSocket(conn net.Conn, born time.Time) *socket {
+	return &socket{Conn: quick.Conn(conn), tcp: conn, born: born, congestion: tune(conn)}
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -46,6 +52,7 @@ func (s *socket) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
+// cork gathers all writes until uncork.
 func (s *socket) cork() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -10,12 +10,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/quick"
 )
 
-// Tune sets a TCP connection up for paced frames. Every option is a wish: without it things are only slower.
-func Tune(conn net.Conn) {
-	roundTrip, _ := RoundTrip(conn)
-	setCongestionControl(conn, suitsCubic(false, roundTrip, 0, Wish{}))
+func setOptions(conn net.Conn) {
 	const (
-		tcpRTOMaxMs = 44 // since Linux 6.15
+		tcpRTOMaxMs = 44 // the option's number, since Linux 6.15
 		unsentBytes = 64 << 10
 	)
 	control(conn, func(fd int) {
@@ -27,29 +24,10 @@ func Tune(conn net.Conn) {
 	})
 }
 
-func setCongestionControl(conn net.Conn, cubic bool) {
-	choices := []string{"bbr"}
-	if cubic {
-		choices = []string{"cubic", "reno"}
-	}
-	control(conn, func(fd int) {
-		for _, choice := range choices {
-			if unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, choice) == nil {
-				return
-			}
-		}
-	})
-}
-
-// restart has BBR find its path's rate anew, by doubling. Left alone it gains a quarter in eight round trips,
-// and after heavy loss it takes the path for a policed one and gains nothing in 48.
-func restart(conn net.Conn) {
-	control(conn, func(fd int) {
-		if name, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); err == nil && name == "bbr" {
-			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
-		}
-	})
+// setCongestionControl reports whether the system has one of that name, and lets this user have it.
+func setCongestionControl(conn net.Conn, name string) (ok bool) {
+	control(conn, func(fd int) { ok = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil })
+	return ok
 }
 
 func inspect(conn net.Conn) (info kernelInfo, ok bool) {

@@ -4,11 +4,10 @@ package link
 
 import "net"
 
-// Tune sets a TCP connection up for paced frames. The defaults have to do on this system.
-func Tune(net.Conn) {}
+// The defaults have to do on this system, and it says nothing of a connection.
+
+func setOptions(net.Conn) {}
+
+func setCongestionControl(net.Conn, string) bool { return false }
 
 func inspect(net.Conn) (kernelInfo, bool) { return kernelInfo{}, false }
-
-func setCongestionControl(net.Conn, bool) {}
-
-func restart(net.Conn) {}
