@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
+	"github.com/commonweal/swarmweave/internal/atomicfile"
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/quota"
 )
@@ -57,7 +57,7 @@ func Open(dir string) (*Shelf, []*File, error) {
 			files = append(files, f)
 		}
 	}
-	return &Shelf{dir: dir}, files, syncDir(filepath.Dir(dir))
+	return &Shelf{dir: dir}, files, atomicfile.SyncDir(filepath.Dir(dir))
 }
 
 // Dir is the shelf's folder.
@@ -83,17 +83,16 @@ func (s *Shelf) NewScratch(sizeBytes int64) (*File, error) {
 
 func (s *Shelf) createAnywhere(prefix string, sizeBytes int64) (*File, error) {
 	f, err := create(s.dir, prefix, sizeBytes, s.Quota)
-	if errors.Is(err, quota.ErrExceeded) {
-		return nil, err // a volunteer who limits the disk does not offer memory instead
-	} else if err != nil {
-		if s.spareDir == "" {
-			s.spareDir, _ = os.MkdirTemp(memoryDir(), "swarmweave-")
-		}
-		if f, _ = create(s.spareDir, prefix, sizeBytes, nil); f == nil {
-			return nil, err
-		}
-		f.spare = true
+	if err == nil || errors.Is(err, quota.ErrExceeded) {
+		return f, err // a volunteer who limits the disk does not offer memory instead
 	}
+	if s.spareDir == "" {
+		s.spareDir, _ = os.MkdirTemp(memoryDir(), "swarmweave-")
+	}
+	if f, _ = create(s.spareDir, prefix, sizeBytes, nil); f == nil {
+		return nil, err // the disk's, which says more
+	}
+	f.spare = true
 	return f, nil
 }
 
@@ -149,25 +148,8 @@ func (f *File) Keep() error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(f.Name()))
+	return atomicfile.SyncDir(filepath.Dir(f.Name()))
 }
 
 // Remove deletes the result in the background. A trainer that has it open can go on reading.
-func (f *File) Remove() {
-	go func() {
-		f.Close()
-		os.Remove(f.Name())
-	}()
-}
-
-func syncDir(path string) error {
-	if runtime.GOOS == "windows" {
-		return nil // it has no such call, and needs none
-	}
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
-}
+func (f *File) Remove() { quick.Discard(f.File.File) }

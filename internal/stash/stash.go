@@ -70,19 +70,28 @@ func (s *Stash) write(data []byte, offset int64) (err error) {
 			return err
 		}
 	}
-	if s.Quota != nil && offset >= s.grantedBytes {
-		const grants = 256 // each costs a look at the whole folder
-		wanted := offset + max(1, s.Quota.LimitBytes/grants/slotBytes)*slotBytes
-		if wanted > s.Quota.LimitBytes/4 {
-			return quota.ErrExceeded
-		}
-		if err := s.Quota.Grow(s.spill.File, wanted); err != nil {
-			return err
-		}
-		s.grantedBytes = wanted
+	if err := s.makeRoomAt(offset); err != nil {
+		return err
 	}
 	_, err = s.spill.WriteAt(data, offset)
 	return err
+}
+
+// makeRoomAt has the quota, if there is one, grant the spill file a slot at an offset.
+func (s *Stash) makeRoomAt(offset int64) error {
+	const grants = 256 // to a whole quota: each costs a look at the whole folder
+	if s.Quota == nil || offset < s.grantedBytes {
+		return nil
+	}
+	wanted := offset + max(1, s.Quota.LimitBytes/grants/slotBytes)*slotBytes
+	if wanted > s.Quota.LimitBytes/4 {
+		return quota.ErrExceeded
+	}
+	if err := s.Quota.Grow(s.spill.File, wanted); err != nil {
+		return err
+	}
+	s.grantedBytes = wanted
+	return nil
 }
 
 // Get returns a chunk, good until the next call, or false if it is missing or damaged.
@@ -106,10 +115,7 @@ func (s *Stash) Close() {
 		}
 	}
 	s.entries = nil
-	if spill := s.spill.File; spill != nil {
-		go func() { // freeing gigabytes takes a file system seconds
-			spill.Close()
-			os.Remove(spill.Name())
-		}()
+	if s.spill.File != nil {
+		quick.Discard(s.spill.File)
 	}
 }

@@ -62,7 +62,8 @@ func (v Vault) Files() (files []*File) {
 	for _, entry := range entries {
 		path, s := filepath.Join(v.Dir, entry.Name()), &pb.Snapshot{}
 		// A name without a history is still a snapshot's, and only the ledger can say what it is worth.
-		if _, _ = fmt.Sscanf(entry.Name(), nameFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest, &s.History); !isValid(s) {
+		_, _ = fmt.Sscanf(entry.Name(), nameFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest, &s.History)
+		if !isValid(s) {
 			os.Remove(path)
 		} else if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
 			files = append(files, newFile(file, s))
@@ -105,20 +106,27 @@ func (v Vault) Save(input *os.File, sizeBytes int64, at *pb.Mark) (*File, Conten
 	if err != nil {
 		return nil, Contents{}, err
 	}
-	if _, err = io.Copy(f.File, io.LimitReader(input, sizeBytes)); err == nil {
-		err = f.Seal()
-	}
-	var contents Contents
-	if err == nil {
-		if contents = f.Inspect(); contents.Fingerprint.Digest() != digest {
-			err = errors.New("the copy differs from the input, which must not change until the reply")
-		}
-	}
+	contents, err := f.fill(input)
 	if err != nil {
 		f.Remove()
 		return nil, Contents{}, err
 	}
 	return f, contents, nil
+}
+
+// fill copies a whole snapshot into an empty file, seals it, and reads it back.
+func (f *File) fill(input *os.File) (Contents, error) {
+	if _, err := io.Copy(f.File, io.LimitReader(input, f.size())); err != nil {
+		return Contents{}, err
+	}
+	if err := f.Seal(); err != nil {
+		return Contents{}, err
+	}
+	contents := f.Inspect()
+	if contents.Fingerprint.Digest() != vector.Digest(f.Snapshot.Digest) {
+		return Contents{}, errors.New("the copy differs from the input, which must not change until the reply")
+	}
+	return contents, nil
 }
 
 func (f *File) size() int64 { return int64(f.Snapshot.SizeBytes) }
@@ -136,15 +144,19 @@ func (f *File) WriteAt(chunk []byte, offset int64) (int, error) {
 	if _, err := f.File.WriteAt(chunk[:min(int64(len(chunk)), f.size()-offset)], offset); err != nil {
 		return 0, err
 	}
-	index := offset / f.Layout.Offset(1)
+	index := offset / f.Layout.Offset(1) // the size of a whole chunk
 	_, err := f.File.WriteAt(binary.LittleEndian.AppendUint32(nil, vector.Checksum(chunk)), f.size()+checksumBytes*index)
 	return len(chunk), err
 }
 
 // Seal makes a whole file the snapshot and no more, and returns once it would survive a loss of power.
 func (f *File) Seal() error {
-	dir := filepath.Dir(f.Name())
-	return errors.Join(f.Truncate(f.size()), f.Sync(), atomicfile.SyncDir(dir), atomicfile.SyncDir(filepath.Dir(dir)))
+	return errors.Join(f.Truncate(f.size()), f.Sync(), syncNewDir(filepath.Dir(f.Name())))
+}
+
+// syncNewDir syncs a folder, and the one above, in which it may just have been made.
+func syncNewDir(dir string) error {
+	return errors.Join(atomicfile.SyncDir(dir), atomicfile.SyncDir(filepath.Dir(dir)))
 }
 
 // Inspect reads the whole file. Only the digest can tell whether a file with every chunk is right.
@@ -152,10 +164,11 @@ func (f *File) Inspect() Contents {
 	defer quick.Hurry()()
 	checksums := make([]byte, checksumBytes*f.Layout.Chunks())
 	read, _ := f.File.ReadAt(checksums, f.size()) // a short read leaves zeros, which fit no chunk
+	sealed := read == 0
 	var mu sync.Mutex
 	var chunks vector.Set
 	fingerprint, _ := vector.Scan(f, f.Layout, func(chunk int, data []byte) error { // a failed read leaves chunks out
-		if read == 0 || vector.Checksum(data) == binary.LittleEndian.Uint32(checksums[checksumBytes*chunk:]) {
+		if sealed || vector.Checksum(data) == binary.LittleEndian.Uint32(checksums[checksumBytes*chunk:]) {
 			mu.Lock()
 			defer mu.Unlock()
 			chunks.Add(chunk)
@@ -171,13 +184,8 @@ func (f *File) SetAside(dir string) (string, error) {
 	if err := errors.Join(f.Close(), os.MkdirAll(dir, 0o700), os.Rename(f.Name(), path)); err != nil {
 		return f.Name(), err
 	}
-	return path, errors.Join(atomicfile.SyncDir(dir), atomicfile.SyncDir(filepath.Dir(dir)))
+	return path, syncNewDir(dir)
 }
 
 // Remove deletes the file in the background. A trainer that has it open can go on reading.
-func (f *File) Remove() {
-	go func() {
-		f.Close()
-		os.Remove(f.Name())
-	}()
-}
+func (f *File) Remove() { quick.Discard(f.File) }
