@@ -32,23 +32,24 @@ func count(model *pb.Model) (values float64) {
 	return values
 }
 
-// Compare names the first difference between a model and its stage's, or is nil.
-func Compare(model, stages *pb.Model) error {
+// Compare names a difference between a model and the one that came first in its stage, or is nil.
+func Compare(model, first *pb.Model) error {
 	differs := func(how string, arguments ...any) error {
-		return fmt.Errorf("%s has another model than %s, who came first in stage %d: %s", model.Author, stages.Author, stages.Stage, fmt.Sprintf(how, arguments...))
+		return fmt.Errorf("%s has another model than %s, who came first in stage %d: %s",
+			model.Author, first.Author, first.Stage, fmt.Sprintf(how, arguments...))
 	}
 	const remedy = "Use the run's model"
-	for i := range max(len(model.Tensors), len(stages.Tensors)) {
+	for i := range max(len(model.Tensors), len(first.Tensors)) {
 		switch {
 		case i == len(model.Tensors):
-			return differs("it lacks %s. %s", describe(stages.Tensors[i]), remedy)
-		case i == len(stages.Tensors):
+			return differs("it lacks %s. %s", describe(first.Tensors[i]), remedy)
+		case i == len(first.Tensors):
 			return differs("it also has %s. %s", describe(model.Tensors[i]), remedy)
-		case !slices.Equal(model.Tensors[i].Shape, stages.Tensors[i].Shape):
-			return differs("it has %s in place of %s. %s", describe(model.Tensors[i]), describe(stages.Tensors[i]), remedy)
+		case !slices.Equal(model.Tensors[i].Shape, first.Tensors[i].Shape):
+			return differs("it has %s in place of %s. %s", describe(model.Tensors[i]), describe(first.Tensors[i]), remedy)
 		}
 	}
-	if model.Start != "" && stages.Start != "" && model.Start != stages.Start {
+	if model.Start != "" && first.Start != "" && model.Start != first.Start {
 		return differs("it starts from other weights. Build the model from the same seed, or load the same checkpoint")
 	}
 	return nil

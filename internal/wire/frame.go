@@ -32,6 +32,8 @@ const (
 	Filler
 )
 
+func (k Kind) isKnown() bool { return k >= Part && k <= Filler || k.IsPipeline() }
+
 // A Frame is one message between peers.
 type Frame struct {
 	Kind     Kind
@@ -51,6 +53,7 @@ type Frame struct {
 // ErrMalformed means that the bytes are no frame.
 var ErrMalformed = errors.New("malformed frame")
 
+// A head is Kind, Name, Weight and Checksum in fixed sizes, then five numbers as varints, then any Routing.
 const fixedBytes = 1 + 8 + 8 + 4
 
 // AppendHead adds all of the frame but its payload to b.
@@ -67,7 +70,7 @@ func (f *Frame) AppendHead(b []byte) []byte {
 
 // Parse decodes a head and its payload. The frame's payload points into b.
 func Parse(b []byte) (Frame, error) {
-	if len(b) < fixedBytes || Kind(b[0]) < Part || (Kind(b[0]) > Filler && !Kind(b[0]).IsPipeline()) {
+	if len(b) < fixedBytes || !Kind(b[0]).isKnown() {
 		return Frame{}, ErrMalformed
 	}
 	f := Frame{
@@ -80,10 +83,13 @@ func Parse(b []byte) (Frame, error) {
 	var numbers [5]uint64
 	for i := range numbers {
 		n, size := binary.Uvarint(b)
-		if size <= 0 || (i >= 2 && n > math.MaxInt32) {
+		if size <= 0 {
 			return Frame{}, ErrMalformed
 		}
 		numbers[i], b = n, b[size:]
+	}
+	if max(numbers[2], numbers[3], numbers[4]) > math.MaxInt32 {
+		return Frame{}, ErrMalformed
 	}
 	f.Plan, f.Step = numbers[0], numbers[1]
 	f.Attempt, f.Group, f.Chunk = uint32(numbers[2]), uint32(numbers[3]), uint32(numbers[4])
