@@ -21,15 +21,6 @@ const (
 // Codecs lists them all, the most exact first.
 var Codecs = []Codec{Float32, BFloat16, Int8}
 
-// A block of Int8 is a bfloat16 scale and one signed byte for each value.
-const (
-	scaleBytes      = 2
-	int8BlockBytes  = 128
-	int8BlockValues = int8BlockBytes - scaleBytes
-	largestCode     = 127
-	fractionBits    = 23
-)
-
 // MaxCoded bounds the values given to a lossy codec, so that rounding them up cannot overflow.
 const MaxCoded = 0x1p126
 
@@ -82,30 +73,6 @@ func (c Codec) Holds(sizeBytes int) int {
 	return sizeBytes / blockBytes * blockValues
 }
 
-// A Rounding chooses between the two Int8 codes nearest to each value. It has a threshold for each, of 1<<32.
-type Rounding struct{ first, stride uint32 }
-
-// Nearest is for contributions, whose errors are fed back.
-var Nearest = Rounding{first: 1 << 31}
-
-// Irrational parts of 1<<32, whose multiples spread evenly and independently.
-const (
-	perValue     = 3144134277 // of √3
-	perGroupStep = 2654435769 // of the golden ratio
-	perStageStep = 1779033703 // of √2
-)
-
-// GroupDither rounds a group's mean, from the value with the given index on. Only a chunk's owner knows the error
-// of that, so it cannot be fed back. Instead the thresholds move with the step, and the errors cancel over time.
-func GroupDither(step uint64, index int) Rounding {
-	return Rounding{uint32(step)*perGroupStep + uint32(index)*perValue, perValue}
-}
-
-// StageDither is GroupDither for the mean of several groups.
-func StageDither(step uint64, index int) Rounding {
-	return Rounding{uint32(step)*perStageStep + uint32(index)*perValue, perValue}
-}
-
 // Encode appends whole blocks of values to b.
 func (c Codec) Encode(b []byte, values []float32, rounding Rounding) []byte {
 	sizeBytes := int(c.Bytes(len(values)))
@@ -114,8 +81,7 @@ func (c Codec) Encode(b []byte, values []float32, rounding Rounding) []byte {
 	switch c {
 	case BFloat16:
 		for i, value := range values {
-			bits := math.Float32bits(value)
-			binary.LittleEndian.PutUint16(coded[2*i:2*i+2], uint16((bits+0x7fff+bits>>16&1)>>16)) // ties go to even
+			binary.LittleEndian.PutUint16(coded[2*i:2*i+2], toBFloat16(value))
 		}
 	case Int8:
 		for ; len(values) > 0; values, coded = values[int8BlockValues:], coded[int8BlockBytes:] {
@@ -130,29 +96,6 @@ func (c Codec) Encode(b []byte, values []float32, rounding Rounding) []byte {
 	return b[:len(b)+sizeBytes]
 }
 
-func encodeInt8(block *[int8BlockBytes]byte, values *[int8BlockValues]float32, rounding Rounding) {
-	var largestBits uint32
-	for _, value := range values {
-		largestBits = max(largestBits, math.Float32bits(value)&^signBit)
-	}
-	if largestBits == 0 {
-		clear(block[:])
-		return
-	}
-	largest := math.Float32frombits(largestBits)
-	scaleBits := uint16(math.Float32bits(largest/largestCode) >> 16)
-	if fromBFloat16(scaleBits)*largestCode < largest {
-		scaleBits++
-	}
-	binary.LittleEndian.PutUint16(block[:], scaleBits)
-	scale, threshold := fromBFloat16(scaleBits), rounding.first
-	for i, value := range values {
-		// In fixed point this is several times as fast as math.Floor.
-		block[scaleBytes+i] = byte((int32(value/scale*(1<<fractionBits)) + int32(threshold>>(32-fractionBits))) >> fractionBits)
-		threshold += rounding.stride
-	}
-}
-
 // Decode returns the values of whole blocks, in buffer if they fit.
 func (c Codec) Decode(buffer []float32, coded []byte) []float32 {
 	values := slices.Grow(buffer[:0], c.Holds(len(coded)))[:c.Holds(len(coded))]
@@ -163,10 +106,7 @@ func (c Codec) Decode(buffer []float32, coded []byte) []float32 {
 		}
 	case Int8:
 		for rest := values; len(rest) > 0; rest, coded = rest[int8BlockValues:], coded[int8BlockBytes:] {
-			scale, block := fromBFloat16(binary.LittleEndian.Uint16(coded)), (*[int8BlockValues]float32)(rest)
-			for i, code := range (*[int8BlockValues]byte)(coded[scaleBytes:]) {
-				block[i] = codeValues[code] * scale // which is exact
-			}
+			decodeInt8((*[int8BlockValues]float32)(rest), (*[int8BlockBytes]byte)(coded))
 		}
 	default:
 		for i := range values {
@@ -176,12 +116,10 @@ func (c Codec) Decode(buffer []float32, coded []byte) []float32 {
 	return values
 }
 
-// codeValues is quicker to look in than a byte is to convert.
-var codeValues = func() (values [256]float32) {
-	for code := range values {
-		values[code] = float32(int8(code))
-	}
-	return values
-}()
+// toBFloat16 rounds to the nearest, and ties to even.
+func toBFloat16(value float32) uint16 {
+	bits := math.Float32bits(value)
+	return uint16((bits + 0x7fff + bits>>16&1) >> 16)
+}
 
 func fromBFloat16(bits uint16) float32 { return math.Float32frombits(uint32(bits) << 16) }

@@ -2,6 +2,8 @@
 // A trainer's vector is little-endian float32 values; docs/local-api.md fixes the arithmetic.
 package vector
 
+import "runtime"
+
 // ChunkValues is the length of a chunk of float32 values: one TLS record, and 13 ms of the slowest uplink.
 const ChunkValues = 4096
 
@@ -38,3 +40,6 @@ func (l Layout) Offset(chunk int) int64 { return l.Codec.Bytes(l.Start(chunk)) }
 
 // Size is the number of bytes in a chunk.
 func (l Layout) Size(chunk int) int { return int(l.Codec.Bytes(l.Start(chunk+1) - l.Start(chunk))) }
+
+// workers is how many cores a pass over the vector should take.
+func (l Layout) workers() int { return min(runtime.GOMAXPROCS(0), 4, 1+l.Chunks()/256) }

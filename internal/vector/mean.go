@@ -60,14 +60,3 @@ func (m *Mean) Append(b []byte, rounding Rounding) []byte {
 	}
 	return b
 }
-
-// FirstNonFinite returns the index of the chunk's first NaN or infinity, or -1.
-func FirstNonFinite(chunk []byte) int {
-	const exponent = 0x7f800000
-	for i := 0; i+ValueBytes <= len(chunk); i += ValueBytes {
-		if binary.LittleEndian.Uint32(chunk[i:i+ValueBytes])&exponent == exponent {
-			return i / ValueBytes
-		}
-	}
-	return -1
-}

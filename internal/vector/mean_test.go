@@ -57,17 +57,6 @@ func TestMeanNeverFusesMultiplyAndAdd(t *testing.T) {
 	}
 }
 
-func TestFirstNonFinite(t *testing.T) {
-	if got := vector.FirstNonFinite(encode(0, math.MaxFloat32, -math.MaxFloat32, math.SmallestNonzeroFloat32)); got != -1 {
-		t.Errorf("took value %d for NaN or infinite", got)
-	}
-	for _, bad := range []float64{math.NaN(), math.Inf(1), math.Inf(-1)} {
-		if got := vector.FirstNonFinite(encode(1, 2, float32(bad))); got != 2 {
-			t.Errorf("found %v at %d, want 2", bad, got)
-		}
-	}
-}
-
 func TestValidWeight(t *testing.T) {
 	for weight, want := range map[float64]bool{
 		0: true, 0.5: true, vector.MaxWeight: true, 2 * vector.MaxWeight: false, -1: false, math.NaN(): false, math.Inf(1): false,

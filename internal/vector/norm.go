@@ -24,3 +24,14 @@ func (c Codec) Squares(chunk []byte) float64 {
 	}
 	return w + x + y + z
 }
+
+// FirstNonFinite returns the index of the chunk's first NaN or infinity, or -1.
+func FirstNonFinite(chunk []byte) int {
+	const exponent = 0x7f800000
+	for i := 0; i+ValueBytes <= len(chunk); i += ValueBytes {
+		if binary.LittleEndian.Uint32(chunk[i:i+ValueBytes])&exponent == exponent {
+			return i / ValueBytes
+		}
+	}
+	return -1
+}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"runtime"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -22,36 +21,27 @@ func Recode(layout Layout, do func(r *Recoder, chunk int) error) error {
 	var group errgroup.Group
 	workers := layout.workers()
 	for worker := range workers {
-		group.Go(func() (err error) {
+		group.Go(func() error {
 			r := &Recoder{layout: layout, plain: make([]byte, layout.ChunkValues*ValueBytes), rest: make([]byte, layout.Size(0))}
-			for chunk := worker * layout.Chunks() / workers; err == nil && chunk < (worker+1)*layout.Chunks()/workers; chunk++ {
-				err = do(r, chunk)
+			first, end := worker*layout.Chunks()/workers, (worker+1)*layout.Chunks()/workers
+			for chunk := first; chunk < end; chunk++ {
+				if err := do(r, chunk); err != nil {
+					return err
+				}
 			}
-			return err
+			return nil
 		})
 	}
 	return group.Wait()
 }
 
-// workers is how many cores a pass over the vector should take.
-func (l Layout) workers() int { return min(runtime.GOMAXPROCS(0), 4, 1+l.Chunks()/256) }
-
 // Encode reads a chunk of a trainer's vector, adds the feedback if there is any, and encodes the sum.
 // The rest is what that lost, in the same codec: the feedback for the next step.
 func (r *Recoder) Encode(input io.ReaderAt, chunk int, feedback []byte) (coded, rest []byte, err error) {
-	codec, plain := r.layout.Codec, r.layout.Plain()
-	padded := r.plain[:codec.Holds(r.layout.Size(chunk))*ValueBytes]
-	clear(padded[plain.Size(chunk):])
-	if _, err := input.ReadAt(padded[:plain.Size(chunk)], plain.Offset(chunk)); err != nil {
+	if err := r.read(input, chunk); err != nil {
 		return nil, nil, err
 	}
-	r.values = Float32.Decode(r.values, padded)
-	for i, value := range r.values {
-		if math.Float32bits(value)&^signBit > math.Float32bits(MaxCoded) {
-			return nil, nil, fmt.Errorf("value %d is NaN, infinite or too large for %v: skip this step, or hand it in with weight 0",
-				plain.Start(chunk)+i, codec)
-		}
-	}
+	codec := r.layout.Codec
 	r.decoded = codec.Decode(r.decoded, feedback)
 	for i, value := range r.decoded {
 		r.values[i] += value
@@ -63,6 +53,24 @@ func (r *Recoder) Encode(input io.ReaderAt, chunk int, feedback []byte) (coded, 
 	}
 	r.rest = codec.Encode(r.rest[:0], r.values, Nearest)
 	return r.coded, r.rest, nil
+}
+
+// read sets values to a chunk of a trainer's vector, padded to whole blocks.
+func (r *Recoder) read(input io.ReaderAt, chunk int) error {
+	codec, plain := r.layout.Codec, r.layout.Plain()
+	padded := r.plain[:codec.Holds(r.layout.Size(chunk))*ValueBytes]
+	clear(padded[plain.Size(chunk):])
+	if _, err := input.ReadAt(padded[:plain.Size(chunk)], plain.Offset(chunk)); err != nil {
+		return err
+	}
+	r.values = Float32.Decode(r.values, padded)
+	for i, value := range r.values {
+		if math.Float32bits(value)&^signBit > math.Float32bits(MaxCoded) {
+			return fmt.Errorf("value %d is NaN, infinite or too large for %v: skip this step, or hand it in with weight 0",
+				plain.Start(chunk)+i, codec)
+		}
+	}
+	return nil
 }
 
 // Decode writes a chunk of a result in its place among a trainer's float32 values.
