@@ -54,7 +54,12 @@ func (m *model) groupTransferS(members []int, groups int) (transferS, slowestS f
 	if owners == 0 || b.fits(slowestS) {
 		return slowestS, slowestS
 	}
-	low, high := slowestS, 2*slowestS
+	return b.leastS(slowestS), slowestS
+}
+
+// leastS finds the least time that fits, given one that does not.
+func (b *butterfly) leastS(tooShortS float64) float64 {
+	low, high := tooShortS, 2*tooShortS
 	for !b.fits(high) && high < math.MaxFloat32 {
 		low, high = high, 2*high
 	}
@@ -65,7 +70,7 @@ func (m *model) groupTransferS(members []int, groups int) (transferS, slowestS f
 			low = middle
 		}
 	}
-	return high, slowestS
+	return high
 }
 
 func (b *butterfly) port(id int) *portUse {
@@ -94,7 +99,10 @@ func (b *butterfly) fits(seconds float64) bool {
 			within(p.Down*vectorsPerRate, 1, b.senders-sends+b.linked)
 		if p.Port != 0 {
 			b.port(p.Port).canOwn += max(0, share.most)
-		} else if canOwn += max(0, share.most); canOwn >= 1 && len(b.ports) == 0 {
+			continue
+		}
+		canOwn += max(0, share.most)
+		if canOwn >= 1 && len(b.ports) == 0 {
 			return true
 		}
 	}
@@ -129,7 +137,7 @@ func (s shares) within(capacity, owningNone, owningAll float64) shares {
 }
 
 // transferS is groupTransferS for the slowest of a stage's groups: each waits for the others' sums.
-func (m *model) transferS(groups [][]int) (transferS, slowestS float64) {
+func (m *model) transferS(groups grouping) (transferS, slowestS float64) {
 	for _, group := range groups {
 		t, s := m.groupTransferS(group, len(groups))
 		transferS, slowestS = max(transferS, t), max(slowestS, s)

@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"math"
-
 	"github.com/commonweal/swarmweave/internal/placement/search"
 )
 
@@ -14,12 +12,11 @@ const (
 	// part of the model, and wants an equal part of the gradients.
 	unevenToll = 0.25
 
-	// These are fitted to measured steps: a part of the fill time; the round trips that begin and end a step's
-	// microbatches; what headers and pacing add to an averaging; and its commit.
-	mostOverlap       = 0.75
-	conductingS       = 0.5
-	averagingOverhead = 1.1
-	commitS           = 0.5
+	// These are fitted to measured steps.
+	mostOverlap       = 0.75  // of the fill time, in which the first stage can work
+	conductingS       = 0.5   // the round trips that begin and end a step's microbatches
+	averagingOverhead = 1.1   // what headers and pacing make of an averaging
+	commitS           = 0.5   // from an averaging's last byte to its receipt
 	codingRate        = 400e6 // bytes a second that a peer with four cores encodes and decodes, in a lossy codec
 
 	// A stage that cannot work is worse than any number of stages that are merely unsafe.
@@ -84,13 +81,14 @@ func (m *model) tally(position int, peers []int) load {
 	if owners > 0 {
 		l.repairS = float64(len(peers)-1) * m.work.VectorBytes / owningRate
 	}
-	l.flaws = brokenFlaw*(count(sites.upToTwo == 0)+count(owners == 0)) +
-		unsafeFlaw*(count(l.servers < 2 || m.severalSites && sites.upToTwo < 2)+count(len(peers) > owners*m.work.GroupMax))
+	oneCopy := l.servers < 2 || m.severalSites && sites.upToTwo < 2
+	fewOwners := len(peers) > owners*m.work.GroupMax
+	l.flaws = brokenFlaw*(count(l.servers == 0)+count(owners == 0)) + unsafeFlaw*(count(oneCopy)+count(fewOwners))
 	return l
 }
 
 // load returns the load of a stage that averages in the given groups.
-func (m *model) load(position int, peers []int, groups [][]int) load {
+func (m *model) load(position int, peers []int, groups grouping) load {
 	l := m.tally(position, peers)
 	if m.work.GradientBytes > m.work.VectorBytes {
 		l.codingS = m.work.GradientBytes / codingRate
@@ -173,49 +171,4 @@ func (s step) seconds() float64 { return s.busyS + s.fillS + s.waitS + s.averagi
 
 func (s step) cost() search.Cost {
 	return search.Cost{Flaws: s.flaws, Seconds: s.seconds()*(1+unevenToll*s.unevenness) + repairChance*s.repairS}
-}
-
-// exact is the cost model as an objective for the search.
-type exact struct{ *model }
-
-func (e exact) Stage(position int, peers []int) load { return e.load(position, peers, e.group(peers)) }
-
-func (e exact) Boundary(before, after []int) float64 {
-	_, slowestS := e.match(before, after)
-	return slowestS
-}
-
-func (e exact) Total(stages []load, boundaries []float64) search.Cost {
-	return e.step(stages, boundaries).cost()
-}
-
-// rough is the objective for large stages. It forms no groups and matches nobody, so a try takes time in
-// proportion to a stage's size instead of its square.
-type rough struct{ *model }
-
-func (r rough) Stage(position int, peers []int) load {
-	l := r.tally(position, peers)
-	l.averagingS, _ = r.groupTransferS(peers, 1)
-	return l
-}
-
-// Boundary leaves the links to the stages' accessS.
-func (rough) Boundary(_, _ []int) float64 { return 0 }
-
-// Total softens the maxima: with eight stages nearly level, no single move lowers the highest, but a move that
-// helps the second highest is still progress.
-func (r rough) Total(stages []load, boundaries []float64) search.Cost {
-	s := r.step(stages, boundaries)
-	s.busyS = soften(s.busyS, len(stages), func(i int) float64 { return stages[i].busyS - s.overlapS(stages, i) })
-	s.repairS = soften(s.repairS, len(stages), func(i int) float64 { return stages[i].repairS })
-	return s.cost()
-}
-
-// soften blends the highest of the stages' figures with their root mean square.
-func soften(highest float64, stages int, figure func(stage int) float64) float64 {
-	squares := 0.0
-	for i := range stages {
-		squares += figure(i) * figure(i)
-	}
-	return (highest + math.Sqrt(squares/float64(stages))) / 2
 }

@@ -14,9 +14,12 @@ const (
 	lopsidedRatio = 1.5
 )
 
+// A grouping is one stage's peers, in their linked groups.
+type grouping [][]int
+
 // group splits a stage into linked groups: as few as the bounds allow, unless it is clearly faster for peers
 // behind a shared port to sum among themselves first. Splitting gains nothing otherwise: the owners' bytes stay the same.
-func (m *model) group(peers []int) [][]int {
+func (m *model) group(peers []int) grouping {
 	if len(peers) == 0 {
 		return nil
 	}
@@ -25,7 +28,7 @@ func (m *model) group(peers []int) [][]int {
 		return plain
 	}
 	best, bestS := plain, math.Inf(1)
-	var apart [][]int
+	var apart grouping
 	rest := peers
 	for _, port := range m.portsByLoad(peers) {
 		var inside []int
@@ -42,14 +45,14 @@ func (m *model) group(peers []int) [][]int {
 	return plain
 }
 
-func (m *model) clearlyFaster(groups, than [][]int) bool {
+func (m *model) clearlyFaster(groups, than grouping) bool {
 	s, _ := m.transferS(groups)
 	thanS, _ := m.transferS(than)
 	return s < (1-regroupGain)*thanS
 }
 
 // sound reports whether every group is within the bounds and has an owner. A small stage is one group.
-func (m *model) sound(groups [][]int) bool {
+func (m *model) sound(groups grouping) bool {
 	return !slices.ContainsFunc(groups, func(group []int) bool {
 		return len(group) > m.work.GroupMax || len(groups) > 1 && (len(group) < m.work.GroupMin || m.owners(group) == 0)
 	})
@@ -65,15 +68,15 @@ func (m *model) owners(peers []int) int {
 
 // splitEvenly makes the fewest groups that fit, but never one without an owner. Each group gets its part of
 // every tier of owners, so that capacity follows size, and within a tier it gets neighbours.
-func (m *model) splitEvenly(peers []int) [][]int {
+func (m *model) splitEvenly(peers []int) grouping {
 	if len(peers) == 0 {
 		return nil
 	}
 	n := min((len(peers)+m.work.GroupMax-1)/m.work.GroupMax, m.owners(peers))
 	if n <= 1 {
-		return [][]int{peers}
+		return grouping{peers}
 	}
-	groups := make([][]int, n)
+	groups := make(grouping, n)
 	peers = m.sorted(peers, func(p *peer) float64 { return -p.tier() })
 	for dealt := 0; dealt < len(peers); {
 		size := 1
@@ -146,12 +149,12 @@ func (m *model) takePort(port int, peers []int) (inside, rest []int) {
 
 // regroup fits a stage's previous groups to its peers of now. Members stay together, and so keep their warm
 // connections, unless the groups have become unsound or lopsided, or fresh ones are clearly faster.
-func (m *model) regroup(previous [][]int, peers []int) [][]int {
+func (m *model) regroup(previous grouping, peers []int) grouping {
 	unplaced := map[int]bool{}
 	for _, i := range peers {
 		unplaced[i] = true
 	}
-	var kept [][]int
+	var kept grouping
 	for _, group := range previous {
 		group = slices.DeleteFunc(slices.Clone(group), func(i int) bool { return !unplaced[i] })
 		for _, i := range group {
@@ -177,7 +180,7 @@ func (m *model) regroup(previous [][]int, peers []int) [][]int {
 }
 
 // membersPerRate is the size of the worst served group, over its owners' throughput.
-func (m *model) membersPerRate(groups [][]int) (most float64) {
+func (m *model) membersPerRate(groups grouping) (most float64) {
 	for _, group := range groups {
 		rate := 0.0
 		for _, i := range group {
@@ -189,7 +192,7 @@ func (m *model) membersPerRate(groups [][]int) (most float64) {
 }
 
 // groupFor picks a newcomer's group: one with room, behind its port if there is one, and else the smallest.
-func (m *model) groupFor(newcomer int, groups [][]int) int {
+func (m *model) groupFor(newcomer int, groups grouping) int {
 	port := m.peers[newcomer].Port
 	rank := func(group []int) []int {
 		samePort := slices.ContainsFunc(group, func(i int) bool { return m.peers[i].Port == port })

@@ -42,19 +42,10 @@ func newModel(swarm Swarm, work Work) (*model, error) {
 		behind[p.Port]++
 	}
 	for i, known := range swarm.Peers {
-		p := peer{Peer: known, index: i, serves: known.Serves(work), owns: known.mayOwn()}
-		p.Up, p.Down, p.Compute = orElse(p.Up, assumedRate), orElse(p.Down, assumedRate), orElse(p.Compute, 1)
-		if port := swarm.Ports[p.Port]; p.Port != 0 && port.Up > 0 && port.Down > 0 {
-			p.portShare = Port{port.Up / behind[p.Port], port.Down / behind[p.Port]}
-		} else {
-			p.Port = 0
+		m.peers[i] = m.newPeer(i, behind[known.Port])
+		if m.peers[i].serves {
+			sites.add(known.Site)
 		}
-		if p.serves {
-			p.rate = microbatchRates(&p, work)
-			p.accessS = work.ActivationBytes * (1/p.Up + 1/p.Down) * float64(count(work.Microbatches > 0))
-			sites.add(p.Site)
-		}
-		m.peers[i] = p
 	}
 	m.severalSites = sites.upToTwo == 2
 	slices.SortFunc(m.peers, func(a, b peer) int { return cmp.Compare(a.ID, b.ID) })
@@ -65,6 +56,23 @@ func newModel(swarm Swarm, work Work) (*model, error) {
 	}
 	m.survey()
 	return m, nil
+}
+
+// newPeer fills in one of the swarm's peers. It has an even share of its port, with so many behind that.
+func (m *model) newPeer(index int, behindPort float64) peer {
+	known := m.swarm.Peers[index]
+	p := peer{Peer: known, index: index, serves: known.Serves(m.work), owns: known.mayOwn()}
+	p.Up, p.Down, p.Compute = orElse(p.Up, assumedRate), orElse(p.Down, assumedRate), orElse(p.Compute, 1)
+	if port := m.swarm.Ports[p.Port]; p.Port != 0 && port.Up > 0 && port.Down > 0 {
+		p.portShare = Port{port.Up / behindPort, port.Down / behindPort}
+	} else {
+		p.Port = 0
+	}
+	if p.serves && m.work.Microbatches > 0 {
+		p.rate = microbatchRates(&p, m.work)
+		p.accessS = m.work.ActivationBytes * (1/p.Up + 1/p.Down)
+	}
+	return p
 }
 
 func orElse(figure, assumed float64) float64 {
@@ -78,7 +86,7 @@ func orElse(figure, assumed float64) float64 {
 func (m *model) survey() {
 	var hubs []int
 	hubOf := map[int]int{}
-	for _, i := range m.sorted(m.everyone(), func(p *peer) float64 { return -p.owningRate() }) {
+	for _, i := range m.strongestFirst(m.everyone()) {
 		if _, seen := hubOf[m.peers[i].Site]; !seen {
 			hubOf[m.peers[i].Site] = len(hubs)
 			hubs = append(hubs, i)
@@ -146,12 +154,17 @@ func (m *model) sorted(peers []int, key func(*peer) float64) []int {
 	return peers
 }
 
+// strongestFirst returns the peers by falling throughput for aggregation.
+func (m *model) strongestFirst(peers []int) []int {
+	return m.sorted(peers, func(p *peer) float64 { return -p.owningRate() })
+}
+
 // groupsOf translates a plan, leaving out peers that are gone or listed twice, and groups that they leave empty.
-func (m *model) groupsOf(plan Plan) ([][][]int, error) {
+func (m *model) groupsOf(plan Plan) ([]grouping, error) {
 	if len(plan.Stages) != m.work.Stages {
 		return nil, fmt.Errorf("the plan has %d stages and the work has %d: make a fresh plan", len(plan.Stages), m.work.Stages)
 	}
-	stages, seen := make([][][]int, len(plan.Stages)), make([]bool, len(m.peers))
+	stages, seen := make([]grouping, len(plan.Stages)), make([]bool, len(m.peers))
 	for s, groups := range plan.Stages {
 		for _, ids := range groups {
 			var group []int
@@ -170,7 +183,7 @@ func (m *model) groupsOf(plan Plan) ([][][]int, error) {
 }
 
 // planOf is the reverse of groupsOf.
-func (m *model) planOf(stages [][][]int) Plan {
+func (m *model) planOf(stages []grouping) Plan {
 	plan := Plan{Stages: make([][][]uint64, len(stages))}
 	for s, groups := range stages {
 		for _, group := range groups {

@@ -22,9 +22,6 @@ func (p *peer) pipelineRate() float64 {
 
 // microbatchRates is what a peer can carry when computing and sending overlap, with 0, 1 and 2 boundaries.
 func microbatchRates(p *peer, work Work) (rates [3]float64) {
-	if work.Microbatches == 0 {
-		return rates
-	}
 	for boundaries := range rates {
 		rates[boundaries] = 1 / max(work.ComputeS/p.Compute, float64(boundaries)*work.ActivationBytes/p.pipelineRate())
 	}

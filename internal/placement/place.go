@@ -7,8 +7,14 @@ import (
 	"github.com/commonweal/swarmweave/internal/placement/search"
 )
 
-// smallStage is the mean stage size up to which the exact objective is quick enough to search with throughout.
-const smallStage = 8
+const (
+	// smallStage is the mean stage size up to which the exact objective is quick enough to search with throughout.
+	smallStage = 8
+	// randomStarts are added to a small swarm's starts.
+	randomStarts = 8
+	// finalists are the layouts that go on from one search of a large swarm to the next.
+	finalists = 4
+)
 
 // Place makes a fresh plan that holds every peer. For a swarm that is not Feasible it is the best that can be
 // had, and may have empty stages. It fails only if the work or the list of peers makes no sense.
@@ -17,7 +23,7 @@ func Place(swarm Swarm, work Work, seed uint64) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	return m.regrouped(make([][][]int, work.Stages), m.place(seed)), nil
+	return m.freshPlan(m.place(seed)), nil
 }
 
 // Random deals the peers to the stages by chance, for comparison with Place.
@@ -26,7 +32,7 @@ func Random(swarm Swarm, work Work, seed uint64) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	return m.regrouped(make([][][]int, work.Stages), m.shuffled(rand.New(rand.NewPCG(seed, 0)))), nil
+	return m.freshPlan(m.shuffled(rand.New(rand.NewPCG(seed, 0)))), nil
 }
 
 func (m *model) place(seed uint64) search.Layout {
@@ -41,57 +47,18 @@ func (m *model) improve(starts []search.Layout, share float64, seed uint64) sear
 	if m.stageSize() <= smallStage {
 		// Small swarms are rugged: one peer changes much, and flaws wall parts of the space off.
 		random := rand.New(rand.NewPCG(seed, 0))
-		for range 8 {
+		for range randomStarts {
 			starts = append(starts, m.shuffled(random))
 		}
 		return search.Anneal(exact{m}, starts, m.exactEffort(share), seed)[0].Layout
 	}
-	starts = cheapest(4, search.Anneal(rough{m}, starts, m.roughEffort(share/10), seed))
-	starts = cheapest(4, search.Anneal(rough{m}, starts, m.roughEffort(share), seed))
+	starts = cheapest(finalists, search.Anneal(rough{m}, starts, m.roughEffort(share/10), seed))
+	starts = cheapest(finalists, search.Anneal(rough{m}, starts, m.roughEffort(share), seed))
 	if effort := m.exactEffort(share); effort.Tries > m.work.Stages*m.work.Stages {
 		return search.Anneal(exact{m}, starts, effort, seed)[0].Layout
 	}
 	// Too few tries even to order the stages exactly.
 	return starts[0]
-}
-
-// starts are layouts that are each good in one way: by locality, by an even mix, or with slow links at the ends.
-func (m *model) starts() []search.Layout {
-	stages := m.work.Stages
-	mixed := m.mixed()
-	if m.work.Microbatches == 0 {
-		return []search.Layout{mixed}
-	}
-	// Peers that do not serve weigh a little, so that they too are spread.
-	weight := func(i int) float64 { return m.peers[i].rate[min(2, stages-1)] + 1e-9 }
-	tour := m.sorted(m.everyone(), func(*peer) float64 { return 0 })
-	// At the ends a slow link carries twice as much, and delays one boundary instead of two.
-	inwards := func(i int) int { return []int{stages - 1 - i/2, i / 2}[i%2] }
-	// In a late stage it can begin to average while the others drain.
-	backwards := func(i int) int { return stages - 1 - i }
-	return append(search.Starts(tour, weight, stages), mixed, m.slowFirst(weight, inwards), m.slowFirst(weight, backwards))
-}
-
-// mixed gives every stage its part of each kind of peer, and of each site.
-func (m *model) mixed() search.Layout {
-	return search.Deal(m.sorted(m.everyone(), func(p *peer) float64 { return -p.owningRate() - p.Up }), m.work.Stages)
-}
-
-// slowFirst shares out the owners evenly, and fills the stages in some order with the other peers, slowest uplink first.
-func (m *model) slowFirst(weight func(int) float64, position func(turn int) int) search.Layout {
-	stages := m.work.Stages
-	owners := m.sorted(m.everyone(), func(p *peer) float64 { return -p.owningRate() })
-	split := m.owners(owners) / 2
-	layout := search.Deal(owners[:split], stages)
-	others := m.sorted(owners[split:], func(p *peer) float64 { return p.Up })
-	for i, peers := range search.Lanes(others, weight, stages, 1) {
-		layout[position(i)] = append(layout[position(i)], peers...)
-	}
-	return layout
-}
-
-func (m *model) shuffled(random *rand.Rand) search.Layout {
-	return search.Deal(random.Perm(len(m.peers)), m.work.Stages)
 }
 
 func (m *model) stageSize() int { return max(1, len(m.peers)/m.work.Stages) }
@@ -122,8 +89,13 @@ func cheapest(n int, results []search.Result) []search.Layout {
 	return layouts
 }
 
+// freshPlan turns a layout into a plan with new groups.
+func (m *model) freshPlan(layout search.Layout) Plan {
+	return m.regrouped(make([]grouping, len(layout)), layout)
+}
+
 // regrouped turns a layout into a plan, keeping what it can of each stage's previous groups.
-func (m *model) regrouped(previous [][][]int, layout search.Layout) Plan {
+func (m *model) regrouped(previous []grouping, layout search.Layout) Plan {
 	stages := slices.Clone(previous)
 	for s, peers := range layout {
 		stages[s] = m.regroup(previous[s], peers)

@@ -107,7 +107,7 @@ func TestAPipelineByHand(t *testing.T) {
 	if !near(got.BusyS, 25, 1e-9) || !near(got.FillS, 0.75/2+0.08, 1e-9) || !near(got.Stages[0].AveragingS, 4, 1e-3) {
 		t.Errorf("got %+v", got)
 	}
-	if !near(got.Stages[0].Microbatches[0], 75, 1e-9) || len(got.Stages[0].Neighbours) != 2 || !strings.Contains(got.Bottleneck, "stage 1") {
+	if !near(got.Stages[0].BusyS, 12.5, 1e-9) || len(got.Stages[0].Neighbours) != 2 || !strings.Contains(got.Bottleneck, "stage 1") {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -131,7 +131,9 @@ func TestAPeerWithoutTheMemoryOnlyAggregates(t *testing.T) {
 	swarm.Peers[0].MemoryBytes = 1e6
 	plan := must(Place(swarm, work, 1))
 	checkPlan(t, plan, swarm, work)
-	if stage := must(Predict(plan, swarm, work)).Stages[plan.StageOf()[0]]; stage.Microbatches[0] != 0 || stage.Owners != stage.Peers {
+	itsStage := func(swarm Swarm) StageLoad { return must(Predict(plan, swarm, work)).Stages[plan.StageOf()[0]] }
+	withoutIt := itsStage(swarm.Filter(func(p Peer) bool { return p.ID != 0 }))
+	if stage := itsStage(swarm); stage.BusyS != withoutIt.BusyS || stage.Owners != stage.Peers {
 		t.Errorf("its stage is %+v", stage)
 	}
 }

@@ -32,10 +32,8 @@ type StageLoad struct {
 	BusyS        float64 `json:"busy_s"`
 	AveragingS   float64 `json:"averaging_s"`    // for the vector's bytes alone
 	SlowestLinkS float64 `json:"slowest_link_s"` // to the next stage: an activation there and its gradient back
-	// Microbatches is each serving peer's part of a step, in proportion to what it can carry.
-	Microbatches map[uint64]float64 `json:"-"`
 	// Neighbours pairs each serving peer with at least one of the next stage, so that the slowest pair is as fast
-	// as possible. Like Microbatches, it is empty for work that only averages.
+	// as possible. It is empty for work that only averages.
 	Neighbours [][2]uint64 `json:"-"`
 }
 
@@ -69,20 +67,11 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 }
 
 func (m *model) describe(peers []int, l *load) StageLoad {
-	stage := StageLoad{
-		Peers: len(peers), Owners: m.owners(peers), BusyS: l.busyS, AveragingS: l.averagingS,
-		Microbatches: map[uint64]float64{},
-	}
 	sites := map[int]bool{}
 	for _, i := range m.serving(peers) {
-		p := &m.peers[i]
-		sites[p.Site] = true
-		if l.rate > 0 {
-			stage.Microbatches[p.ID] = p.rate[l.boundaries] * l.busyS
-		}
+		sites[m.peers[i].Site] = true
 	}
-	stage.Sites = len(sites)
-	return stage
+	return StageLoad{Peers: len(peers), Owners: m.owners(peers), Sites: len(sites), BusyS: l.busyS, AveragingS: l.averagingS}
 }
 
 func (m *model) neighbours(before, after []int) (neighbours [][2]uint64, slowestS float64) {
@@ -110,7 +99,7 @@ func (m *model) flaws(s int, stage StageLoad) []string {
 }
 
 // bottleneck names what sets the largest part of the step.
-func (m *model) bottleneck(p *Prediction, groups [][][]int) string {
+func (m *model) bottleneck(p *Prediction, groups []grouping) string {
 	highest := func(figure func(StageLoad) float64) int {
 		top := slices.MaxFunc(p.Stages, func(a, b StageLoad) int { return cmp.Compare(figure(a), figure(b)) })
 		return slices.IndexFunc(p.Stages, func(l StageLoad) bool { return figure(l) == figure(top) })
@@ -133,7 +122,7 @@ func (m *model) bottleneck(p *Prediction, groups [][][]int) string {
 	}
 }
 
-func (m *model) averagingLimit(groups [][]int, averagingS float64) string {
+func (m *model) averagingLimit(groups grouping, averagingS float64) string {
 	transferS, slowestS := m.transferS(groups)
 	switch {
 	case transferS < averagingS/2:

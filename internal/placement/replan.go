@@ -14,22 +14,10 @@ const (
 	freeGain = 0.005
 	// replanEffort is the share of a fresh plan's search that a replan gets.
 	replanEffort = 0.2
-	// moveToll is the share of a step charged for any move, even with no state to fetch: connections go cold.
-	moveToll = 0.0005
-	// secondMoveToll is for a peer that has just moved. Only a step twice as long is worse.
-	secondMoveToll = 1
-	// paybackSteps is the number of steps within which a move must earn back the fetching of its state.
-	paybackSteps = 20
-	// movesPerPeer caps the moves of one replan.
-	movesPerPeer = 0.05
-
-	// Risking a stage's weights is worse than any other flaw. Their second site is given up only to mend a stage
-	// that cannot work, as no step ends without it.
-	lastCopyFlaw   = brokenFlaw << 10
-	secondCopyFlaw = brokenFlaw / 2
-
-	joiner = -1
 )
+
+// joiner is the home of a peer that has no stage yet.
+const joiner = -1
 
 // Replan fits the previous plan to the swarm as it is now. It drops the departed and places the joiners.
 // Others change stage only if that mends a flaw or clearly pays for fetching the state, and every stage keeps
@@ -47,18 +35,7 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	survivors, home := layoutOf(groups), slices.Repeat([]int{joiner}, len(m.peers))
-	for stage, peers := range survivors {
-		for _, i := range peers {
-			home[i] = stage
-		}
-	}
-	for i, p := range m.peers {
-		// A holder that was away for long, as when its whole stage lost power, goes back to where it is needed.
-		if stage, holds := swarm.Holders[p.ID]; holds && home[i] == joiner {
-			survivors[stage], home[i] = append(survivors[stage], i), stage
-		}
-	}
+	survivors, home := m.survivors(groups)
 	layout := m.admit(survivors, home)
 	if work.Stages > 1 {
 		layout = m.rebalance(layout, home, seed)
@@ -66,7 +43,24 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 	return m.regrouped(groups, layout), nil
 }
 
-func layoutOf(groups [][][]int) search.Layout {
+// survivors returns the layout of the peers that already have a stage, and each peer's stage, which is joiner for the rest.
+func (m *model) survivors(groups []grouping) (layout search.Layout, home []int) {
+	layout, home = layoutOf(groups), slices.Repeat([]int{joiner}, len(m.peers))
+	for stage, peers := range layout {
+		for _, i := range peers {
+			home[i] = stage
+		}
+	}
+	for i, p := range m.peers {
+		// A holder that was away for long, as when its whole stage lost power, goes back to where it is needed.
+		if stage, holds := m.swarm.Holders[p.ID]; holds && home[i] == joiner {
+			layout[stage], home[i] = append(layout[stage], i), stage
+		}
+	}
+	return layout, home
+}
+
+func layoutOf(groups []grouping) search.Layout {
 	layout := make(search.Layout, len(groups))
 	for s := range groups {
 		layout[s] = slices.Concat(groups[s]...)
@@ -82,7 +76,7 @@ func (m *model) admit(layout search.Layout, home []int) search.Layout {
 		loads[s] = objective.Stage(s, peers)
 	}
 	joiners := slices.DeleteFunc(m.everyone(), func(i int) bool { return home[i] != joiner })
-	for _, i := range m.sorted(joiners, func(p *peer) float64 { return -p.owningRate() }) {
+	for _, i := range m.strongestFirst(joiners) {
 		var best int
 		var bestLoad load
 		var bestCost search.Cost
@@ -124,90 +118,4 @@ func worthIt[S any](judge search.Objective[S], present, found search.Layout, gai
 		return found
 	}
 	return present
-}
-
-// tolled adds the price and the limits of moving to an objective.
-type tolled struct {
-	search.Objective[load]
-	m         *model
-	home      []int       // each peer's stage in the previous plan
-	holders   []siteCount // of each stage's weights
-	mostMoves int
-}
-
-// A tolledLoad is a stage's load, with what the moves into it cost.
-type tolledLoad struct {
-	load
-	arrivals int
-	again    int     // of them, those that have just moved
-	fetchS   float64 // lost to the stage, once
-}
-
-func (m *model) tolled(objective search.Objective[load], home []int) search.Objective[tolledLoad] {
-	t := tolled{Objective: objective, m: m, home: home, holders: make([]siteCount, m.work.Stages)}
-	survivors := 0
-	for i, stage := range home {
-		survivors += count(stage != joiner)
-		if stage != joiner && m.holds(&m.peers[i], stage) {
-			t.holders[stage].add(m.peers[i].Site)
-		}
-	}
-	// Even the smallest swarm may make one swap.
-	t.mostMoves = max(2, int(movesPerPeer*float64(survivors)))
-	return t
-}
-
-// holds reports whether a peer of a stage has a copy of its state.
-func (m *model) holds(p *peer, stage int) bool {
-	if m.swarm.Holders == nil {
-		return p.serves
-	}
-	held, ok := m.swarm.Holders[p.ID]
-	return ok && held == stage
-}
-
-func (t tolled) Stage(position int, peers []int) tolledLoad {
-	l := tolledLoad{load: t.Objective.Stage(position, peers)}
-	var staying siteCount
-	for _, i := range peers {
-		p := &t.m.peers[i]
-		switch {
-		case t.home[i] == position && t.m.holds(p, position):
-			staying.add(p.Site)
-		case t.home[i] != position && t.home[i] != joiner:
-			l.arrivals++
-			l.again += count(p.JustMoved)
-			l.fetchS += t.m.fetchS(p, &l.load, len(peers))
-		}
-	}
-	if lost := t.holders[position].upToTwo - staying.upToTwo; lost > 0 {
-		l.flaws += secondCopyFlaw*lost + lastCopyFlaw*count(staying.upToTwo == 0)
-	}
-	return l
-}
-
-// fetchS is the time that a stage loses while a newcomer fetches its state. Nobody waits for the newcomer, so
-// that is the newcomer's part of the stage's work, for as long as the fetch takes.
-func (m *model) fetchS(p *peer, l *load, size int) float64 {
-	if !p.serves {
-		return 0
-	}
-	part := 1 / float64(size)
-	if l.rate > 0 {
-		part = p.rate[l.boundaries] / l.rate
-	}
-	return part * m.work.StateBytes / p.Down
-}
-
-func (t tolled) Total(stages []tolledLoad, boundaries []float64) search.Cost {
-	loads, moves, again, fetchS := make([]load, len(stages)), 0, 0, 0.0
-	for s, l := range stages {
-		loads[s] = l.load
-		moves, again = moves+l.arrivals, again+l.again
-		fetchS += l.fetchS
-	}
-	cost := t.Objective.Total(loads, boundaries)
-	cost.Seconds = cost.Seconds*(1+moveToll*float64(moves)+secondMoveToll*float64(again)) + fetchS/paybackSteps
-	cost.Flaws += unsafeFlaw * 2 * max(0, moves-t.mostMoves)
-	return cost
 }

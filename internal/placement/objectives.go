@@ -1,0 +1,52 @@
+package placement
+
+import (
+	"math"
+
+	"github.com/commonweal/swarmweave/internal/placement/search"
+)
+
+// exact is the cost model as an objective for the search.
+type exact struct{ *model }
+
+func (e exact) Stage(position int, peers []int) load { return e.load(position, peers, e.group(peers)) }
+
+func (e exact) Boundary(before, after []int) float64 {
+	_, slowestS := e.match(before, after)
+	return slowestS
+}
+
+func (e exact) Total(stages []load, boundaries []float64) search.Cost {
+	return e.step(stages, boundaries).cost()
+}
+
+// rough is the objective for large stages. It forms no groups and matches nobody, so a try takes time in
+// proportion to a stage's size instead of its square.
+type rough struct{ *model }
+
+func (r rough) Stage(position int, peers []int) load {
+	l := r.tally(position, peers)
+	l.averagingS, _ = r.groupTransferS(peers, 1)
+	return l
+}
+
+// Boundary leaves the links to the stages' accessS.
+func (rough) Boundary(_, _ []int) float64 { return 0 }
+
+// Total softens the maxima: with eight stages nearly level, no single move lowers the highest, but a move that
+// helps the second highest is still progress.
+func (r rough) Total(stages []load, boundaries []float64) search.Cost {
+	s := r.step(stages, boundaries)
+	s.busyS = soften(s.busyS, len(stages), func(i int) float64 { return stages[i].busyS - s.overlapS(stages, i) })
+	s.repairS = soften(s.repairS, len(stages), func(i int) float64 { return stages[i].repairS })
+	return s.cost()
+}
+
+// soften blends the highest of the stages' figures with their root mean square.
+func soften(highest float64, stages int, figure func(stage int) float64) float64 {
+	squares := 0.0
+	for i := range stages {
+		squares += figure(i) * figure(i)
+	}
+	return (highest + math.Sqrt(squares/float64(stages))) / 2
+}

@@ -1,0 +1,107 @@
+package placement
+
+import (
+	"github.com/commonweal/swarmweave/internal/placement/search"
+)
+
+const (
+	// moveToll is the share of a step charged for any move, even with no state to fetch: connections go cold.
+	moveToll = 0.0005
+	// secondMoveToll is for a peer that has just moved. Only a step twice as long is worse.
+	secondMoveToll = 1
+	// paybackSteps is the number of steps within which a move must earn back the fetching of its state.
+	paybackSteps = 20
+	// movesPerPeer caps the moves of one replan.
+	movesPerPeer = 0.05
+
+	// Risking a stage's weights is worse than any other flaw. Their second site is given up only to mend a stage
+	// that cannot work, as no step ends without it.
+	lastCopyFlaw   = brokenFlaw << 10
+	secondCopyFlaw = brokenFlaw / 2
+)
+
+// tolled adds the price and the limits of moving to an objective.
+type tolled struct {
+	search.Objective[load]
+	m         *model
+	home      []int       // each peer's stage in the previous plan
+	holders   []siteCount // of each stage's weights
+	mostMoves int
+}
+
+// A tolledLoad is a stage's load, with what the moves into it cost.
+type tolledLoad struct {
+	load
+	arrivals int
+	again    int     // of them, those that have just moved
+	fetchS   float64 // lost to the stage, once
+}
+
+func (m *model) tolled(objective search.Objective[load], home []int) search.Objective[tolledLoad] {
+	t := tolled{Objective: objective, m: m, home: home, holders: make([]siteCount, m.work.Stages)}
+	survivors := 0
+	for i, stage := range home {
+		survivors += count(stage != joiner)
+		if stage != joiner && m.holds(&m.peers[i], stage) {
+			t.holders[stage].add(m.peers[i].Site)
+		}
+	}
+	// Even the smallest swarm may make one swap.
+	t.mostMoves = max(2, int(movesPerPeer*float64(survivors)))
+	return t
+}
+
+// holds reports whether a peer of a stage has a copy of its state.
+func (m *model) holds(p *peer, stage int) bool {
+	if m.swarm.Holders == nil {
+		return p.serves
+	}
+	held, ok := m.swarm.Holders[p.ID]
+	return ok && held == stage
+}
+
+func (t tolled) Stage(position int, peers []int) tolledLoad {
+	l := tolledLoad{load: t.Objective.Stage(position, peers)}
+	var staying siteCount
+	for _, i := range peers {
+		p := &t.m.peers[i]
+		switch {
+		case t.home[i] == position && t.m.holds(p, position):
+			staying.add(p.Site)
+		case t.home[i] != position && t.home[i] != joiner:
+			l.arrivals++
+			l.again += count(p.JustMoved)
+			l.fetchS += t.m.fetchS(p, &l.load, len(peers))
+		}
+	}
+	if lost := t.holders[position].upToTwo - staying.upToTwo; lost > 0 {
+		l.flaws += secondCopyFlaw*lost + lastCopyFlaw*count(staying.upToTwo == 0)
+	}
+	return l
+}
+
+// fetchS is the time that a stage loses while a newcomer fetches its state. Nobody waits for the newcomer, so
+// that is the newcomer's part of the stage's work, for as long as the fetch takes.
+func (m *model) fetchS(p *peer, l *load, size int) float64 {
+	if !p.serves {
+		return 0
+	}
+	part := 1 / float64(size)
+	if l.rate > 0 {
+		part = p.rate[l.boundaries] / l.rate
+	}
+	return part * m.work.StateBytes / p.Down
+}
+
+func (t tolled) Total(stages []tolledLoad, boundaries []float64) search.Cost {
+	loads, moves, again, fetchS := make([]load, len(stages)), 0, 0, 0.0
+	for s, l := range stages {
+		loads[s] = l.load
+		moves, again = moves+l.arrivals, again+l.again
+		fetchS += l.fetchS
+	}
+	cost := t.Objective.Total(loads, boundaries)
+	cost.Seconds = cost.Seconds*(1+moveToll*float64(moves)+secondMoveToll*float64(again)) + fetchS/paybackSteps
+	cost.Flaws += unsafeFlaw * 2 * max(0, moves-t.mostMoves)
+	return cost
+}
