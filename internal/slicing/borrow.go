@@ -9,7 +9,7 @@ import (
 // or nil if it sees no way to beat the pace toBeat. It is greedy and sees only
 // access links, so the caller must check the gain.
 func (st *stage) borrow(home []seat, toBeat float64) []seat {
-	if st.links == 0 {
+	if st.linked == 0 {
 		return nil
 	}
 	weakestFirst := slices.Clone(home)
@@ -34,13 +34,6 @@ func (st *stage) borrow(home []seat, toBeat float64) []seat {
 		bisect(low, high, pacePrecision, enough)
 	}
 	return borrowed
-}
-
-func paceOf(vectors, rate float64) float64 {
-	if rate == 0 {
-		return 0
-	}
-	return vectors / rate
 }
 
 // lend covers every group at a pace, if it can. Each group fills its weakest

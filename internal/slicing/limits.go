@@ -94,30 +94,30 @@ func (m *model) addPort(port int) {
 			inside[peer.Group].contributors += count(peer.Contributes)
 		}
 	}
-	linksInside, linksOutside := m.linksAcross(port)
+	linkedInside, linkedOutside := m.linkedAcross(port)
 	up, down := limit{rate: m.ports[port].Up}, limit{rate: m.ports[port].Down}
 	for k, s := range m.seats {
 		all, in := m.groups[s.group], inside[s.group]
 		if m.peers[s.peer].Port == port {
-			up.charge(k, all.members-in.members+linksInside[s.group])
-			down.charge(k, all.contributors-in.contributors+linksInside[s.group])
+			up.charge(k, all.members-in.members+linkedInside[s.group])
+			down.charge(k, all.contributors-in.contributors+linkedInside[s.group])
 		} else {
-			up.charge(k, in.contributors+linksOutside[s.group])
-			down.charge(k, in.members+linksOutside[s.group])
+			up.charge(k, in.contributors+linkedOutside[s.group])
+			down.charge(k, in.members+linkedOutside[s.group])
 		}
 	}
 	m.add(up)
 	m.add(down)
 }
 
-// linksAcross bounds the traffic between co-owners that crosses a port, in
+// linkedAcross bounds the traffic between co-owners that crosses a port, in
 // vectors each way for a share of 1 of each group, owned inside or outside.
 //
 // Whatever the cut, g's owners inside and h's owners outside have in common no
 // more than either of them owns. Either sum is a linear bound; we charge the
 // one that the owners' strength suggests is smaller. That is exact for groups
 // that lie wholly on one side.
-func (m *model) linksAcross(port int) (inside, outside []float64) {
+func (m *model) linkedAcross(port int) (inside, outside []float64) {
 	strengthInside := make([]float64, len(m.groups))
 	for g, seats := range m.ofGroup {
 		in, all := 0.0, 0.0

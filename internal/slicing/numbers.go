@@ -80,3 +80,11 @@ func count(b bool) float64 {
 	}
 	return 0
 }
+
+// paceOf is the pace at which a link carries so many vectors. A rate of zero is left out of the time.
+func paceOf(vectors, rate float64) float64 {
+	if rate == 0 {
+		return 0
+	}
+	return vectors / rate
+}

@@ -79,7 +79,7 @@ func (m *model) safeBounds(g int, bounds []float64) []float64 {
 	servingRates := make([]float64, len(bounds))
 	for i, k := range m.ofGroup[g] {
 		owner := m.peers[m.seats[k].peer]
-		copies := m.groups[g].members - count(owner.Group == g) + m.links
+		copies := m.groups[g].members - count(owner.Group == g) + m.linked
 		servingRates[i] = owner.Up / max(copies, 1)
 	}
 	safe := capped(bounds, servingRates, max(servingLead*download, servingLeeway*waterLevel(bounds, servingRates, 1)))

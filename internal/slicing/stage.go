@@ -19,7 +19,7 @@ type stage struct {
 	peers  []Peer
 	ports  []Port
 	groups []group
-	links  float64 // how many other groups each group is linked to
+	linked float64 // how many other groups each group is linked to
 	caps   []pathCap
 	cuts   [][]int // for each peer, those that it cannot exchange with
 	able   []bool  // whether a peer may own at all
@@ -39,7 +39,7 @@ func newStage(p Problem) (*stage, error) {
 	if err := check(p); err != nil {
 		return nil, err
 	}
-	st := &stage{bytes: p.Bytes, links: -1, cuts: make([][]int, len(p.Peers))}
+	st := &stage{bytes: p.Bytes, cuts: make([][]int, len(p.Peers))}
 	st.ports = []Port{{Up: greatestRate, Down: greatestRate}} // port 0 is no port
 	for _, port := range p.Ports {
 		st.ports = append(st.ports, Port{Up: bounded(port.Up), Down: bounded(port.Down)})
@@ -47,6 +47,10 @@ func newStage(p Problem) (*stage, error) {
 	for _, peer := range p.Peers {
 		st.addPeer(peer)
 	}
+	for _, g := range st.groups {
+		st.linked += count(g.members > 0)
+	}
+	st.linked-- // but not to itself
 	st.addPaths(p.Paths)
 	st.stripCutOwners()
 	return st, nil
@@ -89,9 +93,6 @@ func (st *stage) addPeer(peer Peer) {
 		st.groups = append(st.groups, group{})
 	}
 	g := &st.groups[peer.Group]
-	if g.members == 0 {
-		st.links++
-	}
 	g.members++
 	g.contributors += count(peer.Contributes)
 }
@@ -206,7 +207,7 @@ func (st *stage) unserved(seats []seat) []int {
 // downlink for a share of 1. A member saves the trip of the slice that it owns.
 func (st *stage) ownerTraffic(s seat) (up, down float64) {
 	g, peer := st.groups[s.group], st.peers[s.peer]
-	up, down = g.members+st.links, g.contributors+st.links
+	up, down = g.members+st.linked, g.contributors+st.linked
 	if peer.Group == s.group {
 		saved := 1 + count(peer.Contributes)
 		return up - saved, down - saved
