@@ -2,6 +2,7 @@ package dealer
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -16,16 +17,17 @@ const (
 	staleShare = 0.1
 )
 
-// A node is a peer that is there. Its rate is 0 if it takes no microbatches, but it may still relay.
-type node struct {
-	Peer
-	rate, serviceS float64
-}
-
 // An edge joins a peer to one of the next stage.
 type edge struct {
 	from, to uint64
 	relay    uint64 // 0 if one can dial the other
+}
+
+func (e *edge) otherEnd(id uint64) uint64 {
+	if id == e.from {
+		return e.to
+	}
+	return e.from
 }
 
 // A wiring gives every peer a few neighbours: few, because each costs a connection and notes, yet enough
@@ -41,7 +43,7 @@ type wiring struct {
 
 func newWiring(nodes [][]node, matched [][2]uint64) *wiring {
 	w := &wiring{before: map[uint64][]*edge{}, after: map[uint64][]*edge{}, wiredFor: map[uint64]float64{}, relayed: map[uint64]int{}}
-	stageOf := map[uint64]int{}
+	stageOf := map[uint64]int{} // from 1, so that 0 is a peer that does not work
 	for stage, peers := range nodes {
 		for _, n := range working(peers) {
 			w.wiredFor[n.ID], stageOf[n.ID] = n.rate, stage+1
@@ -58,20 +60,6 @@ func newWiring(nodes [][]node, matched [][2]uint64) *wiring {
 	}
 	return w
 }
-
-func index(nodes [][]node) map[uint64]node {
-	byID := map[uint64]node{}
-	for _, n := range slices.Concat(nodes...) {
-		byID[n.ID] = n
-	}
-	return byID
-}
-
-func working(nodes []node) []node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n node) bool { return n.rate == 0 })
-}
-
-func canMeet(a, b node) bool { return a.Address != "" || b.Address != "" }
 
 // scatter is a fixed, random-looking order of IDs for each salt.
 func scatter(id, salt uint64) uint64 {
@@ -115,7 +103,8 @@ func (w *wiring) layOver(left, right []node) {
 	}
 	leftEnds, rightEnds := ends(left), ends(right)
 	for l, r := 0, 0; l < len(left) && r < len(right); {
-		if w.join(left[l], right[r]); leftEnds[l] < rightEnds[r] {
+		w.join(left[l], right[r])
+		if leftEnds[l] < rightEnds[r] {
 			l++
 		} else {
 			r++
@@ -137,7 +126,7 @@ func (w *wiring) join(from, to node) {
 func (w *wiring) isStale(nodes [][]node) bool {
 	var moved, total float64
 	for _, n := range slices.Concat(nodes...) {
-		moved, total = moved+max(n.rate-w.wiredFor[n.ID], w.wiredFor[n.ID]-n.rate), total+n.rate
+		moved, total = moved+math.Abs(n.rate-w.wiredFor[n.ID]), total+n.rate
 	}
 	return moved > staleShare*total
 }
@@ -162,11 +151,8 @@ func (w *wiring) mend(nodes [][]node) (changed []uint64) {
 		}
 		for _, n := range left {
 			for _, e := range w.after[n.ID] {
-				// The later stages are done sooner, and then need their links for averaging.
-				if w.findRelay(e, nodes[:stage+1]) {
+				if w.mendRelay(e, nodes[:stage+1], nodes[stage+1:]) {
 					changed = append(changed, e.from, e.to)
-				} else if w.findRelay(e, nodes[stage+1:]) {
-					changed, w.needsLaterStages = append(changed, e.from, e.to), true
 				}
 			}
 		}
@@ -188,12 +174,23 @@ func (w *wiring) recruits(n node, edges []*edge, others []node) []node {
 	strangers := slices.DeleteFunc(slices.Clone(others), func(other node) bool { return w.joins(n.ID, other.ID) || w.joins(other.ID, n.ID) })
 	draw := func(other node) float64 {
 		if !canMeet(n, other) {
-			return 1e60 / other.rate
+			return 1e60 / other.rate // after all that need no relay
 		}
 		return float64(scatter(other.ID, n.ID)) / other.rate
 	}
 	slices.SortStableFunc(strangers, func(a, b node) int { return cmp.Compare(draw(a), draw(b)) })
 	return strangers[:min(lacking, len(strangers))]
+}
+
+// mendRelay reports whether it has given an edge another relay. The stages after the edge's own are the last resort:
+// they are done sooner, and then need their links for averaging.
+func (w *wiring) mendRelay(e *edge, upToOwn, later [][]node) bool {
+	if w.findRelay(e, upToOwn) {
+		return true
+	}
+	found := w.findRelay(e, later)
+	w.needsLaterStages = w.needsLaterStages || found
+	return found
 }
 
 // findRelay gives an edge between two peers behind NAT the relay with the most link to spare, preferring one that is
@@ -222,7 +219,7 @@ func (w *wiring) findRelay(e *edge, nodes [][]node) bool {
 func (w *wiring) neighbours(id uint64) (before, after []*pb.Course_Neighbour) {
 	list := func(edges []*edge) (neighbours []*pb.Course_Neighbour) {
 		for _, e := range edges {
-			other, there := w.known[e.from^e.to^id]
+			other, there := w.known[e.otherEnd(id)]
 			hop := other
 			if !canMeet(w.known[id], other) {
 				hop = w.known[e.relay]

@@ -1,0 +1,116 @@
+package dealer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
+)
+
+const (
+	// This many times more microbatches are under way than if none ever waited. Fewer leave peers idle.
+	window = 2.3
+	// A peer of the first stage has no more waiting than a few, and so many seconds of work.
+	leastAhead, dealAheadS = 2, 2
+	// Stragglers are given up this many times the usual way through after the last deal, but a deadline at least.
+	patience = 3
+)
+
+// deal keeps enough microbatches under way to keep everybody busy, and closes the step when all are back.
+func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint64) {
+	rate, throughS := capacity(nodes)
+	d.rate = rate
+	candidates, underWay := d.takeStock(first)
+	course := d.course()
+	for ; d.hasMore() && float64(underWay) < window*rate*throughS; underWay++ {
+		best := d.choose(first, candidates, course)
+		if best < 0 {
+			break
+		}
+		d.hands[first[best].ID].add(d.firstNumber() + d.next)
+		candidates[best].Unseen++
+		d.next, d.dealtAt, news = d.next+1, now, append(news, first[best].ID)
+	}
+	overdue := now.Sub(d.dealtAt).Seconds() > max(d.Deadline.Seconds(), patience*window*throughS)
+	if overdue || (!d.hasMore() && underWay == 0) {
+		d.Close(0)
+	}
+	return news
+}
+
+func (d *Dealer) hasMore() bool {
+	return d.next < uint64(d.Pipeline.Microbatches) && d.open == d.stages
+}
+
+// takeStock brings the counts up to date with what the first stage reports. It returns a candidate for each of its peers.
+func (d *Dealer) takeStock(first []Peer) (candidates []pipeline.Candidate, underWay int) {
+	candidates, d.finished = make([]pipeline.Candidate, len(first)), 0
+	var taken uint64 // from another dealer too
+	for i, p := range first {
+		load := d.shift(p).GetLoad()
+		candidates[i] = pipeline.Candidate{Load: load, Unseen: d.unconfirmed(p)}
+		taken += uint64(load.GetTaken())
+		if p.Present {
+			underWay += int(load.GetHeld()) + candidates[i].Unseen
+			d.finished += int(load.GetTaken()) - int(load.GetHeld()) - int(d.shift(p).GetLost())
+		}
+	}
+	d.next = min(uint64(d.Pipeline.Microbatches), max(d.next, taken))
+	return candidates, underWay
+}
+
+// firstNumber is a multiple of the step's microbatches, so that a number still tells how many are to come.
+func (d *Dealer) firstNumber() uint64 {
+	const prime = 999_999_937 // a restored ledger's epochs are huge, and a number must fit a float64
+	return d.Epoch % prime * uint64(d.Pipeline.Microbatches)
+}
+
+// choose returns the candidate that gets the next microbatch, or -1 if it had better wait.
+func (d *Dealer) choose(first []Peer, candidates []pipeline.Candidate, course *pb.Course) int {
+	best, least := -1, 0.0
+	for i, c := range candidates {
+		if !first[i].Present || first[i].Quiet || first[i].Excused || !pipeline.IsOpen(c.Load) {
+			continue
+		}
+		if cost := c.Cost(course, d.next); best < 0 || cost < least {
+			best, least = i, cost
+		}
+	}
+	if best < 0 {
+		return -1
+	}
+	if c := candidates[best]; float64(int(c.Load.Queued)+c.Unseen) >= leastAhead+dealAheadS*float64(c.Load.Rate) {
+		return -1
+	}
+	return best
+}
+
+// A hand is what one life of a peer in the first stage was dealt, and has not confirmed.
+type hand struct {
+	life  uint64
+	deals []*pb.Course_Deal
+}
+
+// unconfirmed counts the microbatches that a peer was dealt and has not reported. Those of an earlier life are lost.
+func (d *Dealer) unconfirmed(p Peer) (count int) {
+	h := d.hands[p.ID]
+	if h == nil || h.life != p.Life {
+		h = &hand{life: p.Life}
+		d.hands[p.ID] = h
+	}
+	next := d.shift(p).GetNext()
+	h.deals = slices.DeleteFunc(h.deals, func(deal *pb.Course_Deal) bool { return deal.To <= next })
+	for _, deal := range h.deals {
+		count += int(deal.To - max(deal.From, next))
+	}
+	return count
+}
+
+func (h *hand) add(number uint64) {
+	deal := &pb.Course_Deal{From: number, To: number + 1} // a new one, as the last may be on its way in an order
+	if last := len(h.deals) - 1; last >= 0 && h.deals[last].To == number {
+		deal.From, h.deals = h.deals[last].From, h.deals[:last]
+	}
+	h.deals = append(h.deals, deal)
+}

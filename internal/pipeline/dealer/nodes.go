@@ -1,0 +1,106 @@
+package dealer
+
+import (
+	"math"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pipeline"
+)
+
+// What crossing a boundary and coming back is taken to add to a microbatch's way.
+const roundTripS = 0.2
+
+// A node is a peer that is there. Its rate is 0 if it takes no microbatches, but it may still relay.
+type node struct {
+	Peer
+	rate, serviceS float64
+}
+
+// nodes describes the peers that are present, stage by stage.
+func (d *Dealer) nodes(stages [][]Peer) [][]node {
+	usualS := meanComputeS(stages)
+	nodes := make([][]node, len(stages))
+	for stage, peers := range stages {
+		for _, p := range peers {
+			if p.Present {
+				nodes[stage] = append(nodes[stage], d.node(p, stage, usualS))
+			}
+		}
+		if d.Pipeline.EqualMicrobatches {
+			level(nodes[stage])
+		}
+	}
+	return nodes
+}
+
+// node takes a peer that has not been timed to be as fast as is usual.
+func (d *Dealer) node(p Peer, stage int, usualS float64) node {
+	if !p.takesMicrobatches() {
+		return node{Peer: p}
+	}
+	if load := d.shift(p).GetLoad(); pipeline.IsSound(load) && d.begun {
+		return node{p, float64(load.Rate), float64(load.ServiceS)} // it knows its link better by now
+	}
+	computeS := usualS
+	if pipeline.IsPositive(p.Shift.GetComputeS()) {
+		computeS = float64(p.Shift.ComputeS)
+	}
+	rate, serviceS := pipeline.Capacity(d.Pipeline, stage, d.stages, computeS, p.Link)
+	return node{p, rate, serviceS}
+}
+
+// meanComputeS is that of the peers that have been timed.
+func meanComputeS(stages [][]Peer) float64 {
+	var sumS, timed float64
+	for _, p := range slices.Concat(stages...) {
+		if computeS := p.Shift.GetComputeS(); pipeline.IsPositive(computeS) {
+			sumS, timed = sumS+float64(computeS), timed+1
+		}
+	}
+	return sumS / max(1, timed)
+}
+
+// level holds a stage to the rate of its slowest peer that takes microbatches.
+func level(stage []node) {
+	slowest := math.Inf(1)
+	for _, n := range stage {
+		if n.takesMicrobatches() {
+			slowest = min(slowest, n.rate)
+		}
+	}
+	for i := range stage {
+		stage[i].rate = min(stage[i].rate, slowest)
+	}
+}
+
+// capacity returns the microbatches a second that the pipeline can carry, and the time that one takes to go
+// through and back with short queues.
+func capacity(nodes [][]node) (rate, throughS float64) {
+	rate = math.Inf(1)
+	for _, stage := range nodes {
+		var stageRate, busy float64
+		for _, n := range stage {
+			if n.rate > 0 {
+				stageRate, busy = stageRate+n.rate, busy+max(1, n.rate*n.serviceS)
+			}
+		}
+		if rate = min(rate, stageRate); stageRate > 0 {
+			throughS += busy/stageRate + roundTripS
+		}
+	}
+	return rate, throughS
+}
+
+func index(nodes [][]node) map[uint64]node {
+	byID := map[uint64]node{}
+	for _, n := range slices.Concat(nodes...) {
+		byID[n.ID] = n
+	}
+	return byID
+}
+
+func working(nodes []node) []node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n node) bool { return n.rate == 0 })
+}
+
+func canMeet(a, b node) bool { return a.Address != "" || b.Address != "" }
