@@ -121,7 +121,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"../pipeline/station/microbatch.go", "case !m.parcel.exposed:", "case !m.parcel.exposed || (gone && m.data != nil):"},
 	}},
 	{"a repeated activation is taken twice", []edit{
-		{"../pipeline/station/parcel.go", " && l.fates[ticket] == 0 && !l.isVoid(ticket))", ")"},
+		{"../pipeline/station/assembly.go", " && n.fates[ticket] == 0 && !n.isVoid(ticket))", ")"},
 	}},
 	{"a stage closes before its microbatches are done", []edit{
 		{"../pipeline/dealer/dealer.go", "if settled >= d.Pipeline.Microbatches {", "if settled+1 >= d.Pipeline.Microbatches {"},

@@ -27,8 +27,8 @@ const (
 // as the averaging uses it, and a paced sender never sees that there is more. So a station that its link holds
 // back sends a probe now and then, and the receiver says how fast that came.
 type access struct {
-	measuredUp, measuredDown float64
-	shownUp, shownDown       float64
+	measuredUp, measuredDown float64 // by the conductor
+	shownUp, shownDown       float64 // by parcels
 	limitUp, limitDown       float64 // the volunteer's
 
 	probe         uint64 // the microbatch
@@ -66,7 +66,8 @@ func (a *access) down() float64 { return min(a.limitDown, max(a.measuredDown, a.
 
 // wantsProbe is asked as each parcel begins to leave.
 func (a *access) wantsProbe(m *microbatch, heldBack bool) bool {
-	if a.wait--; a.wait > 0 || !heldBack || probeSpeed*a.up() > a.limitUp || chunks(len(m.data)) < leastTimedChunks {
+	a.wait--
+	if a.wait > 0 || !heldBack || probeSpeed*a.up() > a.limitUp || chunks(len(m.data)) < leastTimedChunks {
 		return false
 	}
 	a.probe, a.probing = m.number, true
@@ -84,7 +85,8 @@ func (a *access) sent(microbatch uint64, rate float64) {
 		}
 		return
 	}
-	if a.probing = false; rate > clearly*a.up() {
+	a.probing = false
+	if rate > clearly*a.up() {
 		a.shownUp, a.wait, a.backoff = margin*min(rate, probeSpeed*a.up()), 0, 0
 	} else {
 		a.shownUp = min(a.shownUp, max(rate, a.shownUp/probeSpeed))

@@ -31,7 +31,7 @@ type Tally struct {
 // A desk is the station's dealings with its trainer, which does one task at a time.
 type desk struct {
 	step uint64 // the latest that a trainer has asked for
-	idle bool
+	idle bool   // the trainer takes no microbatches
 	sitting
 
 	passS   [2]float64 // forward and backward, as timed
@@ -43,7 +43,7 @@ type desk struct {
 type sitting struct {
 	seated    bool
 	stage     uint32
-	worked    bool
+	worked    bool // it has had a task
 	void      bool // another plan has taken over its step
 	current   *microbatch
 	backward  bool
@@ -78,6 +78,7 @@ func (d *desk) turn(course *pb.Course) {
 	d.timed = false
 }
 
+// pass is an index into passS.
 func pass(backward bool) int {
 	if backward {
 		return 1
@@ -93,6 +94,20 @@ func (d *desk) computeS(now time.Time) float64 {
 		total *= max(1, (now.Sub(d.begunAt)-grace).Seconds()/usualS)
 	}
 	return total
+}
+
+// finish times and counts the current task, and returns its microbatch.
+func (d *desk) finish(now time.Time) *microbatch {
+	const memory, longMemory = 0.5, 0.95
+	m, tookS, which := d.current, now.Sub(d.begunAt).Seconds(), pass(d.backward)
+	d.passS[which] = memory*cmp.Or(d.passS[which], tookS) + (1-memory)*tookS
+	d.timed, d.current = true, nil
+	if d.backward {
+		d.steadyS = longMemory*cmp.Or(d.steadyS, d.computeS(now)) + (1-longMemory)*d.computeS(now)
+		d.tally.Finished++
+		d.tally.Lost = slices.DeleteFunc(d.tally.Lost, func(number uint64) bool { return number == m.number })
+	}
+	return m
 }
 
 // Trial tells the station how long its trainer took for one microbatch of made-up data. A trainer that
@@ -125,7 +140,7 @@ func (s *Station) IsVoid() bool { return s.desk.void }
 
 // HasTask reports whether Task may have anything.
 func (s *Station) HasTask() bool {
-	return s.desk.current == nil && slices.ContainsFunc(s.held, func(m *microbatch) bool { return m.phase == forward || m.phase == backward })
+	return s.desk.current == nil && slices.ContainsFunc(s.held, (*microbatch).needsTrainer)
 }
 
 // Rise ends the trainer's sitting. What it had begun is gone with it.
@@ -152,10 +167,8 @@ func (s *Station) Task(now time.Time) *Task {
 	}
 	// Activations go first: the later stages wait for them, while gradients can wait for the end.
 	for _, m := range s.held {
-		if m.phase == forward || m.phase == backward {
-			if d.current == nil || m.phase < d.current.phase || (s.isLast() && m.phase == backward) {
-				d.current = m
-			}
+		if m.needsTrainer() && (d.current == nil || m.phase < d.current.phase || (s.isLast() && m.phase == backward)) {
+			d.current = m
 		}
 	}
 	m := d.current
@@ -172,22 +185,12 @@ func (s *Station) Task(now time.Time) *Task {
 
 // Done takes the output of the task, and keeps it.
 func (s *Station) Done(now time.Time, output []byte) {
-	const memory, longMemory = 0.5, 0.95
-	d := &s.desk
-	m, tookS, usualS := d.current, now.Sub(d.begunAt).Seconds(), &d.passS[pass(d.backward)]
-	if *usualS == 0 {
-		*usualS = tookS
-	}
-	*usualS, d.timed, d.current = memory**usualS+(1-memory)*tookS, true, nil
-	if d.backward {
-		d.steadyS = longMemory*cmp.Or(d.steadyS, d.computeS(now)) + (1-longMemory)*d.computeS(now)
-		d.tally.Finished++
-		d.tally.Lost = slices.DeleteFunc(d.tally.Lost, func(number uint64) bool { return number == m.number })
-	}
+	m := s.desk.finish(now)
 	switch {
 	case !slices.Contains(s.held, m):
-	case d.backward:
-		if m.phase, m.data, m.parcel = returning, output, (parcel{}); m.from == nil {
+	case s.desk.backward:
+		m.phase, m.data, m.parcel = returning, output, parcel{}
+		if m.from == nil {
 			s.release(m)
 		}
 	case s.isLast():

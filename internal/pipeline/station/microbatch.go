@@ -27,19 +27,22 @@ const (
 	returning              // it is counted here, and its gradient is on its way back
 )
 
-// A microbatch is one that the station holds.
+// A microbatch is one that the station holds. Each sending of it has a ticket, by which the two ends speak of it.
 type microbatch struct {
 	number uint64
 	phase  phase
 	// data is what the phase needs: the trainer's next input, or its last output.
 	data     []byte
-	takenAt  float64 // the station's rate then
-	from     *link   // nil in the first stage, and when the sender no longer waits
-	ticket   uint32  // the sender's
-	to       *link
-	toTicket uint32
+	takenAt  float64    // the station's rate then
+	from     *neighbour // nil in the first stage, and when the sender no longer waits
+	ticket   uint32     // the sender's
+	to       *neighbour // nil unless it is leaving or ahead
+	toTicket uint32     // this station's
 	parcel   parcel
 }
+
+// needsTrainer reports whether the microbatch waits for the trainer, or is with it.
+func (m *microbatch) needsTrainer() bool { return m.phase == forward || m.phase == backward }
 
 func (s *Station) take(m *microbatch) {
 	m.takenAt, _ = s.capacity(s.tickedAt)
@@ -87,10 +90,10 @@ func (m *microbatch) reroute() {
 }
 
 // withdraw takes back what a quiet neighbour cannot have yet. If it is gone, the rest is lost.
-func (s *Station) withdraw(l *link, gone bool) {
+func (s *Station) withdraw(n *neighbour, gone bool) {
 	for _, m := range slices.Clone(s.held) {
 		switch {
-		case m.to != l:
+		case m.to != n:
 		case !m.parcel.exposed:
 			m.reroute()
 		case gone:
@@ -118,21 +121,21 @@ func (s *Station) shed(now time.Time, load *pb.Load) {
 // route chooses a neighbour for a microbatch, and reports whether there was one. It is called as late as can be,
 // when the uplink is free.
 func (s *Station) route(now time.Time, m *microbatch) bool {
-	var best *link
+	var best *neighbour
 	var bestUnseen int
 	var least float64
-	for _, l := range s.links {
-		if !l.isOpen(now) {
+	for _, n := range s.neighbours {
+		if !n.isOpen(now) {
 			continue
 		}
-		candidate := pipeline.Candidate{Load: l.load}
+		candidate := pipeline.Candidate{Load: n.load}
 		for _, other := range s.held {
-			if other.to == l && other.phase == leaving {
+			if other.to == n && other.phase == leaving {
 				candidate.Unseen++
 			}
 		}
 		if cost := candidate.Cost(s.course, m.number); best == nil || cost < least {
-			best, bestUnseen, least = l, candidate.Unseen, cost
+			best, bestUnseen, least = n, candidate.Unseen, cost
 		}
 	}
 	if best == nil || float64(bestUnseen) >= mostUnseen+float64(best.load.Rate) {

@@ -16,12 +16,12 @@ func TestANeighbourCannotBeginParcelsWithoutEnd(t *testing.T) {
 		Plan: 1, Step: 1, Stage: 1, Stages: 2, Life: 2, Before: []*pb.Course_Neighbour{{Id: 1, Hop: 1}},
 		Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: activationBytes},
 	})
-	l := s.link(1)
-	s.meet(l, 1)
+	n := s.neighbour(1)
+	s.meet(n, 1)
 	for ticket := range uint32(200) {
-		s.assemble(now, l, wire.Frame{Attempt: ticket + 1, Group: activationBytes, Payload: make([]byte, chunkBytes)})
+		s.assemble(now, n, wire.Frame{Attempt: ticket + 1, Group: activationBytes, Payload: make([]byte, chunkBytes)})
 	}
-	if held := len(l.arriving) * activationBytes; held != mostWaitingBytes {
+	if held := len(n.arriving) * activationBytes; held != mostWaitingBytes {
 		t.Errorf("3 MB of frames made it set %d bytes aside", held)
 	}
 }

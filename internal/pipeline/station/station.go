@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/wire"
 )
@@ -37,12 +36,12 @@ type Station struct {
 
 // A shift is the station's part in one step under one plan.
 type shift struct {
-	course  *pb.Course // nil until the first
-	links   []*link
-	held    []*microbatch // in the order in which they came
-	closed  bool
-	begunAt time.Time // when a trainer first asked for the step
-	openAt  time.Time // when it last had a trainer and somewhere to send
+	course     *pb.Course // nil until the first
+	neighbours []*neighbour
+	held       []*microbatch // in the order in which they came
+	closed     bool
+	begunAt    time.Time // when a trainer first asked for the step
+	openAt     time.Time // when it last had a trainer and somewhere to send
 
 	tickets              uint32
 	next                 uint64 // dealt microbatches below this have arrived
@@ -113,11 +112,18 @@ func (s *Station) Follow(now time.Time, course *pb.Course) {
 	if s.closed {
 		return
 	}
-	s.wire(now, course.Before, false)
-	s.wire(now, course.After, true)
+	s.addNeighbours(now, course.Before, false)
+	s.addNeighbours(now, course.After, true)
 	s.Tick(now)
-	for _, deal := range course.Deals {
-		for number := max(deal.From, s.next); number < deal.To && course.Life == s.life && s.taken < int(course.Pipeline.Microbatches); number++ {
+	if course.Life == s.life {
+		s.takeDeals()
+	}
+}
+
+// takeDeals takes the microbatches of the course that have not been taken before.
+func (s *Station) takeDeals() {
+	for _, deal := range s.course.Deals {
+		for number := max(deal.From, s.next); number < deal.To && s.taken < int(s.course.Pipeline.Microbatches); number++ {
 			s.take(&microbatch{number: number})
 			s.next = number + 1
 		}
@@ -129,7 +135,7 @@ func (s *Station) Close() {
 	for _, m := range slices.Clone(s.held) {
 		s.lose(m)
 	}
-	s.closed, s.links = true, nil
+	s.closed, s.neighbours = true, nil
 }
 
 // Receive takes a frame from a connection to the peer hop. It does not keep the payload.
@@ -145,14 +151,14 @@ func (s *Station) Receive(now time.Time, hop uint64, f wire.Frame) (news bool) {
 		}
 		return true
 	}
-	switch l := s.link(f.From); {
-	case l == nil || (hop != l.id && hop != l.hop):
+	switch n := s.neighbour(f.From); {
+	case n == nil || (hop != n.id && hop != n.hop):
 	case f.Kind == wire.Note:
-		s.read(now, l, f.Payload)
-	case f.Name == s.life^l.life && l.after == (f.Kind == wire.Gradient):
-		l.heardAt = now
-		s.assemble(now, l, f)
-		return l.arriving[f.Attempt] == nil
+		s.readNote(now, n, f.Payload)
+	case f.Name == s.life^n.life && n.after == (f.Kind == wire.Gradient):
+		n.heardAt = now
+		s.assemble(now, n, f)
+		return n.arriving[f.Attempt] == nil
 	}
 	return true
 }
@@ -171,9 +177,9 @@ func (s *Station) Tick(now time.Time) {
 		s.begunAt = now
 		s.excuse(now)
 	}
-	for _, l := range s.links {
-		if l.after && now.Sub(l.heardAt) > quietAfter {
-			s.withdraw(l, s.isGone(now, l))
+	for _, n := range s.neighbours {
+		if n.after && now.Sub(n.heardAt) > quietAfter {
+			s.withdraw(n, s.isGone(now, n))
 		}
 	}
 	load := s.load(now)
@@ -181,16 +187,16 @@ func (s *Station) Tick(now time.Time) {
 		s.openAt = now
 	}
 	s.shed(now, load)
-	for _, l := range s.links {
-		s.write(now, l, load)
+	for _, n := range s.neighbours {
+		s.writeNote(now, n, load)
 	}
 }
 
 // excuse makes sure that the station's own pause, or its wait for the step, is not held against its neighbours.
 func (s *Station) excuse(now time.Time) {
 	s.openAt = now
-	for _, l := range s.links {
-		l.heardAt = now
+	for _, n := range s.neighbours {
+		n.heardAt = now
 	}
 }
 
@@ -203,8 +209,8 @@ func (s *Station) Letters() []Letter {
 
 // Hops visits the peers to which the station needs a connection. The address is empty if they have to dial.
 func (s *Station) Hops(visit func(id uint64, address string)) {
-	for _, l := range s.links {
-		visit(l.hop, l.hopAddress)
+	for _, n := range s.neighbours {
+		visit(n.hop, n.hopAddress)
 	}
 	for _, n := range slices.Concat(s.course.GetBefore(), s.course.GetAfter()) {
 		visit(n.Hop, n.HopAddress) // kept warm for the next step
@@ -214,45 +220,4 @@ func (s *Station) Hops(visit func(id uint64, address string)) {
 // IsEmpty reports whether the station holds no microbatch.
 func (s *Station) IsEmpty() bool { return len(s.held) == 0 }
 
-// Report is the station's account for the dealer. It is nil in a run that only averages.
-func (s *Station) Report(now time.Time) *pb.Shift {
-	if s.course == nil && s.desk.computeS(now) == 0 && !s.desk.idle {
-		return nil
-	}
-	shift := &pb.Shift{Idle: s.desk.idle, ComputeS: float32(s.desk.steadyS)}
-	if s.course != nil {
-		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
-		shift.Lost, shift.Settled, shift.Next, shift.Load = uint32(s.lost), uint32(s.settled), s.next, s.load(now)
-	}
-	return shift
-}
-
 func (s *Station) isLast() bool { return s.course.Stage+1 == s.course.Stages }
-
-func (s *Station) capacity(now time.Time) (rate, serviceS float64) {
-	return pipeline.Capacity(s.course.Pipeline, int(s.course.Stage), int(s.course.Stages), s.desk.computeS(now), min(s.access.pace(), s.access.down()))
-}
-
-// isLinkBound reports whether the link, as believed, takes about as long for a microbatch as the trainer, or longer.
-func (s *Station) isLinkBound(now time.Time) bool {
-	_, serviceS := s.capacity(now)
-	return serviceS > 1.7*s.desk.computeS(now)
-}
-
-func (s *Station) load(now time.Time) *pb.Load {
-	rate, serviceS := s.capacity(now)
-	load := &pb.Load{Rate: float32(rate), ServiceS: float32(serviceS), Down: float32(s.access.down()), Taken: uint32(s.taken)}
-	for _, m := range s.held {
-		if m.phase < ahead {
-			load.Queued++
-		}
-		if m.phase != returning || now.Sub(m.from.heardAt) < silentAfter {
-			load.Held++
-		}
-	}
-	// At first the next stage is taken on trust: asking it, and it the next, would take a round trip a stage.
-	onward := s.isLast() || now.Sub(s.begunAt) < quietAfter ||
-		slices.ContainsFunc(s.links, func(l *link) bool { return l.isOpen(now) })
-	load.Open = s.IsBusy() && s.desk.serves(s.course) && onward
-	return load
-}

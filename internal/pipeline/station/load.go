@@ -1,0 +1,51 @@
+package station
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
+)
+
+// Report is the station's account for the dealer. It is nil in a run that only averages.
+func (s *Station) Report(now time.Time) *pb.Shift {
+	if s.course == nil && s.desk.computeS(now) == 0 && !s.desk.idle {
+		return nil
+	}
+	shift := &pb.Shift{Idle: s.desk.idle, ComputeS: float32(s.desk.steadyS)}
+	if s.course != nil {
+		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
+		shift.Lost, shift.Settled, shift.Next, shift.Load = uint32(s.lost), uint32(s.settled), s.next, s.load(now)
+	}
+	return shift
+}
+
+func (s *Station) load(now time.Time) *pb.Load {
+	rate, serviceS := s.capacity(now)
+	load := &pb.Load{Rate: float32(rate), ServiceS: float32(serviceS), Down: float32(s.access.down()), Taken: uint32(s.taken)}
+	for _, m := range s.held {
+		if m.phase < ahead {
+			load.Queued++
+		}
+		if m.phase != returning || now.Sub(m.from.heardAt) < silentAfter {
+			load.Held++
+		}
+	}
+	// At first the next stage is taken on trust: asking it, and it the next, would take a round trip a stage.
+	onward := s.isLast() || now.Sub(s.begunAt) < quietAfter ||
+		slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.isOpen(now) })
+	load.Open = s.IsBusy() && s.desk.serves(s.course) && onward
+	return load
+}
+
+func (s *Station) capacity(now time.Time) (rate, serviceS float64) {
+	link := min(s.access.pace(), s.access.down())
+	return pipeline.Capacity(s.course.Pipeline, int(s.course.Stage), int(s.course.Stages), s.desk.computeS(now), link)
+}
+
+// isLinkBound reports whether the link, as believed, takes about as long for a microbatch as the trainer, or longer.
+func (s *Station) isLinkBound(now time.Time) bool {
+	_, serviceS := s.capacity(now)
+	return serviceS > 1.7*s.desk.computeS(now)
+}
