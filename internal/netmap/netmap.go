@@ -45,17 +45,16 @@ func Infer(peers, landmarks []uint64, samples []Sample) *Map {
 	for i := range views {
 		views[i] = make(view, len(landmarks))
 	}
-	pairs := map[[2]int]time.Duration{}
+	pairs := map[pair]time.Duration{}
 	for _, s := range samples {
 		a, known := peerAt[s.A]
 		if !known || s.RTT <= 0 {
 			continue
 		}
 		if l, ok := landmarkAt[s.B]; ok {
-			views[a][l] = min(s.RTT, cmp.Or(views[a][l], s.RTT))
+			views[a][l] = shorter(views[a][l], s.RTT)
 		} else if b, ok := peerAt[s.B]; ok && a != b {
-			pair := [2]int{min(a, b), max(a, b)}
-			pairs[pair] = min(s.RTT, cmp.Or(pairs[pair], s.RTT))
+			pairs[pairOf(a, b)] = shorter(pairs[pairOf(a, b)], s.RTT)
 		}
 	}
 	m := &Map{site: make([]int, len(peers)), access: make([]time.Duration, len(peers))}
@@ -100,18 +99,17 @@ func (m *Map) cluster(peers []uint64, views []view) (founders []view) {
 }
 
 // tabulate sets the round trip between each two sites: the median of their peers' samples, or else a guess.
-func (m *Map) tabulate(founders []view, pairs map[[2]int]time.Duration) {
-	measured := map[[2]int][]time.Duration{}
-	for pair, rtt := range pairs {
-		a, b := m.site[pair[0]], m.site[pair[1]]
-		sites := [2]int{min(a, b), max(a, b)}
-		measured[sites] = append(measured[sites], rtt-m.access[pair[0]]-m.access[pair[1]])
+func (m *Map) tabulate(founders []view, pairs map[pair]time.Duration) {
+	measured := map[pair][]time.Duration{}
+	for peers, rtt := range pairs {
+		sites := pairOf(m.site[peers[0]], m.site[peers[1]])
+		measured[sites] = append(measured[sites], rtt-m.access[peers[0]]-m.access[peers[1]])
 	}
 	m.between = make([][]time.Duration, len(founders))
 	for a := range founders {
 		m.between[a] = make([]time.Duration, len(founders))
 		for b := range founders {
-			switch rtts := measured[[2]int{min(a, b), max(a, b)}]; {
+			switch rtts := measured[pairOf(a, b)]; {
 			case len(rtts) > 0:
 				slices.Sort(rtts)
 				m.between[a][b] = rtts[len(rtts)/2]
@@ -161,12 +159,20 @@ func (v view) beyond(other view) (middle, spread time.Duration) {
 // viaLandmark is the shortest detour between two peers through a landmark. The direct path is seldom longer.
 func (v view) viaLandmark(other view) (shortest time.Duration) {
 	for l := range v {
-		if detour := v[l] + other[l]; v[l] > 0 && other[l] > 0 {
-			shortest = min(detour, cmp.Or(shortest, detour))
+		if v[l] > 0 && other[l] > 0 {
+			shortest = shorter(shortest, v[l]+other[l])
 		}
 	}
 	return shortest
 }
+
+// shorter is min, but for a known round trip of 0, which is none yet.
+func shorter(known, rtt time.Duration) time.Duration { return min(rtt, cmp.Or(known, rtt)) }
+
+// A pair is two peers, or two sites, in no order.
+type pair [2]int
+
+func pairOf(a, b int) pair { return pair{min(a, b), max(a, b)} }
 
 func indexes(ids []uint64) map[uint64]int {
 	at := make(map[uint64]int, len(ids))
