@@ -141,6 +141,9 @@ class Swarm:
         trainer.after_reply = lambda call: (strike(call), calls.append(call))
         return wait_for("a commit", lambda: calls)[0]
 
+    def kill_peers_after_commit(self):
+        return self.just_after_commit(self.trainers[0], lambda _: [t.peer.kill() for t in self.trainers])
+
     def demand_result(self, trainer, step):
         wait_for(f"{trainer.peer.name} to get the result of step {step}", lambda: "got" in trainer.result(step), 30)
 

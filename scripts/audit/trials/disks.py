@@ -6,6 +6,11 @@ import time
 from programs import wait_for
 
 
+def keepers(call):
+    """Names the members that had a call's result on disk when it committed."""
+    return [m["name"] for m in call["reply"]["receipt"]["members"] if m.get("on_disk")]
+
+
 def missed_commit(s):
     """Whether it slept, died or lost its disk, a peer gets the bytes of a step that it missed."""
     sleeper, dead, wiped, old = away = s.trainers[3:7]
@@ -30,7 +35,7 @@ def damaged_results(s):
     for restart in (False, True):
         call = s.just_after_commit(s.trainers[0], lambda _: None)
         s.await_commit(s.trainers)
-        spared = s.random.choice([m["name"] for m in call["reply"]["receipt"]["members"] if m.get("on_disk")])
+        spared = s.random.choice(keepers(call))
         victims = [t for t in s.trainers if t.peer.name != spared]
         for trainer in victims:
             if restart:
@@ -57,14 +62,8 @@ def full_disks(s):
 
 def stage_dies_after_a_commit(s):
     """All its peers die, and all but one of those that kept the result lose their disks."""
-
-    def strike(_):
-        for trainer in s.trainers:
-            trainer.peer.kill()
-
-    call = s.just_after_commit(s.trainers[0], strike)
-    keepers = [m["name"] for m in call["reply"]["receipt"]["members"] if m.get("on_disk")]
-    spared = s.random.choice(keepers)
+    call = s.kill_peers_after_commit()
+    spared = s.random.choice(keepers(call))
     for trainer in s.trainers:
         if trainer.peer.name != spared:
             trainer.peer.swap_disk()

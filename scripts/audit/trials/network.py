@@ -12,8 +12,7 @@ def cuts_between_peers(s):
     ):
         time.sleep(s.random.uniform(0, 0.4))
         with s.cut(side, other_side, one_way):
-            s.await_commit([s.trainers[0]])
-            s.await_commit([s.trainers[0]])
+            s.await_steps(2)
         s.settle()
 
 

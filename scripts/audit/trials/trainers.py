@@ -24,8 +24,7 @@ def bad_habits(s):
         culprits = [s.trainers[i] for i in (1, 3, 4)]
         for trainer in culprits:
             trainer.habit = habit
-        for _ in range(3):
-            s.await_commit([s.trainers[0]])
+        s.await_steps(3)
         s.settle()
 
 

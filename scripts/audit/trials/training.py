@@ -3,6 +3,8 @@
 import contextlib
 import time
 
+from trials.disks import keepers
+
 
 def late_joiners(s):
     """They come after everybody's 16th step is saved. One is killed while it fetches."""
@@ -26,8 +28,8 @@ def old_and_empty_disks(s):
 
 def damaged_states(s):
     """All peers restart, and every saved state is damaged but those of one that keeps results."""
-    call = s.just_after_commit(s.trainers[0], lambda _: [t.peer.kill() for t in s.trainers])
-    spared = s.random.choice([m["name"] for m in call["reply"]["receipt"]["members"] if m.get("on_disk")])
+    call = s.kill_peers_after_commit()
+    spared = s.random.choice(keepers(call))
     for trainer in s.trainers:
         for path in (trainer.peer.dir / "state").rglob("*") if trainer.peer.name != spared else []:
             with contextlib.suppress(IsADirectoryError), open(path, "r+b") as file:
@@ -46,10 +48,10 @@ def nobody_saves(s):
 
 
 def two_keepers_lose_their_disks(s):
-    call = s.just_after_commit(s.trainers[0], lambda _: [t.peer.kill() for t in s.trainers])
-    keepers = s.random.sample([m["name"] for m in call["reply"]["receipt"]["members"] if m.get("on_disk")], 2)
+    call = s.kill_peers_after_commit()
+    wiped = s.random.sample(keepers(call), 2)
     for trainer in s.trainers:
-        if trainer.peer.name in keepers:
+        if trainer.peer.name in wiped:
             trainer.peer.swap_disk()
 
 
