@@ -28,5 +28,5 @@ func (c labExecCommand) Run(ctx context.Context) error {
 	if err := wan.Enter(); err != nil {
 		return err
 	}
-	return lab.Run{Scenario: s, Out: c.Out, Slices: "weighted", Progress: os.Stdout}.Exec(ctx, c.Command, c.Swarm)
+	return lab.Run{Scenario: s, Out: c.Out, Progress: os.Stdout}.Exec(ctx, c.Command, c.Swarm)
 }

@@ -44,7 +44,7 @@ func (c labRunCommand) Run(ctx context.Context) error {
 		s.SetRounds(*c.Rounds)
 	}
 	return runLab(ctx, lab.Run{
-		Scenario: s, Out: c.Out, Slices: c.Slices, Handicaps: []string{"--placement", c.Placement, "--sharing", c.Microbatches},
+		Scenario: s, Out: c.Out, Handicaps: []string{"--slices", c.Slices, "--placement", c.Placement, "--sharing", c.Microbatches},
 		Machines: span.Machines{Hosts: c.Hosts, Index: c.HostIndex, Port: c.HostsPort},
 	})
 }

@@ -30,5 +30,5 @@ func (c labSoakCommand) Run(ctx context.Context) error {
 	if c.Stages > 1 {
 		soak.AddPipeline(s, c.Stages)
 	}
-	return runLab(ctx, lab.Run{Scenario: s, Out: c.Out, Slices: "weighted", Limit: limit})
+	return runLab(ctx, lab.Run{Scenario: s, Out: c.Out, Limit: limit})
 }

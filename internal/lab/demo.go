@@ -44,7 +44,8 @@ func compareSlices(ctx context.Context, base Run) error {
 	var medians []check.Spreads
 	for _, slices := range []string{"equal", "weighted"} {
 		run := base
-		run.Scenario, run.Slices, run.Out = demoScenario(base.Loopback), slices, filepath.Join(base.Out, slices)
+		run.Scenario, run.Out = demoScenario(base.Loopback), filepath.Join(base.Out, slices)
+		run.Handicaps = []string{"--slices", slices}
 		run.Scenario.Name += "-" + slices
 		fmt.Fprintf(run.Progress, "\n=== With %s slices ===\n\n", slices)
 		report, err := run.Judge(ctx)

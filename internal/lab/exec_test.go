@@ -9,9 +9,7 @@ import (
 )
 
 func labExec(t *testing.T, out, script string, flags ...string) *exec.Cmd {
-	cmd := labRun(t, "smoke.yaml", out, append(flags, "--", "sh", "-c", script)...)
-	cmd.Args[2] = "exec"
-	return cmd
+	return labCommand(t, "exec", "smoke.yaml", out, append(flags, "--", "sh", "-c", script)...)
 }
 
 func TestACommandRunsBesideEachPeer(t *testing.T) {

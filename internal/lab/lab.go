@@ -29,9 +29,7 @@ type Run struct {
 	Scenario *scenario.Scenario
 	// Out is the folder for the scenario as it was run, the history and the logs.
 	Out string
-	// Slices is "weighted" or "equal".
-	Slices string
-	// Handicaps are further flags for `swarmweave init`, which turn off a part of the system for comparison.
+	// Handicaps are flags for `swarmweave init` that turn off a part of the system for comparison.
 	Handicaps []string
 	// Limit, if above 0, makes the round that is open after that time the last.
 	Limit    time.Duration
@@ -42,9 +40,6 @@ type Run struct {
 	// Window, if set, is turned to the run's coordinators.
 	Window *page.Window
 }
-
-// errStuck ends a run in which a round got no outcome. Its history is complete up to there.
-var errStuck = errors.New("the run is stuck")
 
 // Judge carries out the run, checks it and prints its table. It returns an error unless every round committed and no
 // promise was broken. Of several machines, only the first gets a report.
@@ -62,18 +57,77 @@ func (run Run) Judge(ctx context.Context) (*check.Report, error) {
 	return report, errors.Join(err, report.Err())
 }
 
+// record plays this machine's part of the run.
 func (run Run) record(ctx context.Context) error {
-	if run.Machines.Index < 0 || run.Machines.Index >= run.Machines.Count() {
+	switch {
+	case run.Machines.Index < 0 || run.Machines.Index >= run.Machines.Count():
 		return fmt.Errorf("--host-index must be this machine's place in --hosts, from 0 to %d", run.Machines.Count()-1)
+	case run.Machines.Index > 0:
+		return run.follow(ctx)
 	}
+	return run.lead(ctx)
+}
+
+func (run Run) follow(ctx context.Context) error {
 	config, err := run.rigConfig()
 	if err != nil {
 		return err
 	}
-	if run.Machines.Index > 0 {
-		return run.follow(ctx, config)
+	outbox := span.NewOutbox()
+	config.Record = outbox.Record
+	own, err := abandonable(ctx, rig.New, config)
+	if err != nil {
+		return err
 	}
-	return run.lead(ctx, config)
+	fmt.Fprintf(run.Progress, "Running this machine's share. %s shows the progress and writes the report.\n", run.Machines.Hosts[0])
+	return errors.Join(run.Machines.Follow(ctx, run.fingerprint(), own, outbox), own.Close())
+}
+
+func (run Run) lead(ctx context.Context) error {
+	config, err := run.rigConfig()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(run.forgetVerdict(), run.saveScenario()); err != nil {
+		return err
+	}
+	return run.withDirector(ctx, config, func(d *director) error {
+		if run.Window != nil {
+			run.Window.Show(d.own.CoordinatorSockets()...)
+		}
+		remotes, err := run.Machines.Lead(ctx, run.fingerprint())
+		for _, remote := range remotes {
+			defer remote.Close()
+		}
+		if err != nil {
+			return err
+		}
+		err = d.direct(remotes)
+		if run.Limit > 0 && d.round.step > 0 {
+			run.Scenario.SetRounds(int(d.round.step))
+			err = errors.Join(err, run.saveScenario())
+		}
+		return err
+	})
+}
+
+// withDirector starts the history and this machine's rig, gives use their director, and then takes both down.
+func (run Run) withDirector(ctx context.Context, config rig.Config, use func(*director) error) (err error) {
+	record, err := history.Create(filepath.Join(run.Out, history.FileName))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, record.Close()) }()
+
+	d := newDirector(ctx, run, config.Cast, record)
+	defer d.stop(nil)
+	config.Record = d.observe
+	if d.own, err = abandonable(ctx, rig.New, config); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.own.Close()) }()
+	d.rigs = []span.Obeyer{d.own}
+	return use(d)
 }
 
 func (run Run) rigConfig() (rig.Config, error) {
@@ -92,52 +146,9 @@ func (run Run) rigConfig() (rig.Config, error) {
 	return config, nil
 }
 
-func (run Run) follow(ctx context.Context, config rig.Config) error {
-	outbox := span.NewOutbox()
-	config.Record = outbox.Record
-	own, err := abandonable(ctx, rig.New, config)
-	if err != nil {
-		return err
-	}
-	fmt.Fprintf(run.Progress, "Running this machine's share. %s shows the progress and writes the report.\n", run.Machines.Hosts[0])
-	return errors.Join(run.Machines.Follow(ctx, run.fingerprint(), own, outbox), own.Close())
-}
-
-func (run Run) lead(ctx context.Context, config rig.Config) (err error) {
-	// An earlier run's verdict must not pass for this one's.
-	if err := errors.Join(os.RemoveAll(filepath.Join(run.Out, check.ReportName)), os.RemoveAll(filepath.Join(run.Out, PageName)), run.saveScenario()); err != nil {
-		return err
-	}
-	record, err := history.Create(filepath.Join(run.Out, history.FileName))
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, record.Close()) }()
-
-	d := newDirector(ctx, run, config.Cast, record)
-	defer d.stop(nil)
-	config.Record = d.observe
-	if d.own, err = abandonable(ctx, rig.New, config); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, d.own.Close()) }()
-	if run.Window != nil {
-		run.Window.Show(d.own.CoordinatorSockets()...)
-	}
-
-	remotes, err := run.Machines.Lead(ctx, run.fingerprint())
-	for _, remote := range remotes {
-		defer remote.Close()
-	}
-	if err != nil {
-		return err
-	}
-	err = d.direct(remotes)
-	if run.Limit > 0 && d.round.step > 0 {
-		run.Scenario.SetRounds(int(d.round.step))
-		err = errors.Join(err, run.saveScenario())
-	}
-	return err
+// forgetVerdict keeps an earlier run's from passing for this one's.
+func (run Run) forgetVerdict() error {
+	return errors.Join(os.RemoveAll(filepath.Join(run.Out, check.ReportName)), os.RemoveAll(filepath.Join(run.Out, PageName)))
 }
 
 func (run Run) saveScenario() error {

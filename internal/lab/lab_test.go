@@ -18,7 +18,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab"
 	"github.com/commonweal/swarmweave/internal/lab/check"
 	"github.com/commonweal/swarmweave/internal/lab/history"
-	"github.com/commonweal/swarmweave/internal/lab/rig"
+	"github.com/commonweal/swarmweave/internal/lab/wait"
 	"github.com/commonweal/swarmweave/internal/lab/wan"
 )
 
@@ -42,10 +42,15 @@ func TestMain(m *testing.M) {
 
 func labRun(t *testing.T, scenario, out string, flags ...string) *exec.Cmd {
 	t.Helper()
+	return labCommand(t, "run", scenario, out, flags...)
+}
+
+func labCommand(t *testing.T, verb, scenario, out string, flags ...string) *exec.Cmd {
+	t.Helper()
 	if printed, err := build(); err != nil {
 		t.Fatalf("build: %v\n%s", err, printed)
 	}
-	return exec.CommandContext(t.Context(), binary, append([]string{"lab", "run", "../../scenarios/" + scenario, "--out", out}, flags...)...)
+	return exec.CommandContext(t.Context(), binary, append([]string{"lab", verb, "../../scenarios/" + scenario, "--out", out}, flags...)...)
 }
 
 func mustHavePassed(t *testing.T, printed []byte, err error) {
@@ -134,7 +139,7 @@ func TestAKilledLabLeavesNothingBehind(t *testing.T) {
 	if len(before) != 1+7 {
 		t.Fatalf("want one folder and 7 processes, got %v\n%s", before, &problems)
 	}
-	if !rig.Poll(t.Context(), time.Minute, func() bool { return len(remains(scratch)) == 0 }) {
+	if !wait.Until(t.Context(), time.Minute, func() bool { return len(remains(scratch)) == 0 }) {
 		t.Errorf("left behind: %v", remains(scratch))
 	}
 }

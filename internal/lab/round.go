@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/lab/floor"
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/trainer"
@@ -91,9 +90,4 @@ func (r *round) String() string {
 		}
 	}
 	return fmt.Sprintf("%d members, %d dropped%s", members, dropped, aborted)
-}
-
-// longestPipeline is ample time for a step's microbatches, even if they are shared equally.
-func longestPipeline(s *scenario.Scenario) time.Duration {
-	return scenario.Seconds(20 * floor.Starting(s).PipelineS(s.Work))
 }

@@ -10,8 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/commonweal/swarmweave/internal/lab/check"
 )
@@ -23,41 +21,6 @@ const (
 )
 
 var builds = []string{Baseline, Now}
-
-// A benchmark is a scenario, and the bars that it should meet. A bar of 0 is none.
-type benchmark struct {
-	name, scenario, about string
-	flags                 []string
-
-	medianRatio, p99Ratio, worstOverMedian, firstRatio float64
-}
-
-var lossy = []string{"--loss-percent", "0.1"}
-
-var benchmarks = []benchmark{
-	{
-		name: "volunteers-16", scenario: "volunteers-16", about: "16 peers from 10 Mbit/s to 1 Gbit/s. The slowest uplink sets the floor.",
-		medianRatio: 1.10, worstOverMedian: 1.15, firstRatio: 2,
-	},
-	{
-		name: "mixed-64", scenario: "mixed-64", about: "64 peers from 80 Mbit/s up. Nearly every link must be full all round.",
-		medianRatio: 1.25, worstOverMedian: 1.15, firstRatio: 2,
-	},
-	{
-		name: "fast-16", scenario: "fast-16", about: "16 peers from 200 Mbit/s up. Rounds are so short that round trips and the commit show.",
-		medianRatio: 1.35, worstOverMedian: 1.15, firstRatio: 2,
-	},
-	{name: "volunteers-16-loss", scenario: "volunteers-16", flags: lossy, about: "The first, with 0.1% loss on every path.", medianRatio: 1.5},
-	{name: "mixed-64-loss", scenario: "mixed-64", flags: lossy, about: "The second, with 0.1% loss on every path.", medianRatio: 1.5},
-	{
-		name: "campus-48", scenario: "campus-48", medianRatio: 0.3,
-		about: "Two campuses, each behind one port that the system must find. Summing inside them first beats the flat floor.",
-	},
-	{
-		name: "commonweal-640-small", scenario: "commonweal-640-small", medianRatio: 1.3, p99Ratio: 2,
-		about: "The main job with an eighth of the vector: 640 peers in 8 stages, with churn and faults. The plot shows each round's worst stage.",
-	},
-}
 
 // A Series is some benchmarks to run.
 type Series struct {
@@ -103,20 +66,6 @@ func (s Series) Measure(ctx context.Context) error {
 	return nil
 }
 
-func choose(only []string) ([]benchmark, error) {
-	var chosen []benchmark
-	var names []string
-	for _, b := range benchmarks {
-		if names = append(names, b.name); len(only) == 0 || slices.Contains(only, b.name) {
-			chosen = append(chosen, b)
-		}
-	}
-	if len(chosen) < len(only) {
-		return nil, fmt.Errorf("--only names an unknown benchmark: choose from %s", strings.Join(names, ", "))
-	}
-	return chosen, nil
-}
-
 // measure makes one run. One that broke a promise is a result like any other; only one without a report is an error.
 func (s Series) measure(ctx context.Context, b benchmark, build, dir string) (run, error) {
 	if err := os.RemoveAll(dir); err != nil {
@@ -137,7 +86,8 @@ func (s Series) measure(ctx context.Context, b benchmark, build, dir string) (ru
 		return run{}, fmt.Errorf("%s left no report; see what it printed above: %w", lab, errors.Join(failed, err))
 	}
 	r := summarise(&report)
-	if r.Benchmark, r.Build = b.name, build; build == Now {
+	r.Benchmark, r.Build = b.name, build
+	if build == Now {
 		r.Commit = s.Commit
 	}
 	return r, nil

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -98,47 +97,6 @@ func (b benchmark) section(text *strings.Builder, runs []run) {
 			strings.TrimSpace(r.Build+" "+r.Commit), wait.Median, wait.P99, wait.Worst, precisely(ratio.Median), ratio.P99,
 			r.worstOverMedian(), r.firstRatio(), r.CPUPercent, r.Cores, cmp.Or(list(b.misses(r)), "none"))
 	}
-}
-
-// A bar is a figure of one run, and the most that it may be.
-type bar struct {
-	name   string
-	most   float64
-	figure check.Figure
-}
-
-func (b benchmark) bars(r run) (bars []bar) {
-	for _, bar := range []bar{
-		{"median ratio", b.medianRatio, r.FromRound3.Ratio.Median},
-		{"p99 ratio", b.p99Ratio, r.FromRound3.Ratio.P99},
-		{"worst / median", b.worstOverMedian, r.worstOverMedian()},
-		{"round 1 ratio", b.firstRatio, r.firstRatio()},
-	} {
-		if bar.most > 0 {
-			bars = append(bars, bar)
-		}
-	}
-	return bars
-}
-
-func (b benchmark) misses(r run) (misses []string) {
-	for _, bar := range b.bars(r) {
-		if met := float64(bar.figure) <= bar.most; !met { // NaN misses too
-			misses = append(misses, bar.name)
-		}
-	}
-	return append(misses, r.Flaws...)
-}
-
-func (r run) worstOverMedian() check.Figure {
-	return r.FromRound3.WaitS.Worst / r.FromRound3.WaitS.Median
-}
-
-func (r run) firstRatio() check.Figure {
-	if len(r.Ratios) == 0 {
-		return check.Figure(math.Inf(1))
-	}
-	return r.Ratios[0]
 }
 
 // precisely keeps 1.104 from looking as if it met a bar of 1.10.

@@ -32,7 +32,8 @@ func (b benchmark) plot(runs []run, path string) error {
 			return err
 		}
 		line.Color, line.Width = colours[r.Build], vg.Points(1.2)
-		if p.Add(line); i == 0 || runs[i-1].Build != r.Build {
+		p.Add(line)
+		if i == 0 || runs[i-1].Build != r.Build {
 			p.Legend.Add(r.Build, line)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 
@@ -80,4 +81,15 @@ func runsOf(all []run, benchmark string) (runs []run) {
 		}
 	}
 	return runs
+}
+
+func (r run) worstOverMedian() check.Figure {
+	return r.FromRound3.WaitS.Worst / r.FromRound3.WaitS.Median
+}
+
+func (r run) firstRatio() check.Figure {
+	if len(r.Ratios) == 0 {
+		return check.Figure(math.Inf(1))
+	}
+	return r.Ratios[0]
 }

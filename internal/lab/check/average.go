@@ -22,6 +22,8 @@ const (
 	chunkBytes  = 16384
 	digestBytes = 32
 	blockValues = history.BlockBytes / 4
+	// A hand-in is named by the first digits of its digest.
+	handInDigits = 16
 	// weightlessHandIn stands for the input that a weight of 0 does not need.
 	weightlessHandIn = "0000000000000001"
 )
@@ -42,7 +44,7 @@ func handInOf(in input, values uint64) string {
 		history.FillInput(w.block[:size], in.seed, offset)
 		return w.block[:size]
 	})
-	return digest[:16]
+	return digest[:handInDigits]
 }
 
 // average returns the digest and the result hash of the inputs' average. One must have weight.

@@ -1,5 +1,6 @@
 // Package check judges a run from outside: it holds the trainers' record against the four promises,
-// and scores each round against its floor. It shares no code with the system that it judges.
+// and scores each round against its floor. Its verdicts share no code with the system that it judges;
+// only a step's predicted time comes from the planner.
 package check
 
 import (
@@ -74,63 +75,11 @@ func (r *round) check() {
 	}
 }
 
-// A Rule is one thing that the system must never do.
-type Rule string
-
-// The rules. All but the last two spell out the four promises.
-const (
-	TwoOutcomes   Rule = "two-outcomes"   // one stage and step has different receipts
-	WrongResult   Rule = "wrong-result"   // bytes or a digest that the receipt and inputs do not give
-	MissingResult Rule = "missing-result" // an eligible member never got the average
-	CountedTwice  Rule = "counted-twice"
-	FalseMember   Rule = "false-member" // a hand-in or weight that no trainer sent, or a poisoned one
-	WrongReply    Rule = "wrong-reply"  // a reply that its receipt contradicts
-	WrongState    Rule = "wrong-state"  // a gradient computed on, or a load of, other weights than the stage's
-
-	BadCover Rule = "bad-cover" // a gap or an overlap among the slices
-	BadOwner Rule = "bad-owner" // a zero-throughput or unreachable peer owns a slice
-
-	MissedDeadline Rule = "missed-deadline"
-	NotTold        Rule = "not-told" // a peer was left out in silence
-
-	MixedPlans      Rule = "mixed-plans"
-	WrongMicrobatch Rule = "wrong-microbatch" // a trainer was given what its neighbours did not make
-
-	LostReceipt Rule = "lost-receipt" // a coordinator lacks an outcome that was announced
-	Crash       Rule = "crash"        // a process ended, and no fault explains it
-)
-
-// A Violation is one broken rule. Round is 0 if it concerns the whole run.
-type Violation struct {
-	Rule  Rule   `json:"rule"`
-	Round uint64 `json:"round"`
-	Stage int    `json:"stage"`
-	What  string `json:"what"`
-}
-
-func (v Violation) String() string {
-	if v.Round == 0 {
-		return fmt.Sprintf("%s: %s", v.Rule, v.What)
-	}
-	return fmt.Sprintf("round %d, stage %d: %s: %s", v.Round, v.Stage, v.Rule, v.What)
-}
-
-func (r *run) violate(rule Rule, format string, args ...any) {
-	r.violations = append(r.violations, Violation{Rule: rule, What: fmt.Sprintf(format, args...)})
-}
-
-func (r *round) violate(rule Rule, format string, args ...any) {
-	v := Violation{Rule: rule, Round: r.step, Stage: r.stage, What: fmt.Sprintf(format, args...)}
-	if !slices.Contains(r.violations, v) {
-		r.violations = append(r.violations, v)
-	}
-}
-
 // checkProcesses finds crashes. A crash never excuses a peer either: only the scenario does.
 func (r *run) checkProcesses() {
 	for _, exit := range r.exits {
 		explained := slices.ContainsFunc(r.faultsOn[exit.Name], func(f *fault) bool {
-			return f.stops() && f.fromS <= exit.AtS+recordingS && exit.AtS <= f.toS+recordingS
+			return f.Stops() && f.fromS <= exit.AtS+recordingS && exit.AtS <= f.toS+recordingS
 		})
 		if !explained {
 			r.violate(Crash, "%s ended by itself (%s); see its log", exit.Name, cmp.Or(exit.Message, "no error"))

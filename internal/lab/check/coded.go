@@ -43,7 +43,7 @@ func (r *round) recode(e history.Event, name string) (codedVector, bool) {
 		due[0] = f.rest
 	}
 	for _, earlier := range due {
-		if coded, rest := r.contribute(e.Seed, earlier); coded.digest()[:len(weightlessHandIn)] == name {
+		if coded, rest := r.contribute(e.Seed, earlier); coded.digest()[:handInDigits] == name {
 			r.feedbacks[e.Name] = feedback{rest, life, r.stage, r.receipt.Plan}
 			return coded, true
 		}
@@ -87,8 +87,8 @@ func (r *run) codedChunks() int {
 }
 
 func (r *run) eachCodedChunk(do func(chunk, first, values int)) {
-	blockValues, blockBytes := r.Work.Codec.Block()
-	chunkValues := chunkBytes / blockBytes * blockValues
+	unitValues, unitBytes := r.Work.Codec.Block()
+	chunkValues := chunkBytes / unitBytes * unitValues
 	inParallel(r.codedChunks(), runtime.GOMAXPROCS(0), func(chunk int) {
 		first := chunk * chunkValues
 		do(chunk, first, min(chunkValues, int(r.Work.Values())-first))

@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 )
@@ -37,28 +36,18 @@ func (r *run) costs() []Cost {
 	return slices.SortedFunc(maps.Values(byName), func(a, b Cost) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-// costLines shows the worst of each figure.
-func costLines(costs []Cost) string {
-	if len(costs) == 0 {
-		return ""
-	}
-	var worst Cost
-	for _, c := range costs {
-		if c.BusyCores > worst.BusyCores {
-			worst.BusyCores, worst.BusyMbit = c.BusyCores, c.BusyMbit
+func (r *run) machines() []Machine {
+	machines, samples := []Machine{}, map[string]float64{}
+	for _, e := range r.loads {
+		i := slices.IndexFunc(machines, func(m Machine) bool { return m.Name == e.Name })
+		if i < 0 {
+			i, machines = len(machines), append(machines, Machine{Name: e.Name})
 		}
-		worst.PeakMemoryMB = max(worst.PeakMemoryMB, c.PeakMemoryMB)
-		worst.IdleOwnMB = max(worst.IdleOwnMB, c.IdleOwnMB)
-		worst.IdleCores, worst.IdleMemoryMB = max(worst.IdleCores, c.IdleCores), max(worst.IdleMemoryMB, c.IdleMemoryMB)
+		m := &machines[i]
+		samples[e.Name]++
+		m.Cores, m.Packets, m.LatePackets = e.Cores, m.Packets+e.Packets, m.LatePackets+e.LatePackets
+		m.MeanCPUPercent += (e.CPUPercent - m.MeanCPUPercent) / samples[e.Name]
+		m.PeakCPUPercent = max(m.PeakCPUPercent, e.CPUPercent)
 	}
-	text := fmt.Sprintf("a busy peer took at most %.0f MB, and %.2f cores", worst.PeakMemoryMB, worst.BusyCores)
-	if worst.BusyMbit > 0 { // on loopback nothing counts the bytes
-		text += fmt.Sprintf(" to send %.0f Mbit/s", worst.BusyMbit)
-	}
-	text += "\n"
-	if worst.IdleMemoryMB > 0 {
-		text += fmt.Sprintf("an idle peer took at most %.1f MB (%.1f without its program), and %.2f%% of a core\n",
-			worst.IdleMemoryMB, worst.IdleOwnMB, 100*worst.IdleCores)
-	}
-	return text
+	return machines
 }

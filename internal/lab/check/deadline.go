@@ -3,7 +3,6 @@ package check
 import (
 	"slices"
 
-	"github.com/commonweal/swarmweave/internal/lab/floor"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -103,7 +102,7 @@ func (r *round) retriesS(during span) float64 {
 		return 0
 	}
 	// Without an owner there is no butterfly, and no bytes to move again.
-	againS, _ := floor.Swarm{Network: &r.Network, Peers: members, VectorMB: r.Work.WireMB(), Stages: 1}.FloorS()
+	againS, _ := r.swarm(members, 1).FloorS()
 	return float64(retries) * (detectionS + againS)
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -106,7 +107,7 @@ func (r *round) checkAverage() {
 		}
 	}
 	if len(wrong) > 0 {
-		r.violate(WrongResult, "%s read other bytes than the receipt and its inputs give", someOf(wrong))
+		r.violate(WrongResult, "%s read other bytes than the receipt and its inputs give", scenario.Some(wrong))
 	}
 }
 

@@ -44,6 +44,25 @@ type Round struct {
 	Microbatches int                `json:"microbatches"`
 }
 
+// A Step is the score of one whole step of a pipeline.
+type Step struct {
+	Round uint64 `json:"round"`
+	Plan  uint64 `json:"plan"`
+	// StepS is the slowest stage's. PipelineS is the part of it before every stage has a hand-in.
+	StepS     Figure `json:"step_s"`
+	PipelineS Figure `json:"pipeline_s"`
+	// Ratio is StepS over the sum of the two floors, which are those of the peers that ran when the step began.
+	PipelineFloorS  Figure `json:"pipeline_floor_s"`
+	AveragingFloorS Figure `json:"averaging_floor_s"`
+	Ratio           Figure `json:"ratio"`
+	// PredictedS is what the planner's model gives for the plan in force, on the scenario's true links.
+	PredictedS Figure `json:"predicted_s"`
+	// Microbatches is the fewest that any stage committed, and Lost the rest.
+	Microbatches     int    `json:"microbatches"`
+	Lost             int    `json:"lost"`
+	MicrobatchesPerS Figure `json:"microbatches_per_s"`
+}
+
 // A Summary has the figures of a whole run, with and without the rounds in which it settles.
 type Summary struct {
 	All        Spreads   `json:"all"`

@@ -12,8 +12,6 @@ import (
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-var never = math.Inf(1)
-
 // A run is a history, sorted by what the checks ask of it.
 type run struct {
 	*scenario.Scenario
@@ -165,7 +163,7 @@ func (r *run) addStart(e history.Event) {
 		r.peers[e.Name] = replacement
 	}
 	for _, f := range r.faultsOn[e.Name] {
-		if f.stops() && len(f.hit) == 1 {
+		if f.Stops() && len(f.hit) == 1 {
 			f.toS = min(f.toS, e.AtS)
 		}
 	}

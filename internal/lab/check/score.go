@@ -25,7 +25,10 @@ func (r *run) report() (*Report, error) {
 	}
 	report.Steps = r.steps(report.Rounds)
 	report.Costs = r.costs()
-	report.Summary = Summary{All: spreadsOf(report.Rounds, 1), FromRound3: spreadsOf(report.Rounds, 3), Machines: r.machines(), PlanChanges: r.planChanges()}
+	report.Summary = Summary{
+		All: spreadsOf(report.Rounds, 1), FromRound3: spreadsOf(report.Rounds, 3),
+		Machines: r.machines(), PlanChanges: r.planChanges(),
+	}
 	for _, m := range report.Summary.Machines {
 		report.Overloaded = report.Overloaded || m.LatePackets*100 > m.Packets
 	}
@@ -52,9 +55,13 @@ func scoreStep(rounds []*round, rows []Round) error {
 	return nil
 }
 
+func (r *run) swarm(peers []scenario.Peer, stages int) floor.Swarm {
+	return floor.Swarm{Network: &r.Network, Peers: peers, VectorMB: r.Work.WireMB(), Stages: stages}
+}
+
 // butterflyS is the floor of some peers, or never if they cannot form a butterfly.
 func (r *run) butterflyS(peers []scenario.Peer, stages int) (float64, error) {
-	floorS, err := floor.Swarm{Network: &r.Network, Peers: peers, VectorMB: r.Work.WireMB(), Stages: stages}.FloorS()
+	floorS, err := r.swarm(peers, stages).FloorS()
 	if errors.Is(err, floor.ErrNoOwner) {
 		return never, nil
 	}
@@ -166,18 +173,9 @@ func spreadOf(figures []Figure) Spread {
 	}
 }
 
-func (r *run) machines() []Machine {
-	machines, samples := []Machine{}, map[string]float64{}
-	for _, e := range r.loads {
-		i := slices.IndexFunc(machines, func(m Machine) bool { return m.Name == e.Name })
-		if i < 0 {
-			i, machines = len(machines), append(machines, Machine{Name: e.Name})
-		}
-		m := &machines[i]
-		samples[e.Name]++
-		m.Cores, m.Packets, m.LatePackets = e.Cores, m.Packets+e.Packets, m.LatePackets+e.LatePackets
-		m.MeanCPUPercent += (e.CPUPercent - m.MeanCPUPercent) / samples[e.Name]
-		m.PeakCPUPercent = max(m.PeakCPUPercent, e.CPUPercent)
+func (p *part) microbatches() int {
+	if i := slices.IndexFunc(p.handIns, valid); i >= 0 && p.member {
+		return p.handIns[i].Microbatches
 	}
-	return machines
+	return 0
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
 
 const shownViolations = 20
@@ -83,9 +85,9 @@ func (r Round) note() string {
 	case !r.Committed:
 		return "  no outcome"
 	case len(r.Omitted) > 0:
-		return "  OMITTED " + someOf(r.Omitted)
+		return "  OMITTED " + scenario.Some(r.Omitted)
 	case len(r.Dropped) > 0:
-		return "  dropped " + someOf(slices.Sorted(maps.Keys(r.Dropped)))
+		return "  dropped " + scenario.Some(slices.Sorted(maps.Keys(r.Dropped)))
 	}
 	return ""
 }
@@ -98,10 +100,28 @@ func (s Spreads) line(label string) string {
 		label, s.Ratio.Median, s.Ratio.P99, s.Ratio.Worst, s.WaitS.Median, s.WaitS.P99, s.WaitS.Worst)
 }
 
-func someOf(names []string) string {
-	const shown = 3
-	if len(names) <= shown {
-		return strings.Join(names, ", ")
+// costLines shows the worst of each figure.
+func costLines(costs []Cost) string {
+	if len(costs) == 0 {
+		return ""
 	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
+	var worst Cost
+	for _, c := range costs {
+		if c.BusyCores > worst.BusyCores {
+			worst.BusyCores, worst.BusyMbit = c.BusyCores, c.BusyMbit
+		}
+		worst.PeakMemoryMB = max(worst.PeakMemoryMB, c.PeakMemoryMB)
+		worst.IdleOwnMB = max(worst.IdleOwnMB, c.IdleOwnMB)
+		worst.IdleCores, worst.IdleMemoryMB = max(worst.IdleCores, c.IdleCores), max(worst.IdleMemoryMB, c.IdleMemoryMB)
+	}
+	text := fmt.Sprintf("a busy peer took at most %.0f MB, and %.2f cores", worst.PeakMemoryMB, worst.BusyCores)
+	if worst.BusyMbit > 0 { // on loopback nothing counts the bytes
+		text += fmt.Sprintf(" to send %.0f Mbit/s", worst.BusyMbit)
+	}
+	text += "\n"
+	if worst.IdleMemoryMB > 0 {
+		text += fmt.Sprintf("an idle peer took at most %.1f MB (%.1f without its program), and %.2f%% of a core\n",
+			worst.IdleMemoryMB, worst.IdleOwnMB, 100*worst.IdleCores)
+	}
+	return text
 }

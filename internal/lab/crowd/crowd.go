@@ -1,3 +1,7 @@
+// Package crowd loads real coordinators with thousands of volunteers that move no vectors.
+//
+// Each volunteer enrols, holds a peer's lines, and reports what a peer would while a round runs to a Script. The
+// script tells every process who dies when and what each hands in, so processes need only clocks that agree.
 package crowd
 
 import (
@@ -13,6 +17,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/lab/wait"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -41,7 +46,7 @@ func Join(ctx context.Context, script Script, invite identity.Invite, part, part
 func (s Script) collectBetweenRounds(ctx context.Context) {
 	debug.SetGCPercent(800)
 	for step := uint64(1); step <= s.Rounds && ctx.Err() == nil; step++ {
-		sleep(ctx, time.Until(s.opening(step).Add(-s.Every/4)))
+		wait.For(ctx, time.Until(s.opening(step).Add(-s.Every/4)))
 		runtime.GC()
 	}
 }
@@ -58,7 +63,7 @@ func (c *crowd) run(ctx context.Context, part, parts int) error {
 	var slots sync.WaitGroup
 	for slot := part; slot < c.Volunteers; slot += parts {
 		slots.Go(func() {
-			sleep(ctx, time.Duration(slot)*gap)
+			wait.For(ctx, time.Duration(slot)*gap)
 			for l := (life{slot: slot}); ctx.Err() == nil && time.Now().Before(c.end()); l.generation++ {
 				c.live(ctx, l)
 			}
@@ -78,7 +83,7 @@ func (c *crowd) live(ctx context.Context, l life) {
 		} else if code := status.Code(err); code == codes.PermissionDenied || code == codes.FailedPrecondition {
 			c.fail(fmt.Errorf("a volunteer may not enrol: %w", err))
 		}
-		sleep(ctx, time.Second)
+		wait.For(ctx, time.Second)
 	}
 }
 
@@ -103,11 +108,4 @@ func (c *crowd) note(o Outcome) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.outcomes.add(o)
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -12,19 +12,8 @@ import (
 // Judge prints what the records of one crowd's processes show together. It fails if a step did not commit, or if
 // a living volunteer was dropped. Speed is only reported.
 func Judge(w io.Writer, records []Record) error {
-	var whole Record
-	all := outcomes{}
-	for _, r := range records {
-		if r.Script != nil {
-			whole.Script = r.Script
-		}
-		for _, o := range r.Outcomes {
-			all.add(o)
-		}
-		whole.Machine = Machine{max(whole.Machine.BusyPercent, r.Machine.BusyPercent), max(whole.Machine.StolenPercent, r.Machine.StolenPercent)}
-		whole.Usage, whole.KilledAt = append(whole.Usage, r.Usage...), later(whole.KilledAt, r.KilledAt)
-	}
-	if whole.Outcomes = all.sorted(); len(all) == 0 {
+	whole := merge(records)
+	if len(whole.Outcomes) == 0 {
 		return errors.New("no volunteer saw a step decided: see the coordinators' logs")
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
@@ -67,7 +56,8 @@ func (r Record) printLatencies(w io.Writer) {
 		}
 	}
 	row := func(what string, seconds []float64) {
-		if slices.Sort(seconds); len(seconds) > 0 {
+		slices.Sort(seconds)
+		if len(seconds) > 0 {
 			at := func(part float64) float64 { return seconds[int(math.Ceil(part*float64(len(seconds))))-1] }
 			fmt.Fprintf(w, "%s\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\n", what, len(seconds), seconds[0], at(0.5), at(0.9), at(0.99), at(1))
 		}

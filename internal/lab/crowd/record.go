@@ -16,6 +16,23 @@ type Record struct {
 	KilledAt time.Time `json:",omitzero"`
 }
 
+// merge joins the records of one crowd's processes. Of their machines it keeps the worst figures.
+func merge(records []Record) (whole Record) {
+	all := outcomes{}
+	for _, r := range records {
+		whole.Script = cmp.Or(r.Script, whole.Script)
+		for _, o := range r.Outcomes {
+			all.add(o)
+		}
+		whole.Usage = append(whole.Usage, r.Usage...)
+		whole.Machine.BusyPercent = max(whole.Machine.BusyPercent, r.Machine.BusyPercent)
+		whole.Machine.StolenPercent = max(whole.Machine.StolenPercent, r.Machine.StolenPercent)
+		whole.KilledAt = later(whole.KilledAt, r.KilledAt)
+	}
+	whole.Outcomes = all.sorted()
+	return whole
+}
+
 // An Outcome is a stage's step, as some of its volunteers saw it.
 type Outcome struct {
 	Stage            uint32
@@ -42,4 +59,11 @@ func (all outcomes) sorted() []Outcome {
 	return slices.SortedFunc(maps.Values(all), func(a, b Outcome) int {
 		return cmp.Or(cmp.Compare(a.Step, b.Step), cmp.Compare(a.Stage, b.Stage))
 	})
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }

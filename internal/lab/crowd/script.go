@@ -1,7 +1,3 @@
-// Package crowd loads real coordinators with thousands of volunteers that move no vectors.
-//
-// Each volunteer enrols, holds a peer's lines, and reports what a peer would while a round runs to a Script. The
-// script tells every process who dies when and what each hands in, so processes need only clocks that agree.
 package crowd
 
 import (

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/lab/wait"
 	"github.com/commonweal/swarmweave/internal/local"
 )
 
@@ -35,12 +36,12 @@ func Watch(ctx context.Context, script Script, pid int, dir string, fatalRound u
 	machine := meterMachine()
 	defer func() { record.Machine = machine() }()
 	for step := uint64(1); step <= script.Rounds && ctx.Err() == nil; step++ {
-		sleep(ctx, time.Until(script.opening(step)))
+		wait.For(ctx, time.Until(script.opening(step)))
 		leading := make(chan bool, 1)
 		go func() { leading <- leads(ctx, dir) }()
 		if step == fatalRound {
 			if <-leading {
-				sleep(ctx, time.Until(script.opening(step).Add(script.Transfer)))
+				wait.For(ctx, time.Until(script.opening(step).Add(script.Transfer)))
 				record.KilledAt = time.Now()
 				return record, kill(pid)
 			}
@@ -86,7 +87,7 @@ func measure(ctx context.Context, process procfs.Proc, until time.Time) (u Usage
 	first, err := read(process)
 	last := first
 	for seconds := max(1, time.Until(until).Round(time.Second)/time.Second); seconds > 0 && err == nil; seconds-- {
-		sleep(ctx, time.Until(until)/seconds)
+		wait.For(ctx, time.Until(until)/seconds)
 		before := last
 		last, err = read(process)
 		u.BusiestCores, u.ResidentMB = max(u.BusiestCores, last.coresSince(before)), max(u.ResidentMB, float64(last.ResidentMemory())/1e6)

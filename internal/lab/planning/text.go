@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
 
 // String explains the plan to a person.
@@ -20,10 +22,10 @@ func (r *Report) String() string {
 	}
 	say("Bottleneck: %s.\n\n%s", p.Bottleneck, r.table())
 	if len(r.Moved) > 0 {
-		say("Peers that change stage: %s.", some(r.Moved))
+		say("Peers that change stage: %s.", scenario.Some(r.Moved))
 	}
 	if s := r.Slowest; s != nil {
-		say("The slowest uplinks, at most %g Mbit/s, are those of %s.", s.UpMbit, some(s.Peers))
+		say("The slowest uplinks, at most %g Mbit/s, are those of %s.", s.UpMbit, scenario.Some(s.Peers))
 		say("Without those peers a step would take %.2f s (%+.2f s).", s.StepWithoutS, s.StepWithoutS-p.StepS)
 	}
 	if len(r.Stages) > 1 {
@@ -83,7 +85,7 @@ func (u *Upgrade) String() string {
 	case u.Mbit == 0:
 		return fmt.Sprintf("takes %s however fast the peers' links are: compute, distance or a shared link sets that", roughly(u.StepS))
 	default:
-		return fmt.Sprintf("needs %g Mbit/s each way at every peer; too slow now: %s", u.Mbit, some(u.Peers))
+		return fmt.Sprintf("needs %g Mbit/s each way at every peer; too slow now: %s", u.Mbit, scenario.Some(u.Peers))
 	}
 }
 
@@ -112,13 +114,4 @@ func seconds(s float64) string {
 		return "-"
 	}
 	return fmt.Sprintf("%.2f s", s)
-}
-
-// some names the first few peers, and counts the rest.
-func some(names []string) string {
-	const few = 4
-	if len(names) <= few {
-		return strings.Join(names, ", ")
-	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
 }

@@ -12,7 +12,7 @@ import (
 // Exec runs a command on each of the hosts, and waits for all. If one fails, the others are killed.
 // It is not among the orders: a rig runs a program only for its own command line.
 func (r *Rig) Exec(ctx context.Context, hosts []int, command []string, settings ...string) error {
-	master, ok := r.network.(emulated)
+	network, ok := r.network.(emulated)
 	if !ok {
 		return fmt.Errorf("%s needs the emulated network", command[0])
 	}
@@ -22,16 +22,11 @@ func (r *Rig) Exec(ctx context.Context, hosts []int, command []string, settings 
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stdout, os.Stderr, ownGroup()
 		cmd.Env = append(append(os.Environ(), settings...),
 			fmt.Sprint("RANK=", rank), fmt.Sprint("WORLD_SIZE=", len(hosts)),
-			fmt.Sprint("MASTER_ADDR=", master.Addr(hosts[0])), "MASTER_PORT=29500",
+			fmt.Sprint("MASTER_ADDR=", network.Addr(hosts[0])), "MASTER_PORT=29500",
 			"LAB_NAME="+r.Cast[host].Name, fmt.Sprint("LAB_WEIGHT=", r.Cast[host].Weight), "LAB_PEER_DIR="+r.folder(host),
 		)
 		group.Go(func() error {
-			err := r.network.Start(host, cmd)
-			if err == nil {
-				defer r.sweeper.Watch(cmd.Process.Pid)()
-				err = cmd.Wait()
-			}
-			if err != nil {
+			if err := r.runOn(host, cmd); err != nil {
 				return fmt.Errorf("%s on %s: %w", command[0], r.Cast[host].Name, err)
 			}
 			return nil
@@ -40,8 +35,12 @@ func (r *Rig) Exec(ctx context.Context, hosts []int, command []string, settings 
 	return group.Wait()
 }
 
-// LatePercent is the share of all packets so far that left the emulator late.
-func (r *Rig) LatePercent() float64 {
-	lateness := r.network.Lateness()
-	return 100 * float64(lateness.Late) / float64(max(1, lateness.Packets))
+// runOn runs a command on a host, to its end.
+func (r *Rig) runOn(host int, cmd *exec.Cmd) error {
+	if err := r.network.Start(host, cmd); err != nil {
+		return err
+	}
+	forget := r.sweeper.Watch(cmd.Process.Pid)
+	defer forget()
+	return cmd.Wait()
 }

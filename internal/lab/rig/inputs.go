@@ -66,3 +66,57 @@ func (all *inputs) recycle(in *input) {
 func (in *input) discard() {
 	_ = os.Remove(in.path) // the sweeper tries again
 }
+
+// seed differs with each life and each retake, as a real gradient would.
+func (t *trainee) seed(step uint64) uint64 {
+	return history.InputSeed(t.rig.Scenario.Seed, t.peer.Name, step, t.life+int(t.model.retakes.Load())<<16)
+}
+
+// prepare begins to write a step's input, if one is needed. Inputs of steps that the trainee has missed go back.
+func (t *trainee) prepare(step uint64) *input {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.peer.Weight == 0 || t.prepared == nil {
+		return nil
+	}
+	for earlier, in := range t.prepared {
+		if earlier+1 < step {
+			delete(t.prepared, earlier)
+			t.rig.inputs.recycle(in)
+		}
+	}
+	in := t.rig.inputs.begin(t.seed(step))
+	t.prepared[step] = in
+	t.rig.tasks.Go(func() { t.rig.inputs.writers.do(func() { t.rig.inputs.write(in, false) }) })
+	return in
+}
+
+// input returns the step's vector, or nil at weight 0. A trainee that has just started must write it first.
+// If that fails the peer refuses the file, and the next Prepare says why.
+func (t *trainee) input(step uint64, poisoned bool) *input {
+	if t.peer.Weight == 0 {
+		return nil
+	}
+	t.mu.Lock()
+	in := t.prepared[step]
+	delete(t.prepared, step)
+	t.mu.Unlock()
+	if in != nil && in.wait() == nil && !poisoned {
+		return in
+	}
+	if in != nil {
+		t.rig.inputs.recycle(in)
+	}
+	in = t.rig.inputs.begin(t.seed(step))
+	t.rig.inputs.write(in, poisoned)
+	return in
+}
+
+func (t *trainee) dropPrepared() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, in := range t.prepared {
+		t.rig.inputs.recycle(in)
+	}
+	t.prepared = nil
+}

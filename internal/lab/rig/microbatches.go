@@ -1,12 +1,12 @@
 package rig
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
+	"github.com/commonweal/swarmweave/internal/lab/wait"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -24,6 +24,7 @@ func (t *trainee) showSpeed() {
 	}
 }
 
+// unlessIdle gives a peer of weight 0 no passes to make.
 func (t *trainee) unlessIdle(pass trainer.Pass) trainer.Pass {
 	if t.peer.Weight == 0 {
 		return nil
@@ -41,7 +42,7 @@ func (t *trainee) labour(since time.Time, share float64) {
 		speed := t.rig.inForce().Compute(t.rig.Cast, t.host)
 		work := min(left, glanceS*speed)
 		left, since = left-work, since.Add(scenario.Seconds(work/speed))
-		Sleep(t.ctx, time.Until(since))
+		wait.For(t.ctx, time.Until(since))
 	}
 }
 
@@ -71,11 +72,7 @@ func (t *trainee) work(step uint64) history.Event {
 	event := history.Event{
 		Kind: history.Worked, Name: t.peer.Name, ID: t.status.Load().ID, Step: step, Passes: &stage.Passes, Microbatches: tally.Finished,
 	}
-	if refusal, ok := errors.AsType[*trainer.Error](err); ok {
-		event.Code, event.Message = refusal.Code, refusal.Message
-	} else if err != nil {
-		event.Code, event.Message = history.CodeNoAnswer, err.Error()
-	}
+	event.Code, event.Message = codeOf(err)
 	t.rig.tell(event)
 	return event
 }
@@ -104,13 +101,15 @@ func (m *stageModel) pass(event string, task trainer.Task, input []byte) []byte 
 		ScenarioSeed: m.rig.Scenario.Seed, Plan: task.Plan, Step: m.step, Microbatch: task.Microbatch, Boundary: task.Stage, Backward: backward,
 	}
 	in, out, share := before, before, forwardShare
-	if out.Boundary++; backward {
+	out.Boundary++
+	if backward {
 		in, out, share = out, in, 1-forwardShare
 	}
 	if len(input) != m.sizeBytes(in) || !in.Matches(input) || m.kept[task.Microbatch] != backward {
 		m.Wrong = append(m.Wrong, task.Microbatch)
 	}
-	if m.kept[task.Microbatch] = !backward; backward {
+	m.kept[task.Microbatch] = !backward
+	if backward {
 		m.Backward = append(m.Backward, task.Microbatch)
 	}
 	m.output = slices.Grow(m.output[:0], m.sizeBytes(out))[:m.sizeBytes(out)]

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
+	"github.com/commonweal/swarmweave/internal/lab/wait"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -29,7 +30,7 @@ func (t *trainee) takePart(round round) {
 	}
 	for t.catchUp() && !round.isOver() && t.model.at.Step < round.step {
 		if t.model.at.Step+1 < round.step { // the peer has yet to hear of the last step's end
-			round.sleep(t.ctx, pollInterval)
+			round.sleep(t.ctx, wait.PollInterval)
 			continue
 		}
 		if t.train(round) != trainer.CodeStale {
@@ -47,7 +48,7 @@ func (t *trainee) catchUp() bool {
 		client.State = t.model.at
 		switch reply, err := client.CatchUp(t.ctx); {
 		case err != nil:
-			Sleep(t.ctx, retryInterval)
+			wait.For(t.ctx, retryInterval)
 		case reply.Current:
 			return true
 		case reply.State != nil:
@@ -83,8 +84,11 @@ func (t *trainee) replay(reply trainer.Reply) {
 	if reply.Result == "" {
 		event.Code = trainer.CodeAborted
 		t.model.at = &trainer.State{Stage: event.Stage, Step: event.Step}
-	} else if event.ResultHash = t.apply(reply); event.ResultHash == "" {
-		return
+	} else {
+		event.ResultHash = t.apply(reply)
+		if event.ResultHash == "" {
+			return
+		}
 	}
 	t.rig.tell(event)
 }

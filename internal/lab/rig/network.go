@@ -53,6 +53,9 @@ func (r *Rig) startNetwork() (network, error) {
 	return emulated{started}, err
 }
 
+// Lateness tells how well the emulator has kept time so far.
+func (r *Rig) Lateness() wan.Lateness { return r.network.Lateness() }
+
 const (
 	coordinatorPort     = 7300
 	portsPerCoordinator = 3

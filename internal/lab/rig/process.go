@@ -13,6 +13,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/lab/cast"
 	"github.com/commonweal/swarmweave/internal/lab/history"
+	"github.com/commonweal/swarmweave/internal/lab/wait"
 )
 
 // A process is one life of a host, from a start to an exit.
@@ -45,26 +46,12 @@ func (r *Rig) LogPath(name string) string { return filepath.Join(r.Logs, name+".
 
 // start begins a host's next life.
 func (r *Rig) start(host int) error {
-	name := r.Cast[host].Name
-	flags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
-	if len(r.processesOf([]int{host})) == 0 {
-		flags |= os.O_TRUNC // an earlier run may have left one
-	}
-	log, err := os.OpenFile(r.LogPath(name), flags, 0o600)
+	cmd, err := r.launch(host)
 	if err != nil {
-		return fmt.Errorf("start %s: %w", name, err)
+		return fmt.Errorf("start %s: %w", r.Cast[host].Name, err)
 	}
-	defer log.Close()
-	p := &process{host: host, cmd: r.command(r.arguments(host)...), exited: make(chan struct{})}
-	p.cmd.Stdout, p.cmd.Stderr = log, log
-	p.cmd.Env = append(p.cmd.Env, fmt.Sprint("GOMAXPROCS=", r.threads(host)))
-	if err := r.network.Start(host, p.cmd); err != nil {
-		return fmt.Errorf("start %s: %w", name, err)
-	}
-	if !r.Cast[host].IsPeer() {
-		favour(p.cmd.Process.Pid)
-	}
-	forget := r.sweeper.Watch(p.cmd.Process.Pid)
+	forget := r.sweeper.Watch(cmd.Process.Pid)
+	p := &process{host: host, cmd: cmd, exited: make(chan struct{})}
 	p.ctx, p.cancel = context.WithCancel(r.ctx)
 
 	r.mu.Lock()
@@ -74,17 +61,8 @@ func (r *Rig) start(host int) error {
 	r.latest[host] = p
 	r.mu.Unlock()
 
-	r.tell(history.Event{Kind: history.Started, Name: name, Entry: r.Cast[host].Entry})
-	r.tasks.Go(func() {
-		defer close(p.exited)
-		defer context.AfterFunc(r.ctx, func() { p.signal(os.Kill) })()
-		_ = p.cmd.Wait() // the state says the same
-		forget()
-		p.cancel()
-		if r.ctx.Err() == nil {
-			r.tell(history.Event{Kind: history.Exited, Name: name, Message: p.cmd.ProcessState.String()})
-		}
-	})
+	r.tell(history.Event{Kind: history.Started, Name: r.Cast[host].Name, Entry: r.Cast[host].Entry})
+	r.tasks.Go(func() { r.awaitExit(p, forget) })
 	if p.trainee != nil && !r.NoTrainers {
 		r.tasks.Go(p.trainee.run)
 	}
@@ -94,21 +72,56 @@ func (r *Rig) start(host int) error {
 	return nil
 }
 
+// launch starts a host's program, which prints to its log.
+func (r *Rig) launch(host int) (*exec.Cmd, error) {
+	flags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
+	if len(r.processesOf([]int{host})) == 0 {
+		flags |= os.O_TRUNC // an earlier run may have left one
+	}
+	log, err := os.OpenFile(r.LogPath(r.Cast[host].Name), flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	cmd := r.command(r.arguments(host)...)
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", r.threads(host)))
+	if err := r.network.Start(host, cmd); err != nil {
+		return nil, err
+	}
+	if !r.Cast[host].IsPeer() {
+		favour(cmd.Process.Pid)
+	}
+	return cmd, nil
+}
+
+// awaitExit records the end of a process, unless that comes because the rig closes.
+func (r *Rig) awaitExit(p *process, forget func()) {
+	defer close(p.exited)
+	defer context.AfterFunc(r.ctx, func() { p.signal(os.Kill) })()
+	_ = p.cmd.Wait() // the state says the same
+	forget()
+	p.cancel()
+	if r.ctx.Err() == nil {
+		r.tell(history.Event{Kind: history.Exited, Name: r.Cast[p.host].Name, Message: p.cmd.ProcessState.String()})
+	}
+}
+
 // announce records when a process that started during the run has come up.
 func (r *Rig) announce(p *process) {
-	for Sleep(p.ctx, pollInterval) {
+	for wait.For(p.ctx, wait.PollInterval) {
 		ready := history.Event{Kind: history.Ready, Name: r.Cast[p.host].Name}
+		isUp := false
 		if p.trainee == nil {
-			if _, err := r.CoordinatorStatus(p.ctx, p.host); err != nil {
-				continue
-			}
-		} else if status := p.trainee.look(p.ctx); status != nil && status.Ready {
-			ready.ID, ready.Stage = status.ID, status.Stage
-		} else {
-			continue
+			_, err := r.CoordinatorStatus(p.ctx, p.host)
+			isUp = err == nil
+		} else if status := p.trainee.look(p.ctx); status != nil {
+			isUp, ready.ID, ready.Stage = status.Ready, status.ID, status.Stage
 		}
-		r.tell(ready)
-		return
+		if isUp {
+			r.tell(ready)
+			return
+		}
 	}
 }
 

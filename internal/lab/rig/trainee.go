@@ -13,6 +13,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/cast"
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
+	"github.com/commonweal/swarmweave/internal/lab/wait"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -59,7 +60,7 @@ func (t *trainee) run() {
 	defer t.errands.Wait()
 	defer t.dropPrepared()
 	for t.look(t.ctx) == nil {
-		if !Sleep(t.ctx, pollInterval) {
+		if !wait.For(t.ctx, wait.PollInterval) {
 			return
 		}
 	}
@@ -140,7 +141,7 @@ func (t *trainee) askForResult(step uint64) {
 		for t.awake() {
 			code := t.ask(history.Event{Kind: history.Query, Step: step}, trainer.OpResult,
 				func(client trainer.Client) (trainer.Reply, error) { return client.Result(t.ctx, step) })
-			if !undecided(code) || time.Now().After(giveUp) || !Sleep(t.ctx, 2*retryInterval) {
+			if !undecided(code) || time.Now().After(giveUp) || !wait.For(t.ctx, 2*retryInterval) {
 				return
 			}
 		}
@@ -149,7 +150,7 @@ func (t *trainee) askForResult(step uint64) {
 
 // awake waits while the peer is paused, and reports whether the trainee is still alive.
 func (t *trainee) awake() bool {
-	for t.rig.inForce().Paused(t.host) && Sleep(t.ctx, 5*time.Millisecond) {
+	for t.rig.inForce().Paused(t.host) && wait.For(t.ctx, 5*time.Millisecond) {
 		continue
 	}
 	return t.ctx.Err() == nil
@@ -172,11 +173,7 @@ func (t *trainee) ask(request history.Event, op string, call func(trainer.Client
 	reply, err := call(client)
 	event.Kind, event.AtS, event.Op = history.Reply, history.NowS(), op
 	event.HandIn, event.Receipt = reply.HandIn, reply.Receipt
-	if refusal, ok := errors.AsType[*trainer.Error](err); ok {
-		event.Code, event.Message = refusal.Code, refusal.Message
-	} else if err != nil {
-		event.Code, event.Message = history.CodeNoAnswer, err.Error()
-	}
+	event.Code, event.Message = codeOf(err)
 	if reply.Result == "" {
 		t.rig.tell(event)
 	} else {
@@ -186,6 +183,17 @@ func (t *trainee) ask(request history.Event, op string, call func(trainer.Client
 		}
 	}
 	return event.Code
+}
+
+// codeOf says how a request ended, as the history has it. Success has no code.
+func codeOf(err error) (code, message string) {
+	if refusal, ok := errors.AsType[*trainer.Error](err); ok {
+		return refusal.Code, refusal.Message
+	}
+	if err != nil {
+		return history.CodeNoAnswer, err.Error()
+	}
+	return "", ""
 }
 
 // recordResult opens the result at once, as the local API asks, but hashes it on the side.
@@ -203,57 +211,4 @@ func (t *trainee) recordResult(reply history.Event, path string) {
 		}
 		t.rig.tell(reply)
 	})
-}
-
-func (t *trainee) seed(step uint64) uint64 {
-	return history.InputSeed(t.rig.Scenario.Seed, t.peer.Name, step, t.life+int(t.model.retakes.Load())<<16)
-}
-
-// prepare begins to write a step's input, if one is needed. Inputs of steps that the trainee has missed go back.
-func (t *trainee) prepare(step uint64) *input {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.peer.Weight == 0 || t.prepared == nil {
-		return nil
-	}
-	for earlier, in := range t.prepared {
-		if earlier+1 < step {
-			delete(t.prepared, earlier)
-			t.rig.inputs.recycle(in)
-		}
-	}
-	in := t.rig.inputs.begin(t.seed(step))
-	t.prepared[step] = in
-	t.rig.tasks.Go(func() { t.rig.inputs.writers.do(func() { t.rig.inputs.write(in, false) }) })
-	return in
-}
-
-// input returns the step's vector, or nil at weight 0. A trainee that has just started must write it first.
-// If that fails the peer refuses the file, and the next Prepare says why.
-func (t *trainee) input(step uint64, poisoned bool) *input {
-	if t.peer.Weight == 0 {
-		return nil
-	}
-	t.mu.Lock()
-	in := t.prepared[step]
-	delete(t.prepared, step)
-	t.mu.Unlock()
-	if in != nil && in.wait() == nil && !poisoned {
-		return in
-	}
-	if in != nil {
-		t.rig.inputs.recycle(in)
-	}
-	in = t.rig.inputs.begin(t.seed(step))
-	t.rig.inputs.write(in, poisoned)
-	return in
-}
-
-func (t *trainee) dropPrepared() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, in := range t.prepared {
-		t.rig.inputs.recycle(in)
-	}
-	t.prepared = nil
 }

@@ -25,6 +25,12 @@ type Fault struct {
 	Compute  float64 `yaml:"compute,omitempty" json:"compute,omitempty"`
 }
 
+// Stops reports whether the fault ends its processes.
+func (f Fault) Stops() bool { return f.Do == Kill || f.Do == Leave }
+
+// LosesDisk reports whether they come back on another disk than they had.
+func (f Fault) LosesDisk() bool { return f.Disk == DiskEmpty || f.Disk == DiskOld }
+
 // A Moment is a point in a round. Validate turns an empty one into AtHandIn.
 type Moment string
 

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -109,7 +110,7 @@ func (n *Network) loadMatrix(matrix *[][]float64, folder, name string) error {
 	if err != nil {
 		return fmt.Errorf("%w (the path is relative to the scenario)", err)
 	}
-	table, err := csv.NewReader(strings.NewReader(string(text))).ReadAll()
+	table, err := csv.NewReader(bytes.NewReader(text)).ReadAll()
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}

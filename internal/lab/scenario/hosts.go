@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // A Host is the machine of one peer or coordinator, as the network sees it.
@@ -100,3 +101,15 @@ func (n *Network) PathCapMbit(from, to Host) float64 {
 
 // SiteIndex is a site's row and column in the matrices, or -1 if there is no such site.
 func (n *Network) SiteIndex(site string) int { return slices.Index(n.Sites, site) }
+
+// Some names the first few hosts, and counts the rest.
+func Some(names []string) string {
+	const few = 4
+	switch {
+	case len(names) == 0:
+		return "nobody"
+	case len(names) > few:
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
+	}
+	return strings.Join(names, ", ")
+}

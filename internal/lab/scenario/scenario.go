@@ -98,6 +98,9 @@ func (w Work) WireMB() float64 {
 	return w.VectorMB * (float64(w.Codec.Bytes(int(w.Values()))) / float64(4*w.Values()))
 }
 
+// ActivationBytes is what one microbatch sends across a boundary, each way.
+func (w Work) ActivationBytes() int { return int(math.Round(w.ActivationMB * 1e6)) }
+
 // Churn kills peers at random, and replaces each by a new one of the same entry.
 type Churn struct {
 	PercentPerMinute float64 `yaml:"percent_per_minute"`
@@ -112,6 +115,3 @@ func (s *Scenario) SetRounds(rounds int) {
 	s.Faults = slices.DeleteFunc(s.Faults, func(f Fault) bool { return f.Round > rounds })
 	s.Entries = slices.DeleteFunc(s.Entries, func(e Entry) bool { return e.JoinsAtRound > rounds })
 }
-
-// ActivationBytes is what one microbatch sends across a boundary, each way.
-func (w Work) ActivationBytes() int { return int(math.Round(w.ActivationMB * 1e6)) }

@@ -178,7 +178,13 @@ func (v *validator) fault(key string, f Fault) {
 		_, err := v.Target(f.From)
 		v.require(err == nil, key+"from", "%v", err)
 	}
+	v.action(key, f)
+	hitsCoordinators := target.Kind == TargetCoordinator || target.Kind == TargetLeader || target.Kind == TargetAllCoordinators
+	v.require(!hitsCoordinators || f.Do != Slow && f.Do != Poison, key+"who", "a coordinator has no trainer to %s", f.Do)
+}
 
+// action holds a fault's optional keys against what it does.
+func (v *validator) action(key string, f Fault) {
 	allowed, known := keysOf[f.Do]
 	v.require(known, key+"do", "%q is not one of %v", f.Do, slices.Sorted(maps.Keys(keysOf)))
 	given := map[string]bool{
@@ -197,6 +203,4 @@ func (v *validator) fault(key string, f Fault) {
 	case Slow:
 		v.positive(key+"compute", f.Compute)
 	}
-	hitsCoordinators := target.Kind == TargetCoordinator || target.Kind == TargetLeader || target.Kind == TargetAllCoordinators
-	v.require(!hitsCoordinators || f.Do != Slow && f.Do != Poison, key+"who", "a coordinator has no trainer to %s", f.Do)
 }

@@ -47,7 +47,7 @@ func Scenario(peers int, length time.Duration, seed uint64) *scenario.Scenario {
 			fault := nextOnCoordinators()
 			g.add(round, fault)
 			quietUntil = round + coordinatorGap
-			if fault.Disk == scenario.DiskOld || fault.Disk == scenario.DiskEmpty {
+			if fault.LosesDisk() {
 				quietUntil = round + lostDiskGap
 			}
 		}
@@ -83,8 +83,8 @@ func (g generator) ambushPlans() {
 		}
 	})
 	for _, earlier := range slices.Clone(g.Faults) {
-		round, lostDisk := earlier.Round+coordinatorGap/2, earlier.Disk == scenario.DiskOld || earlier.Disk == scenario.DiskEmpty
-		if !strings.HasPrefix(string(earlier.Who), "coordinator") || lostDisk || round > g.Work.Rounds {
+		round := earlier.Round + coordinatorGap/2
+		if !strings.HasPrefix(string(earlier.Who), "coordinator") || earlier.LosesDisk() || round > g.Work.Rounds {
 			continue
 		}
 		g.add(round, scenario.Fault{Do: scenario.Leave, Who: "any"})

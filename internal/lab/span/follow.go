@@ -14,6 +14,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/rig"
+	"github.com/commonweal/swarmweave/internal/lab/wait"
 )
 
 // An Obeyer is a rig, here or on another machine.
@@ -82,7 +83,7 @@ func (m Machines) dialLeader(ctx context.Context) (net.Conn, error) {
 		if err == nil {
 			return conn, nil
 		}
-		if !rig.Sleep(ctx, 200*time.Millisecond) {
+		if !wait.For(ctx, 200*time.Millisecond) {
 			return nil, fmt.Errorf("reach the leader (start the same command with --host-index 0 on %s): %w", m.Hosts[0], err)
 		}
 	}

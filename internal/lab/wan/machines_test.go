@@ -62,7 +62,7 @@ func (w slowWriter) Write(b []byte) (int, error) {
 func TestTunnelSlowerThanThePathIsLate(t *testing.T) {
 	first, second := twoMachines(t, pair(), slowly(t))
 	connect(t, first, 0, listen(t, second, 1))
-	if l := second.Lateness(); !l.Overloaded() {
+	if l := second.Lateness(); l.Percent() <= 1 {
 		t.Errorf("20 ms on a path without delay went unnoticed: %+v", l)
 	}
 }

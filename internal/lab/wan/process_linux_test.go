@@ -42,7 +42,7 @@ func TestDeadRelayIsReported(t *testing.T) {
 		t.Skip(err)
 	}
 	must(0, n.process.Process.Kill())(t)
-	if n.Close() == nil || !n.Lateness().Overloaded() {
+	if n.Close() == nil || n.Lateness().Percent() <= 1 {
 		t.Error("the run would have passed for a good one")
 	}
 }

@@ -36,8 +36,8 @@ type Lateness struct {
 	CPUTime time.Duration // what that cost, including the kernel's TCP work on each packet delivered
 }
 
-// Overloaded reports whether so many packets were late that times measured on the network mean nothing.
-func (l Lateness) Overloaded() bool { return l.Late*100 > l.Packets }
+// Percent is the share of the packets that were late. Above 1, times measured on the network mean nothing.
+func (l Lateness) Percent() float64 { return 100 * float64(l.Late) / float64(max(1, l.Packets)) }
 
 // None is the argument or reply of a call that needs none.
 type None struct{}

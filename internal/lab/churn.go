@@ -1,0 +1,46 @@
+package lab
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/lab/cast"
+	"github.com/commonweal/swarmweave/internal/lab/rig"
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
+	"github.com/commonweal/swarmweave/internal/lab/wait"
+)
+
+// churn kills peers at random times, and starts a spare of the same entry for each.
+func (d *director) churn() {
+	perS := d.Scenario.Churn.PercentPerMinute / 100 / 60 * float64(len(d.cast.JoiningAt(1)))
+	spares := map[string][]int{}
+	for _, host := range d.cast.Where(func(h cast.Host) bool { return h.Role == cast.Spare }) {
+		spares[d.cast[host].Entry] = append(spares[d.cast[host].Entry], host)
+	}
+	random := rand.New(rand.NewPCG(d.Scenario.Seed, uint64(len(d.Scenario.Faults))))
+	for next := time.Now(); perS > 0; {
+		next = next.Add(scenario.Seconds(random.ExpFloat64() / perS))
+		if !wait.For(d.faults.ctx, time.Until(next)) {
+			return
+		}
+		d.replaceOne(spares, rand.New(rand.NewPCG(random.Uint64(), 0)))
+	}
+}
+
+func (d *director) replaceOne(spares map[string][]int, random *rand.Rand) {
+	d.faults.turn.Lock()
+	defer d.faults.turn.Unlock()
+	seen := d.sightings()
+	for i, host := range d.cast {
+		seen[i].Running = seen[i].Running && len(spares[host.Entry]) > 0
+	}
+	hit := d.cast.Pick(scenario.Target{Kind: scenario.TargetAny}, seen, random)
+	d.mu.Lock()
+	fault := scenario.Fault{Round: int(d.round.step), Do: scenario.Kill, Who: "churn"}
+	d.mu.Unlock()
+	for _, victim := range d.strike(cast.Strike{Fault: fault, Hit: hit}).Hit {
+		entry := d.cast[victim].Entry
+		d.order(rig.Order{Verb: rig.Join, Hosts: spares[entry][:1], Invite: d.invite})
+		spares[entry] = spares[entry][1:]
+	}
+}

@@ -1,0 +1,58 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/lab/history"
+	"github.com/commonweal/swarmweave/internal/lab/rig"
+	"github.com/commonweal/swarmweave/internal/lab/wait"
+)
+
+const joinPatience = 3 * time.Minute
+
+// gather starts the swarm, and waits until every starting peer is ready under one plan.
+func (d *director) gather() (err error) {
+	if d.invite, err = d.own.Found(d.ctx, d.Handicaps); err != nil {
+		return err
+	}
+	peers := d.cast.JoiningAt(1)
+	d.say("the ledger is up; starting %d peers", len(peers))
+	d.order(rig.Order{Verb: rig.Join, Hosts: peers, Invite: d.invite})
+	if !d.own.NoTrainers {
+		d.order(rig.Order{Verb: rig.Prepare, Step: 1})
+	}
+
+	// The peers are measuring their links, so a large swarm is asked less often.
+	interval := 200*time.Millisecond + time.Duration(len(peers))*2*time.Millisecond
+	for began, reminded := time.Now(), time.Now(); wait.For(d.ctx, interval); {
+		statuses := d.order(rig.Order{Verb: rig.Look})
+		plan, unready := notReady(peers, statuses)
+		switch {
+		case len(unready) == 0:
+			for _, peer := range peers {
+				d.observe(history.Event{Kind: history.Ready, Name: d.cast[peer].Name, ID: statuses[peer].ID, Stage: statuses[peer].Stage})
+			}
+			d.say("all peers are ready under plan %d", plan)
+			return nil
+		case time.Since(began) > joinPatience:
+			return fmt.Errorf("after %v, %s not ready under plan %d: see the logs in %s", joinPatience, d.list(unready), plan, d.own.Logs)
+		case time.Since(reminded) > reminderInterval:
+			reminded = time.Now()
+			d.say("%d of %d peers are ready under plan %d", len(peers)-len(unready), len(peers), plan)
+		}
+	}
+	return context.Cause(d.ctx)
+}
+
+// notReady returns the newest plan, and the peers that are not ready under it.
+func notReady(peers []int, statuses rig.Statuses) (plan uint64, unready []int) {
+	for _, status := range statuses {
+		plan = max(plan, status.Plan)
+	}
+	return plan, slices.DeleteFunc(slices.Clone(peers), func(peer int) bool {
+		return statuses[peer].Ready && statuses[peer].Plan == plan
+	})
+}

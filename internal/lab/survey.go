@@ -1,0 +1,75 @@
+package lab
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/lab/cast"
+	"github.com/commonweal/swarmweave/internal/lab/rig"
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
+	"github.com/commonweal/swarmweave/internal/lab/wait"
+)
+
+// A fault such as `largest-owner` finds its victims by what the lab last saw of each host.
+
+func (d *director) sightings() []cast.Sighting {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.seen)
+}
+
+// survey takes each who apart, and asks the swarm what is needed to resolve it.
+func (d *director) survey(whos ...scenario.Who) (targets []scenario.Target) {
+	for _, who := range whos {
+		target, _ := d.Scenario.Target(who) // the scenario is valid, and an empty `from` is not used
+		targets = append(targets, target)
+		switch target.Kind {
+		case scenario.TargetLargestOwner, scenario.TargetStage:
+			d.surveyPeers()
+		case scenario.TargetLeader:
+			const election = 10 * time.Second
+			wait.Until(d.faults.ctx, election, d.surveyCoordinators)
+		default:
+		}
+	}
+	return targets
+}
+
+func (d *director) surveyPeers() {
+	statuses := d.order(rig.Order{Verb: rig.Look})
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for host := range d.seen {
+		status, answered := statuses[host]
+		d.seen[host].Share = status.Share
+		if answered {
+			d.seen[host].Stage = status.Stage
+		}
+	}
+}
+
+// surveyCoordinators reports whether one leads.
+func (d *director) surveyCoordinators() bool {
+	var asking sync.WaitGroup
+	statuses := make([]coordinator.Status, len(d.Scenario.CoordinatorSites))
+	for _, host := range d.coordinatorsUnless(cast.Strikes.Paused) {
+		asking.Go(func() { statuses[host], _ = d.own.CoordinatorStatus(d.ctx, host) }) // one that is silent does not lead
+	}
+	asking.Wait()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for host, status := range statuses {
+		d.seen[host].Leading, d.seen[host].Connected = status.Leading, status.Peers
+	}
+	return slices.ContainsFunc(statuses, func(s coordinator.Status) bool { return s.Leading })
+}
+
+// coordinatorsUnless lists those that run, less those that the faults in force make absent.
+func (d *director) coordinatorsUnless(absent func(cast.Strikes, int) bool) []int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.DeleteFunc(d.cast.Where(func(h cast.Host) bool { return !h.IsPeer() }),
+		func(host int) bool { return !d.seen[host].Running || absent(d.strikes, host) })
+}
