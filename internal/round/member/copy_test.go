@@ -18,9 +18,10 @@ func (f memoryFile) WriteAt(b []byte, offset int64) (int, error) {
 }
 func (f memoryFile) Remove() {}
 
-func TestACopyComesFromSeveralHoldersAndSurvivesALiar(t *testing.T) {
-	const step, fetcherID = 7, 9
-	layout := vector.Layout{Values: 1000, ChunkValues: 8}
+const step, fetcherID = 7, 9
+
+// heldByThree returns a vector, its digest, and three members that hold it.
+func heldByThree(layout vector.Layout) (memoryFile, vector.Digest, map[uint64]*member.Member) {
 	right := memoryFile{make([]byte, layout.Bytes())}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(right.data)
 	var all vector.Set
@@ -30,10 +31,36 @@ func TestACopyComesFromSeveralHoldersAndSurvivesALiar(t *testing.T) {
 		holders[id] = member.New(id, layout.ChunkValues, nil)
 		holders[id].AddCopy(step, fingerprint.Digest(), right, layout, fingerprint, all)
 	}
+	return right, fingerprint.Digest(), holders
+}
 
+func TestTheLastChunksDoNotWaitLongForASilentHolder(t *testing.T) {
+	const silent = 2
+	layout := vector.Layout{Values: 48, ChunkValues: 8}
+	_, digest, holders := heldByThree(layout)
+	fetcher := member.New(fetcherID, layout.ChunkValues, nil)
+	wanted := fetcher.AddCopy(step, digest, memoryFile{make([]byte, layout.Bytes())}, layout, vector.NewFingerprint(layout), nil)
+	for now := time.Unix(0, 0); now.Unix() < 1; now = now.Add(50 * time.Millisecond) {
+		fetcher.FetchCopy(now, wanted, []uint64{1, 2, 3})
+		for _, letter := range fetcher.Letters() {
+			holder := holders[letter.To]
+			holder.Receive(now, fetcherID, letter.Frame)
+			for f, ok := holder.NextKept(fetcherID, nil); ok && letter.To != silent; f, ok = holder.NextKept(fetcherID, nil) {
+				fetcher.Receive(now, letter.To, f)
+			}
+		}
+	}
+	if wanted.Result() == nil {
+		t.Error("the copy is not whole after a second")
+	}
+}
+
+func TestACopyComesFromSeveralHoldersAndSurvivesALiar(t *testing.T) {
+	layout := vector.Layout{Values: 1000, ChunkValues: 8}
+	right, digest, holders := heldByThree(layout)
 	for _, liar := range []uint64{0, 2} {
 		fetcher, got := member.New(fetcherID, layout.ChunkValues, nil), memoryFile{make([]byte, layout.Bytes())}
-		wanted := fetcher.AddCopy(step, fingerprint.Digest(), got, layout, vector.NewFingerprint(layout), nil)
+		wanted := fetcher.AddCopy(step, digest, got, layout, vector.NewFingerprint(layout), nil)
 		served := map[uint64]int{}
 		for now := time.Unix(0, 0); wanted.Result() == nil && now.Unix() < 600; now = now.Add(250 * time.Millisecond) {
 			fetcher.FetchCopy(now, wanted, []uint64{1, 2, 3})

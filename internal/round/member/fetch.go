@@ -17,6 +17,8 @@ const (
 	holdersAtOnce = 6
 	// A holder that sends nothing for this long loses its requests to others, and rests as long again.
 	holderPatience = 1500 * time.Millisecond
+	// It has less once every chunk is asked for, and another holder has finished and could take over.
+	lastPatience = 400 * time.Millisecond
 	// A fetch goes on for this long after the last call to Fetch.
 	fetchLease = 2 * time.Second
 	// StuckAfter is how long a fetch gets nothing from a result's Holders before it turns to its PossibleHolders.
@@ -39,6 +41,7 @@ type holder struct {
 	asked     vector.Set
 	heardAt   time.Time
 	restUntil time.Time
+	gave      bool
 }
 
 // Fetch asks for a decided step's result; call it again for as long as the result is wanted.
@@ -148,8 +151,9 @@ func (a *archive) ask(now time.Time, o *Outcome) {
 	if now.After(f.wantedUntil) || !a.prepare(o) {
 		return
 	}
+	patience := f.patience(o.result)
 	for _, h := range slices.Clone(f.holders) {
-		if h.asked.CountWithout(o.result.have) > 0 && now.Sub(h.heardAt) > holderPatience {
+		if h.asked.CountWithout(o.result.have) > 0 && now.Sub(h.heardAt) > patience {
 			f.rest(now, h)
 		}
 	}
@@ -191,6 +195,19 @@ func (a *archive) ask(now time.Time, o *Outcome) {
 	}
 }
 
+// patience is how long a holder may keep the fetch waiting.
+func (f *fetch) patience(r *Result) time.Duration {
+	asked, finished := 0, false
+	for _, h := range f.holders {
+		pending := h.asked.CountWithout(r.have)
+		asked, finished = asked+pending, finished || (h.gave && pending == 0)
+	}
+	if finished && asked >= r.missing && !f.wary {
+		return lastPatience
+	}
+	return holderPatience
+}
+
 // prepare gives the fetch a result to fill, and starts over if the last one came out wrong.
 func (a *archive) prepare(o *Outcome) bool {
 	if wrong := o.result; wrong != nil && wrong.whole() {
@@ -216,7 +233,7 @@ func (a *archive) prepare(o *Outcome) bool {
 
 // rest sends a holder to the back of the line.
 func (f *fetch) rest(now time.Time, h *holder) {
-	h.asked, h.restUntil = nil, now.Add(holderPatience/4)
+	h.asked, h.gave, h.restUntil = nil, false, now.Add(holderPatience/4)
 	f.holders = append(slices.DeleteFunc(f.holders, func(other *holder) bool { return other == h }), h)
 }
 
@@ -236,7 +253,7 @@ func (a *archive) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Fram
 	if (o.fetch.wary && !h.asked.Has(chunk)) || chunk >= r.layout.Chunks() || len(f.Payload) != r.layout.Size(chunk) {
 		return
 	}
-	h.heardAt = now
+	h.heardAt, h.gave = now, true
 	if !r.have.Has(chunk) && r.add(chunk, f.Payload) == nil {
 		o.fetch.gainedAt = now
 	}
