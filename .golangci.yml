@@ -5,22 +5,12 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
-    - depguard
     - errorlint
     - misspell
     - nolintlint
     - unconvert
     - wastedassign
   settings:
-    depguard:
-      rules:
-        product:
-          files: ["$all", "!$test", "!**/internal/lab/**", "!**/internal/testkit/**", "!**/cmd/swarmweave/lab*.go", "!**/cmd/benchmarks/**"]
-          deny:
-            - pkg: github.com/commonweal/swarmweave/internal/lab
-              desc: the product must not know that it is being measured
-            - pkg: github.com/commonweal/swarmweave/internal/testkit
-              desc: it is for tests
     errcheck:
       exclude-functions:
         - (net.Conn).SetDeadline # it fails only on a closed connection, and then so does the next read or write

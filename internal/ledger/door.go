@@ -185,6 +185,7 @@ func (d *door) remember(addresses []string) {
 	}
 }
 
+// handle refuses a caller that speaks another protocol, notes the address of any other, and sends it serve's error.
 func (d *door) handle(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
 		from := request.Header.Get(fromHeader)

@@ -81,23 +81,11 @@ func readFolder(dir string) (*folder, error) {
 }
 
 // openFolder reads a folder, or makes one for a coordinator that joins.
-func openFolder(config Config) (*folder, error) {
-	f, err := readFolder(config.Dir)
-	if config.JoinToken != "" {
-		token, tokenErr := identity.ParseToken(config.JoinToken)
-		if tokenErr != nil {
-			return nil, tokenErr
-		}
-		if errors.Is(err, errNotInitialised) {
-			f, err = &folder{dir: config.Dir, address: config.Address, authority: token.Authority}, checkAddress(config.Address)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if f.authority.Pin() != token.Authority.Pin() {
-			return nil, fmt.Errorf("%s belongs to another run than the token: choose another --dir", f.dir)
-		}
-		f.coordinators = union(f.coordinators, token.Coordinators)
+func openFolder(config Config) (f *folder, err error) {
+	if config.JoinToken == "" {
+		f, err = readFolder(config.Dir)
+	} else {
+		f, err = joinFolder(config)
 	}
 	if err != nil {
 		return nil, err
@@ -111,6 +99,26 @@ func openFolder(config Config) (*folder, error) {
 	}
 	f.address = config.Address // It never joined under the other.
 	return f, checkAddress(f.address)
+}
+
+// joinFolder returns the folder, new or not, of a coordinator in the token's run.
+func joinFolder(config Config) (*folder, error) {
+	token, err := identity.ParseToken(config.JoinToken)
+	if err != nil {
+		return nil, err
+	}
+	f, err := readFolder(config.Dir)
+	if errors.Is(err, errNotInitialised) {
+		f, err = &folder{dir: config.Dir, address: config.Address, authority: token.Authority}, checkAddress(config.Address)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if f.authority.Pin() != token.Authority.Pin() {
+		return nil, fmt.Errorf("%s belongs to another run than the token: choose another --dir", f.dir)
+	}
+	f.coordinators = union(f.coordinators, token.Coordinators)
+	return f, nil
 }
 
 func (f *folder) save() error {
@@ -137,10 +145,11 @@ func (f *folder) save() error {
 
 // remember saves the coordinators' addresses if they have changed.
 func (f *folder) remember(coordinators []string) error {
-	updated := *f
-	if updated.coordinators = coordinators; slices.Equal(coordinators, f.coordinators) {
+	if slices.Equal(coordinators, f.coordinators) {
 		return nil
 	}
+	updated := *f
+	updated.coordinators = coordinators
 	if err := updated.save(); err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func (d *door) rejoin(ctx context.Context, force bool) (*etcdserver.EtcdServer, 
 	}
 }
 
-// start starts the member in whichever way is safe now, or says why none is.
+// start starts the member in whichever way is safe now, or says why none is. A patient one waits out an election.
 func (d *door) start(ctx context.Context, force, patient bool) (*etcdserver.EtcdServer, error) {
 	leader, resumption, err := d.decide(ctx, force, patient)
 	switch {

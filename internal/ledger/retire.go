@@ -48,7 +48,8 @@ func (d *door) serveRetire(_ http.ResponseWriter, request *http.Request) error {
 		}
 		// With fewer, the rest would take themselves for a run that has yet to form.
 		wanted, err := madeFor(ctx, server)
-		if delete(voters, addressOf(retiree)); err == nil && len(voters) <= wanted/2 {
+		delete(voters, addressOf(retiree))
+		if err == nil && len(voters) <= wanted/2 {
 			err = fmt.Errorf("a run made for %d coordinators must keep at least %d: join another first", wanted, wanted/2+1)
 		}
 		if err == nil {
