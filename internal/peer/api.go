@@ -7,21 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-const (
-	largestRequestBytes = 256 << 10 // enough for a model of some thousand tensors
-	outOfTouchAfter     = 5 * time.Second
-)
+const largestRequestBytes = 256 << 10 // enough for a model of some thousand tensors
 
 func listenLocally(dir string) (net.Listener, error) {
 	listener, err := local.Listen(filepath.Join(dir, trainer.SocketName))
@@ -38,36 +33,35 @@ func (p *Peer) serve(ctx context.Context, listener net.Listener) {
 		if conn, err := listener.Accept(); err == nil {
 			p.running.Go(func() { p.answer(ctx, conn) })
 		} else {
-			sleep(ctx, reportBusy)
+			sleep(ctx, retryAfter)
 		}
 	}
 }
 
+// answer serves the one request of a connection.
 func (p *Peer) answer(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
 	stopClosing := context.AfterFunc(ctx, func() { conn.Close() })
 	request, err := readRequest(conn)
 	stopClosing()
 	// A trainer that has gone cannot be told so.
 	emit := func(reply trainer.Reply) { _ = json.NewEncoder(conn).Encode(reply) }
+	c := &call{Peer: p, Request: request, ctx: ctx, emit: emit, began: time.Now()}
 	if err == nil && (request.Op == trainer.OpTrial || request.Op == trainer.OpPipeline) {
-		emit((&call{Peer: p, ctx: ctx, Request: request, emit: emit}).work(conn, cancel))
+		c.conclude(c.work(conn, hangUp))
 		return
 	}
 	go func() {
 		_, _ = io.Copy(io.Discard, conn)
-		cancel() // the trainer has hung up; its hand-in stands
+		hangUp() // a hand-in stands all the same
 	}()
-	switch {
-	case err != nil:
-		emit(failure(trainer.CodeBadRequest, "%v: see docs/local-api.md", err))
-	case request.Op == trainer.OpStatus:
-		emit(trainer.Reply{Status: p.status()})
-	default:
-		emit((&call{Peer: p, ctx: ctx, Request: request, emit: emit}).run())
+	if err != nil {
+		c.conclude(trainer.Reply{}, failure(trainer.CodeBadRequest, "%v: see docs/local-api.md", err))
+		return
 	}
+	c.conclude(c.run())
 }
 
 func readRequest(r io.Reader) (request trainer.Request, err error) {
@@ -78,64 +72,37 @@ func readRequest(r io.Reader) (request trainer.Request, err error) {
 	if err := json.Unmarshal(line, &request); err != nil {
 		return request, fmt.Errorf("the request is not valid JSON (%w)", err)
 	}
-	switch {
-	case request.State != nil && request.State.Stage < 0:
-		return request, errors.New("stages count from 0")
-	case request.Op == trainer.OpModel:
-		if request.Model == nil {
-			return request, errors.New("the request has no model")
+	return request, checkRequest(request)
+}
+
+func checkRequest(r trainer.Request) error {
+	if r.State != nil && r.State.Stage < 0 {
+		return errors.New("stages count from 0")
+	}
+	switch r.Op {
+	case trainer.OpStatus, trainer.OpCatchUp, trainer.OpTrial:
+	case trainer.OpModel:
+		if r.Model == nil {
+			return errors.New("the request has no model")
 		}
-	case request.Op == trainer.OpSave && request.State == nil:
-		return request, errors.New("a save must say which state it is")
-	case (request.Op == trainer.OpAverage || request.Op == trainer.OpPipeline) && request.State != nil && request.State.Step+1 != request.Step:
-		return request, fmt.Errorf("step %d cannot be computed on the state after step %d: catch up first", request.Step, request.State.Step)
-	case request.Op == trainer.OpStatus, request.Op == trainer.OpSave, request.Op == trainer.OpCatchUp, request.Op == trainer.OpTrial:
-	case request.Op != trainer.OpAverage && request.Op != trainer.OpResult && request.Op != trainer.OpPipeline:
-		return request, fmt.Errorf("there is no op %q", request.Op)
-	case request.Step == 0:
-		return request, errors.New("steps count from 1")
-	}
-	return request, nil
-}
-
-func failure(code, format string, args ...any) trainer.Reply {
-	return trainer.Reply{Error: &trainer.Error{Code: code, Message: fmt.Sprintf(format, args...)}}
-}
-
-func (p *Peer) status() *trainer.Status {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	status := &trainer.Status{ID: identity.FormatID(p.credentials.ID), Name: p.credentials.Name, Reachable: p.address != ""}
-	status.Connected = time.Since(p.lines.LastOrderAt()) < outOfTouchAfter
-	if p.stranded {
-		status.Dropped = errStranded.Message
-	}
-	s := p.member.Schedule()
-	if s == nil || p.stranded {
-		return status
-	}
-	status.Joined, status.Ready = true, p.pace.GetReady() && p.pace.Serial == s.Serial
-	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), len(s.Seats), s.Step, s.Values
-	status.Codec = s.Layout.Codec.String()
-	if p.member.IsPast(s.Step) {
-		status.Step++
-	} else {
-		mine, _ := s.Seat(p.credentials.ID)
-		status.HandedIn, status.Progress, status.Dropped = p.member.HandedIn(s.Step) != 0, p.member.Arrived(), s.Seats[mine].Drop.GetDetail()
-	}
-	status.UpMbit, status.DownMbit = inMbit(p.pace.GetEstimate().GetUp()), inMbit(p.pace.GetEstimate().GetDown())
-	for _, slice := range s.Slices {
-		if slice.Owner == p.credentials.ID {
-			status.Share += float64(slice.To-slice.From) / float64(s.Layout.Chunks())
+	case trainer.OpSave:
+		if r.State == nil {
+			return errors.New("a save must say which state it is")
 		}
+	case trainer.OpAverage, trainer.OpPipeline, trainer.OpResult:
+		if r.Op != trainer.OpResult && r.State != nil && r.State.Step+1 != r.Step {
+			return fmt.Errorf("step %d cannot be computed on the state after step %d: catch up first", r.Step, r.State.Step)
+		}
+		if r.Step == 0 {
+			return errors.New("steps count from 1")
+		}
+	default:
+		return fmt.Errorf("there is no op %q", r.Op)
 	}
-	return status
+	return nil
 }
 
-// inMbit converts bytes a second. What JSON cannot carry counts as unknown.
-func inMbit(rate float32) float64 {
-	if rate > 0 && rate <= math.MaxFloat32 {
-		return float64(rate) * 8 / 1e6
-	}
-	return 0
+// failure is an error that a trainer is told as it is.
+func failure(code, format string, args ...any) *trainer.Error {
+	return &trainer.Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }

@@ -1,14 +1,9 @@
 package peer
 
 import (
-	"context"
 	"errors"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/commonweal/swarmweave/internal/control"
 	"github.com/commonweal/swarmweave/internal/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round/member"
@@ -70,9 +65,9 @@ func (c *call) awaitLeg() (leg holder.Leg, reading member.Reading, err error) {
 func (c *call) explain(err error) error {
 	switch {
 	case errors.Is(err, holder.ErrNoRoom):
-		return failure(trainer.CodeNotSaved, "%v: free some space in %s", err, c.config.Dir).Error
+		return failure(trainer.CodeNotSaved, "%v: free some space in %s", err, c.config.Dir)
 	case err != nil:
-		return failure(trainer.CodeUnavailable, "%v", err).Error
+		return failure(trainer.CodeUnavailable, "%v", err)
 	}
 	return nil
 }
@@ -100,7 +95,7 @@ func (c *call) seal(whole *holder.Snapshot) error {
 	defer c.mu.Unlock()
 	if err != nil {
 		c.member.DropCopy(whole.Copy)
-		return failure(trainer.CodeNotSaved, "cannot store the stage's state (%v): check the disk of %s", err, c.config.Dir).Error
+		return failure(trainer.CodeNotSaved, "cannot store the stage's state (%v): check the disk of %s", err, c.config.Dir)
 	}
 	c.log.Info("fetched a state", "stage", whole.Stage, "step", whole.Step, "after", time.Since(c.began))
 	c.state.Add(whole)
@@ -113,7 +108,7 @@ func (c *call) readStep(at *pb.Position) error {
 	receipt, err := c.askLedger(&pb.OutcomeRequest{Stage: at.Stage, Step: at.Step, Exact: true})
 	var lost error
 	c.mu.Lock()
-	if c.state.Learn(receipt); status.Code(err) == codes.OutOfRange {
+	if c.state.Learn(receipt); isTooOld(err) {
 		lost = c.state.Miss(at.Step)
 	}
 	c.mu.Unlock()
@@ -121,26 +116,4 @@ func (c *call) readStep(at *pb.Position) error {
 		return c.explain(lost)
 	}
 	return c.awaitNews()
-}
-
-// askLedger reads a receipt, unless the ledger has lost a step that the peer has seen.
-func (c *call) askLedger(request *pb.OutcomeRequest) (*pb.Receipt, error) {
-	client := c.lines.Client()
-	if client == nil {
-		return nil, status.Error(codes.Unavailable, "no coordinator answers")
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, control.RedialAfter)
-	defer cancel()
-	c.mu.Lock()
-	request.Seen = c.seen.Latest()
-	c.mu.Unlock()
-	receipt, err := client.Outcome(ctx, request)
-	if status.Code(err) == codes.DataLoss {
-		c.strand()
-	} else if err == nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.seen.Note(history.MarkOf(receipt))
-	}
-	return receipt, err
 }

@@ -3,9 +3,6 @@ package peer
 import (
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/round"
@@ -28,12 +25,12 @@ type coding struct {
 func (c *call) awaitInspector(layout vector.Layout) (inspector member.Inspector, done func(), err error) {
 	encodes := layout.Codec != vector.Float32 && c.Weight > 0
 	for done == nil && err == nil {
-		var missed *pb.OutcomeRequest
+		var stage uint32
+		var earlier uint64
 		err = c.await(func(time.Time) (bool, error) {
-			stage := c.member.Schedule().Stage
-			if step := c.member.AwaitedReceipt(c.Step); encodes && (step != 0 || c.encoding) {
-				missed = &pb.OutcomeRequest{Step: step, Stage: stage}
-				return step != 0 && c.member.IsPast(step), nil
+			stage, earlier = c.member.Schedule().Stage, c.member.AwaitedReceipt(c.Step)
+			if encodes && (earlier != 0 || c.encoding) {
+				return earlier != 0 && c.member.IsPast(earlier), nil
 			}
 			if c.State != nil {
 				stage = uint32(c.State.Stage)
@@ -45,39 +42,30 @@ func (c *call) awaitInspector(layout vector.Layout) (inspector member.Inspector,
 			return true, nil
 		})
 		if done == nil && err == nil {
-			err = c.settleFeedback(missed)
+			err = c.settleFeedback(stage, earlier)
 		}
 	}
 	return inspector, done, err
 }
 
-// settleFeedback asks the ledger whether the last hand-in counted.
-func (c *call) settleFeedback(missed *pb.OutcomeRequest) error {
-	receipt, err := c.askLedger(missed)
-	gone := status.Code(err) == codes.OutOfRange
-	if !gone && receipt.GetStep() != missed.Step {
-		return c.awaitNews()
+// settleFeedback asks the ledger whether the hand-in for an earlier step counted.
+func (c *call) settleFeedback(stage uint32, earlier uint64) error {
+	err := c.decideMissed(stage, earlier)
+	if !isTooOld(err) {
+		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !gone {
-		c.decide(receipt)
-	} else if c.member.AwaitedReceipt(c.Step) == missed.Step {
+	if c.member.AwaitedReceipt(c.Step) == earlier {
 		c.member.ForgetFeedback()
 	}
 	return nil
 }
 
-// deliver returns the path of a result as float32 values, or "" if the result must be fetched again.
-func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
-	layout := round.LayoutOf(receipt, vector.ChunkValues)
-	if layout.Codec == vector.Float32 {
-		if !c.passes(result, audit(reading)) {
-			return "", nil
-		}
-		return pathOf(result), nil
-	}
+// decode is deliver for a coded result.
+func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
 	defer quick.Hurry()()
+	layout := round.LayoutOf(receipt, vector.ChunkValues)
 	file, err := c.shelf.NewScratch(layout.Plain().Bytes())
 	if err != nil {
 		return "", c.cannotDecode(receipt, err)
@@ -100,5 +88,5 @@ func (c *call) cannotDecode(receipt *pb.Receipt, err error) error {
 	if err == nil {
 		return nil
 	}
-	return failure(trainer.CodeUnavailable, "cannot write the result of step %d (%v): free some space in %s, and ask again", receipt.Step, err, c.shelf.Dir()).Error
+	return failure(trainer.CodeUnavailable, "cannot write the result of step %d (%v): free some space in %s, and ask again", receipt.Step, err, c.shelf.Dir())
 }

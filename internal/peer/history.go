@@ -6,9 +6,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/commonweal/swarmweave/internal/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/state/holder"
@@ -25,7 +22,7 @@ const (
 )
 
 var errStranded = failure(trainer.CodeLostHistory, "the run has been restored or forced, and has lost steps that this peer has seen: "+
-	"stop the trainer, restart the peer, and start the trainer on weights from before those steps, or on none").Error
+	"stop the trainer, restart the peer, and start the trainer on weights from before those steps, or on none")
 
 // strand ends the peer's part in the run. It does not exit: if it came back by itself, its trainer might never notice.
 func (p *Peer) strand() {
@@ -35,24 +32,6 @@ func (p *Peer) strand() {
 		p.stranded = true
 		p.log.Error(errStranded.Message)
 		p.announce()
-	}
-}
-
-// readHistory is a history.Reader that waits for the ledger.
-func (c *call) readHistory(stage uint32, step uint64) (*pb.Receipt, error) {
-	for {
-		receipt, err := c.askLedger(&pb.OutcomeRequest{Stage: stage, Step: step, Exact: true})
-		switch status.Code(err) {
-		case codes.OK:
-			return receipt, nil
-		case codes.NotFound:
-			return nil, history.ErrLost
-		case codes.OutOfRange:
-			return nil, history.ErrTooOld
-		}
-		if err := c.awaitNews(); err != nil {
-			return nil, err
-		}
 	}
 }
 
@@ -79,7 +58,7 @@ func (c *call) checkTrainer() error {
 	case errors.Is(err, history.ErrLost), err == nil && c.History != "" && c.History != history.Format(mark.History):
 		return failure(trainer.CodeLostHistory, "the run has no step %d in stage %d from which the trainer's state could come; a restore or a "+
 			"forced start may have lost it. Keep a copy of the weights, then load ones from before the lost steps, or catch up with no state",
-			c.State.Step, c.State.Stage).Error
+			c.State.Step, c.State.Stage)
 	case errors.Is(err, history.ErrTooOld):
 		return nil // no step can be computed on it
 	}
@@ -128,5 +107,5 @@ func (c *call) checkFetched(whole *holder.Snapshot) error {
 		return err
 	}
 	c.member.DropCopy(whole.Copy) // its holders still have it
-	return failure(trainer.CodeUnavailable, "the state that was on offer is of a step that the run has lost; ask again").Error
+	return failure(trainer.CodeUnavailable, "the state that was on offer is of a step that the run has lost; ask again")
 }

@@ -22,10 +22,10 @@ func (c *call) checkModel() error {
 		case answer.Code() == codes.OK:
 			return nil
 		case answer.Code() == codes.FailedPrecondition:
-			return c.sitOut(failure(trainer.CodeWrongModel, "%s", answer.Message()).Error)
+			return c.sitOut(failure(trainer.CodeWrongModel, "%s", answer.Message()))
 		case time.Since(c.began) > conductorPatience:
-			return failure(trainer.CodeUnavailable, "no coordinator could check the model (%s); check the connection, and ask again", answer.Message()).Error
-		case !sleep(c.ctx, reportBusy):
+			return failure(trainer.CodeUnavailable, "no coordinator could check the model (%s); check the connection, and ask again", answer.Message())
+		case !sleep(c.ctx, retryAfter):
 			return c.ctx.Err()
 		}
 	}

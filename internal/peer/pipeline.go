@@ -63,7 +63,7 @@ func (p *Peer) steer(now time.Time, order *pb.Order) {
 		return
 	}
 	if course.GetPlan() != was.GetPlan() || course.GetStep() != was.GetStep() || wasBusy != p.station.IsBusy() {
-		p.mesh.Tend(now, p.wishes(now))
+		p.tend(now)
 		p.announce()
 	}
 	p.settleStation()
@@ -93,17 +93,6 @@ func (p *Peer) sendMicrobatch(now time.Time, wake *time.Time) (sent bool) {
 	p.sender.usage.bytes += batch.Bytes()
 	p.mesh.Send(write.Hop, batch)
 	return true
-}
-
-func (p *Peer) wishForNeighbours(wishes map[uint64]link.Wish) {
-	p.station.Hops(func(id uint64, address string) {
-		wish, wished := wishes[id]
-		if !wished {
-			wish = link.Wish{Address: address, Defer: p.address != "" && id < p.credentials.ID}
-		}
-		wish.Watch = wish.Watch || p.station.IsBusy()
-		wishes[id] = wish
-	})
 }
 
 // reportShift adds the station's account. The links' gauges are not shown the pipeline's traffic: they could see

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -34,7 +33,8 @@ func (p *Peer) openVault() []*vault.File {
 		vault:  vault.Vault{Dir: dir, Quota: p.shelf.Quota}, traced: make(chan struct{}),
 	}
 	files := p.state.vault.Files()
-	if p.state.checked = len(files) == 0; !p.state.checked {
+	p.state.checked = len(files) == 0
+	if len(files) > 0 {
 		p.state.Use()
 	}
 	return files
@@ -98,8 +98,8 @@ func (p *Peer) heed(order *pb.Order) {
 		return
 	}
 	for _, source := range order.Advice.Sources {
-		for _, holder := range source.Holders {
-			p.addresses[holder.Id] = holder.Address
+		for _, h := range source.Holders {
+			p.addresses[h.Id] = h.Address
 		}
 	}
 	p.announce()
@@ -113,54 +113,26 @@ func position(at *trainer.State) *pb.Position {
 	return &pb.Position{Stage: uint32(at.Stage), Step: at.Step}
 }
 
-// stale is the error for a hand-in that was computed for another stage than the peer has in that step, or nil.
-func (c *call) stale() error {
-	if c.Op != trainer.OpAverage || c.State == nil || !c.state.IsStale(position(c.State)) {
-		return nil
-	}
-	return failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and compute the step again", c.member.Schedule().Stage).Error
-}
-
-// bind ties a hand-in to the stage whose state it was computed on, so that no other stage can count it.
-func (c *call) bind() error {
-	if c.State == nil || c.state.Bind(position(c.State)) {
-		return nil
-	}
-	return c.stale()
-}
-
 // save keeps the trainer's state, and replies once it is on disk.
-func (c *call) save() (trainer.Reply, error) {
+func (c *call) save() error {
 	input, sizeBytes, err := openInput(c.Input)
 	if err != nil {
-		return failure(trainer.CodeBadInput, "cannot read the state %q (%v): give the absolute path of a file", c.Input, err), nil
+		return failure(trainer.CodeBadInput, "cannot read the state %q (%v): give the absolute path of a file", c.Input, err)
 	}
 	defer input.Close()
 	mark, err := c.markOf(position(c.State))
 	if errors.Is(err, history.ErrTooOld) {
-		return failure(trainer.CodeNotSaved, "step %d is too long ago for its state to be of use: catch up, and save a newer one", c.State.Step), nil
+		return failure(trainer.CodeNotSaved, "step %d is too long ago for its state to be of use: catch up, and save a newer one", c.State.Step)
 	} else if err != nil {
-		return trainer.Reply{}, err
+		return err
 	}
 	file, contents, err := c.state.vault.Save(input, sizeBytes, mark)
 	if err != nil {
-		return failure(trainer.CodeNotSaved, "the state was not saved (%v): check the file, and the free space in %s", err, c.config.Dir), nil
+		return failure(trainer.CodeNotSaved, "the state was not saved (%v): check the file, and the free space in %s", err, c.config.Dir)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.state.Add(c.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks))
 	ring(c.reportBell)
-	return trainer.Reply{}, nil
-}
-
-func openInput(path string) (*os.File, int64, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, 0, err
-	}
-	if !info.Mode().IsRegular() {
-		return nil, 0, errors.New("it is not a regular file")
-	}
-	file, err := os.Open(path)
-	return file, info.Size(), err
+	return nil
 }

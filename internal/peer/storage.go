@@ -64,11 +64,6 @@ func (p *Peer) checkDisk(layout vector.Layout) {
 	}
 }
 
-func audit(reading member.Reading) (damaged []int) {
-	defer quick.Hurry()()
-	return reading.Audit()
-}
-
 // keep puts a whole result on disk, and tells the conductor how that went.
 func (p *Peer) keep(r *member.Result) {
 	err := r.File.(*shelf.File).Keep()

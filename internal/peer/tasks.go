@@ -27,8 +27,7 @@ type answer struct {
 }
 
 // work serves a trial or a pipeline request. It cancels the call when the trainer hangs up.
-func (c *call) work(conn net.Conn, hangUp context.CancelFunc) trainer.Reply {
-	c.began = time.Now()
+func (c *call) work(conn net.Conn, hangUp context.CancelFunc) (trainer.Reply, error) {
 	w := &workbench{call: c, conn: conn, answers: make(chan answer)}
 	c.running.Go(func() {
 		defer hangUp()
@@ -37,16 +36,16 @@ func (c *call) work(conn net.Conn, hangUp context.CancelFunc) trainer.Reply {
 	// A trainer that stops reading must not keep the peer from stopping.
 	defer context.AfterFunc(c.ctx, func() { conn.SetWriteDeadline(time.Now().Add(goodbyeTakes)) })()
 	if c.Op == trainer.OpTrial {
-		return c.conclude(trainer.Reply{}, w.trial())
+		return trainer.Reply{}, w.trial()
 	}
 	tally, err := w.pipeline()
 	if err != nil {
-		return c.conclude(trainer.Reply{}, err)
+		return trainer.Reply{}, err
 	}
 	if len(tally.Lost) > 0 {
 		c.log.Info("microbatches were lost", "step", c.Step, "finished", tally.Finished, "lost", len(tally.Lost))
 	}
-	return trainer.Reply{Tally: &trainer.Tally{Finished: tally.Finished, Lost: tally.Lost}}
+	return trainer.Reply{Tally: &trainer.Tally{Finished: tally.Finished, Lost: tally.Lost}}, nil
 }
 
 // listen reads the trainer's answers until it hangs up.
@@ -62,7 +61,7 @@ func (w *workbench) listen() {
 		var head trainer.Answer
 		a := answer{at: time.Now()}
 		if json.Unmarshal(line, &head) != nil || head.Bytes < 0 || head.Bytes > mostBytes {
-			a.err = failure(trainer.CodeBadInput, "a task's answer is {\"bytes\": N} and then N bytes, at most %d in this run: see docs/local-api.md", mostBytes).Error
+			a.err = failure(trainer.CodeBadInput, "a task's answer is {\"bytes\": N} and then N bytes, at most %d in this run: see docs/local-api.md", mostBytes)
 		} else {
 			a.output = make([]byte, head.Bytes)
 			if _, err := io.ReadFull(lines, a.output); err != nil {
@@ -109,34 +108,17 @@ func (w *workbench) pipeline() (station.Tally, error) {
 	if err := w.checkTrainer(); err != nil {
 		return station.Tally{}, err
 	}
-	w.mu.Lock()
-	w.member.MeetTrainer()
-	w.mu.Unlock()
+	w.meetTrainer()
 	if _, err := w.awaitStep(); err != nil {
 		return station.Tally{}, err
 	}
 	if w.Idle {
 		return station.Tally{}, w.awaitPipeline()
 	}
-	seated := false
-	err := w.await(func(now time.Time) (done bool, err error) {
-		if course := w.station.Course(); course.GetStep() != w.Step || w.isPiped() {
-			return w.isPiped(), w.checkPipelined()
-		}
-		if stage := int(w.station.Course().Stage); w.State != nil && w.State.Stage != stage {
-			return false, failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and ask again", stage).Error
-		}
-		if seated = w.station.Sit(now); !seated {
-			return false, failure(trainer.CodeUnavailable, "another trainer works on this peer's microbatches: stop it, or give this one a peer of its own").Error
-		}
-		ring(w.reportBell)
-		w.settleStation()
-		return true, nil
-	})
-	if !seated {
+	if seated, err := w.sit(); !seated {
 		return station.Tally{}, err
 	}
-	err = w.doTasks()
+	err := w.doTasks()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	tally := w.station.Rise()
@@ -144,12 +126,32 @@ func (w *workbench) pipeline() (station.Tally, error) {
 	return tally, err
 }
 
+// sit waits for the step's course and puts the trainer at the station, unless the microbatches are over by then.
+func (w *workbench) sit() (seated bool, err error) {
+	err = w.await(func(now time.Time) (bool, error) {
+		course := w.station.Course()
+		if course.GetStep() != w.Step || w.isPiped() {
+			return w.isPiped(), w.checkPipelined()
+		}
+		if w.State != nil && w.State.Stage != int(course.Stage) {
+			return false, failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and ask again", course.Stage)
+		}
+		if seated = w.station.Sit(now); !seated {
+			return false, failure(trainer.CodeUnavailable, "another trainer works on this peer's microbatches: stop it, or give this one a peer of its own")
+		}
+		ring(w.reportBell)
+		w.settleStation()
+		return true, nil
+	})
+	return seated, err
+}
+
 func (w *workbench) doTasks() error {
 	for {
 		var task *station.Task
 		err := w.awaitOr(w.taskBell, func(now time.Time) (bool, error) {
 			if w.station.IsVoid() {
-				return false, failure(trainer.CodeStale, "a new plan has taken over step %d: throw its gradient away, catch up, and ask again", w.Step).Error
+				return false, failure(trainer.CodeStale, "a new plan has taken over step %d: throw its gradient away, catch up, and ask again", w.Step)
 			}
 			task = w.station.Task(now)
 			return task != nil || w.isPiped(), nil
@@ -179,7 +181,7 @@ func (c *call) isPiped() bool { return c.station.IsPiped(c.Step, c.member) }
 
 func (c *call) checkPipelined() error {
 	if !c.member.Schedule().Pipelined {
-		return failure(trainer.CodeBadRequest, "this run has no microbatches: only average, or create a run with --microbatches").Error
+		return failure(trainer.CodeBadRequest, "this run has no microbatches: only average, or create a run with --microbatches")
 	}
 	return nil
 }

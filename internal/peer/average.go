@@ -1,0 +1,137 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/round/member"
+	"github.com/commonweal/swarmweave/internal/shown"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// average hands the trainer's vector in, and waits for the step's outcome.
+func (c *call) average() (trainer.Reply, error) {
+	c.meetTrainer()
+	if missed, err := c.awaitSeat(); err != nil {
+		return trainer.Reply{}, err
+	} else if missed != nil {
+		return trainer.Reply{Receipt: shown.Receipt(missed)}, c.leftOut(missed)
+	}
+	layout, err := c.awaitStep()
+	if err != nil {
+		return trainer.Reply{}, err
+	}
+	if err := c.awaitPipeline(); err != nil {
+		return trainer.Reply{}, err
+	}
+	handIn, err := c.handIn(layout)
+	if err != nil {
+		return trainer.Reply{}, err
+	}
+	return c.awaitOutcome(handIn)
+}
+
+// awaitSeat waits until the peer has a schedule. For a joiner that can take a whole step, so it ends early,
+// with the receipt, if the call's step has been committed without this peer.
+func (c *call) awaitSeat() (missed *pb.Receipt, err error) {
+	for missed == nil && err == nil {
+		var waiting *pb.Position
+		seated := false
+		err = c.await(func(time.Time) (bool, error) {
+			seated, waiting = c.member.Schedule() != nil, c.waiting
+			return seated || c.Step <= waiting.GetStep(), nil
+		})
+		if err != nil || seated {
+			return nil, err
+		}
+		missed, err = c.readOutcome(waiting.GetStage(), c.Step)
+	}
+	if isTooOld(err) || (err == nil && (missed.Aborted != "" || c.memberOf(missed) != nil)) {
+		return nil, nil // awaitOutcome will say what became of the step
+	}
+	return missed, err
+}
+
+// handIn gives the trainer's vector to the member, and returns the name of the hand-in that stands.
+func (c *call) handIn(layout vector.Layout) (string, error) {
+	inspector, done, err := c.awaitInspector(layout)
+	if err != nil {
+		return "", err
+	}
+	file, input, err := c.inspect(inspector)
+	c.mu.Lock()
+	done()
+	now := time.Now()
+	stale := c.bind()
+	if err != nil {
+		c.member.Refuse(now, c.Step, err)
+	} else if stale != nil || !c.member.HandIn(now, c.Step, input) {
+		input.Discard()
+	} else if file != nil {
+		c.inputs[c.Step], file = file, nil
+		c.sender.planned.Begin(now, layout.Size(0))
+	}
+	stands := c.member.HandedIn(c.Step)
+	c.settle()
+	c.mu.Unlock()
+	ring(c.reportBell)
+	if file != nil {
+		file.Close()
+	}
+	if err != nil {
+		return "", failure(trainer.CodeBadInput, "%v", err)
+	}
+	if stands == 0 || stale != nil {
+		return "", stale // or else the step is over
+	}
+	c.emit(trainer.Reply{Event: trainer.EventAccepted, HandIn: identity.FormatID(stands)})
+	return identity.FormatID(stands), nil
+}
+
+func (c *call) inspect(inspector member.Inspector) (*os.File, member.Input, error) {
+	defer quick.Hurry()()
+	if c.Weight <= 0 {
+		input, err := inspector.Inspect(nil, 0, c.Weight)
+		return nil, input, err
+	}
+	file, sizeBytes, err := openInput(c.Input)
+	if err != nil {
+		return nil, member.Input{}, fmt.Errorf("cannot read the input %q (%w): give the absolute path of a file of float32 values", c.Input, err)
+	}
+	input, err := inspector.Inspect(quick.File{File: file}, sizeBytes, c.Weight)
+	return file, input, err
+}
+
+func openInput(path string) (*os.File, int64, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	if !info.Mode().IsRegular() {
+		return nil, 0, errors.New("it is not a regular file")
+	}
+	file, err := os.Open(path)
+	return file, info.Size(), err
+}
+
+// stale is the error for a hand-in that was computed for another stage than the peer has in that step, or nil.
+func (c *call) stale() error {
+	if c.Op != trainer.OpAverage || c.State == nil || !c.state.IsStale(position(c.State)) {
+		return nil
+	}
+	return failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and compute the step again", c.member.Schedule().Stage)
+}
+
+// bind ties a hand-in to the stage whose state it was computed on, so that no other stage can count it.
+func (c *call) bind() error {
+	if c.State == nil || c.state.Bind(position(c.State)) {
+		return nil
+	}
+	return c.stale()
+}

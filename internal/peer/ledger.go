@@ -1,0 +1,79 @@
+package peer
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/control"
+	"github.com/commonweal/swarmweave/internal/history"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// askLedger reads a receipt, unless the ledger has lost a step that the peer has seen.
+func (c *call) askLedger(request *pb.OutcomeRequest) (*pb.Receipt, error) {
+	client := c.lines.Client()
+	if client == nil {
+		return nil, status.Error(codes.Unavailable, "no coordinator answers")
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, control.RedialAfter)
+	defer cancel()
+	c.mu.Lock()
+	request.Seen = c.seen.Latest()
+	c.mu.Unlock()
+	receipt, err := client.Outcome(ctx, request)
+	if status.Code(err) == codes.DataLoss {
+		c.strand()
+	} else if err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.seen.Note(history.MarkOf(receipt))
+	}
+	return receipt, err
+}
+
+// isTooOld reports whether the ledger no longer keeps a receipt that was asked for.
+func isTooOld(err error) bool { return status.Code(err) == codes.OutOfRange }
+
+// readOutcome reads the receipt that decided a step for this peer. If that cannot be had yet, it waits a moment
+// and returns nil.
+func (c *call) readOutcome(stage uint32, step uint64) (*pb.Receipt, error) {
+	switch receipt, err := c.askLedger(&pb.OutcomeRequest{Stage: stage, Step: step}); {
+	case isTooOld(err):
+		return nil, err
+	case err != nil || receipt.Step != step:
+		return nil, c.awaitNews()
+	default:
+		return receipt, nil
+	}
+}
+
+// decideMissed tells the member what readOutcome finds.
+func (c *call) decideMissed(stage uint32, step uint64) error {
+	receipt, err := c.readOutcome(stage, step)
+	if receipt != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.decide(receipt)
+	}
+	return err
+}
+
+// readHistory is a history.Reader that waits for the ledger.
+func (c *call) readHistory(stage uint32, step uint64) (*pb.Receipt, error) {
+	for {
+		receipt, err := c.askLedger(&pb.OutcomeRequest{Stage: stage, Step: step, Exact: true})
+		switch status.Code(err) {
+		case codes.OK:
+			return receipt, nil
+		case codes.NotFound:
+			return nil, history.ErrLost
+		case codes.OutOfRange:
+			return nil, history.ErrTooOld
+		}
+		if err := c.awaitNews(); err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/link"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/round"
+	"github.com/commonweal/swarmweave/internal/wire"
+)
+
+// In a stage up to this size, all that may own stay connected, as a repair can make any two co-owners.
+const meshedSeats = 128
+
+// Receive takes a frame from the mesh.
+func (p *Peer) Receive(from uint64, f wire.Frame) {
+	if f.Kind.IsPipeline() {
+		p.receiveMicrobatch(from, f)
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	p.sender.received(now, len(f.Payload))
+	p.member.Receive(now, from, f)
+	if f.Kind == wire.Kept && p.member.Has(f.Step, f.Name) {
+		p.announce()
+	}
+	p.settle()
+}
+
+// Lost hears from the mesh that a connection broke.
+func (p *Peer) Lost(neighbour uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.member.Lost(neighbour)
+	p.settle()
+}
+
+// Writable hears from the mesh that a connection has room again.
+func (p *Peer) Writable() { ring(p.pumpBell) }
+
+// connect dials the holders that were asked, and sends the requests.
+func (p *Peer) connect(now time.Time, holders []uint64) {
+	for _, id := range holders {
+		p.fetching[id] = now
+	}
+	p.tend(now)
+	p.settle()
+}
+
+// tend has the mesh keep the connections that this peer needs, or would in a repair.
+func (p *Peer) tend(now time.Time) {
+	wishes := map[uint64]link.Wish{}
+	for id, askedAt := range p.fetching {
+		if wishes[id] = (link.Wish{Address: p.addresses[id]}); now.Sub(askedAt) > time.Second {
+			delete(p.fetching, id)
+		}
+	}
+	if s := p.member.Schedule(); s != nil {
+		p.wishForSeats(wishes, s)
+		p.wishForFlows(wishes, s)
+		p.wishForNeighbours(wishes)
+	}
+	p.mesh.Tend(now, wishes)
+}
+
+// wishFor leaves the dialling to the lower ID, where both ends can be dialled.
+func wishFor(mine, other *pb.Seat) link.Wish {
+	return link.Wish{Address: other.Address, Defer: mine.Address != "" && other.Id < mine.Id}
+}
+
+func isAway(seat *pb.Seat) bool {
+	return seat.Drop.GetReason() == pb.Drop_REASON_SILENT || seat.Drop.GetReason() == pb.Drop_REASON_LEFT
+}
+
+// wishForSeats adds the peer's group, and the owners that other groups have or may get.
+func (p *Peer) wishForSeats(wishes map[uint64]link.Wish, s *round.Schedule) {
+	me, _ := s.Seat(p.credentials.ID)
+	mine := s.Seats[me]
+	open := mine.Address != ""
+	// Nobody dials a peer that is away. If it waited for them to, it would report a cut on its return.
+	dialled := open && !isAway(mine)
+	for i, seat := range s.Seats {
+		sameGroup := s.GroupOf(i) == s.GroupOf(me) && (dialled || seat.Address != "")
+		coOwner := open && seat.Address != "" && len(s.Seats) <= meshedSeats
+		if i != me && !isAway(seat) && (sameGroup || coOwner) {
+			wishes[seat.Id] = wishFor(mine, seat)
+		}
+	}
+}
+
+// wishForFlows adds what the pace has this peer send, and how fast.
+func (p *Peer) wishForFlows(wishes map[uint64]link.Wish, s *round.Schedule) {
+	if p.pace.GetSerial() != s.Serial {
+		return
+	}
+	me, _ := s.Seat(p.credentials.ID)
+	for _, flow := range p.pace.Flows {
+		if int(flow.Seat) >= len(s.Seats) {
+			continue
+		}
+		wish := wishFor(s.Seats[me], s.Seats[flow.Seat])
+		wish.Lanes, wish.PlannedRate, wish.Watch = int(flow.Lanes), float64(flow.Rate), p.pace.Busy
+		if p.pace.Estimate.GetMeasured() && p.sender.rates > 0 {
+			wish.Rate = p.sender.uplink * float64(flow.Rate) / p.sender.rates // as in a repair, which fills the uplink
+		}
+		wishes[s.Seats[flow.Seat].Id] = wish
+	}
+}
+
+// wishForNeighbours adds the next hops of the microbatches.
+func (p *Peer) wishForNeighbours(wishes map[uint64]link.Wish) {
+	p.station.Hops(func(id uint64, address string) {
+		wish, wished := wishes[id]
+		if !wished {
+			wish = link.Wish{Address: address, Defer: p.address != "" && id < p.credentials.ID}
+		}
+		wish.Watch = wish.Watch || p.station.IsBusy()
+		wishes[id] = wish
+	})
+}

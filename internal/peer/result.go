@@ -1,0 +1,161 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/round"
+	"github.com/commonweal/swarmweave/internal/round/member"
+	"github.com/commonweal/swarmweave/internal/shown"
+	"github.com/commonweal/swarmweave/internal/state"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+const fetchPatience = 20 * time.Second
+
+// result waits for the outcome of a step, whether or not this peer was in it.
+func (c *call) result() (trainer.Reply, error) {
+	if _, err := c.awaitStep(); err != nil {
+		return trainer.Reply{}, err
+	}
+	return c.awaitOutcome("")
+}
+
+// awaitOutcome replies with the step's receipt and its result. It takes the name of the call's hand-in, if it made one.
+func (c *call) awaitOutcome(handIn string) (trainer.Reply, error) {
+	reply := trainer.Reply{HandIn: handIn}
+	receipt, err := c.awaitReceipt()
+	if err != nil {
+		return reply, err
+	}
+	reply.Receipt = shown.Receipt(receipt)
+	switch me := c.memberOf(receipt); {
+	case me != nil:
+		reply.HandIn = identity.FormatID(me.HandIn)
+	case receipt.Aborted != "":
+		return reply, failure(trainer.CodeAborted, "step %d was aborted: %s", c.Step, receipt.Aborted)
+	case c.Op == trainer.OpAverage:
+		return reply, c.leftOut(receipt)
+	}
+	reply.Result, err = c.awaitResult(receipt)
+	reply.Save = c.State != nil && state.WantsSave(receipt, c.credentials.ID)
+	return reply, err
+}
+
+// memberOf is nil if the receipt does not count this peer.
+func (p *Peer) memberOf(receipt *pb.Receipt) *pb.Receipt_Member {
+	for _, counted := range receipt.Members {
+		if counted.Id == p.credentials.ID {
+			return counted
+		}
+	}
+	return nil
+}
+
+// leftOut says why a committed receipt does not count this peer.
+func (c *call) leftOut(receipt *pb.Receipt) error {
+	why := "it joined after the step had begun"
+	if i := slices.IndexFunc(receipt.Dropped, func(d *pb.Drop) bool { return d.Id == c.credentials.ID }); i >= 0 {
+		why = receipt.Dropped[i].Detail
+	}
+	return failure(trainer.CodeDropped, "step %d was averaged without this peer: %s. Ask for the step's result to keep up", c.Step, why)
+}
+
+// awaitReceipt waits for the step's receipt. One that the peer missed is read from the ledger.
+func (c *call) awaitReceipt() (*pb.Receipt, error) {
+	for toldHolding := false; ; {
+		var receipt *pb.Receipt
+		var stage uint32
+		missed, holding := false, false
+		err := c.await(func(time.Time) (bool, error) {
+			if o := c.member.Outcome(c.Step); o != nil {
+				receipt = o.Receipt
+			}
+			s := c.member.Schedule()
+			stage, missed, holding = s.Stage, c.member.IsPast(c.Step), !toldHolding && c.holding != nil && s.Step == c.Step
+			return receipt != nil || missed || holding, c.stale()
+		})
+		switch {
+		case err != nil || receipt != nil:
+			return receipt, err
+		case holding:
+			toldHolding = true
+			c.emit(trainer.Reply{Event: trainer.EventHolding})
+		default:
+			if err := c.decideMissed(stage, c.Step); isTooOld(err) {
+				return nil, failure(trainer.CodeUnavailable, "%s", status.Convert(err).Message())
+			} else if err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// awaitResult returns the path of the committed average, once it is here and reads back as it was written.
+func (c *call) awaitResult(receipt *pb.Receipt) (string, error) {
+	for {
+		var result *member.Result
+		var reading member.Reading
+		err := c.await(func(now time.Time) (bool, error) {
+			var err error
+			if result, err = c.fetch(now); result != nil {
+				reading = result.Reading()
+			}
+			return result != nil, err
+		})
+		if err != nil {
+			return "", err
+		}
+		if path, err := c.deliver(receipt, result, reading); path != "" || err != nil {
+			return path, err
+		}
+	}
+}
+
+// fetch returns the step's result if it is here, and otherwise asks others for it.
+func (c *call) fetch(now time.Time) (*member.Result, error) {
+	holders, stalled := c.member.Fetch(now, c.Step)
+	switch outcome := c.member.Outcome(c.Step); {
+	case outcome == nil || stalled > fetchPatience:
+		return nil, failure(trainer.CodeUnavailable, "step %d is committed, but no peer that still keeps its result answers; ask again, or carry on from a newer step", c.Step)
+	case outcome.Result() != nil:
+		return outcome.Result(), nil
+	}
+	c.connect(now, holders)
+	return nil, nil
+}
+
+// deliver returns the path of a result as float32 values, or "" if the result must be fetched again.
+func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
+	if round.LayoutOf(receipt, vector.ChunkValues).Codec != vector.Float32 {
+		return c.decode(receipt, result, reading)
+	}
+	if !c.passes(result, audit(reading)) {
+		return "", nil
+	}
+	return pathOf(result), nil
+}
+
+func audit(reading member.Reading) (damaged []int) {
+	defer quick.Hurry()()
+	return reading.Audit()
+}
+
+// passes takes the outcome of an audit, and has any damaged chunks fetched again.
+func (c *call) passes(result *member.Result, damaged []int) bool {
+	if len(damaged) > 0 {
+		c.log.Warn("the disk damaged a file; fetching it again", "chunks", len(damaged))
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, chunk := range damaged {
+		result.Forget(chunk)
+	}
+	return len(damaged) == 0
+}

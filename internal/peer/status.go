@@ -1,0 +1,49 @@
+package peer
+
+import (
+	"math"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+const outOfTouchAfter = 5 * time.Second
+
+func (p *Peer) status() *trainer.Status {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	status := &trainer.Status{ID: identity.FormatID(p.credentials.ID), Name: p.credentials.Name, Reachable: p.address != ""}
+	status.Connected = time.Since(p.lines.LastOrderAt()) < outOfTouchAfter
+	if p.stranded {
+		status.Dropped = errStranded.Message
+	}
+	s := p.member.Schedule()
+	if s == nil || p.stranded {
+		return status
+	}
+	status.Joined, status.Ready = true, p.pace.GetReady() && p.pace.Serial == s.Serial
+	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), len(s.Seats), s.Step, s.Values
+	status.Codec = s.Layout.Codec.String()
+	if p.member.IsPast(s.Step) {
+		status.Step++
+	} else {
+		mine, _ := s.Seat(p.credentials.ID)
+		status.HandedIn, status.Progress, status.Dropped = p.member.HandedIn(s.Step) != 0, p.member.Arrived(), s.Seats[mine].Drop.GetDetail()
+	}
+	status.UpMbit, status.DownMbit = inMbit(p.pace.GetEstimate().GetUp()), inMbit(p.pace.GetEstimate().GetDown())
+	for _, slice := range s.Slices {
+		if slice.Owner == p.credentials.ID {
+			status.Share += float64(slice.To-slice.From) / float64(s.Layout.Chunks())
+		}
+	}
+	return status
+}
+
+// inMbit converts bytes a second. What JSON cannot carry counts as unknown.
+func inMbit(rate float32) float64 {
+	if rate > 0 && rate <= math.MaxFloat32 {
+		return float64(rate) * 8 / 1e6
+	}
+	return 0
+}
