@@ -12,10 +12,6 @@ const (
 	safeCopies = 3
 	// A digest is trusted over any newer one once this many peers vouch for it.
 	vouchers = 2
-	// A peer keeps this many of its stage's snapshots, so that one which was just offered is still there.
-	keptSnapshots = 2
-	// A fetcher is told of this many holders.
-	mostHolders = 12
 )
 
 // A Peer is what the conductor knows of one that has a standing.
@@ -41,7 +37,7 @@ type stock struct {
 	sources  []*pb.Source // each with all its holders, the best first
 	offer    *pb.Source
 	newest   *pb.Source
-	safeStep uint64
+	safeStep uint64 // enough disks have a snapshot that contains it
 	decided  uint64
 }
 
@@ -49,7 +45,7 @@ type stock struct {
 func Take(peers []Peer, decided []uint64) Census {
 	c := Census{stages: make([]stock, len(decided))}
 	slices.SortFunc(peers, func(a, b Peer) int {
-		return cmp.Or(cmp.Compare(min(len(b.Address), 1), min(len(a.Address), 1)), cmp.Compare(b.Up, a.Up), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare(dialable(b.Address), dialable(a.Address)), cmp.Compare(b.Up, a.Up), cmp.Compare(a.ID, b.ID))
 	})
 	for _, p := range peers {
 		if p.Standing.Fetching != nil { // also while it is silent: it may be restarting
@@ -85,6 +81,12 @@ func takeStock(peers []Peer, stage int, decided uint64) (s stock) {
 	if copies := max(1, min(safeCopies, placed)); len(newest) >= copies {
 		s.safeStep = newest[len(newest)-copies]
 	}
+	s.choose()
+	return s
+}
+
+// choose picks the snapshot to offer, and the newest, which a peer gets if that one is of no use to it.
+func (s *stock) choose() {
 	for _, source := range s.sources {
 		// An older one may need results that are gone.
 		if source.Snapshot.Step >= s.safeStep && (s.offer == nil || compareTrust(source, s.offer) > 0) {
@@ -94,14 +96,15 @@ func takeStock(peers []Peer, stage int, decided uint64) (s stock) {
 			s.newest = source
 		}
 	}
-	return s
 }
 
+// dialable ranks a peer that has an address above one that has none.
+func dialable(address string) int { return min(len(address), 1) }
+
 func compareTrust(a, b *pb.Source) int {
-	dialable := func(s *pb.Source) int { return min(len(s.Holders[0].Address), 1) }
 	return cmp.Or(
 		cmp.Compare(min(len(a.Holders), vouchers), min(len(b.Holders), vouchers)),
-		cmp.Compare(dialable(a), dialable(b)),
+		cmp.Compare(dialable(a.Holders[0].Address), dialable(b.Holders[0].Address)),
 		cmp.Compare(a.Snapshot.Step, b.Snapshot.Step),
 		cmp.Compare(len(a.Holders), len(b.Holders)))
 }
@@ -127,47 +130,6 @@ func (c Census) stock(stage uint32) *stock {
 		return &c.stages[stage]
 	}
 	return &stock{}
-}
-
-// Advise tells a peer what it can fetch on its way to the goal, and what it must keep for others.
-func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uint64) *pb.Advice {
-	own := c.stock(goal.Stage)
-	advice := &pb.Advice{Goal: goal, ResultBytes: resultBytes, SafeStep: own.safeStep}
-	offer := own.offer
-	if standing.Stuck && offer.GetSnapshot().GetStep() <= standing.Trainer.GetStep() {
-		offer = own.newest // one peer's word is better than no way at all
-	}
-	for _, source := range slices.Compact([]*pb.Source{own.find(standing.Fetching), offer}) {
-		if source != nil {
-			advice.Sources = append(advice.Sources, &pb.Source{Snapshot: source.Snapshot, Holders: source.Holders[:min(len(source.Holders), mostHolders)]})
-		}
-	}
-	for _, other := range c.stages {
-		// It may have the last copies for a stage that it has left, and after a restart it cannot tell which.
-		if other.safeStep < other.decided {
-			advice.SafeStep = min(advice.SafeStep, other.safeStep)
-		}
-	}
-	for _, saved := range standing.Saved {
-		if c.isSpare(saved, standing, goal) {
-			advice.Spare = append(advice.Spare, saved)
-		}
-	}
-	return advice
-}
-
-func (c Census) isSpare(saved *pb.Snapshot, standing *pb.Standing, goal *pb.Position) bool {
-	newer := 0
-	for _, other := range standing.Saved {
-		if other.Stage == saved.Stage && other.Step > saved.Step {
-			newer++
-		}
-	}
-	stock := c.stock(saved.Stage)
-	if Same(saved, stock.offer.GetSnapshot()) || slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) }) {
-		return false
-	}
-	return newer >= keptSnapshots || (saved.Stage != goal.Stage && saved.Step < stock.safeStep)
 }
 
 // LargestBytes is the size of the largest stage's state, or 0 if none has been saved.

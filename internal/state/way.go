@@ -87,14 +87,3 @@ func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
 	}
 	return slices.MinFunc(ways, func(a, b Way) int { return cmp.Compare(price(a), price(b)) })
 }
-
-// saveEvery is how many steps pass between the snapshots of a peer that is no keeper.
-const saveEvery = 16
-
-// WantsSave reports whether a peer should have its trainer's state after a step. The keepers of the result are
-// few, fast, reachable and on several sites, so they save each step, and joiners find a fresh snapshot.
-// All others save now and then, and at the same steps, so that losing every keeper loses nothing.
-func WantsSave(receipt *pb.Receipt, id uint64) bool {
-	return receipt.Step%saveEvery == 0 ||
-		slices.ContainsFunc(receipt.Members, func(m *pb.Receipt_Member) bool { return m.Id == id && m.OnDisk })
-}

@@ -24,15 +24,15 @@ type plantedBug struct {
 
 var plantedBugs = []plantedBug{
 	{"a restarted trainer's chunks join its old ones", []edit{
-		{"member/step.go", "if held.Contribution != named {\n\t\t// A restarted", "if false {\n\t\t// A restarted"},
+		{"member/receive.go", "if held.Contribution != named {\n\t\t// A restarted", "if false {\n\t\t// A restarted"},
 		{"tag.go", "t.add(id, c.HandIn, math.Float64bits(c.Weight))", "t.add(id, math.Float64bits(0))"},
 	}},
 	{"results of an old attempt are mixed in", []edit{
-		{"member/step.go", "case f.Kind == wire.Result && current:", "case f.Kind == wire.Result:"},
+		{"member/receive.go", "case f.Kind == wire.Result && current:", "case f.Kind == wire.Result:"},
 		{"member/reduce.go", "if s.result.tag != tag {", "if false {"},
 	}},
 	{"a corrupt chunk is taken", []edit{
-		{"member/step.go", "if vector.Checksum(f.Payload) != f.Checksum {", "if false {"},
+		{"member/receive.go", "if vector.Checksum(f.Payload) != f.Checksum {", "if false {"},
 	}},
 	{"what a disk returns is believed", []edit{
 		{"member/storage.go", " && vector.Checksum(data) == s.fingerprint.Checksum(chunk)", ""},
@@ -56,7 +56,7 @@ var plantedBugs = []plantedBug{
 		{"member/feedback.go", "stage != f.stage || ", ""},
 	}},
 	{"a kept result is served without a look at its digest", []edit{
-		{"member/archive.go", "return r.whole() && bytes.Equal(r.digest[:], receipt.Digest)", "return r.whole() && bytes.Equal(nil, nil)"},
+		{"member/result.go", "return r.whole() && bytes.Equal(r.digest[:], receipt.Digest)", "return r.whole() && bytes.Equal(nil, nil)"},
 	}},
 	{"a peer goes back to an older schedule", []edit{
 		{"member/member.go", "if old != nil && (!round.Newer(", "if old != nil && old.Serial == message.Serial && (!round.Newer("},
@@ -139,7 +139,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"member/archive.go", " || step > a.keepAfter", ""},
 	}},
 	{"a peer throws away its snapshots", []edit{
-		{"../state/census.go", "if c.isSpare(saved, standing, goal) {", "if saved.Step < goal.Step {"},
+		{"../state/advice.go", "if c.isSpare(saved, standing, goal) {", "if saved.Step < goal.Step {"},
 	}},
 }
 

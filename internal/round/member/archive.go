@@ -17,10 +17,6 @@ const (
 	// A keeper keeps those that it put on disk for longer, so that a peer which was away can catch up.
 	keptSteps       = 64
 	keptBudgetBytes = 2 << 30
-	// A fetcher has no more than this many requests with one holder.
-	requestsPerPeer = 8
-	// One that has asked for nothing in this long is gone, or will ask again.
-	requestLease = 30 * time.Second
 )
 
 // An archive is the results of past attempts and steps: the ones held, served and fetched.
@@ -32,7 +28,7 @@ type archive struct {
 
 	copies      []*Copy
 	inflow      inflow
-	keepAfter   uint64
+	keepAfter   uint64   // the results of later steps stay, however old
 	budgetBytes int64    // for the results that are kept for others
 	followed    []uint64 // the last few steps that the member was in
 }
@@ -50,16 +46,6 @@ func (o *Outcome) Result() *Result {
 		return r
 	}
 	return nil
-}
-
-func (r *Result) matches(receipt *pb.Receipt) bool {
-	return r.whole() && bytes.Equal(r.digest[:], receipt.Digest)
-}
-
-type request struct {
-	result *Result
-	chunks []int
-	madeAt time.Time
 }
 
 // shelve takes a result that no attempt works on any more. A whole one may have been reported, and so
@@ -109,6 +95,31 @@ func (m *Member) Decide(receipt *pb.Receipt) {
 
 // Outcome returns what the member knows of a decided step, or nil.
 func (m *Member) Outcome(step uint64) *Outcome { return m.archive.outcomes[step] }
+
+// Find returns the whole result or copy that has a step and a digest, or nil.
+func (m *Member) Find(step uint64, digest []byte) *Result {
+	return m.archive.find(func(r *Result) bool { return r.step == step && r.whole() && bytes.Equal(r.digest[:], digest) })
+}
+
+// Has is Find for the name that a vector has on the wire.
+func (m *Member) Has(step, name uint64) bool {
+	return m.archive.find(func(r *Result) bool { return r.step == step && r.whole() && r.digest.Short() == name }) != nil
+}
+
+func (a *archive) find(wanted func(*Result) bool) *Result {
+	if i := slices.IndexFunc(a.results, wanted); i >= 0 {
+		return a.results[i]
+	}
+	for _, c := range a.copies {
+		if wanted(c.result) {
+			return c.result
+		}
+	}
+	return nil
+}
+
+// KeepAfter has the member keep the results of all later steps, however old: a stage's state depends on them.
+func (m *Member) KeepAfter(step uint64) { m.archive.keepAfter = step }
 
 // KeepWithin has the member keep fewer old results for others, if they would take more than this.
 func (m *Member) KeepWithin(budgetBytes int64) {
@@ -164,51 +175,13 @@ func (a *archive) receive(now time.Time, from uint64, f wire.Frame) {
 	}
 }
 
-func (a *archive) takeRequest(now time.Time, from uint64, f wire.Frame) {
-	named := func(r *Result) bool { return r != nil && r.step == f.Step && r.whole() && r.digest.Short() == f.Name }
-	result := a.member.Holding() // the receipt may reach the fetcher first
-	if kept := a.find(named); kept != nil {
-		result = kept
-	}
-	if !named(result) {
-		a.member.post(from, wire.Frame{Kind: wire.Lack, Step: f.Step, Name: f.Name})
-		return
-	}
-	set, _, _ := vector.ParseSet(f.Payload)
-	r := &request{result: result, madeAt: now}
-	for i := range batchChunks {
-		if set.Has(i) {
-			r.chunks = append(r.chunks, int(f.Chunk)+i)
+func (a *archive) tick(now time.Time) {
+	maps.DeleteFunc(a.wanted, func(_ uint64, requests []*request) bool {
+		return now.Sub(requests[len(requests)-1].madeAt) > requestLease
+	})
+	for _, step := range slices.Sorted(maps.Keys(a.outcomes)) {
+		if o := a.outcomes[step]; o.fetch != nil && o.Result() == nil {
+			a.ask(now, o)
 		}
 	}
-	a.member.stirred = true
-	requests := append(a.wanted[from], r)
-	a.wanted[from] = requests[max(0, len(requests)-requestsPerPeer):]
-}
-
-// Fetchers lists the peers that wait for kept chunks.
-func (m *Member) Fetchers() []uint64 {
-	if len(m.archive.wanted) == 0 {
-		return nil
-	}
-	return slices.Sorted(maps.Keys(m.archive.wanted))
-}
-
-// NextKept returns the next chunk that a peer has asked for. Its payload is appended to buffer.
-func (m *Member) NextKept(to uint64, buffer []byte) (wire.Frame, bool) {
-	a := &m.archive
-	for ; len(a.wanted[to]) > 0; a.wanted[to] = a.wanted[to][1:] {
-		for r := a.wanted[to][0]; len(r.chunks) > 0; {
-			chunk := r.chunks[0]
-			r.chunks = r.chunks[1:]
-			if data, ok := r.result.chunk(chunk, buffer); ok {
-				return wire.Frame{
-					Kind: wire.Kept, Step: r.result.step, Chunk: uint32(chunk), Name: r.result.digest.Short(),
-					Payload: data, Checksum: r.result.fingerprint.Checksum(chunk),
-				}, true
-			}
-		}
-	}
-	delete(a.wanted, to)
-	return wire.Frame{}, false
 }

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -80,42 +79,3 @@ func (in *inflow) batch(now time.Time, c *Copy, holders int) int {
 	requests := max(1, holders) * requestsPerPeer / 2
 	return min(max(1, int(in.chunksPerS*aheadS)/requests), batchChunks)
 }
-
-// Find returns the whole result or copy that has a step and a digest, or nil.
-func (m *Member) Find(step uint64, digest []byte) *Result {
-	return m.archive.find(func(r *Result) bool { return r.step == step && r.whole() && bytes.Equal(r.digest[:], digest) })
-}
-
-// Has is Find for the name that a vector has on the wire.
-func (m *Member) Has(step, name uint64) bool {
-	return m.archive.find(func(r *Result) bool { return r.step == step && r.whole() && r.digest.Short() == name }) != nil
-}
-
-func (a *archive) find(wanted func(*Result) bool) *Result {
-	if i := slices.IndexFunc(a.results, wanted); i >= 0 {
-		return a.results[i]
-	}
-	for _, c := range a.copies {
-		if wanted(c.result) {
-			return c.result
-		}
-	}
-	return nil
-}
-
-// fetching lists the outcome and the copies that wait for an answer with this step and name.
-func (a *archive) fetching(step, name uint64) []*Outcome {
-	all := []*Outcome{a.outcomes[step]}
-	for _, c := range a.copies {
-		all = append(all, &c.Outcome)
-	}
-	return slices.DeleteFunc(all, func(o *Outcome) bool {
-		return o == nil || o.fetch == nil || o.Receipt.Step != step || o.fetch.name != name
-	})
-}
-
-// KeepAfter has the member keep the results of all later steps, however old: a stage's state depends on them.
-func (m *Member) KeepAfter(step uint64) { m.archive.keepAfter = step }
-
-// Withdraw takes back a step's hand-in, and must come before the step's schedule is followed.
-func (m *Member) Withdraw(step uint64) { m.forgetHandIn(step) }

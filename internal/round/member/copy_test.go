@@ -10,20 +10,12 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-type memoryFile struct{ data []byte }
-
-func (f memoryFile) ReadAt(b []byte, offset int64) (int, error) { return copy(b, f.data[offset:]), nil }
-func (f memoryFile) WriteAt(b []byte, offset int64) (int, error) {
-	return copy(f.data[offset:], b), nil
-}
-func (f memoryFile) Remove() {}
-
 const step, fetcherID = 7, 9
 
 // heldByThree returns a vector, its digest, and three members that hold it.
-func heldByThree(layout vector.Layout) (memoryFile, vector.Digest, map[uint64]*member.Member) {
-	right := memoryFile{make([]byte, layout.Bytes())}
-	_, _ = rand.NewChaCha8([32]byte{}).Read(right.data)
+func heldByThree(layout vector.Layout) (smallFile, vector.Digest, map[uint64]*member.Member) {
+	right := make(smallFile, layout.Bytes())
+	_, _ = rand.NewChaCha8([32]byte{}).Read(right)
 	var all vector.Set
 	fingerprint, _ := vector.Scan(right, layout, func(chunk int, _ []byte) error { all.Add(chunk); return nil })
 	holders := map[uint64]*member.Member{}
@@ -39,7 +31,7 @@ func TestTheLastChunksDoNotWaitLongForASilentHolder(t *testing.T) {
 	layout := vector.Layout{Values: 48, ChunkValues: 8}
 	_, digest, holders := heldByThree(layout)
 	fetcher := member.New(fetcherID, layout.ChunkValues, nil)
-	wanted := fetcher.AddCopy(step, digest, memoryFile{make([]byte, layout.Bytes())}, layout, vector.NewFingerprint(layout), nil)
+	wanted := fetcher.AddCopy(step, digest, make(smallFile, layout.Bytes()), layout, vector.NewFingerprint(layout), nil)
 	for now := time.Unix(0, 0); now.Unix() < 1; now = now.Add(50 * time.Millisecond) {
 		fetcher.FetchCopy(now, wanted, []uint64{1, 2, 3})
 		for _, letter := range fetcher.Letters() {
@@ -59,7 +51,7 @@ func TestACopyComesFromSeveralHoldersAndSurvivesALiar(t *testing.T) {
 	layout := vector.Layout{Values: 1000, ChunkValues: 8}
 	right, digest, holders := heldByThree(layout)
 	for _, liar := range []uint64{0, 2} {
-		fetcher, got := member.New(fetcherID, layout.ChunkValues, nil), memoryFile{make([]byte, layout.Bytes())}
+		fetcher, got := member.New(fetcherID, layout.ChunkValues, nil), make(smallFile, layout.Bytes())
 		wanted := fetcher.AddCopy(step, digest, got, layout, vector.NewFingerprint(layout), nil)
 		served := map[uint64]int{}
 		for now := time.Unix(0, 0); wanted.Result() == nil && now.Unix() < 600; now = now.Add(250 * time.Millisecond) {
@@ -76,7 +68,7 @@ func TestACopyComesFromSeveralHoldersAndSurvivesALiar(t *testing.T) {
 				}
 			}
 		}
-		if wanted.Result() == nil || !bytes.Equal(got.data, right.data) || len(served) != len(holders) {
+		if wanted.Result() == nil || !bytes.Equal(got, right) || len(served) != len(holders) {
 			t.Errorf("with liar %d: whole %v, served by %v", liar, wanted.Result() != nil, served)
 		}
 	}

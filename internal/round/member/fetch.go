@@ -2,7 +2,6 @@ package member
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -36,6 +35,7 @@ type fetch struct {
 	gainedAt     time.Time
 }
 
+// A holder is a peer that a fetch may ask.
 type holder struct {
 	id        uint64
 	asked     vector.Set
@@ -134,17 +134,6 @@ func (m *Member) PossibleHolders(receipt *pb.Receipt) []uint64 {
 	return ids
 }
 
-func (a *archive) tick(now time.Time) {
-	maps.DeleteFunc(a.wanted, func(_ uint64, requests []*request) bool {
-		return now.Sub(requests[len(requests)-1].madeAt) > requestLease
-	})
-	for _, step := range slices.Sorted(maps.Keys(a.outcomes)) {
-		if o := a.outcomes[step]; o.fetch != nil && o.Result() == nil {
-			a.ask(now, o)
-		}
-	}
-}
-
 // ask keeps a few holders busy.
 func (a *archive) ask(now time.Time, o *Outcome) {
 	f := o.fetch
@@ -157,11 +146,7 @@ func (a *archive) ask(now time.Time, o *Outcome) {
 			f.rest(now, h)
 		}
 	}
-	atOnce := holdersAtOnce
-	if f.wary {
-		atOnce = 1
-	}
-	busy := f.holders[:min(atOnce, len(f.holders))]
+	busy, chunks := f.front(), o.result.layout.Chunks()
 	taken := slices.Clone(o.result.have)
 	for _, h := range busy {
 		taken.AddAll(h.asked)
@@ -173,22 +158,16 @@ func (a *archive) ask(now time.Time, o *Outcome) {
 			if pending > batches*f.batch || now.Before(h.restUntil) {
 				continue
 			}
-			for first < o.result.layout.Chunks() && taken.Has(first) {
+			for first < chunks && taken.Has(first) {
 				first++
 			}
-			if first >= o.result.layout.Chunks() {
+			if first >= chunks {
 				return
 			}
 			if pending == 0 {
 				h.heardAt = now
 			}
-			var batch vector.Set
-			for chunk := first; chunk < min(first+f.batch, o.result.layout.Chunks()); chunk++ {
-				if !taken.Has(chunk) {
-					batch.Add(chunk - first)
-					h.asked.Add(chunk)
-				}
-			}
+			batch := h.assign(first, min(first+f.batch, chunks), taken)
 			a.member.post(h.id, wire.Frame{Kind: wire.Want, Step: o.Receipt.Step, Chunk: uint32(first), Name: f.name, Payload: batch.Append(nil)})
 			first += f.batch
 		}
@@ -206,6 +185,26 @@ func (f *fetch) patience(r *Result) time.Duration {
 		return lastPatience
 	}
 	return holderPatience
+}
+
+// front is the holders whose turn it is to be asked.
+func (f *fetch) front() []*holder {
+	atOnce := holdersAtOnce
+	if f.wary {
+		atOnce = 1
+	}
+	return f.holders[:min(atOnce, len(f.holders))]
+}
+
+// assign gives a holder the chunks of a range that are not taken, and returns them as counted from its start.
+func (h *holder) assign(from, to int, taken vector.Set) (batch vector.Set) {
+	for chunk := from; chunk < to; chunk++ {
+		if !taken.Has(chunk) {
+			batch.Add(chunk - from)
+			h.asked.Add(chunk)
+		}
+	}
+	return batch
 }
 
 // prepare gives the fetch a result to fill, and starts over if the last one came out wrong.
@@ -235,6 +234,17 @@ func (a *archive) prepare(o *Outcome) bool {
 func (f *fetch) rest(now time.Time, h *holder) {
 	h.asked, h.gave, h.restUntil = nil, false, now.Add(holderPatience/4)
 	f.holders = append(slices.DeleteFunc(f.holders, func(other *holder) bool { return other == h }), h)
+}
+
+// fetching lists the outcome and the copies that wait for an answer with this step and name.
+func (a *archive) fetching(step, name uint64) []*Outcome {
+	all := []*Outcome{a.outcomes[step]}
+	for _, c := range a.copies {
+		all = append(all, &c.Outcome)
+	}
+	return slices.DeleteFunc(all, func(o *Outcome) bool {
+		return o == nil || o.fetch == nil || o.Receipt.Step != step || o.fetch.name != name
+	})
 }
 
 func (a *archive) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Frame) {

@@ -62,8 +62,8 @@ func (i Inspector) read(data io.ReaderAt, sizeBytes int64, weight float64) (Inpu
 		return i.encode(data, weight)
 	}
 	fingerprint, err := vector.Scan(data, layout, func(chunk int, data []byte) error {
-		if i := vector.FirstNonFinite(data); i >= 0 {
-			return fmt.Errorf("value %d is NaN or infinite: skip this step, or hand it in with weight 0", layout.Start(chunk)+i)
+		if value := vector.FirstNonFinite(data); value >= 0 {
+			return fmt.Errorf("value %d is NaN or infinite: skip this step, or hand it in with weight 0", layout.Start(chunk)+value)
 		}
 		return nil
 	})
@@ -139,12 +139,13 @@ func (m *Member) IsPast(step uint64) bool {
 func (m *Member) forgetHandIns() {
 	for step := range m.handIns {
 		if step < m.step.Step {
-			m.forgetHandIn(step)
+			m.Withdraw(step)
 		}
 	}
 }
 
-func (m *Member) forgetHandIn(step uint64) {
+// Withdraw forgets a step's hand-in. To take one back, call it before the step's schedule is followed.
+func (m *Member) Withdraw(step uint64) {
 	if h := m.handIns[step]; h != nil {
 		h.coded.remove()
 		delete(m.handIns, step)

@@ -3,7 +3,6 @@
 package member
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"time"
@@ -14,18 +13,10 @@ import (
 	"github.com/commonweal/swarmweave/internal/wire"
 )
 
-// earlyBudgetBytes bounds the frames that wait for a schedule which their sender got first.
-const earlyBudgetBytes = 16 << 20
-
 // A Letter is a small frame that goes out at once, past the pacer.
 type Letter struct {
 	To    uint64
 	Frame wire.Frame
-}
-
-type earlyFrame struct {
-	from  uint64
-	frame wire.Frame
 }
 
 // A Member is one peer through all its steps. It is not safe for concurrent use.
@@ -52,7 +43,10 @@ type Member struct {
 // New returns a member that has heard nothing yet.
 func New(id uint64, chunkValues int, storage Storage) *Member {
 	m := &Member{id: id, chunkValues: chunkValues, storage: storage, handIns: map[uint64]*handIn{}, lostFrom: map[uint64]bool{}}
-	m.archive = archive{member: m, outcomes: map[uint64]*Outcome{}, wanted: map[uint64][]*request{}, keepAfter: math.MaxUint64, budgetBytes: keptBudgetBytes}
+	m.archive = archive{
+		member: m, outcomes: map[uint64]*Outcome{}, wanted: map[uint64][]*request{},
+		keepAfter: math.MaxUint64, budgetBytes: keptBudgetBytes,
+	}
 	return m
 }
 
@@ -96,15 +90,6 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 	return true
 }
 
-// receiveEarly looks again at the frames that came before the order which explains them.
-func (m *Member) receiveEarly(now time.Time) {
-	early := m.early
-	m.early, m.earlyBytes = nil, 0
-	for _, e := range early {
-		m.Receive(now, e.from, e.frame)
-	}
-}
-
 func sameSeats(a, b *round.Schedule) bool {
 	return a.Layout == b.Layout &&
 		slices.EqualFunc(a.Seats, b.Seats, func(x, y *pb.Seat) bool { return x.Id == y.Id && x.Group == y.Group })
@@ -122,35 +107,6 @@ func (m *Member) open() *step {
 		return nil
 	}
 	return m.step
-}
-
-// Receive takes a frame from another peer. It does not keep the payload.
-func (m *Member) Receive(now time.Time, from uint64, f wire.Frame) {
-	switch f.Kind {
-	case wire.Filler:
-	case wire.Want, wire.Kept, wire.Lack:
-		m.archive.receive(now, from, f)
-	default:
-		switch s := m.step; {
-		case s == nil || s.isBefore(f):
-			m.keepEarly(from, f)
-		case !s.over && f.Plan == s.Plan && f.Step == s.Step:
-			s.receive(now, from, f)
-		}
-	}
-}
-
-func (m *Member) keepEarly(from uint64, f wire.Frame) {
-	const overheadBytes = 128
-	f.Payload = bytes.Clone(f.Payload)
-	m.early = append(m.early, earlyFrame{from, f})
-	m.earlyBytes += len(f.Payload) + overheadBytes
-	for m.earlyBytes > earlyBudgetBytes {
-		m.lostFrom[m.early[0].from] = true
-		m.earlyBytes -= len(m.early[0].frame.Payload) + overheadBytes
-		m.early[0] = earlyFrame{}
-		m.early = m.early[1:]
-	}
 }
 
 // Lost says that frames from a peer may have gone missing, as when a connection broke.

@@ -1,11 +1,9 @@
 package member
 
 import (
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round"
 )
 
 // StandIn follows what a pace of the current schedule says of stand-ins: whose results this peer is to send
@@ -34,13 +32,12 @@ func (m *Member) StandIn(now time.Time, pace *pb.Pace) {
 // for the group is a co-owner, whose means are as good as sent with the results.
 func (s *step) chunksOf(seats []uint32, group int) (chunks []int) {
 	for _, seat := range seats {
-		serves := slices.ContainsFunc(s.Owners[group], func(slice round.Slice) bool { return slice.Owner == int(seat) })
-		for of, owners := range s.Owners {
-			for _, slice := range owners {
-				for chunk := slice.From; slice.Owner == int(seat) && serves == (of == group) && chunk < slice.To; chunk++ {
-					chunks = append(chunks, chunk)
-				}
-			}
+		if served := s.ownedBy(int(seat), group); len(served) > 0 {
+			chunks = append(chunks, served...)
+			continue
+		}
+		for other := range s.Owners {
+			chunks = append(chunks, s.ownedBy(int(seat), other)...)
 		}
 	}
 	s.SortByTurn(chunks)

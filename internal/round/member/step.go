@@ -1,11 +1,9 @@
 package member
 
 import (
-	"math"
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/wire"
@@ -22,10 +20,10 @@ type step struct {
 	stash     Stash
 	stashFull bool
 	input     *handIn   // nil unless this peer's own hand-in is the one that counts
-	parts     []holding // by seat
+	parts     []pile    // by seat
 	streams   []*stream // by seat; nil where nothing was ever exchanged
 
-	means         []holding // by group
+	means         []pile // by group
 	result        *Result
 	conflict      bool
 	resultSquares squares
@@ -39,14 +37,14 @@ type step struct {
 	scratch   []byte
 }
 
-// A holding is the chunks in the stash that came from one member, or from one group.
-type holding struct {
+// A pile is the chunks in the stash that came from one member, or from one group.
+type pile struct {
 	round.Contribution // for a group: its tag and its total weight
 	chunks             vector.Set
 	squares            squares
 }
 
-func (h *holding) has(chunk int) bool { return h.Known() && (h.Weight == 0 || h.chunks.Has(chunk)) }
+func (p *pile) has(chunk int) bool { return p.Known() && (p.Weight == 0 || p.chunks.Has(chunk)) }
 
 // A task is one chunk of one group.
 type task struct{ group, chunk int }
@@ -54,7 +52,7 @@ type task struct{ group, chunk int }
 func newStep(now time.Time, m *Member, schedule *round.Schedule, me int) *step {
 	return &step{
 		member: m, me: me, begun: now, stash: m.storage.NewStash(),
-		parts: make([]holding, len(schedule.Seats)), streams: make([]*stream, len(schedule.Seats)),
+		parts: make([]pile, len(schedule.Seats)), streams: make([]*stream, len(schedule.Seats)),
 		Schedule: schedule, mean: vector.Mean{Codec: schedule.Layout.Codec},
 	}
 }
@@ -73,7 +71,7 @@ func (s *step) follow(schedule *round.Schedule) {
 	for seat, given := range schedule.Seats {
 		named := round.Contribution{HandIn: given.HandIn, Weight: given.Weight}
 		if held := s.parts[seat]; named.Known() && named != held.Contribution {
-			s.parts[seat] = holding{Contribution: named}
+			s.parts[seat] = pile{Contribution: named}
 			if held.Known() {
 				s.conflict = s.conflict || sameAttempt
 				s.tell(seat, wire.Lost)
@@ -93,7 +91,7 @@ func (s *step) follow(schedule *round.Schedule) {
 
 func (s *step) beginAttempt() {
 	s.member.archive.shelve(s.result, false)
-	s.means, s.result, s.resultSquares, s.conflict = make([]holding, len(s.Members)), nil, nil, false
+	s.means, s.result, s.resultSquares, s.conflict = make([]pile, len(s.Members)), nil, nil, false
 	for _, stream := range s.streams {
 		if stream != nil {
 			stream.results, stream.means, stream.standsIn = nil, nil, false
@@ -107,16 +105,26 @@ func (s *step) end() {
 	s.member.archive.shelve(s.result, true)
 }
 
+// ownedBy lists the chunks that a seat owns for a group.
+func (s *step) ownedBy(seat, group int) (chunks []int) {
+	for _, slice := range s.Owners[group] {
+		if slice.Owner == seat {
+			for chunk := slice.From; chunk < slice.To; chunk++ {
+				chunks = append(chunks, chunk)
+			}
+		}
+	}
+	return chunks
+}
+
 // takeDuty works out which chunks this peer owns.
 func (s *step) takeDuty() {
 	s.duty, s.dutyOrder = make([]vector.Set, len(s.Owners)), nil
 	var all []int
-	for group, owners := range s.Owners {
-		for _, slice := range owners {
-			for chunk := slice.From; slice.Owner == s.me && chunk < slice.To; chunk++ {
-				s.duty[group].Add(chunk)
-				all = append(all, chunk)
-			}
+	for group := range s.Owners {
+		for _, chunk := range s.ownedBy(s.me, group) {
+			s.duty[group].Add(chunk)
+			all = append(all, chunk)
 		}
 	}
 	s.SortByTurn(all)
@@ -140,88 +148,6 @@ func (s *step) contribute() {
 	s.routeAll()
 }
 
-// isBefore reports whether a frame belongs to a schedule that has not arrived yet.
-func (s *step) isBefore(f wire.Frame) bool {
-	if f.Plan != s.Plan || f.Step != s.Step {
-		return f.Plan >= s.Plan && f.Step >= s.Step
-	}
-	return f.Kind != wire.Part && f.Attempt > s.Attempt
-}
-
-func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
-	seat, seated := s.Seat(from)
-	if !seated || seat == s.me {
-		return
-	}
-	if vector.Checksum(f.Payload) != f.Checksum {
-		s.tell(seat, wire.Lost)
-		return
-	}
-	stream := s.stream(seat)
-	if f.Kind == wire.Have || f.Kind == wire.Lost {
-		s.hear(now, stream, f)
-		return
-	}
-	stream.heardAt, stream.reminders = now, 0
-	chunk := int(f.Chunk)
-	sizeBytes := s.Layout.Size(chunk)
-	if f.Kind != wire.Result && f.Weight == 0 {
-		sizeBytes = 0
-	}
-	// A frame without a name would leave its chunk to pass for one of the next name heard.
-	if chunk >= s.Layout.Chunks() || len(f.Payload) != sizeBytes || f.Name == 0 {
-		return
-	}
-	current := f.Attempt == s.Attempt && s.IsMember(seat) && s.IsMember(s.me)
-	switch group := int(f.Group); {
-	case f.Kind == wire.Part && round.CheckWeight(s.Bounds, f.Weight) == nil:
-		s.receivePart(seat, chunk, f)
-	case f.Kind != wire.Part && current && s.isHearsay(seat, f):
-		s.member.keepEarly(from, f) // the next schedule may bear it out
-	case f.Kind == wire.Mean && current && group < len(s.means) && f.Weight >= 0 && !math.IsInf(f.Weight, 0):
-		s.receiveMean(group, chunk, f)
-	case f.Kind == wire.Result && current:
-		stream.results.Add(chunk)
-		s.finish(chunk, f.Name, f.Payload)
-	}
-}
-
-func (s *step) receivePart(seat, chunk int, f wire.Frame) {
-	held, named := &s.parts[seat], round.Contribution{HandIn: f.Name, Weight: f.Weight}
-	if !held.Known() {
-		held.Contribution = named
-		if f.Weight == 0 {
-			s.tasks = slices.Clone(s.dutyOrder)
-		}
-	}
-	if held.Contribution != named {
-		// A restarted trainer. If the conductor has not said which hand-in counts, it must.
-		s.conflict = s.conflict || (s.Seats[seat].HandIn == 0 && s.IsMember(seat))
-		return
-	}
-	if held.has(chunk) {
-		return
-	}
-	if s.failed(s.stash.Put(Key{seat, chunk}, f.Payload, f.Checksum)) {
-		return
-	}
-	held.chunks.Add(chunk)
-	if s.isReady(s.GroupOf(seat), chunk) {
-		s.tasks = append(s.tasks, task{s.GroupOf(seat), chunk})
-	}
-}
-
-func (s *step) receiveMean(group, chunk int, f wire.Frame) {
-	if !s.keepMean(group, chunk, round.Contribution{HandIn: f.Name, Weight: f.Weight}, f.Payload) {
-		return
-	}
-	for mine, duty := range s.duty {
-		if duty.Has(chunk) {
-			s.tasks = append(s.tasks, task{mine, chunk})
-		}
-	}
-}
-
 // failed reports whether storage refused a chunk, and has the conductor told that this peer had better own nothing.
 func (s *step) failed(err error) bool {
 	s.stashFull = s.stashFull || err != nil
@@ -233,41 +159,4 @@ func (s *step) finished() vector.Set {
 		return nil
 	}
 	return s.result.have
-}
-
-func (s *step) progress() *pb.Progress {
-	p := &pb.Progress{ResultsMissing: uint32(s.Layout.Chunks()), Conflict: s.conflict, StashFull: s.stashFull}
-	if r := s.result; r != nil {
-		p.Tag, p.ResultsMissing = r.tag, uint32(r.missing)
-		if r.whole() {
-			p.Digest, p.OnDisk, p.DiskFailed = slices.Clone(r.digest[:]), r.OnDisk, r.DiskFailed
-			p.Testimony = s.testimony()
-		}
-	}
-	for seat, stream := range s.streams {
-		if stream == nil || !s.IsMember(seat) {
-			continue
-		}
-		parts, results := s.unsent(stream)
-		meansMissing, resultsMissing := s.awaited(stream)
-		if missing := s.partsMissing(seat); parts+results+missing+meansMissing+resultsMissing > 0 {
-			p.Flows = append(p.Flows, &pb.Progress_Flow{
-				Seat: uint32(seat), PartsUnsent: uint32(parts), ResultsUnsent: uint32(results),
-				PartsMissing: uint32(missing), MeansMissing: uint32(meansMissing), ResultsMissing: uint32(resultsMissing),
-			})
-		}
-	}
-	if missing := s.partsMissing(s.me); missing > 0 && s.input == nil {
-		p.Flows = append(p.Flows, &pb.Progress_Flow{Seat: uint32(s.me), PartsMissing: uint32(missing)})
-	}
-	return p
-}
-
-// partsMissing counts the chunks that this owner cannot finish for want of a member's part.
-func (s *step) partsMissing(seat int) int {
-	group, held := s.GroupOf(seat), s.parts[seat]
-	if held.Known() && held.Weight == 0 {
-		return 0
-	}
-	return s.duty[group].CountWithout(held.chunks, s.means[group].chunks, s.finished())
 }

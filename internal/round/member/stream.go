@@ -1,20 +1,10 @@
 package member
 
 import (
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/wire"
-)
-
-const (
-	// A receiver that waits this long for a neighbour reminds it of what it has.
-	remindAfter = 2 * time.Second
-	// A sender that has been done for this long takes a reminder to mean that the rest was lost.
-	lostAfter = 1500 * time.Millisecond
-	// A reminder has a bit for each chunk. For a large vector, frequent ones would fill a slow link.
-	reminderBytesPerSecond = 2000
 )
 
 // A stream is what this peer and one neighbour owe each other.
@@ -72,7 +62,7 @@ func (s *step) routeAll() {
 	for group, duty := range s.duty {
 		for _, seat := range s.Members[group] {
 			if len(duty) > 0 && seat != s.me {
-				s.stream(seat)
+				s.stream(seat) // it will be owed results
 			}
 		}
 	}
@@ -150,174 +140,5 @@ func (s *step) offerToGroup(t task) {
 			stream := s.stream(seat)
 			stream.replyQueue = append(stream.replyQueue, t)
 		}
-	}
-}
-
-// unsent counts the chunks that the neighbour is still owed, ready or not.
-func (s *step) unsent(stream *stream) (parts, results int) {
-	if own := s.parts[s.me]; !own.Known() || own.Weight > 0 {
-		parts = stream.theirs.CountWithout(stream.parts, stream.results) + stream.bequest.CountWithout(stream.parts, stream.results)
-	}
-	for group, duty := range s.duty {
-		if group == s.GroupOf(stream.seat) {
-			results += duty.CountWithout(stream.results)
-		} else {
-			results += duty.Intersect(stream.shared).CountWithout(stream.results, stream.means[group])
-		}
-	}
-	return parts, results
-}
-
-// awaited counts the chunks that have yet to come from the neighbour, other than its parts.
-func (s *step) awaited(stream *stream) (means, results int) {
-	for group, chunks := range stream.theirMeans {
-		means += chunks.CountWithout(s.means[group].chunks, s.finished())
-	}
-	return means, stream.theirs.CountWithout(s.finished())
-}
-
-// next takes the neighbour's next frame from its queues.
-func (s *step) next(now time.Time, stream *stream, buffer []byte) (f wire.Frame, ok bool) {
-	for !ok && stream.owes() {
-		switch {
-		case s.isPartsTurn(stream):
-			f, ok = s.partFrame(stream, stream.partQueue[0], buffer)
-			stream.partQueue = stream.partQueue[1:]
-		case len(stream.replyQueue) > 0:
-			f, ok = s.replyFrame(stream, stream.replyQueue[0], buffer)
-			stream.replyQueue = stream.replyQueue[1:]
-		default:
-			last := len(stream.standInQueue) - 1
-			if chunk := stream.standInQueue[last]; !stream.results.Has(chunk) {
-				f, ok = s.resultFrame(stream, chunk, buffer)
-			}
-			stream.standInQueue = stream.standInQueue[:last]
-		}
-	}
-	if ok {
-		f.Plan, f.Step, f.Attempt, stream.sentAt = s.Plan, s.Step, s.Attempt, now
-	}
-	return f, ok
-}
-
-// isPartsTurn keeps the parts somewhat ahead of the replies, which cannot exist before them.
-func (s *step) isPartsTurn(stream *stream) bool {
-	const lead = 0.1
-	if len(stream.partQueue) == 0 || len(stream.replyQueue) == 0 {
-		return len(stream.partQueue) > 0
-	}
-	return s.TurnOf(stream.partQueue[0]) < s.TurnOf(stream.replyQueue[0].chunk)+lead
-}
-
-func (s *step) partFrame(stream *stream, chunk int, buffer []byte) (wire.Frame, bool) {
-	f := wire.Frame{Kind: wire.Part, Chunk: uint32(chunk), Name: s.input.HandIn, Weight: s.input.Weight}
-	switch {
-	case stream.parts.Has(chunk) || stream.results.Has(chunk):
-		return f, false
-	case s.finished().Has(chunk) && s.Moved.Has(chunk):
-		// The chunk has a new owner. The same bytes can spare it the work, and a dead member's part.
-		return s.resultFrame(stream, chunk, buffer)
-	}
-	part, ok := s.ownPart(chunk, buffer)
-	if ok {
-		stream.parts.Add(chunk)
-		f.Payload, f.Checksum = part, s.input.fingerprint.Checksum(chunk)
-	}
-	return f, ok
-}
-
-func (s *step) replyFrame(stream *stream, t task, buffer []byte) (wire.Frame, bool) {
-	held, sent := s.means[t.group], stream.means[t.group]
-	switch {
-	case stream.results.Has(t.chunk):
-		return wire.Frame{}, false
-	case sent.Has(t.chunk) && t.group != s.GroupOf(stream.seat):
-		return wire.Frame{}, false
-	case s.finished().Has(t.chunk):
-		return s.resultFrame(stream, t.chunk, buffer)
-	case sent.Has(t.chunk) || !held.chunks.Has(t.chunk) || !stream.shared.Has(t.chunk):
-		return wire.Frame{}, false
-	}
-	mean, ok := s.groupMean(t.group, t.chunk)
-	if !ok {
-		return wire.Frame{}, false
-	}
-	addTo(&stream.means, t.group, t.chunk)
-	return wire.Frame{
-		Kind: wire.Mean, Group: uint32(t.group), Chunk: uint32(t.chunk), Name: held.HandIn, Weight: held.Weight,
-		Payload: append(buffer, mean...)[len(buffer):], Checksum: vector.Checksum(mean),
-	}, true
-}
-
-func (s *step) resultFrame(stream *stream, chunk int, buffer []byte) (wire.Frame, bool) {
-	data, ok := s.result.chunk(chunk, buffer)
-	if !ok {
-		return wire.Frame{}, false
-	}
-	stream.results.Add(chunk)
-	return wire.Frame{
-		Kind: wire.Result, Chunk: uint32(chunk), Name: s.result.tag, Payload: data, Checksum: s.result.fingerprint.Checksum(chunk),
-	}, true
-}
-
-// tell posts a Have or a Lost.
-func (s *step) tell(seat int, kind wire.Kind) {
-	if seat == s.me {
-		return
-	}
-	held := s.parts[seat]
-	s.member.post(s.Seats[seat].Id, wire.Frame{
-		Kind: kind, Plan: s.Plan, Step: s.Step, Attempt: s.Attempt, Name: held.HandIn,
-		Payload: s.finished().Append(held.chunks.Append(nil)),
-	})
-}
-
-// hear takes a neighbour's word for what it has.
-func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
-	parts, rest, _ := vector.ParseSet(f.Payload)
-	results, _, ok := vector.ParseSet(rest)
-	if !ok {
-		return
-	}
-	if f.Kind == wire.Lost || (!stream.owes() && now.Sub(stream.sentAt) > lostAfter) {
-		stream.parts, stream.abstained = nil, false
-		if f.Attempt == s.Attempt || f.Kind == wire.Lost {
-			stream.results, stream.means = nil, nil
-		}
-		s.route(stream)
-	}
-	if f.Name == s.parts[s.me].HandIn {
-		stream.parts.AddAll(parts)
-	}
-	if f.Attempt == s.Attempt {
-		stream.results.AddAll(results)
-	}
-}
-
-// remind is the net under every other recovery: whatever was lost, wherever, its receiver asks again.
-func (s *step) remind(now time.Time) {
-	s.tasks, s.lostTasks = append(s.tasks, s.lostTasks...), nil
-	if !s.IsMember(s.me) || s.member.handIns[s.Step] == nil {
-		s.begun = now
-		return
-	}
-	for seat, stream := range s.streams {
-		if stream == nil || !s.IsMember(seat) {
-			continue
-		}
-		patience := remindAfter << min(stream.reminders, 1)
-		quietSince := slices.MaxFunc([]time.Time{stream.heardAt, stream.remindedAt, s.begun}, time.Time.Compare)
-		reminderBytes := s.finished().Bytes() + s.parts[seat].chunks.Bytes()
-		if now.Sub(quietSince) < patience || now.Sub(stream.remindedAt).Seconds() < float64(reminderBytes)/reminderBytesPerSecond {
-			continue
-		}
-		if s.partsMissing(seat)+stream.theirs.CountWithout(s.finished())+stream.shared.CountWithout(s.finished()) > 0 {
-			s.tell(seat, wire.Have)
-			stream.remindedAt = now
-			stream.reminders++
-		}
-	}
-	if len(s.tasks) == 0 && now.Sub(s.sweptAt) > remindAfter {
-		s.tasks, s.sweptAt = slices.Clone(s.dutyOrder), now // chunks that storage failed are tried again
 	}
 }

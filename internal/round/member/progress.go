@@ -1,0 +1,68 @@
+package member
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// progress is what the conductor is told of the open attempt.
+func (s *step) progress() *pb.Progress {
+	p := &pb.Progress{ResultsMissing: uint32(s.Layout.Chunks()), Conflict: s.conflict, StashFull: s.stashFull}
+	if r := s.result; r != nil {
+		p.Tag, p.ResultsMissing = r.tag, uint32(r.missing)
+		if r.whole() {
+			p.Digest, p.OnDisk, p.DiskFailed = slices.Clone(r.digest[:]), r.OnDisk, r.DiskFailed
+			p.Testimony = s.testimony()
+		}
+	}
+	for seat, stream := range s.streams {
+		if stream == nil || !s.IsMember(seat) {
+			continue
+		}
+		parts, results := s.unsent(stream)
+		meansMissing, resultsMissing := s.awaited(stream)
+		if missing := s.partsMissing(seat); parts+results+missing+meansMissing+resultsMissing > 0 {
+			p.Flows = append(p.Flows, &pb.Progress_Flow{
+				Seat: uint32(seat), PartsUnsent: uint32(parts), ResultsUnsent: uint32(results),
+				PartsMissing: uint32(missing), MeansMissing: uint32(meansMissing), ResultsMissing: uint32(resultsMissing),
+			})
+		}
+	}
+	if missing := s.partsMissing(s.me); missing > 0 && s.input == nil {
+		p.Flows = append(p.Flows, &pb.Progress_Flow{Seat: uint32(s.me), PartsMissing: uint32(missing)})
+	}
+	return p
+}
+
+// partsMissing counts the chunks that this owner cannot finish for want of a member's part.
+func (s *step) partsMissing(seat int) int {
+	group, held := s.GroupOf(seat), s.parts[seat]
+	if held.Known() && held.Weight == 0 {
+		return 0
+	}
+	return s.duty[group].CountWithout(held.chunks, s.means[group].chunks, s.finished())
+}
+
+// unsent counts the chunks that the neighbour is still owed, ready or not.
+func (s *step) unsent(stream *stream) (parts, results int) {
+	if own := s.parts[s.me]; !own.Known() || own.Weight > 0 {
+		parts = stream.theirs.CountWithout(stream.parts, stream.results) + stream.bequest.CountWithout(stream.parts, stream.results)
+	}
+	for group, duty := range s.duty {
+		if group == s.GroupOf(stream.seat) {
+			results += duty.CountWithout(stream.results)
+		} else {
+			results += duty.Intersect(stream.shared).CountWithout(stream.results, stream.means[group])
+		}
+	}
+	return parts, results
+}
+
+// awaited counts the chunks that have yet to come from the neighbour, other than its parts.
+func (s *step) awaited(stream *stream) (means, results int) {
+	for group, chunks := range stream.theirMeans {
+		means += chunks.CountWithout(s.means[group].chunks, s.finished())
+	}
+	return means, stream.theirs.CountWithout(s.finished())
+}

@@ -1,0 +1,117 @@
+package member
+
+import (
+	"bytes"
+	"io"
+	"sync"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A Result is one average, whole or in the making. All its chunks have the same tag.
+type Result struct {
+	File File
+	// OnDisk and DiskFailed are set by whoever syncs the file, once the result is whole.
+	OnDisk, DiskFailed bool
+
+	source
+	step    uint64
+	tag     uint64
+	have    vector.Set
+	missing int
+	digest  vector.Digest
+}
+
+func newResult(storage Storage, layout vector.Layout, step, tag uint64) (*Result, error) {
+	file, err := storage.NewFile(step, layout.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	return &Result{
+		File: file, source: source{layout, file, vector.NewFingerprint(layout)},
+		step: step, tag: tag, missing: layout.Chunks(),
+	}, nil
+}
+
+func (r *Result) whole() bool { return r.missing == 0 }
+
+func (r *Result) matches(receipt *pb.Receipt) bool {
+	return r.whole() && bytes.Equal(r.digest[:], receipt.Digest)
+}
+
+// add stores a chunk that the result lacks.
+func (r *Result) add(chunk int, data []byte) error {
+	if _, err := r.File.WriteAt(data, r.layout.Offset(chunk)); err != nil {
+		return err
+	}
+	r.fingerprint.Add(chunk, data)
+	r.have.Add(chunk)
+	if r.missing--; r.whole() {
+		r.digest = r.fingerprint.Digest()
+	}
+	return nil
+}
+
+// chunk reads a chunk, and forgets it if the file has damaged it.
+func (r *Result) chunk(chunk int, buffer []byte) ([]byte, bool) {
+	if !r.have.Has(chunk) {
+		return nil, false
+	}
+	data, ok := r.read(chunk, buffer)
+	if !ok {
+		r.Forget(chunk)
+	}
+	return data, ok
+}
+
+// Forget drops a damaged chunk, so that it is moved again.
+func (r *Result) Forget(chunk int) {
+	if r.have.Has(chunk) {
+		r.have.Remove(chunk)
+		r.missing++
+		r.OnDisk = false
+	}
+}
+
+func (r *Result) clear() { r.have, r.missing = nil, r.layout.Chunks() }
+
+func (r *Result) discard() {
+	r.File.Remove()
+	r.clear()
+}
+
+// A Reading reads a whole result back. That is slow, and needs no lock.
+type Reading struct{ source }
+
+// Reading returns one for the result as it is now.
+func (r *Result) Reading() Reading { return Reading{source{r.layout, r.reader, r.fingerprint.Clone()}} }
+
+// Audit lists the damaged chunks.
+func (r Reading) Audit() []int {
+	damaged, _ := r.each(r.layout, func(*vector.Recoder, int, []byte) error { return nil })
+	return damaged
+}
+
+// Decode is an Audit that also writes the result as float32 values. It takes the layout from the result's
+// receipt, since a file from an earlier life does not tell its codec.
+func (r Reading) Decode(layout vector.Layout, output io.WriterAt) (damaged []int, err error) {
+	return r.each(layout, func(recoder *vector.Recoder, chunk int, coded []byte) error {
+		return recoder.Decode(output, chunk, coded)
+	})
+}
+
+// each shows the sound chunks to use, on several cores, and lists the others.
+func (r Reading) each(layout vector.Layout, use func(*vector.Recoder, int, []byte) error) (damaged []int, err error) {
+	var mu sync.Mutex
+	err = vector.Recode(layout, func(recoder *vector.Recoder, chunk int) error {
+		if coded, ok := r.read(chunk, recoder.Buffer()); ok {
+			return use(recoder, chunk, coded)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		damaged = append(damaged, chunk)
+		return nil
+	})
+	return damaged, err
+}
