@@ -2,38 +2,10 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"time"
 )
 
-// A climate says which faults a seed has, and so how much is asked of the protocol while they last.
-type climate string
-
-const (
-	stormy     climate = "storm"      // anything goes, and only the promises hold
-	hiccups    climate = "hiccups"    // nobody may be dropped
-	casualties climate = "casualties" // only those that a fault strikes may be dropped
-	elections  climate = "elections"  // nobody may be dropped, nor send a part again
-	stragglers climate = "stragglers" // only the late may be dropped, and no round may fail for them
-)
-
-// The mild climates leave the swarm this long to come together.
-const warmUp = 6 * time.Second
-
-// A moment is a point in the protocol at which a fault can lie in wait.
-type moment int
-
-const (
-	handingIn moment = iota
-	sendingResult
-	holdingResult
-	writingReceipt
-	writingPlan
-	storingPlan // only the training stories wait for this one
-	moments
-)
-
-// A fault strikes a machine, or the world, for a time.
+// A fault strikes the world for a time, or a machine if its name has an @ to stand for it.
 type fault struct {
 	name   string
 	strike func(w *world, m *machine, until time.Duration)
@@ -82,89 +54,6 @@ var (
 		zombie,
 	})
 )
-
-// brew plans the seed's faults. Each seed draws from only a few kinds, so that rare mixtures come up often.
-func (w *world) brew() {
-	begin, length := time.Duration(0), pick[time.Duration](w.dice, 4, 6, 6, 10, 10, 16)*time.Second
-	if w.story == Training {
-		length *= 2 // its steps are longer
-	}
-	if w.settings.Stages > 1 && w.chance(0.1) {
-		length = 45 * time.Second // long enough for a plan to give up on the dead, and move the living
-	}
-	if w.isLong {
-		length = 2 * keptSteps * time.Second
-	}
-	var kinds []fault
-	count := 1 + w.IntN(pick(w.dice, 6, 12, 30))
-	switch w.climate {
-	case hiccups:
-		w.calmAt = warmUp + length + 3*time.Second
-		for at := warmUp + w.upTo(time.Second); at < warmUp+length; at += 3*time.Second + w.upTo(time.Second) {
-			w.after(at, func() {
-				w.strike(pick(w.dice, brief...), longestHiccup)
-			})
-		}
-		return
-	case stragglers:
-		begin, kinds = warmUp, []fault{lateness}
-	case elections:
-		begin, kinds = warmUp, []fault{election}
-	case casualties:
-		begin, count = warmUp, 1+w.IntN(4)
-		kinds = []fault{pick(w.dice, plainFaults...), pick(w.dice, plainFaults...)}
-	case stormy:
-		for range 1 + w.IntN(7) {
-			kinds = append(kinds, pick(w.dice, allFaults...))
-		}
-	}
-	w.calmAt = begin + length
-	if w.story == Training {
-		kinds = append(kinds, trainerFaults[:w.IntN(len(trainerFaults)+1)]...)
-		w.brewReplans()
-	}
-	for range count {
-		kind, lasts := pick(w.dice, kinds...), w.upTo(pick(w.dice, time.Second, 5*time.Second, length))
-		w.after(begin+w.upTo(length*3/4), func() {
-			if at := moment(w.IntN(int(storingPlan) + 2)); at < storingPlan {
-				w.ambushes[at] = append(w.ambushes[at], func() { w.strike(kind, lasts) })
-			} else {
-				w.strike(kind, lasts)
-			}
-		})
-	}
-	w.after(w.calmAt, w.calm)
-}
-
-// strikeAt springs the faults that wait for a moment.
-func (w *world) strikeAt(at moment) {
-	for _, ambush := range w.ambushes[at] {
-		w.after(w.upTo(pick[time.Duration](w.dice, 0, 30, 200)*time.Millisecond), ambush)
-	}
-	w.ambushes[at] = nil
-}
-
-func (w *world) strike(f fault, lasts time.Duration) {
-	m, until := pick(w.dice, w.machines...), min(w.now+lasts, w.calmAt)
-	if until <= w.now {
-		return
-	}
-	w.tally.Faults++
-	w.judge.disturbances = append(w.judge.disturbances, span{w.now, until})
-	w.say("FAULT", "%s, until %.3f", strings.Replace(f.name, "@", m.name, 1), until.Seconds())
-	m.struck = m.struck || strings.Contains(f.name, "@")
-	f.strike(w, m, until)
-}
-
-// calm has some trainers ask for an old result, which must still be there.
-func (w *world) calm() {
-	w.say("world", "the faults are over")
-	for _, m := range w.machines {
-		if m.peer != nil && w.climate == stormy && w.chance(0.3) {
-			m.peer.trainer.recall = w.Uint64N(w.round + 1)
-		}
-	}
-}
 
 func (w *world) newSpell(until time.Duration) spell {
 	return spell{until, pick(w.dice, 0.02, 0.1, 0.4)}
@@ -264,19 +153,6 @@ func join(w *world, _ *machine, _ time.Duration) {
 	if len(w.machines) < mostMachines-mostStages {
 		w.newMachine().boot()
 	}
-}
-
-// findOwner does what an organiser is told to when a stage has only peers that cannot aggregate.
-// No plan can mend that if the other stages need their owners, or to keep their weights on two sites.
-func (w *world) findOwner(stage int) {
-	owns := func(id uint64) bool { return w.byID[id].mayOwn() && !w.byID[id].gone }
-	if w.now < max(w.calmAt, w.recruitedAt+5*time.Second) || len(w.machines) == mostMachines ||
-		slices.ContainsFunc(w.ledger.placed(stage, ^uint64(0)), owns) {
-		return
-	}
-	m := w.newMachine()
-	m.open, m.declared, m.newcomerIn, w.recruitedAt = true, nil, w.round+1, w.now
-	m.boot()
 }
 
 // outage excuses the rounds until a time, which it returns.

@@ -23,6 +23,9 @@ const (
 	deadlines    Promise = "no wait past the deadline"
 	plansInOrder Promise = "plans never go back or mix"
 	durable      Promise = "a committed result is kept"
+	countedOnce  Promise = "a stage counts a microbatch once"
+	rightState   Promise = "gradients come from the stage's state"
+	stateKept    Promise = "a stage's state is kept"
 	nobodyLeft   Promise = "nobody is dropped without cause"
 	nothingTwice Promise = "a takeover costs no bytes"
 	progress     Promise = "progress once the faults stop"
@@ -77,8 +80,7 @@ func newJudge(w *world) judge {
 	return judge{
 		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
-		feedbacks: map[uint64]feedback{},
-		origins:   map[handInKey]*call{}, finished: map[pass]bool{},
+		feedbacks: map[uint64]feedback{}, origins: map[handInKey]*call{}, finished: map[pass]bool{},
 	}
 }
 

@@ -14,13 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/round"
 )
 
-// The first promise, and that nothing confirmed is lost. The arithmetic is that of docs/local-api.md, written anew.
-
-// A committed result is on this many disks, for this many steps.
-const (
-	copiesOnDisk = 3
-	keptSteps    = 64
-)
+// The first promise. The arithmetic is that of docs/local-api.md, written anew.
 
 type handInKey struct {
 	id, step uint64
@@ -128,59 +122,4 @@ func (j *judge) delivered(p *peer, r *pb.Receipt, data []byte, fetched bool) {
 	if p.trainer.call.averaging && j.isComplete(r) {
 		j.noteAnswer(r.Step)
 	}
-}
-
-// A copyOnDisk is a file that was synced, and whose peer has not removed it. A fault may have.
-type copyOnDisk struct {
-	id uint64
-	*file
-}
-
-func (j *judge) kept(f *file) { j.synced = append(j.synced, copyOnDisk{f.machine.id, f}) }
-
-// hasCopy reports whether a peer has done all that it could to keep a step's result.
-func (j *judge) hasCopy(id uint64, r *pb.Receipt) bool {
-	return slices.ContainsFunc(j.synced, func(c copyOnDisk) bool {
-		return c.id == id && c.snapshot == nil && c.step == r.Step && (j.rotted[c.file] || bytes.Equal(c.synced, j.averageOf(r)))
-	})
-}
-
-func (j *judge) checkCopies(r *pb.Receipt) {
-	copies := 0
-	for _, m := range r.Members {
-		if m.OnDisk && !j.hasCopy(m.Id, r) {
-			j.violate(durable, "%s is said to have step %d on disk, and has not", j.w.nameOf(m.Id), r.Step)
-		} else if m.OnDisk {
-			copies++
-		}
-	}
-	if copies < min(copiesOnDisk, len(r.Members)) {
-		j.violate(durable, "step %d is committed by %d members, with %d copies on disk", r.Step, len(r.Members), copies)
-	}
-}
-
-// removed checks that a peer does not throw away a copy on which a receipt counts.
-func (j *judge) removed(f *file) {
-	if f.synced == nil || j.rotted[f] {
-		return
-	}
-	j.synced = slices.DeleteFunc(j.synced, func(c copyOnDisk) bool { return c.file == f })
-	if j.w.hasState() {
-		j.checkStates(f.machine)
-	}
-	id := f.machine.id
-	r := j.w.ledger.receipt(j.w.ledger.stageOf(id, f.step, 0), f.step)
-	counted := slices.ContainsFunc(r.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id && m.OnDisk })
-	if f.snapshot == nil && counted && !j.hasCopy(id, r) && f.machine.peer.member.Schedule().GetStep() <= f.step+keptSteps {
-		j.violate(durable, "%s removes its copy of step %d", f.machine.name, f.step)
-	}
-}
-
-// isWithinReach reports whether the faults have left a sound copy that a peer could get, now or when they are over.
-func (j *judge) isWithinReach(p *peer, r *pb.Receipt) bool {
-	return slices.ContainsFunc(r.Members, func(member *pb.Receipt_Member) bool {
-		m := j.w.byID[member.Id]
-		return m.id == member.Id && member.OnDisk && !m.gone && (m == p.machine || m.open || p.open) &&
-			slices.ContainsFunc(m.files, func(f *file) bool { return !f.removed && bytes.Equal(f.data, j.averageOf(r)) })
-	})
 }

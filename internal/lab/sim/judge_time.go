@@ -21,8 +21,6 @@ const (
 	oneTick = 50 * time.Millisecond
 	// A run is healthy when this many rounds in a row, begun after the faults, have answered every peer.
 	healthyRounds = 2
-	// A peer that hands in again after the faults is a member within this many rounds.
-	backWithinRounds = 1
 )
 
 type span struct{ from, to time.Duration }
@@ -85,65 +83,6 @@ func (j *judge) checkTime(r *pb.Receipt) {
 			j.violate(deadlines, "%s is counted in step %d, but handed in after %v", j.w.nameOf(m.Id), r.Step, late)
 		}
 	}
-}
-
-// checkDrops holds the mild climates to more than the promises, once the swarm has come together.
-func (j *judge) checkDrops(r *pb.Receipt) {
-	w := j.w
-	drops := slices.DeleteFunc(slices.Clone(r.Dropped), func(drop *pb.Drop) bool { return j.isMoving(r, drop) })
-	for _, drop := range drops {
-		if p := w.running(drop.Id); p != nil && p.trainer.backIn != 0 && r.Step >= p.trainer.backIn+backWithinRounds {
-			j.violate(progress, "%s is dropped from step %d, though it has been well since round %d: %s", p.name, r.Step, p.trainer.backIn, drop.Detail)
-		}
-	}
-	if w.climate == stormy || w.now < warmUp {
-		return
-	}
-	if r.Aborted != "" && j.couldCommit(r) {
-		j.violate(nobodyLeft, "step %d is aborted for mere %s: %s", r.Step, w.climate, r.Aborted)
-	}
-	for _, drop := range drops {
-		if drop.Reason == pb.Drop_REASON_NO_HAND_IN && r.Step <= w.byID[drop.Id].newcomerIn {
-			continue
-		}
-		if (!w.byID[drop.Id].struck && !j.isTossUp(r, drop)) || w.climate == hiccups {
-			j.violate(nobodyLeft, "%s is dropped from step %d amid mere %s: %s", w.nameOf(drop.Id), r.Step, w.climate, drop.Detail)
-		}
-	}
-}
-
-// isTossUp reports whether a peer was dropped for trouble on the one path between the last two members.
-// Nothing tells at which end that is.
-func (j *judge) isTossUp(r *pb.Receipt, drop *pb.Drop) bool {
-	last := slices.DeleteFunc(slices.Clone(j.w.ledger.placed(int(r.Stage), r.Step)), func(id uint64) bool {
-		return slices.ContainsFunc(r.Dropped, func(d *pb.Drop) bool {
-			byPath := d.Reason == pb.Drop_REASON_CUT_OFF || d.Reason == pb.Drop_REASON_TOO_SLOW
-			return d.Id == id && (!byPath || j.isStillCutOff(r, id, drop.Id))
-		})
-	})
-	return j.w.climate == casualties && len(last) == 2 && slices.Contains(last, drop.Id) &&
-		slices.ContainsFunc(last, func(id uint64) bool { return j.w.byID[id].pathsTroubled })
-}
-
-// isStillCutOff reports whether a peer was dropped from the step before for a cut, which still parted it from
-// another when this round began. It is then no witness to the other's paths.
-func (j *judge) isStillCutOff(r *pb.Receipt, id, from uint64) bool {
-	w := j.w
-	a, b, clock := w.byID[id].index, w.byID[from].index, j.clocks[stepKey{r.Stage, r.Step}]
-	return clock != nil && clock.startedAt < max(w.cutUntil[a][b], w.cutUntil[b][a]) &&
-		slices.ContainsFunc(w.ledger.receipt(int(r.Stage), r.Step-1).GetDropped(), func(d *pb.Drop) bool {
-			return d.Id == id && d.Reason == pb.Drop_REASON_CUT_OFF
-		})
-}
-
-// couldCommit reports whether a round had all that it needs among the peers that no fault may have hindered:
-// an owner, and the disks.
-func (j *judge) couldCommit(r *pb.Receipt) bool {
-	w := j.w
-	placed := w.ledger.placed(int(r.Stage), r.Step)
-	sound := slices.DeleteFunc(slices.Clone(placed), func(id uint64) bool { return w.byID[id].struck && w.climate != hiccups })
-	return (len(sound) >= min(copiesOnDisk, len(placed)) || w.climate == stragglers) &&
-		slices.ContainsFunc(sound, func(id uint64) bool { return w.byID[id].mayOwn() })
 }
 
 func (j *judge) opened() {

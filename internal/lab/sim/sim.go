@@ -115,8 +115,22 @@ func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
 	return result
 }
 
-// populate makes up a run and its first peers. Most are small, as most bugs need only a few peers.
+// populate makes up a run and its first peers.
 func (w *world) populate(seed uint64) {
+	peers := w.chooseRun(seed)
+	s := w.settings
+	w.ledger, w.judge = ledger{world: w, receipts: make([][]*pb.Receipt, s.Stages)}, newJudge(w)
+	w.say("world", "%s: %d peers, %d stages, groups of up to %d, %d chunks of %d values in %v, a deadline of %v",
+		w.climate, peers, s.Stages, s.GroupMax, w.layout.Chunks(), w.layout.ChunkValues, w.layout.Codec, w.deadline())
+	for range peers {
+		w.after(w.upTo(200*time.Millisecond), w.newMachine().boot)
+	}
+	w.elect()
+	w.after(pick(w.dice, time.Second/2, time.Second, time.Second, 4*time.Second), w.openRound)
+}
+
+// chooseRun decides the settings, the climate and the number of peers. Most runs are small, as most bugs need only a few.
+func (w *world) chooseRun(seed uint64) int {
 	codec := codecs[seed%uint64(len(codecs))]
 	peers, stages := pick(w.dice, 1, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 9, 12), 1
 	if peers > 1 && w.chance(0.25) {
@@ -136,20 +150,12 @@ func (w *world) populate(seed uint64) {
 	}
 	if w.story == Training {
 		peers += w.IntN(3)
-		stages = w.chooseTraining(peers, seed)
-		w.settings.Stages = uint32(stages)
+		w.chooseTraining(peers, seed)
 	}
 	if w.climate == hiccups {
 		w.settings.DeadlineMs = 10000
 	}
-	w.ledger, w.judge = ledger{world: w, receipts: make([][]*pb.Receipt, stages)}, newJudge(w)
-	w.say("world", "%s: %d peers, %d stages, groups of up to %d, %d chunks of %d values in %v, a deadline of %v",
-		w.climate, peers, stages, groupMax, w.layout.Chunks(), w.layout.ChunkValues, codec, w.deadline())
-	for range peers {
-		w.after(w.upTo(200*time.Millisecond), w.newMachine().boot)
-	}
-	w.elect()
-	w.after(pick(w.dice, time.Second/2, time.Second, time.Second, 4*time.Second), w.openRound)
+	return peers
 }
 
 func (w *world) deadline() time.Duration {

@@ -44,10 +44,10 @@ var trainerFaults = []fault{
 	{"@ has its trainer restarted", restartTrainer},
 }
 
-// chooseTraining decides what the trainers do besides averaging, and returns the number of stages.
-func (w *world) chooseTraining(peers int, seed uint64) (stages int) {
-	stages = min(peers, pick(w.dice, 1, 2, 2, 2, mostStages))
-	if stages > 1 && w.chance(0.75) {
+// chooseTraining decides what the trainers do besides averaging, and in how many stages.
+func (w *world) chooseTraining(peers int, seed uint64) {
+	w.settings.Stages = uint32(min(peers, pick(w.dice, 1, 2, 2, 2, mostStages)))
+	if w.settings.Stages > 1 && w.chance(0.75) {
 		// With the largest chunks, an activation takes two frames.
 		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.chunkValues)}
 	}
@@ -59,24 +59,11 @@ func (w *world) chooseTraining(peers int, seed uint64) (stages int) {
 		w.saveless = spell{2 * keptSteps * time.Second, pick(w.dice, 0, 0.9, 1)}
 	}
 	w.say("world", "each step has %d microbatches, and each stage a state of %d bytes", w.settings.Pipeline.GetMicrobatches(), w.stateBytes)
-	return stages
 }
 
 func (w *world) isPipelined() bool { return w.settings.Pipeline != nil }
 
 func (w *world) hasState() bool { return w.stateBytes > 0 }
-
-// brewReplans has peers join, and meets the plans that follow with pauses and lost coordinators.
-func (w *world) brewReplans() {
-	for range w.IntN(4) {
-		kind := pick(w.dice, sleep, sleep, election, election, zombie, stall, pick(w.dice, trainerFaults...))
-		at, lasts := pick(w.dice, writingPlan, storingPlan), w.upTo(pick(w.dice, time.Second, 8*time.Second))
-		w.after(w.upTo(w.calmAt*3/4), func() {
-			w.ambushes[at] = append(w.ambushes[at], func() { w.strike(kind, lasts) })
-			w.strike(arrival, time.Second)
-		})
-	}
-}
 
 // restartTrainer loses the trainer's state and its gradient. A hand-in stands.
 func restartTrainer(_ *world, m *machine, _ time.Duration) {

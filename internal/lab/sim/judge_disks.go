@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// That nothing confirmed is lost: neither a committed result nor a stage's state.
+
+// A committed result is on this many disks, for this many steps.
+const (
+	copiesOnDisk = 3
+	keptSteps    = 64
+)
+
+// A copyOnDisk is a file that was synced, and whose peer has not removed it. A fault may have.
+type copyOnDisk struct {
+	id uint64
+	*file
+}
+
+func (j *judge) kept(f *file) { j.synced = append(j.synced, copyOnDisk{f.machine.id, f}) }
+
+// hasCopy reports whether a peer has done all that it could to keep a step's result.
+func (j *judge) hasCopy(id uint64, r *pb.Receipt) bool {
+	return slices.ContainsFunc(j.synced, func(c copyOnDisk) bool {
+		return c.id == id && c.snapshot == nil && c.step == r.Step && (j.rotted[c.file] || bytes.Equal(c.synced, j.averageOf(r)))
+	})
+}
+
+func (j *judge) checkCopies(r *pb.Receipt) {
+	copies := 0
+	for _, m := range r.Members {
+		if m.OnDisk && !j.hasCopy(m.Id, r) {
+			j.violate(durable, "%s is said to have step %d on disk, and has not", j.w.nameOf(m.Id), r.Step)
+		} else if m.OnDisk {
+			copies++
+		}
+	}
+	if copies < min(copiesOnDisk, len(r.Members)) {
+		j.violate(durable, "step %d is committed by %d members, with %d copies on disk", r.Step, len(r.Members), copies)
+	}
+}
+
+// removed checks that a peer does not throw away a copy on which a receipt counts.
+func (j *judge) removed(f *file) {
+	if f.synced == nil || j.rotted[f] {
+		return
+	}
+	j.synced = slices.DeleteFunc(j.synced, func(c copyOnDisk) bool { return c.file == f })
+	if j.w.hasState() {
+		j.checkStates(f.machine)
+	}
+	id := f.machine.id
+	r := j.w.ledger.receipt(j.w.ledger.stageOf(id, f.step, 0), f.step)
+	counted := slices.ContainsFunc(r.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id && m.OnDisk })
+	if f.snapshot == nil && counted && !j.hasCopy(id, r) && f.machine.peer.member.Schedule().GetStep() <= f.step+keptSteps {
+		j.violate(durable, "%s removes its copy of step %d", f.machine.name, f.step)
+	}
+}
+
+// isWithinReach reports whether the faults have left a sound copy that a peer could get, now or when they are over.
+func (j *judge) isWithinReach(p *peer, r *pb.Receipt) bool {
+	return slices.ContainsFunc(r.Members, func(member *pb.Receipt_Member) bool {
+		m := j.w.byID[member.Id]
+		return m.id == member.Id && member.OnDisk && !m.gone && (m == p.machine || m.open || p.open) &&
+			slices.ContainsFunc(m.files, func(f *file) bool { return !f.removed && bytes.Equal(f.data, j.averageOf(r)) })
+	})
+}
+
+// leadsToPresent reports whether the files that pass for sound have a stage's state: a snapshot, or none at all,
+// and every result since.
+func (j *judge) leadsToPresent(stage int, files []*file, holds func(f *file, data []byte) bool) bool {
+	has := func(step uint64, data []byte, snapshot bool) bool {
+		return slices.ContainsFunc(files, func(f *file) bool { return f.step == step && (f.snapshot != nil) == snapshot && holds(f, data) })
+	}
+	for step := j.w.ledger.openStep(stage) - 1; step > 0; step-- {
+		if has(step, j.modelAfter(uint32(stage), step).dump(j.w.stateBytes), true) {
+			return true
+		}
+		if average := j.averages[stepKey{uint32(stage), step}]; average != nil && !has(step, average, false) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkStates sees that what the peers have synced, and not removed themselves, still makes every stage's state.
+func (j *judge) checkStates(by *machine) {
+	var files []*file
+	for _, c := range j.synced {
+		files = append(files, c.file)
+	}
+	for stage := range j.w.ledger.receipts {
+		if !j.leadsToPresent(stage, files, func(f *file, data []byte) bool { return j.rotted[f] || bytes.Equal(f.synced, data) }) {
+			j.violate(stateKept, "%s removes the last copy of something that the state of stage %d needs", by.name, stage)
+		}
+	}
+}
+
+// isRuined reports whether the faults have left some peer, for good, no way to its stage's state.
+func (j *judge) isRuined() bool {
+	w := j.w
+	return w.hasState() && slices.ContainsFunc(w.machines, func(m *machine) bool {
+		if m.peer == nil || m.peer.member.Schedule() == nil {
+			return false
+		}
+		s, at := m.peer.member.Schedule(), m.peer.trainer.model.at
+		var files []*file
+		for _, other := range w.machines {
+			for _, f := range other.files {
+				// Only a receipt says who has a result.
+				named := slices.ContainsFunc(w.ledger.receipt(int(s.Stage), f.step).GetMembers(), func(in *pb.Receipt_Member) bool { return in.Id == other.id })
+				if other == m || (other.open && !other.gone && (named || f.snapshot != nil)) {
+					files = append(files, f)
+				}
+			}
+		}
+		current := at != nil && at.Stage == s.Stage && at.Step+1 >= s.Step
+		return !current && !j.leadsToPresent(int(s.Stage), files, func(f *file, data []byte) bool { return !f.removed && bytes.Equal(f.data, data) })
+	})
+}

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// openRound lets the trainers hand in the next step.
+func (w *world) openRound() {
+	w.round, w.opening = w.round+1, false
+	for stage := range w.ledger.receipts {
+		w.round = max(w.round, w.ledger.openStep(stage)) // after a trainer that ran ahead
+	}
+	w.say("world", "round %d opens", w.round)
+	w.judge.opened()
+	for _, m := range w.machines {
+		if p := m.peer; p != nil {
+			p.soon(0, p.trainer.poll)
+		}
+	}
+	w.watchRound()
+}
+
+// watchRound opens the next round a little after every stage that has a running peer has decided this one.
+func (w *world) watchRound() {
+	for stage := range w.ledger.receipts {
+		step := w.ledger.openStep(stage)
+		manned := slices.ContainsFunc(w.ledger.placed(stage, step), func(id uint64) bool { return w.running(id) != nil })
+		if step <= w.round && manned {
+			w.after(reportBusy, w.watchRound)
+			return
+		}
+		w.opening = w.opening || step > w.round
+	}
+	if !w.opening {
+		w.after(reportBusy, w.watchRound)
+		return
+	}
+	w.after(200*time.Millisecond+w.upTo(time.Second), w.openRound)
+}
+
+// findOwner does what an organiser is told to when a stage has only peers that cannot aggregate.
+// No plan can mend that if the other stages need their owners, or to keep their weights on two sites.
+func (w *world) findOwner(stage int) {
+	owns := func(id uint64) bool { return w.byID[id].mayOwn() && !w.byID[id].gone }
+	if w.now < max(w.calmAt, w.recruitedAt+5*time.Second) || len(w.machines) == mostMachines ||
+		slices.ContainsFunc(w.ledger.placed(stage, ^uint64(0)), owns) {
+		return
+	}
+	m := w.newMachine()
+	m.open, m.declared, m.newcomerIn, w.recruitedAt = true, nil, w.round+1, w.now
+	m.boot()
+}
