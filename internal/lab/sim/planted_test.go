@@ -32,7 +32,7 @@ var plantedBugs = []plantedBug{
 		{"member/reduce.go", "if s.result.tag != tag {", "if false {"},
 	}},
 	{"a corrupt chunk is taken", []edit{
-		{"member/receive.go", "if vector.Checksum(f.Payload) != f.Checksum {", "if false {"},
+		{"member/receive.go", "if vector.Checksum(f.Payload) != f.Checksum {", "if false && vector.Checksum(nil) == 0 {"},
 	}},
 	{"what a disk returns is believed", []edit{
 		{"member/storage.go", " && vector.Checksum(data) == s.fingerprint.Checksum(chunk)", ""},
