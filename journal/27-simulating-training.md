@@ -55,10 +55,10 @@ giving up, and the round was undecided at 17.07 s of the 17 allowed. Later chang
 | a station follows a plan that its peer has not acknowledged | 4 | the same |
 | a plan takes over a step whose microbatches have begun | 44 | the same |
 | a new conductor gives a plan the step that the old one had dealt | 1226 | the same |
-| microbatches are dealt while a plan for their step is being stored | 121 | the same |
+| microbatches are dealt while a plan for their step is being stored | 79 | the same |
 | a new conductor deals the old one's numbers again | 156 | a stage counts a microbatch once |
 | a microbatch that a silent peer may have is sent to another | 367 | the same |
-| a repeated activation is taken twice | 14 | the same |
+| a repeated activation is taken twice | 24 | the same |
 | a stage closes before its microbatches are done | 32 | nobody is dropped without cause |
 | a moved peer's hand-in counts in its new stage | 113 | gradients come from the stage's state |
 | a moved peer replays its old stage's result | 5 | the same |
@@ -114,10 +114,23 @@ None had a wrong answer. The first is in the averaging story, and the others fai
   once *all* faults are over, and both seeds pass with the same faults. An independent review wrote that rule: ours sped a
   frame up when its own fault ended, even if another still held.
 
-## Three that still fail
+## The last three
 
-At `5a3ccc0`, seeds 1 to 100,000 all pass the averaging story, and three fail in training. None has a wrong answer.
+At `5a3ccc0`, seeds 1 to 100,000 all passed the averaging story, and three failed in training. None had a wrong answer.
 
-- 48154 and 92801: a stage's only member comes back on an old disk, and its trainer asks for ever for the result of a step
-  that it has meanwhile replayed. It seems that `result` asks only the receipt's members, and does not use a replayed copy.
-- 44228: a plan moves a stage's only possible owner there while it is paused, and the step aborts before it has the state.
+- 48154 and 92801: a stage's only member came back on an old disk, and replayed the step that it had lost. Its trainer then
+  asked for that step's result, and waited for ever, though the bytes were on the peer's own disk. The member kept replayed
+  copies apart from its steps' results, and `Fetch` looked only among the results. A real peer would have answered
+  `unavailable` after 20 s. Now `Fetch` takes either, and the file stays until both are done with it.
+  The cure for 67378 had been half a cure too: a stuck replay asked the whole stage, but a stuck `result` did not. Now both do.
+  92801 takes another course from 7.9 s on, as a second peer was stuck in the same way. So we also ran it with the cure
+  held back until 13 s. It kept its old course until the trainer asked, and had the result 3 ms later.
+- 44228: a plan moved a stage's only possible owner there while it was paused. We guessed that the step was aborted before
+  the peer had the state. In truth it had caught up and handed in, 1.6 s into the round, and a latecomer is admitted
+  only for 1.5 s, while a retry is cheap. So the step waited 3 s for an owner, and turned away the one that came.
+  But a step without an owner has done nothing that a retry could waste, so now it admits anyone until the deadline.
+  The guess named a second hole, which a larger state would have found. Such a step now also waits, until the deadline and
+  not for 3 s, if a peer that could own is catching up. That costs time if the peer cannot make it, but the step is lost without it.
+
+Each cure has a test of its own in `member` or `conductor` that fails without it. Seeds 42,000 to 49,999 then passed both
+stories, and 88,000 to 95,999 the training story.
