@@ -7,6 +7,8 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
+torch.set_num_threads(1)  # the model is so small that more threads only wait for each other
+
 CONTEXT, WIDTH, HEADS, BLOCKS, BYTES = 64, 64, 4, 4, 256
 
 TEXT = torch.frombuffer(bytearray("".join(topics.values()).encode()), dtype=torch.uint8).long()

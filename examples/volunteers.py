@@ -72,5 +72,4 @@ class Volunteers:
 def _train(folder: Path, trainer: Callable[..., object], *arguments: object) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent, which ends them all
     logging.basicConfig(format="%(processName)s: %(message)s")
-    torch.set_num_threads(1)
     torch.save(trainer(swarmweave.Peer.attach(folder, timeout_s=120), *arguments), folder / "returned.pt")
