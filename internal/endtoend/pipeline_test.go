@@ -75,6 +75,9 @@ func TestMicrobatchesGoThroughAndWeighTheAverage(t *testing.T) {
 			})
 		}
 		trainers.Wait()
+		if t.Failed() {
+			return // a stage may have no hand-ins to check
+		}
 		for stage, numbers := range finished {
 			if slices.Sort(numbers); len(numbers) != microbatches || len(slices.Compact(numbers)) != microbatches {
 				t.Fatalf("stage %d finished %v", stage, numbers)
