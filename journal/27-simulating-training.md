@@ -134,3 +134,15 @@ At `5a3ccc0`, seeds 1 to 100,000 all passed the averaging story, and three faile
 
 Each cure has a test of its own in `member` or `conductor` that fails without it. Seeds 42,000 to 49,999 then passed both
 stories, and 88,000 to 95,999 the training story.
+
+## Beyond the first 100,000
+
+Seeds 100,001 to 112,000 had never been run. Three failed in training, as they also do without these cures. None has a wrong answer.
+
+- 105662: a report of a peer's earlier life was repeated 4 s after its restart, and the conductor took it for another
+  restart. Now it remembers how far that life's reports had come. It cannot just ignore the life: lives have no order,
+  and a new conductor may hear the live one first.
+- 109368, not cured: every peer lost power in a round, for 39 s. A conductor that hears nobody suspects itself and decides
+  nothing, so the step was still open when the first came back. The judge allows 17 s, though nobody was waiting.
+- 110081, not cured: amid a minute of lost messages eight members were dropped one after another, and each drop put off giving
+  up. The step was undecided at 20.02 s of the 20 allowed. That is 2494 again.

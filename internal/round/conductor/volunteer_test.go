@@ -18,3 +18,15 @@ func TestNeighboursAreForgottenWhenSeatsAreNumberedAnew(t *testing.T) {
 		t.Error("the cut was carried into another plan")
 	}
 }
+
+func TestALateReportOfAnEarlierLifeIsNoRestart(t *testing.T) {
+	v, now := court().seats[0].volunteer, time.Now()
+	v.hear(now, &pb.Report{Life: 1, Number: 5})
+	v.hear(now, &pb.Report{Life: 2, Number: 1})
+	if v.hear(now, &pb.Report{Life: 1, Number: 4}) {
+		t.Error("it is taken")
+	}
+	if !v.hear(now, &pb.Report{Life: 1, Number: 6}) {
+		t.Error("lives have no order, so one that goes on reporting must be heard")
+	}
+}
