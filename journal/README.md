@@ -58,3 +58,4 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Simulating the pipeline and the state](27-simulating-training.md)
 - [The audit: a second opinion on the judge, and on the promises](09-the-audit.md)
 - [What the soaks found](18-what-the-soaks-found.md)
+- [As a new user](39-as-a-new-user.md)
