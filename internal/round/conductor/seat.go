@@ -123,6 +123,8 @@ func (s *seat) learnFrom(receipt *pb.Receipt) {
 	if s.Known() {
 		s.weightless = s.Weight == 0
 	}
+	// One that was too slow is not spared its slices, as only they can show that its link is back.
+	s.returning = !s.isActive() && receipt.Aborted == "" && s.drop.GetReason() != pb.Drop_REASON_TOO_SLOW
 	if s.isActive() && receipt.Aborted == "" {
 		s.measured, s.overdue = true, false
 	}

@@ -44,6 +44,7 @@ func (s *stage) shares(now time.Time, without *seat) (slicing.Solution, error) {
 	}
 	solution, err := solve(problem)
 	if err == nil && !s.settings.EqualSlices && !s.rehearsing() {
+		problem, solution = withoutReturners(problem, solution, seats)
 		solution = withoutWeakOwners(problem, solution)
 	}
 	bySeat := make([][]float64, s.groups)
@@ -57,6 +58,24 @@ func (s *stage) shares(now time.Time, without *seat) (slicing.Solution, error) {
 	}
 	solution.Shares = bySeat
 	return solution, err
+}
+
+// withoutReturners spares the peers that missed the last result. They fetch it now, beside the round and unpaced, and as
+// owners they would make everybody wait for that. They keep their slices if doing without them would take longer still.
+func withoutReturners(problem slicing.Problem, solution slicing.Solution, seats []*seat) (slicing.Problem, slicing.Solution) {
+	spared, fetchSeconds := problem, 0.0
+	spared.Peers = slices.Clone(problem.Peers)
+	for i, seat := range seats {
+		if peer := &spared.Peers[i]; seat.returning && peer.Aggregates {
+			peer.Aggregates, fetchSeconds = false, max(fetchSeconds, problem.Bytes/peer.Down)
+		}
+	}
+	if fetchSeconds > 0 {
+		if without, err := slicing.Solve(spared); err == nil && without.Seconds < solution.Seconds+fetchSeconds {
+			return spared, without
+		}
+	}
+	return problem, solution
 }
 
 // withoutWeakOwners spares the peers that need much of the round for their own vector, if the others can do

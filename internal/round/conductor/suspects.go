@@ -78,21 +78,35 @@ func countAlibis(links int, delays []throughput.Delay) []int {
 	return surplus
 }
 
-// findJams notes the access links on which many flows are held up, and yet move. Across a cut nothing moves.
+// findJams notes the access links on which most flows are held up, and yet move. Across a cut nothing moves,
+// and beside it the flows are prompt, unless their other end is jammed.
 func (s *stage) findJams(now time.Time, timed []*sighting, delays []throughput.Delay) {
-	heldUp, moving := make([]int, 2*len(s.seats)), make([]bool, 2*len(s.seats))
-	for i, f := range timed {
-		for _, link := range delays[i].Links[:2] {
-			if delays[i].Lag >= stuckLag {
-				heldUp[link]++
-				moving[link] = moving[link] || f.rate() > throughput.Least
+	type tally struct{ heldUp, crawling, prompt int }
+	tallies := make([]tally, 2*len(s.seats))
+	var crawls [][]int
+	for i, d := range delays {
+		crawling := d.Lag >= stuckLag && timed[i].rate() > throughput.Least
+		if crawling {
+			crawls = append(crawls, d.Links[:2])
+		}
+		for _, link := range d.Links[:2] {
+			switch t := &tallies[link]; {
+			case crawling:
+				t.heldUp, t.crawling = t.heldUp+1, t.crawling+1
+			case d.Lag >= stuckLag:
+				t.heldUp++
+			case d.Lag < throughput.SwampedLag:
+				t.prompt++
 			}
 		}
 	}
-	for link, flows := range heldUp {
-		if flows >= min(2*witnesses, max(witnesses, len(s.seats)/2)) && moving[link] {
-			seat, way := s.access(link)
-			seat.jammedAt[way] = now
+	many := min(2*witnesses, max(witnesses, len(s.seats)/2))
+	for _, crossed := range crawls {
+		for i, link := range crossed {
+			if t, other := tallies[link], tallies[crossed[1-i]]; t.heldUp >= many && t.heldUp > t.prompt && t.crawling >= other.crawling {
+				seat, way := s.access(link)
+				seat.jammedAt[way] = now
+			}
 		}
 	}
 }

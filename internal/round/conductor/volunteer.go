@@ -62,6 +62,7 @@ type volunteer struct {
 	missedStep uint64        // the last for which it handed in too late
 	wasAwayFor time.Duration // the length of its last quiet spell
 	patient    bool          // it is one of many that the conductor has lost
+	returning  bool          // it was away when the last result was committed
 	weightless bool          // its last weight was 0
 	absent     bool          // it let a deadline pass, and has not handed in on time since
 	revoked    bool
