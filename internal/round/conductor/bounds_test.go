@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -12,11 +11,8 @@ import (
 
 // court is a stage of four members, whose norms may be 10 at most, with a whole result that none has faulted yet.
 func court() *stage {
-	plan := &pb.Plan{Version: 1, FirstStep: 1, Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: []uint64{1, 2, 3, 4}}}}}}
-	s := New(time.Now(), Config{
-		Settings:    &pb.Settings{Values: 4, Stages: 1, DeadlineMs: 1000, Bounds: &pb.Bounds{Norm: 10}},
-		ChunkValues: 1, Plans: []*pb.Plan{plan}, Log: slog.New(slog.DiscardHandler),
-	}).stages[0]
+	s := stageOf(4)
+	s.settings.Bounds = &pb.Bounds{Norm: 10}
 	for i, seat := range s.seats {
 		seat.name, seat.progress = string(rune('a'+i)), &pb.Progress{Testimony: &pb.Testimony{PartSquares: []float64{25, 25, 25, 25}}}
 		s.slices = append(s.slices, round.Slice{Owner: i, From: i, To: i + 1})

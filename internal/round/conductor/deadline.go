@@ -80,10 +80,19 @@ func (s *stage) dropLate(now time.Time) {
 	}
 	if len(late) > 0 {
 		s.log.Info("overdue", "stage", s.index, "step", s.step, "uploaded", uploaded, "flows", s.describe(late))
+		s.overdueAt = append(s.overdueAt, now)
 	}
 	for _, index := range s.cover(late) {
 		s.dropSlow(now, s.seats[index])
 	}
+}
+
+// keepsStraggling reports whether each retry has only brought new stragglers, for another whole deadline. Every drop
+// buys the others time, so the step could otherwise go on until nobody is left.
+func (s *stage) keepsStraggling() bool {
+	const leastTimes = 3
+	times := len(s.overdueAt)
+	return times >= leastTimes && s.overdueAt[times-1].Sub(s.overdueAt[0]) > max(abortAfter, s.deadline)
 }
 
 // isDoomed reports whether it is clear by now that a member's own link will miss the deadline.

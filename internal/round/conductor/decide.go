@@ -36,6 +36,8 @@ func (s *stage) decide(now time.Time) {
 	switch {
 	case members == 0:
 		s.abort(now, "every peer was dropped: see each one's reason")
+	case s.keepsStraggling():
+		s.abort(now, fmt.Sprintf("one peer after another missed the deadline of %v: check the network, or set a longer one", s.deadline))
 	case known == members && weight == 0:
 		s.abort(now, "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0")
 	case !s.ownerlessAt.IsZero():

@@ -50,10 +50,11 @@ type attempt struct {
 	schedule    *pb.Schedule // as last announced
 	announcedAt time.Time
 
-	startedAt   time.Time // the first hand-in
-	firstHeldAt time.Time // since when some member has held the whole result
-	uploadedAt  time.Time // when this attempt's last part arrived
-	decided     bool      // a receipt is on its way into the ledger; nothing may change any more
+	startedAt   time.Time   // the first hand-in
+	firstHeldAt time.Time   // since when some member has held the whole result
+	uploadedAt  time.Time   // when this attempt's last part arrived
+	overdueAt   []time.Time // each time that members were dropped for overdue flows
+	decided     bool        // a receipt is on its way into the ledger; nothing may change any more
 
 	retry, changed         bool // what the next announcement must bring: a new attempt, or just a new schedule
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first

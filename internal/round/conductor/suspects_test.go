@@ -1,12 +1,10 @@
 package conductor
 
 import (
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/throughput"
 )
 
@@ -17,10 +15,7 @@ func TestAPortIsNotBlamedForWhatTheSendersUplinksExplain(t *testing.T) {
 		promptSenders int // they also have a flow to elsewhere, which does not lag
 		port          time.Duration
 	}{"full home lines": {0, 0}, "one of them on the brink": {1, 0}, "a full port": {4, lag}, "and one full line": {3, lag}} {
-		plan := &pb.Plan{Version: 1, FirstStep: 1, Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9}}}}}}
-		s := New(time.Now(), Config{
-			Settings: &pb.Settings{Values: 4, Stages: 1, DeadlineMs: 1000}, ChunkValues: 1, Plans: []*pb.Plan{plan}, Log: slog.New(slog.DiscardHandler),
-		}).stages[0]
+		s := stageOf(9)
 		owners, senders, elsewhere := s.seats[:4], s.seats[4:8], s.seats[8]
 		for _, owner := range owners {
 			owner.site = 1
@@ -44,6 +39,39 @@ func TestAPortIsNotBlamedForWhatTheSendersUplinksExplain(t *testing.T) {
 		queues := throughput.Blame(s.suspects(links, timed, delays), delays)
 		if port, line := queues[links.ports[1]+1], queues[uplink(senders[3].index)]; port != c.port || line != lag-c.port {
 			t.Errorf("%s: the port is blamed for %v, and the last sender's uplink for %v", name, port, line)
+		}
+	}
+}
+
+func TestACutDoesNotPassForAJam(t *testing.T) {
+	const held, crawl = time.Second, 10 * throughput.Least
+	type flows struct {
+		from, to, toEnd int
+		lag             time.Duration
+		rate            float64
+	}
+	for name, c := range map[string]struct {
+		flows  []flows
+		jammed bool
+	}{
+		"all stuck but one, which crawls": {[]flows{{0, 1, 7, held, 0}, {0, 7, 8, held, crawl}}, true},
+		"all stuck":                       {[]flows{{0, 1, 8, held, 0}}, false},
+		"most are prompt":                 {[]flows{{0, 1, 7, held, 0}, {0, 7, 8, held, crawl}, {0, 8, 16, 0, crawl}}, false},
+		"the crawl is the other end's":    {[]flows{{0, 1, 7, held, 0}, {0, 7, 8, held, crawl}, {8, 7, 8, held, crawl}}, false},
+	} {
+		s, now := stageOf(16), time.Now()
+		links := s.links()
+		var timed []*sighting
+		var delays []throughput.Delay
+		for _, f := range c.flows {
+			for _, to := range s.seats[f.to:f.toEnd] {
+				from := s.seats[f.from]
+				timed = append(timed, &sighting{from: from, to: to, received: f.rate})
+				delays = append(delays, throughput.Delay{Links: links.crossed(from, to), Lag: f.lag})
+			}
+		}
+		if s.findJams(now, timed, delays); s.seats[0].jammedAt[outbound].Equal(now) != c.jammed {
+			t.Errorf("%s: want a jam: %v", name, c.jammed)
 		}
 	}
 }
