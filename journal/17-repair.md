@@ -46,10 +46,23 @@ The design stores an abort before announcing it. We do not, which saves a write 
 never retries a step once its receipt is on the way, a new epoch fences that write, results carry their membership,
 and trainers hear only of stored receipts. The simulator's zombie conductors hold this; see [07](07-the-simulator.md).
 
-## A partial cut is still slow
+## A partial cut that was slow
 
-In `mixed-64-faults` the bar for the round with the cut is 15.0 s. Three late runs took 12.4, **16.3** and 11.2 s, on a
-machine that was busy with other work; a fourth, on the idle machine, took 11.3. In the first two the cut was noticed 7 s after it began, instead of 4, and in the
-second its peer was then dropped, which cost a second download. We guessed that the cut passed for a jam, and changed that
-rule. But six runs of that round alone noticed it after 4 to 4.6 s, with the change or without, so we took it back.
-The cause is not known.
+In `mixed-64-faults` the bar for the round with the cut is 15.0 s. Four runs took 12.4, **16.3**, 11.2 and 11.3 s. In the
+slow ones the cut was noticed 7 s after it began, instead of 4. We guessed that it passed for a jam, but six runs of that round
+alone did not show it, and ten such cuts in a row all took 8.1 to 8.6 s. So we gave the guess up, wrongly.
+
+The whole scenario, held to 12 cores, missed every time: 15.7, 15.4 and 15.1 s. The cut did pass for a jam, and the cause was
+two rounds earlier. A peer that had been paused woke just before the cut. It was given its slice again, and at the same
+time fetched the two results that it had missed: 100 MB, unpaced, on a downlink that the round needed nearly all of.
+
+- **Its jam lent the cut its one moving flow.** Twelve flows stood still and a thirteenth crawled, which was the mark of a jam,
+  and a jammed link has no cuts. Now a link is jammed only if its held-up flows outnumber its prompt ones, and a crawling
+  flow counts for the end that has more of them. One run still had a false jam for one sample, which delayed the verdict by 3 s.
+- **It set the pace of the whole stage**, as an owner that gets its parts late. That was worth more than the cut.
+
+| Option | |
+| --- | --- |
+| Pace the fetch by what the round leaves | Not built. On a full link it would take many rounds, and holders keep a large result for only two. A real trainer also needs the result before it can hand in. |
+| **No slices for one round** | For any peer that missed the last commit, unless the round would lose more than its fetch takes. So a large owner with a fast link keeps its share. |
+
