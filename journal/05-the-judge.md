@@ -87,6 +87,7 @@ A peer that is left out, and still asks, must be told within 10 s.
 - A throttled peer was able again when the first of its throttles ended, even if another still held it to a trickle. So
   a harmless extra throttle made it eligible a round sooner. [A soak](18-what-the-soaks-found.md) showed that. Taking
   the last end instead would let a mild throttle that lasts excuse a peer for good, so the judge asks the link itself.
+  An independent review accepted that.
   The soak's two throttles, on a swarm of six, gave three omissions with a floor of 40 s under a deadline of 10; now none.
   Of overlapping pauses and cuts it still takes the first end, which can only count against the system.
 

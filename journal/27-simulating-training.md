@@ -145,8 +145,10 @@ Seeds 100,001 to 112,000 had never been run. Three failed in training, as they a
 - 110081: amid a minute of lost messages eight members were dropped one after another, and each drop put off giving
   up. The step was undecided at 20.02 s of the 20 allowed. That is 2494 again, and a hole in the third promise: a retry
   buys the others time, so a bad network could whittle a step down to nobody. Now a step is aborted when it drops
-  stragglers for the third time or more, and has been at it for a second deadline (5 s at least). Deaths do not count.
+  stragglers for the third time or more, has been at it for a second deadline (5 s at least), and has lost a quarter
+  of its members so. Deaths do not count. A review added the quarter: without it, three slow peers could cost 61 their step.
 - 109368: every peer lost power in a round, for 39 s. A conductor that hears nobody suspects itself and decides
   nothing, so the step was still open when the first came back, and the judge allowed 17 s. We could have had it abort. But it
   cannot tell this from a cut of its own, after which the round commits, and no trainer was waiting. So the judge was wrong. It
-  now excuses the time until the first peer is back, as it does a time without a ledger.
+  now counts from the deadline or from the first peer's return, whichever is later. That is an independent reviewer's rule:
+  ours added the dark time to the deadline, and so would have let a conductor wait all of it out again.

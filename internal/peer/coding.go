@@ -62,7 +62,7 @@ func (c *call) settleFeedback(stage uint32, earlier uint64) error {
 	return nil
 }
 
-// decode is deliver for a coded result.
+// decode is deliver for a result whose own file will not do, as when it is coded.
 func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
 	defer quick.Hurry()()
 	layout := round.LayoutOf(receipt, vector.ChunkValues)

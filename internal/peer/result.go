@@ -11,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/round/member"
+	"github.com/commonweal/swarmweave/internal/shelf"
 	"github.com/commonweal/swarmweave/internal/shown"
 	"github.com/commonweal/swarmweave/internal/state"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -133,13 +134,15 @@ func (c *call) fetch(now time.Time) (*member.Result, error) {
 
 // deliver returns the path of a result as float32 values, or "" if the result must be fetched again.
 func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
-	if round.LayoutOf(receipt, vector.ChunkValues).Codec != vector.Float32 {
+	// A snapshot may have the same bytes as a result, but its file comes and goes by other rules, and may be longer.
+	file, shelved := result.File.(*shelf.File)
+	if !shelved || round.LayoutOf(receipt, vector.ChunkValues).Codec != vector.Float32 {
 		return c.decode(receipt, result, reading)
 	}
 	if !c.passes(result, audit(reading)) {
 		return "", nil
 	}
-	return pathOf(result), nil
+	return file.Name(), nil
 }
 
 func audit(reading member.Reading) (damaged []int) {

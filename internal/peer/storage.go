@@ -39,9 +39,6 @@ func asFile(file *shelf.File, err error) (member.File, error) {
 	return file, nil
 }
 
-// pathOf names a result's file. That is on the shelf, or in the vault if a snapshot has the same bytes.
-func pathOf(r *member.Result) string { return r.File.(interface{ Name() string }).Name() }
-
 // limitDisk gives old results a quarter of the volunteer's limit. The rest is for the round, and the stage's state.
 func (p *Peer) limitDisk() {
 	if limit := p.config.DiskBytes; limit > 0 {

@@ -126,7 +126,7 @@ func crash(w *world, m *machine, until time.Duration) {
 	w.after(until-w.now, m.boot)
 }
 
-// blackout is an outage until the first peer is back. A conductor that hears nobody cannot tell it from a cut
+// blackout excuses a round until the first peer is back. A conductor that hears nobody cannot tell it from a cut
 // of its own, after which the round would commit, so it decides nothing.
 func blackout(w *world, _ *machine, until time.Duration) {
 	dark := until - w.now
@@ -137,7 +137,7 @@ func blackout(w *world, _ *machine, until time.Duration) {
 		w.after(off, m.boot)
 		dark = min(dark, off)
 	}
-	w.outage(w.now + dark)
+	w.judge.darkUntil = max(w.judge.darkUntil, w.now+dark)
 }
 
 // leave takes a peer away for good, with or without a goodbye.

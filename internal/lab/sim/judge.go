@@ -58,7 +58,8 @@ type judge struct {
 
 	clocks          map[stepKey]*roundClock
 	disturbances    []span
-	outages         []span // of the conductor, the ledger or all peers, when nothing can be decided
+	outages         []span        // of the conductor or the ledger, when nothing can be decided
+	darkUntil       time.Duration // the end of the last time in which no peer had power
 	lastStormyRound uint64
 	answered        map[uint64]int // by step: the members that got its result
 	satisfied       bool

@@ -57,7 +57,7 @@ func (j *judge) checkClock(key stepKey, clock *roundClock) {
 		return
 	}
 	if w.climate != stragglers {
-		allowed = w.deadline() + givingUp
+		allowed = max(w.deadline(), j.darkUntil-clock.startedAt) + givingUp
 		for _, d := range j.disturbances {
 			if d.to+perFault > clock.startedAt {
 				allowed += perFault

@@ -87,12 +87,18 @@ func (s *stage) dropLate(now time.Time) {
 	}
 }
 
-// keepsStraggling reports whether each retry has only brought new stragglers, for another whole deadline. Every drop
-// buys the others time, so the step could otherwise go on until nobody is left.
+// keepsStraggling reports whether each retry has only brought new stragglers, for another whole deadline, and they
+// are many. Every drop buys the others time, so the step could otherwise go on until nobody is left.
 func (s *stage) keepsStraggling() bool {
 	const leastTimes = 3
 	times := len(s.overdueAt)
-	return times >= leastTimes && s.overdueAt[times-1].Sub(s.overdueAt[0]) > max(abortAfter, s.deadline)
+	if times < leastTimes || s.overdueAt[times-1].Sub(s.overdueAt[0]) <= max(abortAfter, s.deadline) {
+		return false
+	}
+	stragglers := s.count(func(seat *seat) bool {
+		return seat.drop.GetReason() == pb.Drop_REASON_TOO_SLOW && seat.wasDroppedInRound()
+	})
+	return 3*stragglers >= s.count((*seat).isMember)
 }
 
 // isDoomed reports whether it is clear by now that a member's own link will miss the deadline.
