@@ -100,3 +100,15 @@ The peer's decisions are now the pure package `state/holder`, and [the simulator
 bugs in and around them. `pipeline-640` has since run with 19 MB of state on 640 peers.
 
 Not tried: a state of gigabytes, and trainers whose saved bytes differ from peer to peer.
+
+## A fetch's last chunks
+
+A holder that says nothing keeps its requests for 1.5 s, and traces of the soak showed fetches that stood still for that long at
+their very end. So `1248a3a` let a holder that had finished take them over after 0.4 s. In soaks with a state of 6 MB, on other seeds:
+
+| | Fetches | Median, s | p90 | p98 |
+| --- | --- | --- | --- | --- |
+| without | 470 | 1.70 | 3.60 | 9.98 |
+| with | 596 | 1.64 | 3.36 | 8.44 |
+
+That is too little to tell from chance, and the rounds were no shorter, so it went again.

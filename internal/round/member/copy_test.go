@@ -26,27 +26,6 @@ func heldByThree(layout vector.Layout) (smallFile, vector.Digest, map[uint64]*me
 	return right, fingerprint.Digest(), holders
 }
 
-func TestTheLastChunksDoNotWaitLongForASilentHolder(t *testing.T) {
-	const silent = 2
-	layout := vector.Layout{Values: 48, ChunkValues: 8}
-	_, digest, holders := heldByThree(layout)
-	fetcher := member.New(fetcherID, layout.ChunkValues, nil)
-	wanted := fetcher.AddCopy(step, digest, make(smallFile, layout.Bytes()), layout, vector.NewFingerprint(layout), nil)
-	for now := time.Unix(0, 0); now.Unix() < 1; now = now.Add(50 * time.Millisecond) {
-		fetcher.FetchCopy(now, wanted, []uint64{1, 2, 3})
-		for _, letter := range fetcher.Letters() {
-			holder := holders[letter.To]
-			holder.Receive(now, fetcherID, letter.Frame)
-			for f, ok := holder.NextKept(fetcherID, nil); ok && letter.To != silent; f, ok = holder.NextKept(fetcherID, nil) {
-				fetcher.Receive(now, letter.To, f)
-			}
-		}
-	}
-	if wanted.Result() == nil {
-		t.Error("the copy is not whole after a second")
-	}
-}
-
 func TestACopyComesFromSeveralHoldersAndSurvivesALiar(t *testing.T) {
 	layout := vector.Layout{Values: 1000, ChunkValues: 8}
 	right, digest, holders := heldByThree(layout)

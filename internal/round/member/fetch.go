@@ -16,8 +16,6 @@ const (
 	holdersAtOnce = 6
 	// A holder that sends nothing for this long loses its requests to others, and rests as long again.
 	holderPatience = 1500 * time.Millisecond
-	// It has less once every chunk is asked for, and another holder has finished and could take over.
-	lastPatience = 400 * time.Millisecond
 	// A fetch goes on for this long after the last call to Fetch.
 	fetchLease = 2 * time.Second
 	// StuckAfter is how long a fetch gets nothing from a result's Holders before it turns to its PossibleHolders.
@@ -41,7 +39,6 @@ type holder struct {
 	asked     vector.Set
 	heardAt   time.Time
 	restUntil time.Time
-	gave      bool
 }
 
 // Fetch asks for a decided step's result; call it again for as long as the result is wanted.
@@ -140,9 +137,8 @@ func (a *archive) ask(now time.Time, o *Outcome) {
 	if now.After(f.wantedUntil) || !a.prepare(o) {
 		return
 	}
-	patience := f.patience(o.result)
 	for _, h := range slices.Clone(f.holders) {
-		if h.asked.CountWithout(o.result.have) > 0 && now.Sub(h.heardAt) > patience {
+		if h.asked.CountWithout(o.result.have) > 0 && now.Sub(h.heardAt) > holderPatience {
 			f.rest(now, h)
 		}
 	}
@@ -172,19 +168,6 @@ func (a *archive) ask(now time.Time, o *Outcome) {
 			first += f.batch
 		}
 	}
-}
-
-// patience is how long a holder may keep the fetch waiting.
-func (f *fetch) patience(r *Result) time.Duration {
-	asked, finished := 0, false
-	for _, h := range f.holders {
-		pending := h.asked.CountWithout(r.have)
-		asked, finished = asked+pending, finished || (h.gave && pending == 0)
-	}
-	if finished && asked >= r.missing && !f.wary {
-		return lastPatience
-	}
-	return holderPatience
 }
 
 // front is the holders whose turn it is to be asked.
@@ -232,7 +215,7 @@ func (a *archive) prepare(o *Outcome) bool {
 
 // rest sends a holder to the back of the line.
 func (f *fetch) rest(now time.Time, h *holder) {
-	h.asked, h.gave, h.restUntil = nil, false, now.Add(holderPatience/4)
+	h.asked, h.restUntil = nil, now.Add(holderPatience/4)
 	f.holders = append(slices.DeleteFunc(f.holders, func(other *holder) bool { return other == h }), h)
 }
 
@@ -263,7 +246,7 @@ func (a *archive) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Fram
 	if (o.fetch.wary && !h.asked.Has(chunk)) || chunk >= r.layout.Chunks() || len(f.Payload) != r.layout.Size(chunk) {
 		return
 	}
-	h.heardAt, h.gave = now, true
+	h.heardAt = now
 	if !r.have.Has(chunk) && r.add(chunk, f.Payload) == nil {
 		o.fetch.gainedAt = now
 	}
