@@ -144,11 +144,20 @@ Seeds 100,001 to 112,000 had never been run. Three failed in training, as they a
   and a new conductor may hear the live one first.
 - 110081: amid a minute of lost messages eight members were dropped one after another, and each drop put off giving
   up. The step was undecided at 20.02 s of the 20 allowed. That is 2494 again, and a hole in the third promise: a retry
-  buys the others time, so a bad network could whittle a step down to nobody. Now a step is aborted when it drops
-  stragglers for the third time or more, has been at it for a second deadline (5 s at least), and has lost a quarter
-  of its members so. Deaths do not count. A review added the quarter: without it, three slow peers could cost 61 their step.
+  buys the others time, so a bad network could whittle a step down to nobody. See below.
 - 109368: every peer lost power in a round, for 39 s. A conductor that hears nobody suspects itself and decides
   nothing, so the step was still open when the first came back, and the judge allowed 17 s. We could have had it abort. But it
   cannot tell this from a cut of its own, after which the round commits, and no trainer was waiting. So the judge was wrong. It
   now counts from the deadline or from the first peer's return, whichever is later. That is an independent reviewer's rule:
   ours added the dark time to the deadline, and so would have let a conductor wait all of it out again.
+
+## Overtime
+
+Our first cure for 110081 counted: a step was aborted at its third wave of stragglers, if they had come for a second deadline.
+A review added that a quarter of the members must be lost so, as three slow peers could otherwise cost 61 their step.
+With that (`d5c536d`) two of the 100,000 seeds failed in the same way, by 0.03 s each. In 32147 there were only two waves, and in 94302
+one, after four retries for other reasons. We had counted the symptom of one seed, when what has no bound is the time.
+
+So now the time is bounded. After its deadline a step has 10 s, or three times what its bytes take if that is more, for
+all its stragglers together. Deaths must be repaired in any number, so each starts that anew, as does the conductor's own trouble.
+The price is the reviewer's case again: a small step that is still dropping stragglers 10 s after its deadline is lost for all.

@@ -44,10 +44,26 @@ func (s *stage) reprieve(now time.Time) {
 	if !s.started() {
 		return
 	}
-	s.uploadedAt = time.Time{}
+	s.uploadedAt, s.reprievedAt = time.Time{}, now
 	for _, seat := range s.seats {
 		seat.extra += max(0, now.Add(latencyAllowance).Sub(s.uploadBy(seat)))
 	}
+}
+
+// overtimeEndsAt bounds what stragglers can add to a step. Each drop buys the others time, so a bad network could
+// otherwise keep it open until nobody is left. Only a death, or the conductor's own trouble, starts the overtime anew.
+func (s *stage) overtimeEndsAt() time.Time {
+	const leastOvertime, repairs = 10 * time.Second, 3
+	from := latest(s.startedAt.Add(s.deadline), s.reprievedAt)
+	for _, seat := range s.seats {
+		switch reason := seat.drop.GetReason(); {
+		case seat.gone != nil:
+			from = latest(from, seat.reportedAt.Add(silentAfter))
+		case seat.drop != nil && reason != pb.Drop_REASON_TOO_SLOW && reason != pb.Drop_REASON_NO_HAND_IN:
+			from = latest(from, seat.droppedAt)
+		}
+	}
+	return from.Add(max(leastOvertime, repairs*(min(seconds(s.seconds), s.deadline)+time.Second)))
 }
 
 // neededRate is the slowest link that moves the vector within the deadline.
@@ -80,25 +96,10 @@ func (s *stage) dropLate(now time.Time) {
 	}
 	if len(late) > 0 {
 		s.log.Info("overdue", "stage", s.index, "step", s.step, "uploaded", uploaded, "flows", s.describe(late))
-		s.overdueAt = append(s.overdueAt, now)
 	}
 	for _, index := range s.cover(late) {
 		s.dropSlow(now, s.seats[index])
 	}
-}
-
-// keepsStraggling reports whether each retry has only brought new stragglers, for another whole deadline, and they
-// are many. Every drop buys the others time, so the step could otherwise go on until nobody is left.
-func (s *stage) keepsStraggling() bool {
-	const leastTimes = 3
-	times := len(s.overdueAt)
-	if times < leastTimes || s.overdueAt[times-1].Sub(s.overdueAt[0]) <= max(abortAfter, s.deadline) {
-		return false
-	}
-	stragglers := s.count(func(seat *seat) bool {
-		return seat.drop.GetReason() == pb.Drop_REASON_TOO_SLOW && seat.wasDroppedInRound()
-	})
-	return 3*stragglers >= s.count((*seat).isMember)
 }
 
 // isDoomed reports whether it is clear by now that a member's own link will miss the deadline.

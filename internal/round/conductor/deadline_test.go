@@ -3,27 +3,26 @@ package conductor
 import (
 	"testing"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-func TestAStepIsGivenUpWhenEveryRetryBringsNewStragglers(t *testing.T) {
+func TestStragglersCannotKeepAStepOpenButDeathsCan(t *testing.T) {
 	for name, c := range map[string]struct {
-		peers    uint64
-		overdueS []float64
-		aborted  bool
+		reason          pb.Drop_Reason
+		afterS, repairS float64
+		aborted         bool
 	}{
-		"several at the deadline": {8, []float64{10, 12, 14}, false},
-		"one more, much later":    {8, []float64{10, 21}, false},
-		"for a second deadline":   {8, []float64{10, 15, 21}, true},
-		"but few among many":      {64, []float64{10, 15, 21}, false},
+		"a straggler soon after the deadline":    {pb.Drop_REASON_TOO_SLOW, 15, 1, false},
+		"one long after":                         {pb.Drop_REASON_TOO_SLOW, 21, 1, true},
+		"one long after, where repairs are slow": {pb.Drop_REASON_TOO_SLOW, 21, 8, false},
+		"a death long after":                     {pb.Drop_REASON_SILENT, 60, 1, false},
 	} {
-		s, start := stageOf(c.peers), time.Now()
+		s, start := stageOf(8), time.Now()
 		s.start(start, start)
-		s.deadline, s.changed = 10*time.Second, false
-		var now time.Time
-		for i, afterS := range c.overdueS {
-			now = start.Add(seconds(afterS))
-			s.overdueAt, s.seats[i].drop, s.seats[i].droppedAt = append(s.overdueAt, now), s.tooSlow(s.seats[i]), now
-		}
+		s.deadline, s.seconds, s.changed = 10*time.Second, c.repairS, false
+		now, seat := start.Add(seconds(c.afterS)), s.seats[0]
+		seat.drop, seat.droppedAt = seat.dropped(c.reason, ""), now
 		if s.decide(now); s.decided != c.aborted {
 			t.Errorf("%s: want it aborted: %v", name, c.aborted)
 		}

@@ -36,8 +36,6 @@ func (s *stage) decide(now time.Time) {
 	switch {
 	case members == 0:
 		s.abort(now, "every peer was dropped: see each one's reason")
-	case s.keepsStraggling():
-		s.abort(now, fmt.Sprintf("one peer after another missed the deadline of %v: check the network, or set a longer one", s.deadline))
 	case known == members && weight == 0:
 		s.abort(now, "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0")
 	case !s.ownerlessAt.IsZero():
@@ -49,8 +47,12 @@ func (s *stage) decide(now time.Time) {
 	case known == members:
 		s.commit(now, members)
 	}
-	if !s.decided && !s.retry && now.After(s.giveUpAt()) {
+	switch {
+	case s.decided || s.retry:
+	case now.After(s.giveUpAt()):
 		s.abort(now, fmt.Sprintf("the result was not on %d disks within the deadline of %v: check the peers' links and free space", copiesOnDisk, s.deadline))
+	case now.After(s.overtimeEndsAt()):
+		s.abort(now, fmt.Sprintf("one peer after another missed the deadline of %v: check the network, or set a longer one", s.deadline))
 	}
 }
 

@@ -50,11 +50,11 @@ type attempt struct {
 	schedule    *pb.Schedule // as last announced
 	announcedAt time.Time
 
-	startedAt   time.Time   // the first hand-in
-	firstHeldAt time.Time   // since when some member has held the whole result
-	uploadedAt  time.Time   // when this attempt's last part arrived
-	overdueAt   []time.Time // each time that members were dropped for overdue flows
-	decided     bool        // a receipt is on its way into the ledger; nothing may change any more
+	startedAt   time.Time // the first hand-in
+	firstHeldAt time.Time // since when some member has held the whole result
+	uploadedAt  time.Time // when this attempt's last part arrived
+	reprievedAt time.Time // when the conductor last had trouble of its own
+	decided     bool      // a receipt is on its way into the ledger; nothing may change any more
 
 	retry, changed         bool // what the next announcement must bring: a new attempt, or just a new schedule
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
@@ -206,7 +206,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 // start sets the round's clock going. The time in which no conductor knew of the hand-in is nobody's fault,
 // so at least half the deadline is left.
 func (s *stage) start(now, at time.Time) {
-	s.startedAt, s.firstSlices = at, s.sliceMessages()
+	s.startedAt, s.reprievedAt, s.firstSlices = at, now, s.sliceMessages()
 	for _, seat := range s.seats {
 		seat.extra = max(0, now.Sub(at)-s.deadline/2)
 	}
