@@ -159,5 +159,6 @@ With that (`d5c536d`) two of the 100,000 seeds failed in the same way, by 0.03 s
 one, after four retries for other reasons. We had counted the symptom of one seed, when what has no bound is the time.
 
 So now the time is bounded. After its deadline a step has 10 s, or three times what its bytes take if that is more, for
-all its stragglers together. Deaths must be repaired in any number, so each starts that anew, as does the conductor's own trouble.
+all its stragglers together. Deaths must be repaired in any number, so each starts that anew, as does a conductor that slept or heard nobody.
+At first so did orders that did not arrive, but lost messages look the same, and seed 527 failed for it.
 The price is the reviewer's case again: a small step that is still dropping stragglers 10 s after its deadline is lost for all.

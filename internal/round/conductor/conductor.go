@@ -195,6 +195,7 @@ func (c *Conductor) wake(now time.Time) {
 			}
 		}
 		for _, s := range c.stages {
+			s.resumedAt = now
 			s.reprieve(now)
 		}
 	}

@@ -44,17 +44,17 @@ func (s *stage) reprieve(now time.Time) {
 	if !s.started() {
 		return
 	}
-	s.uploadedAt, s.reprievedAt = time.Time{}, now
+	s.uploadedAt = time.Time{}
 	for _, seat := range s.seats {
 		seat.extra += max(0, now.Add(latencyAllowance).Sub(s.uploadBy(seat)))
 	}
 }
 
 // overtimeEndsAt bounds what stragglers can add to a step. Each drop buys the others time, so a bad network could
-// otherwise keep it open until nobody is left. Only a death, or the conductor's own trouble, starts the overtime anew.
+// otherwise keep it open until nobody is left. Only a death, or a time without a conductor, starts the overtime anew.
 func (s *stage) overtimeEndsAt() time.Time {
 	const leastOvertime, repairs = 10 * time.Second, 3
-	from := latest(s.startedAt.Add(s.deadline), s.reprievedAt)
+	from := latest(s.startedAt.Add(s.deadline), s.resumedAt)
 	for _, seat := range s.seats {
 		switch reason := seat.drop.GetReason(); {
 		case seat.gone != nil:

@@ -53,7 +53,7 @@ type attempt struct {
 	startedAt   time.Time // the first hand-in
 	firstHeldAt time.Time // since when some member has held the whole result
 	uploadedAt  time.Time // when this attempt's last part arrived
-	reprievedAt time.Time // when the conductor last had trouble of its own
+	resumedAt   time.Time // when the conductor took the round on, or was last asleep or deaf
 	decided     bool      // a receipt is on its way into the ledger; nothing may change any more
 
 	retry, changed         bool // what the next announcement must bring: a new attempt, or just a new schedule
@@ -206,7 +206,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 // start sets the round's clock going. The time in which no conductor knew of the hand-in is nobody's fault,
 // so at least half the deadline is left.
 func (s *stage) start(now, at time.Time) {
-	s.startedAt, s.reprievedAt, s.firstSlices = at, now, s.sliceMessages()
+	s.startedAt, s.resumedAt, s.firstSlices = at, now, s.sliceMessages()
 	for _, seat := range s.seats {
 		seat.extra = max(0, now.Sub(at)-s.deadline/2)
 	}
