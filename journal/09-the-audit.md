@@ -217,3 +217,39 @@ very receipt. On the failed run's record, that excuses the six peers of stage 2,
 The review found that the logs show one decision for stage 2's step 50, the abort, made after the restart. Every committed
 stage must still give its result, and a commit that a trainer or a reader of the ledger saw cannot become an abort:
 planted in that record, it fails `one_outcome`.
+
+## The third audit
+
+Somebody new repeated it on the last builds, with no change to any trial or rule. [The table](../docs/audit.md) has every run.
+
+**The first run on one machine failed**: `recovers` said that two peers had "exited by themselves". Their logs were
+silent, and we first looked for a crash in `mayhem`. But both had been paused, in different swarms, in the second in which
+the shell that had put the audit in the background ended. A peer that was paused two seconds later lived. Two `sleep`s,
+started in the same way, did the same: the paused one died of SIGHUP, and the other ran on. The audit does not record how a
+peer ended, so for the peers that is an inference. The product had changed meanwhile, so the other three runs are on later
+builds. They had no alarm.
+
+**On five virtual machines** of two cores, three runs went on side by side for 18 minutes. Two had a coordinator and
+two peers on each machine. The third had three coordinators on three machines, and eight peers on the other two.
+
+| Fault | Times |
+| --- | --- |
+| a partition of 15 to 22 s: one machine, two, one way, or no majority anywhere | 6 |
+| a pause of one machine, or of three | 2 |
+| one machine loses power, and returns on its own disk, an old one, or an empty one | 2 each |
+| three lose power at once: all the third run's coordinators | 1 |
+| two lose power: all the third run's peers; once frozen just after a commit | 2 |
+| all five lose power; three times frozen just after a commit, and then once with an old disk and once with an empty one | 4 |
+
+An old or empty disk hit at most two peers of a run, as the promise is three disks, and not three machines.
+
+No rule was broken in 5,134 commits and 46,295 results read, and each of 192 restarted peers counted again. With the
+faults' times added to the record, nothing committed without a majority. The deadline was judged for 299 commits of the third
+run, while only its peers failed: the longest took 3.3 s. Of the 12 commits at which a run was frozen and cut, 11 were
+read again afterwards, with the same bytes. The other had aged out before its trainers got to it.
+
+That is a weakness of `power.py`: it asks for the oldest result first, while the run goes on at up to two steps a second.
+So 94 such calls got `unavailable`. Each result was at least 64 steps old by the reply, and at least 61 when it was asked for.
+That fits results that go while they are fetched, but it shows only 60 of the 64 steps. Such a refusal can take 20 s or more.
+
+No step ran into its overtime, so that new rule has only its authors' tests.
