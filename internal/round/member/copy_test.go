@@ -52,3 +52,41 @@ func TestACopyComesFromSeveralHoldersAndSurvivesALiar(t *testing.T) {
 		}
 	}
 }
+
+// A peer that is back from a cut needs a moment to connect. By then only the keepers, who come first, have the result.
+func TestAFetchSoonReturnsToHoldersThatWereSlowToConnect(t *testing.T) {
+	const connectedAfter, reachable, all = 2 * time.Second, 40, 64
+	layout := vector.Layout{Values: 24, ChunkValues: 8}
+	_, digest, holders := heldByThree(layout)
+	var ids []uint64
+	for id := uint64(1); id <= all; id++ {
+		if id != fetcherID {
+			ids = append(ids, id)
+		}
+		if holders[id] == nil && id <= reachable {
+			holders[id] = member.New(id, layout.ChunkValues, nil)
+		}
+	}
+	fetcher, began := member.New(fetcherID, layout.ChunkValues, nil), time.Unix(0, 0)
+	wanted := fetcher.AddCopy(step, digest, make(smallFile, layout.Bytes()), layout, vector.NewFingerprint(layout), nil)
+	now := began
+	for ; wanted.Result() == nil && now.Unix() < 60; now = now.Add(50 * time.Millisecond) {
+		fetcher.FetchCopy(now, wanted, ids)
+		for _, letter := range fetcher.Letters() {
+			holder := holders[letter.To]
+			if holder == nil || now.Sub(began) < connectedAfter {
+				continue
+			}
+			holder.Receive(now, fetcherID, letter.Frame)
+			for _, answer := range holder.Letters() {
+				fetcher.Receive(now, letter.To, answer.Frame)
+			}
+			for f, ok := holder.NextKept(fetcherID, nil); ok; f, ok = holder.NextKept(fetcherID, nil) {
+				fetcher.Receive(now, letter.To, f)
+			}
+		}
+	}
+	if took := now.Sub(began); took > 2*connectedAfter {
+		t.Errorf("the fetch took %v", took)
+	}
+}

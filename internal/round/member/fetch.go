@@ -39,6 +39,7 @@ type holder struct {
 	asked     vector.Set
 	heardAt   time.Time
 	restUntil time.Time
+	silences  int
 }
 
 // Fetch asks for a decided step's result; call it again for as long as the result is wanted.
@@ -139,7 +140,7 @@ func (a *archive) ask(now time.Time, o *Outcome) {
 	}
 	for _, h := range slices.Clone(f.holders) {
 		if h.asked.CountWithout(o.result.have) > 0 && now.Sub(h.heardAt) > holderPatience {
-			f.rest(now, h)
+			f.passOver(now, h)
 		}
 	}
 	busy, chunks := f.front(), o.result.layout.Chunks()
@@ -214,9 +215,20 @@ func (a *archive) prepare(o *Outcome) bool {
 }
 
 // rest sends a holder to the back of the line.
-func (f *fetch) rest(now time.Time, h *holder) {
+func (f *fetch) rest(now time.Time, h *holder) { f.requeue(now, h, len(f.holders)) }
+
+// passOver sends a silent holder back, but at first not far. It may only be slow to connect, while those behind it have
+// let the result go or cannot be reached at all.
+func (f *fetch) passOver(now time.Time, h *holder) {
+	const mostDoublings = 16
+	h.silences++
+	f.requeue(now, h, holdersAtOnce<<min(h.silences, mostDoublings))
+}
+
+func (f *fetch) requeue(now time.Time, h *holder, place int) {
 	h.asked, h.restUntil = nil, now.Add(holderPatience/4)
-	f.holders = append(slices.DeleteFunc(f.holders, func(other *holder) bool { return other == h }), h)
+	f.holders = slices.DeleteFunc(f.holders, func(other *holder) bool { return other == h })
+	f.holders = slices.Insert(f.holders, min(place, len(f.holders)), h)
 }
 
 // fetching lists the outcome and the copies that wait for an answer with this step and name.
