@@ -253,3 +253,24 @@ So 94 such calls got `unavailable`. Each result was at least 64 steps old by the
 That fits results that go while they are fetched, but it shows only 60 of the 64 steps. Such a refusal can take 20 s or more.
 
 No step ran into its overtime, so that new rule has only its authors' tests.
+
+## Once more, on the final build
+
+Two commits came after the runs on five machines, so somebody else read them and repeated the check on `4e36392`,
+with no change to any trial or rule. `2ab83dc` can only abort a step sooner: one whose orders keep getting lost.
+`4e36392` changes whom a fetch asks next, and not what it accepts. Each silence sends a holder twice as far back, so
+all are still asked in the end. With 14 peers or fewer the order is the old one, so the second run had 18.
+
+There were two runs, and neither broke a rule. The first was the whole audit on one machine, with a new seed. The second
+was `power.py` for 8 minutes on three virtual machines of two cores. It had two partitions (one with no majority), a
+pause, and three power cuts: one of one machine, and two of all. The last came frozen just after a commit, and six peers
+read that result again, with the same bytes. All 42 restarted peers counted again within 5 s. Nothing committed without a
+majority, but after that partition had healed, the next commit took 11 s. The deadline was not judged there, and in neither
+run did a step reach its overtime.
+
+**After the cuts of all, 25 of 36 peers got only 3 or 4 of their 50 old results.** Each took 2.5 to 5 s, probably because
+all asked the same few keepers at once, at 40 Mbit/s each, while the run made more than a step and a half a second. So the
+rest aged out, and 86 calls got `unavailable`, each after 20 s or more. The youngest was 59 steps old when it was asked for.
+It passed 64 about 2.5 s later, and the fetch before it had taken 2.7 s. That is within the promise, but a keeper does not
+hold on to a result for a fetch that has begun. Those 25 were still asking at the next cut or the end, which the judge
+does not count against them. After the cut of one machine, all six of its peers got all 50.
