@@ -162,3 +162,6 @@ So now the time is bounded. After its deadline a step has 10 s, or three times w
 all its stragglers together. Deaths must be repaired in any number, so each starts that anew, as does a conductor that slept or heard nobody.
 At first so did orders that did not arrive, but lost messages look the same, and seed 527 failed for it.
 The price is the reviewer's case again: a small step that is still dropping stragglers 10 s after its deadline is lost for all.
+
+At `4e36392` all 100,000 seeds pass both stories, and all 36 planted bugs are caught. Each change to the protocol deals some seeds a
+new course, and the two full runs before this one each had a failure, so we expect that other seeds would find a few more.
