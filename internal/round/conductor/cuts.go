@@ -25,6 +25,8 @@ func (s *stage) settleCuts(now time.Time) {
 	}
 	if s.isCut() {
 		s.log.Info("cut", "stage", s.index, "step", s.step, "pairs", s.describe(cuts))
+	} else if s.started() {
+		return // no flow of this round crosses a cut, and a drop would cost everybody a second download
 	}
 	for _, index := range s.cover(cuts) {
 		suspect := s.seats[index]

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/round"
 )
 
 // cutOffEarly is a pipeline's stage whose round has just begun, without a peer that was cut off during the microbatches.
@@ -40,5 +41,28 @@ func TestALastingCutIsWaitedForBrieflyAndOnce(t *testing.T) {
 	}
 	if s.last = (&pb.Receipt{Dropped: []*pb.Drop{seat.drop}}); s.awaitsVerdict(start) {
 		t.Error("the next round waits too")
+	}
+}
+
+func TestACutThatNoFlowCrossesCostsNobodyARoundThatHasBegun(t *testing.T) {
+	for _, crossed := range []bool{false, true} {
+		s, start := stageOf(6), time.Now()
+		s.deadline = time.Minute
+		now := start.Add(time.Second)
+		for _, seat := range s.seats {
+			seat.hello, seat.last, seat.reportedAt = &pb.Hello{}, &pb.Report{Plan: 1, Address: "open:7400"}, now
+		}
+		cut := s.seats[0]
+		cut.traffic = &pb.Traffic{Neighbours: []*pb.Traffic_Neighbour{{Seat: 1, Unheard: true}, {Seat: 2, Unheard: true}}}
+		s.slices = []round.Slice{{Owner: 5, To: s.layout.Chunks()}}
+		if crossed {
+			s.slices[0].Owner = cut.index
+		}
+		s.route()
+		s.start(start, start)
+		s.settleCuts(start)
+		if s.settleCuts(now); cut.isMember() == crossed {
+			t.Errorf("crossed by a flow: %v, and still a member: %v", crossed, cut.isMember())
+		}
 	}
 }
