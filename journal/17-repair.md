@@ -66,3 +66,14 @@ time fetched the two results that it had missed: 100 MB, unpaced, on a downlink 
 | Pace the fetch by what the round leaves | Not built. On a full link it would take many rounds, and holders keep a large result for only two. A real trainer also needs the result before it can hand in. |
 | **No slices for one round** | For any peer that missed the last commit, unless the round would lose more than its fetch takes. So a large owner with a fast link keeps its share. |
 
+**The bar is still missed in some runs.** That round took 10.6, **15.4** and 8.5 s next. In the slow one the planner had made two linked
+groups, no flow crossed the cut, and the round was all but over when the peer was dropped for it. Now nobody is dropped from a round
+for a cut that none of its flows crosses. Four runs after that (`3a74cba`) took **16.2**, 9.3, 9.1 and 9.1 s.
+
+The slow one had two groups again. Its log shows two things, neither yet mended:
+
+- The cut was noticed after 7 s, just after a move of slices that had 73 s to go. So the peer's gauge had collapsed, as in an earlier
+  trace: an owner that waits for the cut peers' parts sends little but the stuck flows, and its uplink is blamed for them.
+- The peer was then dropped. The likely reason is that in linked groups its 12 cuts are a third of its partners. That rule, and the
+  comparison beside it, leave out that a drop in mid-round costs a second download. But the rule came from
+  [the soaks](18-what-the-soaks-found.md#the-causes), and must be tried there before it is relaxed.

@@ -45,23 +45,34 @@ None had a violation. A round that omits a peer counts as the slowest in the p99
 
 ## Thirty minutes, again
 
-Each run had 429 to 478 faults. None had a violation, and every round committed. **The bar is still not met every time.**
+Each run had 429 to 478 faults. None had a violation, and every round committed.
 
 | Commit | Seeds | Rounds | Omit a peer | Clean runs |
 | --- | --- | --- | --- | --- |
 | `fe40d3d` | 1 to 8 | 2,948 | 4 | 5 of 8 |
 | `161004f` | 3 to 6, 101 to 104 | 3,019 | 8 | 4 of 8 |
 | `5a3ccc0` | 201 to 204 | 1,511 | 2, both `catching_up` | 3 of 4 |
+| `d5c536d` | 1 to 6 | 2,272 | 2 | 4 of 6 |
+| `4e36392` | 1, 2, 5, 6 | 1,508 | 0 | 4 of 4 |
 
-Between the first two, two causes were mended: a benched peer that passed its audition just after a step began is now let in,
-and a sender that was just away is blamed before its receiver. What is left:
+Nine more of about 20 minutes, 2,375 rounds in all, omitted nobody, though four were on the third row's code. So four clean runs
+are thin evidence, and a seed does not replay on real processes. We expect about one round in a thousand to omit a peer still.
 
-- **`catching_up`, five of the second row's eight.** In four, the peer's downlink was believed to carry 0.3 to 0.6 MB/s of its 12, so it was not
-  expected to finish in time. The rate timed from a fetch (`timeFetches`) is the suspect.
-- Seed 6, round 336, both times: two throttles overlap, and the judge counts the peer as able from the end of the first,
-  while the second still holds it to 0.4 Mbit/s. That was the judge's error, and [is mended](05-the-judge.md#what-we-got-wrong-first).
-  The table has the old judge's counts.
-- One `silent` and one `too_slow`, not traced.
+- After the first row: a benched peer that passed its audition just after a step began is now let in, and a sender that was
+  just away is blamed before its receiver.
+- **`catching_up`** was half of the first three rows' omissions, and is in neither later row. We had blamed the downlink timed from
+  a fetch. A trace showed that it was mostly the other figure, the fastest that the holders had given. It was taken from the first
+  sample, amid dials and slow start: 0.1 to 0.6 MB/s on links of 12. Now neither counts before 2 s of traffic.
+- Seed 6, round 336, in the first two rows: two throttles overlap, and the judge counted the peer as able from the end of the first,
+  while the second still held it to 0.4 Mbit/s. That was the judge's error, and [is mended](05-the-judge.md#what-we-got-wrong-first).
+  Those rows have the old judge's counts.
+- **A peer took 14 s to get a result after its cut had ended** (seed 1, fourth row), and so missed a deadline. Three of 113 one-way
+  cuts had such a tail, and the rest took 5 s at most. We could not bring it about in 170 cuts of our own, so the cause is inferred. A holder
+  that was slow to connect went to the back of the line, behind peers that had let the result go and a dozen behind NAT, who cost
+  1.5 s each. A unit test of that took 16 s. Now a silent holder goes back twelve places at first, and the test takes under 4.
+- **Not cured:** one `too_slow` (seed 5, fourth row). Slices moved while a coordinator was throttled, and one peer had not sent their
+  parts by the deadline. Its orders were probably late. Only a crowd of such peers is given more time.
+- One `silent` and one `too_slow` of the second row were never traced.
 - Earlier, a peer of weight 0 with an uplink of 0.3 Mbit/s could not get its reports out. Its connections are now cleared, but no test shows that this is enough.
 
 One regression was found only by rerunning `stale-keep`: in one run of three, a link that recovered got no share back in
