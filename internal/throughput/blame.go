@@ -10,6 +10,8 @@ import (
 type Delay struct {
 	Links []int
 	Lag   time.Duration
+	// Stands means that the flow is held up and moves nothing, as across a cut.
+	Stands bool
 }
 
 // A Suspect is a link that may have a queue.
@@ -18,6 +20,8 @@ type Suspect struct {
 	Suspicion float64
 	// Witnesses is the fewest flows on whose word it is blamed.
 	Witnesses int
+	// Clear means that flows which stand are known to do so elsewhere, however many they are.
+	Clear bool
 }
 
 // Blame finds the queue in each link. A queue delays every flow through its link, so a link is blamed only
@@ -31,7 +35,7 @@ func Blame(links []Suspect, delays []Delay) []time.Duration {
 	queue := func(link int) (common, typical time.Duration) {
 		lags = lags[:0]
 		for _, i := range through[link] {
-			if !excused[i] {
+			if elsewhere := links[link].Clear && delays[i].Stands; !excused[i] && !elsewhere {
 				lags = append(lags, delays[i].Lag)
 			}
 		}

@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// A cut member is dropped, rather than worked around, if it is cut from a third of its partners, or if keeping
-	// it would take this many times as long.
-	keepCutUpTo = 1.5
+	// A cut member is dropped, rather than worked around, if those that it cannot reach would own this much of the vector
+	// without it, or if keeping it would take this many times as long.
+	mostDisplaced = 1.0 / 3
+	keepCutUpTo   = 1.5
 	// Peers report a cut after seconds already. This lets all of them do so before anyone is blamed.
 	cutPatience = 500 * time.Millisecond
 )
@@ -30,16 +31,35 @@ func (s *stage) settleCuts(now time.Time) {
 	}
 	for _, index := range s.cover(cuts) {
 		suspect := s.seats[index]
-		keeping, err := s.shares(now, nil)
-		dropping, droppingErr := s.shares(now, suspect)
-		others := len(slices.DeleteFunc(slices.Clone(cuts), func(cut ends) bool { return !cut.has(index) }))
-		cheap := 3*others < len(s.flowsFrom(index)) && s.mayMove(now) && keeping.Seconds < keepCutUpTo*dropping.Seconds+1
-		if err == nil && (droppingErr != nil || others == 1 || cheap) {
+		own := slices.DeleteFunc(slices.Clone(cuts), func(cut ends) bool { return !cut.has(index) })
+		if s.isWorthKeeping(now, suspect, own) {
 			return
 		}
-		s.dropSeat(now, suspect, suspect.dropped(pb.Drop_REASON_CUT_OFF, "it cannot reach %d peers of its stage: check its firewall and route", others))
+		s.dropSeat(now, suspect, suspect.dropped(pb.Drop_REASON_CUT_OFF, "it cannot reach %d peers of its stage: check its firewall and route", len(own)))
 		suspect.appealUntil = now.Add(silentAfter) // a link that has just slowed leaves pings unanswered too
 	}
+}
+
+// isWorthKeeping weighs the slices that must change hands to work around a member's cuts against a round without it.
+func (s *stage) isWorthKeeping(now time.Time, suspect *seat, cuts []ends) bool {
+	keeping, err := s.shares(now, nil)
+	if err != nil {
+		return false
+	}
+	dropping, err := s.shares(now, suspect)
+	if err != nil || len(cuts) == 1 {
+		return true
+	}
+	displaced, allowed := 0.0, keepCutUpTo*dropping.Seconds+1
+	if shares := dropping.Shares[suspect.group]; shares != nil {
+		for _, cut := range cuts {
+			displaced += shares[cut.from] + shares[cut.to] // the suspect's own is 0
+		}
+	}
+	if s.started() {
+		allowed += s.repairTakes.Seconds() // a drop now costs everybody a second download
+	}
+	return displaced < mostDisplaced && s.mayMove(now) && keeping.Seconds < allowed
 }
 
 // unheardPairs finds the pairs of which one has not heard the other for seconds, and nothing else explains it.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/round"
+	"github.com/commonweal/swarmweave/internal/throughput"
 )
 
 // cutOffEarly is a pipeline's stage whose round has just begun, without a peer that was cut off during the microbatches.
@@ -63,6 +64,33 @@ func TestACutThatNoFlowCrossesCostsNobodyARoundThatHasBegun(t *testing.T) {
 		s.settleCuts(start)
 		if s.settleCuts(now); cut.isMember() == crossed {
 			t.Errorf("crossed by a flow: %v, and still a member: %v", crossed, cut.isMember())
+		}
+	}
+}
+
+func TestACutMemberIsKeptUnlessMuchOfTheVectorWouldChangeHands(t *testing.T) {
+	const rate, unreached = 1e6, 5
+	for name, c := range map[string]struct {
+		fasterBy float64
+		kept     bool
+	}{"cut from many weak peers": {1, true}, "cut from the owners": {100, false}} {
+		s := stageOf(12)
+		var cuts []ends
+		for _, seat := range s.seats {
+			speed := float64(rate)
+			switch {
+			case seat.index > 0 && seat.index <= unreached:
+				speed *= c.fasterBy
+				cuts = append(cuts, ends{0, seat.index})
+				s.path(s.bornAt, pair{s.seats[0].id, seat.id}).cutAt = s.bornAt
+			case seat.index == len(s.seats)-1:
+				speed *= 20
+			}
+			seat.hello, seat.last = &pb.Hello{}, &pb.Report{Address: "open:7400"}
+			seat.up, seat.down = throughput.Guess(speed, 0), throughput.Guess(speed, 0)
+		}
+		if kept := s.isWorthKeeping(s.bornAt, s.seats[0], cuts); kept != c.kept {
+			t.Errorf("%s: kept: %v", name, kept)
 		}
 	}
 }

@@ -22,6 +22,7 @@ func (s *seat) hasFreshTraffic(now time.Time) bool {
 // A sighting is one flow as its two ends last reported it.
 type sighting struct {
 	from, to *seat
+	back     *sighting
 	// The two rates differ while the receiver waits for a lost packet, and when it has just got it.
 	delivered, received float64
 	told                bool // the sender has reported
@@ -55,6 +56,7 @@ func (s *stage) sightings(now time.Time) []*sighting {
 				seat.roundTrip[other.id] = time.Duration(n.RoundTripUs) * time.Microsecond
 			}
 			in, out := sight(other, seat), sight(seat, other)
+			in.back, out.back = out, in
 			in.received, out.delivered = float64(n.ReceivedBytes)/interval, float64(n.DeliveredBytes)/interval
 			if n.LagMs != nil {
 				in.lag, in.timed = max(in.lag, time.Duration(*n.LagMs)*time.Millisecond), true
@@ -75,6 +77,10 @@ func (f *sighting) rate() float64 {
 	return f.received
 }
 
+func (f *sighting) stands() bool {
+	return f != nil && f.lag >= stuckLag && f.rate() <= throughput.Least
+}
+
 // measure feeds the gauges with what the peers have reported since the last call.
 func (s *stage) measure(now time.Time) {
 	links, seen := s.links(), s.sightings(now)
@@ -87,11 +93,12 @@ func (s *stage) measure(now time.Time) {
 		}
 		m.unread[f.to.index] += f.rate() - f.received
 		if f.timed && !f.to.pursuit.behind && !f.from.isWaking(now) && !f.to.isWaking(now) {
-			timed, delays = append(timed, f), append(delays, throughput.Delay{Links: crossed, Lag: f.lag})
+			timed, delays = append(timed, f), append(delays, throughput.Delay{Links: crossed, Lag: f.lag, Stands: f.stands()})
 		}
 	}
-	s.findJams(now, timed, delays)
-	m.queues = throughput.Blame(s.suspects(links, timed, delays), delays)
+	suspects := s.suspects(links, timed, delays)
+	s.findJams(now, suspects, delays)
+	m.queues = throughput.Blame(suspects, delays)
 	timeFetches(seen)
 	for _, seat := range s.seats {
 		if seat.isHome() {

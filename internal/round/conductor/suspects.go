@@ -23,8 +23,10 @@ func (s *stage) suspects(links links, timed []*sighting, delays []throughput.Del
 			}
 		}
 	}
+	isClear := s.clearLinks(len(suspects), timed, delays)
 	for link, gauge := range links.gauges {
 		suspect := &suspects[link]
+		suspect.Clear = isClear[link]
 		suspect.Witnesses = max(busy[link]/3, min(witnesses, len(s.seats)/2))
 		switch suspect.Suspicion = 1 + math.Pow(at(s.loads, link), 2); {
 		case gauge == nil:
@@ -57,6 +59,40 @@ func (s *stage) suspects(links links, timed []*sighting, delays []throughput.Del
 	return suspects
 }
 
+// clearLinks keeps a cut from passing for a link's fall. An owner that waits for parts from across a cut sends little
+// but the flows that stand, and they would outvote the rest. A link is clear if most of its bytes are prompt. So is an
+// access link whose other direction is, if it has nothing to go by but flows that stand both ways.
+func (s *stage) clearLinks(links int, timed []*sighting, delays []throughput.Delay) []bool {
+	const telling = 16 * throughput.Least // pings get through anything
+	surplus, mutual := make([]float64, links), make([]int, links)
+	for i, f := range timed {
+		for _, link := range delays[i].Links {
+			switch {
+			case f.lag < throughput.SwampedLag:
+				surplus[link] += f.rate()
+			case f.stands() && f.back.stands():
+				mutual[link]++
+			case f.stands():
+				mutual[link]--
+			default:
+				surplus[link] -= f.rate()
+			}
+		}
+	}
+	isClear := make([]bool, links)
+	for link := range isClear {
+		isClear[link] = surplus[link] > telling
+	}
+	for seat := range s.seats {
+		for _, ways := range [2][2]int{{uplink(seat), downlink(seat)}, {downlink(seat), uplink(seat)}} {
+			if link, other := ways[0], ways[1]; surplus[other] > telling && surplus[link] >= 0 && mutual[link] > 0 {
+				isClear[link] = true
+			}
+		}
+	}
+	return isClear
+}
+
 // countAlibis counts, for each shared link, its flows whose two access links both carry some flow promptly, less its
 // other flows. Home lines that are all full, and send to one site only, look just like a full port at that site.
 func countAlibis(links int, delays []throughput.Delay) []int {
@@ -80,12 +116,12 @@ func countAlibis(links int, delays []throughput.Delay) []int {
 
 // findJams notes the access links on which most flows are held up, and yet move. Across a cut nothing moves,
 // and beside it the flows are prompt, unless their other end is jammed.
-func (s *stage) findJams(now time.Time, timed []*sighting, delays []throughput.Delay) {
+func (s *stage) findJams(now time.Time, suspects []throughput.Suspect, delays []throughput.Delay) {
 	type tally struct{ heldUp, crawling, prompt int }
 	tallies := make([]tally, 2*len(s.seats))
 	var crawls [][]int
-	for i, d := range delays {
-		crawling := d.Lag >= stuckLag && timed[i].rate() > throughput.Least
+	for _, d := range delays {
+		crawling := d.Lag >= stuckLag && !d.Stands
 		if crawling {
 			crawls = append(crawls, d.Links[:2])
 		}
@@ -103,7 +139,7 @@ func (s *stage) findJams(now time.Time, timed []*sighting, delays []throughput.D
 	many := min(2*witnesses, max(witnesses, len(s.seats)/2))
 	for _, crossed := range crawls {
 		for i, link := range crossed {
-			if t, other := tallies[link], tallies[crossed[1-i]]; t.heldUp >= many && t.heldUp > t.prompt && t.crawling >= other.crawling {
+			if t, other := tallies[link], tallies[crossed[1-i]]; t.heldUp >= many && t.heldUp > t.prompt && t.crawling >= other.crawling && !suspects[link].Clear {
 				seat, way := s.access(link)
 				seat.jammedAt[way] = now
 			}

@@ -43,35 +43,71 @@ func TestAPortIsNotBlamedForWhatTheSendersUplinksExplain(t *testing.T) {
 	}
 }
 
-func TestACutDoesNotPassForAJam(t *testing.T) {
-	const held, crawl = time.Second, 10 * throughput.Least
-	type flows struct {
-		from, to, toEnd int
-		lag             time.Duration
-		rate            float64
+// sighted are flows between one seat and a range of others.
+type sighted struct {
+	from, to, toEnd int
+	lag             time.Duration
+	rate            float64
+	inbound         bool // they run the other way
+}
+
+func sight(s *stage, all []sighted) (timed []*sighting, delays []throughput.Delay) {
+	links := s.links()
+	for _, some := range all {
+		for _, other := range s.seats[some.to:some.toEnd] {
+			f := &sighting{from: s.seats[some.from], to: other, lag: some.lag, received: some.rate}
+			if some.inbound {
+				f.from, f.to = f.to, f.from
+			}
+			if i := slices.IndexFunc(timed, func(back *sighting) bool { return back.from == f.to && back.to == f.from }); i >= 0 {
+				f.back, timed[i].back = timed[i], f
+			}
+			timed, delays = append(timed, f), append(delays, throughput.Delay{Links: links.crossed(f.from, f.to), Lag: f.lag, Stands: f.stands()})
+		}
 	}
+	return timed, delays
+}
+
+const held, crawl, brisk = time.Second, 10 * throughput.Least, 1000 * throughput.Least
+
+func TestACutDoesNotPassForAJam(t *testing.T) {
+	stuck, oneCrawls := sighted{to: 1, toEnd: 7, lag: held}, sighted{to: 7, toEnd: 8, lag: held, rate: crawl}
 	for name, c := range map[string]struct {
-		flows  []flows
+		flows  []sighted
 		jammed bool
 	}{
-		"all stuck but one, which crawls": {[]flows{{0, 1, 7, held, 0}, {0, 7, 8, held, crawl}}, true},
-		"all stuck":                       {[]flows{{0, 1, 8, held, 0}}, false},
-		"most are prompt":                 {[]flows{{0, 1, 7, held, 0}, {0, 7, 8, held, crawl}, {0, 8, 16, 0, crawl}}, false},
-		"the crawl is the other end's":    {[]flows{{0, 1, 7, held, 0}, {0, 7, 8, held, crawl}, {8, 7, 8, held, crawl}}, false},
+		"all stuck but one, which crawls": {[]sighted{stuck, oneCrawls}, true},
+		"all stuck":                       {[]sighted{{to: 1, toEnd: 8, lag: held}}, false},
+		"most are prompt":                 {[]sighted{stuck, oneCrawls, {to: 8, toEnd: 16}}, false},
+		"most bytes are prompt":           {[]sighted{stuck, oneCrawls, {to: 8, toEnd: 9, rate: brisk}}, false},
+		"the crawl is the other end's":    {[]sighted{stuck, oneCrawls, {from: 8, to: 7, toEnd: 8, lag: held, rate: crawl}}, false},
 	} {
 		s, now := stageOf(16), time.Now()
-		links := s.links()
-		var timed []*sighting
-		var delays []throughput.Delay
-		for _, f := range c.flows {
-			for _, to := range s.seats[f.to:f.toEnd] {
-				from := s.seats[f.from]
-				timed = append(timed, &sighting{from: from, to: to, received: f.rate})
-				delays = append(delays, throughput.Delay{Links: links.crossed(from, to), Lag: f.lag})
-			}
-		}
-		if s.findJams(now, timed, delays); s.seats[0].jammedAt[outbound].Equal(now) != c.jammed {
+		timed, delays := sight(s, c.flows)
+		if s.findJams(now, s.suspects(s.links(), timed, delays), delays); s.seats[0].jammedAt[outbound].Equal(now) != c.jammed {
 			t.Errorf("%s: want a jam: %v", name, c.jammed)
+		}
+	}
+}
+
+func TestACutDoesNotPassForAFallenUplink(t *testing.T) {
+	out, in := sighted{to: 1, toEnd: 13, lag: held}, sighted{to: 1, toEnd: 13, lag: held, inbound: true}
+	othersArrive := sighted{to: 13, toEnd: 16, rate: brisk, inbound: true}
+	for name, c := range map[string]struct {
+		flows  []sighted
+		blamed bool
+	}{
+		"one other flow is brisk":        {[]sighted{out, {to: 13, toEnd: 14, rate: brisk}}, false},
+		"only a ping is prompt":          {[]sighted{out, {to: 13, toEnd: 14, rate: 100}}, true},
+		"they stand both ways":           {[]sighted{out, in, othersArrive}, false},
+		"they stand one way":             {[]sighted{out, othersArrive}, true},
+		"both ways, and nothing arrives": {[]sighted{out, in}, true},
+		"both ways, and the rest crawls": {[]sighted{out, in, othersArrive, {to: 13, toEnd: 16, lag: held, rate: crawl}}, true},
+	} {
+		s := stageOf(16)
+		timed, delays := sight(s, c.flows)
+		if queue := throughput.Blame(s.suspects(s.links(), timed, delays), delays)[uplink(0)]; (queue > 0) != c.blamed {
+			t.Errorf("%s: the uplink is blamed for %v", name, queue)
 		}
 	}
 }
