@@ -50,7 +50,19 @@ func (s *stage) reprieve(now time.Time) {
 	}
 }
 
-// overtimeEndsAt bounds what stragglers can add to a step. Each drop buys the others time, so a bad network could
+// giveUpAt ends a step in which nothing happens any more: every member's time is up, and nobody is left to drop.
+func (s *stage) giveUpAt() time.Time {
+	const grace = 5 * time.Second
+	at := s.startedAt.Add(s.deadline)
+	for _, seat := range s.seats {
+		if at = latest(at, seat.droppedAt); seat.isMember() {
+			at = latest(at, s.uploadBy(seat), seat.downloadBy)
+		}
+	}
+	return at.Add(grace)
+}
+
+// overtimeEndsAt ends a step in which too much happens. Each drop buys the others time, so a bad network could
 // otherwise keep it open until nobody is left. Only a death, or a time without a conductor, starts the overtime anew.
 func (s *stage) overtimeEndsAt() time.Time {
 	const leastOvertime, repairs = 10 * time.Second, 3

@@ -12,12 +12,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-const (
-	// A round that should be over, by every member's deadline, is aborted this much later.
-	abortAfter = 5 * time.Second
-	// A retry is given time, so a peer that always disagrees would otherwise keep the round open for ever.
-	mostDisagreements = 16
-)
+// A retry is given time, so a peer that always disagrees would otherwise keep the round open for ever.
+const mostDisagreements = 16
 
 // decide commits the step if it can, and aborts it if it never could.
 func (s *stage) decide(now time.Time) {
@@ -61,18 +57,6 @@ func (s *stage) decide(now time.Time) {
 func (s *stage) isDeserted() bool {
 	waits := func(seat *seat) bool { return time.Duration(seat.handIn().GetAgeMs())*time.Millisecond > silentAfter }
 	return !slices.ContainsFunc(s.seats, (*seat).isMember) && slices.ContainsFunc(s.seats, waits)
-}
-
-func (s *stage) giveUpAt() time.Time {
-	at := s.startedAt.Add(s.deadline)
-	for _, seat := range s.seats {
-		if seat.isMember() {
-			at = latest(at, s.uploadBy(seat), seat.downloadBy, seat.droppedAt)
-		} else {
-			at = latest(at, seat.droppedAt)
-		}
-	}
-	return at.Add(abortAfter)
 }
 
 // tag names the current membership.

@@ -44,8 +44,8 @@ func (s *stage) shares(now time.Time, without *seat) (slicing.Solution, error) {
 	}
 	solution, err := solve(problem)
 	if err == nil && !s.settings.EqualSlices && !s.rehearsing() {
-		problem, solution = withoutReturners(problem, solution, seats)
-		solution = withoutWeakOwners(problem, solution)
+		problem, solution = spare(problem, solution, returners(problem, solution, seats))
+		_, solution = spare(problem, solution, weakOwners(problem, solution))
 	}
 	bySeat := make([][]float64, s.groups)
 	for group, shares := range solution.Shares {
@@ -60,43 +60,56 @@ func (s *stage) shares(now time.Time, without *seat) (slicing.Solution, error) {
 	return solution, err
 }
 
-// withoutReturners spares the peers that missed the last result. They fetch it now, beside the round and unpaced, and as
-// owners they would make everybody wait for that. They keep their slices if doing without them would take longer still.
-func withoutReturners(problem slicing.Problem, solution slicing.Solution, seats []*seat) (slicing.Problem, slicing.Solution) {
-	spared, fetchSeconds := problem, 0.0
-	spared.Peers = slices.Clone(problem.Peers)
-	for i, seat := range seats {
-		if peer := &spared.Peers[i]; seat.returning && peer.Aggregates {
-			peer.Aggregates, fetchSeconds = false, max(fetchSeconds, problem.Bytes/peer.Down)
-		}
+// A sparing names the peers that had better own nothing, provided that the round then takes less than some time.
+type sparing struct {
+	peers         []int
+	withinSeconds float64
+}
+
+// spare solves again without some owners, and keeps that if it is fast enough.
+func spare(problem slicing.Problem, solution slicing.Solution, s sparing) (slicing.Problem, slicing.Solution) {
+	if len(s.peers) == 0 {
+		return problem, solution
 	}
-	if fetchSeconds > 0 {
-		if without, err := slicing.Solve(spared); err == nil && without.Seconds < solution.Seconds+fetchSeconds {
-			return spared, without
-		}
+	spared := problem
+	spared.Peers = slices.Clone(problem.Peers)
+	for _, i := range s.peers {
+		spared.Peers[i].Aggregates = false
+	}
+	if without, err := slicing.Solve(spared); err == nil && without.Seconds < s.withinSeconds {
+		return spared, without
 	}
 	return problem, solution
 }
 
-// withoutWeakOwners spares the peers that need much of the round for their own vector, if the others can do
-// without them. Such an owner has no time to keep an heir, so its death would always cost a second download.
-func withoutWeakOwners(problem slicing.Problem, solution slicing.Solution) slicing.Solution {
+// returners are the peers that missed the last result. They fetch it now, beside the round and unpaced, and as owners
+// they would make everybody wait for that. They keep their slices if doing without them would take longer still.
+func returners(problem slicing.Problem, solution slicing.Solution, seats []*seat) (s sparing) {
+	for i, peer := range problem.Peers {
+		if seats[i].returning && peer.Aggregates {
+			s.peers, s.withinSeconds = append(s.peers, i), max(s.withinSeconds, solution.Seconds+problem.Bytes/peer.Down)
+		}
+	}
+	return s
+}
+
+// weakOwners are the peers that need much of the round for their own vector, if the others can do without them.
+// Such an owner has no time to keep an heir, so its death would always cost a second download.
+func weakOwners(problem slicing.Problem, solution slicing.Solution) sparing {
 	const weakPart, mostLost, sameTime = 0.35, 0.3, 1.002
+	var weak []int
 	var lost, all float64
-	problem.Peers = slices.Clone(problem.Peers)
-	for i := range problem.Peers {
-		if peer := &problem.Peers[i]; peer.Aggregates {
+	for i, peer := range problem.Peers {
+		if peer.Aggregates {
 			if all += peer.Up; problem.Bytes/peer.Up > weakPart*solution.Seconds {
-				lost, peer.Aggregates = lost+peer.Up, false
+				weak, lost = append(weak, i), lost+peer.Up
 			}
 		}
 	}
-	if lost > 0 && lost < mostLost*all {
-		if strong, err := slicing.Solve(problem); err == nil && strong.Seconds < sameTime*solution.Seconds {
-			return strong
-		}
+	if lost >= mostLost*all {
+		return sparing{}
 	}
-	return solution
+	return sparing{weak, sameTime * solution.Seconds}
 }
 
 // planned is the rate at which slices count on a link. A rehearsal may be bold, as a mistake costs nothing.

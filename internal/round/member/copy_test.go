@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/round/member"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/wire"
 )
 
 const step, fetcherID = 7, 9
@@ -26,6 +27,18 @@ func heldByThree(layout vector.Layout) (smallFile, vector.Digest, map[uint64]*me
 	return right, fingerprint.Digest(), holders
 }
 
+// relay takes a letter to its holder, and brings the answers back. The chunks among them pass through onWay.
+func relay(now time.Time, fetcher, holder *member.Member, letter member.Letter, onWay func(*wire.Frame)) {
+	holder.Receive(now, fetcherID, letter.Frame)
+	for _, answer := range holder.Letters() {
+		fetcher.Receive(now, letter.To, answer.Frame)
+	}
+	for f, ok := holder.NextKept(fetcherID, nil); ok; f, ok = holder.NextKept(fetcherID, nil) {
+		onWay(&f)
+		fetcher.Receive(now, letter.To, f)
+	}
+}
+
 func TestACopyComesFromSeveralHoldersAndSurvivesALiar(t *testing.T) {
 	layout := vector.Layout{Values: 1000, ChunkValues: 8}
 	right, digest, holders := heldByThree(layout)
@@ -36,15 +49,12 @@ func TestACopyComesFromSeveralHoldersAndSurvivesALiar(t *testing.T) {
 		for now := time.Unix(0, 0); wanted.Result() == nil && now.Unix() < 600; now = now.Add(250 * time.Millisecond) {
 			fetcher.FetchCopy(now, wanted, []uint64{1, 2, 3})
 			for _, letter := range fetcher.Letters() {
-				holder := holders[letter.To]
-				holder.Receive(now, fetcherID, letter.Frame)
-				for f, ok := holder.NextKept(fetcherID, nil); ok; f, ok = holder.NextKept(fetcherID, nil) {
+				relay(now, fetcher, holders[letter.To], letter, func(f *wire.Frame) {
 					if served[letter.To]++; letter.To == liar {
 						f.Payload[0]++
 						f.Checksum = vector.Checksum(f.Payload)
 					}
-					fetcher.Receive(now, letter.To, f)
-				}
+				})
 			}
 		}
 		if wanted.Result() == nil || !bytes.Equal(got, right) || len(served) != len(holders) {
@@ -73,16 +83,8 @@ func TestAFetchSoonReturnsToHoldersThatWereSlowToConnect(t *testing.T) {
 	for ; wanted.Result() == nil && now.Unix() < 60; now = now.Add(50 * time.Millisecond) {
 		fetcher.FetchCopy(now, wanted, ids)
 		for _, letter := range fetcher.Letters() {
-			holder := holders[letter.To]
-			if holder == nil || now.Sub(began) < connectedAfter {
-				continue
-			}
-			holder.Receive(now, fetcherID, letter.Frame)
-			for _, answer := range holder.Letters() {
-				fetcher.Receive(now, letter.To, answer.Frame)
-			}
-			for f, ok := holder.NextKept(fetcherID, nil); ok; f, ok = holder.NextKept(fetcherID, nil) {
-				fetcher.Receive(now, letter.To, f)
+			if holder := holders[letter.To]; holder != nil && now.Sub(began) >= connectedAfter {
+				relay(now, fetcher, holder, letter, func(*wire.Frame) {})
 			}
 		}
 	}
