@@ -14,8 +14,9 @@ import (
 const (
 	// Every peer keeps the last few results.
 	recentSteps = 2
-	// A keeper keeps those that it put on disk for longer, so that a peer which was away can catch up.
-	keptSteps       = 64
+	// A keeper keeps those that it put on disk for longer, so that a peer which was away can catch up: the 64 that
+	// are promised, and half as many again, since the run goes on while they are fetched.
+	keptSteps       = 96
 	keptBudgetBytes = 2 << 30
 )
 
