@@ -29,26 +29,32 @@ func (s *stage) settleCuts(now time.Time) {
 	} else if s.started() {
 		return // no flow of this round crosses a cut, and a drop would cost everybody a second download
 	}
+	var suspects []*seat
 	for _, index := range s.cover(cuts) {
-		suspect := s.seats[index]
-		own := slices.DeleteFunc(slices.Clone(cuts), func(cut ends) bool { return !cut.has(index) })
-		if s.isWorthKeeping(now, suspect, own) {
-			return
+		suspects = append(suspects, s.seats[index])
+	}
+	_, unsolved := s.shares(now)
+	for _, suspect := range suspects {
+		own := slices.DeleteFunc(slices.Clone(cuts), func(cut ends) bool { return !cut.has(suspect.index) })
+		if unsolved == nil && (len(own) == 1 || s.isWorthKeeping(now, suspect, suspects, own)) {
+			continue
 		}
 		s.dropSeat(now, suspect, suspect.dropped(pb.Drop_REASON_CUT_OFF, "it cannot reach %d peers of its stage: check its firewall and route", len(own)))
 		suspect.appealUntil = now.Add(silentAfter) // a link that has just slowed leaves pings unanswered too
+		_, unsolved = s.shares(now)
 	}
 }
 
 // isWorthKeeping weighs the slices that must change hands to work around a member's cuts against a round without it.
-func (s *stage) isWorthKeeping(now time.Time, suspect *seat, cuts []ends) bool {
-	keeping, err := s.shares(now, nil)
+// The other suspects are left out of both, or two that share a cut would each make the other look harmless.
+func (s *stage) isWorthKeeping(now time.Time, suspect *seat, suspects []*seat, cuts []ends) bool {
+	dropping, err := s.shares(now, suspects...)
+	if err != nil {
+		return true
+	}
+	keeping, err := s.shares(now, slices.DeleteFunc(slices.Clone(suspects), func(seat *seat) bool { return seat == suspect })...)
 	if err != nil {
 		return false
-	}
-	dropping, err := s.shares(now, suspect)
-	if err != nil || len(cuts) == 1 {
-		return true
 	}
 	displaced, allowed := 0.0, keepCutUpTo*dropping.Seconds+1
 	if shares := dropping.Shares[suspect.group]; shares != nil {

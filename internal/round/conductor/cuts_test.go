@@ -69,27 +69,33 @@ func TestACutThatNoFlowCrossesCostsNobodyARoundThatHasBegun(t *testing.T) {
 }
 
 func TestACutMemberIsKeptUnlessMuchOfTheVectorWouldChangeHands(t *testing.T) {
-	const rate, unreached = 1e6, 5
+	const rate, firstUnreached, lastUnreached = 1e6, 2, 6
 	for name, c := range map[string]struct {
-		fasterBy float64
+		suspects int
+		fasterBy float64 // the unreached
 		kept     bool
-	}{"cut from many weak peers": {1, true}, "cut from the owners": {100, false}} {
+	}{
+		"cut from many weak peers": {1, 1, true}, "two are": {2, 1, true},
+		"cut from the owners": {1, 100, false}, "two are, and must not shield each other": {2, 100, false},
+	} {
 		s := stageOf(12)
 		var cuts []ends
 		for _, seat := range s.seats {
 			speed := float64(rate)
 			switch {
-			case seat.index > 0 && seat.index <= unreached:
+			case seat.index >= firstUnreached && seat.index <= lastUnreached:
 				speed *= c.fasterBy
 				cuts = append(cuts, ends{0, seat.index})
-				s.path(s.bornAt, pair{s.seats[0].id, seat.id}).cutAt = s.bornAt
+				for _, suspect := range s.seats[:c.suspects] {
+					s.path(s.bornAt, pair{suspect.id, seat.id}).cutAt = s.bornAt
+				}
 			case seat.index == len(s.seats)-1:
 				speed *= 20
 			}
 			seat.hello, seat.last = &pb.Hello{}, &pb.Report{Address: "open:7400"}
 			seat.up, seat.down = throughput.Guess(speed, 0), throughput.Guess(speed, 0)
 		}
-		if kept := s.isWorthKeeping(s.bornAt, s.seats[0], cuts); kept != c.kept {
+		if kept := s.isWorthKeeping(s.bornAt, s.seats[0], s.seats[:c.suspects], cuts); kept != c.kept {
 			t.Errorf("%s: kept: %v", name, kept)
 		}
 	}

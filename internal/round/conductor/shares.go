@@ -12,13 +12,13 @@ import (
 // A member that is gone moves no more bytes, so its link never counts.
 const boundless = 1e15
 
-// shares solves for each group's shares among the members. The seat left out, if any, is taken as dropped.
-func (s *stage) shares(now time.Time, without *seat) (slicing.Solution, error) {
+// shares solves for each group's shares among the members. The seats left out are taken as dropped.
+func (s *stage) shares(now time.Time, without ...*seat) (slicing.Solution, error) {
 	problem := slicing.Problem{Bytes: float64(s.layout.Bytes())}
 	place, portOf := map[uint64]int{}, map[int]int{}
 	var seats []*seat
 	for _, seat := range s.seats {
-		if !seat.isMember() || seat == without {
+		if !seat.isMember() || slices.Contains(without, seat) {
 			continue
 		}
 		peer := slicing.Peer{Up: boundless, Down: boundless, Group: seat.group}

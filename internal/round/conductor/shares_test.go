@@ -24,7 +24,7 @@ func TestAPeerThatFetchesAMissedResultOwnsNothingUnlessItIsNeeded(t *testing.T) 
 		away.drop = away.dropped(pb.Drop_REASON_SILENT, "")
 		away.learnFrom(&pb.Receipt{})
 		away.drop = nil
-		if share := testkit.Must(s.shares(s.bornAt, nil)).Shares[0][away.index]; (share > 0) != c.owns {
+		if share := testkit.Must(s.shares(s.bornAt)).Shares[0][away.index]; (share > 0) != c.owns {
 			t.Errorf("%s gets a share of %v", name, share)
 		}
 	}

@@ -42,7 +42,7 @@ func (s *stage) reslice(now time.Time, due bool) {
 	if !fresh && !needy && !balance && len(s.slices) > 0 {
 		return
 	}
-	solution, err := s.shares(now, nil)
+	solution, err := s.shares(now)
 	if err != nil {
 		if needy || len(s.slices) == 0 || fresh {
 			s.setSlices(now, nil)

@@ -67,15 +67,15 @@ func (s *stage) clearLinks(links int, timed []*sighting, delays []throughput.Del
 	surplus, mutual := make([]float64, links), make([]int, links)
 	for i, f := range timed {
 		for _, link := range delays[i].Links {
-			switch {
-			case f.lag < throughput.SwampedLag:
+			if f.lag < throughput.SwampedLag {
 				surplus[link] += f.rate()
-			case f.stands() && f.back.stands():
-				mutual[link]++
-			case f.stands():
-				mutual[link]--
-			default:
+			} else {
 				surplus[link] -= f.rate()
+			}
+			if f.stands() && f.back.stands() {
+				mutual[link]++
+			} else if f.stands() {
+				mutual[link]--
 			}
 		}
 	}
@@ -85,7 +85,7 @@ func (s *stage) clearLinks(links int, timed []*sighting, delays []throughput.Del
 	}
 	for seat := range s.seats {
 		for _, ways := range [2][2]int{{uplink(seat), downlink(seat)}, {downlink(seat), uplink(seat)}} {
-			if link, other := ways[0], ways[1]; surplus[other] > telling && surplus[link] >= 0 && mutual[link] > 0 {
+			if link, other := ways[0], ways[1]; surplus[other] > telling && surplus[link] > -throughput.Least && mutual[link] > 0 {
 				isClear[link] = true
 			}
 		}

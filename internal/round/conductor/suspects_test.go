@@ -101,6 +101,8 @@ func TestACutDoesNotPassForAFallenUplink(t *testing.T) {
 		"only a ping is prompt":          {[]sighted{out, {to: 13, toEnd: 14, rate: 100}}, true},
 		"they stand both ways":           {[]sighted{out, in, othersArrive}, false},
 		"they stand one way":             {[]sighted{out, othersArrive}, true},
+		"most bytes trickle":             {[]sighted{{to: 1, toEnd: 15, lag: held, rate: throughput.Least}, {to: 15, toEnd: 16, rate: 2 * crawl}}, true},
+		"both ways, but they trickle":    {[]sighted{{to: 1, toEnd: 13, lag: held, rate: throughput.Least}, in, othersArrive}, true},
 		"both ways, and nothing arrives": {[]sighted{out, in}, true},
 		"both ways, and the rest crawls": {[]sighted{out, in, othersArrive, {to: 13, toEnd: 16, lag: held, rate: crawl}}, true},
 	} {

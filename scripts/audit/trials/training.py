@@ -41,7 +41,7 @@ def nobody_saves(s):
     """For longer than results are otherwise kept. Then all restart, so those results are all that there is."""
     for trainer in s.trainers:
         trainer.saves = False
-    s.await_steps(70)
+    s.await_steps(102)
     for trainer in s.trainers:
         trainer.peer.kill()
         trainer.saves = True
