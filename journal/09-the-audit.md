@@ -274,3 +274,25 @@ rest aged out, and 86 calls got `unavailable`, each after 20 s or more. The youn
 It passed 64 about 2.5 s later, and the fetch before it had taken 2.7 s. That is within the promise, but a keeper does not
 hold on to a result for a fetch that has begun. Those 25 were still asking at the next cut or the end, which the judge
 does not count against them. After the cut of one machine, all six of its peers got all 50.
+
+## With results kept for 96 steps
+
+Keepers now have 32 steps more than are promised, and the conductor weighs cuts differently. So somebody else repeated both
+runs on `77f20da`, once each, and neither broke a rule. The whole audit had a new seed. `power.py` ran for 8 minutes with 18
+peers, on three virtual machines of two cores, and with the same kinds of fault as before: two partitions (one with no
+majority), a pause, a power cut of one machine, and two of all. The last came frozen just after a commit, and six peers read that
+result again, with the same bytes. All 42 restarted peers counted again within 11 s. Nothing committed without a majority, and
+after that partition the next commit again took 11 s. The deadline was not judged there, and in neither run did a step reach its overtime.
+
+**No call for a result up to 64 steps old was refused.** `power.py` made 721 such calls. A client that was added for this run
+also asked the peers in turn, through all the faults, for the result exactly 64 steps back. It got 391 of 392, and the other
+was open when the machines froze. A fetch still takes about 3 s when all ask at once, so after the cuts of all, 26 of 36 peers
+fell behind and got only 10 to 19 of their 50 old results. In all, 75 calls got `unavailable`. The youngest was 90 steps old when it was asked for.
+
+**`nobody_saves` is as strict as before, which is not strict enough.** Its author made it wait 102 steps instead of 70: in both
+cases, six more than are kept anyway. We planted a keeper that ignores whether a state contains a result, and ran the trial
+once with each number. **Both passed**, though 102 should not have. The peers restart so fast that their trainers, which notice
+that only between steps, hand in once more with the state that they still hold, and then save it. So nobody needs the old
+results. Five earlier records show the same, so the change is not the cause. In the run on the real build, two trainers
+happened to start from the old state, and got results that were 103 steps old. The trial must make its trainers forget before
+their peers return. In `damaged_states` and `two_keepers_lose_their_disks`, some trainers keep their state in the same way.
