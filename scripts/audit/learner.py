@@ -19,6 +19,10 @@ class Learner(Trainer):
     refusals = 0  # how often it was told `lost_history`
     saves = True
     goes_back_to = None  # a step whose state it takes from its own checkpoints at the next restart
+    dies_with = None  # a life of its peer that its state must not outlast, even by the rest of a step
+
+    def has_died(self):
+        return self.life == self.dies_with != self.peer.life
 
     def train(self):
         self.checkpoints = {}

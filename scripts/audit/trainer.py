@@ -50,6 +50,8 @@ class Trainer:
         call = {"id": uuid.uuid4().hex, "name": self.peer.name, "step": 0, "sent_at": time.time(), **request, **sent}
         try:
             with self.peer.connect("peer.sock", HUNG_S) as conn, conn.makefile("rb") as lines:
+                if request.get("state") and self.has_died():
+                    raise ConnectionResetError
                 call["life"] = self.peer.life
                 self.note("call", call)  # first: the hand-in may count even if no reply comes
                 conn.sendall(json.dumps(request).encode() + b"\n")
@@ -71,6 +73,9 @@ class Trainer:
         if "life" in call:
             self.note("call", call)
         return call
+
+    def has_died(self):
+        return False
 
     def take(self, call, reply):
         replied_at, life = time.time(), self.peer.life

@@ -26,8 +26,15 @@ def old_and_empty_disks(s):
         s.await_commit(s.others(*away))
 
 
+def doom_trainers(s):
+    """Peers restart so fast that a trainer could save the state it still holds, and nobody would need the disks."""
+    for trainer in s.trainers:
+        trainer.dies_with = trainer.peer.life
+
+
 def damaged_states(s):
     """All peers restart, and every saved state is damaged but those of one that keeps results."""
+    doom_trainers(s)
     call = s.kill_peers_after_commit()
     spared = s.random.choice(keepers(call))
     for trainer in s.trainers:
@@ -42,12 +49,14 @@ def nobody_saves(s):
     for trainer in s.trainers:
         trainer.saves = False
     s.await_steps(102)
+    doom_trainers(s)
     for trainer in s.trainers:
         trainer.peer.kill()
         trainer.saves = True
 
 
 def two_keepers_lose_their_disks(s):
+    doom_trainers(s)
     call = s.kill_peers_after_commit()
     wiped = s.random.sample(keepers(call), 2)
     for trainer in s.trainers:
