@@ -296,3 +296,16 @@ that only between steps, hand in once more with the state that they still hold, 
 results. Five earlier records show the same, so the change is not the cause. In the run on the real build, two trainers
 happened to start from the old state, and got results that were 103 steps old. The trial must make its trainers forget before
 their peers return. In `damaged_states` and `two_keepers_lose_their_disks`, some trainers keep their state in the same way.
+
+## Trainers that forget
+
+In those three trials, a trainer can no longer bring the state that it held to its restarted peer (`ecfbe1e`). Somebody who
+did not write that read it, and found the trials at least as strict: no fault, wait or rule changed, and no other trial is
+affected. They ran each once on `77f20da`, and none broke a rule. After each restart, all seven trainers began with no state.
+In `nobody_saves` all loaded a saved state. Two then replayed all 102 results since step 8, and the other five replayed 3 to 18
+before they got a newer state. **With the planted keeper, `nobody_saves` now fails:** all seven got `unavailable` for the first
+result after their saved state, and nothing committed in 60 s. The author's own run of each also passed on the real build,
+and their `nobody_saves` failed on the planted one.
+
+`two_keepers_lose_their_disks` still says little about old results: two trainers replayed one each, and the rest loaded the
+newest state. No planted bug has tested whether keepers wait for three disks rather than one.
