@@ -66,14 +66,41 @@ time fetched the two results that it had missed: 100 MB, unpaced, on a downlink 
 | Pace the fetch by what the round leaves | Not built. On a full link it would take many rounds, and holders keep a large result for only two. A real trainer also needs the result before it can hand in. |
 | **No slices for one round** | For any peer that missed the last commit, unless the round would lose more than its fetch takes. So a large owner with a fast link keeps its share. |
 
-**The bar is still missed in some runs.** That round took 10.6, **15.4** and 8.5 s next. In the slow one the planner had made two linked
+**That was not enough.** That round took 10.6, **15.4** and 8.5 s next. In the slow one the planner had made two linked
 groups, no flow crossed the cut, and the round was all but over when the peer was dropped for it. Now nobody is dropped from a round
 for a cut that none of its flows crosses. Four runs after that (`3a74cba`) took **16.2**, 9.3, 9.1 and 9.1 s.
 
-The slow one had two groups again. Its log shows two things, neither yet mended:
+## The same cut, in linked groups
 
-- The cut was noticed after 7 s, just after a move of slices that had 73 s to go. So the peer's gauge had collapsed, as in an earlier
-  trace: an owner that waits for the cut peers' parts sends little but the stuck flows, and its uplink is blamed for them.
-- The peer was then dropped. The likely reason is that in linked groups its 12 cuts are a third of its partners. That rule, and the
-  comparison beside it, leave out that a drop in mid-round costs a second download. But the rule came from
-  [the soaks](18-what-the-soaks-found.md#the-causes), and must be tried there before it is relaxed.
+The slow runs all had two groups, by chance: the peer that returns on an empty disk is a 65th for a while. We had been rerunning
+a scenario of three minutes to see the miss one time in four. With `group_size: [16, 40]` and a cut in every other round it showed
+at once, five times of five: 13.7, 13.8, 13.8, 14.7 and 15.4 s. We should have built that first. It had two causes.
+
+**The cut passed for a fallen uplink.** An owner that waits for parts from across a cut has no results to send. So nearly all
+the flows that its uplink is judged by are the twelve that stand. Its gauge fell from 300 Mbit/s to 53, slices moved for nothing, and a
+peer whose link has just fallen is not believed about cuts for 3 s.
+
+| Option | |
+| --- | --- |
+| Count no flow that stands | Not built. On a link that has really fallen to 0.5 Mbit/s nearly all flows stand, and they are the only sign of it. |
+| Clear a link if most of its *bytes* are prompt | Mended two of the three cuts that flows crossed. In the third the owner sent nothing else at all, and its gauge still collapsed. |
+| **Also clear it if the flows stand both ways, and its other direction is brisk** | A fallen uplink stops what leaves, to everybody. A cut stops both ways, to some. No gauge collapsed in the next six cuts. |
+
+**The peer was dropped, at the price of a second download.** The rule was to drop one that is cut from a third of its partners,
+and in a group of 32, twelve are. But those twelve owned slivers. What [the soaks](18-what-the-soaks-found.md#the-causes) had shown to be dear
+was moving much of the *vector*, so that is now the measure: a third of it. In mid-round a drop is also charged its second download.
+
+A review found two holes in the first version, both by reading. Two peers behind the same cut shielded each other, since the round
+without one was no faster than with it: 44 s instead of 7 in its example. Each is now weighed without the other suspects. And the few
+bytes of flows that stand were not counted against a link, so one prompt flow could clear a link that trickled.
+
+At `77f20da`, on 32 cores. These runs did not alternate with the old code's, and the planner's groups differ from run to run.
+
+| | |
+| --- | --- |
+| `mixed-64-faults`, the round with the cut (bar 15.0 s) | 9.1, 8.7, 10.7 and 8.4 s; held to 12 cores, 10.5 s |
+| its round nearest to the bar, the fourth: a death at 5 s (bar 15.9 s) | 13.3, 13.1, 13.4, 13.2 and 13.7 s |
+| `scenarios/linked-cuts.yaml`, the three cuts that flows crossed | 10.6, 10.5 and 11.8 s, with nobody dropped |
+| what it might have cost, a link that really falls: `stale-keep`, `stale-drop` | 24.9 and 6.8 s; before, 24.6 and 6.8 |
+
+`stale-keep` has only 0.1 s to spare. A cut is still known only some 4 s after it begins, which is most of what it costs.

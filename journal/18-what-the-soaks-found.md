@@ -21,7 +21,7 @@ bytes outstanding, beside their gauges and what they really carried. Each cause 
 | Slices moved ten times in a round, each time to a sound owner | The same link left pings unanswered, which passed for cuts. | A jammed link has no cuts. No move is made when its parts would not be given time. |
 | One connection at 0.3 Mbit/s between idle peers | BBR's stale estimate. | [Restart it, and name a stand-in.](36-the-last-flow.md) |
 | 50 Mbit/s owners believed to have 500 | A newcomer's claim was trusted, and a new conductor took every rate that was being tried as proven. | A newcomer is no faster than the median until it shows it. Peers hand a new conductor the proven rate. |
-| All slices on four weak peers | A peer cut from a continent was worked around, since 17 cuts are few among 64. | They are counted against its 19 partners. |
+| All slices on four weak peers | A peer cut from a continent was worked around, since 17 cuts are few among 64. | They are counted against its 19 partners, and now [by what they own](17-repair.md#the-same-cut-in-linked-groups). |
 | Eleven peers dropped at once, with nothing missing | The deadline fell between a new schedule and their first report under it. | They get a round trip. So does a crowd that a throttled coordinator has not reached. |
 | A 0.5 Mbit/s peer back on appeal, twice | One burst of late acknowledgements. | An appeal needs the rate kept up for a second. |
 | A sound peer "cannot reach 25" | A new plan gave it the seat number of a peer that was cut, and an old report was read with the new numbers. | Old reports lose their neighbours at a new plan. |
@@ -54,13 +54,14 @@ Each run had 429 to 478 faults. None had a violation, and every round committed.
 | `5a3ccc0` | 201 to 204 | 1,511 | 2, both `catching_up` | 3 of 4 |
 | `d5c536d` | 1 to 6 | 2,272 | 2 | 4 of 6 |
 | `4e36392` | 1, 2, 5, 6 | 1,508 | 0 | 4 of 4 |
+| `77f20da` | 1 to 5 | 1,895 | 0 | 5 of 5 |
 
-Nine more of about 20 minutes, 2,375 rounds in all, omitted nobody, though four were on the third row's code. So four clean runs
-are thin evidence, and a seed does not replay on real processes. We expect about one round in a thousand to omit a peer still.
+Nine more of about 20 minutes, 2,375 rounds in all, omitted nobody, though four were on the third row's code. The last nine are
+clean, but one cause below is not cured, and a seed does not replay on real processes. Up to one round in a thousand may omit a peer still.
 
 - After the first row: a benched peer that passed its audition just after a step began is now let in, and a sender that was
   just away is blamed before its receiver.
-- **`catching_up`** was half of the first three rows' omissions, and is in neither later row. We had blamed the downlink timed from
+- **`catching_up`** was half of the first three rows' omissions, and is in no later row. We had blamed the downlink timed from
   a fetch. A trace showed that it was mostly the other figure, the fastest that the holders had given. It was taken from the first
   sample, amid dials and slow start: 0.1 to 0.6 MB/s on links of 12. Now neither counts before 2 s of traffic.
 - Seed 6, round 336, in the first two rows: two throttles overlap, and the judge counted the peer as able from the end of the first,
