@@ -163,5 +163,5 @@ all its stragglers together. Deaths must be repaired in any number, so each star
 At first so did orders that did not arrive, but lost messages look the same, and seed 527 failed for it.
 The price is the reviewer's case again: a small step that is still dropping stragglers 10 s after its deadline is lost for all.
 
-At `4e36392` all 100,000 seeds pass both stories, and all 36 planted bugs are caught. Each change to the protocol deals some seeds a
+At `4e36392`, and again at `77f20da`, all 100,000 seeds pass both stories, and all 36 planted bugs are caught. Each change to the protocol deals some seeds a
 new course, and the two full runs before this one each had a failure, so we expect that other seeds would find a few more.
