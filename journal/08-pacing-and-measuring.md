@@ -81,7 +81,7 @@ peers. A trainer need not wait for it, but its first round is then slower.
 
 The last benchmarks showed `campus-48` slower than the baseline in two runs of three: medians of 8.2, 5.4 and 8.3 s, against 5.4, 5.5 and 7.3.
 The slow runs had "found" 149 and 174 slow paths, the first of them in the rehearsal, and the fast one and the baseline none. Those that we read
-all cross a full port. Both runs were back at 5.3 s in round 6, which is about when a path is forgotten. We suspected the newest
+all have an end on a campus, so we suspect its port. Both runs were back at 5.3 s in round 6, which is about when a path is forgotten. We suspected the newest
 change to blame ([17](17-repair.md#the-same-cut-in-linked-groups)), but the build before it did the same in two runs of four, with 289 and 477 paths,
 and one of those was still slow in round 6. Which earlier change began it is not known, and **it is not mended**. The thing to try is to
 believe no slow path while a port on its way is full.

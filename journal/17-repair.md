@@ -72,9 +72,9 @@ for a cut that none of its flows crosses. Four runs after that (`3a74cba`) took 
 
 ## The same cut, in linked groups
 
-The slow runs all had two groups, by chance: the peer that returns on an empty disk is a 65th for a while. We had been rerunning
-a scenario of three minutes to see the miss one time in four. With `group_size: [16, 40]` and a cut in every other round it showed
-at once, five times of five: 13.7, 13.8, 13.8, 14.7 and 15.4 s. We should have built that first. It had two causes.
+The last two slow runs had two groups, by chance: the peer that returns on an empty disk is a 65th for a while. We had been rerunning
+a scenario of three minutes to see the miss one time in four. With `group_size: [16, 40]` and a cut in every other round, all five
+cuts were slow in the same way, though only one was over the bar: 13.7, 13.8, 13.8, 14.7 and 15.4 s. We should have built that first. It had two causes.
 
 **The cut passed for a fallen uplink.** An owner that waits for parts from across a cut has no results to send. So nearly all
 the flows that its uplink is judged by are the twelve that stand. Its gauge fell from 300 Mbit/s to 53, slices moved for nothing, and a
@@ -90,7 +90,7 @@ peer whose link has just fallen is not believed about cuts for 3 s.
 and in a group of 32, twelve are. But those twelve owned slivers. What [the soaks](18-what-the-soaks-found.md#the-causes) had shown to be dear
 was moving much of the *vector*, so that is now the measure: a third of it. In mid-round a drop is also charged its second download.
 
-A review found two holes in the first version, both by reading. Two peers behind the same cut shielded each other, since the round
+A review found two holes in the first version, and showed each with a small test. Two peers behind the same cut shielded each other, since the round
 without one was no faster than with it: 44 s instead of 7 in its example. Each is now weighed without the other suspects. And the few
 bytes of flows that stand were not counted against a link, so one prompt flow could clear a link that trickled.
 

@@ -56,7 +56,7 @@ Each run had 429 to 478 faults. None had a violation, and every round committed.
 | `4e36392` | 1, 2, 5, 6 | 1,508 | 0 | 4 of 4 |
 | `77f20da` | 1 to 5 | 1,895 | 0 | 5 of 5 |
 
-Nine more of about 20 minutes, 2,375 rounds in all, omitted nobody, though four were on the third row's code. The last nine are
+Nine more of about 20 minutes, 2,375 rounds in all, omitted nobody, though four were on the third row's code. The table's last two rows are
 clean, but one cause below is not cured, and a seed does not replay on real processes. Up to one round in a thousand may omit a peer still.
 
 - After the first row: a benched peer that passed its audition just after a step began is now let in, and a sender that was
