@@ -80,7 +80,7 @@ Who an owner's co-owners are depends on the cut, and "spread in proportion to sh
 paths are charged a bound that holds for any cut: two owners have no more in common than the weaker one owns. It
 is exact for a group that lies wholly on one side of a port, and may be well too high for one that straddles it.
 
-`go test ./internal/slicing -run '^$' -bench Solve`, in milliseconds, one run on a shared Xeon:
+`go test ./internal/allreduce/slicing -run '^$' -bench Solve`, in milliseconds, one run on a shared Xeon:
 
 | | Access links only | Borrowing | Two ports | Some paths capped | All paths capped |
 | --- | --- | --- | --- | --- | --- |

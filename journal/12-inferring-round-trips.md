@@ -27,11 +27,11 @@ median and the 90th percentile of the error over all pairs, and the share of sam
 
 Coordinates part sites because three landmarks do not pin a point and a height, and more dimensions make that worse.
 Sites first is better on the median and on parting, a little worse in the cities' tail, and takes 10 ms instead
-of 130. It is what `internal/netmap` does.
+of 130. It is what `internal/bandwidth/latency` does.
 
 With one coordinator it can only tell near from far: 4 sites for the 10 regions, a median error of 11%. Coordinates
 made 63 to 313 sites of them. Sites are about nearness only: two towns on one power grid may still be told apart.
 
 ```sh
-go test ./internal/netmap -run - -bench . -scenario FILE
+go test ./internal/bandwidth/latency -run - -bench . -scenario FILE
 ```

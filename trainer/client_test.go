@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/trainer"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
-	"github.com/commonweal/swarmweave/internal/watch/page"
+	"github.com/commonweal/swarmweave/internal/observe/page"
 )
 
 // openPage returns what closes it. Only a port that the organiser asked for is worth not starting over.

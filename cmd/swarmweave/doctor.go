@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/commonweal/swarmweave/internal/doctor"
-	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/observe/doctor"
 	"github.com/commonweal/swarmweave/internal/peer"
-	"github.com/commonweal/swarmweave/internal/watch"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 type doctorCommand struct {
@@ -35,7 +35,7 @@ func (c doctorCommand) Run(ctx context.Context) (err error) {
 		if c.JSON {
 			return
 		}
-		fmt.Printf("%-8s %-12s %s\n", f.Grade, f.Check, watch.Printable(f.Found))
+		fmt.Printf("%-8s %-12s %s\n", f.Grade, f.Check, observe.Printable(f.Found))
 		if f.Remedy != "" {
 			fmt.Printf("%21s %s\n", "->", f.Remedy)
 		}

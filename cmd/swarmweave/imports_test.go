@@ -9,13 +9,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // The product must not know that it is being measured. This reads the files for every system, which a linter would not.
 func TestNothingInTheProductImportsTheLab(t *testing.T) {
-	notProduct := regexp.MustCompile(`^(internal/(lab|testkit)/|cmd/benchmarks/|cmd/swarmweave/lab)|_test\.go$`)
-	barred := regexp.MustCompile(`^"github.com/commonweal/swarmweave/internal/(lab|testkit)["/]`)
+	notProduct := regexp.MustCompile(`^(internal/(lab|test)/|cmd/benchmarks/|cmd/swarmweave/lab)|_test\.go$`)
+	barred := regexp.MustCompile(`^"github.com/commonweal/swarmweave/internal/(lab|test)["/]`)
 	tree := os.DirFS("../..")
 	check := func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") || notProduct.MatchString(path) {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 type inviteCommand struct {

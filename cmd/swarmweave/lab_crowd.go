@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/lab/crowd"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // labCrowdCommands are the pieces that scripts/crowd puts together on one machine.

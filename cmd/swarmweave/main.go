@@ -13,8 +13,8 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
 
-	"github.com/commonweal/swarmweave/internal/settings"
-	"github.com/commonweal/swarmweave/internal/watch/terminal"
+	"github.com/commonweal/swarmweave/internal/observe/terminal"
+	"github.com/commonweal/swarmweave/internal/peer/settings"
 )
 
 type commands struct {

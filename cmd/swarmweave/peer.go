@@ -8,10 +8,10 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/observe/terminal"
 	"github.com/commonweal/swarmweave/internal/peer"
-	"github.com/commonweal/swarmweave/internal/quick"
-	"github.com/commonweal/swarmweave/internal/watch/terminal"
+	"github.com/commonweal/swarmweave/internal/peer/quick"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // How --memory-mb is spent. Beside the chunks, Go's heap holds their bookkeeping and garbage; beside the heap is the program.

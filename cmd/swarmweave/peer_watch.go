@@ -6,9 +6,9 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/commonweal/swarmweave/internal/local"
-	"github.com/commonweal/swarmweave/internal/watch/metrics"
-	"github.com/commonweal/swarmweave/internal/watch/terminal"
+	"github.com/commonweal/swarmweave/internal/observe/metrics"
+	"github.com/commonweal/swarmweave/internal/observe/terminal"
+	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
 

@@ -6,9 +6,9 @@ import (
 	"os"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
-	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 type revokeCommand struct {

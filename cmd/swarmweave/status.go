@@ -10,10 +10,10 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
-	"github.com/commonweal/swarmweave/internal/local"
-	"github.com/commonweal/swarmweave/internal/watch"
-	"github.com/commonweal/swarmweave/internal/watch/page"
-	"github.com/commonweal/swarmweave/internal/watch/terminal"
+	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/observe/page"
+	"github.com/commonweal/swarmweave/internal/observe/terminal"
+	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -32,7 +32,7 @@ func (c statusCommand) Run(ctx context.Context) error {
 		}
 		return printAs(c.JSON, status, terminal.Volunteer)
 	}
-	var overview watch.Overview
+	var overview observe.Overview
 	if err := askCoordinator(ctx, c.Dir, page.OverviewPath, &overview); err != nil {
 		return err
 	}
@@ -46,11 +46,11 @@ type peersCommand struct {
 }
 
 func (c peersCommand) Run(ctx context.Context) error {
-	var peers []watch.Standing
+	var peers []observe.Standing
 	if err := askCoordinator(ctx, c.Dir, page.PeersPath, &peers); err != nil {
 		return err
 	}
-	return printAs(c.JSON, slices.DeleteFunc(peers, func(p watch.Standing) bool { return p.State == watch.Departed && !c.All }), terminal.Peers)
+	return printAs(c.JSON, slices.DeleteFunc(peers, func(p observe.Standing) bool { return p.State == observe.Departed && !c.All }), terminal.Peers)
 }
 
 type receiptsCommand struct {

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/trainer"
 )
 

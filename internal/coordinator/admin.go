@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/local"
-	"github.com/commonweal/swarmweave/internal/shown"
-	"github.com/commonweal/swarmweave/internal/watch/page"
+	"github.com/commonweal/swarmweave/internal/observe/page"
+	"github.com/commonweal/swarmweave/internal/observe/view"
+	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -79,7 +79,7 @@ func (c *Coordinator) receipts(ctx context.Context, last uint64) ([]*trainer.Rec
 			return nil, err
 		}
 		for _, receipt := range receipts {
-			all = append(all, shown.Receipt(receipt))
+			all = append(all, view.Receipt(receipt))
 		}
 	}
 	return all, nil
@@ -89,7 +89,7 @@ func (c *Coordinator) plans(ctx context.Context) ([]trainer.Plan, error) {
 	stored, err := c.ledger.Plans(ctx, 0)
 	plans := make([]trainer.Plan, len(stored))
 	for i, plan := range stored {
-		plans[i] = shown.Plan(plan)
+		plans[i] = view.Plan(plan)
 	}
 	return plans, err
 }

@@ -10,11 +10,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/commonweal/swarmweave/internal/control"
-	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/watch"
+	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // A Coordinator serves for as long as its ledger does.
@@ -68,7 +68,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err
 	}
-	w := &watcher{Coordinator: c, record: watch.New(l.Settings())}
+	w := &watcher{Coordinator: c, record: observe.New(l.Settings())}
 	admin, err := c.serveAdmin(config.Dir, w)
 	if err != nil {
 		return err

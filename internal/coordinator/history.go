@@ -5,10 +5,10 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/commonweal/swarmweave/internal/history"
-	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // sharesHistory reports whether the conductor may hear a peer. One that has seen a lost step would offer that step's

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/conductor"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round/conductor"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/watch"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // A watcher keeps this coordinator's record of the run. Readers take its lock and never the conductor's, so no
@@ -24,7 +24,7 @@ type watcher struct {
 	shown atomic.Pointer[pb.Glance] // nil unless this coordinator conducts
 
 	recordMu sync.Mutex
-	record   *watch.Record
+	record   *observe.Record
 	peekedAt sync.Map // by coordinator's address
 }
 
@@ -37,15 +37,15 @@ func (w *watcher) run(ctx context.Context) {
 			w.readLedger(ctx)
 		}
 	})
-	for every, lookedAt := watch.Every(nil), time.Now(); ; {
+	for every, lookedAt := observe.Every(nil), time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case lookedAt = <-time.After(every - time.Since(lookedAt)):
 		}
 		if glance := w.glance(ctx, every); glance != nil {
-			every = watch.Every(glance)
-			w.WithRecord(func(r *watch.Record) { r.See(time.Now(), glance) })
+			every = observe.Every(glance)
+			w.WithRecord(func(r *observe.Record) { r.See(time.Now(), glance) })
 			select {
 			case seen <- struct{}{}:
 			default:
@@ -115,39 +115,39 @@ func (w *watcher) readLedger(ctx context.Context) {
 	var from uint64
 	var lacks bool
 	for stage := range w.ledger.Settings().Stages {
-		w.WithRecord(func(r *watch.Record) { from, lacks = r.LacksReceipts(int(stage)) })
+		w.WithRecord(func(r *observe.Record) { from, lacks = r.LacksReceipts(int(stage)) })
 		if lacks {
 			receipts, _ := w.ledger.Receipts(ctx, stage, from)
 			for _, receipt := range receipts {
-				w.WithRecord(func(r *watch.Record) { r.Decided(time.Now(), receipt) })
+				w.WithRecord(func(r *observe.Record) { r.Decided(time.Now(), receipt) })
 			}
 		}
 	}
-	w.WithRecord(func(r *watch.Record) { from, lacks = r.LacksPlans() })
+	w.WithRecord(func(r *observe.Record) { from, lacks = r.LacksPlans() })
 	if lacks {
 		plans, _ := w.ledger.Plans(ctx, from)
 		for _, plan := range plans {
-			w.WithRecord(func(r *watch.Record) { r.Planned(time.Now(), plan) })
+			w.WithRecord(func(r *observe.Record) { r.Planned(time.Now(), plan) })
 		}
 	}
 }
 
 // WithRecord lends out the record.
-func (w *watcher) WithRecord(use func(*watch.Record)) {
+func (w *watcher) WithRecord(use func(*observe.Record)) {
 	w.recordMu.Lock()
 	defer w.recordMu.Unlock()
 	defer func() { // all coordinators see the same glances, so a bug here would otherwise end them all at once
 		if bug := recover(); bug != nil {
 			w.log.Error("the page's record failed, and starts afresh: please report this", "error", bug, "stack", string(debug.Stack()))
-			w.record = watch.New(w.ledger.Settings())
+			w.record = observe.New(w.ledger.Settings())
 		}
 	}()
 	use(w.record)
 }
 
 // Overview sums the record up.
-func (w *watcher) Overview() (overview watch.Overview) {
+func (w *watcher) Overview() (overview observe.Overview) {
 	coordinators := w.ledger.Coordinators()
-	w.WithRecord(func(r *watch.Record) { overview = r.Overview(time.Now(), coordinators) })
+	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
 	return overview
 }

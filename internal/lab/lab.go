@@ -21,7 +21,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/rig"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/internal/lab/span"
-	"github.com/commonweal/swarmweave/internal/watch/page"
+	"github.com/commonweal/swarmweave/internal/observe/page"
 )
 
 // A Run is a scenario and how to run it.

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/commonweal/swarmweave/internal/lab/cast"
-	"github.com/commonweal/swarmweave/internal/watch/page"
+	"github.com/commonweal/swarmweave/internal/observe/page"
 )
 
 // PageName is the file in a run's folder that has the coordinators' page, as it was after the last round.

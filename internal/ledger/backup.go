@@ -16,8 +16,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/commonweal/swarmweave/internal/atomicfile"
-	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // A backup is a zip archive of these two files. The token makes it a secret.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/ledger/records"
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestBackupAndRestore(t *testing.T) {

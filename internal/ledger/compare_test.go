@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"pgregory.net/rapid"
 
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // Entry 10 is confirmed on some majority. One disk may then be anything older. Whoever happens to answer, no member

@@ -17,8 +17,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 
-	"github.com/commonweal/swarmweave/internal/lobby"
-	"github.com/commonweal/swarmweave/internal/wire"
+	"github.com/commonweal/swarmweave/internal/transport/backlog"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // A door is the ledger's port. It answers other coordinators' questions whether or not its member runs, and passes
@@ -86,7 +86,7 @@ func openDoor(f *folder, config Config) (*door, error) {
 	d := &door{caller: caller, folder: f, log: config.Log, electionTicks: electionTicks, known: f.coordinators}
 	undoInstall(f.dataDir())
 	d.stopMember()
-	listener := porch{tcp, lobby.New(mostStrangers)}
+	listener := porch{tcp, backlog.New(mostStrangers)}
 	d.http = &http.Server{
 		Handler: d.routes(), ConnState: listener.note,
 		ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute,

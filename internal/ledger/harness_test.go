@@ -11,7 +11,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // longWait only keeps a broken test from hanging. No test judges speed.

@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
-	"github.com/commonweal/swarmweave/internal/lobby"
+	"github.com/commonweal/swarmweave/internal/transport/backlog"
 )
 
 const mostStrangers = 256
@@ -16,7 +16,7 @@ const mostStrangers = 256
 // A porch is the listener in front of a door. It keeps a flood from using up the coordinator's descriptors.
 type porch struct {
 	net.Listener
-	lobby *lobby.Lobby
+	lobby *backlog.Backlog
 }
 
 func (p porch) Accept() (net.Conn, error) {

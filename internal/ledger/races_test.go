@@ -14,7 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/commonweal/swarmweave/internal/ledger/records"
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // These tests take a door through the steps of Open by hand, to hold it in states that last only moments.

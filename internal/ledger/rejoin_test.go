@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestFailoverAndReturn(t *testing.T) {

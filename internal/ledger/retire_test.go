@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestRetiringACoordinator(t *testing.T) {

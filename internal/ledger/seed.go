@@ -17,7 +17,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/commonweal/swarmweave/internal/atomicfile"
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 )
 
 // A seed is what a member is made from.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/ledger/records"
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // convinced returns a sentry whose vigil says to stand, in the given election term.

@@ -6,11 +6,11 @@ import (
 	"os"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/quick"
-	"github.com/commonweal/swarmweave/internal/round/member"
-	"github.com/commonweal/swarmweave/internal/shown"
+	"github.com/commonweal/swarmweave/internal/peer/quick"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -21,7 +21,7 @@ func (c *call) average() (trainer.Reply, error) {
 	if missed, err := c.awaitSeat(); err != nil {
 		return trainer.Reply{}, err
 	} else if missed != nil {
-		return trainer.Reply{Receipt: shown.Receipt(missed)}, c.leftOut(missed)
+		return trainer.Reply{Receipt: view.Receipt(missed)}, c.leftOut(missed)
 	}
 	layout, err := c.awaitStep()
 	if err != nil {

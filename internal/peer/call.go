@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/control"
+	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )

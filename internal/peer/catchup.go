@@ -4,13 +4,13 @@ import (
 	"errors"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/history"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
+	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round/member"
-	"github.com/commonweal/swarmweave/internal/shown"
-	"github.com/commonweal/swarmweave/internal/state"
-	"github.com/commonweal/swarmweave/internal/state/holder"
-	"github.com/commonweal/swarmweave/internal/vault"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -34,7 +34,7 @@ func (c *call) catchUp() (trainer.Reply, error) {
 		case leg.Move == holder.Read:
 			err = c.readStep(leg.At)
 		case leg.Move == holder.Apply && leg.Result != nil:
-			reply := trainer.Reply{Receipt: shown.Receipt(leg.Receipt), Save: state.WantsSave(leg.Receipt, c.credentials.ID)}
+			reply := trainer.Reply{Receipt: view.Receipt(leg.Receipt), Save: checkpoint.WantsSave(leg.Receipt, c.credentials.ID)}
 			if reply.Result, err = c.deliver(leg.Receipt, leg.Result, reading); reply.Result != "" {
 				return reply, nil
 			}
@@ -77,10 +77,10 @@ func replyWith(leg holder.Leg) trainer.Reply {
 	case holder.Initialise:
 		return trainer.Reply{State: &trainer.State{Stage: int(leg.At.Stage)}}
 	case holder.Load:
-		loaded := &trainer.State{Stage: int(s.Stage), Step: s.Step, Path: s.File.(*vault.File).Name()}
+		loaded := &trainer.State{Stage: int(s.Stage), Step: s.Step, Path: s.File.(*checkpointstore.File).Name()}
 		return trainer.Reply{State: loaded, History: history.Format(s.History)}
 	case holder.Apply:
-		return trainer.Reply{Receipt: shown.Receipt(leg.Receipt)} // of an aborted step
+		return trainer.Reply{Receipt: view.Receipt(leg.Receipt)} // of an aborted step
 	default:
 		return trainer.Reply{Current: true}
 	}
@@ -90,7 +90,7 @@ func (c *call) seal(whole *holder.Snapshot) error {
 	if err := c.checkFetched(whole); err != nil {
 		return err
 	}
-	err := whole.File.(*vault.File).Seal()
+	err := whole.File.(*checkpointstore.File).Seal()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil {

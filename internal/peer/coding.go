@@ -3,11 +3,11 @@ package peer
 import (
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/quick"
-	"github.com/commonweal/swarmweave/internal/round"
-	"github.com/commonweal/swarmweave/internal/round/member"
-	"github.com/commonweal/swarmweave/internal/shelf"
+	"github.com/commonweal/swarmweave/internal/peer/quick"
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -18,7 +18,7 @@ const decodedResults = 3
 // coding is what a peer has in a run with a lossy codec.
 type coding struct {
 	encoding bool // one hand-in at a time, so that no two take the same feedback
-	decoded  []*shelf.File
+	decoded  []*resultstore.File
 }
 
 // awaitInspector waits until the feedback for the call's step is known. Call done with the lock held.
@@ -65,7 +65,7 @@ func (c *call) settleFeedback(stage uint32, earlier uint64) error {
 // decode is deliver for a result whose own file will not do, as when it is coded.
 func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
 	defer quick.Hurry()()
-	layout := round.LayoutOf(receipt, vector.ChunkValues)
+	layout := allreduce.LayoutOf(receipt, vector.ChunkValues)
 	file, err := c.shelf.NewScratch(layout.Plain().Bytes())
 	if err != nil {
 		return "", c.cannotDecode(receipt, err)

@@ -13,15 +13,15 @@ import (
 	"testing/iotest"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/control"
-	"github.com/commonweal/swarmweave/internal/identity"
-	"github.com/commonweal/swarmweave/internal/link"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round/member"
-	"github.com/commonweal/swarmweave/internal/shelf"
-	"github.com/commonweal/swarmweave/internal/shown"
-	"github.com/commonweal/swarmweave/internal/testkit"
-	"github.com/commonweal/swarmweave/internal/testkit/garble"
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit/garble"
+	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/link"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -37,7 +37,7 @@ func (noFiles) NewFile(uint64, int64) (member.File, error) { return nil, errors.
 func isolatedPeer(t *testing.T) *Peer {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	p := newPeer(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}, fuzzedCredentials, new(shelf.Shelf), 0)
+	p := newPeer(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}, fuzzedCredentials, new(resultstore.Store), 0)
 	p.member = member.New(p.credentials.ID, vector.ChunkValues, noFiles{storage{p.shelf, 1 << 20}})
 	p.mesh, p.lines = link.New(ended, p.credentials, p), control.NewLines(ended, &p.running, p.credentials, p.config.Invite.Coordinators, p.obey)
 	p.openVault()
@@ -86,7 +86,7 @@ func FuzzOrders(f *testing.F) {
 			now := time.Now()
 			p.member.HandIn(now, step, testkit.Must(member.Inspector{}.Inspect(nil, 0, 0)))
 			if o := p.member.Outcome(step - 1); o != nil {
-				shown.Receipt(o.Receipt)
+				view.Receipt(o.Receipt)
 				p.member.Fetch(now, step-1)
 			}
 			p.member.Work()

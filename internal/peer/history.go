@@ -6,10 +6,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/history"
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/state/holder"
-	"github.com/commonweal/swarmweave/internal/vault"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -66,7 +66,7 @@ func (c *call) checkTrainer() error {
 }
 
 // traceFile reports whether a snapshot of an earlier life is of the ledger's history. If not, it sets the file aside.
-func (p *Peer) traceFile(ctx context.Context, file *vault.File) bool {
+func (p *Peer) traceFile(ctx context.Context, file *checkpointstore.File) bool {
 	for ; ctx.Err() == nil; sleep(ctx, linePoll) {
 		if p.lines.Client() == nil {
 			continue
@@ -85,7 +85,7 @@ func (p *Peer) traceFile(ctx context.Context, file *vault.File) bool {
 	return false
 }
 
-func (p *Peer) setAside(file *vault.File, why error) {
+func (p *Peer) setAside(file *checkpointstore.File, why error) {
 	path, err := file.SetAside(filepath.Join(filepath.Dir(p.state.vault.Dir), asideFolder))
 	p.log.Warn("set a state aside; no trainer will be given it. Delete it once you are sure that nobody needs these weights",
 		"why", why, "stage", file.Snapshot.Stage, "step", file.Snapshot.Step, "path", path)

@@ -3,10 +3,10 @@ package peer
 import (
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/link"
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round"
-	"github.com/commonweal/swarmweave/internal/wire"
+	"github.com/commonweal/swarmweave/internal/transport/link"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // In a stage up to this size, all that may own stay connected, as a repair can make any two co-owners.
@@ -75,7 +75,7 @@ func isAway(seat *pb.Seat) bool {
 }
 
 // wishForSeats adds the peer's group, and the owners that other groups have or may get.
-func (p *Peer) wishForSeats(wishes map[uint64]link.Wish, s *round.Schedule) {
+func (p *Peer) wishForSeats(wishes map[uint64]link.Wish, s *allreduce.Schedule) {
 	me, _ := s.Seat(p.credentials.ID)
 	mine := s.Seats[me]
 	open := mine.Address != ""
@@ -91,7 +91,7 @@ func (p *Peer) wishForSeats(wishes map[uint64]link.Wish, s *round.Schedule) {
 }
 
 // wishForFlows adds what the pace has this peer send, and how fast.
-func (p *Peer) wishForFlows(wishes map[uint64]link.Wish, s *round.Schedule) {
+func (p *Peer) wishForFlows(wishes map[uint64]link.Wish, s *allreduce.Schedule) {
 	if p.pace.GetSerial() != s.Serial {
 		return
 	}

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/commonweal/swarmweave/internal/atomicfile"
-	"github.com/commonweal/swarmweave/internal/control"
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+	"github.com/commonweal/swarmweave/internal/transport/control"
 )
 
 // coordinatorsFile lets a restarted peer find the run when the coordinators of its invite are down, or replaced.

@@ -3,9 +3,9 @@ package peer
 import (
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/history"
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round"
 )
 
 // obey takes an order from the conductor.
@@ -39,7 +39,7 @@ func (p *Peer) obey(order *pb.Order) {
 	p.settle()
 }
 
-func (p *Peer) followPace(now time.Time, s *round.Schedule, pace *pb.Pace) {
+func (p *Peer) followPace(now time.Time, s *allreduce.Schedule, pace *pb.Pace) {
 	if pace.Busy && !p.pace.GetBusy() {
 		ring(p.reportBell)
 	}
@@ -52,7 +52,7 @@ func (p *Peer) followPace(now time.Time, s *round.Schedule, pace *pb.Pace) {
 }
 
 // flush drops the connections that the new pace says to, once in a step.
-func (p *Peer) flush(s *round.Schedule, pace *pb.Pace) {
+func (p *Peer) flush(s *allreduce.Schedule, pace *pb.Pace) {
 	for _, flow := range pace.Flows {
 		if flow.Flush && int(flow.Seat) < len(s.Seats) && p.flushedIn[s.Seats[flow.Seat].Id] != s.Step {
 			p.flushedIn[s.Seats[flow.Seat].Id] = s.Step

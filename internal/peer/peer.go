@@ -16,13 +16,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/control"
-	"github.com/commonweal/swarmweave/internal/history"
-	"github.com/commonweal/swarmweave/internal/identity"
-	"github.com/commonweal/swarmweave/internal/link"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round/member"
-	"github.com/commonweal/swarmweave/internal/shelf"
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
+	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/link"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -53,7 +53,7 @@ type Peer struct {
 	credentials *identity.Credentials
 	port        int
 	life        uint64
-	shelf       *shelf.Shelf
+	shelf       *resultstore.Store
 	mesh        *link.Mesh
 	lines       *control.Lines
 	running     sync.WaitGroup
@@ -99,7 +99,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("cannot listen on port %d (stop what uses it, or choose another with --port): %w", config.Port, err)
 	}
 	defer listener.Close()
-	results, kept, err := shelf.Open(filepath.Join(config.Dir, "results"))
+	results, kept, err := resultstore.Open(filepath.Join(config.Dir, "results"))
 	if err != nil {
 		return fmt.Errorf("open the peer's results (choose another folder with --dir): %w", err)
 	}
@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	return newPeer(config, credentials, results, listener.Addr().(*net.TCPAddr).Port).run(ctx, api, listener, kept)
 }
 
-func newPeer(config Config, credentials *identity.Credentials, results *shelf.Shelf, port int) *Peer {
+func newPeer(config Config, credentials *identity.Credentials, results *resultstore.Store, port int) *Peer {
 	p := &Peer{
 		config: config, log: config.Log, credentials: credentials, port: port,
 		life: rand.Uint64() | 1, shelf: results,
@@ -126,7 +126,7 @@ func newPeer(config Config, credentials *identity.Credentials, results *shelf.Sh
 	return p
 }
 
-func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*shelf.File) (err error) {
+func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resultstore.File) (err error) {
 	p.log.Info("started", "id", identity.FormatID(p.credentials.ID), "name", p.credentials.Name, "port", p.port)
 	snapshots := p.openVault()
 

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/link"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
-	"github.com/commonweal/swarmweave/internal/wire"
+	"github.com/commonweal/swarmweave/internal/transport/link"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // piping is the peer's part in a pipeline. In a run that only averages, nothing of it ever stirs.

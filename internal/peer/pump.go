@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/link"
-	"github.com/commonweal/swarmweave/internal/pacing"
-	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
+	"github.com/commonweal/swarmweave/internal/peer/quick"
+	"github.com/commonweal/swarmweave/internal/transport/link"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
-	"github.com/commonweal/swarmweave/internal/wire"
 )
 
 var filler = make([]byte, vector.ChunkValues*vector.ValueBytes)

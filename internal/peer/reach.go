@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/portmap"
+	"github.com/commonweal/swarmweave/internal/transport/portmap"
 )
 
 const (

@@ -6,14 +6,14 @@ import (
 
 	"google.golang.org/grpc/status"
 
-	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/quick"
-	"github.com/commonweal/swarmweave/internal/round"
-	"github.com/commonweal/swarmweave/internal/round/member"
-	"github.com/commonweal/swarmweave/internal/shelf"
-	"github.com/commonweal/swarmweave/internal/shown"
-	"github.com/commonweal/swarmweave/internal/state"
+	"github.com/commonweal/swarmweave/internal/peer/quick"
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -35,7 +35,7 @@ func (c *call) awaitOutcome(handIn string) (trainer.Reply, error) {
 	if err != nil {
 		return reply, err
 	}
-	reply.Receipt = shown.Receipt(receipt)
+	reply.Receipt = view.Receipt(receipt)
 	switch me := c.memberOf(receipt); {
 	case me != nil:
 		reply.HandIn = identity.FormatID(me.HandIn)
@@ -45,7 +45,7 @@ func (c *call) awaitOutcome(handIn string) (trainer.Reply, error) {
 		return reply, c.leftOut(receipt)
 	}
 	reply.Result, err = c.awaitResult(receipt)
-	reply.Save = c.State != nil && state.WantsSave(receipt, c.credentials.ID)
+	reply.Save = c.State != nil && checkpoint.WantsSave(receipt, c.credentials.ID)
 	return reply, err
 }
 
@@ -135,8 +135,8 @@ func (c *call) fetch(now time.Time) (*member.Result, error) {
 // deliver returns the path of a result as float32 values, or "" if the result must be fetched again.
 func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
 	// A snapshot may have the same bytes as a result, but its file comes and goes by other rules, and may be longer.
-	file, shelved := result.File.(*shelf.File)
-	if !shelved || round.LayoutOf(receipt, vector.ChunkValues).Codec != vector.Float32 {
+	file, shelved := result.File.(*resultstore.File)
+	if !shelved || allreduce.LayoutOf(receipt, vector.ChunkValues).Codec != vector.Float32 {
 		return c.decode(receipt, result, reading)
 	}
 	if !c.passes(result, audit(reading)) {

@@ -5,17 +5,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/round"
-	"github.com/commonweal/swarmweave/internal/shelf"
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
 func TestAResultThatWasReplayedNeedsNoOtherPeer(t *testing.T) {
 	p, order := isolatedPeer(t), soundOrder(1, 2)
-	layout := round.LayoutOf(order.Receipt, vector.ChunkValues)
-	results, _, err := shelf.Open(t.TempDir())
+	layout := allreduce.LayoutOf(order.Receipt, vector.ChunkValues)
+	results, _, err := resultstore.Open(t.TempDir())
 	testkit.Check(t, err)
 	file := testkit.Must(results.New(1, layout.Bytes()))
 	defer file.Close()

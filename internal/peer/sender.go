@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/pacing"
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round"
-	"github.com/commonweal/swarmweave/internal/throughput"
 )
 
 const (
@@ -31,7 +31,7 @@ type sender struct {
 	usage    usage
 }
 
-func (s *sender) follow(now time.Time, schedule *round.Schedule, mine int, pace *pb.Pace) {
+func (s *sender) follow(now time.Time, schedule *allreduce.Schedule, mine int, pace *pb.Pace) {
 	rate := func(r float32) float64 {
 		if r > 1 { // and so not NaN
 			return float64(r)
@@ -45,7 +45,7 @@ func (s *sender) follow(now time.Time, schedule *round.Schedule, mine int, pace 
 			continue
 		}
 		to := schedule.Seats[flow.Seat].Id
-		flows = append(flows, pacing.Flow{To: to, Rate: rate(flow.Rate), Ceiling: rate(flow.Ceiling), Phase: round.Turn(mine + int(flow.Seat))})
+		flows = append(flows, pacing.Flow{To: to, Rate: rate(flow.Rate), Ceiling: rate(flow.Ceiling), Phase: allreduce.Turn(mine + int(flow.Seat))})
 		if s.rates += rate(flow.Rate); flow.Filler {
 			if s.filling == nil {
 				s.filling = map[uint64]bool{}
@@ -78,7 +78,7 @@ func (s *sender) serve(now time.Time, fetchers []uint64) {
 		return
 	}
 	budget := s.usage.leaves(s.uplink)
-	if s.uplink < throughput.Least {
+	if s.uplink < bandwidth.Least {
 		budget = unmeasured
 	}
 	flows := make([]pacing.Flow, len(fetchers))

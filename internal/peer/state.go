@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/history"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round/member"
-	"github.com/commonweal/swarmweave/internal/state/holder"
-	"github.com/commonweal/swarmweave/internal/vault"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -19,18 +19,18 @@ import (
 // holdings are what a peer has of the stages' states.
 type holdings struct {
 	*holder.Holder
-	vault vault.Vault
+	vault checkpointstore.Store
 	// The files of an earlier life are first traced in the ledger, and then checked against their digests.
 	traced  chan struct{}
 	checked bool
 }
 
 // openVault returns the snapshots of an earlier life.
-func (p *Peer) openVault() []*vault.File {
+func (p *Peer) openVault() []*checkpointstore.File {
 	dir, _ := filepath.Abs(filepath.Join(p.config.Dir, "state")) // it worked for the results
 	p.state = holdings{
 		Holder: holder.New(time.Now(), p.member, vector.ChunkValues, host{p}),
-		vault:  vault.Vault{Dir: dir, Quota: p.shelf.Quota}, traced: make(chan struct{}),
+		vault:  checkpointstore.Store{Dir: dir, Quota: p.shelf.Quota}, traced: make(chan struct{}),
 	}
 	files := p.state.vault.Files()
 	p.state.checked = len(files) == 0
@@ -41,7 +41,7 @@ func (p *Peer) openVault() []*vault.File {
 }
 
 // checkVault takes up those snapshots of an earlier life that are of the ledger's history.
-func (p *Peer) checkVault(ctx context.Context, files []*vault.File) {
+func (p *Peer) checkVault(ctx context.Context, files []*checkpointstore.File) {
 	usable := make([]bool, len(files))
 	var tracing sync.WaitGroup
 	for i, file := range files {
@@ -61,7 +61,7 @@ func (p *Peer) checkVault(ctx context.Context, files []*vault.File) {
 	ring(p.reportBell)
 }
 
-func (p *Peer) restoreSnapshot(file *vault.File) {
+func (p *Peer) restoreSnapshot(file *checkpointstore.File) {
 	contents := file.Inspect()
 	whole := contents.Fingerprint.Digest() == vector.Digest(file.Snapshot.Digest) && file.Seal() == nil
 	p.mu.Lock()

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/trainer"
 )
 

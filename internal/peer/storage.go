@@ -4,22 +4,22 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/commonweal/swarmweave/internal/quick"
-	"github.com/commonweal/swarmweave/internal/quota"
-	"github.com/commonweal/swarmweave/internal/round/member"
-	"github.com/commonweal/swarmweave/internal/shelf"
-	"github.com/commonweal/swarmweave/internal/stash"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/peer/quick"
+	"github.com/commonweal/swarmweave/internal/storage/partstore"
+	"github.com/commonweal/swarmweave/internal/storage/quota"
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // storage puts the member's bytes in memory and in the peer's folder.
 type storage struct {
-	shelf       *shelf.Shelf
+	shelf       *resultstore.Store
 	budgetBytes int64
 }
 
 func (s storage) NewStash() member.Stash {
-	chunks := stash.New(s.shelf.Dir(), s.budgetBytes)
+	chunks := partstore.New(s.shelf.Dir(), s.budgetBytes)
 	chunks.Quota = s.shelf.Quota
 	return chunks
 }
@@ -32,7 +32,7 @@ func (s storage) NewScratch(sizeBytes int64) (member.File, error) {
 	return asFile(s.shelf.NewScratch(sizeBytes))
 }
 
-func asFile(file *shelf.File, err error) (member.File, error) {
+func asFile(file *resultstore.File, err error) (member.File, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (p *Peer) checkDisk(layout vector.Layout) {
 
 // keep puts a whole result on disk, and tells the conductor how that went.
 func (p *Peer) keep(r *member.Result) {
-	err := r.File.(*shelf.File).Keep()
+	err := r.File.(*resultstore.File).Keep()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r.OnDisk, r.DiskFailed, p.keeping = err == nil, err != nil, nil
@@ -74,7 +74,7 @@ func (p *Peer) keep(r *member.Result) {
 }
 
 // restore offers the results of an earlier life again.
-func (p *Peer) restore(ctx context.Context, files []*shelf.File) {
+func (p *Peer) restore(ctx context.Context, files []*resultstore.File) {
 	defer quick.Hurry()()
 	for _, file := range files {
 		info, err := file.Stat()

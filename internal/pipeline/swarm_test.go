@@ -11,7 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
-	"github.com/commonweal/swarmweave/internal/wire"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 const (

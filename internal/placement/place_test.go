@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/commonweal/swarmweave/internal/slicing"
+	"github.com/commonweal/swarmweave/internal/allreduce/slicing"
 )
 
 func near(got, want, tolerance float64) bool { return math.Abs(got/want-1) <= tolerance }

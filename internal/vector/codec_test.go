@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/lab/reference"
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 

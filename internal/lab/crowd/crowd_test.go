@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
-	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // Under the race detector, this also shows that stages which work side by side share nothing unguarded.

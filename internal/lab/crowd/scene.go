@@ -8,14 +8,14 @@ import (
 
 	"github.com/zeebo/blake3"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // A scene is a schedule, and what would come of it.
 type scene struct {
-	*round.Schedule
+	*allreduce.Schedule
 	owned  []int // chunks, by seat
 	tag    uint64
 	digest []byte
@@ -25,14 +25,14 @@ type scene struct {
 }
 
 func (s Script) newScene(message *pb.Schedule) (*scene, error) {
-	schedule, err := round.Read(message, vector.ChunkValues)
+	schedule, err := allreduce.Read(message, vector.ChunkValues)
 	if err != nil {
 		return nil, fmt.Errorf("the conductor sent a %w", err)
 	}
 	c := &scene{Schedule: schedule, owned: make([]int, len(message.Seats)), victimAt: s.end()}
-	tag := round.NewTag(c.Plan, c.Step, c.Attempt)
+	tag := allreduce.NewTag(c.Plan, c.Step, c.Attempt)
 	for group, members := range c.Members {
-		groupTag := round.NewTag(c.Plan, c.Step, c.Attempt)
+		groupTag := allreduce.NewTag(c.Plan, c.Step, c.Attempt)
 		for _, i := range members {
 			groupTag.Member(c.Seats[i].Id, contribution(c.Seats[i].Id, c.Step))
 			if l, ok := lifeNamed(c.Seats[i].Name); ok && s.death(l).Before(c.victimAt) {

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/round"
+	"github.com/commonweal/swarmweave/internal/allreduce"
 )
 
 // A Script is what all processes of one crowd must agree on.
@@ -76,6 +76,6 @@ func (l life) roundTripUs(place int) uint32 {
 }
 
 // contribution stands in for the hash of a gradient.
-func contribution(id, step uint64) round.Contribution {
-	return round.Contribution{HandIn: rand.NewPCG(id, step).Uint64() | 2, Weight: 1}
+func contribution(id, step uint64) allreduce.Contribution {
+	return allreduce.Contribution{HandIn: rand.NewPCG(id, step).Uint64() | 2, Weight: 1}
 }

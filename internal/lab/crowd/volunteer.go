@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/control"
-	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/lab/wait"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round"
+	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // A volunteer stands in for a peer on its lines to the coordinators.
@@ -84,7 +84,7 @@ func (v *volunteer) obey(ctx context.Context, order *pb.Order) {
 		v.ring()
 		v.learn(now, r, v.finishAt)
 	}
-	if s := order.Schedule; s != nil && (v.scene == nil || round.Newer(s, v.scene.Schedule.Schedule)) {
+	if s := order.Schedule; s != nil && (v.scene == nil || allreduce.Newer(s, v.scene.Schedule.Schedule)) {
 		v.follow(ctx, now, s)
 	}
 	if p := order.Pace; p != nil && v.scene != nil && order.Epoch == v.scene.Epoch && p.Serial == v.scene.Serial {

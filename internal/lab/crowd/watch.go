@@ -11,7 +11,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/lab/wait"
-	"github.com/commonweal/swarmweave/internal/local"
+	"github.com/commonweal/swarmweave/internal/transport/local"
 )
 
 // A Usage is what one coordinator used during one round.

@@ -11,9 +11,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/wait"
-	"github.com/commonweal/swarmweave/internal/local"
-	"github.com/commonweal/swarmweave/internal/watch"
-	"github.com/commonweal/swarmweave/internal/watch/page"
+	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/observe/page"
+	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -77,7 +77,7 @@ func (r *Rig) CoordinatorSockets() (sockets []string) {
 func (r *Rig) SavedPage(ctx context.Context, host int, step uint64) ([]byte, error) {
 	const catchUp, timeout = 3 * time.Second, 15 * time.Second
 	wait.Until(ctx, catchUp, func() bool {
-		var overview watch.Overview
+		var overview observe.Overview
 		if r.get(ctx, host, page.OverviewPath, lookTimeout, &overview) != nil {
 			return false
 		}

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // Found creates the run as an operator would: init, then the coordinators. It returns the peers' invite.

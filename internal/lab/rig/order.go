@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/commonweal/swarmweave/internal/identity"
 	"github.com/commonweal/swarmweave/internal/lab/cast"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/trainer"
 )
 

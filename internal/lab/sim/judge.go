@@ -8,9 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round"
-	"github.com/commonweal/swarmweave/internal/wire"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // A Promise is something that must hold in every seed.
@@ -138,7 +138,7 @@ func (j *judge) paced(flow *pb.Pace_Flow) {
 }
 
 // followed checks a peer's move to a new schedule.
-func (j *judge) followed(p *peer, before *round.Schedule) {
+func (j *judge) followed(p *peer, before *allreduce.Schedule) {
 	s := p.member.Schedule()
 	if before != nil && (s.Plan < before.Plan || s.Step < before.Step || s.Epoch < before.Epoch) {
 		j.violate(plansInOrder, "%s goes from plan %d, step %d, epoch %d back to plan %d, step %d, epoch %d",

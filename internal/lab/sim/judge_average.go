@@ -9,16 +9,16 @@ import (
 
 	"github.com/zeebo/blake3"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round"
 )
 
 // The first promise. The arithmetic is that of docs/local-api.md, written anew.
 
 type handInKey struct {
 	id, step uint64
-	round.Contribution
+	allreduce.Contribution
 }
 
 type handIn struct {
@@ -29,7 +29,7 @@ type handIn struct {
 	life uint64
 }
 
-func (j *judge) handedIn(p *peer, step uint64, named round.Contribution, data []byte) {
+func (j *judge) handedIn(p *peer, step uint64, named allreduce.Contribution, data []byte) {
 	key := handInKey{p.id, step, named}
 	if _, known := j.handIns[key]; !known {
 		h := handIn{data: bytes.Clone(data), at: j.w.now}
@@ -41,7 +41,7 @@ func (j *judge) handedIn(p *peer, step uint64, named round.Contribution, data []
 }
 
 func (j *judge) handInOf(r *pb.Receipt, m *pb.Receipt_Member) handIn {
-	h, ok := j.handIns[handInKey{m.Id, r.Step, round.Contribution{HandIn: m.HandIn, Weight: m.Weight}}]
+	h, ok := j.handIns[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Weight}}]
 	if !ok {
 		j.violate(rightAverage, "%s never handed in %016x with weight %g for step %d", j.w.nameOf(m.Id), m.HandIn, m.Weight, r.Step)
 	}

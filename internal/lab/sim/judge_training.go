@@ -6,9 +6,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
-	"github.com/commonweal/swarmweave/internal/round"
 )
 
 // What a gradient is made of: the right state, and microbatches of one plan that nobody else in the stage counts.
@@ -40,7 +40,7 @@ func (j *judge) tasked(p *peer, at pass, task station.Task) []byte {
 }
 
 // madeBy notes the call in which a hand-in was computed.
-func (j *judge) madeBy(p *peer, c *call, named round.Contribution) {
+func (j *judge) madeBy(p *peer, c *call, named allreduce.Contribution) {
 	j.origins[handInKey{p.id, c.step, named}] = c
 }
 
@@ -48,7 +48,7 @@ func (j *judge) madeBy(p *peer, c *call, named round.Contribution) {
 func (j *judge) checkOrigins(r *pb.Receipt) {
 	w, countedBy := j.w, map[uint64]uint64{}
 	for _, m := range r.Members {
-		c, name := j.origins[handInKey{m.Id, r.Step, round.Contribution{HandIn: m.HandIn, Weight: m.Weight}}], w.nameOf(m.Id)
+		c, name := j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Weight}}], w.nameOf(m.Id)
 		if m.Weight == 0 {
 			continue
 		}

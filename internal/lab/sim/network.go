@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/wire"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // coordinators is the place of all coordinators among the ends of a cut.

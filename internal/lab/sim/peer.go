@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/pacing"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
+	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
-	"github.com/commonweal/swarmweave/internal/round/member"
-	"github.com/commonweal/swarmweave/internal/state/holder"
 )
 
 // These follow package peer.

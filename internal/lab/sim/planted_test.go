@@ -14,7 +14,7 @@ import (
 
 var plant = flag.Bool("plant", false, "build the simulator once with each planted bug, which takes a minute or more")
 
-// An edit replaces a piece of a file, whose path starts from internal/round. It is made in a copy, which the compiler is given instead.
+// An edit replaces a piece of a file, whose path starts from internal/allreduce. It is made in a copy, which the compiler is given instead.
 type edit struct{ file, sound, buggy string }
 
 type plantedBug struct {
@@ -59,7 +59,7 @@ var plantedBugs = []plantedBug{
 		{"member/result.go", "return r.whole() && bytes.Equal(r.digest[:], receipt.Digest)", "return r.whole() && bytes.Equal(nil, nil)"},
 	}},
 	{"a peer goes back to an older schedule", []edit{
-		{"member/member.go", "if old != nil && (!round.Newer(", "if old != nil && old.Serial == message.Serial && (!round.Newer("},
+		{"member/member.go", "if old != nil && (!allreduce.Newer(", "if old != nil && old.Serial == message.Serial && (!allreduce.Newer("},
 	}},
 	{"keepers keep no more than others", []edit{
 		{"member/archive.go", "\t\tif r.OnDisk {", "\t\tif false {"},
@@ -127,19 +127,19 @@ var plantedTrainingBugs = []plantedBug{
 		{"../pipeline/dealer/dealer.go", "if settled >= d.Pipeline.Microbatches {", "if settled+1 >= d.Pipeline.Microbatches {"},
 	}},
 	{"a moved peer's hand-in counts in its new stage", []edit{
-		{"../state/holder/holder.go", "\t\t\th.member.Withdraw(s.Step)\n", ""},
+		{"../checkpoint/holder/holder.go", "\t\t\th.member.Withdraw(s.Step)\n", ""},
 	}},
 	{"a gradient for one stage is handed in to another", []edit{
-		{"../state/holder/holder.go", "s.Step == step && s.Stage != at.Stage {", "s == nil {"},
+		{"../checkpoint/holder/holder.go", "s.Step == step && s.Stage != at.Stage {", "s == nil {"},
 	}},
 	{"a moved peer replays its old stage's result", []edit{
-		{"../state/holder/catchup.go", "o.Receipt.Stage == at.Stage {\n\t\treceipt = o.Receipt", "true {\n\t\treceipt, at.Stage = o.Receipt, o.Receipt.Stage"},
+		{"../checkpoint/holder/catchup.go", "o.Receipt.Stage == at.Stage {\n\t\treceipt = o.Receipt", "true {\n\t\treceipt, at.Stage = o.Receipt, o.Receipt.Stage"},
 	}},
 	{"results go before any snapshot contains them", []edit{
 		{"member/archive.go", " || step > a.keepAfter", ""},
 	}},
 	{"a peer throws away its snapshots", []edit{
-		{"../state/advice.go", "if c.isSpare(saved, standing, goal) {", "if saved.Step < goal.Step {"},
+		{"../checkpoint/advice.go", "if c.isSpare(saved, standing, goal) {", "if saved.Step < goal.Step {"},
 	}},
 }
 
@@ -185,7 +185,7 @@ func writeOverlay(t *testing.T, edits []edit) string {
 	}
 	dir, copies := t.TempDir(), map[string]string{}
 	for _, e := range edits {
-		path, err := filepath.Abs(filepath.Join("..", "..", "round", e.file))
+		path, err := filepath.Abs(filepath.Join("..", "..", "allreduce", e.file))
 		must(err)
 		source, err := os.ReadFile(path)
 		must(err)

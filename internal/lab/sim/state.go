@@ -7,10 +7,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round/member"
-	"github.com/commonweal/swarmweave/internal/state"
-	"github.com/commonweal/swarmweave/internal/state/holder"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -112,7 +112,7 @@ func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
 	p, w := t.peer, t.peer.w
 	t.model = t.model.after(average)
 	w.judge.checkModel(p.name, t.model)
-	if saved := t.model; average != nil && state.WantsSave(receipt, p.id) && !w.befalls(w.saveless) {
+	if saved := t.model; average != nil && checkpoint.WantsSave(receipt, p.id) && !w.befalls(w.saveless) {
 		p.soon(w.upTo(300*time.Millisecond), func() { p.save(saved) })
 	}
 }

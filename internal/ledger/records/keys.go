@@ -7,7 +7,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/commonweal/swarmweave/internal/identity"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // The keys are laid out so that etcd itself can judge every rule, within the transaction that writes.

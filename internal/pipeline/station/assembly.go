@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/wire"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // mostWaitingBytes bounds what one neighbour can make a station hold for its trainer. An honest one sends far less.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
-	"github.com/commonweal/swarmweave/internal/testkit"
-	"github.com/commonweal/swarmweave/internal/testkit/garble"
-	"github.com/commonweal/swarmweave/internal/wire"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit/garble"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 const (

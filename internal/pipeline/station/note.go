@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/wire"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 const (

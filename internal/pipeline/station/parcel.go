@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/wire"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/wire"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 func TestANeighbourCannotBeginParcelsWithoutEnd(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/round"
-	"github.com/commonweal/swarmweave/internal/wire"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // TickEvery is how often Tick should be called while the station is busy.
@@ -69,7 +69,7 @@ func (s *Station) IsOver(step uint64) bool {
 
 // A Member is the averaging's side of the peer, which knows the plan that it has acknowledged.
 type Member interface {
-	Schedule() *round.Schedule
+	Schedule() *allreduce.Schedule
 	IsPast(step uint64) bool
 }
 

@@ -1,0 +1,115 @@
+package conductor
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// outOfBounds says why a seat's hand-in cannot count, whatever its own peer thinks of it, or is nil.
+func (s *seat) outOfBounds() *pb.Drop {
+	if err := allreduce.CheckWeight(s.stage.settings.Bounds, s.handIn().GetWeight()); err != nil {
+		return s.dropped(pb.Drop_REASON_BAD_INPUT, "%v", err)
+	}
+	return s.convicted
+}
+
+// hearWitnesses reports whether a result that is ready to commit keeps within the run's bound on norms. If not, it
+// has seen to a retry or an abort.
+func (s *stage) hearWitnesses(now time.Time) bool {
+	if s.settings.Bounds.GetNorm() == 0 {
+		return true
+	}
+	var witnesses []*seat
+	for _, seat := range s.seats {
+		if seat.isActive() && len(seat.progress.GetTestimony().GetPartSquares()) == len(s.seats) {
+			witnesses = append(witnesses, seat)
+		}
+	}
+	for _, accused := range s.seats {
+		if accused.isMember() && s.try(now, accused, witnesses) {
+			return false
+		}
+	}
+	// An average of vectors within the bound is within it too, unless some part went unseen or an owner lied.
+	for _, witness := range witnesses {
+		t := witness.progress.Testimony
+		if s.checkNorm(t.ResultSquares) == nil {
+			continue
+		}
+		if s.retry = !s.remeasured; s.remeasured {
+			s.abort(now, fmt.Sprintf("%s finds the average over the run's bound on norms, most of all in a slice of %q: "+
+				"one of them is broken or hostile, so consider `swarmweave revoke`", witness.name, s.ownersOf(int(t.LargestChunk))))
+		}
+		s.remeasured = true
+		return false
+	}
+	return true
+}
+
+// try adds up what the owners saw of one member's vector, and reports whether anyone was dropped for it.
+// A witness may lie too, so in one step its word alone is good against one member only.
+func (s *stage) try(now time.Time, accused *seat, witnesses []*seat) bool {
+	var chief *seat
+	largest, rest := 0.0, 0.0
+	for _, witness := range witnesses {
+		seen := max(0, witness.progress.Testimony.PartSquares[accused.index])
+		if largest >= 0 && !(seen <= largest) { // the first NaN stands
+			chief, largest, seen = witness, seen, largest
+		}
+		rest += seen
+	}
+	err := s.checkNorm(largest + rest)
+	if err == nil {
+		return false
+	}
+	why := accused.dropped(pb.Drop_REASON_BAD_INPUT, "as its owners measured it, %s above all, %v", chief.name, err)
+	if alone := s.checkNorm(rest) == nil; alone && chief.accusedAlone {
+		accused, why = chief, chief.dropped(pb.Drop_REASON_BAD_INPUT, "it alone found two members' norms too large: check its memory and version")
+	} else if alone {
+		chief.accusedAlone = true
+	}
+	accused.convicted = why
+	s.dropSeat(now, accused, why)
+	return true
+}
+
+func (s *stage) checkNorm(squares float64) error {
+	return allreduce.CheckNorm(s.settings.Bounds, s.layout.Codec, squares)
+}
+
+func (s *stage) ownersOf(chunk int) (names []string) {
+	for _, slice := range s.slices {
+		if slice.From <= chunk && chunk < slice.To {
+			names = append(names, s.seats[slice.Owner].name)
+		}
+	}
+	return names
+}
+
+// moved lists the chunks that have changed hands since the attempt's bytes began to move, as a schedule carries them.
+func (s *stage) moved(next []*pb.Slice) []byte {
+	if !s.started() || (s.schedule != nil && s.schedule.Attempt != s.number) {
+		return nil
+	}
+	chunks, _, _ := vector.ParseSet(s.schedule.GetMovedChunks())
+	add := func(from, to uint32) {
+		for chunk := from; chunk < to; chunk++ {
+			chunks.Add(int(chunk))
+		}
+	}
+	if s.schedule == nil { // an earlier conductor may have moved any
+		add(0, uint32(s.layout.Chunks()))
+	}
+	for _, was := range s.schedule.GetSlices() {
+		for _, is := range next {
+			if was.Group == is.Group && was.Owner != is.Owner {
+				add(max(was.From, is.From), min(was.To, is.To))
+			}
+		}
+	}
+	return chunks.Append(nil)
+}

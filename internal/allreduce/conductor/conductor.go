@@ -1,0 +1,262 @@
+package conductor
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// TickEvery is how often Tick should be called.
+const TickEvery = 50 * time.Millisecond
+
+// Config is what a conductor starts from: the ledger's state when its epoch was claimed.
+type Config struct {
+	Settings    *pb.Settings
+	ChunkValues int
+	Epoch       uint64
+	// Plans are in order. They include every plan that is, or will be, in force for an undecided step.
+	Plans []*pb.Plan
+	// LastReceipts has each stage's last receipt, or nil.
+	LastReceipts []*pb.Receipt
+	Log          *slog.Logger
+	// Abreast calls do with every number below count, side by side, and waits for them. If it is nil, the stages
+	// take turns, and the same events always have the same outcome.
+	Abreast func(count int, do func(int))
+}
+
+// A Dispatch is an order for one peer.
+type Dispatch struct {
+	To    uint64
+	Order *pb.Order
+}
+
+// Output is what the conductor wants done.
+type Output struct {
+	Orders []Dispatch
+	// Receipts are to be stored. Call Stored for each, or discard the conductor.
+	Receipts []*pb.Receipt
+}
+
+// A Conductor is not safe for concurrent use.
+type Conductor struct {
+	settings *pb.Settings
+	layout   vector.Layout
+	deadline time.Duration
+	epoch    uint64
+	log      *slog.Logger
+	// chunkValues is in float32 values, unlike the layout's.
+	chunkValues int
+
+	volunteers   map[uint64]*volunteer
+	revoked      map[uint64]bool
+	stages       []*stage
+	plans        []*pb.Plan
+	stageByID    map[uint64]int // in the newest plan, which need not be in force yet
+	proposal     *pb.Plan       // on its way into the ledger
+	surveyedAt   time.Time
+	trials       int  // plans made from rehearsals, before the first step
+	settled      bool // the rehearsed plan is the one to start with
+	begun        bool // hasBegun, as the stages last saw it
+	bornAt       time.Time
+	tickedAt     time.Time
+	introducedAt time.Time // when a peer with a seat last said hello
+	heardAt      time.Time // the last report from anyone
+	abreast      func(count int, do func(int))
+	shared       shared
+	turns
+	piping
+
+	census    checkpoint.Census
+	countedAt time.Time
+}
+
+// New takes over the run.
+func New(now time.Time, config Config) *Conductor {
+	c := &Conductor{
+		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: config.Plans, chunkValues: config.ChunkValues,
+		layout:     allreduce.LayoutOf(config.Settings, config.ChunkValues),
+		deadline:   time.Duration(config.Settings.DeadlineMs) * time.Millisecond,
+		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
+	}
+	c.stageByID = placementOf(c.newestPlan()).StageOf()
+	for index := range int(config.Settings.Stages) {
+		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}, ports: map[int]*port{}, portLagged: map[portSide]int{}, paths: map[pair]*path{}}
+		if index < len(config.LastReceipts) {
+			s.last = config.LastReceipts[index]
+		}
+		c.stages = append(c.stages, s)
+	}
+	for _, s := range c.stages {
+		s.open(now)
+		s.recovering = len(s.seats) > 0
+	}
+	c.rehome()
+	c.inheritPipeline()
+	return c
+}
+
+// Drain returns, once, all that is to be done.
+func (c *Conductor) Drain() Output {
+	out := c.shared.out
+	c.shared.out = Output{}
+	return out
+}
+
+func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
+	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
+	order.Course = c.courseOf(v)
+	order.Advice = c.advise(v)
+	order.Waiting = c.waitingFor(v)
+	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })
+}
+
+// An Arrival is a report from the peer whose certificate has this ID and name.
+type Arrival struct {
+	ID     uint64
+	Name   string
+	Report *pb.Report
+}
+
+// Hear takes reports. Of several from one peer, the earlier may count as overtaken.
+func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
+	c.wake(now)
+	var heard []*volunteer
+	moved := false
+	for _, a := range arrivals {
+		if c.revoked[a.ID] {
+			continue
+		}
+		v := c.volunteer(now, a.ID)
+		v.name = a.Name
+		wentBack := a.Report.Step < v.last.GetStep() // it has restarted
+		if v.hello == nil && v.seat != nil && a.Report.Hello != nil {
+			c.introducedAt = now
+		}
+		if v.hear(now, a.Report) {
+			heard, c.heardAt = append(heard, v), now
+			moved = moved || (v.seat == nil && wentBack) || (v.seat != nil && v.seat.hasMovedOn())
+		}
+	}
+	if moved {
+		c.rehome()
+	}
+	var stages []*stage
+	for _, v := range heard {
+		if v.hello == nil {
+			c.order(v, now, &pb.Order{})
+		} else if v.seat != nil {
+			s := v.seat.stage
+			if s.heard = append(s.heard, v.seat); len(s.heard) == 1 {
+				stages = append(stages, s)
+			}
+		}
+	}
+	c.inStages(stages, func(s *stage) { s.hearAll(now) })
+}
+
+// Revoke puts a peer out at the next tick. Unlike that of one that has died, its contribution no longer counts.
+func (c *Conductor) Revoke(id uint64) {
+	c.revoked[id] = true
+	if v := c.volunteers[id]; v != nil {
+		v.revoked = true
+	}
+}
+
+// Tick lets time pass.
+func (c *Conductor) Tick(now time.Time) {
+	c.wake(now)
+	c.takeCensus(now)
+	c.beginTick(now)
+	c.inStages(c.stages, func(s *stage) { s.tick(now) })
+	c.runPipeline(now)
+	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
+		switch v := c.volunteers[id]; {
+		case v.seat == nil && now.Sub(v.reportedAt) > forgetAfter:
+			delete(c.volunteers, id)
+		case now.Sub(v.orderedAt) >= c.remindEvery() && now.Sub(v.reportedAt) < forgetAfter:
+			c.order(v, now, v.reminder(now))
+		}
+	}
+}
+
+// wake makes sure that the conductor's own trouble is not held against the peers: if it was paused, or
+// hears from nobody at all, their silence starts anew, and nobody is judged late on stale reports.
+func (c *Conductor) wake(now time.Time) {
+	if now.Sub(c.tickedAt) > quietAfter || (now.Sub(c.heardAt) > quietAfter && len(c.volunteers) > 0) {
+		for _, v := range c.volunteers {
+			if v.silence(c.tickedAt) == nil {
+				v.excusedAt = now
+			}
+		}
+		for _, s := range c.stages {
+			s.resumedAt = now
+			s.reprieve(now)
+		}
+	}
+	c.tickedAt = now
+}
+
+// Stored says that the ledger holds the receipts. Only now are their steps decided.
+func (c *Conductor) Stored(now time.Time, receipts ...*pb.Receipt) {
+	c.wake(now)
+	stages := make([]*stage, len(receipts))
+	for i, receipt := range receipts {
+		stages[i] = c.stages[receipt.Stage]
+		stages[i].close(now, receipt)
+	}
+	c.rehome()
+	c.takeTurns(now, stages)
+	c.inStages(stages, func(s *stage) { s.tick(now) })
+}
+
+// close tells the stage's peers of its receipt, and opens the next step.
+func (s *stage) close(now time.Time, receipt *pb.Receipt) {
+	for _, seat := range s.seats {
+		seat.learnFrom(receipt)
+		if seat.isHome() {
+			s.order(seat.volunteer, now, &pb.Order{Receipt: receipt})
+		}
+	}
+	const startsKept = 4
+	s.last, s.recentStarts[s.step] = receipt, s.startedAt
+	delete(s.recentStarts, s.step-startsKept)
+	s.open(now)
+	s.mayWait = true
+}
+
+// rehome gives each volunteer the seat whose orders it gets. A peer that a new plan moves has two for a
+// while, and finishes its last step under the old plan first.
+func (c *Conductor) rehome() {
+	for _, v := range c.volunteers {
+		v.seat, v.seatedIn = nil, nil
+	}
+	for _, s := range c.stages {
+		s.entangled = false
+		for _, seat := range s.seats {
+			if other := seat.seatedIn; other != nil {
+				s.entangled, other.entangled = true, true
+			}
+			seat.seatedIn = s
+			if v := seat.volunteer; !seat.hasMovedOn() && (v.seat == nil || s.step < v.seat.stage.step) {
+				v.seat = seat
+			}
+		}
+	}
+}
+
+// Connected counts the peers that have reported lately.
+func (c *Conductor) Connected(now time.Time) int {
+	count := 0
+	for _, v := range c.volunteers {
+		if v.hello != nil && now.Sub(v.reportedAt) < silentAfter {
+			count++
+		}
+	}
+	return count
+}

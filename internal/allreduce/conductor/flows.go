@@ -1,0 +1,165 @@
+package conductor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A flow has stalled when none of what it has sent arrives for this long.
+const stalledAfter = 1500 * time.Millisecond
+
+// A flow is what one seat owes another in the current attempt, in chunks.
+type flow struct {
+	ends
+	back                 *flow // the other way, if there is one
+	parts, partsSent     int
+	results, resultsSent int       // means for a co-owner count as results
+	means                int       // how many of the results are such
+	missing              int       // what the receiver last said that it lacks
+	partsMissing         int       // the parts among that
+	arrivedAt            time.Time // when something last arrived, or nothing was under way
+	stalled              bool      // at some time in this step, nothing arrived for a while though both ends were awake
+	standsInFor          []uint32  // the seats whose results it carries too
+	standInChunks        int
+	filler               bool
+	rate                 float64
+}
+
+func (f *flow) size() int   { return f.parts + f.results }
+func (f *flow) unsent() int { return f.size() - f.partsSent - f.resultsSent }
+
+// left is what the flow has yet to move. A sender's buffers can hold all of a small flow, so what the receiver
+// lacks counts too, beyond what could be under way.
+func (s *stage) left(f *flow) float64 {
+	const underWay = 0.75 // seconds, with the age of the reports
+	return max(s.bytes(f.unsent()), s.bytes(min(f.missing, f.size()))-underWay*f.rate) + s.bytes(f.standInChunks)
+}
+
+func (s *stage) route() { s.flows = s.flowsFor(s.slices) }
+
+// flowsFor works out the flows that some slices call for, and how much of each has been sent already.
+func (s *stage) flowsFor(cut []allreduce.Slice) []*flow {
+	flows := newPairs[flow](len(s.seats))
+	between := func(from, to int) *flow {
+		f := flows.find(from, to)
+		if f == nil {
+			if f = flows.add(from, to, flow{ends: ends{from, to}, back: flows.find(to, from)}); f.back != nil {
+				f.back.back = f
+			}
+		}
+		return f
+	}
+	members := make([][]*seat, s.groups)
+	for _, seat := range s.seats {
+		if seat.isMember() {
+			members[seat.group] = append(members[seat.group], seat)
+		}
+	}
+	for _, slice := range cut {
+		for _, seat := range members[slice.Group] {
+			if seat.index != slice.Owner {
+				between(slice.Owner, seat.index).results += slice.To - slice.From
+				if f := between(seat.index, slice.Owner); seat.contributes() {
+					f.parts += slice.To - slice.From
+				}
+			}
+		}
+		if owner := s.seats[slice.Owner]; owner.heir != nil && owner.heir.isMember() && owner.group == slice.Group && owner.contributes() {
+			between(owner.index, owner.heir.index).parts += slice.To - slice.From
+		}
+		for _, other := range cut {
+			if shared := min(slice.To, other.To) - max(slice.From, other.From); shared > 0 && other.Owner != slice.Owner {
+				f := between(slice.Owner, other.Owner)
+				f.results, f.means = f.results+shared, f.means+shared
+			}
+		}
+	}
+	for _, old := range s.flows {
+		if f := flows.find(old.from, old.to); f != nil {
+			// Chunks go out evenly over a slice, so a slice that shrinks loses sent and unsent ones alike.
+			f.partsSent = old.partsSent * min(f.parts, old.parts) / max(1, old.parts)
+			f.rate, f.stalled = old.rate, old.stalled
+			f.missing = old.missing * min(f.size(), old.size()) / max(1, old.size())
+			f.partsMissing = old.partsMissing * min(f.parts, old.parts) / max(1, old.parts)
+			if !s.retry {
+				f.resultsSent = old.resultsSent * min(f.results, old.results) / max(1, old.results)
+			}
+		}
+	}
+	return flows.sorted()
+}
+
+// flowsFrom returns one seat's flows.
+func (s *stage) flowsFrom(seat int) []*flow {
+	byFrom := func(f *flow, from int) int { return f.from - from }
+	first, _ := slices.BinarySearchFunc(s.flows, seat, byFrom)
+	end, _ := slices.BinarySearchFunc(s.flows, seat+1, byFrom)
+	return s.flows[first:end]
+}
+
+func (s *stage) flowBetween(from, to int) *flow {
+	flows := s.flowsFrom(from)
+	if i := slices.IndexFunc(flows, func(f *flow) bool { return f.to == to }); i >= 0 {
+		return flows[i]
+	}
+	return nil
+}
+
+// noteProgress takes in a report made under the current schedule.
+func (s *stage) noteProgress(now time.Time, seat *seat) {
+	p, first := seat.last.Progress, seat.progress == nil
+	p.Flows = slices.DeleteFunc(p.Flows, func(f *pb.Progress_Flow) bool { return f == nil || int(f.Seat) >= len(s.seats) })
+	seat.progress, seat.progressAt, seat.owing, seat.full = p, now, false, seat.full || p.StashFull
+	s.reported = slices.Grow(s.reported[:0], len(s.seats))[:len(s.seats)]
+	reported := s.reported
+	clear(reported)
+	for _, f := range p.Flows {
+		reported[f.Seat] = f
+		seat.owing = seat.owing || f.PartsMissing > 0
+	}
+	if !seat.isMember() {
+		return
+	}
+	again := 0
+	for _, f := range s.flowsFrom(seat.index) {
+		// Flows come in pairs, so this finds every one that ends here.
+		if back := f.back; back != nil {
+			r := reported[f.to]
+			missing := int(r.GetPartsMissing() + max(r.GetResultsMissing(), r.GetMeansMissing()))
+			if missing <= back.unsent() || missing < back.missing || back.arrivedAt.IsZero() {
+				back.arrivedAt = now
+			}
+			if from := s.seats[back.from]; !from.isQuiet(now) && now.Sub(latest(back.arrivedAt, from.backAt, seat.backAt)) > stalledAfter {
+				back.stalled = true
+			}
+			back.missing, back.partsMissing = missing, int(r.GetPartsMissing())
+		}
+		sent := max(0, f.parts-int(reported[f.to].GetPartsUnsent()))
+		f.partsSent, again = sent, again+f.partsSent-sent
+		f.resultsSent = max(0, f.results-int(reported[f.to].GetResultsUnsent()))
+	}
+	if first && again > 0 && s.started() && seat.Known() {
+		s.extend(now, seat, again, true) // parts that a finished result had spared it, until the retry
+	}
+}
+
+// unsentParts counts, by seat, the chunks of its own that it has yet to send.
+func (s *stage) unsentParts() []int {
+	unsent := make([]int, len(s.seats))
+	for _, f := range s.flows {
+		unsent[f.from] += f.parts - f.partsSent
+	}
+	return unsent
+}
+
+// owedParts is unsentParts with those that wait in a sender's sockets, which can hold all of a small vector.
+func (s *stage) owedParts() []int {
+	owed := make([]int, len(s.seats))
+	for _, f := range s.flows {
+		owed[f.from] += max(f.parts-f.partsSent, f.partsMissing)
+	}
+	return owed
+}

@@ -1,0 +1,98 @@
+package conductor
+
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
+)
+
+// Glance shows the run to those who watch it. It changes nothing, and leaves all reckoning to them.
+func (c *Conductor) Glance(now time.Time) *pb.Glance {
+	glance := &pb.Glance{
+		Epoch: c.epoch, AgeMs: uint64(now.Sub(c.bornAt).Milliseconds()), NewestPlan: c.newestPlan().GetVersion(),
+		VectorBytes: uint64(c.stages[0].bytes(c.layout.Chunks())),
+	}
+	for _, s := range c.stages {
+		glance.Stages = append(glance.Stages, s.glance(now))
+	}
+	for _, v := range c.volunteers {
+		if v.seat == nil && v.hello != nil {
+			glance.Waiting = append(glance.Waiting, v.glance(now))
+		}
+	}
+	if c.dealer != nil && c.dealer.IsRunning() {
+		took, dealt, underWay := c.dealer.Account(now)
+		glance.MicrobatchesDone = uint32(max(0, dealt-underWay))
+		for _, stage := range glance.Stages {
+			if stage.Step == c.dealer.Step {
+				stage.PipingMs = new(uint32(took.Milliseconds()))
+			}
+		}
+	}
+	return glance
+}
+
+func (v *volunteer) glance(now time.Time) *pb.Glance_Seat {
+	seat := &pb.Glance_Seat{
+		Id: v.id, Name: v.name, Up: glanceAt(v.up), Down: glanceAt(v.down), Measured: v.measured || v.up.Found() || v.down.Found(),
+		Reachable: v.address() != "", Aggregates: v.aggregates(), Silent: v.last.GetLeaving() || now.Sub(v.reportedAt) > silentAfter,
+	}
+	if intervalUs := uint64(v.traffic.GetIntervalUs()); intervalUs > 0 && now.Sub(v.trafficAt) < quietAfter {
+		seat.Up.UsedRate, seat.Down.UsedRate = 1e6*v.traffic.DeliveredBytes/intervalUs, 1e6*v.traffic.ReceivedBytes/intervalUs
+	}
+	if load := v.last.GetShift().GetLoad(); pipeline.IsOpen(load) {
+		seat.MicrobatchesPerS = load.Rate
+	}
+	return seat
+}
+
+// glanceAt shows what a link has proved, if it has ever been full. Any other has proved only what was asked of it.
+func glanceAt(gauge *bandwidth.Gauge) *pb.Glance_Link {
+	switch {
+	case gauge == nil:
+		return &pb.Glance_Link{}
+	case gauge.Found():
+		return &pb.Glance_Link{Rate: uint64(gauge.Sure())}
+	}
+	return &pb.Glance_Link{Rate: uint64(min(gauge.Rate(), boundless))}
+}
+
+func (s *stage) glance(now time.Time) *pb.Glance_Stage {
+	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.number, Rehearsing: s.rehearsing(), Slices: s.schedule.GetSlices()}
+	intoRound := func(at time.Time) uint32 { return uint32(max(0, at.Sub(s.startedAt).Milliseconds())) }
+	if s.started() {
+		glance.ElapsedMs = new(intoRound(now))
+	}
+	portOf := map[int]uint32{}
+	for _, seat := range s.seats {
+		if p := s.ports[seat.site]; p != nil && portOf[seat.site] == 0 {
+			glance.Ports = append(glance.Ports, &pb.Glance_Port{Up: glanceAt(p.up), Down: glanceAt(p.down)})
+			portOf[seat.site] = uint32(len(glance.Ports))
+		}
+		g := seat.glance(now)
+		g.Group, g.Port, g.Contributes, g.Drop = uint32(seat.group), portOf[seat.site], seat.contributes(), seat.drop
+		if s.started() && seat.Known() {
+			g.HandedInMs = new(intoRound(seat.handedInAt))
+		}
+		if s.started() && !seat.isMember() {
+			g.DroppedMs = intoRound(seat.droppedAt)
+		}
+		glance.Seats = append(glance.Seats, g)
+	}
+	for _, f := range s.flows {
+		from, to := glance.Seats[f.from], glance.Seats[f.to]
+		bytes, left := uint64(s.bytes(f.size())), uint64(s.left(f))
+		carry := func(link *pb.Glance_Link) { link.Bytes, link.BytesLeft = link.Bytes+bytes, link.BytesLeft+left }
+		carry(from.Up)
+		carry(to.Down)
+		if from.Port != to.Port && from.Port > 0 {
+			carry(glance.Ports[from.Port-1].Up)
+		}
+		if from.Port != to.Port && to.Port > 0 {
+			carry(glance.Ports[to.Port-1].Down)
+		}
+	}
+	return glance
+}

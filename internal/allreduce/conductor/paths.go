@@ -1,0 +1,87 @@
+package conductor
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/slicing"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
+)
+
+const (
+	// Lag beyond this that no link explains is the path's, or the connection's.
+	pathLag      = 200 * time.Millisecond
+	pathPatience = time.Second
+	// More connections are tried before a path is believed slow.
+	mostExtraLanes  = 2
+	forgetPathAfter = time.Minute
+)
+
+// A pair is the two ends of a path, by ID.
+type pair struct{ from, to uint64 }
+
+// A path is a route between two peers that has given trouble.
+type path struct {
+	extraLanes int
+	gauge      *bandwidth.Gauge
+	laggingAt  time.Time // since when
+	troubledAt time.Time // the last time
+	cutAt      time.Time // since when; zero if it is not cut
+}
+
+func (s *stage) path(now time.Time, ids pair) *path {
+	if s.paths[ids] == nil {
+		s.paths[ids] = &path{}
+	}
+	s.paths[ids].troubledAt = now
+	return s.paths[ids]
+}
+
+func (s *stage) pathOrder() []pair {
+	return slices.SortedFunc(maps.Keys(s.paths), func(a, b pair) int {
+		return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to))
+	})
+}
+
+func (s *stage) pathLimits(place map[uint64]int) map[slicing.Path]float64 {
+	limits := map[slicing.Path]float64{}
+	for ids, p := range s.paths {
+		from, fromActive := place[ids.from]
+		to, toActive := place[ids.to]
+		switch {
+		case !fromActive || !toActive:
+		case !p.cutAt.IsZero():
+			limits[slicing.Path{From: from, To: to}] = 0
+		case p.gauge != nil:
+			limits[slicing.Path{From: from, To: to}] = s.planned(p.gauge)
+		}
+	}
+	return limits
+}
+
+// findSlowPaths looks after the flows that lag on their own: first with more connections, then with a gauge.
+func (s *stage) findSlowPaths(now time.Time, seen []*sighting, delays []bandwidth.Delay) {
+	for i, sight := range seen {
+		ids := pair{sight.from.id, sight.to.id}
+		if delays[i].Lag < pathLag || sight.from.isShaken(now) || sight.to.isShaken(now) {
+			if p := s.paths[ids]; p != nil {
+				p.laggingAt = time.Time{}
+			}
+			continue
+		}
+		p := s.path(now, ids)
+		if p.laggingAt = cmp.Or(p.laggingAt, now); now.Sub(p.laggingAt) < pathPatience {
+			continue
+		}
+		p.laggingAt = now
+		if p.extraLanes < mostExtraLanes {
+			p.extraLanes++
+		} else if p.gauge == nil && sight.rate() > 0 {
+			p.gauge = bandwidth.Guess(sight.rate(), 0)
+			s.log.Info("found a slow path", "stage", s.index, "step", s.step, "from", sight.from.name, "to", sight.to.name, "mbit", p.gauge)
+		}
+	}
+	maps.DeleteFunc(s.paths, func(_ pair, p *path) bool { return now.Sub(p.troubledAt) > forgetPathAfter })
+}

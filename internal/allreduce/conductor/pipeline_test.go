@@ -1,0 +1,142 @@
+package conductor_test
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/conductor"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A troupe is a conductor of two stages with microbatches, and peers that only report.
+type troupe struct {
+	*conductor.Conductor
+	t       *testing.T
+	now     time.Time
+	config  conductor.Config
+	reports uint64
+	asking  bool
+	// computeS has the peers that report, and courses the latest that each was sent.
+	computeS map[uint64]float32
+	courses  map[uint64]*pb.Course
+}
+
+func newTroupe(t *testing.T, computeS map[uint64]float32) *troupe {
+	r := &troupe{t: t, now: time.Unix(1e6, 0), computeS: computeS, courses: map[uint64]*pb.Course{}, config: conductor.Config{
+		ChunkValues: vector.ChunkValues, Log: slog.New(slog.DiscardHandler),
+		Settings: &pb.Settings{Values: 1000, Stages: 2, GroupMin: 1, GroupMax: 64, DeadlineMs: 60_000, Pipeline: &pb.Pipeline{Microbatches: 1000}},
+	}}
+	r.takeOver()
+	r.pass(time.Second)
+	r.store(r.propose())
+	r.pass(time.Second)
+	return r
+}
+
+func (r *troupe) takeOver() {
+	r.config.Epoch++
+	r.Conductor = conductor.New(r.now, r.config)
+}
+
+func (r *troupe) pass(d time.Duration) {
+	for end := r.now.Add(d); r.now.Before(end); r.now = r.now.Add(conductor.TickEvery) {
+		for _, id := range slices.Sorted(maps.Keys(r.computeS)) {
+			r.reports++
+			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: "open", Shift: &pb.Shift{
+				Plan: r.courses[id].GetPlan(), Step: r.courses[id].GetStep(), Asked: r.asking, ComputeS: r.computeS[id],
+				Load: &pb.Load{Open: r.asking, Rate: 1, ServiceS: 1, Down: 1},
+			}}})
+		}
+		r.Tick(r.now)
+		for _, dispatch := range r.Drain().Orders {
+			if dispatch.Order.Course != nil {
+				r.courses[dispatch.To] = dispatch.Order.Course
+			}
+		}
+	}
+}
+
+func (r *troupe) propose() *pb.Plan {
+	survey := r.Survey(r.now)
+	if survey == nil {
+		r.t.Fatal("there is no survey")
+	}
+	testkit.Check(r.t, survey.Place())
+	return r.Propose(survey)
+}
+
+func (r *troupe) store(plan *pb.Plan) {
+	r.config.Plans = append(r.config.Plans, plan)
+	r.PlanStored(r.now)
+}
+
+func (r *troupe) join() *pb.Plan {
+	r.computeS[99] = 1
+	r.pass(2 * time.Second)
+	return r.propose()
+}
+
+// dealt returns the first microbatch that anybody has been dealt, and under which plan, or zeros.
+func (r *troupe) dealt() (plan, microbatch uint64) {
+	for _, course := range r.courses {
+		if len(course.Deals) > 0 && (plan == 0 || course.Deals[0].From < microbatch) {
+			plan, microbatch = course.Plan, course.Deals[0].From
+		}
+	}
+	return plan, microbatch
+}
+
+func evenTroupe(t *testing.T) *troupe {
+	return newTroupe(t, map[uint64]float32{1: 1, 2: 1, 3: 1, 4: 1})
+}
+
+func TestThePlanFollowsTimedSpeeds(t *testing.T) {
+	r := newTroupe(t, map[uint64]float32{1: 1, 2: 1, 3: 1, 4: 1, 5: 1, 6: 0.4, 7: 0.4})
+	for id := range uint64(5) {
+		if stage := r.courses[id+1].Stage; stage == r.courses[6].Stage || stage == r.courses[7].Stage {
+			t.Errorf("peer %d shares a stage with one of the two that are as fast as all the others together", id+1)
+		}
+	}
+}
+
+func TestNoPlanTakesOverMicrobatchesThatHaveBegun(t *testing.T) {
+	r := evenTroupe(t)
+	r.asking = true
+	if plan := r.join(); plan.FirstStep != 2 {
+		t.Errorf("the plan begins at step %d", plan.FirstStep)
+	}
+}
+
+func TestNorThoseThatAnEarlierConductorMayHaveDealt(t *testing.T) {
+	r := evenTroupe(t)
+	delete(r.computeS, 1)
+	r.takeOver()
+	if plan := r.join(); plan.FirstStep != 2 {
+		t.Errorf("the plan begins at step %d, though one peer has not said what it did in step 1", plan.FirstStep)
+	}
+}
+
+func TestAConductorLostBetweenProposalAndActivation(t *testing.T) {
+	for _, stored := range []bool{false, true} {
+		r := evenTroupe(t)
+		proposal := r.join()
+		r.asking = true
+		r.pass(time.Second)
+		if plan, _ := r.dealt(); plan != 0 || proposal.FirstStep != 1 {
+			t.Fatalf("microbatches were dealt under plan %d, with a plan for step %d on its way", plan, proposal.FirstStep)
+		}
+		if stored {
+			r.config.Plans = append(r.config.Plans, proposal)
+		}
+		r.takeOver()
+		r.pass(2 * time.Second)
+		if plan, first := r.dealt(); plan != uint64(len(r.config.Plans)) || first < 1000 {
+			t.Errorf("with %d plans stored, the new conductor deals from %d under plan %d", len(r.config.Plans), first, plan)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package conductor
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth"
+)
+
+const (
+	// Flows with room run this many times faster than the round needs: a contribution that is safe early
+	// survives its peer. Much faster would only fill queues.
+	eagerness = 1.5
+	// Flows that are there to measure run as fast as a repair would like to.
+	curiosity = 12
+	// A flow with room aims to finish within this part of the time that the slowest needs.
+	ahead = 0.7
+	// In a repair, parts and means get up to this much extra weight over results, which wait for them.
+	mostHaste = 2
+)
+
+func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []bandwidth.Flow) {
+	rest := s.restTakes.Seconds()
+	capacities, haste := s.allowances(links, demand, rest), s.haste(rest)
+	s.hurry(now, links, demand, capacities)
+	slowest := s.slowestPace(now)
+	for i, f := range flows {
+		speed, d := float64(eagerness), &demand[i]
+		if (s.rehearsing() && !s.isPipelined()) || s.seats[f.from].isUnproven() || s.seats[f.to].isUnproven() {
+			speed = curiosity
+		}
+		if d.Bytes > 0 && s.number > 1 {
+			d.Bytes += haste*s.bytes(f.parts-f.partsSent) + mostHaste*s.bytes(min(f.means, f.results-f.resultsSent))
+		}
+		// Even a flow that seems done keeps a trickle: its last frames may have to be sent again.
+		d.Bytes = max(d.Bytes, s.bytes(f.size()+1)/100)
+		d.Most = max(d.Bytes/(ahead*min(rest, slowest)), speed*s.bytes(f.size()+1)/min(s.seconds, slowest))
+	}
+	s.loads = make([]float64, len(capacities))
+	for i, rate := range bandwidth.Share(capacities, demand) {
+		flows[i].rate = rate
+		for _, link := range demand[i].Links {
+			s.loads[link] += rate / capacities[link]
+		}
+	}
+}
+
+// slowestPace bounds the time over which flows with room are spread. One link that has come to seem very slow
+// must not hold the others back, least of all near the deadline.
+func (s *stage) slowestPace(now time.Time) float64 {
+	const partOfTimeLeft = 1.0 / 3
+	if !s.started() {
+		s.plannedSeconds = s.seconds
+		return s.deadline.Seconds() * partOfTimeLeft
+	}
+	left := s.startedAt.Add(s.deadline).Sub(now).Seconds()
+	return max(paceEvery.Seconds(), min(cmp.Or(s.plannedSeconds, s.seconds), left*partOfTimeLeft))
+}
+
+// allowances says how much of each link the flows may have. A link is filled to the brim only if the round
+// needs that: its estimate may be a little high, and an overflow costs far more than going slower.
+func (s *stage) allowances(links links, demand []bandwidth.Flow, left float64) []float64 {
+	const leastPart, slack = 0.8, 1.04
+	capacities := links.capacities()
+	for link, needed := range bandwidth.Seconds(capacities, demand) {
+		seat, _ := s.access(link)
+		trying := s.rehearsing() || (seat != nil && (seat.isUnproven() || seat.benched))
+		if !trying {
+			capacities[link] *= min(1, max(leastPart, slack*needed/left))
+		}
+	}
+	for link, gauge := range links.gauges[:2*len(s.seats)] {
+		seat, _ := s.access(link)
+		least := s.leastPace(seat)
+		capacities[link] = max(capacities[link], min(least, gauge.PaceAtLeast(least)))
+	}
+	for _, link := range links.paths {
+		capacities[link] = boundless // a slow path only shapes the slices; one flow cannot overflow it, as TCP paces that
+	}
+	return capacities
+}
+
+// leastPace is what a member is sent and may send, whatever its gauges say. An estimate that is too low must
+// not make itself true and get the member dropped.
+func (s *stage) leastPace(seat *seat) float64 {
+	const margin = 1.15
+	switch {
+	case seat.benched && !seat.isMember():
+		return auditionMargin * s.neededRate()
+	case s.started() && seat.isActive():
+		return margin * s.neededRate()
+	}
+	return 0
+}
+
+// haste is the extra weight of parts in a repair. The few that are left should end as early as their own links
+// allow, and not with the whole second download.
+func (s *stage) haste(left float64) float64 {
+	uploads := paceEvery.Seconds()
+	for index, unsent := range s.unsentParts() {
+		if s.seats[index].isActive() {
+			uploads = max(uploads, s.bytes(unsent)/s.seats[index].up.Pace())
+		}
+	}
+	return max(0, min(mostHaste, left/uploads-1))
+}
+
+// hurry stops trusting low estimates once a third of a step's time is gone, if it is far behind its plan or would
+// end near the deadline. Each link is then given what it needs to finish well before that, and TCP is left to find out
+// whether it can.
+func (s *stage) hurry(now time.Time, links links, demand []bandwidth.Flow, capacities []float64) {
+	s.hurried = nil
+	elapsed := now.Sub(s.startedAt)
+	behind := elapsed.Seconds() > 1.5*s.plannedSeconds+1 || elapsed+s.restTakes > s.deadline*9/10
+	if !s.started() || elapsed < s.deadline/3 || !behind {
+		return
+	}
+	s.hurried = make([]float64, len(capacities))
+	within := s.slowestPace(now)
+	for _, flow := range demand[:len(s.flows)] {
+		for _, link := range flow.Links {
+			s.hurried[link] += flow.Bytes / within
+		}
+	}
+	for link, gauge := range links.gauges {
+		if gauge != nil {
+			s.hurried[link] = gauge.Doubted(s.hurried[link])
+			capacities[link] = max(capacities[link], s.hurried[link])
+		}
+	}
+}
+
+// urge prepares for a repair in a stage that waits on slow uplinks. Its plain rounds never fill the other
+// links, so their estimates may be far too low for the second download.
+func (s *stage) urge(now time.Time) {
+	const slack = 0.6
+	if s.repairTakes.Seconds() < slack*s.seconds {
+		for _, seat := range s.seats {
+			if seat.down.Urge(now); s.owns(seat) {
+				seat.up.Urge(now)
+			}
+		}
+	}
+}

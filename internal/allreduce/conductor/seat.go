@@ -1,0 +1,131 @@
+package conductor
+
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A seat is one volunteer's place in the open step.
+type seat struct {
+	*volunteer
+	allreduce.Contribution
+	stage        *stage
+	index, group int
+
+	drop       *pb.Drop // why it is not a member
+	droppedAt  time.Time
+	gone       *pb.Drop // why a member does nothing any more; it stays while its contribution is safe
+	flush      bool
+	presumedAt time.Time
+	presumed   bool // it is treated as gone, though it has not been silent for long enough to be sure
+	keeper     bool
+	full       bool         // it has no room for parts
+	progress   *pb.Progress // under the current schedule
+	progressAt time.Time    // when it last reported any
+	owing      bool         // as an owner, it was last seen with chunks unfinished
+
+	convicted    *pb.Drop // its vector was over the bound on norms
+	accusedAlone bool     // another was dropped for that on its word alone
+
+	handedInAt  time.Time
+	laggedWith  vector.Set    // seats
+	extra       time.Duration // what retries have added to its deadline
+	followed    uint64        // the serial in its last report
+	heir        *seat
+	inherits    bool // it has a dead owner's slices, and the only copy of that owner's parts
+	relieved    bool // it stalled, and owns nothing more in this step
+	toDownload  int  // the chunks that it lacked when the last part arrived
+	downloadBy  time.Time
+	appealUntil time.Time
+	triedAt     time.Time // when its last audition began
+	doomedAt    time.Time // since when it has looked unable to make the deadline
+	cuts        int       // from how many
+	cutAt       time.Time // since when it has been cut from others
+
+	pace     *pb.Pace
+	sent     uint64 // the serial of the last schedule sent
+	sentAt   time.Time
+	toldLife uint64 // the life in which it was sent the last receipt
+}
+
+func (s *seat) isMember() bool { return s.drop == nil }
+
+// isActive reports whether the seat is a member that still works.
+func (s *seat) isActive() bool { return s.drop == nil && s.gone == nil }
+
+func (s *seat) isHome() bool { return s.seat == s }
+
+// hasMovedOn reports whether the peer is at a later step in another stage, from which it cannot come back.
+// A stage that lags behind the others may open a step under a plan that they have left.
+func (s *seat) hasMovedOn() bool { return s.last.GetStep() > s.stage.step }
+
+// absence says why the peer is not there for this step, or is nil.
+func (s *seat) absence(now time.Time) *pb.Drop {
+	if s.hasMovedOn() {
+		return s.dropped(pb.Drop_REASON_LEFT, "a newer plan had already moved it to another stage")
+	}
+	if s.isHome() && !s.behindAt.IsZero() && s.reportedAt.Sub(latest(s.behindAt, s.excusedAt)) > muteAfter {
+		return s.dropped(pb.Drop_REASON_SILENT, "it has not heard a coordinator for %v: check its route from them", muteAfter)
+	}
+	return s.silence(now)
+}
+
+func (s *seat) contributes() bool {
+	if s.Known() {
+		return s.Weight > 0
+	}
+	return !s.weightless
+}
+
+// isSeated reports whether the peer's latest report numbers the seats as this stage does.
+func (s *seat) isSeated() bool {
+	return s.last != nil && s.last.Plan == s.stage.plan.Version && int(s.last.Stage) == s.stage.index
+}
+
+// handIn is what the peer's latest report says of this step, or nil.
+func (s *seat) handIn() *pb.HandIn {
+	if s.last.GetStep() != s.stage.step {
+		return nil
+	}
+	if s.last.Standing != nil && int(s.last.Stage) != s.stage.index {
+		return nil // it was computed on another stage's state, and will be withdrawn
+	}
+	return s.last.HandIn
+}
+
+// order returns the seat's pace, with the schedule and the last receipt if it may lack them.
+func (s *seat) order(now time.Time) *pb.Order {
+	order, schedule := &pb.Order{Pace: s.pace}, s.stage.schedule
+	behind := s.last.GetEpoch() != schedule.GetEpoch() || s.last.GetSerial() != schedule.GetSerial()
+	newLife := s.toldLife != s.last.GetLife()
+	if behind && (newLife || s.sent != schedule.GetSerial() || now.Sub(s.sentAt) > 2*heartbeatEvery) {
+		order.Schedule = schedule
+		if s.awaits(s.stage.last) && now.After(s.stage.openedAt) {
+			order.Receipt = s.stage.last
+		}
+		s.sent, s.sentAt = schedule.GetSerial(), now
+	}
+	s.toldLife = s.last.GetLife()
+	return order
+}
+
+// awaits reports whether the peer is still in the round that a receipt decides. One that a plan has just
+// moved is at the same step of another stage.
+func (s *seat) awaits(receipt *pb.Receipt) bool {
+	return s.last.GetProgress() != nil && s.last.Step == receipt.GetStep() && s.last.Stage == receipt.GetStage() && s.last.Plan == receipt.GetPlan()
+}
+
+// learnFrom carries what a step showed about a peer into the next.
+func (s *seat) learnFrom(receipt *pb.Receipt) {
+	if s.Known() {
+		s.weightless = s.Weight == 0
+	}
+	// One that was too slow is not spared its slices, as only they can show that its link is back.
+	s.returning = !s.isActive() && receipt.Aborted == "" && s.drop.GetReason() != pb.Drop_REASON_TOO_SLOW
+	if s.isActive() && receipt.Aborted == "" {
+		s.measured, s.overdue = true, false
+	}
+}

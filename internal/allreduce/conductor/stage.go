@@ -1,0 +1,268 @@
+package conductor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const paceEvery = 250 * time.Millisecond
+
+// A stage is one pipeline stage at its open step.
+type stage struct {
+	*Conductor
+	index        int
+	last         *pb.Receipt
+	recentStarts map[uint64]time.Time // by step
+	recovering   bool
+	postponed    bool                // others are paced first
+	entangled    bool                // one of its volunteers has a seat in another stage too
+	heard        []*seat             // whose reports it has yet to take in
+	reported     []*pb.Progress_Flow // by seat: scratch for noteProgress
+	ports        map[int]*port       // by site
+	portLagged   map[portSide]int    // for how many samples in a row
+	paths        map[pair]*path
+	numbered     links     // as of the last call to links
+	loads        []float64 // by link: the part of its pace that flows were given
+	offered      []float64 // by link: the rate asked of it
+	rehearsal
+
+	attempt
+}
+
+// An attempt is the state of the open step. A retry changes it in place, because most of it stays good.
+type attempt struct {
+	step     uint64
+	plan     *pb.Plan
+	openedAt time.Time
+	seats    []*seat
+	groups   int
+	number   uint32
+
+	remeasured    bool // a result over the bound on norms has been reduced again
+	disagreements int  // retries for which nobody was dropped
+
+	slices      []allreduce.Slice // by group, then by chunk
+	firstSlices []*pb.Slice
+	flows       []*flow      // by sender
+	schedule    *pb.Schedule // as last announced
+	announcedAt time.Time
+
+	startedAt   time.Time // the first hand-in
+	firstHeldAt time.Time // since when some member has held the whole result
+	uploadedAt  time.Time // when this attempt's last part arrived
+	resumedAt   time.Time // when the conductor took the round on, or was last asleep or deaf
+	decided     bool      // a receipt is on its way into the ledger; nothing may change any more
+
+	retry, changed         bool // what the next announcement must bring: a new attempt, or just a new schedule
+	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
+	inherited              bool // the slices are an earlier conductor's, and bytes may be moving along them
+	cutsAreRipe            bool
+	ownerlessAt            time.Time
+	pacedAt                time.Time
+	moves                  int
+	plannedSeconds         float64   // how long the step was to take, before it began
+	hurried                []float64 // by link: the rate that it is given in spite of its gauge
+	balancedAt             time.Time
+	restTakes, repairTakes time.Duration // how long the rest takes, and how long sending the result again would
+	seconds                float64       // how long the whole step takes, by the estimates
+}
+
+func (s *stage) started() bool { return !s.startedAt.IsZero() }
+
+func (s *stage) count(counts func(*seat) bool) (count int) {
+	for _, seat := range s.seats {
+		if counts(seat) {
+			count++
+		}
+	}
+	return count
+}
+
+// open begins the step after the last receipt, under the plan in force for it.
+func (s *stage) open(now time.Time) {
+	step := s.last.GetStep() + 1
+	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, number: 1, changed: true}
+	if s.plan == nil || s.index >= len(s.plan.Stages) {
+		return
+	}
+	groups, keepers := s.plan.Stages[s.index].Groups, s.lastKeepers()
+	s.groups = len(groups)
+	for group, peers := range groups {
+		for _, id := range peers.Peers {
+			s.seats = append(s.seats, &seat{volunteer: s.volunteer(now, id), stage: s, index: len(s.seats), group: group, keeper: keepers[id]})
+		}
+	}
+	for _, seat := range s.seats {
+		if seat.hello != nil && now.Sub(latest(seat.reportedAt, seat.overheardAt)) < silentAfter-heartbeatEvery {
+			seat.sparedAt = now
+		}
+	}
+	s.tryLinks(now)
+}
+
+func (s *stage) tick(now time.Time) {
+	if s.recovering && !s.recover(now) {
+		return
+	}
+	if s.decided || s.canWait(now) || s.catchUp(now) || len(s.seats) == 0 {
+		return
+	}
+	due := s.isDue(now)
+	if due {
+		s.measure(now)
+		s.rehearse(now)
+	}
+	s.callRoll(now)
+	if due {
+		s.settleCuts(now)
+		s.relieveStuck(now)
+	}
+	if s.started() {
+		s.dropLate(now)
+	}
+	s.reslice(now, due)
+	retrying := s.retry
+	if s.decide(now); s.decided || s.retry != retrying {
+		return // if deciding dropped somebody, the slices are stale until the next tick
+	}
+	if s.changed || s.retry {
+		s.announce(now)
+		due = true
+	}
+	if due {
+		s.setPace(now)
+	}
+}
+
+// hearAll takes in the reports that have arrived.
+func (s *stage) hearAll(now time.Time) {
+	digests := false
+	for _, seat := range s.heard {
+		s.hear(now, seat)
+		digests = digests || len(seat.progress.GetDigest()) > 0
+	}
+	if s.heard = s.heard[:0]; digests && !s.decided {
+		s.decide(now)
+	}
+}
+
+// hear takes in a seat's latest report.
+func (s *stage) hear(now time.Time, seat *seat) {
+	if seat.isSeated() {
+		for _, n := range seat.last.Traffic.GetNeighbours() {
+			if int(n.Seat) < len(s.seats) && n.ReceivedBytes > 0 {
+				s.seats[n.Seat].overhear(now.Add(-paceEvery))
+			}
+			if int(n.Seat) < len(s.seats) && s.started() && (n.Stuck || time.Duration(n.GetLagMs())*time.Millisecond > pathLag) {
+				seat.lagsWith(s.seats[n.Seat])
+			}
+		}
+	}
+	if s.recovering || s.decided {
+		return
+	}
+	s.noteHandIn(now, seat)
+	s.noteMiss(now, seat)
+	follows := s.schedule != nil && seat.last.Epoch == s.epoch && seat.last.Serial == s.schedule.Serial
+	if !follows && s.schedule != nil && (seat.behindAt.IsZero() || seat.last.Serial != seat.followed) {
+		seat.behindAt = now // one that trails a changing schedule still hears
+	}
+	seat.followed = seat.last.Serial
+	if follows && seat.last.Progress != nil {
+		s.noteProgress(now, seat)
+	}
+	if seat.toldLife != seat.last.Life && s.schedule != nil {
+		s.order(seat.volunteer, now, seat.order(now))
+	}
+}
+
+func (s *stage) noteHandIn(now time.Time, seat *seat) {
+	h := seat.handIn()
+	named := allreduce.Contribution{HandIn: h.GetId(), Weight: h.GetWeight()}
+	if !named.Known() || allreduce.CheckWeight(s.settings.Bounds, named.Weight) != nil {
+		return
+	}
+	seat.absent = false
+	if !seat.Known() {
+		expected := seat.contributes()
+		seat.Contribution = named
+		if seat.contributes() != expected {
+			s.route()
+		}
+	}
+	at := now.Add(-time.Duration(h.AgeMs) * time.Millisecond)
+	if s.openedAt.After(s.bornAt) {
+		at = latest(at, s.openedAt) // a trainer that runs ahead does not start the clock early
+	}
+	seat.handedInAt = at
+	if seat.isMember() && !s.started() {
+		s.start(now, at)
+	}
+}
+
+// start sets the round's clock going. The time in which no conductor knew of the hand-in is nobody's fault,
+// so at least half the deadline is left.
+func (s *stage) start(now, at time.Time) {
+	s.startedAt, s.resumedAt, s.firstSlices = at, now, s.sliceMessages()
+	for _, seat := range s.seats {
+		seat.extra = max(0, now.Sub(at)-s.deadline/2)
+	}
+	s.endRehearsal(now)
+}
+
+// announce tells the stage's peers the current schedule.
+func (s *stage) announce(now time.Time) {
+	if s.retry && s.started() {
+		s.number++
+		s.urge(now)
+		s.uploadedAt = time.Time{}
+		for _, f := range s.flows {
+			f.resultsSent = 0
+		}
+	}
+	s.retry, s.changed = false, false
+	s.announcedAt = now
+	cut := s.sliceMessages()
+	s.schedule = &pb.Schedule{
+		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut),
+		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
+		Attempt: s.number, Values: s.settings.Values, Codec: s.settings.Codec, Slices: cut, Pipelined: s.isPipelined(),
+	}
+	s.share(func(all *shared) {
+		all.serial++
+		s.schedule.Serial = all.serial
+	})
+	for _, seat := range s.seats {
+		seat.progress = nil
+		s.schedule.Seats = append(s.schedule.Seats, &pb.Seat{
+			Id: seat.id, Name: seat.name, Address: seat.address(), Group: uint32(seat.group),
+			Drop: seat.drop, HandIn: seat.HandIn, Weight: seat.Weight, Heir: seat.heirID(),
+		})
+	}
+}
+
+func (s *stage) sliceMessages() []*pb.Slice {
+	messages := make([]*pb.Slice, len(s.slices))
+	for i, slice := range s.slices {
+		messages[i] = &pb.Slice{Group: uint32(slice.Group), Owner: s.seats[slice.Owner].id, From: uint32(slice.From), To: uint32(slice.To)}
+	}
+	return messages
+}
+
+// isSilent reports whether all the stage's peers count as gone.
+func (s *stage) isSilent(now time.Time) bool {
+	return !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.absence(now) == nil })
+}
+
+// catchUp aborts the steps of a stage that has nobody while others go on, since a plan takes effect at
+// one step in all stages.
+func (s *stage) catchUp(now time.Time) bool {
+	if !s.isSilent(now) || s.plan == nil || s.step >= s.newestPlan().FirstStep || s.awaitsHolders(now) {
+		return false
+	}
+	s.abort(now, "the stage had no peers")
+	return s.decided
+}

@@ -1,0 +1,164 @@
+package conductor
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	censusEvery = 100 * time.Millisecond
+	// A peer that was cut off may have had its link back for this long when it is first heard.
+	redialWithin = 4 * time.Second
+)
+
+// A pursuit is a volunteer's progress towards its stage's state.
+type pursuit struct {
+	placed int // its stage in the newest plan, or -1
+	life   uint64
+	goal   *pb.Position
+	fetch  fetchTiming
+	behind bool      // by more than one result
+	since  time.Time // when it fell behind, or became able to do something about it
+}
+
+// takeCensus finds out who holds which snapshot. A run without state has no standings, and pays one loop.
+func (c *Conductor) takeCensus(now time.Time) {
+	if now.Sub(c.countedAt) < censusEvery {
+		return
+	}
+	c.countedAt = now
+	var peers []checkpoint.Peer
+	for _, v := range c.volunteers {
+		if v.last.GetStanding() == nil {
+			continue
+		}
+		stage, ok := c.stageByID[v.id]
+		if !ok {
+			stage = -1
+		}
+		v.pursuit.placed = stage
+		peers = append(peers, checkpoint.Peer{
+			ID: v.id, Address: v.address(), Up: v.up.Sure(), Stage: stage, Silent: v.silence(now) != nil, Standing: v.last.Standing,
+		})
+	}
+	decided := make([]uint64, len(c.stages))
+	for i, s := range c.stages {
+		decided[i] = s.last.GetStep()
+	}
+	c.census = checkpoint.Take(peers, decided)
+	for _, peer := range peers {
+		c.pursue(now, c.volunteers[peer.ID])
+	}
+}
+
+// pursue keeps the time from which a volunteer has been catching up, and tells it as soon as it must.
+func (c *Conductor) pursue(now time.Time, v *volunteer) {
+	p, was := &v.pursuit, v.pursuit
+	p.life, p.goal = v.last.Life, c.goalOf(v)
+	p.behind = p.goal != nil && c.lag(v, p.goal).Bytes > c.resultBytes()
+	switch {
+	case p.life != was.life:
+		p.since = v.reportedAt.Add(-time.Duration(v.last.Standing.AgeMs) * time.Millisecond)
+	case p.goal == nil:
+		return
+	case v.silence(now) != nil:
+		p.since, p.fetch = now.Add(-redialWithin), fetchTiming{}
+		return
+	case was.goal != nil && was.goal.Stage != p.goal.Stage, !p.behind && v.seat != nil && v.seat.isMember():
+		p.since, p.fetch = now, fetchTiming{}
+		return
+	case !p.behind:
+		p.fetch = fetchTiming{} // it keeps its head start until it is back in a step, which may leave it behind again
+		return
+	}
+	if now.Sub(v.orderedAt) >= censusEvery {
+		c.order(v, now, v.reminder(now))
+	}
+}
+
+// goalOf is nil for a volunteer without a place. One whose plan is not yet in force may prepare.
+func (c *Conductor) goalOf(v *volunteer) *pb.Position {
+	switch {
+	case v.seat != nil:
+		return v.seat.stage.position()
+	case v.pursuit.life != 0 && v.pursuit.placed >= 0:
+		return c.stages[v.pursuit.placed].position()
+	}
+	return nil
+}
+
+func (s *stage) position() *pb.Position {
+	return &pb.Position{Stage: uint32(s.index), Step: s.last.GetStep()}
+}
+
+func (c *Conductor) resultBytes() uint64 { return uint64(c.layout.Bytes()) }
+
+// advise answers a volunteer's standing, once a census has counted it.
+func (c *Conductor) advise(v *volunteer) *pb.Advice {
+	if v.last.GetStanding() == nil || v.pursuit.life != v.last.Life {
+		return nil
+	}
+	goal := c.goalOf(v)
+	if goal == nil {
+		return nil
+	}
+	return c.census.Advise(v.last.Standing, goal, c.resultBytes())
+}
+
+func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
+	limit := func(g *bandwidth.Gauge) float64 {
+		if g.Found() {
+			return g.Rate()
+		}
+		return math.Inf(1)
+	}
+	way := checkpoint.Cheapest(v.last.Standing, c.census.Advise(v.last.Standing, goal, c.resultBytes()))
+	lag := checkpoint.Lag{Bytes: way.Bytes, ResultBytes: c.resultBytes(), Up: limit(v.up), Down: cmp.Or(v.pursuit.fetch.down(), limit(v.down))}
+	if v.measured {
+		lag.Down = max(lag.Down, v.down.Sure())
+	}
+	if way.Start == checkpoint.Holders {
+		lag.StateBytes, lag.Got = way.Source.Snapshot.SizeBytes, v.pursuit.fetch.got()
+	}
+	return lag
+}
+
+// isCatchingUp reports whether the step should go on without a seat, because it lacks the stage's state.
+func (s *stage) isCatchingUp(seat *seat) bool {
+	if seat.last.GetStanding() == nil || seat.Known() || s.last == nil {
+		return false
+	}
+	lag, p := s.lag(seat.volunteer, s.position()), seat.pursuit
+	if p.life == seat.last.Life && p.goal != nil && int(p.goal.Stage) == s.index {
+		lag.HeadStart = s.openedAt.Sub(p.since) - time.Duration(s.last.ElapsedMs)*time.Millisecond
+	}
+	return !lag.Expected(s.deadline)
+}
+
+func (s *stage) catchingUp(seat *seat) *pb.Drop {
+	return seat.dropped(pb.Drop_REASON_CATCHING_UP,
+		"it must fetch %.1f MB to have the stage's state; it is expected once its link can do that within the deadline of %v",
+		float64(s.lag(seat.volunteer, s.position()).Bytes)/1e6, s.deadline)
+}
+
+// awaitsHolders gives a silent stage with a state one deadline to come back, as after a loss of power.
+// Whoever a new plan puts there could do nothing without it.
+func (s *stage) awaitsHolders(now time.Time) bool {
+	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
+		return len(seat.last.GetStanding().GetSaved()) > 0 && !seat.hasMovedOn() && now.Sub(seat.reportedAt) < s.deadline
+	})
+}
+
+// awaitsOwner gives a peer that could aggregate until the deadline to catch up. Only a step without any owner
+// waits so, as it would otherwise be lost.
+func (s *stage) awaitsOwner(now time.Time) bool {
+	return now.Sub(s.startedAt) <= s.deadline && slices.ContainsFunc(s.seats, func(seat *seat) bool {
+		return seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP && seat.aggregates() && seat.absence(now) == nil
+	})
+}

@@ -1,0 +1,54 @@
+package conductor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// ownerless is a stage whose round has begun while the one peer that could aggregate still fetches the state.
+func ownerless(start time.Time) (*stage, *seat) {
+	s := court()
+	s.deadline, s.slices, s.ownerlessAt = 10*time.Second, nil, start
+	for _, seat := range s.seats[1:] {
+		seat.Contribution = allreduce.Contribution{HandIn: 7, Weight: 1}
+	}
+	owner := s.seats[0]
+	owner.hello, owner.last = &pb.Hello{}, &pb.Report{Address: "open:7400"}
+	owner.drop = owner.dropped(pb.Drop_REASON_CATCHING_UP, "")
+	s.start(start, start)
+	s.changed = false
+	return s, owner
+}
+
+func TestAStepWaitsForItsOnlyOwnerToCatchUp(t *testing.T) {
+	for _, c := range []struct {
+		after, silentFor time.Duration
+		aborted          bool
+	}{
+		{after: 9 * time.Second},
+		{after: 11 * time.Second, aborted: true},
+		{after: 9 * time.Second, silentFor: 4 * time.Second, aborted: true},
+	} {
+		start := time.Now()
+		s, owner := ownerless(start)
+		now := start.Add(c.after)
+		owner.reportedAt = now.Add(-c.silentFor)
+		if s.decide(now); s.decided != c.aborted {
+			t.Errorf("after %v, with the owner silent for %v: want it aborted: %v", c.after, c.silentFor, c.aborted)
+		}
+	}
+}
+
+func TestAStepWithoutAnOwnerAdmitsOneUntilTheDeadline(t *testing.T) {
+	for after, admitted := range map[time.Duration]bool{9 * time.Second: true, 11 * time.Second: false} {
+		start := time.Now()
+		s, owner := ownerless(start)
+		owner.Contribution = allreduce.Contribution{HandIn: 7, Weight: 1}
+		if s.readmit(start.Add(after), owner); owner.isMember() != admitted {
+			t.Errorf("it hands in after %v: want it admitted: %v", after, admitted)
+		}
+	}
+}

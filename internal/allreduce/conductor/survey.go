@@ -1,0 +1,199 @@
+package conductor
+
+import (
+	"hash/fnv"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth/latency"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
+	"github.com/commonweal/swarmweave/internal/placement"
+)
+
+const (
+	// With nobody coming or going, the plan is held against the measurements this often.
+	surveyEvery = 30 * time.Second
+	// A plan sends every peer a new schedule, and the more peers there are, the more often one comes or goes.
+	// So surveys are spaced by this much for each.
+	surveyGapPerPeer = time.Millisecond
+)
+
+// A Survey is the swarm at one moment, as the planner needs it. It shares nothing with the conductor,
+// so Place, which is slow, can run beside it.
+type Survey struct {
+	swarm     placement.Swarm
+	work      placement.Work
+	previous  placement.Plan
+	landmarks []uint64
+	samples   []latency.Sample
+	ports     map[uint64]placement.Port // by the peers behind them
+	trial     bool
+	random    bool
+
+	placed     placement.Plan
+	matched    [][2]uint64
+	prediction placement.Prediction
+}
+
+// Survey returns a survey if a new plan may be called for, or nil.
+func (c *Conductor) Survey(now time.Time) *Survey {
+	if c.proposal != nil || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.recovering }) {
+		return nil
+	}
+	if now.Sub(c.surveyedAt) < time.Duration(len(c.volunteers))*surveyGapPerPeer {
+		return nil
+	}
+	var present []*volunteer
+	changed, sighted := false, false
+	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
+		v := c.volunteers[id]
+		_, wasPlaced := c.stageByID[id]
+		stays := v.hello != nil && v.silence(now) == nil
+		if wasPlaced {
+			stays = now.Sub(latest(v.reportedAt, v.excusedAt)) < forgetAfter && !v.revoked
+		}
+		if changed = changed || stays != wasPlaced; stays {
+			present, sighted = append(present, v), sighted || len(v.landmarks) > v.surveyedLandmarks
+		}
+	}
+	trial := !changed && !c.settled && !c.hasBegun() && !slices.ContainsFunc(c.stages, func(s *stage) bool {
+		return len(s.seats) > 0 && !s.isRehearsed()
+	})
+	routine := c.hasBegun() && now.Sub(c.surveyedAt) > surveyEvery && now.Sub(c.bornAt) > silentAfter
+	// A newcomer may be placed before it has timed every coordinator, and a rehearsal finds no port of a wrong site.
+	sighted = sighted && !c.hasBegun()
+	if len(present) == 0 || (!changed && !trial && !routine && !sighted) {
+		return nil
+	}
+	if changed {
+		c.trials, c.settled = 0, false
+	}
+	c.surveyedAt = now
+	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, ports: map[uint64]placement.Port{}, work: c.work()}
+	survey.work.MovesAreFree = trial
+	survey.swarm.Holders = c.census.Holders()
+	for _, v := range present {
+		survey.add(v)
+		v.surveyedLandmarks = len(v.landmarks)
+	}
+	survey.addPipeline(c.settings.Pipeline, present, c.hasBegun())
+	return survey
+}
+
+func (c *Conductor) work() placement.Work {
+	return placement.Work{
+		Stages: len(c.stages), GroupMin: int(c.settings.GroupMin), GroupMax: int(c.settings.GroupMax),
+		VectorBytes: float64(c.layout.Bytes()), GradientBytes: float64(c.layout.Plain().Bytes()),
+		StateBytes: float64(c.census.LargestBytes()),
+	}
+}
+
+func (s *Survey) add(v *volunteer) {
+	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
+		ID: v.id, Up: v.up.Sure(), Down: v.down.Sure(),
+		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless,
+		JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()),
+	})
+	if v.seat != nil {
+		if p := v.seat.stage.ports[v.site]; p != nil {
+			s.ports[v.id] = placement.Port{Up: min(boundless, v.seat.stage.planned(p.up)), Down: min(boundless, v.seat.stage.planned(p.down))}
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(v.landmarks)) {
+		hash := fnv.New64()
+		hash.Write([]byte(address))
+		if !slices.Contains(s.landmarks, hash.Sum64()) {
+			s.landmarks = append(s.landmarks, hash.Sum64())
+		}
+		s.samples = append(s.samples, latency.Sample{A: v.id, B: hash.Sum64(), RTT: time.Duration(v.landmarks[address]) * time.Microsecond})
+	}
+	for other, roundTrip := range v.roundTrip {
+		s.samples = append(s.samples, latency.Sample{A: v.id, B: other, RTT: roundTrip})
+	}
+}
+
+// addPipeline tells the planner what the microbatches cost. Speeds are relative to the mean of those timed.
+func (s *Survey) addPipeline(settings *pb.Pipeline, present []*volunteer, begun bool) {
+	var sumS, timed float64
+	for i, v := range present {
+		peer := &s.swarm.Peers[i]
+		if peer.MemoryBytes = float64(v.hello.GetStageMemoryBytes()); settings.GetMicrobatches() == 0 {
+			continue
+		}
+		// A weight of 0 may only mean that the last step had no microbatch for it.
+		peer.Contributes = !v.last.GetShift().GetIdle()
+		if computeS := v.last.GetShift().GetComputeS(); pipeline.IsPositive(computeS) {
+			peer.Compute, sumS, timed = 1/float64(computeS), sumS+float64(computeS), timed+1
+		}
+	}
+	if s.random = settings.GetRandomPlacement() && !begun; settings.GetRandomPlacement() {
+		return // later replans see only the averaging, and so leave the stages as chance made them
+	}
+	s.work.Microbatches, s.work.ActivationBytes, s.work.ComputeS = int(settings.GetMicrobatches()), float64(settings.GetActivationBytes()), 1
+	if timed > 0 {
+		s.work.ComputeS = sumS / timed
+	}
+	for i := range s.swarm.Peers {
+		s.swarm.Peers[i].Compute *= s.work.ComputeS
+	}
+}
+
+// Place works out the plan that the survey calls for.
+func (s *Survey) Place() (err error) {
+	ids := make([]uint64, len(s.swarm.Peers))
+	for i, peer := range s.swarm.Peers {
+		ids[i] = peer.ID
+	}
+	network := latency.Infer(ids, s.landmarks, s.samples)
+	s.swarm.RTT, s.swarm.Ports = network.RTT, map[int]placement.Port{}
+	for i := range s.swarm.Peers {
+		peer := &s.swarm.Peers[i]
+		peer.Site = network.Site(i)
+		if port, ok := s.ports[peer.ID]; ok {
+			peer.Port = peer.Site + 1
+			s.swarm.Ports[peer.Port] = port
+		}
+	}
+	s.placed, err = s.search()
+	return err
+}
+
+// search returns the survey's plan, and notes the neighbours that it matches.
+func (s *Survey) search() (placement.Plan, error) {
+	if s.random {
+		return placement.Random(s.swarm, s.work, 1)
+	}
+	plan, err := placement.Replan(s.previous, s.swarm, s.work, 1)
+	if err != nil || s.work.Microbatches == 0 {
+		return plan, err
+	}
+	prediction, err := placement.Predict(plan, s.swarm, s.work)
+	for _, stage := range prediction.Stages {
+		s.matched = append(s.matched, stage.Neighbours...)
+	}
+	s.prediction = prediction
+	return plan, err
+}
+
+func (c *Conductor) notePrediction(survey *Survey) {
+	if c.matched = survey.matched; survey.prediction.StepS > 0 && (survey.trial || c.hasBegun()) {
+		c.log.Info("surveyed", "peers", len(survey.swarm.Peers), "moves", len(survey.placed.Moved(survey.previous)),
+			"predicted_step", seconds(survey.prediction.StepS), "of_it_averaging", seconds(survey.prediction.AveragingS), "bottleneck", survey.prediction.Bottleneck)
+	}
+}
+
+// noteSites names each site after one of its peers, so that the name outlasts the survey.
+func (c *Conductor) noteSites(peers []placement.Peer) {
+	names := map[int]int{}
+	for _, peer := range peers {
+		if _, named := names[peer.Site]; !named {
+			names[peer.Site] = int(peer.ID >> 33)
+		}
+		if v := c.volunteers[peer.ID]; v != nil {
+			v.site = names[peer.Site]
+		}
+	}
+}

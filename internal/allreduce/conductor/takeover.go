@@ -1,0 +1,107 @@
+package conductor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	// A new conductor waits this long for a stage's peers to say what they were doing.
+	recoverWithin = time.Second
+	// Thousands take longer. For each of them it waits up to this long, while they still do.
+	recoverPerPeer = 500 * time.Microsecond
+)
+
+// recover carries on with what the stage's peers were doing under the last conductor, so that nobody sends
+// anything twice. It reports whether the stage is ready to be conducted.
+func (s *stage) recover(now time.Time) bool {
+	var newest *allreduce.Schedule
+	heard := 0
+	for _, seat := range s.seats {
+		if seat.hello == nil {
+			continue
+		}
+		heard++
+		if m := seat.hello.Schedule; s.isOwn(m) && (newest == nil || allreduce.Newer(m, newest.Schedule)) {
+			if schedule, err := allreduce.Read(m, s.chunkValues); err == nil {
+				newest = schedule
+			}
+		}
+	}
+	// Under churn some seat is always dead, and nearly all members are as good as all: they show one schedule.
+	unheard := 0
+	for _, seat := range s.seats {
+		if seat.hello == nil && (newest == nil || newest.IsMember(seat.index)) {
+			unheard++
+		}
+	}
+	if 10*unheard > heard && (s.awaitsHellos(now) || (heard == 0 && !s.isSilent(now))) {
+		return false
+	}
+	s.recovering = false
+	for _, was := range s.last.GetDropped() {
+		if v := s.volunteers[was.Id]; v != nil && v.seatedIn == s && v.hello == nil && was.Reason <= pb.Drop_REASON_LEFT {
+			v.excusedAt, v.reportedAt = time.Time{}, now.Add(-2*silentAfter) // it was gone before, and is not waited for again
+		}
+	}
+	if newest != nil {
+		s.adopt(now, newest)
+	}
+	for _, seat := range s.seats {
+		s.noteHandIn(now, seat)
+	}
+	if !s.started() && slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isMember() && seat.Known() }) {
+		s.start(now, now) // by a member that will never say so again
+	}
+	return true
+}
+
+func (c *Conductor) awaitsHellos(now time.Time) bool {
+	age, pouringIn := now.Sub(c.bornAt), now.Sub(c.introducedAt) < paceEvery
+	return age < recoverWithin || (pouringIn && age < time.Duration(len(c.volunteers))*recoverPerPeer)
+}
+
+func (s *stage) isOwn(m *pb.Schedule) bool {
+	const mostAttempts = 1 << 20 // one beyond is made up, and might not fit in a frame
+	if m.GetAttempt() > mostAttempts {
+		return false
+	}
+	if m.GetPlan() != s.plan.Version || int(m.Stage) != s.index || m.Step != s.step || m.Values != s.settings.Values || m.Codec != s.settings.Codec ||
+		len(m.Seats) != len(s.seats) {
+		return false
+	}
+	for i, seat := range s.seats {
+		if m.Seats[i].GetId() != seat.id || int(m.Seats[i].GetGroup()) != seat.group {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
+	s.number = schedule.Attempt
+	for i, seat := range s.seats {
+		was := schedule.Seats[i]
+		seat.drop, seat.droppedAt = was.Drop, now
+		seat.Contribution = allreduce.Contribution{HandIn: was.HandIn, Weight: was.Weight}
+		// The last conductor may only have presumed it gone.
+		seat.presumed, seat.presumedAt = was.Drop.GetReason() == pb.Drop_REASON_SILENT, s.bornAt
+		if heir, ok := schedule.Seat(was.Heir); ok && heir != i {
+			seat.heir = s.seats[heir]
+		}
+		seat.absent = was.Drop.GetReason() == pb.Drop_REASON_NO_HAND_IN
+		seat.benched = was.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW
+		if seat.last == nil {
+			seat.name = was.Name
+			seat.last = &pb.Report{Address: was.Address}
+		}
+	}
+	for _, owners := range schedule.Owners {
+		s.slices = append(s.slices, owners...)
+	}
+	s.inherited, s.balancedAt = true, now.Add(balanceEvery) // until it has heard how far they are, all seems unsent
+	s.route()
+}

@@ -1,0 +1,199 @@
+package conductor
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	heartbeatEvery = 500 * time.Millisecond
+	// A quiet peer is not waited for, but nothing is taken from it.
+	quietAfter = time.Second
+	// A hiccup of 2 s, a report's interval and TCP's next retry all fit in this.
+	silentAfter = 3 * time.Second
+	// A peer that others still hear, though the conductor does not, has longer.
+	muteAfter = 8 * time.Second
+	// After this a peer loses its place in the plan.
+	forgetAfter = 30 * time.Second
+
+	// What a link is taken to carry until anything is known: 8 Mbit/s.
+	firstGuess = 1e6
+)
+
+// A volunteer is what the conductor knows of one peer, across steps and plans.
+type volunteer struct {
+	id    uint64
+	name  string
+	hello *pb.Hello  // nil until it has introduced itself in this life
+	last  *pb.Report // nil until it has reported
+	seat  *seat      // nil until a plan in force places it
+	// lastWords is the last report of its life before this one. One of those that comes late is no second restart.
+	lastWords *pb.Report
+	// seatedIn is one of the stages in which it has a seat, even one that it has left behind.
+	seatedIn *stage
+
+	reportedAt  time.Time
+	overheardAt time.Time // when anyone last had bytes from it
+	excusedAt   time.Time // no silence counts from before this
+	sparedAt    time.Time // a step opened then, during what may still be a hiccup, and allows one of its own
+	backAt      time.Time // when its last quiet spell ended
+	wokeAt      time.Time // when the last one ended in which no peer heard it either
+	behindAt    time.Time // since when it has reported one and the same old schedule; zero if it does not
+	orderedAt   time.Time
+
+	up, down  *bandwidth.Gauge
+	measured  bool
+	jammedAt  [2]time.Time // by way: when many flows were last held up in the link
+	traffic   *pb.Traffic  // its latest
+	trafficAt time.Time
+	unseen    pb.Traffic // the totals that the gauges have not seen yet
+	site      int
+	roundTrip map[uint64]time.Duration
+	landmarks map[string]uint32
+	pursuit   pursuit
+
+	surveyedLandmarks int // how many landmarks its site was inferred from
+
+	overdue    bool          // it was dropped as slow, and has not finished a step since
+	missedStep uint64        // the last for which it handed in too late
+	wasAwayFor time.Duration // the length of its last quiet spell
+	patient    bool          // it is one of many that the conductor has lost
+	returning  bool          // it was away when the last result was committed
+	weightless bool          // its last weight was 0
+	absent     bool          // it let a deadline pass, and has not handed in on time since
+	revoked    bool
+	benched    bool // its link cannot meet the deadline
+}
+
+func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {
+	v := c.volunteers[id]
+	if v == nil {
+		// After a takeover, peers need a moment to find the new conductor.
+		v = &volunteer{id: id, revoked: c.revoked[id], excusedAt: now.Add(quietAfter), reportedAt: now, site: -1, roundTrip: map[uint64]time.Duration{}}
+		v.up, v.down = bandwidth.Guess(firstGuess, 0), bandwidth.Guess(firstGuess, 0)
+		c.volunteers[id] = v
+	}
+	return v
+}
+
+// hear takes a report, unless a later one has overtaken it.
+func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
+	if overtakes(v.last, report) || overtakes(v.lastWords, report) {
+		return false
+	}
+	if v.last.GetLife() != report.Life {
+		v.hello, v.lastWords = nil, v.last
+	}
+	if v.hello == nil && report.Hello != nil {
+		v.introduce(report.Hello)
+	}
+	if now.Sub(v.reportedAt) > quietAfter {
+		v.backAt, v.wasAwayFor = now, now.Sub(latest(v.reportedAt, v.excusedAt))
+	}
+	if v.hello == nil || v.seat == nil || report.Epoch != v.last.GetEpoch() || report.Serial != v.last.GetSerial() {
+		v.behindAt = time.Time{}
+	}
+	if v.traffic != nil && (report.Plan != v.last.Plan || report.Stage != v.last.Stage) {
+		v.traffic.Neighbours = nil // they are named by their seats in another plan
+	}
+	v.overhear(now)
+	v.last, v.reportedAt = report, now
+	if len(report.LandmarksUs) > 0 {
+		v.landmarks = report.LandmarksUs
+	}
+	if t := report.Traffic; t != nil {
+		v.traffic, v.trafficAt = t, now
+		v.unseen.IntervalUs += t.IntervalUs
+		v.unseen.DeliveredBytes += t.DeliveredBytes
+		v.unseen.ReceivedBytes += t.ReceivedBytes
+	}
+	return true
+}
+
+func overtakes(heard, report *pb.Report) bool {
+	return heard != nil && heard.Life == report.Life && heard.Number >= report.Number
+}
+
+// overhear notes that somebody had bytes from the peer at that time.
+func (v *volunteer) overhear(at time.Time) {
+	if at.Sub(v.overheardAt) > quietAfter {
+		v.wokeAt = at
+	}
+	v.overheardAt = latest(v.overheardAt, at)
+}
+
+func (v *volunteer) introduce(hello *pb.Hello) {
+	v.hello = hello
+	upLimit, downLimit := float64(hello.UpLimit), float64(hello.DownLimit)
+	switch e, declared := hello.Estimate, float64(hello.GetDeclared()); {
+	case e.GetMeasured():
+		v.up, v.down = bandwidth.Recall(float64(e.Up), float64(e.ProvenUp), upLimit), bandwidth.Recall(float64(e.Down), float64(e.ProvenDown), downLimit)
+		v.measured = true
+	case v.measured:
+		v.up, v.down = bandwidth.Recall(v.up.Rate(), v.up.Proven(), upLimit), bandwidth.Recall(v.down.Rate(), v.down.Proven(), downLimit)
+	default:
+		v.up, v.down = bandwidth.Guess(max(declared, firstGuess), upLimit), bandwidth.Guess(max(declared, firstGuess), downLimit)
+	}
+}
+
+func (v *volunteer) address() string { return v.last.GetAddress() }
+
+// isUnproven reports whether the peer's link may well be much faster than is believed.
+func (v *volunteer) isUnproven() bool { return !v.measured || v.up.IsFallen() || v.down.IsFallen() }
+
+// aggregates reports whether the peer can own slices at all.
+func (v *volunteer) aggregates() bool {
+	return v.hello != nil && v.address() != "" && (v.hello.Declared == nil || *v.hello.Declared > 0)
+}
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+// isQuiet reports whether the conductor has missed several of the peer's reports.
+func (v *volunteer) isQuiet(now time.Time) bool {
+	return now.Sub(latest(v.reportedAt, v.excusedAt)) > quietAfter
+}
+
+// isUnheard reports whether the other peers have missed it too.
+func (v *volunteer) isUnheard(now time.Time) bool {
+	return v.isQuiet(now) && now.Sub(v.overheardAt) > quietAfter
+}
+
+// silence says why the peer counts as gone, or is nil.
+func (v *volunteer) silence(now time.Time) *pb.Drop {
+	reported := latest(v.reportedAt, v.excusedAt)
+	switch {
+	case v.revoked:
+		return v.dropped(pb.Drop_REASON_REVOKED, "the organiser revoked it")
+	case v.last.GetLeaving():
+		return v.dropped(pb.Drop_REASON_LEFT, "it left")
+	case now.Sub(latest(reported, v.overheardAt, v.sparedAt)) > silentAfter:
+		return v.dropped(pb.Drop_REASON_SILENT, "nobody heard from it for %v", silentAfter)
+	case now.Sub(reported) > muteAfter && !v.patient:
+		return v.dropped(pb.Drop_REASON_SILENT, "no coordinator heard from it for %v: check its route to them", muteAfter)
+	}
+	return nil
+}
+
+func (v *volunteer) dropped(reason pb.Drop_Reason, format string, args ...any) *pb.Drop {
+	return &pb.Drop{Id: v.id, Name: v.name, Reason: reason, Detail: fmt.Sprintf(format, args...)}
+}
+
+// reminder is the order that repeats whatever the peer's reports show it to lack.
+func (v *volunteer) reminder(now time.Time) *pb.Order {
+	if v.seat == nil || v.hello == nil {
+		return &pb.Order{}
+	}
+	return v.seat.order(now)
+}
+
+// isWaking reports whether the peer is just back from a hiccup, so that its flows lag by the hiccup's length.
+func (v *volunteer) isWaking(now time.Time) bool { return now.Sub(v.wokeAt) < quietAfter }
+
+// isShaken reports whether the peer has lately had trouble that would explain any of its flows'.
+func (v *volunteer) isShaken(now time.Time) bool {
+	return v.isQuiet(now) || now.Sub(latest(v.backAt, v.up.FellAt(), v.down.FellAt())) < silentAfter
+}

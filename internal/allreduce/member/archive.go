@@ -1,0 +1,188 @@
+package member
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+const (
+	// Every peer keeps the last few results.
+	recentSteps = 2
+	// A keeper keeps those that it put on disk for longer, so that a peer which was away can catch up: the 64 that
+	// are promised, and half as many again, since the run goes on while they are fetched.
+	keptSteps       = 96
+	keptBudgetBytes = 2 << 30
+)
+
+// An archive is the results of past attempts and steps: the ones held, served and fetched.
+type archive struct {
+	member   *Member
+	results  []*Result
+	outcomes map[uint64]*Outcome
+	wanted   map[uint64][]*request // by the peer that asked
+
+	copies      []*Copy
+	inflow      inflow
+	keepAfter   uint64   // the results of later steps stay, however old
+	budgetBytes int64    // for the results that are kept for others
+	followed    []uint64 // the last few steps that the member was in
+}
+
+// An Outcome is a decided step.
+type Outcome struct {
+	Receipt *pb.Receipt
+	result  *Result
+	fetch   *fetch
+}
+
+// Result is the committed average, or nil while it is not here.
+func (o *Outcome) Result() *Result {
+	if r := o.result; r != nil && r.matches(o.Receipt) {
+		return r
+	}
+	return nil
+}
+
+// shelve takes a result that no attempt works on any more. A whole one may have been reported, and so
+// may be committed yet; a partial one is worth keeping only if its attempt was the step's last.
+func (a *archive) shelve(r *Result, last bool) {
+	switch {
+	case r == nil:
+	case r.whole() || last:
+		a.results = append(a.results, r)
+	default:
+		r.File.Remove()
+	}
+}
+
+// Restore adds a result from an earlier life. Nothing vouches for it but its digest.
+func (m *Member) Restore(step uint64, file File, layout vector.Layout, fingerprint vector.Fingerprint) {
+	r := &Result{File: file, OnDisk: true, source: source{layout, file, fingerprint}, step: step, digest: fingerprint.Digest()}
+	for chunk := range layout.Chunks() {
+		r.have.Add(chunk)
+	}
+	m.archive.results = append(m.archive.results, r)
+	if o := m.archive.outcomes[step]; o != nil && o.Result() == nil && r.matches(o.Receipt) {
+		o.result = r
+	}
+}
+
+// Decide tells the member a step's stored receipt.
+func (m *Member) Decide(receipt *pb.Receipt) {
+	a := &m.archive
+	if a.outcomes[receipt.Step] != nil {
+		return
+	}
+	if s := m.open(); s != nil && s.Step == receipt.Step {
+		s.end()
+	}
+	outcome := &Outcome{Receipt: receipt}
+	a.outcomes[receipt.Step] = outcome
+	m.settleFeedback()
+	for _, r := range a.results {
+		if r.step == receipt.Step && (r.matches(receipt) || (outcome.result == nil && !r.whole() && r.tag == receipt.Tag)) {
+			outcome.result = r
+		}
+	}
+	// Of two good copies, nothing says which was synced in an earlier life, so both stay.
+	a.remove(func(r *Result) bool { return r.step == receipt.Step && r != outcome.result && !r.matches(receipt) })
+}
+
+// Outcome returns what the member knows of a decided step, or nil.
+func (m *Member) Outcome(step uint64) *Outcome { return m.archive.outcomes[step] }
+
+// Find returns the whole result or copy that has a step and a digest, or nil.
+func (m *Member) Find(step uint64, digest []byte) *Result {
+	return m.archive.find(func(r *Result) bool { return r.step == step && r.whole() && bytes.Equal(r.digest[:], digest) })
+}
+
+// Has is Find for the name that a vector has on the wire.
+func (m *Member) Has(step, name uint64) bool {
+	return m.archive.find(func(r *Result) bool { return r.step == step && r.whole() && r.digest.Short() == name }) != nil
+}
+
+func (a *archive) find(wanted func(*Result) bool) *Result {
+	if i := slices.IndexFunc(a.results, wanted); i >= 0 {
+		return a.results[i]
+	}
+	for _, c := range a.copies {
+		if wanted(c.result) {
+			return c.result
+		}
+	}
+	return nil
+}
+
+// KeepAfter has the member keep the results of all later steps, however old: a stage's state depends on them.
+func (m *Member) KeepAfter(step uint64) { m.archive.keepAfter = step }
+
+// KeepWithin has the member keep fewer old results for others, if they would take more than this.
+func (m *Member) KeepWithin(budgetBytes int64) {
+	m.archive.budgetBytes = min(budgetBytes, keptBudgetBytes)
+}
+
+// prune bounds the archive. A result that is being fetched, or was lately, stays. So do those of the member's
+// own last steps: after a move to a stage that is ahead they look old, but its trainer has yet to read them.
+func (a *archive) prune() {
+	now := a.member.step.Step
+	if !slices.Contains(a.followed, now) {
+		a.followed = append(a.followed[max(0, len(a.followed)-recentSteps):], now)
+	}
+	keep := func(step uint64, steps int64) bool {
+		o := a.outcomes[step]
+		return step+uint64(steps) >= now || step > a.keepAfter || slices.Contains(a.followed, step) ||
+			(o != nil && o.fetch != nil && o.fetch.wantedInStep+recentSteps >= now)
+	}
+	a.remove(func(r *Result) bool {
+		if r.OnDisk {
+			return !keep(r.step, max(recentSteps, min(keptSteps, a.budgetBytes/r.layout.Bytes())))
+		}
+		return !keep(r.step, recentSteps)
+	})
+	maps.DeleteFunc(a.outcomes, func(step uint64, o *Outcome) bool { return o.result == nil && !keep(step, recentSteps) })
+}
+
+func (a *archive) remove(doomed func(*Result) bool) {
+	a.results = slices.DeleteFunc(a.results, func(r *Result) bool {
+		if !doomed(r) {
+			return false
+		}
+		if o := a.outcomes[r.step]; o != nil && o.result == r {
+			o.result = nil
+		}
+		if !slices.ContainsFunc(a.copies, func(c *Copy) bool { return c.result == r }) {
+			r.discard()
+		}
+		return true
+	})
+}
+
+func (a *archive) receive(now time.Time, from uint64, f wire.Frame) {
+	if vector.Checksum(f.Payload) != f.Checksum {
+		return
+	}
+	if f.Kind == wire.Want {
+		a.takeRequest(now, from, f)
+		return
+	}
+	for _, o := range a.fetching(f.Step, f.Name) {
+		a.takeAnswer(now, o, from, f)
+	}
+}
+
+func (a *archive) tick(now time.Time) {
+	maps.DeleteFunc(a.wanted, func(_ uint64, requests []*request) bool {
+		return now.Sub(requests[len(requests)-1].madeAt) > requestLease
+	})
+	for _, step := range slices.Sorted(maps.Keys(a.outcomes)) {
+		if o := a.outcomes[step]; o.fetch != nil && o.Result() == nil {
+			a.ask(now, o)
+		}
+	}
+}

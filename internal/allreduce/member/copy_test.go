@@ -1,0 +1,94 @@
+package member_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+const step, fetcherID = 7, 9
+
+// heldByThree returns a vector, its digest, and three members that hold it.
+func heldByThree(layout vector.Layout) (smallFile, vector.Digest, map[uint64]*member.Member) {
+	right := make(smallFile, layout.Bytes())
+	_, _ = rand.NewChaCha8([32]byte{}).Read(right)
+	var all vector.Set
+	fingerprint, _ := vector.Scan(right, layout, func(chunk int, _ []byte) error { all.Add(chunk); return nil })
+	holders := map[uint64]*member.Member{}
+	for _, id := range []uint64{1, 2, 3} {
+		holders[id] = member.New(id, layout.ChunkValues, nil)
+		holders[id].AddCopy(step, fingerprint.Digest(), right, layout, fingerprint, all)
+	}
+	return right, fingerprint.Digest(), holders
+}
+
+// relay takes a letter to its holder, and brings the answers back. The chunks among them pass through onWay.
+func relay(now time.Time, fetcher, holder *member.Member, letter member.Letter, onWay func(*wire.Frame)) {
+	holder.Receive(now, fetcherID, letter.Frame)
+	for _, answer := range holder.Letters() {
+		fetcher.Receive(now, letter.To, answer.Frame)
+	}
+	for f, ok := holder.NextKept(fetcherID, nil); ok; f, ok = holder.NextKept(fetcherID, nil) {
+		onWay(&f)
+		fetcher.Receive(now, letter.To, f)
+	}
+}
+
+func TestACopyComesFromSeveralHoldersAndSurvivesALiar(t *testing.T) {
+	layout := vector.Layout{Values: 1000, ChunkValues: 8}
+	right, digest, holders := heldByThree(layout)
+	for _, liar := range []uint64{0, 2} {
+		fetcher, got := member.New(fetcherID, layout.ChunkValues, nil), make(smallFile, layout.Bytes())
+		wanted := fetcher.AddCopy(step, digest, got, layout, vector.NewFingerprint(layout), nil)
+		served := map[uint64]int{}
+		for now := time.Unix(0, 0); wanted.Result() == nil && now.Unix() < 600; now = now.Add(250 * time.Millisecond) {
+			fetcher.FetchCopy(now, wanted, []uint64{1, 2, 3})
+			for _, letter := range fetcher.Letters() {
+				relay(now, fetcher, holders[letter.To], letter, func(f *wire.Frame) {
+					if served[letter.To]++; letter.To == liar {
+						f.Payload[0]++
+						f.Checksum = vector.Checksum(f.Payload)
+					}
+				})
+			}
+		}
+		if wanted.Result() == nil || !bytes.Equal(got, right) || len(served) != len(holders) {
+			t.Errorf("with liar %d: whole %v, served by %v", liar, wanted.Result() != nil, served)
+		}
+	}
+}
+
+// A peer that is back from a cut needs a moment to connect. By then only the keepers, who come first, have the result.
+func TestAFetchSoonReturnsToHoldersThatWereSlowToConnect(t *testing.T) {
+	const connectedAfter, reachable, all = 2 * time.Second, 40, 64
+	layout := vector.Layout{Values: 24, ChunkValues: 8}
+	_, digest, holders := heldByThree(layout)
+	var ids []uint64
+	for id := uint64(1); id <= all; id++ {
+		if id != fetcherID {
+			ids = append(ids, id)
+		}
+		if holders[id] == nil && id <= reachable {
+			holders[id] = member.New(id, layout.ChunkValues, nil)
+		}
+	}
+	fetcher, began := member.New(fetcherID, layout.ChunkValues, nil), time.Unix(0, 0)
+	wanted := fetcher.AddCopy(step, digest, make(smallFile, layout.Bytes()), layout, vector.NewFingerprint(layout), nil)
+	now := began
+	for ; wanted.Result() == nil && now.Unix() < 60; now = now.Add(50 * time.Millisecond) {
+		fetcher.FetchCopy(now, wanted, ids)
+		for _, letter := range fetcher.Letters() {
+			if holder := holders[letter.To]; holder != nil && now.Sub(began) >= connectedAfter {
+				relay(now, fetcher, holder, letter, func(*wire.Frame) {})
+			}
+		}
+	}
+	if took := now.Sub(began); took > 2*connectedAfter {
+		t.Errorf("the fetch took %v", took)
+	}
+}

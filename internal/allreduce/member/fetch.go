@@ -1,0 +1,268 @@
+package member
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+const (
+	batchChunks   = 32
+	holdersAtOnce = 6
+	// A holder that sends nothing for this long loses its requests to others, and rests as long again.
+	holderPatience = 1500 * time.Millisecond
+	// A fetch goes on for this long after the last call to Fetch.
+	fetchLease = 2 * time.Second
+	// StuckAfter is how long a fetch gets nothing from a result's Holders before it turns to its PossibleHolders.
+	StuckAfter = 3 * time.Second
+)
+
+// A fetch gathers a committed result from the peers that hold it.
+type fetch struct {
+	name         uint64
+	batch        int // the chunks in one request
+	holders      []*holder
+	wary         bool // a whole fetch came out wrong, so holders are now tried one at a time
+	wantedUntil  time.Time
+	wantedInStep uint64
+	gainedAt     time.Time
+}
+
+// A holder is a peer that a fetch may ask.
+type holder struct {
+	id        uint64
+	asked     vector.Set
+	heardAt   time.Time
+	restUntil time.Time
+	silences  int
+}
+
+// Fetch asks for a decided step's result; call it again for as long as the result is wanted.
+// It returns the peers that may hold it, and how long it has been since any of them gave a chunk.
+func (m *Member) Fetch(now time.Time, step uint64) (holders []uint64, stalled time.Duration) {
+	o := m.archive.outcomes[step]
+	if o == nil || len(o.Receipt.Digest) != len(vector.Digest{}) || o.Result() != nil {
+		return nil, 0
+	}
+	if here := m.Find(step, o.Receipt.Digest); here != nil { // the step was replayed, or had a second file
+		if o.result = here; !slices.Contains(m.archive.results, here) {
+			m.archive.results = append(m.archive.results, here)
+		}
+		return nil, 0
+	}
+	if o.fetch == nil || now.After(o.fetch.wantedUntil) {
+		o.fetch = m.newFetch(now, o.Receipt)
+	}
+	o.fetch.wantedUntil, o.fetch.wantedInStep = now.Add(fetchLease), step
+	if m.step != nil {
+		o.fetch.wantedInStep = m.step.Step
+	}
+	if now.Sub(o.fetch.gainedAt) > StuckAfter {
+		o.fetch.add(m.PossibleHolders(o.Receipt))
+	}
+	m.archive.ask(now, o)
+	return o.fetch.busy(), now.Sub(o.fetch.gainedAt)
+}
+
+func (f *fetch) busy() (holders []uint64) {
+	for _, h := range f.holders {
+		if len(h.asked) > 0 {
+			holders = append(holders, h.id)
+		}
+	}
+	return holders
+}
+
+func (m *Member) newFetch(now time.Time, receipt *pb.Receipt) *fetch {
+	f := &fetch{name: vector.Digest(receipt.Digest).Short(), batch: batchChunks, gainedAt: now}
+	f.add(m.Holders(receipt))
+	return f
+}
+
+// add puts those at the back of the line that are not in it.
+func (f *fetch) add(ids []uint64) {
+	for _, id := range ids {
+		if !slices.ContainsFunc(f.holders, func(h *holder) bool { return h.id == id }) {
+			f.holders = append(f.holders, &holder{id: id})
+		}
+	}
+}
+
+// Holders lists whom to ask for a result: first the keepers, then the owners, whose links are good and open.
+func (m *Member) Holders(receipt *pb.Receipt) (ids []uint64) {
+	owned := map[uint64]int{}
+	for _, slice := range receipt.Slices {
+		owned[slice.Owner] += int(slice.To - slice.From)
+	}
+	rank := func(member *pb.Receipt_Member) int {
+		switch {
+		case member.Unconfirmed:
+			return -1
+		case member.OnDisk:
+			return int(receipt.Values) + owned[member.Id]
+		}
+		return owned[member.Id]
+	}
+	members := slices.Clone(receipt.Members)
+	slices.SortStableFunc(members, func(a, b *pb.Receipt_Member) int { return cmp.Compare(rank(b), rank(a)) })
+	for _, member := range members {
+		if member.Id != m.id {
+			ids = append(ids, member.Id)
+		}
+	}
+	return ids
+}
+
+// PossibleHolders is Holders and then the rest of the stage. One that the step did not count, but that has fetched
+// or replayed it since, may have the last copy.
+func (m *Member) PossibleHolders(receipt *pb.Receipt) []uint64 {
+	ids := m.Holders(receipt)
+	if s := m.Schedule(); s != nil {
+		for _, seat := range s.Seats {
+			if seat.Id != m.id && !slices.Contains(ids, seat.Id) {
+				ids = append(ids, seat.Id)
+			}
+		}
+	}
+	return ids
+}
+
+// ask keeps a few holders busy.
+func (a *archive) ask(now time.Time, o *Outcome) {
+	f := o.fetch
+	if now.After(f.wantedUntil) || !a.prepare(o) {
+		return
+	}
+	for _, h := range slices.Clone(f.holders) {
+		if h.asked.CountWithout(o.result.have) > 0 && now.Sub(h.heardAt) > holderPatience {
+			f.passOver(now, h)
+		}
+	}
+	busy, chunks := f.front(), o.result.layout.Chunks()
+	taken := slices.Clone(o.result.have)
+	for _, h := range busy {
+		taken.AddAll(h.asked)
+	}
+	first := 0
+	for batches := range requestsPerPeer / 2 {
+		for _, h := range busy {
+			pending := h.asked.CountWithout(o.result.have)
+			if pending > batches*f.batch || now.Before(h.restUntil) {
+				continue
+			}
+			for first < chunks && taken.Has(first) {
+				first++
+			}
+			if first >= chunks {
+				return
+			}
+			if pending == 0 {
+				h.heardAt = now
+			}
+			batch := h.assign(first, min(first+f.batch, chunks), taken)
+			a.member.post(h.id, wire.Frame{Kind: wire.Want, Step: o.Receipt.Step, Chunk: uint32(first), Name: f.name, Payload: batch.Append(nil)})
+			first += f.batch
+		}
+	}
+}
+
+// front is the holders whose turn it is to be asked.
+func (f *fetch) front() []*holder {
+	atOnce := holdersAtOnce
+	if f.wary {
+		atOnce = 1
+	}
+	return f.holders[:min(atOnce, len(f.holders))]
+}
+
+// assign gives a holder the chunks of a range that are not taken, and returns them as counted from its start.
+func (h *holder) assign(from, to int, taken vector.Set) (batch vector.Set) {
+	for chunk := from; chunk < to; chunk++ {
+		if !taken.Has(chunk) {
+			batch.Add(chunk - from)
+			h.asked.Add(chunk)
+		}
+	}
+	return batch
+}
+
+// prepare gives the fetch a result to fill, and starts over if the last one came out wrong.
+func (a *archive) prepare(o *Outcome) bool {
+	if wrong := o.result; wrong != nil && wrong.whole() {
+		a.remove(func(r *Result) bool { return r == wrong })
+		o.fetch.wary = true
+		for _, h := range o.fetch.holders {
+			h.asked = nil
+		}
+		if len(o.fetch.holders) > 0 {
+			o.fetch.rest(time.Time{}, o.fetch.holders[0])
+		}
+	}
+	if o.result == nil {
+		layout := allreduce.LayoutOf(o.Receipt, a.member.chunkValues)
+		result, err := newResult(a.member.storage, layout, o.Receipt.Step, o.Receipt.Tag)
+		if err != nil {
+			return false
+		}
+		o.result, a.results = result, append(a.results, result)
+	}
+	return true
+}
+
+// rest sends a holder to the back of the line.
+func (f *fetch) rest(now time.Time, h *holder) { f.requeue(now, h, len(f.holders)) }
+
+// passOver sends a silent holder back, but at first not far. It may only be slow to connect, while those behind it have
+// let the result go or cannot be reached at all.
+func (f *fetch) passOver(now time.Time, h *holder) {
+	const mostDoublings = 16
+	h.silences++
+	f.requeue(now, h, holdersAtOnce<<min(h.silences, mostDoublings))
+}
+
+func (f *fetch) requeue(now time.Time, h *holder, place int) {
+	h.asked, h.restUntil = nil, now.Add(holderPatience/4)
+	f.holders = slices.DeleteFunc(f.holders, func(other *holder) bool { return other == h })
+	f.holders = slices.Insert(f.holders, min(place, len(f.holders)), h)
+}
+
+// fetching lists the outcome and the copies that wait for an answer with this step and name.
+func (a *archive) fetching(step, name uint64) []*Outcome {
+	all := []*Outcome{a.outcomes[step]}
+	for _, c := range a.copies {
+		all = append(all, &c.Outcome)
+	}
+	return slices.DeleteFunc(all, func(o *Outcome) bool {
+		return o == nil || o.fetch == nil || o.Receipt.Step != step || o.fetch.name != name
+	})
+}
+
+func (a *archive) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Frame) {
+	i := slices.IndexFunc(o.fetch.holders, func(h *holder) bool { return h.id == from })
+	r, chunk := o.result, int(f.Chunk)
+	if i < 0 || r == nil || r.whole() {
+		return
+	}
+	h := o.fetch.holders[i]
+	if f.Kind == wire.Lack {
+		o.fetch.rest(now, h)
+		a.ask(now, o)
+		return
+	}
+	// A slow holder's chunks are welcome after it has lost the request, unless somebody has lied.
+	if (o.fetch.wary && !h.asked.Has(chunk)) || chunk >= r.layout.Chunks() || len(f.Payload) != r.layout.Size(chunk) {
+		return
+	}
+	h.heardAt = now
+	if !r.have.Has(chunk) && r.add(chunk, f.Payload) == nil {
+		o.fetch.gainedAt = now
+	}
+	if o.Result() == nil && h.asked.CountWithout(r.have)%o.fetch.batch == 0 {
+		a.ask(now, o)
+	}
+}

@@ -1,0 +1,153 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// An Input is a trainer's contribution that has passed inspection.
+type Input struct {
+	allreduce.Contribution
+	source
+	// With a lossy codec: the coded vector that source reads, and what the coding lost.
+	coded, rest *scratch
+}
+
+// An Inspector prepares one hand-in.
+type Inspector struct {
+	layout   vector.Layout
+	bounds   *pb.Bounds
+	storage  Storage
+	feedback *scratch
+}
+
+// Inspector returns the one for a step of a stage. Ask for it once the member has a schedule, and AwaitedReceipt
+// names none. With a lossy codec, its input must be handed in or discarded before the next is asked for.
+func (m *Member) Inspector(step uint64, stage uint32) Inspector {
+	return Inspector{m.step.Layout, m.step.Bounds, m.storage, m.feedback.due(step, stage)}
+}
+
+// Inspect checks a trainer's vector, encodes it and names it. It reads the whole vector, so call it without a lock.
+func (i Inspector) Inspect(data io.ReaderAt, sizeBytes int64, weight float64) (Input, error) {
+	if err := allreduce.CheckWeight(i.bounds, weight); err != nil {
+		return Input{}, err
+	}
+	if weight == 0 {
+		return Input{Contribution: allreduce.Contribution{HandIn: allreduce.NoData}}, nil
+	}
+	input, err := i.read(data, sizeBytes, weight)
+	if err == nil {
+		err = i.checkNorm(input)
+	}
+	if err != nil {
+		input.Discard()
+		return Input{}, err
+	}
+	return input, nil
+}
+
+func (i Inspector) read(data io.ReaderAt, sizeBytes int64, weight float64) (Input, error) {
+	layout := i.layout
+	if plainBytes := layout.Plain().Bytes(); sizeBytes != plainBytes {
+		return Input{}, fmt.Errorf("the input has %d bytes, but this run averages %d float32 values (%d bytes): check that the model is the run's",
+			sizeBytes, layout.Values, plainBytes)
+	}
+	if layout.Codec != vector.Float32 {
+		return i.encode(data, weight)
+	}
+	fingerprint, err := vector.Scan(data, layout, func(chunk int, data []byte) error {
+		if value := vector.FirstNonFinite(data); value >= 0 {
+			return fmt.Errorf("value %d is NaN or infinite: skip this step, or hand it in with weight 0", layout.Start(chunk)+value)
+		}
+		return nil
+	})
+	if err != nil {
+		return Input{}, err
+	}
+	return newInput(source{layout, data, fingerprint}, weight), nil
+}
+
+func newInput(from source, weight float64) Input {
+	return Input{Contribution: allreduce.Contribution{HandIn: from.fingerprint.Digest().Short(), Weight: weight}, source: from}
+}
+
+// Discard frees an input that was not taken.
+func (in Input) Discard() {
+	in.coded.remove()
+	in.rest.remove()
+}
+
+// A handIn is what the trainer gave for one step: an input, or a reason why there is none.
+type handIn struct {
+	Input
+	at      time.Time
+	refused string
+}
+
+var errInputChanged = errors.New("the input changed after it was handed in: leave it alone until the reply")
+
+// MeetTrainer notes that a trainer uses this peer, so that the stage may expect hand-ins from it.
+func (m *Member) MeetTrainer() { m.hasTrainer = true }
+
+// HandIn gives the member its contribution to a step, and reports whether it was taken. The first one stands.
+// The member reads the input until the step is decided or the schedule has moved past it.
+func (m *Member) HandIn(now time.Time, step uint64, input Input) bool {
+	if h := m.handIns[step]; h != nil && h.Known() {
+		return false
+	}
+	if s := m.step; m.IsPast(step) || (s != nil && s.Step == step && !s.IsMember(s.me)) {
+		m.missedStep, m.missedAt = step, now
+	}
+	if m.IsPast(step) {
+		return false
+	}
+	m.handIns[step] = &handIn{Input: input, at: now}
+	m.feedback.propose(step, input)
+	m.settleFeedback()
+	if s := m.open(); s != nil && s.Step == step {
+		s.contribute()
+	}
+	return true
+}
+
+// Refuse tells the stage not to wait for this peer in a step, unless it has handed in already.
+func (m *Member) Refuse(now time.Time, step uint64, why error) {
+	if m.handIns[step] == nil && !m.IsPast(step) {
+		m.handIns[step] = &handIn{at: now, refused: why.Error()}
+	}
+}
+
+// HandedIn returns the hand-in that stands for an undecided step, or 0.
+func (m *Member) HandedIn(step uint64) uint64 {
+	if h := m.handIns[step]; h != nil {
+		return h.HandIn
+	}
+	return 0
+}
+
+// IsPast reports whether the step is known to be decided.
+func (m *Member) IsPast(step uint64) bool {
+	return m.step != nil && (step < m.step.Step || (step == m.step.Step && m.step.over))
+}
+
+func (m *Member) forgetHandIns() {
+	for step := range m.handIns {
+		if step < m.step.Step {
+			m.Withdraw(step)
+		}
+	}
+}
+
+// Withdraw forgets a step's hand-in. To take one back, call it before the step's schedule is followed.
+func (m *Member) Withdraw(step uint64) {
+	if h := m.handIns[step]; h != nil {
+		h.coded.remove()
+		delete(m.handIns, step)
+	}
+}

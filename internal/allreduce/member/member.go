@@ -1,0 +1,211 @@
+// Package member is a peer's side of the averaging protocol: it scatters its own contribution, reduces the
+// slices that it owns, gathers the result, and fetches or serves results that somebody missed.
+package member
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A Letter is a small frame that goes out at once, past the pacer.
+type Letter struct {
+	To    uint64
+	Frame wire.Frame
+}
+
+// A Member is one peer through all its steps. It is not safe for concurrent use.
+type Member struct {
+	id          uint64
+	chunkValues int
+	storage     Storage
+
+	step       *step // nil until the first schedule
+	handIns    map[uint64]*handIn
+	feedback   feedback
+	hasTrainer bool
+	missedStep uint64 // of the last hand-in that nobody waited for
+	missedAt   time.Time
+	early      []earlyFrame
+	earlyBytes int
+	lostFrom   map[uint64]bool // peers whose frames went missing before there was a step to tell
+
+	archive archive
+	letters []Letter
+	stirred bool
+}
+
+// New returns a member that has heard nothing yet.
+func New(id uint64, chunkValues int, storage Storage) *Member {
+	m := &Member{id: id, chunkValues: chunkValues, storage: storage, handIns: map[uint64]*handIn{}, lostFrom: map[uint64]bool{}}
+	m.archive = archive{
+		member: m, outcomes: map[uint64]*Outcome{}, wanted: map[uint64][]*request{},
+		keepAfter: math.MaxUint64, budgetBytes: keptBudgetBytes,
+	}
+	return m
+}
+
+// Schedule is the one that the member follows, or nil.
+func (m *Member) Schedule() *allreduce.Schedule {
+	if m.step == nil {
+		return nil
+	}
+	return m.step.Schedule
+}
+
+// Follow adopts a schedule, which acknowledges its plan. It refuses anything older than what it follows.
+func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
+	old := m.Schedule()
+	if old != nil && (!allreduce.Newer(message, old.Schedule) || message.Plan < old.Plan || message.Step < old.Step) {
+		return false
+	}
+	schedule, err := allreduce.Read(message, m.chunkValues)
+	if err != nil {
+		return false
+	}
+	me, seated := schedule.Seat(m.id)
+	if !seated {
+		return false
+	}
+	if old == nil || old.Plan != schedule.Plan || old.Step != schedule.Step || !sameSeats(old, schedule) {
+		m.leaveStep()
+		m.step = newStep(now, m, schedule, me)
+		m.forgetHandIns()
+		m.archive.prune()
+	}
+	m.step.follow(schedule)
+	for _, seat := range schedule.Seats {
+		// Whatever was sent to an earlier life of this peer is lost too.
+		if m.lostFrom[seat.Id] || (old == nil && seat.HandIn != 0) {
+			m.Lost(seat.Id)
+		}
+	}
+	clear(m.lostFrom)
+	m.receiveEarly(now)
+	return true
+}
+
+func sameSeats(a, b *allreduce.Schedule) bool {
+	return a.Layout == b.Layout &&
+		slices.EqualFunc(a.Seats, b.Seats, func(x, y *pb.Seat) bool { return x.Id == y.Id && x.Group == y.Group })
+}
+
+func (m *Member) leaveStep() {
+	if m.step != nil && !m.step.over {
+		m.step.end()
+	}
+}
+
+// open returns the step whose bytes are moving, or nil.
+func (m *Member) open() *step {
+	if m.step == nil || m.step.over {
+		return nil
+	}
+	return m.step
+}
+
+// Lost says that frames from a peer may have gone missing, as when a connection broke.
+func (m *Member) Lost(from uint64) {
+	if s := m.open(); s == nil {
+		m.lostFrom[from] = true
+	} else if seat, ok := s.Seat(from); ok {
+		s.tell(seat, wire.Lost)
+	}
+}
+
+// Work reduces one chunk, and reports whether there was one. Chunks wait for it so that no call takes long.
+func (m *Member) Work() bool {
+	s := m.open()
+	return s != nil && s.work()
+}
+
+// Stirred reports whether Work, Next or NextKept may have something new since the last call.
+func (m *Member) Stirred() bool {
+	s := m.open()
+	stirred := m.stirred || (s != nil && len(s.tasks) > 0)
+	m.stirred = false
+	return stirred
+}
+
+// Owes reports whether Next may have a frame for the peer.
+func (m *Member) Owes(to uint64) bool {
+	stream := m.streamTo(to)
+	return stream != nil && stream.owes()
+}
+
+// Next returns the next frame of the round for a peer. Its payload is appended to buffer.
+func (m *Member) Next(now time.Time, to uint64, buffer []byte) (wire.Frame, bool) {
+	if stream := m.streamTo(to); stream != nil {
+		return m.step.next(now, stream, buffer)
+	}
+	return wire.Frame{}, false
+}
+
+func (m *Member) streamTo(id uint64) *stream {
+	if s := m.open(); s != nil {
+		if seat, ok := s.Seat(id); ok {
+			return s.streams[seat]
+		}
+	}
+	return nil
+}
+
+// Tick lets time pass. Call it a few times a second.
+func (m *Member) Tick(now time.Time) {
+	if s := m.open(); s != nil {
+		s.remind(now)
+	}
+	m.archive.tick(now)
+}
+
+// Letters returns, once, the frames that are to be posted.
+func (m *Member) Letters() []Letter {
+	letters := m.letters
+	m.letters = nil
+	return letters
+}
+
+func (m *Member) post(to uint64, f wire.Frame) {
+	f.Checksum = vector.Checksum(f.Payload)
+	m.letters = append(m.letters, Letter{to, f})
+}
+
+// Report fills in what the conductor needs to know of the round.
+func (m *Member) Report(now time.Time, report *pb.Report) {
+	report.HasTrainer = m.hasTrainer
+	s := m.step
+	if s == nil {
+		return
+	}
+	report.Epoch, report.Serial, report.Plan, report.Stage, report.Step = s.Epoch, s.Serial, s.Plan, s.Stage, s.Step
+	if h := m.handIns[s.Step]; h != nil {
+		report.HandIn = &pb.HandIn{Id: h.HandIn, Weight: h.Weight, AgeMs: uint32(now.Sub(h.at).Milliseconds()), Refused: h.refused}
+	}
+	if m.missedStep != 0 && m.missedStep+recentSteps >= s.Step {
+		report.Miss = &pb.Miss{Step: m.missedStep, AgeMs: uint32(now.Sub(m.missedAt).Milliseconds())}
+	}
+	if !s.over {
+		report.Progress = s.progress()
+	}
+}
+
+// Arrived is how much of the open attempt's result is here, from 0 to 1.
+func (m *Member) Arrived() float64 {
+	if s := m.open(); s != nil && s.result != nil {
+		return 1 - float64(s.result.missing)/float64(s.Layout.Chunks())
+	}
+	return 0
+}
+
+// Holding returns the result of the open attempt if it is whole, or nil.
+func (m *Member) Holding() *Result {
+	if s := m.open(); s != nil && s.result != nil && s.result.whole() {
+		return s.result
+	}
+	return nil
+}

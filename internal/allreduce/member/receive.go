@@ -1,0 +1,141 @@
+package member
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// earlyBudgetBytes bounds the frames that wait for a schedule which their sender got first.
+const earlyBudgetBytes = 16 << 20
+
+// An earlyFrame came before the order that explains it.
+type earlyFrame struct {
+	from  uint64
+	frame wire.Frame
+}
+
+// Receive takes a frame from another peer. It does not keep the payload.
+func (m *Member) Receive(now time.Time, from uint64, f wire.Frame) {
+	switch f.Kind {
+	case wire.Filler:
+	case wire.Want, wire.Kept, wire.Lack:
+		m.archive.receive(now, from, f)
+	default:
+		switch s := m.step; {
+		case s == nil || s.isBefore(f):
+			m.keepEarly(from, f)
+		case !s.over && f.Plan == s.Plan && f.Step == s.Step:
+			s.receive(now, from, f)
+		}
+	}
+}
+
+func (m *Member) keepEarly(from uint64, f wire.Frame) {
+	const overheadBytes = 128
+	f.Payload = bytes.Clone(f.Payload)
+	m.early = append(m.early, earlyFrame{from, f})
+	m.earlyBytes += len(f.Payload) + overheadBytes
+	for m.earlyBytes > earlyBudgetBytes {
+		m.lostFrom[m.early[0].from] = true
+		m.earlyBytes -= len(m.early[0].frame.Payload) + overheadBytes
+		m.early[0] = earlyFrame{}
+		m.early = m.early[1:]
+	}
+}
+
+// receiveEarly looks again at the early frames, after an order.
+func (m *Member) receiveEarly(now time.Time) {
+	early := m.early
+	m.early, m.earlyBytes = nil, 0
+	for _, e := range early {
+		m.Receive(now, e.from, e.frame)
+	}
+}
+
+// isBefore reports whether a frame belongs to a schedule that has not arrived yet.
+func (s *step) isBefore(f wire.Frame) bool {
+	if f.Plan != s.Plan || f.Step != s.Step {
+		return f.Plan >= s.Plan && f.Step >= s.Step
+	}
+	return f.Kind != wire.Part && f.Attempt > s.Attempt
+}
+
+func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
+	seat, seated := s.Seat(from)
+	if !seated || seat == s.me {
+		return
+	}
+	if vector.Checksum(f.Payload) != f.Checksum {
+		s.tell(seat, wire.Lost)
+		return
+	}
+	stream := s.stream(seat)
+	if f.Kind == wire.Have || f.Kind == wire.Lost {
+		s.hear(now, stream, f)
+		return
+	}
+	stream.heardAt, stream.reminders = now, 0
+	chunk := int(f.Chunk)
+	sizeBytes := s.Layout.Size(chunk)
+	if f.Kind != wire.Result && f.Weight == 0 {
+		sizeBytes = 0
+	}
+	// A frame without a name would leave its chunk to pass for one of the next name heard.
+	if chunk >= s.Layout.Chunks() || len(f.Payload) != sizeBytes || f.Name == 0 {
+		return
+	}
+	current := f.Attempt == s.Attempt && s.IsMember(seat) && s.IsMember(s.me)
+	switch group := int(f.Group); {
+	case f.Kind == wire.Part && allreduce.CheckWeight(s.Bounds, f.Weight) == nil:
+		s.receivePart(seat, chunk, f)
+	case f.Kind != wire.Part && current && s.isHearsay(seat, f):
+		s.member.keepEarly(from, f) // the next schedule may bear it out
+	case f.Kind == wire.Mean && current && group < len(s.means) && f.Weight >= 0 && !math.IsInf(f.Weight, 0):
+		s.receiveMean(group, chunk, f)
+	case f.Kind == wire.Result && current:
+		stream.results.Add(chunk)
+		s.finish(chunk, f.Name, f.Payload)
+	}
+}
+
+func (s *step) receivePart(seat, chunk int, f wire.Frame) {
+	held, named := &s.parts[seat], allreduce.Contribution{HandIn: f.Name, Weight: f.Weight}
+	if !held.Known() {
+		held.Contribution = named
+		if f.Weight == 0 {
+			s.tasks = slices.Clone(s.dutyOrder)
+		}
+	}
+	if held.Contribution != named {
+		// A restarted trainer. If the conductor has not said which hand-in counts, it must.
+		s.conflict = s.conflict || (s.Seats[seat].HandIn == 0 && s.IsMember(seat))
+		return
+	}
+	if held.has(chunk) {
+		return
+	}
+	if s.failed(s.stash.Put(Key{seat, chunk}, f.Payload, f.Checksum)) {
+		return
+	}
+	held.chunks.Add(chunk)
+	if s.isReady(s.GroupOf(seat), chunk) {
+		s.tasks = append(s.tasks, task{s.GroupOf(seat), chunk})
+	}
+}
+
+func (s *step) receiveMean(group, chunk int, f wire.Frame) {
+	if !s.keepMean(group, chunk, allreduce.Contribution{HandIn: f.Name, Weight: f.Weight}, f.Payload) {
+		return
+	}
+	for mine, duty := range s.duty {
+		if duty.Has(chunk) {
+			s.tasks = append(s.tasks, task{mine, chunk})
+		}
+	}
+}

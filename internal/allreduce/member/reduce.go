@@ -1,0 +1,178 @@
+package member
+
+import (
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// work takes tasks until one makes progress.
+func (s *step) work() bool {
+	for len(s.tasks) > 0 {
+		t := s.tasks[0]
+		s.tasks = s.tasks[1:]
+		if !s.duty[t.group].Has(t.chunk) || s.finished().Has(t.chunk) {
+			continue
+		}
+		reduced := !s.means[t.group].chunks.Has(t.chunk) && s.isReady(t.group, t.chunk) && s.reduce(t.group, t.chunk)
+		if combined := s.combine(t.chunk); reduced || combined {
+			return true
+		}
+	}
+	return false
+}
+
+// isReady reports whether every member's part of a chunk is here.
+func (s *step) isReady(group, chunk int) bool {
+	for _, seat := range s.Members[group] {
+		if !s.parts[seat].has(chunk) && (seat != s.me || s.input == nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// reduce makes one chunk of a group's mean from its members' parts, in their order.
+func (s *step) reduce(group, chunk int) bool {
+	s.mean.Reset(s.Layout.Size(chunk))
+	tag, total := allreduce.NewTag(s.Plan, s.Step, s.Attempt), 0.0
+	for _, seat := range s.Members[group] {
+		held := s.parts[seat].Contribution
+		tag.Member(s.Seats[seat].Id, held)
+		if held.Weight == 0 {
+			continue
+		}
+		part, ok := s.part(seat, chunk)
+		if !ok {
+			return false
+		}
+		s.mean.Add(part, held.Weight)
+		s.measure(&s.parts[seat].squares, chunk, part)
+		total += held.Weight
+	}
+	if s.scratch = s.scratch[:0]; total > 0 {
+		s.scratch = s.mean.Append(s.scratch, vector.GroupDither(s.Step, s.Layout.Start(chunk)))
+	}
+	if !s.keepMean(group, chunk, allreduce.Contribution{HandIn: tag.Sum(), Weight: total}, s.scratch) {
+		return false
+	}
+	s.offerToCoOwners(task{group, chunk})
+	return true
+}
+
+func (s *step) part(seat, chunk int) ([]byte, bool) {
+	if seat == s.me {
+		return s.ownPart(chunk, s.scratch[:0])
+	}
+	part, ok := s.stash.Get(Key{seat, chunk})
+	if !ok {
+		s.parts[seat].chunks.Remove(chunk)
+		s.tell(seat, wire.Lost)
+	}
+	return part, ok
+}
+
+func (s *step) ownPart(chunk int, buffer []byte) ([]byte, bool) {
+	part, ok := s.input.read(chunk, buffer)
+	if !ok {
+		s.input.refused = errInputChanged.Error()
+	}
+	return part, ok
+}
+
+func (s *step) meanKey(group, chunk int) Key { return Key{len(s.Seats) + group, chunk} }
+
+func (s *step) keepMean(group, chunk int, named allreduce.Contribution, data []byte) bool {
+	held := &s.means[group]
+	if !held.Known() {
+		held.Contribution = named
+	}
+	if held.Contribution != named {
+		s.conflict = true
+		return false
+	}
+	if held.chunks.Has(chunk) || s.failed(s.stash.Put(s.meanKey(group, chunk), data, vector.Checksum(data))) {
+		return false
+	}
+	held.chunks.Add(chunk)
+	return true
+}
+
+// groupMean reads a chunk of a group's mean. If the stash has lost it, it is made or sent again.
+func (s *step) groupMean(group, chunk int) ([]byte, bool) {
+	mean, ok := s.stash.Get(s.meanKey(group, chunk))
+	if ok {
+		return mean, true
+	}
+	s.means[group].chunks.Remove(chunk)
+	if owner := s.Owner(group, chunk); owner == s.me {
+		s.lostTasks = append(s.lostTasks, task{group, chunk})
+	} else if owner >= 0 {
+		s.tell(owner, wire.Lost)
+	}
+	return nil, false
+}
+
+// combine finishes a chunk once every group's mean is here. The owners in all groups get the same bits.
+func (s *step) combine(chunk int) bool {
+	tag := allreduce.NewTag(s.Plan, s.Step, s.Attempt)
+	var weighty []int
+	for group, held := range s.means {
+		if len(s.Members[group]) == 0 {
+			continue
+		}
+		if !held.chunks.Has(chunk) {
+			return false
+		}
+		tag.Group(held.HandIn)
+		if held.Weight > 0 {
+			weighty = append(weighty, group)
+		}
+	}
+	s.mean.Reset(s.Layout.Size(chunk))
+	for _, group := range weighty {
+		mean, ok := s.groupMean(group, chunk)
+		if !ok {
+			return false
+		}
+		if len(weighty) == 1 {
+			return s.finish(chunk, tag.Sum(), mean)
+		}
+		s.mean.Add(mean, s.means[group].Weight)
+	}
+	if len(weighty) == 0 {
+		return false // there is no average; the conductor will say so
+	}
+	s.scratch = s.mean.Append(s.scratch[:0], vector.StageDither(s.Step, s.Layout.Start(chunk)))
+	return s.finish(chunk, tag.Sum(), s.scratch)
+}
+
+// finish adds a chunk to the result, wherever it was made, and passes it on if this peer owns it.
+func (s *step) finish(chunk int, tag uint64, data []byte) bool {
+	if s.result == nil {
+		result, err := newResult(s.member.storage, s.Layout, s.Step, tag)
+		if s.failed(err) {
+			return false
+		}
+		s.result = result
+	}
+	if s.result.tag != tag {
+		s.conflict = true
+		return false
+	}
+	if s.result.have.Has(chunk) || s.failed(s.result.add(chunk, data)) {
+		return false
+	}
+	delete(s.resultSquares, chunk) // it may have been here before, with other bytes
+	s.measure(&s.resultSquares, chunk, data)
+	for group, duty := range s.duty {
+		if duty.Has(chunk) {
+			s.member.stirred = true
+			s.offerToGroup(task{group, chunk})
+			if !s.means[group].chunks.Has(chunk) {
+				s.offerToCoOwners(task{group, chunk})
+			}
+		}
+	}
+	return true
+}

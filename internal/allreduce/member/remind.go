@@ -1,0 +1,80 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+const (
+	// A receiver that waits this long for a neighbour reminds it of what it has.
+	remindAfter = 2 * time.Second
+	// A sender that has been done for this long takes a reminder to mean that the rest was lost.
+	lostAfter = 1500 * time.Millisecond
+	// A reminder has a bit for each chunk. For a large vector, frequent ones would fill a slow link.
+	reminderBytesPerSecond = 2000
+)
+
+// tell posts a Have or a Lost.
+func (s *step) tell(seat int, kind wire.Kind) {
+	if seat == s.me {
+		return
+	}
+	held := s.parts[seat]
+	s.member.post(s.Seats[seat].Id, wire.Frame{
+		Kind: kind, Plan: s.Plan, Step: s.Step, Attempt: s.Attempt, Name: held.HandIn,
+		Payload: s.finished().Append(held.chunks.Append(nil)),
+	})
+}
+
+// hear takes a neighbour's word for what it has.
+func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
+	parts, rest, _ := vector.ParseSet(f.Payload)
+	results, _, ok := vector.ParseSet(rest)
+	if !ok {
+		return
+	}
+	if f.Kind == wire.Lost || (!stream.owes() && now.Sub(stream.sentAt) > lostAfter) {
+		stream.parts, stream.abstained = nil, false
+		if f.Attempt == s.Attempt || f.Kind == wire.Lost {
+			stream.results, stream.means = nil, nil
+		}
+		s.route(stream)
+	}
+	if f.Name == s.parts[s.me].HandIn {
+		stream.parts.AddAll(parts)
+	}
+	if f.Attempt == s.Attempt {
+		stream.results.AddAll(results)
+	}
+}
+
+// remind is the net under every other recovery: whatever was lost, wherever, its receiver asks again.
+func (s *step) remind(now time.Time) {
+	s.tasks, s.lostTasks = append(s.tasks, s.lostTasks...), nil
+	if !s.IsMember(s.me) || s.member.handIns[s.Step] == nil {
+		s.begun = now
+		return
+	}
+	for seat, stream := range s.streams {
+		if stream == nil || !s.IsMember(seat) {
+			continue
+		}
+		patience := remindAfter << min(stream.reminders, 1)
+		quietSince := slices.MaxFunc([]time.Time{stream.heardAt, stream.remindedAt, s.begun}, time.Time.Compare)
+		reminderBytes := s.finished().Bytes() + s.parts[seat].chunks.Bytes()
+		if now.Sub(quietSince) < patience || now.Sub(stream.remindedAt).Seconds() < float64(reminderBytes)/reminderBytesPerSecond {
+			continue
+		}
+		if s.partsMissing(seat)+stream.theirs.CountWithout(s.finished())+stream.shared.CountWithout(s.finished()) > 0 {
+			s.tell(seat, wire.Have)
+			stream.remindedAt = now
+			stream.reminders++
+		}
+	}
+	if len(s.tasks) == 0 && now.Sub(s.sweptAt) > remindAfter {
+		s.tasks, s.sweptAt = slices.Clone(s.dutyOrder), now // chunks that storage failed are tried again
+	}
+}

@@ -1,0 +1,73 @@
+package member
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+const (
+	// A fetcher has no more than this many requests with one holder.
+	requestsPerPeer = 8
+	// One that has asked for nothing in this long is gone, or will ask again.
+	requestLease = 30 * time.Second
+)
+
+// A request is the chunks of a result that a fetcher has asked for, and not yet been sent.
+type request struct {
+	result *Result
+	chunks []int
+	madeAt time.Time
+}
+
+func (a *archive) takeRequest(now time.Time, from uint64, f wire.Frame) {
+	named := func(r *Result) bool { return r != nil && r.step == f.Step && r.whole() && r.digest.Short() == f.Name }
+	result := a.member.Holding() // the receipt may reach the fetcher first
+	if kept := a.find(named); kept != nil {
+		result = kept
+	}
+	if !named(result) {
+		a.member.post(from, wire.Frame{Kind: wire.Lack, Step: f.Step, Name: f.Name})
+		return
+	}
+	set, _, _ := vector.ParseSet(f.Payload)
+	r := &request{result: result, madeAt: now}
+	for i := range batchChunks {
+		if set.Has(i) {
+			r.chunks = append(r.chunks, int(f.Chunk)+i)
+		}
+	}
+	a.member.stirred = true
+	requests := append(a.wanted[from], r)
+	a.wanted[from] = requests[max(0, len(requests)-requestsPerPeer):]
+}
+
+// Fetchers lists the peers that wait for kept chunks.
+func (m *Member) Fetchers() []uint64 {
+	if len(m.archive.wanted) == 0 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(m.archive.wanted))
+}
+
+// NextKept returns the next chunk that a peer has asked for. Its payload is appended to buffer.
+func (m *Member) NextKept(to uint64, buffer []byte) (wire.Frame, bool) {
+	a := &m.archive
+	for ; len(a.wanted[to]) > 0; a.wanted[to] = a.wanted[to][1:] {
+		for r := a.wanted[to][0]; len(r.chunks) > 0; {
+			chunk := r.chunks[0]
+			r.chunks = r.chunks[1:]
+			if data, ok := r.result.chunk(chunk, buffer); ok {
+				return wire.Frame{
+					Kind: wire.Kept, Step: r.result.step, Chunk: uint32(chunk), Name: r.result.digest.Short(),
+					Payload: data, Checksum: r.result.fingerprint.Checksum(chunk),
+				}, true
+			}
+		}
+	}
+	delete(a.wanted, to)
+	return wire.Frame{}, false
+}

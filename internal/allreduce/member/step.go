@@ -1,0 +1,162 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A step is one round under one plan. Parts outlive its attempts; means and the result do not.
+type step struct {
+	*allreduce.Schedule
+	member *Member
+	me     int
+	begun  time.Time // when the wait for neighbours began
+	over   bool
+
+	stash     Stash
+	stashFull bool
+	input     *handIn   // nil unless this peer's own hand-in is the one that counts
+	parts     []pile    // by seat
+	streams   []*stream // by seat; nil where nothing was ever exchanged
+
+	means         []pile // by group
+	result        *Result
+	conflict      bool
+	resultSquares squares
+
+	duty      []vector.Set // by group: the chunks that this peer owns
+	dutyOrder []task
+	tasks     []task // chunks that may have become ready
+	lostTasks []task // whose mean the stash lost; they wait for a tick, as it may lose them again
+	sweptAt   time.Time
+	mean      vector.Mean
+	scratch   []byte
+}
+
+// A pile is the chunks in the stash that came from one member, or from one group.
+type pile struct {
+	allreduce.Contribution // for a group: its tag and its total weight
+	chunks                 vector.Set
+	squares                squares
+}
+
+func (p *pile) has(chunk int) bool { return p.Known() && (p.Weight == 0 || p.chunks.Has(chunk)) }
+
+// A task is one chunk of one group.
+type task struct{ group, chunk int }
+
+func newStep(now time.Time, m *Member, schedule *allreduce.Schedule, me int) *step {
+	return &step{
+		member: m, me: me, begun: now, stash: m.storage.NewStash(),
+		parts: make([]pile, len(schedule.Seats)), streams: make([]*stream, len(schedule.Seats)),
+		Schedule: schedule, mean: vector.Mean{Codec: schedule.Layout.Codec},
+	}
+}
+
+// follow moves to another schedule of the same step, keeping all that is still good.
+func (s *step) follow(schedule *allreduce.Schedule) {
+	old := s.Schedule
+	s.Schedule = schedule
+	if s.over {
+		return
+	}
+	sameAttempt := old != schedule && old.SameAttempt(schedule)
+	if !sameAttempt {
+		s.beginAttempt()
+	}
+	for seat, given := range schedule.Seats {
+		named := allreduce.Contribution{HandIn: given.HandIn, Weight: given.Weight}
+		if held := s.parts[seat]; named.Known() && named != held.Contribution {
+			s.parts[seat] = pile{Contribution: named}
+			if held.Known() {
+				s.conflict = s.conflict || sameAttempt
+				s.tell(seat, wire.Lost)
+			}
+		}
+	}
+	s.takeDuty()
+	s.contribute()
+	if sameAttempt && s.result != nil && !slices.EqualFunc(old.Owners, schedule.Owners, slices.Equal) {
+		for seat, stream := range s.streams {
+			if stream != nil && schedule.IsMember(seat) {
+				s.tell(seat, wire.Have) // so that finished chunks which changed hands are not moved again
+			}
+		}
+	}
+}
+
+func (s *step) beginAttempt() {
+	s.member.archive.shelve(s.result, false)
+	s.means, s.result, s.resultSquares, s.conflict = make([]pile, len(s.Members)), nil, nil, false
+	for _, stream := range s.streams {
+		if stream != nil {
+			stream.results, stream.means, stream.standsIn = nil, nil, false
+		}
+	}
+}
+
+func (s *step) end() {
+	s.over = true
+	s.stash.Close()
+	s.member.archive.shelve(s.result, true)
+}
+
+// ownedBy lists the chunks that a seat owns for a group.
+func (s *step) ownedBy(seat, group int) (chunks []int) {
+	for _, slice := range s.Owners[group] {
+		if slice.Owner == seat {
+			for chunk := slice.From; chunk < slice.To; chunk++ {
+				chunks = append(chunks, chunk)
+			}
+		}
+	}
+	return chunks
+}
+
+// takeDuty works out which chunks this peer owns.
+func (s *step) takeDuty() {
+	s.duty, s.dutyOrder = make([]vector.Set, len(s.Owners)), nil
+	var all []int
+	for group := range s.Owners {
+		for _, chunk := range s.ownedBy(s.me, group) {
+			s.duty[group].Add(chunk)
+			all = append(all, chunk)
+		}
+	}
+	s.SortByTurn(all)
+	for _, chunk := range slices.Compact(all) {
+		for group, duty := range s.duty {
+			if duty.Has(chunk) {
+				s.dutyOrder = append(s.dutyOrder, task{group, chunk})
+			}
+		}
+	}
+}
+
+// contribute puts this peer's own hand-in to work, unless the schedule counts one from an earlier life.
+func (s *step) contribute() {
+	s.input = nil
+	own := &s.parts[s.me]
+	if h := s.member.handIns[s.Step]; h != nil && h.Known() && (!own.Known() || own.Contribution == h.Contribution) {
+		s.input, own.Contribution = h, h.Contribution
+	}
+	s.tasks = slices.Clone(s.dutyOrder)
+	s.routeAll()
+}
+
+// failed reports whether storage refused a chunk, and has the conductor told that this peer had better own nothing.
+func (s *step) failed(err error) bool {
+	s.stashFull = s.stashFull || err != nil
+	return err != nil
+}
+
+func (s *step) finished() vector.Set {
+	if s.result == nil {
+		return nil
+	}
+	return s.result.have
+}

@@ -1,0 +1,154 @@
+package allreduce
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// MaxValues bounds a vector at 64 GB.
+const MaxValues = 1 << 34
+
+// fewestRuns are enough turns for a small slice to advance evenly.
+const fewestRuns = 4096
+
+// A Slice is the chunks [From, To) that the peer in seat Owner reduces for a group.
+type Slice struct {
+	Group, Owner int
+	From, To     int
+}
+
+// A Schedule is a checked pb.Schedule, with the look-ups that a round needs.
+type Schedule struct {
+	*pb.Schedule
+	Layout vector.Layout
+	// Moved has the chunks that have changed hands in this attempt.
+	Moved vector.Set
+	// Members lists each group's member seats, in the order in which they are summed.
+	Members [][]int
+	// Owners lists each group's slices in order. A group has none if nobody can aggregate.
+	Owners    [][]Slice
+	seats     map[uint64]int
+	runChunks int
+}
+
+// A Sized is a run's settings, a schedule or a receipt.
+type Sized interface {
+	GetValues() uint64
+	GetCodec() pb.Codec
+}
+
+// LayoutOf lays out a vector as it travels, in chunks as large as those of chunkValues float32 values.
+func LayoutOf(message Sized, chunkValues int) vector.Layout {
+	return vector.Layout{Values: int(message.GetValues()), ChunkValues: chunkValues}.Coded(vector.Codec(message.GetCodec()))
+}
+
+// Read checks a schedule. In each group the slices, if any, must cover the vector exactly.
+func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
+	if codec := vector.Codec(message.Codec); message.Values == 0 || message.Values > MaxValues || !codec.Valid() {
+		return nil, fmt.Errorf("schedule for %d values in %v", message.Values, codec)
+	}
+	if message.Serial == 0 {
+		return nil, errors.New("schedule without a serial") // it would match a pace that is missing
+	}
+	s := &Schedule{
+		Schedule: message,
+		Layout:   LayoutOf(message, chunkValues),
+		seats:    make(map[uint64]int, len(message.Seats)),
+	}
+	s.runChunks = max(1, s.Layout.Chunks()/fewestRuns)
+	s.Moved, _, _ = vector.ParseSet(message.MovedChunks)
+	for i, seat := range message.Seats {
+		if _, twice := s.seats[seat.GetId()]; twice || int(seat.GetGroup()) >= len(message.Seats) || !vector.ValidWeight(seat.GetWeight()) {
+			return nil, fmt.Errorf("schedule with a bad seat %d", i)
+		}
+		s.seats[seat.Id] = i
+		for len(s.Members) <= int(seat.Group) {
+			s.Members, s.Owners = append(s.Members, nil), append(s.Owners, nil)
+		}
+		if seat.Drop == nil {
+			s.Members[seat.Group] = append(s.Members[seat.Group], i)
+		}
+	}
+	for _, slice := range message.Slices {
+		owner, seated := s.seats[slice.GetOwner()]
+		if !seated || !s.IsMember(owner) || int(slice.Group) >= len(s.Members) || slice.From >= slice.To {
+			return nil, fmt.Errorf("schedule with a bad slice %v", slice)
+		}
+		s.Owners[slice.Group] = append(s.Owners[slice.Group], Slice{int(slice.Group), owner, int(slice.From), int(slice.To)})
+	}
+	for _, owners := range s.Owners {
+		if len(owners) > 0 && !Covers(owners, s.Layout.Chunks()) {
+			return nil, errors.New("schedule whose slices have a gap or an overlap")
+		}
+	}
+	return s, nil
+}
+
+// Covers reports whether the slices, in their order, hold each chunk exactly once.
+func Covers(slices []Slice, chunks int) bool {
+	next := 0
+	for _, slice := range slices {
+		if slice.From != next {
+			return false
+		}
+		next = slice.To
+	}
+	return next == chunks
+}
+
+// Seat finds a peer.
+func (s *Schedule) Seat(id uint64) (seat int, ok bool) {
+	seat, ok = s.seats[id]
+	return seat, ok
+}
+
+// IsMember reports whether the seat is in this attempt.
+func (s *Schedule) IsMember(seat int) bool { return s.Seats[seat].Drop == nil }
+
+// GroupOf returns a seat's group.
+func (s *Schedule) GroupOf(seat int) int { return int(s.Seats[seat].Group) }
+
+// Owner returns the seat that reduces a chunk for a group, or -1.
+func (s *Schedule) Owner(group, chunk int) int {
+	owners := s.Owners[group]
+	if i := sort.Search(len(owners), func(i int) bool { return owners[i].To > chunk }); i < len(owners) {
+		return owners[i].Owner
+	}
+	return -1
+}
+
+// SameAttempt reports whether results made under one schedule are good under the other.
+func (s *Schedule) SameAttempt(other *Schedule) bool {
+	return s.Plan == other.Plan && s.Step == other.Step && s.Attempt == other.Attempt &&
+		slices.EqualFunc(s.Members, other.Members, slices.Equal)
+}
+
+// Newer reports whether a supersedes b. The step counts before the serial, since a peer that changes
+// stage may find that its next step's schedule was issued before its last step's.
+func Newer(a, b *pb.Schedule) bool {
+	return cmp.Or(
+		cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetStep(), b.GetStep()), cmp.Compare(a.GetSerial(), b.GetSerial()),
+	) > 0
+}
+
+// Turn says how far into a round, from 0 to 1, everybody sends a chunk. The order hops evenly over the
+// vector, so every slice advances at one rate and linked groups, though cut differently, finish each
+// chunk at the same moment.
+func Turn(chunk int) float64 {
+	const goldenRatio = 2654435769 // of 1<<32
+	return float64(uint32(chunk)*goldenRatio) / (1 << 32)
+}
+
+// TurnOf is a chunk's turn. In a large vector a run of chunks shares one, since disks are slow to hop.
+func (s *Schedule) TurnOf(chunk int) float64 { return Turn(chunk / s.runChunks) }
+
+// SortByTurn puts chunks in the order in which they are sent.
+func (s *Schedule) SortByTurn(chunks []int) {
+	slices.SortFunc(chunks, func(a, b int) int { return cmp.Or(cmp.Compare(s.TurnOf(a), s.TurnOf(b)), a-b) })
+}

@@ -1,0 +1,65 @@
+package checkpoint
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	// A peer keeps this many of its stage's snapshots, so that one which was just offered is still there.
+	keptSnapshots = 2
+	// A fetcher is told of this many holders.
+	mostHolders = 12
+	// This many steps pass between the snapshots of a peer that is no keeper.
+	saveEvery = 16
+)
+
+// WantsSave reports whether a peer should have its trainer's state after a step. The keepers of the result are
+// few, fast, reachable and on several sites, so they save each step, and joiners find a fresh snapshot.
+// All others save now and then, and at the same steps, so that losing every keeper loses nothing.
+func WantsSave(receipt *pb.Receipt, id uint64) bool {
+	return receipt.Step%saveEvery == 0 ||
+		slices.ContainsFunc(receipt.Members, func(m *pb.Receipt_Member) bool { return m.Id == id && m.OnDisk })
+}
+
+// Advise tells a peer what it can fetch on its way to the goal, and what it must keep for others.
+func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uint64) *pb.Advice {
+	own := c.stock(goal.Stage)
+	advice := &pb.Advice{Goal: goal, ResultBytes: resultBytes, SafeStep: own.safeStep}
+	offer := own.offer
+	if standing.Stuck && offer.GetSnapshot().GetStep() <= standing.Trainer.GetStep() {
+		offer = own.newest // one peer's word is better than no way at all
+	}
+	for _, source := range slices.Compact([]*pb.Source{own.find(standing.Fetching), offer}) {
+		if source != nil {
+			advice.Sources = append(advice.Sources, &pb.Source{Snapshot: source.Snapshot, Holders: source.Holders[:min(len(source.Holders), mostHolders)]})
+		}
+	}
+	for _, other := range c.stages {
+		// It may have the last copies for a stage that it has left, and after a restart it cannot tell which.
+		if other.safeStep < other.decided {
+			advice.SafeStep = min(advice.SafeStep, other.safeStep)
+		}
+	}
+	for _, saved := range standing.Saved {
+		if c.isSpare(saved, standing, goal) {
+			advice.Spare = append(advice.Spare, saved)
+		}
+	}
+	return advice
+}
+
+func (c Census) isSpare(saved *pb.Snapshot, standing *pb.Standing, goal *pb.Position) bool {
+	newer := 0
+	for _, other := range standing.Saved {
+		if other.Stage == saved.Stage && other.Step > saved.Step {
+			newer++
+		}
+	}
+	stock := c.stock(saved.Stage)
+	if Same(saved, stock.offer.GetSnapshot()) || slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) }) {
+		return false
+	}
+	return newer >= keptSnapshots || (saved.Stage != goal.Stage && saved.Step < stock.safeStep)
+}

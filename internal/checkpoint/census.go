@@ -1,0 +1,167 @@
+package checkpoint
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	// A step is safe once this many disks have a snapshot that contains it.
+	safeCopies = 3
+	// A digest is trusted over any newer one once this many peers vouch for it.
+	vouchers = 2
+)
+
+// A Peer is what the conductor knows of one that has a standing.
+type Peer struct {
+	ID uint64
+	// Address is empty if nothing can dial the peer.
+	Address string
+	Up      float64
+	// Stage is where it is placed, or -1.
+	Stage    int
+	Silent   bool
+	Standing *pb.Standing
+}
+
+// A Census says who holds what. The zero value is that of a run without state.
+type Census struct {
+	stages   []stock
+	fetching []*pb.Snapshot
+}
+
+// A stock is the snapshots of one stage.
+type stock struct {
+	sources  []*pb.Source // each with all its holders, the best first
+	offer    *pb.Source
+	newest   *pb.Source
+	safeStep uint64 // enough disks have a snapshot that contains it
+	decided  uint64
+}
+
+// Take counts the snapshots of peers that can be heard. Decided has each stage's last decided step.
+func Take(peers []Peer, decided []uint64) Census {
+	c := Census{stages: make([]stock, len(decided))}
+	slices.SortFunc(peers, func(a, b Peer) int {
+		return cmp.Or(cmp.Compare(dialable(b.Address), dialable(a.Address)), cmp.Compare(b.Up, a.Up), cmp.Compare(a.ID, b.ID))
+	})
+	for _, p := range peers {
+		if p.Standing.Fetching != nil { // also while it is silent: it may be restarting
+			c.fetching = append(c.fetching, p.Standing.Fetching)
+		}
+	}
+	for stage := range c.stages {
+		c.stages[stage] = takeStock(peers, stage, decided[stage])
+	}
+	return c
+}
+
+func takeStock(peers []Peer, stage int, decided uint64) (s stock) {
+	var newest []uint64 // of each holder
+	s.decided = decided
+	placed := 0
+	for _, p := range peers {
+		if p.Stage == stage {
+			placed++
+		}
+		var steps []uint64
+		for _, saved := range p.Standing.Saved {
+			if !p.Silent && int(saved.Stage) == stage && saved.Step <= decided {
+				s.add(saved, p)
+				steps = append(steps, saved.Step)
+			}
+		}
+		if len(steps) > 0 {
+			newest = append(newest, slices.Max(steps))
+		}
+	}
+	slices.Sort(newest)
+	if copies := max(1, min(safeCopies, placed)); len(newest) >= copies {
+		s.safeStep = newest[len(newest)-copies]
+	}
+	s.choose()
+	return s
+}
+
+// choose picks the snapshot to offer, and the newest, which a peer gets if that one is of no use to it.
+func (s *stock) choose() {
+	for _, source := range s.sources {
+		// An older one may need results that are gone.
+		if source.Snapshot.Step >= s.safeStep && (s.offer == nil || compareTrust(source, s.offer) > 0) {
+			s.offer = source
+		}
+		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), compareTrust(source, s.newest)) > 0 {
+			s.newest = source
+		}
+	}
+}
+
+// dialable ranks a peer that has an address above one that has none.
+func dialable(address string) int { return min(len(address), 1) }
+
+func compareTrust(a, b *pb.Source) int {
+	return cmp.Or(
+		cmp.Compare(min(len(a.Holders), vouchers), min(len(b.Holders), vouchers)),
+		cmp.Compare(dialable(a.Holders[0].Address), dialable(b.Holders[0].Address)),
+		cmp.Compare(a.Snapshot.Step, b.Snapshot.Step),
+		cmp.Compare(len(a.Holders), len(b.Holders)))
+}
+
+func (s *stock) add(snapshot *pb.Snapshot, holder Peer) {
+	source := s.find(snapshot)
+	if source == nil {
+		source = &pb.Source{Snapshot: snapshot}
+		s.sources = append(s.sources, source)
+	}
+	source.Holders = append(source.Holders, &pb.Source_Holder{Id: holder.ID, Address: holder.Address})
+}
+
+func (s *stock) find(snapshot *pb.Snapshot) *pb.Source {
+	if i := slices.IndexFunc(s.sources, func(source *pb.Source) bool { return Same(source.Snapshot, snapshot) }); i >= 0 {
+		return s.sources[i]
+	}
+	return nil
+}
+
+func (c Census) stock(stage uint32) *stock {
+	if int(stage) < len(c.stages) {
+		return &c.stages[stage]
+	}
+	return &stock{}
+}
+
+// LargestBytes is the size of the largest stage's state, or 0 if none has been saved.
+func (c Census) LargestBytes() (largest uint64) {
+	for _, s := range c.stages {
+		largest = max(largest, s.offer.GetSnapshot().GetSizeBytes())
+	}
+	return largest
+}
+
+// Holders says, for the planner, which stage each peer holds a snapshot of that still leads to the present.
+// Of several it names the one with the fewest holders. It is nil if nothing has been saved.
+func (c Census) Holders() (holders map[uint64]int) {
+	counts := make([]int, len(c.stages))
+	for stage, s := range c.stages {
+		var ids []uint64
+		for _, source := range s.sources {
+			for _, holder := range source.Holders {
+				if source.Snapshot.Step >= s.safeStep && !slices.Contains(ids, holder.Id) {
+					ids = append(ids, holder.Id)
+				}
+			}
+		}
+		counts[stage] = len(ids)
+		for _, id := range ids {
+			if holders == nil {
+				holders = map[uint64]int{}
+			}
+			if other, twice := holders[id]; !twice || counts[stage] < counts[other] {
+				holders[id] = stage
+			}
+		}
+	}
+	return holders
+}

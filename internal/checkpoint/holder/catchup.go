@@ -1,0 +1,178 @@
+package holder
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+const giveUpAfter = 20 * time.Second
+
+// ErrNoRoom is what Next wraps when a file cannot be made. Its other errors say that nobody gives what is needed.
+var ErrNoRoom = errors.New("cannot store what the trainer needs to catch up")
+
+// A Move is what must be done next to bring a trainer to its stage.
+type Move int
+
+// The moves. The first four are the peer's, and the others are answers to the trainer.
+const (
+	// Wait is for the goal, or a schedule, to be known.
+	Wait Move = iota
+	// Fetch is under way: connect to those Asked, and post the member's letters.
+	Fetch
+	// Seal the Snapshot, which has arrived whole. Then Add or Postpone it, or drop its copy.
+	Seal
+	// Read the receipt of the step At from the ledger, and call Learn or Miss.
+	Read
+	// Initialise makes the state before step 1 of the stage At.
+	Initialise
+	// Load the Snapshot, if its Result passes an audit.
+	Load
+	// Apply the Receipt and, unless the step was aborted, the Result, if that passes an audit.
+	Apply
+	// Train, for the trainer has the state that its stage's open step needs.
+	Train
+)
+
+// A Leg is a move, and what it needs.
+type Leg struct {
+	Move
+	At       *pb.Position
+	Snapshot *Snapshot
+	Receipt  *pb.Receipt
+	Result   *member.Result
+	Asked    []uint64
+}
+
+// Next takes the state that a trainer has, or nil, and returns the next leg of the cheapest way to its stage.
+// A fetch goes on only while Next is called.
+func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
+	if h.advice == nil {
+		return Leg{}, nil
+	}
+	if whole := h.fetching; whole != nil && whole.Result() != nil {
+		h.fetching = nil
+		return Leg{Move: Seal, Snapshot: whole}, nil
+	}
+	standing := h.Standing(now)
+	standing.Trainer = at // another trainer may have spoken since
+	way, goal := checkpoint.Cheapest(standing, h.advice), h.advice.Goal
+	if way.Start != checkpoint.Holders && way.Bytes == 0 {
+		h.abandonFetch()
+	}
+	switch s := h.member.Schedule(); {
+	case way.Start == checkpoint.Scratch:
+		return Leg{Move: Initialise, At: &pb.Position{Stage: goal.Stage}}, nil
+	case way.Start == checkpoint.Holders:
+		return h.fetchSnapshot(now, way.Source)
+	case way.Start == checkpoint.Disk:
+		saved := h.saved[slices.IndexFunc(h.saved, func(s *Snapshot) bool { return s.Snapshot == way.Source.Snapshot })]
+		return Leg{Move: Load, Snapshot: saved, Result: saved.Result()}, nil
+	case way.Step < goal.Step:
+		return h.replayStep(now, &pb.Position{Stage: goal.Stage, Step: way.Step + 1})
+	case s != nil && s.Stage == goal.Stage && s.Step == way.Step+1 && !h.member.IsPast(s.Step):
+		return Leg{Move: Train}, nil
+	}
+	return Leg{}, nil
+}
+
+func (h *Holder) abandonFetch() {
+	if h.fetching != nil {
+		h.member.DropCopy(h.fetching.Copy)
+		h.fetching = nil
+	}
+}
+
+func (h *Holder) fetchSnapshot(now time.Time, source *pb.Source) (Leg, error) {
+	if wanted := source.Snapshot; h.fetching == nil || !checkpoint.Same(h.fetching.Snapshot, wanted) {
+		h.abandonFetch()
+		file, err := h.host.NewSnapshot(wanted)
+		if err != nil {
+			return Leg{}, fmt.Errorf("%w (%w)", ErrNoRoom, err)
+		}
+		h.fetching = h.Hold(wanted, file, vector.NewFingerprint(h.layout(wanted.SizeBytes)), nil)
+	}
+	var holders []uint64
+	for _, holder := range source.Holders {
+		holders = append(holders, holder.Id)
+	}
+	leg, stalled := h.fetch(now, h.fetching.Copy, holders)
+	if stalled > giveUpAfter {
+		return leg, errors.New("no holder of the stage's state answers, or this disk is full; check both, and ask again")
+	}
+	return leg, nil
+}
+
+func (h *Holder) fetch(now time.Time, wanted *member.Copy, holders []uint64) (Leg, time.Duration) {
+	asked, stalled := h.member.FetchCopy(now, wanted, slices.DeleteFunc(holders, func(id uint64) bool { return !h.host.CanReach(id) }))
+	return Leg{Move: Fetch, Asked: asked}, stalled
+}
+
+func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
+	receipt := h.receipt
+	if o := h.member.Outcome(at.Step); o != nil && o.Receipt.Stage == at.Stage {
+		receipt = o.Receipt
+	}
+	switch {
+	case receipt.GetStep() != at.Step || receipt.Stage != at.Stage:
+		return Leg{Move: Read, At: at}, nil
+	case receipt.Aborted != "":
+		return Leg{Move: Apply, Receipt: receipt}, nil
+	case len(receipt.Digest) != len(vector.Digest{}):
+		return Leg{}, lost(at.Step)
+	}
+	if result := h.member.Find(at.Step, receipt.Digest); result != nil {
+		return Leg{Move: Apply, Receipt: receipt, Result: result}, nil
+	}
+	return h.fetchResult(now, receipt)
+}
+
+func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
+	if h.replay != nil && (h.replay.Receipt.Step != receipt.Step || !bytes.Equal(h.replay.Receipt.Digest, receipt.Digest)) {
+		h.member.DropCopy(h.replay)
+		h.replay, h.askAround = nil, false
+	}
+	if h.replay == nil {
+		layout := allreduce.LayoutOf(receipt, h.chunkValues)
+		file, err := h.host.NewResult(receipt.Step, layout.Bytes())
+		if err != nil {
+			return Leg{}, fmt.Errorf("%w (%w)", ErrNoRoom, err)
+		}
+		h.replay = h.member.AddCopy(receipt.Step, vector.Digest(receipt.Digest), file, layout, vector.NewFingerprint(layout), nil)
+	}
+	holders := h.member.Holders
+	if h.askAround {
+		holders = h.member.PossibleHolders
+	}
+	leg, stalled := h.fetch(now, h.replay, holders(receipt))
+	h.stuck = stalled > member.StuckAfter // the step is then passed over, if there is a snapshot that contains it
+	if h.askAround = h.askAround || h.stuck; stalled > giveUpAfter {
+		return leg, lost(receipt.Step)
+	}
+	return leg, nil
+}
+
+// Learn takes the receipt that a Read has found.
+func (h *Holder) Learn(receipt *pb.Receipt) { h.receipt = receipt }
+
+// Miss says that the ledger no longer has the receipt that a Read asked for. It fails if no other way was found since.
+func (h *Holder) Miss(step uint64) error {
+	if h.stuck {
+		return lost(step)
+	}
+	h.stuck = true
+	return nil
+}
+
+func lost(step uint64) error {
+	return fmt.Errorf("no peer that answers has the result of step %d, or a state that contains it; "+
+		"bring back the stage's peers with their disks, and ask again", step)
+}

@@ -1,0 +1,179 @@
+// Package holder is a peer's side of the stages' states: the snapshots that it keeps, the way by which its trainer
+// catches up, and the stage for which each hand-in was computed. It does no I/O of its own and reads no clock.
+package holder
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A Host is the peer that a holder is part of.
+type Host interface {
+	// NewSnapshot and NewResult return an empty file to fetch into.
+	NewSnapshot(*pb.Snapshot) (member.File, error)
+	NewResult(step uint64, sizeBytes int64) (member.File, error)
+	// CanReach reports whether there is a connection to a peer, or an address to dial.
+	CanReach(id uint64) bool
+}
+
+// A Snapshot is a stage's state in a file, whole or half fetched.
+type Snapshot struct {
+	*pb.Snapshot
+	File member.File
+	*member.Copy
+}
+
+// A Holder is not safe for concurrent use, nor for use beside its member.
+type Holder struct {
+	member      *member.Member
+	host        Host
+	chunkValues int
+	bornAt      time.Time
+	inUse       bool // the disk had snapshots, or a trainer has spoken of a state
+
+	saved     []*Snapshot
+	fetching  *Snapshot
+	receipt   *pb.Receipt  // the last that was read from the ledger
+	replay    *member.Copy // the last result that was fetched
+	askAround bool         // for that result, as its fetch was stuck
+	advice    *pb.Advice
+
+	trainer    *pb.Position
+	stuck      bool
+	movedAfter uint64
+	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
+	madeIn map[uint64]uint32
+}
+
+// New returns the holder of a peer that has just started.
+func New(now time.Time, m *member.Member, chunkValues int, host Host) *Holder {
+	return &Holder{member: m, host: host, chunkValues: chunkValues, bornAt: now, madeIn: map[uint64]uint32{}}
+}
+
+// Use says that the run has a state. Until the conductor says what is safe, every result is kept.
+func (h *Holder) Use() {
+	if !h.inUse {
+		h.inUse = true
+		h.member.KeepAfter(0)
+	}
+}
+
+func (h *Holder) layout(sizeBytes uint64) vector.Layout {
+	return vector.Layout{Values: int((sizeBytes + vector.ValueBytes - 1) / vector.ValueBytes), ChunkValues: h.chunkValues}
+}
+
+// Hold takes a snapshot's file, which has the given chunks. Add or Resume must follow.
+func (h *Holder) Hold(s *pb.Snapshot, file member.File, fingerprint vector.Fingerprint, chunks vector.Set) *Snapshot {
+	h.Use()
+	return &Snapshot{s, file, h.member.AddCopy(s.Step, vector.Digest(s.Digest), file, h.layout(s.SizeBytes), fingerprint, chunks)}
+}
+
+// Add offers a snapshot that would survive a loss of power. It replaces any other of the same position.
+func (h *Holder) Add(added *Snapshot) {
+	h.drop(func(s *Snapshot) bool { return s.Stage == added.Stage && s.Step == added.Step })
+	h.saved = append(h.saved, added)
+}
+
+// Resume takes a snapshot that an earlier life left unfinished, and reports whether its fetch may go on.
+func (h *Holder) Resume(s *Snapshot) bool {
+	if h.fetching != nil || s.HeldBytes() >= h.layout(s.SizeBytes).Bytes() {
+		h.member.DropCopy(s.Copy)
+		return false
+	}
+	h.fetching = s
+	return true
+}
+
+// Postpone takes back a snapshot that cannot be sealed yet, so that Next names it again.
+func (h *Holder) Postpone(whole *Snapshot) {
+	h.abandonFetch()
+	h.fetching = whole
+}
+
+func (h *Holder) drop(doomed func(*Snapshot) bool) {
+	h.saved = slices.DeleteFunc(h.saved, func(s *Snapshot) bool {
+		if !doomed(s) {
+			return false
+		}
+		h.member.DropCopy(s.Copy)
+		return true
+	})
+}
+
+// Standing is what the peer reports of its state: nothing, in a run that has none.
+func (h *Holder) Standing(now time.Time) *pb.Standing {
+	if !h.inUse {
+		return nil
+	}
+	h.drop(func(s *Snapshot) bool { return s.Result() == nil }) // the disk has damaged it
+	standing := &pb.Standing{Trainer: h.trainer, Stuck: h.stuck, MovedAfter: h.movedAfter, AgeMs: uint64(now.Sub(h.bornAt).Milliseconds())}
+	for _, s := range h.saved {
+		standing.Saved = append(standing.Saved, s.Snapshot)
+	}
+	if s := h.fetching; s != nil {
+		standing.Fetching, standing.FetchedBytes = s.Snapshot, uint64(s.HeldBytes())
+	}
+	return standing
+}
+
+// Heed takes what an order says of the state, and reports whether it had advice.
+// It must come before the member follows the order's schedule.
+func (h *Holder) Heed(order *pb.Order) bool {
+	if s := order.Schedule; s != nil {
+		followed := h.member.Schedule()
+		if stage, ok := h.madeIn[s.Step]; ok && stage != s.Stage && (followed == nil || s.Plan >= followed.Plan) {
+			h.member.Withdraw(s.Step)
+			delete(h.madeIn, s.Step)
+		}
+		maps.DeleteFunc(h.madeIn, func(step uint64, _ uint32) bool { return step+1 < s.Step })
+	}
+	advice := order.Advice
+	if advice.GetGoal() == nil {
+		return false
+	}
+	h.advice = advice
+	h.member.KeepAfter(advice.SafeStep)
+	h.drop(func(s *Snapshot) bool {
+		return slices.ContainsFunc(advice.Spare, func(spare *pb.Snapshot) bool { return checkpoint.Same(spare, s.Snapshot) })
+	})
+	return true
+}
+
+// NoteTrainer takes a trainer's word for the state that it has, which is nil if it has none.
+func (h *Holder) NoteTrainer(at *pb.Position) {
+	h.Use()
+	if h.trainer == nil || at == nil || h.trainer.Step != at.Step {
+		h.stuck = false
+	}
+	if h.trainer != nil && at != nil && h.trainer.Stage != at.Stage {
+		h.movedAfter = at.Step
+	}
+	h.trainer = at
+}
+
+// Bind comes before the hand-in of a gradient that was computed on a state, and sees that no other stage can count it.
+// It reports false if the peer is in another stage already.
+func (h *Holder) Bind(at *pb.Position) bool {
+	h.NoteTrainer(at)
+	step := at.Step + 1
+	if s := h.member.Schedule(); s.Step == step && s.Stage != at.Stage {
+		return false
+	}
+	if _, bound := h.madeIn[step]; !bound {
+		h.madeIn[step] = at.Stage
+	}
+	return true
+}
+
+// IsStale reports whether a hand-in that was computed on this state has been refused or withdrawn.
+func (h *Holder) IsStale(at *pb.Position) bool {
+	s := h.member.Schedule()
+	_, stands := h.madeIn[at.Step+1]
+	return s.Step == at.Step+1 && (!stands || s.Stage != at.Stage)
+}

@@ -1,0 +1,150 @@
+package checkpoint_test
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	resultBytes = 100
+	stateBytes  = 300
+)
+
+func snapshot(stage uint32, step uint64, digest string) *pb.Snapshot {
+	return &pb.Snapshot{Stage: stage, Step: step, Digest: []byte(digest), SizeBytes: stateBytes}
+}
+
+func holder(id uint64, saved ...*pb.Snapshot) checkpoint.Peer {
+	return checkpoint.Peer{ID: id, Address: "somewhere", Standing: &pb.Standing{Saved: saved}}
+}
+
+func advise(standing *pb.Standing, stage uint32, peers ...checkpoint.Peer) *pb.Advice {
+	const decided = 10
+	return checkpoint.Take(peers, []uint64{decided, decided}).Advise(standing, &pb.Position{Stage: stage, Step: decided}, resultBytes)
+}
+
+func TestOneDivergedTrainerIsNotBelieved(t *testing.T) {
+	right := snapshot(0, 9, "right")
+	advice := advise(&pb.Standing{}, 0,
+		holder(1, right), holder(2, right), holder(3, snapshot(0, 9, "wrong"), snapshot(0, 10, "worse"), snapshot(0, 11, "undecided")))
+	if len(advice.Sources) != 1 || !checkpoint.Same(advice.Sources[0].Snapshot, right) || len(advice.Sources[0].Holders) != 2 {
+		t.Errorf("offered %v", advice.Sources)
+	}
+}
+
+func TestResultsAreKeptUntilThreeDisksHaveASnapshotOfThem(t *testing.T) {
+	peers := []checkpoint.Peer{holder(1, snapshot(0, 10, "c")), holder(2, snapshot(0, 9, "b")), holder(3, snapshot(0, 4, "a")), holder(4, snapshot(1, 10, "z"))}
+	if safe := advise(&pb.Standing{}, 0, peers...).SafeStep; safe != 4 {
+		t.Errorf("step %d is called safe, want 4", safe)
+	}
+	peers[0].Silent = true
+	if safe := advise(&pb.Standing{}, 0, peers...).SafeStep; safe != 0 {
+		t.Errorf("step %d is called safe, with two holders left", safe)
+	}
+}
+
+func TestASnapshotStaysWhileAnyoneNeedsIt(t *testing.T) {
+	saved := []*pb.Snapshot{snapshot(0, 6, "a"), snapshot(0, 7, "b"), snapshot(0, 8, "c"), snapshot(0, 9, "d")}
+	restarting := checkpoint.Peer{ID: 9, Silent: true, Standing: &pb.Standing{Fetching: saved[0]}}
+	keeper := holder(1, saved...)
+	if spare := advise(keeper.Standing, 0, keeper, restarting).Spare; !slices.Equal(spare, saved[1:2]) {
+		t.Errorf("spare: %v, want step 7 alone", spare)
+	}
+
+	moved := holder(1, saved[3])
+	moved.Stage = 1
+	if spare := advise(moved.Standing, 1, moved, holder(2), holder(3), holder(4)).Spare; spare != nil {
+		t.Errorf("a moved peer may drop %v, its old stage's last copy", spare)
+	}
+	newer := snapshot(0, 10, "e")
+	if spare := advise(moved.Standing, 1, moved, holder(2, newer), holder(3, newer), holder(4, newer)).Spare; len(spare) != 1 {
+		t.Errorf("a moved peer keeps a snapshot that three others have outdone")
+	}
+}
+
+func TestThePlannerHearsOnlyOfUsefulCopies(t *testing.T) {
+	fresh := snapshot(0, 10, "b")
+	census := checkpoint.Take([]checkpoint.Peer{holder(1, fresh), holder(2, fresh), holder(3, fresh), holder(4, snapshot(0, 2, "a")), holder(5)}, []uint64{10})
+	if got := census.Holders(); !maps.Equal(got, map[uint64]int{1: 0, 2: 0, 3: 0}) || census.LargestBytes() != stateBytes {
+		t.Errorf("holders %v of %d bytes", got, census.LargestBytes())
+	}
+	if (checkpoint.Census{}).Holders() != nil {
+		t.Error("a run without state has holders")
+	}
+}
+
+func TestTheCheapestWayIsTaken(t *testing.T) {
+	offer, begun := snapshot(0, 10, "b"), snapshot(0, 8, "a")
+	at := func(stage uint32, step uint64) *pb.Position { return &pb.Position{Stage: stage, Step: step} }
+	for name, c := range map[string]struct {
+		standing *pb.Standing
+		start    checkpoint.Start
+		step     uint64
+	}{
+		"a joiner":                  {&pb.Standing{}, checkpoint.Holders, 10},
+		"moved":                     {&pb.Standing{Trainer: at(1, 10)}, checkpoint.Holders, 10},
+		"dropped twice":             {&pb.Standing{Trainer: at(0, 8)}, checkpoint.Trainer, 8},
+		"away for long":             {&pb.Standing{Trainer: at(0, 5)}, checkpoint.Holders, 10},
+		"nobody has the result":     {&pb.Standing{Trainer: at(0, 8), Stuck: true}, checkpoint.Holders, 10},
+		"restarted":                 {&pb.Standing{Saved: []*pb.Snapshot{begun}}, checkpoint.Disk, 8},
+		"on an old disk":            {&pb.Standing{Saved: []*pb.Snapshot{snapshot(0, 1, "z")}}, checkpoint.Holders, 10},
+		"faster than the steps":     {&pb.Standing{Fetching: begun, FetchedBytes: 2 * resultBytes}, checkpoint.Holders, 8},
+		"slower than the steps are": {&pb.Standing{Fetching: begun, FetchedBytes: resultBytes / 4}, checkpoint.Holders, 10},
+	} {
+		way := checkpoint.Cheapest(c.standing, advise(c.standing, 0, holder(1, begun, offer), holder(2, begun, offer)))
+		if way.Start != c.start || way.Step != c.step {
+			t.Errorf("%s: %+v", name, way)
+		}
+	}
+	if way := checkpoint.Cheapest(&pb.Standing{}, advise(&pb.Standing{}, 0)); way.Start != checkpoint.Scratch || way.Bytes != 10*resultBytes {
+		t.Errorf("with nothing saved: %+v", way)
+	}
+}
+
+func TestResultsAreKeptForAStageThatAPeerMayHaveLeft(t *testing.T) {
+	if safe := advise(&pb.Standing{}, 0, holder(1, snapshot(0, 10, "saved"))).SafeStep; safe != 0 {
+		t.Errorf("step %d is called safe, though stage 1 has never saved", safe)
+	}
+}
+
+func TestAStuckPeerIsOfferedWhatOnlyOneVouchesFor(t *testing.T) {
+	old, lone := snapshot(0, 4, "old"), snapshot(0, 9, "lone")
+	for stuck, want := range map[bool]uint64{false: 4, true: 9} {
+		standing := &pb.Standing{Trainer: &pb.Position{Step: 4}, Stuck: stuck}
+		if way := checkpoint.Cheapest(standing, advise(standing, 0, holder(1, old, lone), holder(2, old), holder(3, old))); way.Step != want {
+			t.Errorf("stuck is %v, and the way starts from step %d", stuck, way.Step)
+		}
+	}
+}
+
+func TestAStepWaitsOnlyForAPeerThatHasHadItsTimeAndCanMakeIt(t *testing.T) {
+	starved := checkpoint.Lag{Bytes: stateBytes, ResultBytes: resultBytes, Up: 1000, Down: 1000, Got: 10, HeadStart: time.Hour}
+	if starved.Expected(10 * time.Second) {
+		t.Error("a step waits for a peer whose holders cannot serve it in time")
+	}
+	for name, c := range map[string]struct {
+		bytes     uint64
+		down      float64
+		headStart time.Duration
+		expected  bool
+	}{
+		"one result short":      {resultBytes, 1, -time.Second, true},
+		"just joined":           {stateBytes, math.Inf(1), -time.Second, false},
+		"still fetching":        {stateBytes, 100, time.Second, false},
+		"half fetched":          {stateBytes / 2, 100, 0, false},
+		"has had its time":      {stateBytes, 100, 3 * time.Second, true},
+		"held up by holders":    {stateBytes, math.Inf(1), time.Second, true},
+		"cannot make it at all": {stateBytes, 10, time.Hour, false},
+	} {
+		lag := checkpoint.Lag{Bytes: c.bytes, StateBytes: stateBytes, ResultBytes: resultBytes, Up: c.down, Down: c.down, HeadStart: c.headStart}
+		if lag.Expected(10*time.Second) != c.expected {
+			t.Errorf("%s: expected is %v", name, !c.expected)
+		}
+	}
+}

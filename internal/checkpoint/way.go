@@ -1,0 +1,89 @@
+// Package checkpoint decides what is done about the stages' states: which snapshot can be trusted, what must be kept,
+// how a peer gets from where it is to where its stage is, and from when the stage expects it. It is pure.
+//
+// A stage's state after a step follows from any earlier state and the results committed since. So an old
+// snapshot is never wrong, only further from the goal.
+package checkpoint
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Same reports whether two snapshots are one. Either may be nil, which is the same as nothing.
+func Same(a, b *pb.Snapshot) bool {
+	return a != nil && b != nil && a.Stage == b.Stage && a.Step == b.Step && a.History == b.History &&
+		a.SizeBytes == b.SizeBytes && bytes.Equal(a.Digest, b.Digest)
+}
+
+// A Start is where a way begins.
+type Start int
+
+// The starts.
+const (
+	// Trainer is the state that the trainer has.
+	Trainer Start = iota
+	// Disk is a snapshot that the peer has saved or fetched.
+	Disk
+	// Holders is a snapshot that the peer must fetch.
+	Holders
+	// Scratch is the state before step 1, which every trainer can make.
+	Scratch
+)
+
+// A Way leads to the goal: from a start, through the results of all later steps.
+type Way struct {
+	Start Start
+	// Source is set for Disk and Holders.
+	Source *pb.Source
+	// Step is the last that the start contains, and Bytes all that must be downloaded.
+	Step, Bytes uint64
+}
+
+// Cheapest returns the way that downloads least. The peer follows it, and the conductor judges the peer by it.
+//
+// It is asked again after every step. A link that brings results faster than the stage makes them keeps to the
+// snapshot that it began. A slower one moves on to newer snapshots, and so its way never grows much longer than one.
+func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
+	goal := advice.Goal
+	var ways []Way
+	add := func(start Start, source *pb.Source, stage uint32, step, bytes uint64) {
+		if stage == goal.Stage {
+			ways = append(ways, Way{start, source, step, bytes + (max(step, goal.Step)-step)*advice.ResultBytes})
+		}
+	}
+	if at := standing.Trainer; at != nil {
+		add(Trainer, nil, at.Stage, at.Step, 0)
+	}
+	for _, saved := range standing.Saved {
+		add(Disk, &pb.Source{Snapshot: saved}, saved.Stage, saved.Step, 0)
+	}
+	for _, source := range advice.Sources {
+		if source.Snapshot == nil {
+			continue
+		}
+		missing := source.Snapshot.SizeBytes
+		if Same(source.Snapshot, standing.Fetching) {
+			missing -= min(missing, standing.FetchedBytes)
+		}
+		add(Holders, source, source.Snapshot.Stage, source.Snapshot.Step, missing)
+	}
+	if len(ways) == 0 {
+		add(Scratch, nil, goal.Stage, 0, 0)
+	}
+	stuck := func(way Way) bool { return standing.Stuck && way.Step <= standing.Trainer.GetStep() }
+	if open := slices.DeleteFunc(slices.Clone(ways), stuck); len(open) > 0 {
+		ways = open
+	}
+	// A fetch takes a moment to get going, so it is given up only for a clear gain.
+	price := func(way Way) uint64 {
+		if way.Start == Holders && standing.Fetching != nil && !Same(way.Source.Snapshot, standing.Fetching) {
+			return way.Bytes + way.Source.Snapshot.SizeBytes/2
+		}
+		return way.Bytes
+	}
+	return slices.MinFunc(ways, func(a, b Way) int { return cmp.Compare(price(a), price(b)) })
+}

@@ -1,0 +1,69 @@
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/observe/doctor/speed"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+const mbit = 1e6 / 8
+
+func timeLink(ctx context.Context, clinic pb.ClinicClient) (up, down float64, err error) {
+	trial, cancel := context.WithTimeout(ctx, speed.Longest)
+	defer cancel()
+	upload, err := clinic.Upload(trial)
+	if err != nil {
+		return 0, 0, err
+	}
+	speed.Pour(trial, upload.Send)
+	reply, err := upload.CloseAndRecv()
+	if err != nil {
+		return 0, 0, err
+	}
+	trial, cancel = context.WithTimeout(ctx, speed.Longest)
+	defer cancel()
+	download, err := clinic.Download(trial, &pb.DownloadRequest{})
+	if err != nil {
+		return 0, 0, err
+	}
+	down, err = speed.Time(trial, download.Recv)
+	return reply.Rate, down, err
+}
+
+func judgeRunning(running trainer.Status, needs *pb.NeedsReply) Finding {
+	if !running.Ready {
+		return Finding{"link", Skipped, "the running peer has not measured it yet", "Try again in a minute."}
+	}
+	return judgeLink(running.UpMbit*mbit, running.DownMbit*mbit, 0, needs)
+}
+
+// judgeLink takes rates in bytes a second. One near the ceiling of the trial, if it had one, is only a lower bound.
+func judgeLink(up, down, ceiling float64, needs *pb.NeedsReply) Finding {
+	const nearCeiling, margin = 0.6, 1.5
+	capped := func(rate float64) bool { return ceiling > 0 && rate > nearCeiling*ceiling }
+	words := func(rate float64) string {
+		if capped(rate) {
+			return "at least " + observe.Figure(rate/mbit)
+		}
+		return observe.Figure(rate / mbit)
+	}
+	bytes, deadlineS, slower := float64(cmp.Or(needs.VectorBytes, 4*needs.Values)), float64(needs.DeadlineMs)/1000, max(1, min(up, down))
+	finding := Finding{Check: "link", Grade: Good, Found: fmt.Sprintf("%s Mbit/s up and %s down move the run's %s in %s; its deadline is %s",
+		words(up), words(down), megabytes(bytes), observe.Duration(bytes/slower), observe.Duration(deadlineS))}
+	wanted := fmt.Sprintf("%s Mbit/s each way", observe.Figure(margin*bytes/deadlineS/mbit))
+	switch {
+	case margin*bytes/slower <= deadlineS:
+	case capped(slower):
+		finding.Grade, finding.Remedy = Warning, "This check cannot time a link as fast as the run wants: "+wanted+". The peer will measure it."
+	case bytes/slower <= deadlineS:
+		finding.Grade, finding.Remedy = Warning, "That leaves little slack. Use a cable, and stop other transfers: the run wants "+wanted+"."
+	default:
+		finding.Grade, finding.Remedy = Failure, "The peer would be dropped from every round. Find a link of "+wanted+", or ask the organiser for a longer deadline."
+	}
+	return finding
+}

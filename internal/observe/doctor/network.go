@@ -1,0 +1,123 @@
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/observe/doctor/speed"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+const patience = 8 * time.Second
+
+// examineNetwork returns what the run needs, or nil if it could not be asked.
+func examineNetwork(ctx context.Context, config peer.Config, report func(Finding)) *pb.NeedsReply {
+	nearest := examineCoordinators(ctx, config.Invite, report)
+	if nearest.err != nil {
+		return nil
+	}
+	refused := func(err error) *pb.NeedsReply {
+		report(Finding{"invite", Failure, status.Convert(err).Message(), "Show this to the run's organiser."})
+		return nil
+	}
+	call, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	credentials, err := peer.Enrol(call, config)
+	if err == nil && credentials == nil {
+		err = errors.New("the coordinators answer, but enrol nobody: most of them may be down")
+	}
+	if err != nil {
+		return refused(err)
+	}
+	conn, err := control.Dial(nearest.address, credentials.DialCoordinator())
+	if err != nil {
+		return refused(err)
+	}
+	defer conn.Close()
+	clinic := pb.NewClinicClient(conn)
+	needs, err := clinic.Needs(call, &pb.NeedsRequest{})
+	if err != nil {
+		return refused(err)
+	}
+	report(Finding{Check: "invite", Grade: Good, Found: fmt.Sprintf("enrolled as %s (%s)", credentials.Name, identity.FormatID(credentials.ID))})
+
+	// A peer that runs has the port, and knows its link better. Filler would only slow its round.
+	if running, err := (trainer.Client{Socket: filepath.Join(config.Dir, trainer.SocketName)}).Status(call); err == nil {
+		report(judgePort(running.Reachable, "the running peer's port"))
+		report(judgeRunning(running, needs))
+		return needs
+	}
+	report(examinePort(call, pb.NewCoordinatorClient(conn), credentials, config.Port))
+	if up, down, err := timeLink(ctx, clinic); err != nil {
+		report(Finding{"link", Skipped, status.Convert(err).Message(), "Try again in a minute."})
+	} else {
+		report(judgeLink(up, down, min(speed.TopRate, control.WindowBytes/nearest.roundTrip.Seconds()), needs))
+	}
+	return needs
+}
+
+// A greeting is a handshake with one coordinator.
+type greeting struct {
+	address   string
+	roundTrip time.Duration
+	err       error
+}
+
+// examineCoordinators returns the nearest that answers, or if none does, one that failed.
+func examineCoordinators(ctx context.Context, invite identity.Invite, report func(Finding)) greeting {
+	greetings := make([]greeting, len(invite.Coordinators))
+	var all sync.WaitGroup
+	for i, address := range invite.Coordinators {
+		all.Go(func() { greetings[i] = greet(ctx, address, invite.Pin) })
+	}
+	all.Wait()
+	nearest := slices.MinFunc(greetings, func(a, b greeting) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	for _, g := range greetings {
+		switch {
+		case g.err == nil:
+			report(Finding{Check: "coordinator", Grade: Good, Found: fmt.Sprintf("%s answers in %d ms", g.address, g.roundTrip.Milliseconds())})
+		case nearest.err == nil:
+			report(Finding{"coordinator", Warning, fmt.Sprintf("%s: %v", g.address, g.err), "Another answers, which is enough. Tell the organiser if this lasts."})
+		default:
+			report(Finding{"coordinator", Failure, fmt.Sprintf("%s: %v", g.address, g.err),
+				"Check that your firewall lets connections out to that port, and ask the organiser whether the run is up and the invite current."})
+		}
+	}
+	return nearest
+}
+
+func greet(ctx context.Context, address string, pin identity.Pin) greeting {
+	failed := func(err error) greeting { return greeting{address, time.Hour, err} }
+	stranger, err := identity.NewStranger(pin)
+	if err != nil {
+		return failed(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	began := time.Now()
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return failed(err)
+	}
+	defer conn.Close()
+	roundTrip, config := time.Since(began), stranger.DialCoordinator()
+	config.NextProtos = []string{"h2"}
+	if err := tls.Client(conn, config).HandshakeContext(ctx); err != nil {
+		return failed(err)
+	}
+	return greeting{address: address, roundTrip: roundTrip}
+}

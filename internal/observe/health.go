@@ -1,0 +1,118 @@
+package observe
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The verdicts on a run.
+const (
+	Healthy  = "healthy"
+	Idle     = "idle"     // nothing is wrong, but nobody trains
+	Strained = "strained" // steps commit, but something needs a look
+	Stalled  = "stalled"  // steps do not commit
+)
+
+// Health is a verdict and its reasons, the gravest first.
+type Health struct {
+	Verdict  string   `json:"verdict"`
+	Concerns []string `json:"concerns"`
+}
+
+// isBlind reports whether the conductor has not been seen for longer than a takeover takes.
+func (r *Record) isBlind(now time.Time) bool {
+	const takeover = 8 * time.Second
+	return now.Sub(r.seenAt) > takeover+2*Every(r.glance)
+}
+
+func (r *Record) health(now time.Time, o Overview) Health {
+	if !o.InTouch {
+		return Health{Stalled, []string{"No conductor answers this coordinator. " +
+			"Rounds need a majority of the coordinators: check that they run, and reach each other."}}
+	}
+	stalls, idleness, strains := stallsOf(o), r.idleness(now, o), r.strains(o)
+	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains)...)}
+	switch {
+	case len(stalls) > 0:
+		health.Verdict = Stalled
+	case len(idleness) > 0:
+		health.Verdict = Idle
+	case len(strains) > 0:
+		health.Verdict = Strained
+	}
+	return health
+}
+
+func stallsOf(o Overview) (stalls []string) {
+	const mostStalls = 3
+	for index, stage := range o.Stages {
+		switch {
+		case stage.Last != nil && stage.Last.Aborted != "":
+			stalls = append(stalls, fmt.Sprintf("Stage %d aborted step %d: %s.", index, stage.Last.Step, stage.Last.Aborted))
+		case stage.Last != nil && stage.Members == 0:
+			stalls = append(stalls, fmt.Sprintf("Stage %d has no peer that can work: the run needs more volunteers.", index))
+		case stage.Phase != "microbatches" && stage.ElapsedS > 2*o.DeadlineS:
+			stalls = append(stalls, fmt.Sprintf("Stage %d has been at step %d for %s, over twice its deadline: see its timeline.", index, stage.Step, Duration(stage.ElapsedS)))
+		}
+	}
+	return stalls[:min(len(stalls), mostStalls)]
+}
+
+func (r *Record) idleness(now time.Time, o Overview) []string {
+	switch quietS := now.Sub(r.activeAt).Seconds(); {
+	case o.Peers[Member]+o.Peers[Out]+o.Peers[Waiting] == 0:
+		return []string{"No peer is here. Hand out an invite: `swarmweave invite` prints one."}
+	case r.activeAt.IsZero() && len(r.rounds) == 0:
+		return []string{"No trainer has handed anything in yet."}
+	case !r.activeAt.IsZero() && quietS > max(o.DeadlineS, 3*r.longestPauseS()):
+		return []string{fmt.Sprintf("No trainer has handed anything in for %s.", Duration(quietS))}
+	}
+	return nil
+}
+
+// longestPauseS is the longest that the first stage's trainers have lately computed between two rounds.
+func (r *Record) longestPauseS() (longest float64) {
+	var last *Round
+	for _, round := range r.recent() {
+		if round.Stage == 0 && round.EndedAtMs > 0 {
+			if last != nil {
+				longest = max(longest, float64(round.EndedAtMs-last.EndedAtMs)/1000-round.WaitS)
+			}
+			last = round
+		}
+	}
+	return longest
+}
+
+func (r *Record) strains(o Overview) (strains []string) {
+	// A short round is mostly round trips, which the floor leaves out.
+	const farRatio, farS, manyOut = 1.5, 2, 0.05
+	var missing []string
+	for _, c := range o.Coordinators {
+		if c.State == Missing {
+			missing = append(missing, c.Address)
+		}
+	}
+	if len(missing) > 0 {
+		strains = append(strains, fmt.Sprintf("%s of %d missing (%s). Rounds stop without a majority: restart or replace what is lost.",
+			counted(len(missing), "coordinator"), len(o.Coordinators), strings.Join(missing, ", ")))
+	}
+	aborted := 0
+	for _, round := range r.recent() {
+		if round.Aborted != "" && round != r.latest[round.Stage] {
+			aborted++
+		}
+	}
+	if aborted > 0 {
+		strains = append(strains, fmt.Sprintf("%s aborted in the last %d steps.", counted(aborted, "round"), recentSteps))
+	}
+	if out, in := o.Peers[Out]+o.Peers[Silent], o.Peers[Member]; float64(out) > manyOut*float64(in+out) {
+		strains = append(strains, fmt.Sprintf("The open rounds go without %d of %s: the list of peers says why.", out, counted(in+out, "peer")))
+	}
+	if o.Ratio > farRatio && o.WaitS-o.WaitS/o.Ratio > farS {
+		strains = append(strains, fmt.Sprintf("Rounds take %.1f times what the links allow.", o.Ratio))
+	}
+	return strains
+}

@@ -1,0 +1,114 @@
+package observe
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// An Overview is the whole run in one look.
+type Overview struct {
+	Name        string  `json:"name"`
+	AtMs        int64   `json:"at_ms"`
+	VectorBytes uint64  `json:"vector_bytes"`
+	DeadlineS   float64 `json:"deadline_s"`
+	// Step is the one that the hindmost stage is at.
+	Step uint64 `json:"step"`
+	Plan uint64 `json:"plan"`
+
+	Health Health `json:"health"`
+	// InTouch says that a conductor has been seen lately.
+	InTouch bool `json:"in_touch"`
+	// Pacing is the round that the last step waited for longest, or nil.
+	Pacing *Round `json:"pacing,omitempty"`
+	// WaitS and Ratio, which is the wait over the floor, are medians of the last few steps.
+	WaitS float64 `json:"wait_s"`
+	Ratio float64 `json:"ratio"`
+
+	Peers        map[string]int `json:"peers"` // by state
+	Coordinators []Coordinator  `json:"coordinators"`
+	Stages       []Stage        `json:"stages"`
+	Totals       Totals         `json:"totals"`
+	Rounds       []*Round       `json:"rounds,omitempty"`
+	Notes        []Note         `json:"notes,omitempty"`
+}
+
+// The states of a coordinator.
+const (
+	Conducting = "conducting"
+	StandingBy = "standing by"
+	Missing    = "missing"
+)
+
+// A Coordinator is one of the run's, as the conductor sees it.
+type Coordinator struct {
+	Address string `json:"address"`
+	State   string `json:"state"`
+}
+
+// recentSteps are those by which the run is judged.
+const recentSteps = 5
+
+// Overview sums the record up. Coordinators are all the run's, whether or not they are up.
+func (r *Record) Overview(now time.Time, coordinators []string) Overview {
+	o := Overview{
+		Name: Printable(r.settings.Name), AtMs: now.UnixMilli(), VectorBytes: r.glance.GetVectorBytes(), DeadlineS: inSeconds(r.settings.DeadlineMs),
+		InTouch: !r.isBlind(now), Plan: r.glance.GetNewestPlan(), Peers: map[string]int{Member: 0, Out: 0, Waiting: 0, Silent: 0}, Stages: []Stage{},
+		Totals: r.totals, Rounds: slices.Clone(r.rounds), Notes: slices.Clone(r.notes),
+	}
+	o.Totals.Drops = maps.Clone(r.totals.Drops)
+	for _, p := range r.peers {
+		if p.State != Departed {
+			o.Peers[p.State]++
+		}
+	}
+	for index, stage := range r.glance.GetStages() {
+		o.Stages = append(o.Stages, r.stage(index, stage))
+		o.Step = min(cmp.Or(o.Step, stage.Step), stage.Step)
+	}
+	for _, address := range coordinators {
+		o.Coordinators = append(o.Coordinators, Coordinator{address, r.stateOf(address, o.InTouch)})
+	}
+	o.WaitS, o.Ratio = r.medians()
+	o.Pacing = r.pacing(o.Step - 1)
+	o.Health = r.health(now, o)
+	return o
+}
+
+// stateOf places a coordinator among those that the conductor has heard of, of which it is itself the first.
+func (r *Record) stateOf(address string, inTouch bool) string {
+	switch at := slices.Index(r.glance.GetCoordinators(), address); {
+	case at == 0 && inTouch:
+		return Conducting
+	case at > 0:
+		return StandingBy
+	}
+	return Missing
+}
+
+// medians are those of the recent rounds' waits, and of their waits over their floors.
+func (r *Record) medians() (waitS, ratio float64) {
+	var waits, ratios []float64
+	for _, round := range r.recent() {
+		if round.Aborted == "" {
+			waits = append(waits, round.WaitS)
+		}
+		if round.FloorS > 0 {
+			ratios = append(ratios, round.WaitS/round.FloorS)
+		}
+	}
+	return median(waits), rounded(median(ratios))
+}
+
+func (r *Record) recent() []*Round {
+	return slices.DeleteFunc(slices.Clone(r.rounds), func(round *Round) bool { return round.Step+recentSteps <= r.lastStep(round.Stage) })
+}
+
+func median(figures []float64) float64 {
+	if len(figures) == 0 {
+		return 0
+	}
+	slices.Sort(figures)
+	return figures[len(figures)/2]
+}

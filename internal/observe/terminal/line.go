@@ -1,0 +1,115 @@
+package terminal
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/term"
+
+	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// A Line is the last one of a terminal, which is redrawn in place. What is written to it scrolls by above.
+type Line struct {
+	to    io.Writer
+	width func() int // in columns
+
+	mu    sync.Mutex
+	shown []rune
+}
+
+// LineOf returns nil unless the file is a terminal. A peer that a script or a trainer has started, or that runs in
+// the background, shares that terminal with others, and draws nothing.
+func LineOf(file *os.File) *Line {
+	if !term.IsTerminal(int(file.Fd())) || !term.IsTerminal(int(os.Stdin.Fd())) {
+		return nil
+	}
+	return &Line{to: file, width: func() int {
+		const usualWidth = 80
+		if !inForeground(file) {
+			return 0
+		}
+		width, _, _ := term.GetSize(int(file.Fd()))
+		return cmp.Or(max(0, width), usualWidth)
+	}}
+}
+
+func (l *Line) Write(text []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, err := fmt.Fprint(l.to, l.blank(), string(text), string(l.shown)); err != nil {
+		return 0, err
+	}
+	return len(text), nil
+}
+
+// blank uses no escape codes, which some consoles would print.
+func (l *Line) blank() string {
+	if len(l.shown) == 0 {
+		return ""
+	}
+	return "\r" + strings.Repeat(" ", len(l.shown)) + "\r"
+}
+
+func (l *Line) show(text string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	runes := []rune(text)
+	runes = runes[:min(len(runes), max(0, l.width()-1))] // one that wrapped could not be redrawn
+	if string(runes) != string(l.shown) {
+		fmt.Fprint(l.to, l.blank(), string(runes))
+		l.shown = runes
+	}
+}
+
+// Follow shows a peer's stage, share and progress until ctx ends.
+func (l *Line) Follow(ctx context.Context, look func() (trainer.Status, error)) {
+	const busy, idle = 250 * time.Millisecond, time.Second
+	defer l.show("")
+	for wait := busy; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		status, err := look()
+		wait = idle
+		if status.HandedIn {
+			wait = busy
+		}
+		switch {
+		case err != nil:
+			l.show("joining the run")
+		case !status.Joined:
+			l.show(activity(status))
+		default:
+			l.show(fmt.Sprintf("stage %d | step %d | share %s | %s | %s up, %s down Mbit/s",
+				status.Stage, status.Step, percent(status.Share), activity(status), observe.Figure(status.UpMbit), observe.Figure(status.DownMbit)))
+		}
+	}
+}
+
+func activity(s trainer.Status) string {
+	const barWidth = 20
+	switch {
+	case !s.Connected:
+		return "looking for a coordinator"
+	case !s.Joined:
+		return "waiting for a seat"
+	case s.Dropped != "":
+		return "sitting out: " + observe.Printable(s.Dropped)
+	case s.HandedIn:
+		done := min(barWidth, max(0, int(s.Progress*barWidth)))
+		return fmt.Sprintf("[%s%s] %3.0f%%", strings.Repeat("#", done), strings.Repeat(".", barWidth-done), 100*s.Progress)
+	case !s.Ready:
+		return "measuring the link"
+	}
+	return "waiting for the trainer"
+}

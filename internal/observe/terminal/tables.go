@@ -1,0 +1,128 @@
+// Package terminal writes what the page shows as text: tables for the organiser, and one line for a volunteer.
+package terminal
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// A table aligns its cells, and lets none of them steer the terminal.
+type table struct{ *tabwriter.Writer }
+
+func newTable(to io.Writer, heads ...any) table {
+	t := table{tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)}
+	if len(heads) > 0 {
+		t.row(heads...)
+	}
+	return t
+}
+
+func (t table) row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = observe.Printable(fmt.Sprint(cell))
+	}
+	fmt.Fprintln(t, strings.TrimRight(strings.Join(texts, "\t"), "\t"))
+}
+
+// Run writes the verdict on a run, and a line on each stage.
+func Run(to io.Writer, o observe.Overview) error {
+	fmt.Fprintf(to, "%s is %s, at step %d under plan %d.\n", o.Name, o.Health.Verdict, o.Step, o.Plan)
+	for _, concern := range o.Health.Concerns {
+		fmt.Fprintln(to, "!", concern)
+	}
+	if p := o.Pacing; p != nil {
+		fmt.Fprintf(to, "Step %d waited for stage %d: %s.\n%s\n", p.Step, p.Stage, p.Pace.Text, p.Pace.Advice)
+	}
+	fmt.Fprintf(to, "\nPeers: %d at work, %d out, %d silent, %d waiting for a seat.\n",
+		o.Peers[observe.Member], o.Peers[observe.Out], o.Peers[observe.Silent], o.Peers[observe.Waiting])
+	for _, c := range o.Coordinators {
+		fmt.Fprintf(to, "Coordinator %s is %s.\n", c.Address, c.State)
+	}
+	fmt.Fprintln(to)
+	return stages(to, o.Stages)
+}
+
+func stages(to io.Writer, all []observe.Stage) error {
+	t := newTable(to, "STAGE", "STEP", "NOW", "PEERS", "LAST WAIT", "FLOOR", "SLOWEST LINK")
+	for index, stage := range all {
+		now, wait, floor, slowest := stage.Phase, "-", "-", "-"
+		if stage.ElapsedS > 0 {
+			now = fmt.Sprintf("%s %.0f%%", now, 100*stage.Progress)
+		}
+		if last := stage.Last; last != nil && last.Aborted != "" {
+			wait = "aborted"
+		} else if last != nil {
+			wait = observe.Duration(last.WaitS)
+		}
+		if stage.Last != nil && stage.Last.FloorS > 0 {
+			floor = observe.Duration(stage.Last.FloorS)
+		}
+		if stage.Slowest != nil {
+			slowest = stage.Slowest.Text
+		}
+		t.row(index, stage.Step, now, fmt.Sprintf("%d/%d", stage.Members, stage.Seats), wait, floor, slowest)
+	}
+	return t.Flush()
+}
+
+// Peers writes a line on each.
+func Peers(to io.Writer, peers []observe.Standing) error {
+	t := newTable(to, "NAME", "ID", "STATE", "STAGE", "UP MBIT/S", "DOWN MBIT/S", "SHARE", "ROUNDS", "MISSED", "REMARK")
+	for _, p := range peers {
+		var stage any = p.Stage
+		if p.Stage < 0 {
+			stage = "-"
+		}
+		t.row(p.Name, p.ID, p.State, stage, observe.Figure(p.UpMbit), observe.Figure(p.DownMbit), percent(float64(p.Share)), p.Rounds, p.Missed, p.Remark)
+	}
+	return t.Flush()
+}
+
+// Receipts writes a line on each.
+func Receipts(to io.Writer, receipts []trainer.Receipt) error {
+	const digestDigits, mostNamed = 12, 3
+	t := newTable(to, "STEP", "STAGE", "PLAN", "WAIT", "ATTEMPTS", "MEMBERS", "DIGEST", "REMARK")
+	for _, r := range receipts {
+		var remarks []string
+		if r.Aborted != "" {
+			remarks = append(remarks, "aborted: "+r.Aborted)
+		}
+		for _, drop := range r.Dropped[:min(len(r.Dropped), mostNamed)] {
+			remarks = append(remarks, fmt.Sprintf("without %s (%s)", cmp.Or(drop.Name, drop.ID), drop.Reason))
+		}
+		if more := len(r.Dropped) - mostNamed; more > 0 {
+			remarks = append(remarks, fmt.Sprintf("and %d more", more))
+		}
+		digest := cmp.Or(r.Digest[:min(len(r.Digest), digestDigits)], "-")
+		t.row(r.Step, r.Stage, r.Plan, observe.Duration(r.ElapsedS), r.Attempt, len(r.Members), digest, strings.Join(remarks, ", "))
+	}
+	return t.Flush()
+}
+
+// Volunteer writes what a peer knows of itself.
+func Volunteer(to io.Writer, s trainer.Status) error {
+	t := newTable(to)
+	t.row("Peer", fmt.Sprintf("%s (%s)", s.Name, s.ID))
+	t.row("Now", activity(s))
+	if s.Joined {
+		t.row("Stage", fmt.Sprintf("%d, one of its %d peers under plan %d", s.Stage, s.StagePeers, s.Plan))
+		t.row("Step", s.Step)
+		t.row("Share", percent(s.Share))
+		t.row("Link", fmt.Sprintf("%s Mbit/s up, %s down", observe.Figure(s.UpMbit), observe.Figure(s.DownMbit)))
+	}
+	if s.Reachable {
+		t.row("Port", "open")
+	} else {
+		t.row("Port", "nothing has dialled it, so it aggregates nothing: see `swarmweave doctor`")
+	}
+	return t.Flush()
+}
+
+func percent(part float64) string { return fmt.Sprintf("%.1f%%", 100*part) }

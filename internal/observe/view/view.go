@@ -1,0 +1,67 @@
+// Package view turns the ledger's records into what trainers and people are shown.
+package view
+
+import (
+	"encoding/hex"
+	"strings"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// Receipt is a stored receipt as trainers see it.
+func Receipt(r *pb.Receipt) *trainer.Receipt {
+	receipt := &trainer.Receipt{
+		Stage: int(r.Stage), Step: r.Step, Plan: r.Plan, Attempt: int(r.Attempt), Epoch: r.Epoch, Values: r.Values,
+		Codec: vector.Codec(r.Codec).String(), Slices: slicesOf(r, r.Slices), FirstSlices: slicesOf(r, r.FirstSlices),
+		Digest: hex.EncodeToString(r.Digest), Aborted: r.Aborted, ElapsedS: float64(r.ElapsedMs) / 1000,
+		History: history.Format(r.History),
+	}
+	for _, m := range r.Members {
+		receipt.Members = append(receipt.Members, trainer.Member{
+			ID: identity.FormatID(m.Id), Name: m.Name, Group: int(m.Group), HandIn: identity.FormatID(m.HandIn),
+			Weight: m.Weight, Unconfirmed: m.Unconfirmed, OnDisk: m.OnDisk,
+		})
+	}
+	for _, d := range r.Dropped {
+		receipt.Dropped = append(receipt.Dropped, trainer.Drop{ID: identity.FormatID(d.Id), Name: d.Name, Reason: Reason(d.Reason), Detail: d.Detail})
+	}
+	return receipt
+}
+
+// Reason is the word for why a peer was dropped.
+func Reason(reason pb.Drop_Reason) string {
+	return strings.ToLower(strings.TrimPrefix(reason.String(), "REASON_"))
+}
+
+// slicesOf counts in values, where the ledger counts in chunks.
+func slicesOf(r *pb.Receipt, stored []*pb.Slice) []trainer.Slice {
+	layout := allreduce.LayoutOf(r, vector.ChunkValues)
+	slices := make([]trainer.Slice, len(stored))
+	for i, s := range stored {
+		slices[i] = trainer.Slice{
+			Group: int(s.Group), Owner: identity.FormatID(s.Owner),
+			From: uint64(layout.Start(int(s.From))), To: uint64(layout.Start(int(s.To))),
+		}
+	}
+	return slices
+}
+
+// Plan is a stored plan as trainers see it.
+func Plan(p *pb.Plan) trainer.Plan {
+	plan := trainer.Plan{Version: p.Version, FirstStep: p.FirstStep, Stages: make([][][]string, len(p.Stages))}
+	for i, stage := range p.Stages {
+		for _, group := range stage.Groups {
+			ids := make([]string, len(group.Peers))
+			for j, id := range group.Peers {
+				ids[j] = identity.FormatID(id)
+			}
+			plan.Stages[i] = append(plan.Stages[i], ids)
+		}
+	}
+	return plan
+}

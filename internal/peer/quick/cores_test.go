@@ -1,0 +1,25 @@
+package quick_test
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/peer/quick"
+)
+
+func TestCoresAreLentUntilTheLastHurryIsDone(t *testing.T) {
+	want := func(cores int, when string) {
+		t.Helper()
+		if got := runtime.GOMAXPROCS(0); got != cores {
+			t.Errorf("%s the process has %d cores, want %d", when, got, cores)
+		}
+	}
+	runtime.GOMAXPROCS(3)
+	quick.Narrow(1)
+	want(1, "at first")
+	first, second := quick.Hurry(), quick.Hurry()
+	first()
+	want(3, "in a hurry") // and no more than it was started with
+	second()
+	want(1, "afterwards")
+}

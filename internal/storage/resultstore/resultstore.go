@@ -1,0 +1,155 @@
+// Package resultstore keeps results as files, which trainers read and keepers sync.
+//
+// A file's name says only which step it was for. After a restart nothing is believed of it but its digest.
+package resultstore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/commonweal/swarmweave/internal/peer/quick"
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+	"github.com/commonweal/swarmweave/internal/storage/quota"
+)
+
+// A Store is a folder of results.
+type Store struct {
+	// Quota, if set before the first New, bounds the folder.
+	Quota *quota.Quota
+	dir   string
+
+	mu       sync.Mutex
+	spareDir string // in memory, for when the disk is full
+	newest   *File
+	flushing atomic.Bool
+}
+
+// A File is one result.
+type File struct {
+	quick.File
+	Step  uint64
+	spare bool
+}
+
+// Open returns the store in dir, and the files that it holds. Anything else in dir is removed.
+func Open(dir string) (*Store, []*File, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	var files []*File
+	for _, entry := range entries {
+		path, f := filepath.Join(dir, entry.Name()), &File{}
+		if _, err := fmt.Sscanf(entry.Name(), "step-%d-", &f.Step); err != nil {
+			os.Remove(path)
+		} else if f.File.File, err = os.OpenFile(path, os.O_RDWR, 0); err == nil {
+			files = append(files, f)
+		}
+	}
+	return &Store{dir: dir}, files, atomicfile.SyncDir(filepath.Dir(dir))
+}
+
+// Dir is the store's folder.
+func (s *Store) Dir() string { return s.dir }
+
+// New returns an empty result. If the disk has no room it is made in memory, and cannot be synced.
+func (s *Store) New(step uint64, sizeBytes int64) (*File, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f, err := s.createAnywhere(fmt.Sprintf("step-%d-", step), sizeBytes)
+	if err == nil {
+		f.Step, s.newest = step, f
+	}
+	return f, err
+}
+
+// NewScratch is New for a file that the next Open removes.
+func (s *Store) NewScratch(sizeBytes int64) (*File, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.createAnywhere("scratch-", sizeBytes)
+}
+
+func (s *Store) createAnywhere(prefix string, sizeBytes int64) (*File, error) {
+	f, err := create(s.dir, prefix, sizeBytes, s.Quota)
+	if err == nil || errors.Is(err, quota.ErrExceeded) {
+		return f, err // a volunteer who limits the disk does not offer memory instead
+	}
+	if s.spareDir == "" {
+		s.spareDir, _ = os.MkdirTemp(memoryDir(), "swarmweave-")
+	}
+	if f, _ = create(s.spareDir, prefix, sizeBytes, nil); f == nil {
+		return nil, err // the disk's, which says more
+	}
+	f.spare = true
+	return f, nil
+}
+
+// Close removes what the store holds in memory.
+func (s *Store) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.spareDir != "" {
+		os.RemoveAll(s.spareDir)
+	}
+}
+
+func memoryDir() string {
+	if info, err := os.Stat("/dev/shm"); err == nil && info.IsDir() {
+		return "/dev/shm"
+	}
+	return os.TempDir()
+}
+
+func create(dir, prefix string, sizeBytes int64, limit *quota.Quota) (*File, error) {
+	file, err := os.CreateTemp(dir, prefix)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{File: quick.File{File: file}}
+	if err = limit.Grow(file, sizeBytes); err == nil {
+		err = reserve(file, sizeBytes)
+	}
+	if err != nil {
+		f.Remove()
+		return nil, err
+	}
+	return f, nil
+}
+
+// Flush starts writing the newest result out in the background, so that little is left for Keep.
+func (s *Store) Flush() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.newest; f != nil && s.flushing.CompareAndSwap(false, true) {
+		go func() {
+			defer s.flushing.Store(false)
+			startWriting(f.File.File)
+		}()
+	}
+}
+
+// Keep returns once the result would survive a loss of power.
+func (f *File) Keep() error {
+	if f.spare {
+		return errors.New("the disk is full")
+	}
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	return atomicfile.SyncDir(filepath.Dir(f.Name()))
+}
+
+// Remove deletes the result in the background. A trainer that has it open can go on reading.
+func (f *File) Remove() { quick.Discard(f.File.File) }

@@ -1,0 +1,96 @@
+package resultstore_test
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit/smalldisk"
+)
+
+const average = "an average"
+
+func open(t *testing.T, dir string) (*resultstore.Store, []*resultstore.File) {
+	t.Helper()
+	s, files, err := resultstore.Open(filepath.Join(dir, "results"))
+	testkit.Check(t, err)
+	t.Cleanup(s.Close)
+	return s, files
+}
+
+func write(t *testing.T, s *resultstore.Store, step uint64) *resultstore.File {
+	t.Helper()
+	f, err := s.New(step, int64(len(average)))
+	testkit.Check(t, err)
+	t.Cleanup(func() { f.Close() })
+	testkit.Must(f.WriteAt([]byte(average), 0))
+	return f
+}
+
+func wantAverage(t *testing.T, r io.Reader) {
+	t.Helper()
+	if data, err := io.ReadAll(r); err != nil || string(data) != average {
+		t.Errorf("read %q, %v", data, err)
+	}
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+func TestResultsOutliveARestartAndLitterDoesNot(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := open(t, dir)
+	result := write(t, s, 7)
+	s.Flush()
+	testkit.Check(t, result.Keep())
+	litter := filepath.Join(s.Dir(), "spill-1")
+	testkit.Check(t, os.WriteFile(litter, nil, 0o600))
+	s.Close()
+
+	_, files := open(t, dir)
+	if len(files) != 1 || files[0].Step != 7 || exists(litter) {
+		t.Fatalf("found %v; the litter is there: %v", files, exists(litter))
+	}
+	defer files[0].Close()
+	wantAverage(t, files[0])
+}
+
+func TestAttemptsAtOneStepHaveFilesOfTheirOwn(t *testing.T) {
+	s, _ := open(t, t.TempDir())
+	if first, second := write(t, s, 7), write(t, s, 7); first.Name() == second.Name() || !filepath.IsAbs(first.Name()) {
+		t.Errorf("the files are %s and %s", first.Name(), second.Name())
+	}
+}
+
+func TestATrainerCanGoOnReadingARemovedResult(t *testing.T) {
+	s, _ := open(t, t.TempDir())
+	result := write(t, s, 1)
+	trainers := testkit.Must(os.Open(result.Name()))
+	defer trainers.Close()
+	result.Remove()
+	testkit.Eventually(t, "the file removed", func() bool { return !exists(result.Name()) })
+	wantAverage(t, trainers)
+}
+
+func TestOnAFullDiskAResultCanBeReadButNotKept(t *testing.T) {
+	dir := smalldisk.New(t, 1<<20)
+	s, _ := open(t, dir)
+	free := smalldisk.Fill(t, dir)
+	spare := write(t, s, 1)
+	wantAverage(t, spare)
+	if err := spare.Keep(); err == nil || !strings.Contains(err.Error(), "full") {
+		t.Errorf("Keep gave %v", err)
+	}
+
+	free()
+	testkit.Check(t, write(t, s, 2).Keep())
+	if s.Close(); exists(spare.Name()) {
+		t.Error("the result stays in memory after the store has closed")
+	}
+}

@@ -1,0 +1,167 @@
+package endtoend_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit/smalldisk"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+const oneGroup = 64
+
+func declareZero(c *peer.Config) { c.Declared = new(float32(0)) }
+
+func withoutMemory(c *peer.Config) { c.MemoryBytes = 0 }
+
+func TestSwarmsOfAnySizeAverage(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 2, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			s := newSwarm(t, oneGroup)
+			all := s.add(size)
+			s.settle()
+			for step := range uint64(3) {
+				s.wantAverage(s.handInAll(step+1, all)...)
+			}
+		})
+	}
+}
+
+func TestLinkedGroupsGetOneAverage(t *testing.T) {
+	s := newSwarm(t, 2)
+	all := s.add(5)
+	s.settle()
+	// A group needs an owner, so a plan made before the peers were found reachable has fewer. The next mends that.
+	testkit.Eventually(t, "the stage ready", func() bool { return testkit.Must(all[0].Status(s.ctx)).Ready })
+	step := uint64(1)
+	testkit.Eventually(t, "three groups", func() bool {
+		receipt, _ := s.wantAverage(s.handInAll(step, all)...)
+		step++
+		return slices.ContainsFunc(receipt.Members, func(m trainer.Member) bool { return m.Group == 2 })
+	})
+
+	// With one weight above 0, two of the groups have no mean.
+	handIns := s.handInAll(step, all[:1])
+	for _, v := range all[1:] {
+		handIns = append(handIns, s.handIn(v, step, nil, 0))
+	}
+	s.wantAverage(handIns...)
+}
+
+func TestAPeerOfWeightZeroNeedsNoInputAndMayOwn(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	helper, senders := s.add(1)[0], s.add(2, declareZero)
+	s.settle()
+	s.wantAverage(append(s.handInAll(1, senders), s.handIn(helper, 1, nil, 0))...)
+}
+
+func TestAPeerOfZeroThroughputCountsButOwnsNothing(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	sender := s.add(1, declareZero)[0]
+	s.add(2)
+	s.settle()
+	receipt, _ := s.wantAverage(s.handInAll(1, s.volunteers)...)
+	for _, slice := range slices.Concat(receipt.FirstSlices, receipt.Slices) {
+		if slice.Owner == sender.id {
+			t.Errorf("it owns %+v", slice)
+		}
+	}
+}
+
+func TestTheFirstHandInStands(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	all := s.add(2)
+	s.settle()
+	first := s.handIn(all[0], 1, gradient(), 1)
+	during := s.handIn(all[0], 1, gradient(), 5)
+	receipt, average := s.wantAverage(first, s.handIn(all[1], 1, gradient(), 2))
+	for _, again := range []*handIn{during, s.handIn(all[0], 1, gradient(), 9)} {
+		if <-again.answered; again.err != nil || again.reply.HandIn != first.reply.HandIn {
+			t.Fatalf("got the hand-in %q and %v, want %q", again.reply.HandIn, again.err, first.reply.HandIn)
+		}
+		s.wantResult(again.reply, receipt, average)
+	}
+}
+
+func TestARestartedPeerGetsTheSameBytes(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		peers  int
+		befall func(result string) error
+	}{
+		"from its own disk": {1, func(string) error { return nil }},
+		"if it lost them":   {3, os.Remove},
+		"if they are damaged": {3, func(result string) error {
+			return os.WriteFile(result, encode(gradient()), 0o600)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, oneGroup)
+			all := s.add(c.peers)
+			s.settle()
+			handIns := s.handInAll(1, all)
+			receipt, average := s.wantAverage(handIns...)
+
+			all[0].stop()
+			testkit.Check(t, c.befall(handIns[0].reply.Result))
+			s.start(all[0])
+			s.settle()
+			s.wantToFetch(all[0], receipt, average)
+		})
+	}
+}
+
+func TestAJoinerHearsOfAMissedStepBeforeItHasASeat(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	all := s.add(3)
+	s.settle()
+	s.wantAverage(s.handInAll(1, all)...)
+	early := s.handInAll(2, all[:2])
+	time.Sleep(time.Second) // step 2 begins, so the joiner's plan must wait for step 3
+	joiner := s.add(1)[0]
+	testkit.Eventually(t, "the joiner's socket", func() bool {
+		conn, err := net.Dial("unix", joiner.Socket)
+		return err == nil && conn.Close() == nil
+	})
+	s.wantRefusal(s.handIn(joiner, 1, gradient(), 1), trainer.CodeDropped, "joined after", "result")
+	s.wantAverage(append(early, s.handIn(all[2], 2, gradient(), 1))...)
+}
+
+func TestOwnersWithoutMemorySpillToDisk(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	all := s.add(3, withoutMemory)
+	s.settle()
+	spills := func() int { return len(testkit.Must(filepath.Glob(filepath.Join(s.dir, "*", "results", "spill-*")))) }
+	early := s.handInAll(1, all[:2])
+	testkit.Eventually(t, "a spill file", func() bool { return spills() > 0 })
+	s.wantAverage(append(early, s.handIn(all[2], 1, gradient(), 1))...)
+	testkit.Eventually(t, "the spill files removed", func() bool { return spills() == 0 })
+}
+
+func TestAPeerWithAFullDiskStaysAMember(t *testing.T) {
+	t.Parallel()
+	for name, changes := range map[string][]func(*peer.Config){"with memory": nil, "with no room at all": {withoutMemory}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, oneGroup)
+			disk := smalldisk.New(t, 1<<20)
+			full := s.add(1, append(changes, func(c *peer.Config) { c.Dir = disk })...)[0]
+			s.add(3)
+			s.settle()
+			smalldisk.Fill(t, disk)
+			receipt, _ := s.wantAverage(s.handInAll(1, s.volunteers)...)
+			for _, member := range receipt.Members {
+				if member.OnDisk == (member.ID == full.id) {
+					t.Errorf("the receipt is wrong about the disk of %+v", member)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,104 @@
+package endtoend_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+const microbatches = 24
+
+func twoStages(s *pb.Settings) {
+	s.Stages, s.Pipeline = 2, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 100}
+}
+
+// addStages starts two peers for each of two stages, and one that is too small for either.
+func (s *swarm) addStages() {
+	s.add(4)
+	s.add(1, func(c *peer.Config) { c.StageMemoryBytes = values })
+	testkit.Eventually(s, "one plan for all", func() bool {
+		sizes, plans := map[int]int{}, map[uint64]bool{}
+		for _, v := range s.volunteers {
+			status, err := v.Status(s.ctx)
+			if v.id = status.ID; err != nil || !status.Joined || !status.Reachable {
+				return false
+			}
+			sizes[status.Stage], plans[status.Plan] = status.StagePeers, true
+		}
+		return len(plans) == 1 && sizes[0]+sizes[1] == len(s.volunteers)
+	})
+}
+
+func TestMicrobatchesGoThroughAndWeighTheAverage(t *testing.T) {
+	s := newSwarm(t, oneGroup, twoStages)
+	s.addStages()
+	for step := uint64(1); step <= 2; step++ {
+		var mu sync.Mutex
+		var trainers sync.WaitGroup
+		var finished [2][]uint64
+		var handIns [2][]*handIn
+		for _, v := range s.volunteers {
+			pass := func(event string, task trainer.Task, input []byte) []byte {
+				time.Sleep(time.Millisecond)
+				message := fmt.Sprint(event, step, task.Microbatch)
+				if (event == trainer.EventForward) == (task.Stage == 1) && string(input) != message {
+					t.Errorf("got %q, want %q", input, message)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if event == trainer.EventBackward {
+					finished[task.Stage] = append(finished[task.Stage], task.Microbatch)
+				}
+				return []byte(message)
+			}
+			trainers.Go(func() {
+				tally, err := v.Pipeline(s.ctx, step, pass)
+				if err != nil || len(tally.Lost) > 0 || (v.config.StageMemoryBytes > 0 && tally.Finished > 0) {
+					t.Errorf("%s: %+v, %v", v.config.Name, tally, err)
+				}
+				h := s.handIn(v, step, gradient(), float64(tally.Finished))
+				<-h.answered
+				mu.Lock()
+				defer mu.Unlock()
+				if h.err != nil {
+					t.Errorf("%s: %v", v.config.Name, h.err)
+				} else {
+					handIns[h.reply.Receipt.Stage] = append(handIns[h.reply.Receipt.Stage], h)
+				}
+			})
+		}
+		trainers.Wait()
+		if t.Failed() {
+			return // a stage may have no hand-ins to check
+		}
+		for stage, numbers := range finished {
+			if slices.Sort(numbers); len(numbers) != microbatches || len(slices.Compact(numbers)) != microbatches {
+				t.Fatalf("stage %d finished %v", stage, numbers)
+			}
+			s.wantAverage(handIns[stage]...)
+		}
+	}
+}
+
+func TestAnAnswerThatIsTooLongIsRefused(t *testing.T) {
+	s := newSwarm(t, oneGroup, func(s *pb.Settings) { s.Pipeline = &pb.Pipeline{Microbatches: 1, ActivationBytes: 100} })
+	v := s.add(1)[0]
+	s.settle()
+	_, err := v.Pipeline(s.ctx, 1, func(string, trainer.Task, []byte) []byte { return make([]byte, 101) })
+	s.wantAdvice(err, "at most 100", "docs/local-api.md")
+}
+
+func TestARunThatOnlyAveragesHasNoPipeline(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	v := s.add(1)[0]
+	s.settle()
+	_, err := v.Pipeline(s.ctx, 1, func(string, trainer.Task, []byte) []byte { return nil })
+	s.wantAdvice(err, "no microbatches", "--microbatches")
+}

@@ -1,0 +1,56 @@
+// Package control carries reports from peers to coordinators, and orders back, over gRPC. A peer holds Lines to all
+// coordinators, each of which runs a server from NewServer.
+package control
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/commonweal/swarmweave/internal/peer/quick"
+	"github.com/commonweal/swarmweave/internal/transport/link"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+)
+
+const (
+	// HeartbeatEvery is the longest that a coordinator leaves an Attend stream without an order.
+	HeartbeatEvery = time.Second
+	// Messages are small, and there may be ten thousand connections. They share their buffers for writing.
+	readBufferBytes = 4 << 10
+	// WindowBytes is the most that is in flight on a connection. A fixed window spares the pings with which gRPC would size it.
+	WindowBytes = 1 << 20
+)
+
+// Dial returns a client of the coordinator at an address.
+func Dial(address string, config *tls.Config) (*grpc.ClientConn, error) {
+	return dialWatched(address, config, func(net.Conn, time.Duration) {})
+}
+
+// dialWatched shows each new TCP connection to connected.
+func dialWatched(address string, config *tls.Config, connected func(conn net.Conn, took time.Duration)) (*grpc.ClientConn, error) {
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		began := time.Now()
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			link.Tune(conn)
+			connected(conn, time.Since(began))
+			conn = quick.Conn(conn)
+		}
+		return conn, err
+	}
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithContextDialer(dial), grpc.WithUserAgent(wire.Spoken.String()),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+		grpc.WithReadBufferSize(readBufferBytes),
+		grpc.WithStaticStreamWindowSize(WindowBytes), grpc.WithStaticConnWindowSize(WindowBytes),
+	)
+}

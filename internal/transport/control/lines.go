@@ -1,0 +1,265 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/link"
+)
+
+const (
+	// SeekAfter this long without an order: reports go to the other coordinators too, in case one can relay them.
+	SeekAfter = 1200 * time.Millisecond
+	// RedialAfter this long without a heartbeat on a line.
+	RedialAfter = 4 * HeartbeatEvery
+	redialPause = 300 * time.Millisecond
+	// In a larger stage, only about this many peers show a new conductor their schedule.
+	enoughWitnesses = 128
+	greetAgainAfter = time.Second
+)
+
+// Lines are a peer's standing streams to all coordinators. Whichever of them comes to conduct can speak
+// at once, so a failover costs no dialling.
+type Lines struct {
+	// Refused gets an error if a coordinator will not have this peer.
+	Refused chan error
+	// Told rings when News has something new.
+	Told chan struct{}
+
+	ctx         context.Context
+	credentials *identity.Credentials
+	invited     []string
+	obey        func(*pb.Order)
+	running     *sync.WaitGroup
+
+	mu        sync.Mutex
+	all       map[string]*line
+	current   *line // where the conductor's orders come from
+	epoch     uint64
+	relayed   bool
+	orderedAt time.Time
+	news      News
+	movedTo   string
+}
+
+type line struct {
+	address string
+	reports *Mailbox[pb.Report]
+	hangUp  context.CancelFunc
+
+	client      pb.CoordinatorClient // nil while the line is down
+	conn        net.Conn
+	roundTrip   time.Duration
+	whereabouts string
+	greeted     uint64 // the epoch of the last hello
+	triedAt     time.Time
+	greetedAt   time.Time
+}
+
+// NewLines dials the coordinators of an invite, and passes the conductor's orders to obey until ctx ends.
+func NewLines(ctx context.Context, running *sync.WaitGroup, credentials *identity.Credentials, invited []string, obey func(*pb.Order)) *Lines {
+	l := &Lines{
+		Refused: make(chan error, 1), Told: make(chan struct{}, 1),
+		ctx: ctx, credentials: credentials, invited: invited, obey: obey, running: running, all: map[string]*line{},
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.keep(invited)
+	return l
+}
+
+// keep has a line to each of these coordinators and to those of the invite, and to no others.
+func (l *Lines) keep(addresses []string) {
+	for _, address := range addresses {
+		if l.all[address] == nil {
+			ctx, hangUp := context.WithCancel(l.ctx)
+			line := &line{address: address, reports: NewMailbox(MergeReports), hangUp: hangUp}
+			l.all[address] = line
+			l.running.Go(func() { l.hold(ctx, line) })
+		}
+	}
+	for address, line := range l.all {
+		if !slices.Contains(addresses, address) && !slices.Contains(l.invited, address) {
+			line.hangUp()
+			delete(l.all, address)
+		}
+	}
+}
+
+// hold keeps one line up.
+func (l *Lines) hold(ctx context.Context, line *line) {
+	for {
+		l.lose(line, l.attend(ctx, line))
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(redialPause):
+		}
+	}
+}
+
+// lose marks a line as down, and passes on any reason that dialling again will not mend.
+func (l *Lines) lose(line *line, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	line.client = nil
+	switch why := status.Convert(err); why.Code() {
+	case codes.Unimplemented:
+		if l.news.Mismatch == "" {
+			l.news.Mismatch = fmt.Sprintf("%s: %s", line.address, why.Message())
+			l.tell()
+		}
+	case codes.PermissionDenied, codes.FailedPrecondition:
+		select {
+		case l.Refused <- fmt.Errorf("the coordinator at %s refuses this peer: %s", line.address, why.Message()):
+		default:
+		}
+	}
+}
+
+// attend dials a line, and takes its orders until it breaks or goes quiet.
+func (l *Lines) attend(ctx context.Context, line *line) error {
+	conn, err := dialWatched(line.address, l.credentials.DialCoordinator(), func(conn net.Conn, took time.Duration) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		line.conn, line.roundTrip = conn, took
+	})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(RedialAfter, cancel)
+	defer watchdog.Stop()
+
+	client := pb.NewCoordinatorClient(conn)
+	stream, err := client.Attend(metadata.AppendToOutgoingContext(ctx, shorthandHeader, "1"))
+	if err != nil {
+		return err
+	}
+	l.running.Go(func() { _ = line.reports.Drain(ctx, stream.Send) }) // Recv reports the same failure
+	for shorthand := new(reader); ; {
+		order, err := stream.Recv()
+		if err == nil {
+			err = shorthand.spellOut(order)
+		}
+		if err != nil {
+			return err
+		}
+		watchdog.Reset(RedialAfter)
+		if l.accept(line, client, order) {
+			l.obey(order)
+		}
+	}
+}
+
+// accept reports whether an order is from the newest conductor that this peer knows of.
+func (l *Lines) accept(line *line, client pb.CoordinatorClient, order *pb.Order) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	line.client = client
+	l.note(line, order)
+	if order.Epoch != 0 && order.Epoch < l.epoch {
+		return false
+	}
+	if len(order.Coordinators) > 0 && (line == l.current || l.current == nil) {
+		l.keep(order.Coordinators)
+		l.news.Coordinators = order.Coordinators
+		l.tell()
+	}
+	if order.Epoch == 0 {
+		return false
+	}
+	l.current, l.epoch, l.relayed, l.orderedAt = line, order.Epoch, order.Relayed, time.Now()
+	return true
+}
+
+// Send gives a report to the conductor, and to another coordinator while the way to it is in doubt.
+//
+// A hello with a schedule is large, and a new conductor gets one from every peer at once. So Send takes it out of
+// the report unless the conductor has had time to answer the last, and then sends it only the way that orders come.
+func (l *Lines) Send(report *pb.Report) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	seeking := l.relayed || time.Since(l.orderedAt) > SeekAfter
+	if seats := len(report.Hello.GetSchedule().GetSeats()); seats > enoughWitnesses && l.credentials.ID%uint64(seats) >= enoughWitnesses {
+		report.Hello.Schedule = nil
+	}
+	if report.Hello.GetSchedule() != nil && l.current != nil {
+		if c := l.current; c.greeted != l.epoch || time.Since(c.greetedAt) > greetAgainAfter {
+			c.greeted, c.greetedAt, seeking = l.epoch, time.Now(), false
+		} else {
+			report.Hello = nil
+		}
+	}
+	var other *line
+	if seeking {
+		other = l.longestUntried()
+	}
+	for _, line := range l.all {
+		if l.current == nil || line == l.current || line == other {
+			line.reports.Put(report)
+			line.triedAt = time.Now()
+		}
+	}
+}
+
+// longestUntried takes the other lines that are up in turn. If ten thousand peers that have lost their conductor
+// tried all at once, the next would be swamped before it began.
+func (l *Lines) longestUntried() (longest *line) {
+	for _, line := range l.all {
+		if line != l.current && line.client != nil && (longest == nil || line.triedAt.Before(longest.triedAt)) {
+			longest = line
+		}
+	}
+	return longest
+}
+
+// Client returns a coordinator that is up, the conducting one if possible, or nil.
+func (l *Lines) Client() pb.CoordinatorClient {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.current != nil && l.current.client != nil && time.Since(l.orderedAt) < SeekAfter {
+		return l.current.client
+	}
+	for _, line := range l.all {
+		if line.client != nil {
+			return line.client
+		}
+	}
+	return nil
+}
+
+// LastOrderAt is when a conductor was last heard.
+func (l *Lines) LastOrderAt() time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.orderedAt
+}
+
+// RoundTripsUs has the shortest round trip to each coordinator.
+func (l *Lines) RoundTripsUs() map[string]uint32 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	roundTrips := map[string]uint32{}
+	for address, line := range l.all {
+		if seen, ok := link.RoundTrip(line.conn); ok {
+			line.roundTrip = min(line.roundTrip, seen)
+		}
+		if line.roundTrip > 0 {
+			roundTrips[address] = uint32(line.roundTrip.Microseconds())
+		}
+	}
+	return roundTrips
+}

@@ -1,0 +1,68 @@
+package control
+
+import (
+	"net"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+// News is what any coordinator may tell a peer, whether or not it conducts.
+type News struct {
+	Coordinators []string
+	Revoked      []identity.ID
+	// Moves counts the times that a coordinator has seen the peer come back from another address.
+	Moves int
+	// BeyondNAT is a coordinator that sees the peer under another address than its own, or nil.
+	BeyondNAT net.IP
+	// Mismatch is set once a coordinator has said that it is too old for this peer.
+	Mismatch string
+	// HistoryLost is set once a conductor has said that the ledger lacks a step which this peer has seen.
+	HistoryLost bool
+}
+
+// News returns all that the coordinators have told.
+func (l *Lines) News() News {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.news
+}
+
+// note takes the news in any coordinator's order.
+func (l *Lines) note(line *line, order *pb.Order) {
+	if len(order.Revoked) > len(l.news.Revoked) {
+		l.news.Revoked = order.Revoked
+		l.tell()
+	}
+	if order.HistoryLost { // its epoch may have gone back with the ledger
+		l.news.HistoryLost = true
+		l.tell()
+	}
+	if order.SeenAs != "" {
+		l.noteWhereabouts(line, order.SeenAs)
+	}
+}
+
+// noteWhereabouts is given the address from which a coordinator sees the line come.
+func (l *Lines) noteWhereabouts(line *line, seenAs string) {
+	own, far := line.conn.LocalAddr().(*net.TCPAddr).IP, line.conn.RemoteAddr().(*net.TCPAddr).IP
+	if seen := net.ParseIP(seenAs); !seen.Equal(own) && !own.IsLoopback() {
+		l.news.BeyondNAT = far
+	} else if far.Equal(l.news.BeyondNAT) {
+		l.news.BeyondNAT = nil
+	}
+	// Either may change alone: the machine's own address in the home, or the home's.
+	whereabouts := own.String() + " as " + seenAs
+	if line.whereabouts != "" && line.whereabouts != whereabouts && l.movedTo != whereabouts {
+		l.news.Moves, l.movedTo = l.news.Moves+1, whereabouts
+		l.tell()
+	}
+	line.whereabouts = whereabouts
+}
+
+func (l *Lines) tell() {
+	select {
+	case l.Told <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,110 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/transport/backlog"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+)
+
+const (
+	dialTimeout      = 2500 * time.Millisecond
+	handshakeTimeout = 5 * time.Second
+	// Each failed dial adds a step to the wait for the next. But a neighbour that is back should be found before
+	// the next round needs it.
+	redialStep, redialWithin = 100 * time.Millisecond, 500 * time.Millisecond
+	// Of two peers that could dial each other, one waits this long for the other to.
+	deferTo = time.Second
+
+	mostDialled   = mostLanes / 2 // as the neighbour may dial as many
+	mostStrangers = 256           // callers whose handshake is under way
+)
+
+// Serve accepts other peers until the mesh's context ends, and then waits for all lanes to close.
+func (m *Mesh) Serve(listener net.Listener) {
+	context.AfterFunc(m.ctx, func() { listener.Close() })
+	config, strangers := forLanes(m.credentials.AcceptRun()), backlog.New(mostStrangers)
+	for m.ctx.Err() == nil {
+		conn, err := listener.Accept()
+		if err != nil {
+			time.Sleep(50 * time.Millisecond) // out of descriptors, or closing
+			continue
+		}
+		if strangers.Enter(time.Now(), conn) {
+			m.running.Go(func() {
+				l, err := m.handshake(conn, func(c net.Conn) *tls.Conn { return tls.Server(c, config) })
+				strangers.Leave(conn)
+				if err == nil {
+					m.run(l)
+				}
+			})
+		}
+	}
+	m.running.Wait()
+}
+
+// connect dials the lanes that a neighbour's wish lacks, if it is this peer's turn. The caller holds the lock.
+func (m *Mesh) connect(now time.Time, n *neighbour) {
+	if len(n.lanes) == 0 && n.awaitedAt.IsZero() {
+		n.awaitedAt = now
+	}
+	if n.wish.Address == "" || m.barred[n.id] || now.Before(n.dialAt) || m.ctx.Err() != nil {
+		return
+	}
+	if n.wish.Defer && (len(n.lanes) > 0 || now.Sub(n.awaitedAt) < deferTo) {
+		return
+	}
+	for ; len(n.lanes)+n.dialling < min(max(1, n.wish.Lanes), mostDialled); n.dialling++ {
+		address := n.wish.Address
+		m.running.Go(func() { m.dial(n, address) })
+	}
+}
+
+func (m *Mesh) dial(n *neighbour, address string) {
+	config := forLanes(m.credentials.DialPeer(n.id))
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(m.ctx, "tcp", address)
+	var l *lane
+	if err == nil {
+		l, err = m.handshake(conn, func(c net.Conn) *tls.Conn { return tls.Client(c, config) })
+	}
+	if err == nil {
+		l.dialled = true
+		m.run(l)
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n.dialling--
+	n.failedDials++
+	n.dialAt = time.Now().Add(min(time.Duration(n.failedDials)*redialStep, redialWithin))
+}
+
+func forLanes(config *tls.Config) *tls.Config {
+	config.DynamicRecordSizingDisabled, config.NextProtos = true, wire.Spoken.Protocols()
+	return config
+}
+
+// handshake makes a lane of a connection to a peer of the run, and closes any other.
+func (m *Mesh) handshake(conn net.Conn, secure func(net.Conn) *tls.Conn) (*lane, error) {
+	l := newLane(m, conn, secure)
+	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
+	defer cancel()
+	err := l.tls.HandshakeContext(ctx)
+	var who identity.Party
+	if err == nil {
+		who, err = m.credentials.Who(l.tls.ConnectionState())
+	}
+	if err == nil && who.Role != identity.Peer {
+		err = identity.ErrWrongParty // a coordinator that only wanted to see whether this peer answers
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	l.to = who.ID
+	return l, nil
+}

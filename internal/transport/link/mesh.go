@@ -1,0 +1,143 @@
+// Package link keeps a peer's TLS connections to other peers: it dials them, keeps them warm, notices when
+// they fall silent, and measures what they carry. Each neighbour has one or more connections, called lanes.
+package link
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+)
+
+// A Handler hears from the mesh. Its methods are called from many goroutines, with no lock held.
+type Handler interface {
+	// Receive takes a frame, whose payload is good only during the call.
+	Receive(from uint64, f wire.Frame)
+	// Lost says that frames to or from a neighbour may have gone missing, and that it can be told so now.
+	Lost(neighbour uint64)
+	// Writable says that CanSend may have turned true for some neighbour.
+	Writable()
+}
+
+// A Wish asks for connections to one neighbour.
+type Wish struct {
+	// Address is empty if the neighbour has to do the dialling.
+	Address string
+	Lanes   int
+	// Defer lets the neighbour dial first, so that the two do not both.
+	Defer bool
+	// Watch asks for silence to be noticed soon.
+	Watch bool
+	// Rate is about the most that will be sent, in bytes a second, or 0 if that is not known.
+	// PlannedRate is what is to be sent now.
+	Rate, PlannedRate float64
+}
+
+// A Mesh is one peer's connections to all others.
+type Mesh struct {
+	credentials *identity.Credentials
+	handler     Handler
+	ctx         context.Context
+	born        time.Time
+	running     sync.WaitGroup
+	up, down    *limit
+
+	mu         sync.Mutex
+	neighbours map[uint64]*neighbour
+	barred     map[uint64]bool
+}
+
+// New returns a mesh without connections. It closes them all when ctx ends.
+func New(ctx context.Context, credentials *identity.Credentials, handler Handler) *Mesh {
+	return &Mesh{
+		credentials: credentials, handler: handler, ctx: ctx, born: time.Now(),
+		neighbours: map[uint64]*neighbour{}, barred: map[uint64]bool{},
+	}
+}
+
+// Tend dials, pings and closes lanes as the wishes call for. Call it a few times a second, and when they change.
+func (m *Mesh) Tend(now time.Time, wishes map[uint64]Wish) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for id := range wishes {
+		m.neighbour(id).wishedAt = now
+	}
+	for id, n := range m.neighbours {
+		wish, wished := wishes[id]
+		n.tend(now, wish)
+		switch {
+		case wished:
+			m.connect(now, n)
+		case len(n.lanes)+n.dialling == 0 && n.isUnwanted(now):
+			delete(m.neighbours, id)
+		default:
+			n.awaitedAt = time.Time{}
+		}
+	}
+}
+
+// Reset closes a neighbour's lanes, and with them all the bytes that wait in their buffers.
+func (m *Mesh) Reset(id uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if n := m.neighbours[id]; n != nil {
+		for _, l := range n.lanes {
+			l.close()
+		}
+	}
+}
+
+// Bar closes a revoked peer's lanes, and lets it have no more.
+func (m *Mesh) Bar(id uint64) {
+	m.mu.Lock()
+	m.barred[id] = true
+	m.mu.Unlock()
+	m.Reset(id)
+}
+
+// CanSend reports whether a lane to the neighbour would take a batch now.
+func (m *Mesh) CanSend(to uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n := m.neighbours[to]
+	if n == nil {
+		return false
+	}
+	// Marked first, so that a lane which comes free just after the look still calls Writable.
+	for _, l := range n.lanes {
+		l.awaited.Store(true)
+	}
+	l := n.free()
+	if l != nil {
+		l.awaited.Store(false)
+	}
+	return l != nil
+}
+
+// Send takes over a batch after CanSend said yes. Only one goroutine may call the two.
+func (m *Mesh) Send(to uint64, batch *Batch) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n := m.neighbour(to)
+	if l := n.free(); l != nil {
+		n.next++
+		l.send(batch)
+	} else {
+		n.lost = true
+		batch.Release()
+	}
+}
+
+// Post sends a small frame without waiting for its turn. It keeps the payload. Under pressure it is lost.
+func (m *Mesh) Post(to uint64, f wire.Frame) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch n := m.neighbour(to); {
+	case len(n.lanes) > 0:
+		n.lanes[len(n.lanes)-1].post(f)
+	case len(n.letters) < mostLetters/2:
+		n.letters, n.wishedAt = append(n.letters, f), time.Now()
+	}
+}

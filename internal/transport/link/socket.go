@@ -1,0 +1,102 @@
+package link
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/peer/quick"
+)
+
+// A socket is the connection under TLS. It counts bytes, and can gather many records into one write.
+type socket struct {
+	net.Conn
+	tcp  net.Conn // the same, for asking the kernel about it
+	born time.Time
+
+	received, written atomic.Uint64
+	lastRead          atomic.Int64 // since born
+
+	// These are under the mesh's lock.
+	seen       kernelInfo // at the last inspection
+	congestion congestion
+
+	mu     sync.Mutex
+	corked *[]byte // what is gathered, or nil
+}
+
+func newSocket(conn net.Conn, born time.Time) *socket {
+	return &socket{Conn: quick.Conn(conn), tcp: conn, born: born, congestion: tune(conn)}
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	n, err := s.Conn.Read(b)
+	if n > 0 {
+		s.received.Add(uint64(n))
+		s.lastRead.Store(int64(time.Since(s.born)))
+	}
+	return n, err
+}
+
+func (s *socket) heardAt() time.Time { return s.born.Add(time.Duration(s.lastRead.Load())) }
+
+func (s *socket) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.written.Add(uint64(len(b)))
+	if s.corked == nil {
+		return s.Conn.Write(b)
+	}
+	*s.corked = append(*s.corked, b...)
+	return len(b), nil
+}
+
+// cork gathers all writes until uncork.
+func (s *socket) cork() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.corked = takeBuffer()
+}
+
+func (s *socket) uncork() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := s.Conn.Write(*s.corked)
+	giveBuffer(s.corked)
+	s.corked = nil
+	return err
+}
+
+// inspect asks the system about the connection. Where it will not say, it goes by what was written and read.
+func (s *socket) inspect() kernelInfo {
+	const bytesPerAckByte = 55
+	if info, ok := inspect(s.tcp); ok {
+		s.seen = info
+		return info
+	}
+	return kernelInfo{deliveredBytes: s.written.Load(), ackBytes: s.received.Load() / bytesPerAckByte}
+}
+
+// kernelInfo is what the operating system knows of a TCP connection.
+type kernelInfo struct {
+	deliveredBytes uint64 // that the other end has acknowledged
+	ackBytes       uint64 // of the packets that only acknowledged
+	unsentBytes    int
+	roundTrip      time.Duration
+	pace           float64 // what it allows itself, in bytes a second; 0 while it has a loss to mend
+}
+
+// holdsBack reports whether the connection has a stale idea of its path, and would be the tail of the round.
+// The planned rate comes from what the whole link carries.
+func (k kernelInfo) holdsBack(plannedRate float64) bool {
+	const longS, noticeableS = 0.2, 0.02
+	unsent := float64(k.unsentBytes)
+	return k.pace > 0 && (unsent > longS*k.pace || (unsent > noticeableS*k.pace && k.pace < plannedRate/2))
+}
+
+// RoundTrip is the shortest that the system has seen on a TCP connection, where it will say.
+func RoundTrip(conn net.Conn) (time.Duration, bool) {
+	info, ok := inspect(conn)
+	return info.roundTrip, ok && info.roundTrip > 0
+}
