@@ -24,6 +24,7 @@ type labRunCommand struct {
 	MTU         *int             `group:"Instead of the scenario's" help:"The largest packet, in bytes."`
 	LossPercent *float64         `group:"Instead of the scenario's" help:"The loss on every path, each way."`
 	Codec       *reference.Codec `group:"Instead of the scenario's" help:"The codec: float32, bfloat16 or int8."`
+	Churn       *float64         `group:"Instead of the scenario's" placeholder:"PERCENT" help:"How many peers in a hundred die each minute."`
 	Rounds      *int             `group:"Instead of the scenario's" help:"The number of rounds. Later faults and joins are left out."`
 
 	Hosts     []string `group:"On several machines" help:"The machines. Start the same command on each; the first writes the report."`
@@ -40,6 +41,7 @@ func (c labRunCommand) Run(ctx context.Context) error {
 	override(&s.Network.MTU, c.MTU)
 	override(&s.Network.LossPercent, c.LossPercent)
 	override(&s.Work.Codec, c.Codec)
+	override(&s.Churn.PercentPerMinute, c.Churn)
 	if c.Rounds != nil {
 		s.SetRounds(*c.Rounds)
 	}

@@ -51,7 +51,7 @@ func TestSoundFolder(t *testing.T) {
 		"overload":   written.Overloaded,
 		"rounds":     len(written.Rounds) == 8 && written.Summary.FromRound3.Rounds == 4,
 		"members":    len(first.Members) == 5 && first.Eligible == 5,
-		"times":      first.WaitS == replyS && first.FloorS == 1.1 && written.Summary.All.Ratio.P99 == first.Ratio,
+		"times":      first.WaitS == replyS && first.DecidedS == replyS && first.FloorS == 1.1 && written.Summary.All.Ratio.P99 == first.Ratio,
 		"shares":     math.Abs(first.Shares["uni-0"]-2*4096.0/values) < 1e-9,
 		"bytes":      first.SentMB["uni-0"] == 2,
 	} {
@@ -144,8 +144,17 @@ var planted = map[string]struct {
 		r.event(history.HandIn, "home-0", 2).AtS += 21.5
 		r.replyAfter(2, 22)
 	}},
-	"never decided": {check.MissedDeadline, func(r *record, c *trainer.Receipt) {
+	"never decided": {check.MissedHardEnd, func(r *record, c *trainer.Receipt) {
 		r.events = slices.DeleteFunc(r.events, func(e history.Event) bool { return e.Receipt == c })
+	}},
+	"deaths put off the end": {check.MissedHardEnd, func(r *record, c *trainer.Receipt) {
+		r.fire(scenario.Fault{Round: 2, AfterS: 19, Do: scenario.Kill}, []string{"uni-1", "uni-2", "uni-3", "nat-0"})
+		c.Attempt = 5
+		r.replyAfter(2, 35.1)
+	}},
+	"an election puts off the end only by its own time": {check.MissedHardEnd, func(r *record, _ *trainer.Receipt) {
+		r.fire(scenario.Fault{Round: 2, Do: scenario.Kill}, []string{"coordinator-1"})
+		r.replyAfter(2, 45.1)
 	}},
 	"dropped in silence": {check.NotTold, func(r *record, _ *trainer.Receipt) { r.handInInVain("home-2", 2) }},
 	"dropped, and told of success": {check.NotTold, func(r *record, _ *trainer.Receipt) {

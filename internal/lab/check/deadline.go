@@ -37,12 +37,28 @@ func (r *round) checkDeadline() {
 		}
 	}
 	tookS, allowedS := whole.toS-whole.fromS, deadlineS+r.retriesS(whole)+commitS
-	if tookS > allowedS && r.someoneListened(whole) {
+	switch ledS := r.ledS(whole); {
+	case !r.someoneListened(whole):
+	case ledS > r.Work.HardEndS():
+		r.violate(MissedHardEnd, "the round was still undecided after %.1f s with a leader; its hard end is at %.1f s",
+			ledS, r.Work.HardEndS())
+	case tookS > allowedS:
 		r.violate(MissedDeadline, "the round was still undecided after %.1f s; its deadline, retries and elections allow %.1f s",
 			tookS, allowedS)
 	}
 	r.checkDroppedAreTold()
 }
+
+// decisionS is from the first hand-in until a trainer had the receipt, less any time without a leader.
+func (r *round) decisionS() float64 {
+	if r.startS == never || r.decidedS == never {
+		return never
+	}
+	return r.ledS(span{r.startS, r.decidedS})
+}
+
+// ledS is how much of a span the coordinators had a leader.
+func (r *run) ledS(during span) float64 { return during.toS - during.fromS - r.leaderlessS(during) }
 
 // clockStartS is the first hand-in of which the coordinators must have heard, once the step before is decided.
 func (r *round) clockStartS() float64 {

@@ -22,7 +22,8 @@ const (
 	BadOwner Rule = "bad-owner" // a zero-throughput or unreachable peer owns a slice
 
 	MissedDeadline Rule = "missed-deadline"
-	NotTold        Rule = "not-told" // a peer was left out in silence
+	MissedHardEnd  Rule = "missed-hard-end" // a round was open for more than 1.5 deadlines + 5 s
+	NotTold        Rule = "not-told"        // a peer was left out in silence
 
 	MixedPlans      Rule = "mixed-plans"
 	WrongMicrobatch Rule = "wrong-microbatch" // a trainer was given what its neighbours did not make

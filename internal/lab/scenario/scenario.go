@@ -93,6 +93,10 @@ func NewWork(vectorMB float64, rounds int, deadlineS float64) Work {
 // Values is the number of float32 values in a vector.
 func (w Work) Values() uint64 { return uint64(math.Round(w.VectorMB * 1e6 / 4)) }
 
+// HardEndS is the time from its first hand-in within which every round commits or aborts, however many die.
+// Time without a leading coordinator does not count.
+func (w Work) HardEndS() float64 { return 1.5*w.DeadlineS + 5 }
+
 // WireMB is the size of a vector as it travels.
 func (w Work) WireMB() float64 {
 	return w.VectorMB * (float64(w.Codec.Bytes(int(w.Values()))) / float64(4*w.Values()))
