@@ -1,26 +1,42 @@
 """A module with its optimizer: what is averaged, stepped, saved and loaded together."""
 
 import hashlib
-import sys
-from dataclasses import dataclass
-from pathlib import Path
-from typing import IO, Any
+from dataclasses import InitVar, dataclass
+from typing import IO
 
 import torch
+
+from . import checkpoint
+from .checkpoint import raw_bytes
 
 
 @dataclass
 class Part:
-    """What one peer trains: a module, its optimizer, and any scheduler, which is then stepped with the optimizer."""
+    """What one peer trains: a module, its optimizer, and any scheduler, which is then stepped with the optimizer.
+
+    If the module is one stage of a `model`, pass that too: its tensors then have the model's names, in an export too.
+    """
 
     module: torch.nn.Module
     optimizer: torch.optim.Optimizer
     scheduler: torch.optim.lr_scheduler.LRScheduler | None = None
+    model: InitVar[torch.nn.Module | None] = None  # it is not kept, so the other stages' memory can be freed
+
+    def __post_init__(self, model: torch.nn.Module | None) -> None:
+        modules = [self.module] if model is None else [self.module, model]
+        names = {id(p): name for module in modules for name, p in module.named_parameters()}
+        self._names = {id(p): names[id(p)] for p in self.module.parameters()}
+
+    def weights(self) -> dict[str, torch.Tensor]:
+        """Names all the parameters, frozen ones too. The optimizer's come first, in its order."""
+        optimized = [p for group in self.optimizer.param_groups for p in group["params"]]
+        every = {id(p): p for p in [*optimized, *self.module.parameters()]}
+        return {self._names.get(key, f"parameter {i}"): p for i, (key, p) in enumerate(every.items())}
 
     def parameters(self) -> dict[str, torch.Tensor]:
-        names = {id(parameter): name for name, parameter in self.module.named_parameters()}
-        trained = [p for group in self.optimizer.param_groups for p in group["params"] if p.requires_grad]
-        return {names.get(id(p), f"parameter {i}"): p for i, p in enumerate(trained)}
+        """Names the parameters that are trained."""
+        optimized = {id(p) for group in self.optimizer.param_groups for p in group["params"]}
+        return {name: p for name, p in self.weights().items() if p.requires_grad and id(p) in optimized}
 
     def gradients(self) -> dict[str, torch.Tensor]:
         """A parameter that this peer did not use gets zeros, since another may have used it."""
@@ -42,32 +58,7 @@ class Part:
         return digest.hexdigest()[:32]
 
     def save(self, file: IO[bytes]) -> None:
-        scheduler = self.scheduler.state_dict() if self.scheduler else None
-        torch.save(_canonical([list(self.parameters().values()), self.optimizer.state_dict(), scheduler]), file)
+        checkpoint.save(file, self.weights(), self.optimizer, self.scheduler)
 
     def load(self, path: str) -> None:
-        with Path(path).open("rb") as file:
-            weights, optimizer, scheduler = torch.load(file, weights_only=True)  # a stranger's file must run no code
-        for parameter, weight in zip(self.parameters().values(), weights, strict=True):
-            parameter.detach().copy_(weight)
-        self.optimizer.load_state_dict(optimizer)
-        if self.scheduler:
-            self.scheduler.load_state_dict(scheduler)
-
-
-def raw_bytes(tensor: torch.Tensor) -> memoryview:
-    return tensor.detach().cpu().contiguous().reshape(-1).view(torch.uint8).numpy().data
-
-
-def _canonical(value: Any) -> Any:
-    """Makes equal states save as equal bytes, whatever their device and whichever objects they share."""
-    match value:
-        case torch.Tensor():
-            return value.detach().cpu()
-        case str():
-            return sys.intern(value)
-        case dict():
-            return type(value)({_canonical(key): _canonical(item) for key, item in value.items()})
-        case list() | tuple():
-            return type(value)([_canonical(item) for item in value])
-    return value
+        checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)

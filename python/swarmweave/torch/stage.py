@@ -8,7 +8,8 @@ import torch
 from ..errors import Stale, Unavailable
 from ..messages import Json, Receipt
 from ..peer import Peer
-from .part import Part, raw_bytes
+from .checkpoint import raw_bytes
+from .part import Part
 from .replica import Replica
 
 # An activation travels as a line like "float32 8 64 128", padded to this length, and then its bytes.

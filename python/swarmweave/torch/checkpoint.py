@@ -1,0 +1,165 @@
+"""A part's state as one safetensors file, which holds no code and is the same bytes wherever it is written.
+
+The weights have their names in the whole model. The optimizer's tensors are `optimizer/WEIGHT/KEY`, and its other
+values and the scheduler's are JSON in the metadata. So any file of weights is a checkpoint too, with a new optimizer.
+"""
+
+import json
+import struct
+from collections import Counter
+from collections.abc import Mapping
+from typing import IO, Any
+
+import numpy as np
+import torch
+from safetensors import SafetensorError, safe_open
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from ..errors import Error
+
+Tensors = dict[str, torch.Tensor]
+
+DTYPES = {
+    torch.float64: "F64",
+    torch.float32: "F32",
+    torch.float16: "F16",
+    torch.bfloat16: "BF16",
+    torch.float8_e4m3fn: "F8_E4M3",
+    torch.float8_e5m2: "F8_E5M2",
+    torch.complex64: "C64",
+    torch.int64: "I64",
+    torch.int32: "I32",
+    torch.int16: "I16",
+    torch.int8: "I8",
+    torch.uint8: "U8",
+    torch.bool: "BOOL",
+}
+
+
+def save(file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> None:
+    """Writes the weights, which must include all that the optimizer has, and the state of their training."""
+    tensors, names, saved = dict(weights), _names_in(optimizer, weights), optimizer.state_dict()
+    groups = [group | {"params": [names[i] for i in group["params"]]} for group in saved["param_groups"]]
+    others: dict[str, dict[str, Any]] = {}
+    for index, state in saved["state"].items():
+        for key, value in state.items():
+            if isinstance(value, torch.Tensor):
+                tensors[f"optimizer/{names[index]}/{key}"] = value
+            else:
+                others.setdefault(names[index], {})[key] = value
+    training = {"optimizer": {"groups": groups, "state": others}}
+    if scheduler:
+        training["scheduler"] = scheduler.state_dict()
+    metadata = {name: json.dumps(_encode(value, name, tensors), sort_keys=True) for name, value in training.items()}
+    write(file, tensors, metadata)
+
+
+def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> None:
+    """Reads what `save` wrote. The file may hold other stages' weights too, or nothing but weights."""
+    try:
+        file: Any = safe_open(path, framework="pt")
+    except SafetensorError as error:
+        raise Error(f"the stage's state is no safetensors file ({error}): use the run's own trainer") from error
+    with file:
+        _load_weights(file, weights)
+        training = {
+            name: _decode(json.loads(text), file)
+            for name, text in (file.metadata() or {}).items()
+            if name in ("optimizer", "scheduler")
+        }
+        _load_optimizer(file, training.get("optimizer", {}), optimizer, _names_in(optimizer, weights))
+        if scheduler and "scheduler" in training:
+            scheduler.load_state_dict(training["scheduler"])
+
+
+def write(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str]) -> None:
+    """Writes a safetensors file. The library would hold two copies in memory, and promises no order of the bytes."""
+    names = sorted(tensors, key=lambda name: (-tensors[name].element_size(), name))  # which aligns every tensor
+    header: dict[str, Any] = {"__metadata__": {"format": "pt", **metadata}}
+    end = 0
+    for name in names:
+        tensor = tensors[name]
+        if tensor.dtype not in DTYPES:
+            raise Error(f"cannot save {name}, as safetensors has no {tensor.dtype}: give it another type")
+        start, end = end, end + tensor.nbytes
+        header[name] = {"dtype": DTYPES[tensor.dtype], "shape": list(tensor.shape), "data_offsets": [start, end]}
+    text = json.dumps(header, sort_keys=True, separators=(",", ":")).encode()
+    text += b" " * (-len(text) % 8)
+    file.write(struct.pack("<Q", len(text)) + text)
+    for name in names:
+        file.write(raw_bytes(tensors[name]))
+
+
+def raw_bytes(tensor: torch.Tensor) -> memoryview:
+    return tensor.detach().cpu().contiguous().reshape(-1).view(torch.uint8).numpy().data
+
+
+def _names_in(optimizer: Optimizer, weights: Tensors) -> list[str]:
+    """Names the optimizer's parameters, which its own state only numbers."""
+    names = {id(weight): name for name, weight in weights.items()}
+    return [names[id(parameter)] for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def _load_weights(file: Any, weights: Tensors) -> None:
+    saved = set(file.keys())
+    for name, weight in weights.items():
+        if name not in saved:
+            raise Error(f'the stage\'s state has no tensor "{name}": build the model that the run trains')
+        if (shape := file.get_slice(name).get_shape()) != list(weight.shape):
+            raise Error(f"\"{name}\" is {shape} in the stage's state, not {list(weight.shape)}: build the run's model")
+    for name, weight in weights.items():
+        weight.detach().copy_(file.get_tensor(name))
+
+
+def _load_optimizer(file: Any, saved: dict[str, Any], optimizer: Optimizer, names: list[str]) -> None:
+    indices = {name: index for index, name in enumerate(names)}
+    state = {indices[name]: values for name, values in saved.get("state", {}).items()}
+    for tensor in file.keys():  # noqa: SIM118, as the file is no dict
+        name, _, key = tensor.removeprefix("optimizer/").rpartition("/")
+        if name in indices:
+            state.setdefault(indices[name], {})[key] = file.get_tensor(tensor).clone()  # or it would map the file
+    groups = [group | {"params": [indices[name] for name in group["params"]]} for group in saved.get("groups", [])]
+    optimizer.load_state_dict({"state": state, "param_groups": groups or optimizer.state_dict()["param_groups"]})
+
+
+def _encode(value: Any, path: str, tensors: Tensors) -> Any:
+    """Turns a value into JSON that keeps its type: a float32 rate that came back as a float would round otherwise."""
+    match value:
+        case np.generic() | np.ndarray() if value.dtype.kind in "biuf":
+            return {"$numpy": [value.dtype.name, value.tolist()]}
+        case None | bool() | int() | float() | str():
+            return value
+        case torch.Tensor():
+            tensors[path] = value
+            return {"$tensor": path}
+        case list():
+            return [_encode(item, f"{path}/{index}", tensors) for index, item in enumerate(value)]
+        case tuple():
+            return {"$tuple": _encode(list(value), path, tensors)}
+        case Counter():
+            return {"$counter": _encode(dict(value), path, tensors)}
+        case dict() if all(isinstance(key, str) and not key.startswith("$") for key in value):
+            return {key: _encode(item, f"{path}/{key}", tensors) for key, item in value.items()}
+        case dict():
+            return {"$dict": _encode([list(pair) for pair in value.items()], path, tensors)}
+    raise Error(f"cannot save {path}, a {type(value).__name__}: keep only numbers, strings and tensors in that state")
+
+
+def _decode(value: Any, file: Any) -> Any:
+    match value:
+        case {"$numpy": [dtype, values]}:
+            return np.array(values, dtype)[()]
+        case {"$tensor": name}:
+            return file.get_tensor(name).clone()
+        case {"$tuple": items}:
+            return tuple(_decode(items, file))
+        case {"$counter": counts}:
+            return Counter(_decode(counts, file))
+        case {"$dict": pairs}:
+            return dict(_decode(pairs, file))
+        case dict():
+            return {key: _decode(item, file) for key, item in value.items()}
+        case list():
+            return [_decode(item, file) for item in value]
+    return value
