@@ -20,7 +20,7 @@ func (c Client) call(ctx context.Context, request Request, pass Pass) (Reply, er
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
-	request.State, request.History = c.State, c.History
+	request.State, request.History, request.Sketch = c.State, c.History, c.Sketch
 	if err := json.NewEncoder(conn).Encode(request); err != nil {
 		return Reply{}, cmp.Or(ctx.Err(), fmt.Errorf("ask the peer: %w", err))
 	}

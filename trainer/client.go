@@ -17,6 +17,8 @@ type Client struct {
 	State *State
 	// History, if set, is that of the reply or receipt which led to State. A State of a lost step is then refused.
 	History string
+	// Sketch, if set, is of State. A hand-in that was computed on other weights than the stage's is then refused.
+	Sketch []SketchPart
 }
 
 // Status asks the peer about itself.

@@ -35,7 +35,9 @@ type Request struct {
 	State *State `json:"state,omitempty"`
 	// History is that of the last receipt applied to State, or else that with which State was loaded. It is optional.
 	History string `json:"history,omitempty"`
-	Model   *Model `json:"model,omitempty"`
+	// Sketch, with a hand-in or a save, shows which weights State really has.
+	Sketch []SketchPart `json:"sketch,omitempty"`
+	Model  *Model       `json:"model,omitempty"`
 }
 
 // The events that may precede a final Reply.
@@ -149,6 +151,14 @@ type Model struct {
 type Tensor struct {
 	Name  string   `json:"name"`
 	Shape []uint64 `json:"shape"`
+}
+
+// A SketchPart is a few random projections of one kind of tensor in a state, which all trainers of a stage make alike.
+type SketchPart struct {
+	Name string `json:"name"`
+	// Tolerance is the largest relative distance that rounding can explain. With 0, the values must be equal.
+	Tolerance float32   `json:"tolerance"`
+	Values    []float32 `json:"values"`
 }
 
 // A Task is one pass of one microbatch. Its line is followed by Bytes of input.

@@ -11,15 +11,15 @@ const (
 	keptSnapshots = 2
 	// A fetcher is told of this many holders.
 	mostHolders = 12
-	// This many steps pass between the snapshots of a peer that is no keeper.
-	saveEvery = 16
+	// SaveEvery is how many steps pass between the snapshots of a peer that is no keeper.
+	SaveEvery = 16
 )
 
 // WantsSave reports whether a peer should have its trainer's state after a step. The keepers of the result are
 // few, fast, reachable and on several sites, so they save each step, and joiners find a fresh snapshot.
 // All others save now and then, and at the same steps, so that losing every keeper loses nothing.
 func WantsSave(receipt *pb.Receipt, id uint64) bool {
-	return receipt.Step%saveEvery == 0 ||
+	return receipt.Step%SaveEvery == 0 ||
 		slices.ContainsFunc(receipt.Members, func(m *pb.Receipt_Member) bool { return m.Id == id && m.OnDisk })
 }
 
@@ -33,8 +33,11 @@ func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 	}
 	for _, source := range slices.Compact([]*pb.Source{own.find(standing.Fetching), offer}) {
 		if source != nil {
-			advice.Sources = append(advice.Sources, &pb.Source{Snapshot: source.Snapshot, Holders: source.Holders[:min(len(source.Holders), mostHolders)]})
+			advice.Sources = append(advice.Sources, shortlist(source))
 		}
+	}
+	if fresh := own.fresh(standing); standing.Drifted && fresh != nil {
+		advice.Fresh = shortlist(fresh)
 	}
 	for _, other := range c.stages {
 		// It may have the last copies for a stage that it has left, and after a restart it cannot tell which.
@@ -50,16 +53,20 @@ func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 	return advice
 }
 
+func shortlist(source *pb.Source) *pb.Source {
+	return &pb.Source{Snapshot: source.Snapshot, Holders: source.Holders[:min(len(source.Holders), mostHolders)]}
+}
+
 func (c Census) isSpare(saved *pb.Snapshot, standing *pb.Standing, goal *pb.Position) bool {
-	newer := 0
+	newer, vouched := 0, false
 	for _, other := range standing.Saved {
 		if other.Stage == saved.Stage && other.Step > saved.Step {
-			newer++
+			newer, vouched = newer+1, vouched || IsVouched(other)
 		}
 	}
 	stock := c.stock(saved.Stage)
 	if Same(saved, stock.offer.GetSnapshot()) || slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) }) {
 		return false
 	}
-	return newer >= keptSnapshots || (saved.Stage != goal.Stage && saved.Step < stock.safeStep)
+	return (newer >= keptSnapshots && (vouched || !IsVouched(saved))) || (saved.Stage != goal.Stage && saved.Step < stock.safeStep)
 }

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -59,25 +60,27 @@ func Take(peers []Peer, decided []uint64) Census {
 }
 
 func takeStock(peers []Peer, stage int, decided uint64) (s stock) {
-	var newest []uint64 // of each holder
+	var held []holding
 	s.decided = decided
 	placed := 0
 	for _, p := range peers {
 		if p.Stage == stage {
 			placed++
 		}
-		var steps []uint64
 		for _, saved := range p.Standing.Saved {
 			if !p.Silent && int(saved.Stage) == stage && saved.Step <= decided {
-				s.add(saved, p)
-				steps = append(steps, saved.Step)
+				held = append(held, holding{saved, p})
 			}
 		}
-		if len(steps) > 0 {
-			newest = append(newest, slices.Max(steps))
+	}
+	vouchByVote(held, placed)
+	newestOf := map[uint64]uint64{} // by holder
+	for _, h := range held {
+		if s.add(h.Snapshot, h.holder); IsVouched(h.Snapshot) {
+			newestOf[h.holder.ID] = max(newestOf[h.holder.ID], h.Step)
 		}
 	}
-	slices.Sort(newest)
+	newest := slices.Sorted(maps.Values(newestOf))
 	if copies := max(1, min(safeCopies, placed)); len(newest) >= copies {
 		s.safeStep = newest[len(newest)-copies]
 	}
@@ -89,7 +92,7 @@ func takeStock(peers []Peer, stage int, decided uint64) (s stock) {
 func (s *stock) choose() {
 	for _, source := range s.sources {
 		// An older one may need results that are gone.
-		if source.Snapshot.Step >= s.safeStep && (s.offer == nil || compareTrust(source, s.offer) > 0) {
+		if IsVouched(source.Snapshot) && source.Snapshot.Step >= s.safeStep && (s.offer == nil || compareTrust(source, s.offer) > 0) {
 			s.offer = source
 		}
 		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), compareTrust(source, s.newest)) > 0 {
@@ -115,6 +118,9 @@ func (s *stock) add(snapshot *pb.Snapshot, holder Peer) {
 		source = &pb.Source{Snapshot: snapshot}
 		s.sources = append(s.sources, source)
 	}
+	if IsVouched(snapshot) && !source.Snapshot.Close { // what vouches for one copy vouches for all
+		source.Snapshot = snapshot
+	}
 	source.Holders = append(source.Holders, &pb.Source_Holder{Id: holder.ID, Address: holder.Address})
 }
 
@@ -135,7 +141,7 @@ func (c Census) stock(stage uint32) *stock {
 // LargestBytes is the size of the largest stage's state, or 0 if none has been saved.
 func (c Census) LargestBytes() (largest uint64) {
 	for _, s := range c.stages {
-		largest = max(largest, s.offer.GetSnapshot().GetSizeBytes())
+		largest = max(largest, s.newest.GetSnapshot().GetSizeBytes())
 	}
 	return largest
 }

@@ -59,7 +59,10 @@ func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
 		add(Trainer, nil, at.Stage, at.Step, 0)
 	}
 	for _, saved := range standing.Saved {
-		add(Disk, &pb.Source{Snapshot: saved}, saved.Stage, saved.Step, 0)
+		offered := slices.ContainsFunc(advice.Sources, func(source *pb.Source) bool { return Same(source.Snapshot, saved) })
+		if IsVouched(saved) || offered || standing.Stuck {
+			add(Disk, &pb.Source{Snapshot: saved}, saved.Stage, saved.Step, 0)
+		}
 	}
 	for _, source := range advice.Sources {
 		if source.Snapshot == nil {

@@ -99,6 +99,7 @@ func (r *Record) strains(o Overview) (strains []string) {
 		strains = append(strains, fmt.Sprintf("%s of %d missing (%s). Rounds stop without a majority: restart or replace what is lost.",
 			counted(len(missing), "coordinator"), len(o.Coordinators), strings.Join(missing, ", ")))
 	}
+	strains = append(strains, r.divergences()...)
 	aborted := 0
 	for _, round := range r.recent() {
 		if round.Aborted != "" && round != r.latest[round.Stage] {

@@ -20,15 +20,26 @@ type Round struct {
 	Attempts         int     `json:"attempts"`
 	Members          int     `json:"members"`
 	Dropped          int     `json:"dropped"`
-	Aborted          string  `json:"aborted,omitempty"`
-	Pace             *Pace   `json:"pace,omitempty"`
+	// Diverged names the peers that were refused, as their weights were not the stage's.
+	Diverged []string `json:"diverged,omitempty"`
+	Aborted  string   `json:"aborted,omitempty"`
+	Pace     *Pace    `json:"pace,omitempty"`
 }
 
 func newRound(receipt *pb.Receipt) *Round {
 	return &Round{
 		Stage: int(receipt.Stage), Step: receipt.Step, Plan: receipt.Plan, WaitS: inSeconds(receipt.ElapsedMs), Attempts: int(receipt.Attempt),
-		Members: len(receipt.Members), Dropped: len(receipt.Dropped), Aborted: Printable(receipt.Aborted),
+		Members: len(receipt.Members), Dropped: len(receipt.Dropped), Aborted: Printable(receipt.Aborted), Diverged: divergedIn(receipt),
 	}
+}
+
+func divergedIn(receipt *pb.Receipt) (names []string) {
+	for _, drop := range receipt.Dropped {
+		if drop.Reason == pb.Drop_REASON_DIVERGED {
+			names = append(names, Printable(drop.Name))
+		}
+	}
+	return names
 }
 
 func (r *Record) lastStep(stage int) uint64 {

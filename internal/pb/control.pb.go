@@ -1305,6 +1305,8 @@ type HandIn struct {
 	Weight float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
 	// An age, not a time: clocks need not agree.
 	AgeMs uint32 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Of the state on which it was computed, if the trainer gave one.
+	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Why the trainer's input was refused. The peer then sits the step out.
 	Refused       string `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1360,6 +1362,13 @@ func (x *HandIn) GetAgeMs() uint32 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *HandIn) GetSketch() *Sketch {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
 }
 
 func (x *HandIn) GetRefused() string {
@@ -1906,7 +1915,7 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/model.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x19swarmweave/v1/state.proto\":\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/model.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\":\n" +
 	"\fEnrolRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\".\n" +
@@ -2044,11 +2053,12 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aunheard\x18\x05 \x01(\bR\aunheard\x12\"\n" +
 	"\rround_trip_us\x18\x06 \x01(\rR\vroundTripUs\x12'\n" +
 	"\x0fdelivered_bytes\x18\a \x01(\rR\x0edeliveredBytesB\t\n" +
-	"\a_lag_ms\"a\n" +
+	"\a_lag_ms\"\x90\x01\n" +
 	"\x06HandIn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\x12\x18\n" +
+	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\x12-\n" +
+	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
 	"\arefused\x18\x04 \x01(\tR\arefused\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
@@ -2132,11 +2142,12 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Course)(nil),            // 28: swarmweave.v1.Course
 	(*Advice)(nil),            // 29: swarmweave.v1.Advice
 	(*Position)(nil),          // 30: swarmweave.v1.Position
-	(*Shift)(nil),             // 31: swarmweave.v1.Shift
-	(*Standing)(nil),          // 32: swarmweave.v1.Standing
-	(*Model)(nil),             // 33: swarmweave.v1.Model
-	(*ModelReply)(nil),        // 34: swarmweave.v1.ModelReply
-	(*Volunteer)(nil),         // 35: swarmweave.v1.Volunteer
+	(*Sketch)(nil),            // 31: swarmweave.v1.Sketch
+	(*Shift)(nil),             // 32: swarmweave.v1.Shift
+	(*Standing)(nil),          // 33: swarmweave.v1.Standing
+	(*Model)(nil),             // 34: swarmweave.v1.Model
+	(*ModelReply)(nil),        // 35: swarmweave.v1.ModelReply
+	(*Volunteer)(nil),         // 36: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	22, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -2158,32 +2169,33 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	19, // 16: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
 	13, // 17: swarmweave.v1.Progress.testimony:type_name -> swarmweave.v1.Testimony
 	20, // 18: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	11, // 19: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	15, // 20: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	16, // 21: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	12, // 22: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	31, // 23: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	14, // 24: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	32, // 25: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	22, // 26: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	21, // 27: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 28: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 29: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	33, // 30: swarmweave.v1.Coordinator.CheckModel:input_type -> swarmweave.v1.Model
-	17, // 31: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 32: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 33: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 34: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 35: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	34, // 36: swarmweave.v1.Coordinator.CheckModel:output_type -> swarmweave.v1.ModelReply
-	10, // 37: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	27, // 38: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	35, // 39: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	34, // [34:40] is the sub-list for method output_type
-	28, // [28:34] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	31, // 19: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	11, // 20: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	15, // 21: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	16, // 22: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	12, // 23: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	32, // 24: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	14, // 25: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	33, // 26: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	22, // 27: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	21, // 28: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	0,  // 29: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 30: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	34, // 31: swarmweave.v1.Coordinator.CheckModel:input_type -> swarmweave.v1.Model
+	17, // 32: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 33: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 34: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 35: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 36: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	35, // 37: swarmweave.v1.Coordinator.CheckModel:output_type -> swarmweave.v1.ModelReply
+	10, // 38: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	27, // 39: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	36, // 40: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	35, // [35:41] is the sub-list for method output_type
+	29, // [29:35] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -2194,6 +2206,7 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_model_proto_init()
 	file_swarmweave_v1_pipeline_proto_init()
+	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[20].OneofWrappers = []any{}

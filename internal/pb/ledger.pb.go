@@ -84,6 +84,7 @@ const (
 	Drop_REASON_CUT_OFF     Drop_Reason = 5
 	Drop_REASON_BAD_INPUT   Drop_Reason = 6
 	Drop_REASON_CATCHING_UP Drop_Reason = 10
+	Drop_REASON_DIVERGED    Drop_Reason = 60
 	Drop_REASON_DISK_FULL   Drop_Reason = 11
 	Drop_REASON_REVOKED     Drop_Reason = 40
 )
@@ -99,6 +100,7 @@ var (
 		5:  "REASON_CUT_OFF",
 		6:  "REASON_BAD_INPUT",
 		10: "REASON_CATCHING_UP",
+		60: "REASON_DIVERGED",
 		11: "REASON_DISK_FULL",
 		40: "REASON_REVOKED",
 	}
@@ -111,6 +113,7 @@ var (
 		"REASON_CUT_OFF":     5,
 		"REASON_BAD_INPUT":   6,
 		"REASON_CATCHING_UP": 10,
+		"REASON_DIVERGED":    60,
 		"REASON_DISK_FULL":   11,
 		"REASON_REVOKED":     40,
 	}
@@ -619,7 +622,9 @@ type Receipt struct {
 	// From the first hand-in to the decision, on the coordinator's clock.
 	ElapsedMs uint32 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// Names the stage's results up to this one: see package history.
-	History       uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
+	// Of the state on which the step was computed, as its hand-ins elected it: see package drift.
+	Sketch        *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +769,13 @@ func (x *Receipt) GetHistory() uint64 {
 		return x.History
 	}
 	return 0
+}
+
+func (x *Receipt) GetSketch() *Sketch {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
 }
 
 type Plan_Group struct {
@@ -951,7 +963,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\"\x80\x03\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/sketch.proto\"\x80\x03\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12\x16\n" +
@@ -987,12 +999,12 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\rR\x02to\"\xd5\x02\n" +
+	"\x02to\x18\x04 \x01(\rR\x02to\"\xea\x02\n" +
 	"\x04Drop\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x1a.swarmweave.v1.Drop.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xdc\x01\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xf1\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_SILENT\x10\x01\x12\x0f\n" +
@@ -1002,9 +1014,10 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x0eREASON_CUT_OFF\x10\x05\x12\x14\n" +
 	"\x10REASON_BAD_INPUT\x10\x06\x12\x16\n" +
 	"\x12REASON_CATCHING_UP\x10\n" +
-	"\x12\x14\n" +
+	"\x12\x13\n" +
+	"\x0fREASON_DIVERGED\x10<\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\v\x12\x12\n" +
-	"\x0eREASON_REVOKED\x10(\"\xb8\x05\n" +
+	"\x0eREASON_REVOKED\x10(\"\xe7\x05\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1023,7 +1036,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\aaborted\x18\r \x01(\tR\aaborted\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x12\x18\n" +
-	"\ahistory\x18\x0f \x01(\x06R\ahistory\x1a\xae\x01\n" +
+	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12-\n" +
+	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x1a\xae\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1066,6 +1080,7 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Plan_Stage)(nil),     // 10: swarmweave.v1.Plan.Stage
 	(*Receipt_Member)(nil), // 11: swarmweave.v1.Receipt.Member
 	(*Pipeline)(nil),       // 12: swarmweave.v1.Pipeline
+	(*Sketch)(nil),         // 13: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	12, // 0: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
@@ -1078,12 +1093,13 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	6,  // 7: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	6,  // 8: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	7,  // 9: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	9,  // 10: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 10: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	9,  // 11: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -1092,6 +1108,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 		return
 	}
 	file_swarmweave_v1_pipeline_proto_init()
+	file_swarmweave_v1_sketch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -145,7 +145,11 @@ type Snapshot struct {
 	Digest    []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	SizeBytes uint64                 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// That of the step's receipt.
-	History       uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
+	// The trainer's sketch of it, for as long as nothing vouches for it.
+	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// It is so close to the stage's reference that a replica which has drifted should load it.
+	Close         bool `protobuf:"varint,61,opt,name=close,proto3" json:"close,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +219,20 @@ func (x *Snapshot) GetHistory() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetSketch() *Sketch {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
+}
+
+func (x *Snapshot) GetClose() bool {
+	if x != nil {
+		return x.Close
+	}
+	return false
+}
+
 // A Standing is how far a peer has come. One that has never had to do with a state reports none.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -229,7 +247,9 @@ type Standing struct {
 	// Since the peer started.
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The step of the state that its trainer loaded when it last changed stage, or 0.
-	MovedAfter    uint64 `protobuf:"varint,7,opt,name=moved_after,json=movedAfter,proto3" json:"moved_after,omitempty"`
+	MovedAfter uint64 `protobuf:"varint,7,opt,name=moved_after,json=movedAfter,proto3" json:"moved_after,omitempty"`
+	// Rounding has taken the trainer's state far enough from the stage's reference that it should reload.
+	Drifted       bool `protobuf:"varint,60,opt,name=drifted,proto3" json:"drifted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +333,13 @@ func (x *Standing) GetMovedAfter() uint64 {
 	return 0
 }
 
+func (x *Standing) GetDrifted() bool {
+	if x != nil {
+		return x.Drifted
+	}
+	return false
+}
+
 // A Source is a snapshot, and some of the peers that hold it.
 type Source struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -377,7 +404,9 @@ type Advice struct {
 	// Results of later steps must be kept: no safe snapshot contains them yet.
 	SafeStep uint64 `protobuf:"varint,4,opt,name=safe_step,json=safeStep,proto3" json:"safe_step,omitempty"`
 	// The peer's snapshots that nobody needs any more.
-	Spare         []*Snapshot `protobuf:"bytes,5,rep,name=spare,proto3" json:"spare,omitempty"`
+	Spare []*Snapshot `protobuf:"bytes,5,rep,name=spare,proto3" json:"spare,omitempty"`
+	// What a peer that has drifted should fetch, beside its work.
+	Fresh         *Source `protobuf:"bytes,60,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +476,13 @@ func (x *Advice) GetSpare() []*Snapshot {
 	return nil
 }
 
+func (x *Advice) GetFresh() *Source {
+	if x != nil {
+		return x.Fresh
+	}
+	return nil
+}
+
 type Source_Holder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -503,21 +539,23 @@ var File_swarmweave_v1_state_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x19swarmweave/v1/state.proto\x12\rswarmweave.v1\"4\n" +
+	"\x19swarmweave/v1/state.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\"J\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x18\n" +
-	"\ahistory\x18\x03 \x01(\x06R\ahistory\"\x85\x01\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\"\xca\x01\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x18\n" +
-	"\ahistory\x18\x05 \x01(\x06R\ahistory\"\x94\x02\n" +
+	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12-\n" +
+	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x14\n" +
+	"\x05close\x18= \x01(\bR\x05close\"\xae\x02\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -526,19 +564,21 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x05stuck\x18\x05 \x01(\bR\x05stuck\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x1f\n" +
 	"\vmoved_after\x18\a \x01(\x04R\n" +
-	"movedAfter\"\xa9\x01\n" +
+	"movedAfter\x12\x18\n" +
+	"\adrifted\x18< \x01(\bR\adrifted\"\xa9\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1a2\n" +
 	"\x06Holder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd5\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x82\x02\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x12!\n" +
 	"\fresult_bytes\x18\x02 \x01(\x04R\vresultBytes\x12/\n" +
 	"\asources\x18\x03 \x03(\v2\x15.swarmweave.v1.SourceR\asources\x12\x1b\n" +
 	"\tsafe_step\x18\x04 \x01(\x04R\bsafeStep\x12-\n" +
-	"\x05spare\x18\x05 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05spareB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x05spare\x18\x05 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05spare\x12+\n" +
+	"\x05fresh\x18< \x01(\v2\x15.swarmweave.v1.SourceR\x05freshB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_state_proto_rawDescOnce sync.Once
@@ -561,21 +601,24 @@ var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Source)(nil),        // 4: swarmweave.v1.Source
 	(*Advice)(nil),        // 5: swarmweave.v1.Advice
 	(*Source_Holder)(nil), // 6: swarmweave.v1.Source.Holder
+	(*Sketch)(nil),        // 7: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
-	0, // 0: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	2, // 1: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	2, // 2: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	2, // 3: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	6, // 4: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	0, // 5: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	4, // 6: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
-	2, // 7: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7,  // 0: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
+	0,  // 1: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
+	2,  // 2: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	2,  // 3: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	2,  // 4: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	6,  // 5: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	0,  // 6: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	4,  // 7: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
+	2,  // 8: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
+	4,  // 9: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
@@ -583,6 +626,7 @@ func file_swarmweave_v1_state_proto_init() {
 	if File_swarmweave_v1_state_proto != nil {
 		return
 	}
+	file_swarmweave_v1_sketch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -78,6 +79,14 @@ func readRequest(r io.Reader) (request trainer.Request, err error) {
 func checkRequest(r trainer.Request) error {
 	if r.State != nil && r.State.Stage < 0 {
 		return errors.New("stages count from 0")
+	}
+	if sketch := sketchOf(r.Sketch); sketch != nil {
+		if r.State == nil {
+			return errors.New("a sketch must come with the state that it is of")
+		}
+		if err := drift.Check(sketch); err != nil {
+			return err
+		}
 	}
 	switch r.Op {
 	case trainer.OpStatus, trainer.OpCatchUp, trainer.OpTrial:

@@ -65,6 +65,7 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 		return "", err
 	}
 	file, input, err := c.inspect(inspector)
+	input.Sketch = sketchOf(c.Sketch)
 	c.mu.Lock()
 	done()
 	now := time.Now()
@@ -130,7 +131,7 @@ func (c *call) stale() error {
 
 // bind ties a hand-in to the stage whose state it was computed on, so that no other stage can count it.
 func (c *call) bind() error {
-	if c.State == nil || c.state.Bind(position(c.State)) {
+	if c.State == nil || c.state.Bind(position(c.State), sketchOf(c.Sketch)) {
 		return nil
 	}
 	return c.stale()

@@ -39,6 +39,7 @@ func (c *call) catchUp() (trainer.Reply, error) {
 				return reply, nil
 			}
 		case leg.Result == nil || c.passes(leg.Result, audit(reading)):
+			c.noteLoad(leg)
 			return replyWith(leg), nil
 		}
 		if err != nil {
@@ -59,6 +60,15 @@ func (c *call) awaitLeg() (leg holder.Leg, reading member.Reading, err error) {
 		return leg.Move > holder.Fetch, c.explain(err)
 	})
 	return leg, reading, err
+}
+
+// noteLoad tells the holder if a leg replaces the trainer's state.
+func (c *call) noteLoad(leg holder.Leg) {
+	if leg.Move == holder.Load || leg.Move == holder.Initialise {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.state.Loaded(leg.Snapshot)
+	}
 }
 
 // explain gives an error of the holder its code.

@@ -73,7 +73,7 @@ func (p *Peer) report(ctx context.Context) {
 
 func (p *Peer) tick(now time.Time) {
 	p.member.Tick(now)
-	p.tend(now)
+	p.connect(now, p.state.Tick(now))
 	if p.pace.GetKeeper() && p.busyAt.Equal(now) {
 		p.shelf.Flush()
 	}

@@ -92,13 +92,15 @@ func (h host) NewResult(step uint64, sizeBytes int64) (member.File, error) {
 
 func (h host) CanReach(id uint64) bool { return h.addresses[id] != "" || h.mesh.CanSend(id) }
 
+func (host) Vouch(snapshot member.File) { snapshot.(*checkpointstore.File).ForgetSketch() }
+
 // heed takes what an order says of the state. It must come before the order's schedule is followed.
 func (p *Peer) heed(order *pb.Order) {
 	if !p.state.Heed(order) {
 		return
 	}
-	for _, source := range order.Advice.Sources {
-		for _, h := range source.Holders {
+	for _, source := range append([]*pb.Source{order.Advice.Fresh}, order.Advice.Sources...) {
+		for _, h := range source.GetHolders() {
 			p.addresses[h.Id] = h.Address
 		}
 	}
@@ -111,6 +113,18 @@ func position(at *trainer.State) *pb.Position {
 		return nil
 	}
 	return &pb.Position{Stage: uint32(at.Stage), Step: at.Step}
+}
+
+// sketchOf is nil for a trainer that sends no sketch.
+func sketchOf(parts []trainer.SketchPart) *pb.Sketch {
+	if len(parts) == 0 {
+		return nil
+	}
+	sketch := &pb.Sketch{}
+	for _, part := range parts {
+		sketch.Parts = append(sketch.Parts, &pb.Sketch_Part{Name: part.Name, Tolerance: part.Tolerance, Values: part.Values})
+	}
+	return sketch
 }
 
 // save keeps the trainer's state, and replies once it is on disk.
@@ -126,7 +140,7 @@ func (c *call) save() error {
 	} else if err != nil {
 		return err
 	}
-	file, contents, err := c.state.vault.Save(input, sizeBytes, mark)
+	file, contents, err := c.state.vault.Save(input, sizeBytes, mark, sketchOf(c.Sketch))
 	if err != nil {
 		return failure(trainer.CodeNotSaved, "the state was not saved (%v): check the file, and the free space in %s", err, c.config.Dir)
 	}

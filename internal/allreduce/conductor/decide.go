@@ -20,6 +20,9 @@ func (s *stage) decide(now time.Time) {
 	if s.retry || s.changed || (!s.started() && !s.isDeserted()) || s.awaitsVerdict(now) {
 		return
 	}
+	if s.refuseDiverged(now) {
+		return
+	}
 	members, known, weight := 0, 0, 0.0
 	for _, seat := range s.seats {
 		if seat.isMember() {
@@ -40,7 +43,7 @@ func (s *stage) decide(now time.Time) {
 		if hopeless || (now.Sub(latest(s.ownerlessAt, s.startedAt)) > silentAfter && !s.awaitsOwner(now)) {
 			s.abort(now, "no peer can aggregate: the stage needs one that others can dial (open its port) and that does not declare 0 Mbit/s")
 		}
-	case known == members:
+	case known == members && !s.awaitsSketch():
 		s.commit(now, members)
 	}
 	switch {
@@ -148,6 +151,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.number, Epoch: s.epoch,
 		Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.sliceMessages(), FirstSlices: s.firstSlices,
+		Sketch: s.reference(),
 	}
 	if s.started() {
 		receipt.ElapsedMs = uint32(now.Sub(s.startedAt).Milliseconds())

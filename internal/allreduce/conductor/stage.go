@@ -40,6 +40,7 @@ type attempt struct {
 	seats    []*seat
 	groups   int
 	number   uint32
+	ballot   ballot
 
 	remeasured    bool // a result over the bound on norms has been reduced again
 	disagreements int  // retries for which nobody was dropped

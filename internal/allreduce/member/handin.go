@@ -15,6 +15,8 @@ import (
 type Input struct {
 	allreduce.Contribution
 	source
+	// Sketch is of the state on which it was computed. It may be nil.
+	Sketch *pb.Sketch
 	// With a lossy codec: the coded vector that source reads, and what the coding lost.
 	coded, rest *scratch
 }

@@ -50,6 +50,9 @@ func New(id uint64, chunkValues int, storage Storage) *Member {
 	return m
 }
 
+// ID is that of the member's peer.
+func (m *Member) ID() uint64 { return m.id }
+
 // Schedule is the one that the member follows, or nil.
 func (m *Member) Schedule() *allreduce.Schedule {
 	if m.step == nil {
@@ -184,7 +187,7 @@ func (m *Member) Report(now time.Time, report *pb.Report) {
 	}
 	report.Epoch, report.Serial, report.Plan, report.Stage, report.Step = s.Epoch, s.Serial, s.Plan, s.Stage, s.Step
 	if h := m.handIns[s.Step]; h != nil {
-		report.HandIn = &pb.HandIn{Id: h.HandIn, Weight: h.Weight, AgeMs: uint32(now.Sub(h.at).Milliseconds()), Refused: h.refused}
+		report.HandIn = &pb.HandIn{Id: h.HandIn, Weight: h.Weight, AgeMs: uint32(now.Sub(h.at).Milliseconds()), Refused: h.refused, Sketch: h.Sketch}
 	}
 	if m.missedStep != 0 && m.missedStep+recentSteps >= s.Step {
 		report.Miss = &pb.Miss{Step: m.missedStep, AgeMs: uint32(now.Sub(m.missedAt).Milliseconds())}

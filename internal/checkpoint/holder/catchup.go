@@ -32,9 +32,9 @@ const (
 	Seal
 	// Read the receipt of the step At from the ledger, and call Learn or Miss.
 	Read
-	// Initialise makes the state before step 1 of the stage At.
+	// Initialise makes the state before step 1 of the stage At. Call Loaded.
 	Initialise
-	// Load the Snapshot, if its Result passes an audit.
+	// Load the Snapshot, if its Result passes an audit. Then call Loaded.
 	Load
 	// Apply the Receipt and, unless the step was aborted, the Result, if that passes an audit.
 	Apply
@@ -63,9 +63,12 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 		return Leg{Move: Seal, Snapshot: whole}, nil
 	}
 	standing := h.Standing(now)
-	standing.Trainer = at // another trainer may have spoken since
+	if leg, due, err := h.refresh(now, at); due {
+		return leg, err
+	}
+	standing.Trainer = h.replica.position(at) // another trainer may have spoken since
 	way, goal := checkpoint.Cheapest(standing, h.advice), h.advice.Goal
-	if way.Start != checkpoint.Holders && way.Bytes == 0 {
+	if way.Start != checkpoint.Holders && way.Bytes == 0 && h.advice.Fresh == nil {
 		h.abandonFetch()
 	}
 	switch s := h.member.Schedule(); {
@@ -74,7 +77,7 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	case way.Start == checkpoint.Holders:
 		return h.fetchSnapshot(now, way.Source)
 	case way.Start == checkpoint.Disk:
-		saved := h.saved[slices.IndexFunc(h.saved, func(s *Snapshot) bool { return s.Snapshot == way.Source.Snapshot })]
+		saved := h.find(way.Source.Snapshot)
 		return Leg{Move: Load, Snapshot: saved, Result: saved.Result()}, nil
 	case way.Step < goal.Step:
 		return h.replayStep(now, &pb.Position{Stage: goal.Stage, Step: way.Step + 1})

@@ -20,6 +20,8 @@ type Host interface {
 	NewResult(step uint64, sizeBytes int64) (member.File, error)
 	// CanReach reports whether there is a connection to a peer, or an address to dial.
 	CanReach(id uint64) bool
+	// Vouch records that a snapshot's sketch has been borne out.
+	Vouch(snapshot member.File)
 }
 
 // A Snapshot is a stage's state in a file, whole or half fetched.
@@ -27,6 +29,7 @@ type Snapshot struct {
 	*pb.Snapshot
 	File member.File
 	*member.Copy
+	shown *pb.Snapshot // as it is reported, with what has become known of it
 }
 
 // A Holder is not safe for concurrent use, nor for use beside its member.
@@ -45,6 +48,7 @@ type Holder struct {
 	advice    *pb.Advice
 
 	trainer    *pb.Position
+	replica    replica
 	stuck      bool
 	movedAfter uint64
 	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
@@ -71,7 +75,7 @@ func (h *Holder) layout(sizeBytes uint64) vector.Layout {
 // Hold takes a snapshot's file, which has the given chunks. Add or Resume must follow.
 func (h *Holder) Hold(s *pb.Snapshot, file member.File, fingerprint vector.Fingerprint, chunks vector.Set) *Snapshot {
 	h.Use()
-	return &Snapshot{s, file, h.member.AddCopy(s.Step, vector.Digest(s.Digest), file, h.layout(s.SizeBytes), fingerprint, chunks)}
+	return &Snapshot{s, file, h.member.AddCopy(s.Step, vector.Digest(s.Digest), file, h.layout(s.SizeBytes), fingerprint, chunks), s}
 }
 
 // Add offers a snapshot that would survive a loss of power. It replaces any other of the same position.
@@ -112,9 +116,13 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 		return nil
 	}
 	h.drop(func(s *Snapshot) bool { return s.Result() == nil }) // the disk has damaged it
-	standing := &pb.Standing{Trainer: h.trainer, Stuck: h.stuck, MovedAfter: h.movedAfter, AgeMs: uint64(now.Sub(h.bornAt).Milliseconds())}
+	h.review()
+	standing := &pb.Standing{
+		Trainer: h.replica.position(h.trainer), Drifted: h.replica.drifted,
+		Stuck: h.stuck, MovedAfter: h.movedAfter, AgeMs: uint64(now.Sub(h.bornAt).Milliseconds()),
+	}
 	for _, s := range h.saved {
-		standing.Saved = append(standing.Saved, s.Snapshot)
+		standing.Saved = append(standing.Saved, s.shown)
 	}
 	if s := h.fetching; s != nil {
 		standing.Fetching, standing.FetchedBytes = s.Snapshot, uint64(s.HeldBytes())
@@ -138,7 +146,13 @@ func (h *Holder) Heed(order *pb.Order) bool {
 		return false
 	}
 	h.advice = advice
-	h.member.KeepAfter(advice.SafeStep)
+	keepAfter := advice.SafeStep
+	if fresh := h.replica.fresh; fresh != nil && h.replica.drifted {
+		keepAfter = min(keepAfter, fresh.Step)
+	} else if h.trainer.GetStep() < h.replica.resumeAt {
+		keepAfter = min(keepAfter, h.trainer.GetStep())
+	}
+	h.member.KeepAfter(keepAfter)
 	h.drop(func(s *Snapshot) bool {
 		return slices.ContainsFunc(advice.Spare, func(spare *pb.Snapshot) bool { return checkpoint.Same(spare, s.Snapshot) })
 	})
@@ -158,9 +172,11 @@ func (h *Holder) NoteTrainer(at *pb.Position) {
 }
 
 // Bind comes before the hand-in of a gradient that was computed on a state, and sees that no other stage can count it.
-// It reports false if the peer is in another stage already.
-func (h *Holder) Bind(at *pb.Position) bool {
+// It reports false if the peer is in another stage already. The sketch is of that state, and may be nil.
+func (h *Holder) Bind(at *pb.Position, sketch *pb.Sketch) bool {
 	h.NoteTrainer(at)
+	h.review()
+	h.replica.sketch, h.replica.sketchedAt = sketch, at
 	step := at.Step + 1
 	if s := h.member.Schedule(); s.Step == step && s.Stage != at.Stage {
 		return false

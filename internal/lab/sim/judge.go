@@ -180,6 +180,9 @@ func (j *judge) decided(r *pb.Receipt) {
 	w.say("ledger", "stores %s", w.describeReceipt(r))
 	j.checkTime(r)
 	j.checkDrops(r)
+	if w.hasState() && !j.checkRefusals(r) {
+		return
+	}
 	if r.Aborted != "" {
 		w.tally.Aborts++
 		w.findOwner(int(r.Stage))

@@ -14,7 +14,7 @@ const backWithinRounds = 1
 // checkDrops holds the mild climates to more than the promises, once the swarm has come together.
 func (j *judge) checkDrops(r *pb.Receipt) {
 	w := j.w
-	drops := slices.DeleteFunc(slices.Clone(r.Dropped), func(drop *pb.Drop) bool { return j.isMoving(r, drop) })
+	drops := slices.DeleteFunc(slices.Clone(r.Dropped), func(drop *pb.Drop) bool { return j.isMoving(r, drop) || j.isReloading(r, drop) })
 	for _, drop := range drops {
 		if p := w.running(drop.Id); p != nil && p.trainer.backIn != 0 && r.Step >= p.trainer.backIn+backWithinRounds {
 			j.violate(progress, "%s is dropped from step %d, though it has been well since round %d: %s", p.name, r.Step, p.trainer.backIn, drop.Detail)

@@ -100,6 +100,7 @@ func (p *peer) tick() {
 	p.tendLanes()
 	p.fill(min(interval, reportIdle))
 	p.member.Tick(p.clock())
+	p.holder.Tick(p.clock())
 	p.settle()
 	p.wake()
 	p.trainer.poll()

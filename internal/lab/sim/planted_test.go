@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -138,6 +139,25 @@ var plantedTrainingBugs = []plantedBug{
 	{"results go before any snapshot contains them", []edit{
 		{"member/archive.go", " || step > a.keepAfter", ""},
 	}},
+	{"a hand-in on other weights is counted", []edit{
+		{"../checkpoint/drift/election.go", "return !Between(votes[camp[0]].Sketch, vote.Sketch).Diverged()", "return vote.Sketch != nil"},
+	}},
+	{"the first hand-in says which weights are right", []edit{
+		{"../checkpoint/drift/election.go", "return len(b) - len(a)", "return 0"},
+		{"../checkpoint/drift/election.go", "case largest > second+toCome:", "case largest+second > 0:"},
+	}},
+	{"rounding counts as divergence", []edit{
+		{"../checkpoint/drift/sketch.go", "return g.Tolerances > 1 }", "return g.Tolerances > 0 }"},
+	}},
+	{"a replica that rounds differently never reloads", []edit{
+		{"../checkpoint/drift/sketch.go", "return g.Tolerances > 1.0/8", "return false"},
+	}},
+	{"a refused replica does not reload", []edit{
+		{"../checkpoint/holder/drift.go", "case named == nil || r.diverged:", "case named == nil:"},
+	}},
+	{"any snapshot is offered", []edit{
+		{"../checkpoint/census.go", "if IsVouched(source.Snapshot) && source", "if source"},
+	}},
 	{"a peer throws away its snapshots", []edit{
 		{"../checkpoint/advice.go", "if c.isSpare(saved, standing, goal) {", "if saved.Step < goal.Step {"},
 	}},
@@ -187,7 +207,7 @@ func writeOverlay(t *testing.T, edits []edit) string {
 	for _, e := range edits {
 		path, err := filepath.Abs(filepath.Join("..", "..", "allreduce", e.file))
 		must(err)
-		source, err := os.ReadFile(path)
+		source, err := os.ReadFile(cmp.Or(copies[path], path))
 		must(err)
 		if n := strings.Count(string(source), e.sound); n != 1 {
 			t.Fatalf("%s has %q %d times, not once: plant this bug anew in the code as it is now", e.file, e.sound, n)

@@ -107,6 +107,7 @@ func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
 	}()
 	w.populate(seed)
 	w.brew()
+	w.brewDrift(seed)
 	for !w.judge.satisfied {
 		if w.advance(); w.now > w.calmAt+recoverWithin {
 			w.judge.stalled()

@@ -29,7 +29,7 @@ func TestSeeds(t *testing.T) {
 
 func TestTrainingSeeds(t *testing.T) {
 	summary := runSeeds(t, Training, *seeds/5) // each takes five times as long
-	if s := summary.TrainingTally; min(s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned) == 0 || s.Ruined > summary.Seeds/10 {
+	if s := summary.TrainingTally; min(s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Refusals, s.Reloads) == 0 || s.Ruined > summary.Seeds/10 {
 		t.Errorf("the training stories are too tame, or too cruel: %+v", s)
 	}
 }

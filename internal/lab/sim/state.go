@@ -17,23 +17,28 @@ import (
 // A model is a trainer's weights: a hash of its stage and of all the averages that it has applied.
 type model struct {
 	at      *pb.Position // nil until it has any
-	weights uint64
+	weights uint64       // the lowest byte is 0, and holds rounded in a dump
+	rounded uint8        // the steps that were rounded differently
+	astray  bool         // a step was skipped
 }
 
-func firstModel(stage uint32) model { return model{&pb.Position{Stage: stage}, uint64(stage)} }
+func firstModel(stage uint32) model {
+	return model{at: &pb.Position{Stage: stage}, weights: uint64(stage) << 8}
+}
 
 // after takes a step's average, or nil if it was aborted.
 func (m model) after(average []byte) model {
-	next := model{&pb.Position{Stage: m.at.Stage, Step: m.at.Step + 1}, m.weights}
+	next := m
+	next.at = &pb.Position{Stage: m.at.Stage, Step: m.at.Step + 1}
 	if average != nil {
-		next.weights = xxhash.Sum64(append(binary.LittleEndian.AppendUint64(nil, m.weights), average...))
+		next.weights = xxhash.Sum64(append(binary.LittleEndian.AppendUint64(nil, m.weights), average...)) << 8
 	}
 	return next
 }
 
 // dump is the model as a trainer saves it.
 func (m model) dump(sizeBytes int) (data []byte) {
-	for i := m.weights; len(data) < sizeBytes; i++ {
+	for i := m.weights | uint64(m.rounded); len(data) < sizeBytes; i++ {
 		data = binary.LittleEndian.AppendUint64(data, i)
 	}
 	return data[:sizeBytes]
@@ -71,10 +76,16 @@ func (t *trainer) catchUp() bool {
 	case holder.Seal:
 		p.seal(leg.Snapshot)
 	case holder.Initialise:
+		p.holder.Loaded(nil)
 		t.model = firstModel(leg.At.Stage)
 	case holder.Load:
-		t.model = model{&pb.Position{Stage: leg.Snapshot.Stage, Step: leg.Snapshot.Step}, binary.LittleEndian.Uint64(data)}
+		was := t.model
+		t.model = model{at: &pb.Position{Stage: leg.Snapshot.Stage, Step: leg.Snapshot.Step}, weights: binary.LittleEndian.Uint64(data) &^ 0xff, rounded: data[0]}
+		if t.model.rounded < was.rounded && t.model.at.Step <= was.at.Step {
+			w.tally.Reloads++
+		}
 		w.judge.loaded(p, t.model, data)
+		p.holder.Loaded(leg.Snapshot)
 	case holder.Apply:
 		w.tally.Replays++
 		t.apply(leg.Receipt, data)
@@ -110,8 +121,7 @@ func (p *peer) seal(whole *holder.Snapshot) {
 // apply is the optimizer's step. The average is nil if the step was aborted.
 func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
 	p, w := t.peer, t.peer.w
-	t.model = t.model.after(average)
-	w.judge.checkModel(p.name, t.model)
+	t.stepModel(average)
 	if saved := t.model; average != nil && checkpoint.WantsSave(receipt, p.id) && !w.befalls(w.saveless) {
 		p.soon(w.upTo(300*time.Millisecond), func() { p.save(saved) })
 	}
@@ -121,7 +131,7 @@ func (p *peer) save(m model) {
 	f := &file{machine: p.machine, step: m.at.Step, data: m.dump(p.w.stateBytes), madeAt: p.w.now}
 	fingerprint, chunks := f.inspect()
 	digest := fingerprint.Digest()
-	f.snapshot = &pb.Snapshot{Stage: m.at.Stage, Step: m.at.Step, SizeBytes: uint64(len(f.data)), Digest: digest[:]}
+	f.snapshot = &pb.Snapshot{Stage: m.at.Stage, Step: m.at.Step, SizeBytes: uint64(len(f.data)), Digest: digest[:], Sketch: m.sketch()}
 	if f.keep() {
 		p.w.say(p.name, "saves the state of stage %d after step %d", m.at.Stage, m.at.Step)
 		p.files = append(p.files, f)
@@ -155,7 +165,7 @@ func (p *peer) restoreSnapshot(f *file) {
 	}
 }
 
-// NewSnapshot, NewResult and CanReach make a peer its holder's host.
+// NewSnapshot, NewResult, Vouch and CanReach make a peer its holder's host.
 func (p *peer) NewSnapshot(s *pb.Snapshot) (member.File, error) {
 	made, err := p.NewFile(s.Step, int64(s.SizeBytes))
 	if f, ok := made.(*file); ok {
@@ -168,6 +178,11 @@ func (p *peer) NewSnapshot(s *pb.Snapshot) (member.File, error) {
 
 func (p *peer) NewResult(step uint64, sizeBytes int64) (member.File, error) {
 	return p.NewFile(step, sizeBytes)
+}
+
+func (p *peer) Vouch(snapshot member.File) {
+	f := snapshot.(*file)
+	f.snapshot = checkpoint.WithSketch(f.snapshot, nil)
 }
 
 func (p *peer) CanReach(id uint64) bool { return p.w.byID[id].open || p.canSend(id) }

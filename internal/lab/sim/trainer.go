@@ -14,14 +14,16 @@ import (
 
 // habits are the ways in which a machine's trainer misbehaves, each until some time.
 type habits struct {
-	slowness        time.Duration // for good, but well within the deadline
-	absentUntil     time.Duration
-	weightlessUntil time.Duration
-	badUntil        time.Duration // it hands in NaNs
-	twiceUntil      time.Duration // it restarts, and hands in another gradient for the same step
-	scribblingUntil time.Duration // it writes to its input after handing it in
-	eagerUntil      time.Duration // it does not wait for the round, nor for its last result
-	sluggishUntil   time.Duration // its microbatches take ten times as long
+	slowness          time.Duration // for good, but well within the deadline
+	absentUntil       time.Duration
+	weightlessUntil   time.Duration
+	badUntil          time.Duration // it hands in NaNs
+	twiceUntil        time.Duration // it restarts, and hands in another gradient for the same step
+	scribblingUntil   time.Duration // it writes to its input after handing it in
+	eagerUntil        time.Duration // it does not wait for the round, nor for its last result
+	sluggishUntil     time.Duration // its microbatches take ten times as long
+	skipsUntil        time.Duration // it leaves out one step of its optimizer
+	roundsDifferently bool          // for good
 }
 
 // A trainer makes one call after another to its peer.
@@ -207,7 +209,10 @@ func (t *trainer) handIn(c *call) {
 		stage = c.model.at.Stage
 	}
 	input, err := p.member.Inspector(step, stage).Inspect(bytes.NewReader(data), int64(len(data)), weight)
-	bound := c.model.at == nil || p.holder.Bind(c.model.at)
+	if c.model.at != nil {
+		input.Sketch = c.model.sketch()
+	}
+	bound := c.model.at == nil || p.holder.Bind(c.model.at, input.Sketch)
 	switch {
 	case err != nil:
 		w.say(p.name, "is refused for step %d: %v", step, err)

@@ -27,6 +27,9 @@ type TrainingTally struct {
 	Moves, Overslept, Orphaned int
 	// Ruined counts the stories that ended because the faults had left a peer no copy of its stage's state.
 	Ruined int
+	// Refusals are of hand-ins as diverged, and Reloads end a drift. Unopposed counts the stories that ended because
+	// a replica which had skipped a step was the only one to hand in.
+	Refusals, Reloads, Unopposed int
 }
 
 func (t *TrainingTally) add(other TrainingTally) {
@@ -37,6 +40,9 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.Overslept += other.Overslept
 	t.Orphaned += other.Orphaned
 	t.Ruined += other.Ruined
+	t.Refusals += other.Refusals
+	t.Reloads += other.Reloads
+	t.Unopposed += other.Unopposed
 }
 
 var trainerFaults = []fault{

@@ -66,7 +66,8 @@ func (v Store) Files() (files []*File) {
 		if !isValid(s) {
 			os.Remove(path)
 		} else if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
-			files = append(files, newFile(file, s))
+			f := newFile(file, s)
+			s.Sketch, files = f.readSketch(), append(files, f)
 		}
 	}
 	return files
@@ -85,7 +86,7 @@ func (v Store) Create(s *pb.Snapshot) (*File, error) {
 		return nil, err
 	}
 	f := newFile(file, s)
-	if err := v.Quota.Grow(file, f.size()+int64(checksumBytes*f.Layout.Chunks())); err != nil {
+	if err := errors.Join(f.writeSketch(), v.Quota.Grow(file, f.size()+int64(checksumBytes*f.Layout.Chunks()))); err != nil {
 		f.Remove()
 		return nil, err
 	}
@@ -93,9 +94,9 @@ func (v Store) Create(s *pb.Snapshot) (*File, error) {
 }
 
 // Save copies a trainer's file, and returns once the copy would survive a loss of power.
-func (v Store) Save(input *os.File, sizeBytes int64, at *pb.Mark) (*File, Contents, error) {
+func (v Store) Save(input *os.File, sizeBytes int64, at *pb.Mark, sketch *pb.Sketch) (*File, Contents, error) {
 	defer quick.Hurry()()
-	source := newFile(input, &pb.Snapshot{Stage: at.Stage, Step: at.Step, History: at.History, SizeBytes: uint64(sizeBytes)})
+	source := newFile(input, &pb.Snapshot{Stage: at.Stage, Step: at.Step, History: at.History, SizeBytes: uint64(sizeBytes), Sketch: sketch})
 	named, err := vector.Scan(source, source.Layout, func(int, []byte) error { return nil })
 	if err != nil {
 		return nil, Contents{}, err
@@ -188,4 +189,7 @@ func (f *File) SetAside(dir string) (string, error) {
 }
 
 // Remove deletes the file in the background. A trainer that has it open can go on reading.
-func (f *File) Remove() { quick.Discard(f.File) }
+func (f *File) Remove() {
+	quick.Discard(f.File)
+	f.ForgetSketch()
+}

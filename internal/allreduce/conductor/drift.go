@@ -1,0 +1,113 @@
+package conductor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A ballot is the sketches that came with a step's hand-ins. A new conductor learns them again from the reports.
+type ballot struct {
+	sketches map[*seat]*pb.Sketch
+	// The count is repeated only when there is another sketch, or one fewer to wait for.
+	counted, toCome int
+	voters          []*seat
+	votes           []drift.Vote
+	winner          drift.Camp
+	settled         bool
+}
+
+// refuseDiverged drops the members whose hand-ins were computed on another state than the stage's, and reports
+// whether there were any. It must come before each attempt to commit.
+func (s *stage) refuseDiverged(now time.Time) (dropped bool) {
+	b := &s.ballot
+	if s.countVotes(); !b.settled || len(b.votes) == 0 {
+		return false
+	}
+	for _, seat := range s.seats {
+		if !seat.isMember() || !seat.Known() {
+			continue
+		}
+		if why := b.verdict(seat); why != nil {
+			seat.convicted = why
+			s.dropSeat(now, seat, why)
+			dropped = true
+		}
+	}
+	return dropped
+}
+
+// countVotes hears the peers that are no members too: a late hand-in is as good a witness as any.
+func (s *stage) countVotes() {
+	b, toCome := &s.ballot, 0
+	if b.sketches == nil {
+		b.sketches = map[*seat]*pb.Sketch{}
+	}
+	for _, seat := range s.seats {
+		if h := seat.handIn(); b.sketches[seat] == nil && h.GetSketch() != nil && seat.hasNamed(h) && drift.Check(h.Sketch) == nil {
+			b.sketches[seat] = h.Sketch
+		}
+		if seat.isActive() && b.sketches[seat] == nil && !seat.hasNamed(seat.handIn()) {
+			toCome++
+		}
+	}
+	if len(b.sketches) == b.counted && toCome == b.toCome {
+		return
+	}
+	b.counted, b.toCome, b.voters, b.votes = len(b.sketches), toCome, nil, nil
+	for _, seat := range s.seats {
+		if sketch := b.sketches[seat]; sketch != nil {
+			b.voters, b.votes = append(b.voters, seat), append(b.votes, drift.Vote{Sketch: sketch, Suspect: drift.WasRefused(s.last, seat.id)})
+		}
+	}
+	b.winner, b.settled = drift.Elect(b.votes, toCome)
+}
+
+// hasNamed reports whether a reported hand-in is the one that the step knows of this seat.
+func (s *seat) hasNamed(h *pb.HandIn) bool {
+	return s.Known() && h.GetId() == s.HandIn && h.GetWeight() == s.Weight
+}
+
+// verdict says why a member's hand-in cannot count, or is nil.
+func (b *ballot) verdict(seat *seat) *pb.Drop {
+	sketch := b.sketches[seat]
+	switch {
+	case sketch == nil && seat.Weight == 0:
+		return nil
+	case sketch == nil && seat.hasNamed(seat.handIn()):
+		return seat.dropped(pb.Drop_REASON_BAD_INPUT, "it sent no sketch of its weights, as its stage's other trainers do: use the same client")
+	case sketch == nil:
+		return seat.gone // it showed its sketch only to an earlier conductor
+	case b.winner == nil:
+		return seat.dropped(pb.Drop_REASON_DIVERGED, "the stage's replicas differ and no state has a majority, so each recomputes its own from a checkpoint")
+	}
+	if _, won := slices.BinarySearchFunc(b.winner, seat.index, func(vote, index int) int { return b.voters[vote].index - index }); won {
+		return nil
+	}
+	return seat.dropped(pb.Drop_REASON_DIVERGED, "its state is not the stage's (%v), so it reloads; if that recurs, check its training loop and its hardware",
+		drift.Between(sketch, b.votes[b.winner[0]].Sketch))
+}
+
+// awaitsSketch reports whether a member's hand-in is known only from an earlier conductor's schedule, and so unjudged.
+func (s *stage) awaitsSketch() bool {
+	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
+		return seat.isMember() && seat.Weight > 0 && len(s.ballot.votes) > 0 && s.ballot.sketches[seat] == nil
+	})
+}
+
+// reference is the sketch that the receipt records, by which snapshots are vouched for or thrown away. There is
+// none on one replica's word while another, which lately had the state too, has not been heard.
+func (s *stage) reference() *pb.Sketch {
+	b := &s.ballot
+	unheard := func(seat *seat) bool {
+		at := seat.last.GetStanding().GetTrainer()
+		return b.sketches[seat] == nil && at != nil && int(at.Stage) == s.index && at.Step+checkpoint.SaveEvery >= s.step
+	}
+	if b.winner == nil || (len(b.winner) == 1 && slices.ContainsFunc(s.seats, unheard)) {
+		return nil
+	}
+	return drift.Reference(b.votes, b.winner)
+}

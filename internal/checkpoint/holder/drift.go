@@ -1,0 +1,147 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A replica is what the receipts have shown of the trainer's state.
+type replica struct {
+	// The last hand-in's sketch and the state that it is of, until the step's receipt is here.
+	sketch     *pb.Sketch
+	sketchedAt *pb.Position
+	// A replica that has diverged counts as having no state. One that has drifted works on while it fetches another.
+	diverged, drifted bool
+	// loaded is the snapshot that the state came from, until a receipt has borne it out.
+	loaded *Snapshot
+	// fresh is the snapshot that is fetched to end a drift, and resumeAt the step that the trainer gave up for it.
+	fresh    *pb.Snapshot
+	resumeAt uint64
+}
+
+// Loaded says that the trainer is given a snapshot, or nil for the first state, in place of its own.
+func (h *Holder) Loaded(s *Snapshot) {
+	was := h.replica
+	h.replica = replica{loaded: s}
+	if s != nil && checkpoint.Same(s.Snapshot, was.fresh) && !was.diverged {
+		h.replica.resumeAt = h.trainer.GetStep()
+	}
+}
+
+// review compares the trainer's state, and the snapshots that it saved, with the receipts that have come since.
+func (h *Holder) review() {
+	if r := &h.replica; r.sketch != nil {
+		if receipt := h.receiptAfter(r.sketchedAt.Stage, r.sketchedAt.Step); receipt != nil {
+			r.judge(receipt, h.member.ID())
+		}
+	}
+	h.drop(func(s *Snapshot) bool {
+		reference := h.referenceFor(s.shown)
+		if reference == nil {
+			return false
+		}
+		gap := drift.Between(s.shown.Sketch, reference)
+		if !gap.Diverged() {
+			s.shown = checkpoint.WithSketch(s.shown, nil)
+			s.shown.Close = gap.Close()
+			h.host.Vouch(s.File)
+		}
+		return gap.Diverged()
+	})
+}
+
+func (r *replica) judge(receipt *pb.Receipt, id uint64) {
+	if receipt.Sketch == nil {
+		r.diverged, r.sketch = r.diverged || drift.WasRefused(receipt, id), nil
+		return
+	}
+	gap := drift.Between(r.sketch, receipt.Sketch)
+	r.diverged, r.drifted = gap.Diverged() || drift.WasRefused(receipt, id), gap.Drifted()
+	if r.diverged && r.loaded != nil {
+		// The snapshot may be at fault, as when a lone replica vouched for it. An empty sketch agrees with nothing.
+		r.loaded.shown = checkpoint.WithSketch(r.loaded.shown, &pb.Sketch{})
+		r.loaded.shown.Close = false
+	}
+	r.sketch, r.loaded = nil, nil
+}
+
+// referenceFor returns the sketch that the stage elected for a snapshot's state, if the snapshot waits for one.
+func (h *Holder) referenceFor(s *pb.Snapshot) *pb.Sketch {
+	if checkpoint.IsVouched(s) || drift.Check(s.Sketch) != nil {
+		return nil
+	}
+	for step := s.Step; ; step++ {
+		// An aborted step changes no state, so the next one's reference is as good.
+		if receipt := h.receiptAfter(s.Stage, step); receipt.GetSketch() != nil || receipt.GetAborted() == "" {
+			return receipt.GetSketch()
+		}
+	}
+}
+
+// receiptAfter returns the receipt of the step that is computed on a stage's state, if it is at hand.
+func (h *Holder) receiptAfter(stage uint32, step uint64) *pb.Receipt {
+	if o := h.member.Outcome(step + 1); o != nil && o.Receipt.Stage == stage {
+		return o.Receipt
+	}
+	if h.receipt.GetStep() == step+1 && h.receipt.Stage == stage {
+		return h.receipt
+	}
+	return nil
+}
+
+// position is the state that the trainer can be counted on to have, given the one that it names.
+func (r *replica) position(named *pb.Position) *pb.Position {
+	switch {
+	case named == nil || r.diverged:
+		return nil
+	case named.Step < r.resumeAt: // the results up to there are on this disk
+		return &pb.Position{Stage: named.Stage, Step: r.resumeAt}
+	}
+	return named
+}
+
+// Tick goes on with the fetch that ends a drift, beside the trainer's work. It returns the peers to connect to.
+func (h *Holder) Tick(now time.Time) (asked []uint64) {
+	source := h.advice.GetFresh()
+	if !h.replica.drifted || source.GetSnapshot() == nil || h.find(h.replica.fresh) != nil {
+		return nil
+	}
+	if h.fetching != nil && !checkpoint.Same(h.fetching.Snapshot, h.replica.fresh) {
+		return nil // the trainer is behind, and needs that one more
+	}
+	h.replica.fresh = source.Snapshot
+	if h.find(source.Snapshot) != nil {
+		return nil
+	}
+	leg, _ := h.fetchSnapshot(now, source) // the trainer loses nothing while it fails
+	return leg.Asked
+}
+
+// refresh returns the next leg of a reload that ends a drift, if the trainer has one to make.
+func (h *Holder) refresh(now time.Time, at *pb.Position) (leg Leg, due bool, err error) {
+	r := &h.replica
+	if at == nil || r.diverged || h.stuck || at.Stage != h.advice.Goal.Stage {
+		r.resumeAt = 0
+		return Leg{}, false, nil
+	}
+	if fresh := h.find(r.fresh); fresh != nil && r.drifted && fresh.Stage == at.Stage {
+		return Leg{Move: Load, Snapshot: fresh, Result: fresh.Result()}, true, nil
+	}
+	if at.Step < r.resumeAt { // its own later snapshots are nearer, but have drifted
+		leg, err = h.replayStep(now, &pb.Position{Stage: at.Stage, Step: at.Step + 1})
+		return leg, true, err
+	}
+	return Leg{}, false, nil
+}
+
+// find returns the saved snapshot that is the same as s, or nil.
+func (h *Holder) find(s *pb.Snapshot) *Snapshot {
+	if i := slices.IndexFunc(h.saved, func(saved *Snapshot) bool { return checkpoint.Same(saved.Snapshot, s) }); i >= 0 {
+		return h.saved[i]
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package checkpoint
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A replica that has drifted is offered a snapshot that is at most this many steps old, so that it still has the results since.
+const freshSteps = 2
+
+// IsVouched reports whether a snapshot may be taken for the stage's state. One that was saved with a sketch may not
+// until its holder has compared that with the next receipt's, or most of those who saved the same step agree with it.
+func IsVouched(s *pb.Snapshot) bool { return s.Sketch == nil }
+
+// WithSketch returns a copy of a snapshot that has another sketch. With none, it is vouched for.
+func WithSketch(s *pb.Snapshot, sketch *pb.Sketch) *pb.Snapshot {
+	copied := proto.CloneOf(s)
+	copied.Sketch = sketch
+	return copied
+}
+
+// A holding is one peer's copy of a snapshot.
+type holding struct {
+	*pb.Snapshot
+	holder Peer
+}
+
+// vouchByVote lets the snapshots of one step vouch for each other, as the last step of a run has no next receipt.
+func vouchByVote(held []holding, placed int) {
+	byStep := map[uint64][]*holding{}
+	for i := range held {
+		byStep[held[i].Step] = append(byStep[held[i].Step], &held[i])
+	}
+	for _, savers := range byStep {
+		voters := slices.DeleteFunc(slices.Clone(savers), func(h *holding) bool { return drift.Check(h.Sketch) != nil })
+		var votes []drift.Vote
+		for _, h := range voters {
+			votes = append(votes, drift.Vote{Sketch: h.Sketch})
+		}
+		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= min(vouchers, placed) && 2*len(camps[0]) > len(savers) {
+			for _, i := range camps[0] {
+				voters[i].Snapshot = WithSketch(voters[i].Snapshot, nil)
+			}
+		}
+	}
+}
+
+// fresh returns what a replica that has drifted should load: the snapshot that it has begun to fetch, or else the
+// newest that is close to the stage's reference. It is nil until there is one.
+func (s *stock) fresh(standing *pb.Standing) (best *pb.Source) {
+	if begun := s.find(standing.Fetching); begun != nil && begun.Snapshot.Close {
+		return begun
+	}
+	for _, source := range s.sources {
+		if at := source.Snapshot; at.Close && at.Step+freshSteps >= s.decided && at.Step > best.GetSnapshot().GetStep() {
+			best = source
+		}
+	}
+	return best
+}

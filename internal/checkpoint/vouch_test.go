@@ -1,0 +1,52 @@
+package checkpoint_test
+
+import (
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// unvouched is a snapshot of step 10 that has just been saved.
+func unvouched(digest string, weights float32) *pb.Snapshot {
+	part := &pb.Sketch_Part{Tolerance: 0.01, Values: []float32{weights}}
+	return checkpoint.WithSketch(snapshot(0, 10, digest), &pb.Sketch{Parts: []*pb.Sketch_Part{part}})
+}
+
+func TestAJoinerGetsOnlyAStateThatIsVouchedFor(t *testing.T) {
+	older, wrong := snapshot(0, 9, "older"), unvouched("wrong", 2)
+	for want, peers := range map[string][]checkpoint.Peer{
+		"older":   {holder(1, wrong, older), holder(2, unvouched("other", 1))},
+		"rounded": {holder(1, wrong, older), holder(2, unvouched("rounded", 1)), holder(3, unvouched("rounded otherwise", 1.001))},
+		"wrong":   {holder(1, wrong, older)}, // a stage of one is its own majority
+	} {
+		sources := advise(&pb.Standing{}, 0, peers...).Sources
+		if len(sources) != 1 || string(sources[0].Snapshot.Digest) != want || !checkpoint.IsVouched(sources[0].Snapshot) {
+			t.Errorf("offered %v, want %q", sources, want)
+		}
+	}
+}
+
+func TestNothingRestsOnASnapshotThatNothingVouchesFor(t *testing.T) {
+	older := snapshot(0, 9, "older")
+	ada, ben := holder(1, older, unvouched("a", 1)), holder(2, older, unvouched("b", 2))
+	census := checkpoint.Take([]checkpoint.Peer{ada, ben}, []uint64{10})
+	advice := census.Advise(ada.Standing, &pb.Position{Step: 10}, resultBytes)
+	if way := checkpoint.Cheapest(ada.Standing, advice); way.Step != 9 || advice.SafeStep != 9 {
+		t.Errorf("it would load step %d, and step %d is called safe", way.Step, advice.SafeStep)
+	}
+}
+
+func TestAReplicaThatHasDriftedIsOfferedACloseAndRecentState(t *testing.T) {
+	closeAt := func(step uint64) *pb.Snapshot {
+		s := snapshot(0, step, "close")
+		s.Close = true
+		return s
+	}
+	for step, want := range map[uint64]uint64{9: 9, 5: 0} {
+		fresh := advise(&pb.Standing{Drifted: true}, 0, holder(1, closeAt(step)), holder(2, snapshot(0, 10, "far"))).Fresh
+		if got := fresh.GetSnapshot().GetStep(); got != want {
+			t.Errorf("offered step %d, want %d", got, want)
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Replicas that round differently or skip a step, and the rules that say what must become of them.
+
+const (
+	sketchTolerance = 1e-3
+	// A replica that rounds differently would be refused after this many steps without a reload.
+	roundingSteps = 40
+)
+
+// sketch follows from the weights, and moves a little with each step that was rounded differently.
+func (m model) sketch() *pb.Sketch {
+	dice, part := rand.New(rand.NewPCG(m.weights, 0)), &pb.Sketch_Part{Name: "weights", Tolerance: sketchTolerance}
+	for range 4 {
+		part.Values = append(part.Values, float32(dice.NormFloat64()*(1+float64(m.rounded)*sketchTolerance/roundingSteps)))
+	}
+	return &pb.Sketch{Parts: []*pb.Sketch_Part{part}}
+}
+
+// brewDrift gives some stories a machine that rounds differently, and some storms trainers that skip a step.
+// It has dice of its own, so that it leaves the seed's other faults as they are.
+func (w *world) brewDrift(seed uint64) {
+	own := rand.New(rand.NewPCG(seed, 1))
+	if !w.hasState() {
+		return
+	}
+	if own.IntN(2) == 0 {
+		w.machines[own.IntN(len(w.machines))].habits.roundsDifferently = true
+	}
+	if w.climate != stormy {
+		return
+	}
+	for range own.IntN(4) {
+		m := w.machines[own.IntN(len(w.machines))]
+		w.after(time.Duration(own.Int64N(int64(w.calmAt))), func() { m.habits.skipsUntil = w.calmAt })
+	}
+}
+
+// stepModel is the optimizer's step, as this trainer makes it. Only one trainer at a time goes astray: two that
+// skipped the same step would be as good a majority as any.
+func (t *trainer) stepModel(average []byte) {
+	p, w := t.peer, t.peer.w
+	isAstray := func(m *machine) bool { return m.peer != nil && m.peer.trainer.model.astray }
+	if average != nil && w.now < p.habits.skipsUntil && !slices.ContainsFunc(w.machines, isAstray) {
+		w.say("FAULT", "%s skips step %d", p.name, t.model.at.Step+1)
+		p.habits.skipsUntil, t.model.astray, average = 0, true, nil
+	}
+	if t.model = t.model.after(average); average != nil && p.habits.roundsDifferently && t.model.rounded < 255 {
+		t.model.rounded++
+	}
+	if !t.model.astray {
+		w.judge.checkModel(p.name, t.model)
+	}
+}
+
+// checkRefusals holds that a sound replica is refused only in a tie with one that went astray, and that rounding
+// never is. It reports false if a replica that went astray had nobody to outvote it, which ends the story.
+func (j *judge) checkRefusals(r *pb.Receipt) bool {
+	var refusedSound []string
+	wasSuspect := false
+	for _, d := range r.Dropped {
+		if d.Reason != pb.Drop_REASON_DIVERGED {
+			continue
+		}
+		if j.w.tally.Refusals++; !j.handedInAstray(r, func(id uint64) bool { return id == d.Id }) {
+			refusedSound, wasSuspect = append(refusedSound, d.Name), drift.WasRefused(j.w.ledger.receipt(int(r.Stage), r.Step-1), d.Id)
+		}
+	}
+	tied := len(refusedSound) == 1 && (r.Aborted != "" || wasSuspect) && j.handedInAstray(r, func(uint64) bool { return true })
+	if len(refusedSound) > 0 && !tied {
+		j.violate(rightState, "step %d refuses %v, whose weights are the stage's", r.Step, refusedSound)
+	}
+	alone := len(r.Members) == 1 && j.handedInAstray(r, func(id uint64) bool { return id == r.Members[0].Id })
+	elected := r.Sketch != nil && drift.Between(r.Sketch, j.modelAfter(r.Stage, r.Step-1).sketch()).Diverged()
+	if alone || (elected && r.Aborted != "") {
+		j.giveUpOnState()
+		return false
+	}
+	return true
+}
+
+// handedInAstray reports whether one of some peers computed the receipt's step on weights that had missed a step.
+func (j *judge) handedInAstray(r *pb.Receipt, among func(id uint64) bool) bool {
+	for key, c := range j.origins {
+		if key.step == r.Step && c.model.astray && c.model.at.Stage == r.Stage && among(key.id) {
+			return true
+		}
+	}
+	return false
+}
+
+// isReloading reports whether a peer is left out because it was refused, in this step or one of the two before.
+func (j *judge) isReloading(r *pb.Receipt, drop *pb.Drop) bool {
+	refusedIn := func(step uint64) bool { return drift.WasRefused(j.w.ledger.receipt(int(r.Stage), step), drop.Id) }
+	return drop.Reason == pb.Drop_REASON_DIVERGED ||
+		(drop.Reason == pb.Drop_REASON_CATCHING_UP && r.Step > 2 && (refusedIn(r.Step-1) || refusedIn(r.Step-2)))
+}
+
+// giveUpOnState ends a story in which a replica that went astray was its stage's only witness.
+func (j *judge) giveUpOnState() {
+	j.w.say("world", "nobody was there to outvote a replica that skipped a step")
+	j.w.tally.Unopposed++
+	j.satisfied = true
+}
