@@ -155,6 +155,12 @@ func (d *director) describe(strike cast.Strike) string {
 	if fault.OneWay {
 		text += " one way"
 	}
+	if fault.Do == scenario.Compete {
+		text += fmt.Sprintf(" (%s, %s)", fault.Direction, fault.Congestion)
+	}
+	if fault.Do == scenario.Reroute {
+		text += fmt.Sprintf(" by %g ms", fault.AddMs)
+	}
 	if fault.ForS > 0 {
 		text += fmt.Sprintf(" for %g s", fault.ForS)
 	}

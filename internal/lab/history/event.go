@@ -56,6 +56,11 @@ const (
 	FaultEnded Kind = "fault_ended"
 	// Sent has the Bytes that the peer Name put on its link during Step.
 	Sent Kind = "sent"
+	// LineStarted is time 0 in the trace of the rough line of the host Name.
+	LineStarted Kind = "line_started"
+	// Competed has the Bytes that the flow of the fault FaultID got through the link of Name in the last ForS.
+	// It was Contested if that host moved bulk data the same way meanwhile.
+	Competed Kind = "competed"
 	// Load is what the machine Name did since its last Load: Packets, LatePackets, Cores, CPUPercent.
 	Load Kind = "load"
 	// Used is the Usage of the peer Name during Step, or in a long pause before it.
@@ -103,6 +108,9 @@ type Event struct {
 	Fault   *scenario.Fault `json:"fault,omitempty"`
 	Hit     []string        `json:"hit,omitempty"`
 	From    []string        `json:"from,omitempty"`
+
+	ForS      float64 `json:"for_s,omitempty"`
+	Contested bool    `json:"contested,omitempty"`
 
 	Bytes       uint64 `json:"bytes,omitempty"`
 	Packets     uint64 `json:"packets,omitempty"`

@@ -9,7 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
 
-func (r *Rig) strike(strike cast.Strike) {
+func (r *Rig) strike(strike cast.Strike) (err error) {
 	r.mu.Lock()
 	r.strikes = r.strikes.With(strike)
 	r.mu.Unlock()
@@ -35,14 +35,21 @@ func (r *Rig) strike(strike cast.Strike) {
 		r.cut(strike)
 	case scenario.Throttle:
 		r.throttle(strike.Hit)
+	case scenario.Compete:
+		for _, p := range processes {
+			err = errors.Join(err, r.compete(strike, p))
+		}
+	case scenario.Reroute:
+		r.onUndo(strike, r.network.Reroute(strike.Hit, scenario.Seconds(strike.Fault.AddMs/1000)))
 	case scenario.Slow, scenario.Poison: // a trainer looks up its speed as it works, and a NaN comes with the round's opening
 	}
+	return err
 }
 
 func (r *Rig) undo(strike cast.Strike) error {
 	r.mu.Lock()
 	r.strikes = r.strikes.Without(strike.ID)
-	heal := r.heals[strike.ID]
+	heals := r.heals[strike.ID]
 	delete(r.heals, strike.ID)
 	r.mu.Unlock()
 
@@ -61,7 +68,7 @@ func (r *Rig) undo(strike cast.Strike) error {
 	case scenario.Throttle:
 		r.throttle(strike.Hit)
 	default:
-		if heal != nil {
+		for _, heal := range heals {
 			heal()
 		}
 	}
@@ -76,7 +83,10 @@ func (r *Rig) restart(killed *process, disk scenario.Disk) error {
 	if err := r.network.PowerOn(killed.host); err != nil {
 		return err
 	}
-	return r.start(killed.host)
+	if err := r.start(killed.host); err != nil {
+		return err
+	}
+	return r.competeAgain(killed.host)
 }
 
 func (r *Rig) cut(strike cast.Strike) {
@@ -84,10 +94,13 @@ func (r *Rig) cut(strike cast.Strike) {
 	if strike.Fault.From == "" {
 		others = r.Cast.Where(func(cast.Host) bool { return true })
 	}
-	heal := r.network.Cut(strike.Hit, cast.Without(others, strike.Hit), strike.Fault.OneWay)
+	r.onUndo(strike, r.network.Cut(strike.Hit, cast.Without(others, strike.Hit), strike.Fault.OneWay))
+}
+
+func (r *Rig) onUndo(strike cast.Strike, heal func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.heals[strike.ID] = heal
+	r.heals[strike.ID] = append(r.heals[strike.ID], heal)
 }
 
 func (r *Rig) throttle(hosts []int) {

@@ -29,7 +29,7 @@ func (m *meter) reset(step uint64) {
 	m.tellCosts(step, true)
 	m.sentBytes = map[int]uint64{}
 	for _, p := range m.rig.processes() {
-		m.sentBytes[p.host] = m.rig.network.SentBytes(p.host)
+		m.sentBytes[p.host] = m.rig.network.Usage(p.host).SentBytes
 	}
 	m.lateness = m.rig.network.Lateness()
 	m.busyS, m.totalS, _ = processorTime()
@@ -41,7 +41,7 @@ func (m *meter) tally(step uint64) {
 	m.tellCosts(step, false)
 	r := m.rig
 	for _, p := range r.processes() {
-		if bytes := r.network.SentBytes(p.host) - m.sentBytes[p.host]; bytes > 0 && p.trainee != nil {
+		if bytes := r.network.Usage(p.host).SentBytes - m.sentBytes[p.host]; bytes > 0 && p.trainee != nil {
 			r.tell(history.Event{Kind: history.Sent, Name: r.Cast[p.host].Name, Step: step, Bytes: bytes})
 		}
 	}

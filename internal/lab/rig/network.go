@@ -7,8 +7,10 @@ import (
 	"net"
 	"net/netip"
 	"os/exec"
+	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/internal/lab/wan"
 )
@@ -19,9 +21,11 @@ type network interface {
 	Start(host int, cmd *exec.Cmd) error
 	Throttle(host int, upMbit, downMbit float64)
 	Cut(from, to []int, oneWay bool) (heal func())
+	Reroute(hosts []int, add time.Duration) (undo func())
+	Compete(host int, down bool, congestion string) (*wan.Competitor, error)
 	PowerOff(host int)
 	PowerOn(host int) error
-	SentBytes(host int) uint64
+	Usage(host int) wan.Usage
 	Lateness() wan.Lateness
 	Close() error
 }
@@ -46,11 +50,24 @@ func (r *Rig) startNetwork() (network, error) {
 	for _, h := range r.Cast {
 		config.Hosts = append(config.Hosts, wan.Host{
 			Name: h.Name, UpMbit: h.UpMbit, DownMbit: h.DownMbit,
-			Reachable: h.Reachable, SharedLink: h.SharedLink, Machine: h.Machine,
+			Reachable: h.Reachable, SharedLink: h.SharedLink, Machine: h.Machine, Line: h.Line,
 		})
 	}
+	if slices.ContainsFunc(r.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Compete }) {
+		for machine := range max(1, len(r.Tunnels)) {
+			config.Hosts = append(config.Hosts, wan.Host{Name: "server", Reachable: true, Server: true, Machine: machine})
+		}
+	}
 	started, err := wan.Start(config)
-	return emulated{started}, err
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range r.Cast {
+		if h.Line.IsRough() && h.Machine == r.Machine {
+			r.tell(history.Event{Kind: history.LineStarted, Name: h.Name, AtS: float64(started.Epoch().UnixMicro()) / 1e6})
+		}
+	}
+	return emulated{started}, nil
 }
 
 // Lateness tells how well the emulator has kept time so far.
@@ -94,11 +111,14 @@ func (l loopback) coordinatorAddress(host int) string {
 	return fmt.Sprint("127.0.0.1:", l.firstPort+host*portsPerCoordinator)
 }
 
-func (loopback) Start(_ int, cmd *exec.Cmd) error { return cmd.Start() }
-func (loopback) Throttle(int, float64, float64)   {}
-func (loopback) Cut([]int, []int, bool) func()    { return func() {} }
-func (loopback) PowerOff(int)                     {}
-func (loopback) PowerOn(int) error                { return nil }
-func (loopback) SentBytes(int) uint64             { return 0 }
-func (loopback) Lateness() wan.Lateness           { return wan.Lateness{} }
-func (loopback) Close() error                     { return nil }
+func (loopback) Start(_ int, cmd *exec.Cmd) error    { return cmd.Start() }
+func (loopback) Throttle(int, float64, float64)      {}
+func (loopback) Cut([]int, []int, bool) func()       { return func() {} }
+func (loopback) PowerOff(int)                        {}
+func (loopback) PowerOn(int) error                   { return nil }
+func (loopback) Reroute([]int, time.Duration) func() { return func() {} }
+func (loopback) Usage(int) wan.Usage                 { return wan.Usage{} }
+func (loopback) Lateness() wan.Lateness              { return wan.Lateness{} }
+func (loopback) Close() error                        { return nil }
+
+func (loopback) Compete(int, bool, string) (*wan.Competitor, error) { return nil, wan.ErrUnavailable }

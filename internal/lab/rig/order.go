@@ -73,7 +73,7 @@ func (r *Rig) Obey(ctx context.Context, order Order) (Statuses, error) {
 	case Tally:
 		r.meter.tally(order.Step)
 	case Strike:
-		r.strike(order.Strike)
+		return nil, r.strike(order.Strike)
 	case Undo:
 		return nil, r.undo(order.Strike)
 	case Finish:

@@ -55,7 +55,7 @@ type Rig struct {
 	token   string
 	latest  map[int]*process // by host, running or not
 	strikes cast.Strikes
-	heals   map[int]func() // by the ID of a cut
+	heals   map[int][]func() // by the ID of a strike
 }
 
 // A socket's path may have 104 bytes on macOS, and a few more elsewhere.
@@ -63,7 +63,7 @@ const maxSocketPathBytes = 103
 
 // New brings up the network. With several machines it waits for all of them.
 func New(config Config) (*Rig, error) {
-	r := &Rig{Config: config, rounds: newRounds(), latest: map[int]*process{}, heals: map[int]func(){}}
+	r := &Rig{Config: config, rounds: newRounds(), latest: map[int]*process{}, heals: map[int][]func(){}}
 	var err error
 	if r.sweeper, err = sweep.Start(r.command("lab", "sweep")); err != nil {
 		return nil, err

@@ -23,6 +23,11 @@ type Fault struct {
 	UpMbit   float64 `yaml:"up_mbit,omitempty" json:"up_mbit,omitempty"`
 	DownMbit float64 `yaml:"down_mbit,omitempty" json:"down_mbit,omitempty"`
 	Compute  float64 `yaml:"compute,omitempty" json:"compute,omitempty"`
+	// Direction and Congestion describe a competing flow.
+	Direction  Direction  `yaml:"direction,omitempty" json:"direction,omitempty"`
+	Congestion Congestion `yaml:"congestion,omitempty" json:"congestion,omitempty"`
+	// AddMs is what a reroute adds to each round trip.
+	AddMs float64 `yaml:"add_ms,omitempty" json:"add_ms,omitempty"`
 }
 
 // Stops reports whether the fault ends its processes.
@@ -55,6 +60,26 @@ const (
 	Throttle Action = "throttle"
 	Slow     Action = "slow"
 	Poison   Action = "poison"
+	Compete  Action = "compete"
+	Reroute  Action = "reroute"
+)
+
+// A Direction is one way of an access link. Validate turns a competing flow's empty one into Up.
+type Direction string
+
+// The directions.
+const (
+	Up   Direction = "up"
+	Down Direction = "down"
+)
+
+// A Congestion is a TCP congestion control, as Linux names it. Validate turns a competing flow's empty one into Cubic.
+type Congestion string
+
+// The congestion controls.
+const (
+	Cubic Congestion = "cubic"
+	BBR   Congestion = "bbr"
 )
 
 // A Disk is what a killed process is started on again. Validate turns a kill's empty one into DiskKeep.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/commonweal/swarmweave/internal/lab/line"
 )
 
 // A Host is the machine of one peer or coordinator, as the network sees it.
@@ -15,6 +17,7 @@ type Host struct {
 	AccessMs   float64
 	Reachable  bool
 	SharedLink string
+	Line       line.Line
 }
 
 // A Peer is one of the volunteers that an Entry makes.
@@ -39,7 +42,7 @@ func (e Entry) Peer(i int) Peer {
 	return Peer{
 		Host: Host{
 			Name: fmt.Sprintf("%s-%d", e.Name, i), Site: e.Site, UpMbit: e.UpMbit, DownMbit: e.DownMbit,
-			AccessMs: e.AccessMs, Reachable: e.Reachable, SharedLink: e.SharedLink,
+			AccessMs: e.AccessMs, Reachable: e.Reachable, SharedLink: e.SharedLink, Line: e.Line,
 		},
 		Entry: e.Name, Weight: e.Weight, DeclaredMbit: e.DeclaredMbit,
 		Compute: e.Compute, ReadyAfterS: e.ReadyAfterS, JoinsAtRound: e.JoinsAtRound,

@@ -6,13 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/lab/line"
 	"github.com/commonweal/swarmweave/internal/lab/reference"
 )
 
 // A Scenario is one run of the lab. Load and Parse return valid ones; one built in Go needs Validate.
 type Scenario struct {
 	Name string `yaml:"name"`
-	// Seed fixes the vectors, the picks of `any`, the churn and the loss.
+	// Seed fixes the vectors, the picks of `any`, the churn, the loss and what rough lines do.
 	Seed    uint64  `yaml:"seed"`
 	Network Network `yaml:"network"`
 	// CoordinatorSites has one coordinator's site in each place.
@@ -53,12 +54,13 @@ type Entry struct {
 	AccessMs float64 `yaml:"access_ms"`
 	Weight   float64 `yaml:"weight"`
 	// DeclaredMbit is what the peer claims: nil for nothing, 0 for zero throughput.
-	DeclaredMbit *float64 `yaml:"declared_mbit,omitempty"`
-	Reachable    bool     `yaml:"reachable"`
-	SharedLink   string   `yaml:"shared_link,omitempty"`
-	Compute      float64  `yaml:"compute"`
-	ReadyAfterS  float64  `yaml:"ready_after_s"`
-	JoinsAtRound int      `yaml:"joins_at_round"`
+	DeclaredMbit *float64  `yaml:"declared_mbit,omitempty"`
+	Reachable    bool      `yaml:"reachable"`
+	SharedLink   string    `yaml:"shared_link,omitempty"`
+	Compute      float64   `yaml:"compute"`
+	ReadyAfterS  float64   `yaml:"ready_after_s"`
+	JoinsAtRound int       `yaml:"joins_at_round"`
+	Line         line.Line `yaml:"line,flow,omitempty"`
 }
 
 // NewEntry returns an entry with every optional key at its default.

@@ -9,11 +9,12 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/lab/line"
 	"github.com/commonweal/swarmweave/internal/lab/reference"
 )
 
 // Validate returns every impossible value, each with its key. It first fills in the defaults
-// for which a zero value can mean nothing else: the MTU, and a fault's moment and disk.
+// for which a zero value can mean nothing else: the MTU, and a fault's moment, disk, direction and congestion.
 func (s *Scenario) Validate() error {
 	s.Network.MTU = cmp.Or(s.Network.MTU, DefaultMTU)
 	for i := range s.Faults {
@@ -21,6 +22,9 @@ func (s *Scenario) Validate() error {
 		f.At = cmp.Or(f.At, AtHandIn)
 		if f.Do == Kill {
 			f.Disk = cmp.Or(f.Disk, DiskKeep)
+		}
+		if f.Do == Compete {
+			f.Direction, f.Congestion = cmp.Or(f.Direction, Up), cmp.Or(f.Congestion, Cubic)
 		}
 	}
 
@@ -140,6 +144,33 @@ func (v *validator) entries() {
 		v.positive(key+"compute", e.Compute)
 		v.notNegative(key+"ready_after_s", e.ReadyAfterS)
 		v.between(key+"joins_at_round", float64(e.JoinsAtRound), 1, float64(max(v.Work.Rounds, 1)))
+		v.line(key+"line.", e.Line)
+	}
+}
+
+func (v *validator) line(key string, l line.Line) {
+	const leastS, mostS, mostMs = 0.001, 86_400, 60_000
+	v.between(key+"buffer_ms", l.BufferMs, 0, mostMs)
+	v.between(key+"jitter_ms", l.JitterMs, 0, mostMs)
+	if l.PolicerKB != 0 { // a smaller bucket would never pass a full packet
+		v.between(key+"policer_kb", l.PolicerKB, float64(v.Network.MTU)/1000, 1e6)
+	}
+	if l.Wander != (line.Wander{}) {
+		v.between(key+"wander.least", l.Wander.Least, 0, 1)
+		v.between(key+"wander.every_s", l.Wander.EveryS, leastS, mostS)
+	}
+	if l.Stall != (line.Stall{}) {
+		v.between(key+"stall.every_s", l.Stall.EveryS, leastS, mostS)
+		// Stalls that overlap each other many times over would never let the line move again.
+		v.between(key+"stall.longest_s", l.Stall.LongestS, leastS, 10*max(leastS, l.Stall.EveryS))
+	}
+	if l.Bursts != (line.Bursts{}) {
+		v.between(key+"bursts.every_s", l.Bursts.EveryS, leastS, mostS)
+		v.between(key+"bursts.for_ms", l.Bursts.ForMs, 1000*leastS, mostMs)
+	}
+	if l.Drift != (line.Drift{}) {
+		v.between(key+"drift.most_ms", l.Drift.MostMs, 0, mostMs)
+		v.between(key+"drift.every_s", l.Drift.EveryS, leastS, mostS)
 	}
 }
 
@@ -162,6 +193,8 @@ var keysOf = map[Action][]string{
 	Throttle: {"for_s", "up_mbit", "down_mbit"},
 	Slow:     {"for_s", "compute"},
 	Poison:   {},
+	Compete:  {"for_s", "direction", "congestion"},
+	Reroute:  {"for_s", "add_ms"},
 }
 
 func (v *validator) fault(key string, f Fault) {
@@ -190,6 +223,7 @@ func (v *validator) action(key string, f Fault) {
 	given := map[string]bool{
 		"for_s": f.ForS != 0, "disk": f.Disk != "", "from": f.From != "", "one_way": f.OneWay,
 		"up_mbit": f.UpMbit != 0, "down_mbit": f.DownMbit != 0, "compute": f.Compute != 0,
+		"direction": f.Direction != "", "congestion": f.Congestion != "", "add_ms": f.AddMs != 0,
 	}
 	for _, name := range slices.Sorted(maps.Keys(given)) {
 		v.require(!known || !given[name] || slices.Contains(allowed, name), key+name, "does not go with %s; remove it", f.Do)
@@ -202,5 +236,10 @@ func (v *validator) action(key string, f Fault) {
 		v.require(f.UpMbit > 0 || f.DownMbit > 0, key+"up_mbit", "a throttle needs up_mbit or down_mbit above 0")
 	case Slow:
 		v.positive(key+"compute", f.Compute)
+	case Compete:
+		v.require(f.Direction == Up || f.Direction == Down, key+"direction", "must be up or down")
+		v.require(f.Congestion == Cubic || f.Congestion == BBR, key+"congestion", "must be cubic or bbr")
+	case Reroute:
+		v.positive(key+"add_ms", f.AddMs)
 	}
 }

@@ -29,12 +29,12 @@ type Config struct {
 	Hosts       []Host
 	SharedLinks map[string]SharedLink
 	// Delay is the one-way delay between two hosts, and PathMbit the cap from one to the other. Either may be nil.
-	// Start asks them about every pair.
+	// Start asks them about every pair that has no server in it.
 	Delay    func(from, to int) time.Duration
 	PathMbit func(from, to int) float64
 
 	// Machines, if the network spans several, holds the HOST:PORT of each one's tunnel. All of them start the same
-	// Config but for Machine, their own index, and each runs only its own hosts. Throttle and Cut on all of them.
+	// Config but for Machine, their own index, and each runs only its own hosts. Throttle, Cut and Reroute on all of them.
 	Machines []string
 	Machine  int
 }
@@ -44,6 +44,8 @@ type (
 	Host = shape.Host
 	// SharedLink is one port in front of several hosts.
 	SharedLink = shape.SharedLink
+	// Usage counts a host's own traffic on its access link.
+	Usage = shape.Usage
 	// Lateness tells how well the emulator kept time.
 	Lateness = relay.Lateness
 )
@@ -85,6 +87,10 @@ func (c Config) forRelay() relay.Config {
 	paths := make([]shape.Path, len(c.Hosts)*len(c.Hosts))
 	for i := range paths {
 		from, to := i/len(c.Hosts), i%len(c.Hosts)
+		if c.Hosts[from].Server || c.Hosts[to].Server {
+			paths[i].Delay = ServerRoundTrip / 2
+			continue
+		}
 		if c.Delay != nil {
 			paths[i].Delay = c.Delay(from, to)
 		}

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/lab/wan/frame"
 	"github.com/commonweal/swarmweave/internal/lab/wan/relay"
@@ -18,6 +19,8 @@ import (
 // Network is a running emulation. Its methods may be called concurrently. Those that return no error can fail only
 // if the relay process has died, which Close then reports.
 type Network struct {
+	config  Config
+	epoch   time.Time
 	process *exec.Cmd
 	relay   *rpc.Client
 	jobs    chan func() // for idle threads
@@ -40,7 +43,7 @@ func Start(c Config) (*Network, error) {
 		return nil, fmt.Errorf("start the emulated network's relay: %w", err)
 	}
 	n := &Network{
-		process: process, relay: rpc.NewClient(pipes{replies, calls}),
+		config: c, process: process, relay: rpc.NewClient(pipes{replies, calls}),
 		jobs: make(chan func()), closed: make(chan struct{}),
 	}
 	n.close = sync.OnceValue(n.stop)
@@ -48,6 +51,9 @@ func Start(c Config) (*Network, error) {
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnavailable, err), n.Close())
 	}
 	if err := n.call("Start", c.forRelay(), nil); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	if err := n.call("Epoch", relay.None{}, &n.epoch); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	return n, nil
@@ -61,6 +67,9 @@ type pipes struct {
 
 // Addr is the host's address, the same for as long as the network runs.
 func (n *Network) Addr(host int) netip.Addr { return frame.Addr(host) }
+
+// Epoch is time 0 in the traces of this machine's rough lines.
+func (n *Network) Epoch() time.Time { return n.epoch }
 
 // Start starts cmd on the host. If cmd asks for a signal on its parent's death, it gets it on Close too.
 func (n *Network) Start(host int, cmd *exec.Cmd) error { return n.Do(host, cmd.Start) }
@@ -115,6 +124,13 @@ func (n *Network) Cut(from, to []int, oneWay bool) (heal func()) {
 	return sync.OnceFunc(func() { _ = n.call("Cut", cut, nil) })
 }
 
+// Reroute adds to the round trip of every path of the hosts, until undo is called. Reroutes add up.
+func (n *Network) Reroute(hosts []int, add time.Duration) (undo func()) {
+	hosts = slices.Clone(hosts)
+	_ = n.call("Reroute", relay.Reroute{Hosts: hosts, Add: add}, nil)
+	return sync.OnceFunc(func() { _ = n.call("Reroute", relay.Reroute{Hosts: hosts, Add: -add}, nil) })
+}
+
 // PowerOff silences the host: nothing that runs on it now will ever be heard again. Call it before killing them.
 func (n *Network) PowerOff(host int) { _ = n.call("PowerOff", host, nil) }
 
@@ -126,10 +142,10 @@ func (n *Network) PowerOn(host int) error {
 	return n.call("Namespace", host, nil)
 }
 
-// SentBytes counts the IP bytes that have crossed the host's uplink, if it runs on this machine.
-func (n *Network) SentBytes(host int) (bytes uint64) {
-	_ = n.call("SentBytes", host, &bytes)
-	return bytes
+// Usage counts what has crossed the host's access link, if it runs on this machine.
+func (n *Network) Usage(host int) (usage Usage) {
+	_ = n.call("Usage", host, &usage)
+	return usage
 }
 
 // Lateness tells how well this machine has kept time so far. Ask before Close.

@@ -111,7 +111,7 @@ func TestBytesSurviveSplittingAndLoss(t *testing.T) {
 	a, b := connect(t, n, 0, listen(t, n, 1))
 	expectIntact(t, a, b, 3e6)
 	expectIntact(t, b, a, 3e6)
-	if sent, packets := n.SentBytes(0), n.Lateness().Packets; sent < 3_000_000*1500/1448 || packets < 6_000_000/1448 {
+	if sent, packets := n.Usage(0).SentBytes, n.Lateness().Packets; sent < 3_000_000*1500/1448 || packets < 6_000_000/1448 {
 		t.Errorf("counted only %d bytes and %d packets", sent, packets)
 	}
 }

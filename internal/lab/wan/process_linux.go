@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
 
 	"github.com/commonweal/swarmweave/internal/lab/wan/relay"
 )
@@ -44,6 +45,10 @@ func enterNamespace(path string) error {
 	}
 	defer func() { _ = namespace.Close() }()
 	return netns.Set(namespace)
+}
+
+func setCongestion(socket uintptr, name string) error {
+	return unix.SetsockoptString(int(socket), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 }
 
 // Enter makes sure that this process may create namespaces. Call it first: if the process is not root, Enter runs

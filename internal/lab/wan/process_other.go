@@ -10,3 +10,5 @@ func Enter() error { return ErrUnavailable }
 func relayCommand() (*exec.Cmd, error) { return nil, ErrUnavailable }
 
 func enterNamespace(string) error { return ErrUnavailable }
+
+func setCongestion(uintptr, string) error { return ErrUnavailable }

@@ -29,6 +29,12 @@ type Cut struct {
 	Count    int32
 }
 
+// Reroute is the argument of Relay.Reroute. A negative Add takes one back.
+type Reroute struct {
+	Hosts []int
+	Add   time.Duration
+}
+
 // Lateness tells how well the emulator kept time. Its counts only grow; sum them over machines.
 type Lateness struct {
 	Packets uint64        // delivered, or lost to overload

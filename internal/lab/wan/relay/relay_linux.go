@@ -185,9 +185,23 @@ func (r *Relay) Cut(c Cut, _ *None) error {
 	return nil
 }
 
-// SentBytes replies with the IP bytes that a host's uplink has carried.
-func (r *Relay) SentBytes(host int, bytes *uint64) error {
-	*bytes = r.model.SentBytes(host)
+// Reroute changes the round trips of some hosts.
+func (r *Relay) Reroute(change Reroute, _ *None) error {
+	for _, host := range change.Hosts {
+		r.model.Reroute(host, change.Add)
+	}
+	return nil
+}
+
+// Usage replies with what a host's access link has carried for it.
+func (r *Relay) Usage(host int, usage *shape.Usage) error {
+	*usage = r.model.Usage(host)
+	return nil
+}
+
+// Epoch replies with the moment from which the model's time counts.
+func (r *Relay) Epoch(_ None, at *time.Time) error {
+	*at = epoch
 	return nil
 }
 

@@ -2,12 +2,14 @@ package shape
 
 import (
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/lab/line"
 )
 
 const (
-	queueTime         = 50 * time.Millisecond
 	leastQueuePackets = 4 // so that a very slow link can still hold a small window
 
 	// holdTime bounds how long one train may hold a link. Shorter is truer, longer is cheaper.
@@ -48,8 +50,14 @@ func (t Train) segmentsWithin(wireBytes int) int {
 // link is a wire with a drop-tail queue in front. The queue is implicit: it is the time until the wire is free.
 type link struct {
 	mu     sync.Mutex
-	mbit   float64 // 0: unlimited
-	freeAt time.Duration
+	mbit   float64       // 0: unlimited
+	freeAt time.Duration // in the line's airtime
+
+	// Only an access link may be rough.
+	line   line.Line
+	trace  *line.Trace
+	random *rand.Rand
+	lastAt time.Duration // when the latest packet came out
 }
 
 func (l *link) setRate(mbit float64) {
@@ -68,7 +76,7 @@ func (l *link) holdBytes() int {
 	return l.bytesIn(holdTime)
 }
 
-// carry queues the segments of p that fit, and moves p to the time when the last has crossed. It reports whether
+// carry takes the segments of p that fit, and moves p to the time when the last has crossed. It reports whether
 // any did.
 func (l *link) carry(p *Packet, mtu int) bool {
 	l.mu.Lock()
@@ -76,15 +84,42 @@ func (l *link) carry(p *Packet, mtu int) bool {
 	if l.mbit == 0 {
 		return true
 	}
-	start := max(p.At, l.freeAt)
-	roomBytes := max(l.bytesIn(queueTime), leastQueuePackets*mtu) - l.bytesIn(start-p.At)
-	kept := p.segmentsWithin(roomBytes)
+	now := l.trace.Airtime(p.At)
+	start := max(now, l.freeAt)
+	kept := p.segmentsWithin(l.roomBytes(mtu) - l.bytesIn(start-now))
 	if kept == 0 {
 		return false
 	}
 	p.Train = p.first(kept)
 	l.freeAt = start + time.Duration(float64(p.WireBytes())*8e3/l.mbit)
-	p.At = l.freeAt
+	crossed := l.freeAt
+	if l.line.PolicerKB > 0 {
+		crossed = now // a token bucket keeps the same account as a queue, but makes nobody wait
+	}
+	p.At = max(p.At, l.trace.When(crossed))
+	return !l.line.IsRough() || l.roughen(p)
+}
+
+// roomBytes is the size of the queue, or of the token bucket.
+func (l *link) roomBytes(mtu int) int {
+	if l.line.PolicerKB > 0 {
+		return int(l.line.PolicerKB * 1000)
+	}
+	roomBytes := max(l.bytesIn(l.line.Buffer()), leastQueuePackets*mtu)
+	if l.line.IsRough() {
+		return max(roomBytes, line.LeastBufferBytes)
+	}
+	return roomBytes
+}
+
+// roughen loses or delays a packet that has crossed the wire. Delaying it only now leaves the rate alone.
+func (l *link) roughen(p *Packet) bool {
+	if l.trace.Loses(p.At) {
+		return false
+	}
+	jitter := time.Duration(l.random.ExpFloat64() * l.line.JitterMs * float64(time.Millisecond))
+	l.lastAt = max(l.lastAt, p.At+jitter+l.trace.Drift(p.At)/2)
+	p.At = l.lastAt
 	return true
 }
 

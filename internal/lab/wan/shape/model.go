@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/lab/line"
 )
 
 // Topology is a whole network. Rates are in 10^6 bit/s of IP packets, and 0 means unlimited.
@@ -29,6 +31,10 @@ type Host struct {
 	Reachable        bool   // false: behind a NAT, which admits only flows that the host opened
 	SharedLink       string // a key of SharedLinks, or ""
 	Machine          int    // which of the lab's machines runs it; hosts behind one shared link must agree
+	Line             line.Line
+	// Server marks the far end of other people's flows. Its traffic meets the access link of the host that it
+	// talks to, but no shared link and no detour, and does not count as that host's own.
+	Server bool
 }
 
 // SharedLink is one port in front of several hosts. Traffic among them does not cross it.
@@ -88,7 +94,18 @@ type host struct {
 	opened    map[opening]struct{} // nil: no NAT
 	random    *rand.Rand
 	untilLoss int // packets that will get through before the next random loss
-	sentBytes atomic.Uint64
+	server    bool
+	detour    atomic.Int64 // a time.Duration, added each way
+
+	sentBytes, fullUp, fullDown atomic.Uint64
+}
+
+// Usage counts a host's own traffic on its access link.
+type Usage struct {
+	SentBytes uint64 // of IP packets
+	// FullUp and FullDown count the trains that began with a packet of the greatest size. Bulk data makes those,
+	// and acknowledgements and short messages do not.
+	FullUp, FullDown uint64
 }
 
 type path struct {
@@ -120,7 +137,11 @@ func New(t Topology) *Model {
 			h.opened = map[opening]struct{}{}
 		}
 		h.random = rand.New(rand.NewPCG(t.Seed, uint64(i)))
-		h.untilLoss = m.drawGap(h)
+		h.untilLoss, h.server = m.drawGap(h), spec.Server
+		trace := spec.Line.Trace(t.Seed, spec.Name)
+		for _, l := range [...]*link{&h.up, &h.down} {
+			l.line, l.trace, l.random = spec.Line, trace, h.random
+		}
 	}
 	for i, p := range t.Paths {
 		m.paths[i].mbit, m.paths[i].delay = p.Mbit, p.Delay
@@ -143,8 +164,14 @@ func (m *Model) Cut(from, to []int, count int32) {
 	}
 }
 
-// SentBytes counts the IP bytes that a host's uplink has carried.
-func (m *Model) SentBytes(host int) uint64 { return m.hosts[host].sentBytes.Load() }
+// Reroute adds to the round trip of every path of a host. Packets that take a shorter route overtake the others.
+func (m *Model) Reroute(host int, add time.Duration) { m.hosts[host].detour.Add(int64(add / 2)) }
+
+// Usage counts what a host's access link has carried for it.
+func (m *Model) Usage(host int) Usage {
+	h := &m.hosts[host]
+	return Usage{SentBytes: h.sentBytes.Load(), FullUp: h.fullUp.Load(), FullDown: h.fullDown.Load()}
+}
 
 // Split returns the front of a new train that may travel as one: it holds no link on its way for long, and random
 // loss takes either all of it or none. The caller splits the rest likewise.
@@ -184,7 +211,7 @@ func (m *Model) Advance(p *Packet) {
 	case Arriving:
 		p.Stage = m.arrive(p, from, to)
 	case Descending:
-		p.Stage = m.descend(p, to)
+		p.Stage = m.descend(p, from, to)
 	case Delivered, Dropped:
 	}
 }
@@ -196,7 +223,10 @@ func (m *Model) leave(p *Packet, from, to *host) Stage {
 	if !from.up.carry(p, m.mtu) {
 		return Dropped
 	}
-	from.sentBytes.Add(uint64(p.WireBytes()))
+	if !to.server {
+		from.sentBytes.Add(uint64(p.WireBytes()))
+		m.countIfFull(&from.fullUp, p)
+	}
 	if from.shared != nil {
 		return Crossing
 	}
@@ -212,6 +242,9 @@ func (m *Model) cross(p *Packet, from, to *host) Stage {
 		return Dropped
 	}
 	p.At += path.delay
+	if !from.server && !to.server {
+		p.At += time.Duration(from.detour.Load() + to.detour.Load())
+	}
 	return Arriving
 }
 
@@ -221,7 +254,7 @@ func (m *Model) arrive(p *Packet, from, to *host) Stage {
 	}
 	port := to.portToward(from)
 	if port == nil {
-		return m.descend(p, to)
+		return m.descend(p, from, to)
 	}
 	if !port.down.carry(p, m.mtu) {
 		return Dropped
@@ -229,7 +262,7 @@ func (m *Model) arrive(p *Packet, from, to *host) Stage {
 	return Descending
 }
 
-func (m *Model) descend(p *Packet, to *host) Stage {
+func (m *Model) descend(p *Packet, from, to *host) Stage {
 	if !to.down.carry(p, m.mtu) {
 		return Dropped
 	}
@@ -238,14 +271,23 @@ func (m *Model) descend(p *Packet, to *host) Stage {
 			return Dropped
 		}
 	}
+	if !from.server {
+		m.countIfFull(&to.fullDown, p)
+	}
 	return Delivered
+}
+
+func (m *Model) countIfFull(trains *atomic.Uint64, p *Packet) {
+	if p.first(1).WireBytes() >= m.mtu {
+		trains.Add(1)
+	}
 }
 
 func (m *Model) path(from, to int) *path { return &m.paths[from*len(m.hosts)+to] }
 
 // portToward is h's shared link if traffic with other crosses it, else nil.
 func (h *host) portToward(other *host) *duplex {
-	if h.shared == other.shared {
+	if h.shared == other.shared || other.server {
 		return nil
 	}
 	return h.shared

@@ -76,8 +76,8 @@ func TestSlowLinkStillQueuesAFewPackets(t *testing.T) {
 	m := New(topology())
 	m.Throttle(0, 0.1, 0)
 	got := deliver(m, Packet{To: 1, Train: full(10)})
-	if len(got) != leastQueuePackets || got[0].At != 100*ms || m.SentBytes(0) != leastQueuePackets*1250 {
-		t.Errorf("sent %d bytes, and got %+v", m.SentBytes(0), got)
+	if len(got) != leastQueuePackets || got[0].At != 100*ms || m.Usage(0).SentBytes != leastQueuePackets*1250 {
+		t.Errorf("sent %d bytes, and got %+v", m.Usage(0).SentBytes, got)
 	}
 }
 
