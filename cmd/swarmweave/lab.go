@@ -8,7 +8,8 @@ type labCommands struct {
 	Soak      labSoakCommand      `cmd:"" help:"Run random faults of every kind for a while, and judge the run."`
 	Sim       labSimCommand       `cmd:"" help:"Run the protocol through made-up faults in a simulator that replays from a seed."`
 	Crowd     labCrowdCommands    `cmd:"" help:"Load real coordinators with thousands of volunteers that move no vectors."`
+	Draw      labDrawCommand      `cmd:"" help:"Print the scenario of a swarm drawn at random."`
 	Floor     labFloorCommand     `cmd:"" help:"Print the least time in which a scenario's starting swarm could average."`
-	Calibrate labCalibrateCommand `cmd:"" help:"Check that the emulated network delivers the rates and round trips asked of it."`
+	Calibrate labCalibrateCommand `cmd:"" help:"Check that the emulated network delivers the rates, round trips and rough lines asked of it."`
 	Sweep     labSweepCommand     `cmd:"" hidden:"" help:"Clean up after the lab that started this process."`
 }

@@ -17,6 +17,7 @@ type labSoakCommand struct {
 	StateMB float64         `default:"6" name:"state-mb" help:"The size of the state that a peer must have to contribute. 0: none."`
 	Stages  int             `default:"1" help:"With more than one, every round is a whole step of a pipeline."`
 	Codec   reference.Codec `default:"float32" help:"The codec: float32, bfloat16 or int8."`
+	Rough   bool            `help:"Give the peers rough lines, and add competing flows and reroutes to the faults."`
 	Out     string          `default:"out/soak" placeholder:"DIR" help:"Where to write the scenario, the history, the logs and the report."`
 }
 
@@ -29,6 +30,9 @@ func (c labSoakCommand) Run(ctx context.Context) error {
 	s.Work.StateMB, s.Work.Codec = max(0, c.StateMB), c.Codec
 	if c.Stages > 1 {
 		soak.AddPipeline(s, c.Stages)
+	}
+	if c.Rough {
+		soak.AddRoughLines(s)
 	}
 	return runLab(ctx, lab.Run{Scenario: s, Out: c.Out, Limit: limit})
 }

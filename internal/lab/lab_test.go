@@ -98,23 +98,39 @@ func TestASwarmKeepsItsPromisesThroughFaults(t *testing.T) {
 	}
 }
 
-func TestTwoMachinesRunOneSwarm(t *testing.T) {
-	t.Parallel()
-	flags := []string{"--rounds=2", "--mtu=9000", "--hosts=127.0.0.1,127.0.0.1", fmt.Sprint("--hosts-port=", 8000+rand.IntN(2000))}
-	follower := labRun(t, "smoke.yaml", t.TempDir(), append(flags, "--host-index=1")...)
+func onTwoMachines(t *testing.T, scenario string, flags ...string) (report check.Report, printed []byte) {
+	t.Helper()
+	flags = append(flags, "--hosts=127.0.0.1,127.0.0.1", fmt.Sprint("--hosts-port=", 8000+rand.IntN(2000)))
+	follower := labRun(t, scenario, t.TempDir(), append(flags, "--host-index=1")...)
 	var followerPrinted bytes.Buffer
 	follower.Stdout, follower.Stderr = &followerPrinted, &followerPrinted
 	if err := follower.Start(); err != nil {
 		t.Fatal(err)
 	}
 	out := t.TempDir()
-	printed, err := labRun(t, "smoke.yaml", out, flags...).CombinedOutput()
+	printed, err := labRun(t, scenario, out, flags...).CombinedOutput()
 	mustHavePassed(t, printed, err)
 	err = follower.Wait()
 	mustHavePassed(t, followerPrinted.Bytes(), err)
-	if report := mustOmitNobody(t, out); len(report.Summary.Machines) != 2 || len(report.Rounds[1].Members) != 6 {
+	return mustOmitNobody(t, out), printed
+}
+
+func TestTwoMachinesRunOneSwarm(t *testing.T) {
+	t.Parallel()
+	report, printed := onTwoMachines(t, "smoke.yaml", "--rounds=2", "--mtu=9000")
+	if len(report.Summary.Machines) != 2 || len(report.Rounds[1].Members) != 6 {
 		t.Errorf("the report does not merge both machines:\n%s", printed)
 	}
+}
+
+func TestHouseholdsCompeteOnRoughLinesOnBothMachines(t *testing.T) {
+	t.Parallel()
+	report, printed := onTwoMachines(t, "rough-smoke.yaml")
+	idle := func(h check.Household) bool { return h.ContestedS == 0 || h.Share == 0 }
+	if len(report.Household) != 4 || slices.ContainsFunc(report.Household, idle) {
+		t.Errorf("not all four flows ran:\n%s", printed)
+	}
+	t.Logf("%s", printed)
 }
 
 func TestAKilledLabLeavesNothingBehind(t *testing.T) {

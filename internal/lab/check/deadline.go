@@ -102,7 +102,7 @@ func (r *round) retriesS(during span) float64 {
 			causes++
 		}
 		if p.member || !r.committed() {
-			members = append(members, r.lowestLink(p.Peer, during))
+			members = append(members, r.steadyLink(p.Peer, during, during))
 		}
 	}
 	for _, coordinator := range r.Coordinators() {

@@ -135,7 +135,7 @@ func (r *round) unable(p *part) (ableS []float64, _ bool) {
 		case !f.overlaps(window):
 		case f.Do == scenario.Pause && slices.Contains(f.hit, p.Name), f.Do == scenario.Cut && r.cutsOff(f, p.Name):
 			outages = append(outages, f)
-		case f.Do == scenario.Throttle && slices.Contains(f.hit, p.Name):
+		case (f.Do == scenario.Throttle || f.Do == scenario.Compete) && slices.Contains(f.hit, p.Name):
 			throttles = append(throttles, f)
 		}
 	}
@@ -144,6 +144,8 @@ func (r *round) unable(p *part) (ableS []float64, _ bool) {
 		return []float64{firstEndS(outages)}, true
 	case !r.linkFails(p, throttles, never):
 		return nil, false
+	case len(throttles) == 0 && r.traces[p.Name].Trace != nil: // a bad spell, which the next round judges afresh
+		return []float64{window.toS}, true
 	case len(throttles) == 0:
 		return nil, true
 	}

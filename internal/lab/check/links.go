@@ -7,10 +7,10 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
 
-// A peer's true link is that of the scenario, as the throttles change it.
+// A peer's true link is that of the scenario, as throttles, competing flows and its line's own draws change it.
 
-// linkAt returns the peer with the link that it had at a moment.
-func (r *run) linkAt(p scenario.Peer, atS float64) scenario.Peer {
+// throttledAt returns the peer with the full rates that its link had at a moment.
+func (r *run) throttledAt(p scenario.Peer, atS float64) scenario.Peer {
 	for _, f := range r.faultsOn[p.Name] {
 		if f.Do == scenario.Throttle && f.holds(atS) {
 			p.UpMbit, p.DownMbit = cmp.Or(f.UpMbit, p.UpMbit), cmp.Or(f.DownMbit, p.DownMbit)
@@ -19,17 +19,68 @@ func (r *run) linkAt(p scenario.Peer, atS float64) scenario.Peer {
 	return p
 }
 
-// lowestLink returns the peer with the lowest rates that it had during a span.
-func (r *run) lowestLink(p scenario.Peer, during span) scenario.Peer {
-	lowest := r.linkAt(p, during.fromS)
-	for _, piece := range pieces(during, spansOf(r.faultsOn[p.Name])) {
-		link := r.linkAt(p, piece.fromS)
-		lowest.UpMbit, lowest.DownMbit = min(lowest.UpMbit, link.UpMbit), min(lowest.DownMbit, link.DownMbit)
+// linkAt returns the peer with its fair share of those rates.
+func (r *run) linkAt(p scenario.Peer, atS float64) scenario.Peer {
+	p = r.throttledAt(p, atS)
+	for _, direction := range directions {
+		*rateOf(&p, direction) *= r.fairShare(p.Name, direction, atS)
 	}
-	return lowest
+	return p
+}
+
+// fairShare is what competing flows leave a peer of one direction of its link at a moment.
+func (r *run) fairShare(name string, direction scenario.Direction, atS float64) float64 {
+	users := 1.0
+	for _, f := range r.faultsOn[name] {
+		if f.Do == scenario.Compete && f.Direction == direction && f.holds(atS) {
+			users++
+		}
+	}
+	return 1 / users
+}
+
+var directions = [...]scenario.Direction{scenario.Up, scenario.Down}
+
+func rateOf(p *scenario.Peer, direction scenario.Direction) (mbit *float64) {
+	if direction == scenario.Down {
+		return &p.DownMbit
+	}
+	return &p.UpMbit
+}
+
+// steadyLink returns the peer with the steady link that stands for its true one in a round. Throttles and reroutes
+// count at their worst in the window, competing flows by their mean while the link is needed, and a rough line at
+// its mean speed.
+func (r *run) steadyLink(p scenario.Peer, window, needed span) scenario.Peer {
+	changes := spansOf(r.faultsOn[p.Name])
+	steady := r.throttledAt(p, window.fromS)
+	for _, piece := range pieces(window, changes) {
+		link := r.throttledAt(p, piece.fromS)
+		steady.UpMbit, steady.DownMbit = min(steady.UpMbit, link.UpMbit), min(steady.DownMbit, link.DownMbit)
+		steady.AccessMs = max(steady.AccessMs, p.AccessMs+r.detourMs(p.Name, piece.fromS))
+	}
+	speed := r.meanSpeed(p, window.fromS)
+	for _, direction := range directions {
+		share := 1.0
+		for _, piece := range pieces(needed, changes) {
+			share -= (1 - r.fairShare(p.Name, direction, piece.fromS)) * piece.lengthS() / needed.lengthS()
+		}
+		*rateOf(&steady, direction) *= speed * share
+	}
+	return steady
+}
+
+func (r *run) detourMs(name string, atS float64) (ms float64) {
+	for _, f := range r.faultsOn[name] {
+		if f.Do == scenario.Reroute && f.holds(atS) {
+			ms += f.AddMs
+		}
+	}
+	return ms
 }
 
 // linkFails reports whether its link keeps a peer from the round, if the link changes no more after frozenS.
+// Here and below, a competing flow is one of the throttles.
 func (r *round) linkFails(p *part, throttles []*fault, frozenS float64) bool {
 	transferS := func(atS float64) float64 {
 		return floor.OwnTransferS(r.linkAt(p.Peer, min(atS, frozenS)), r.Work.WireMB())
@@ -37,13 +88,13 @@ func (r *round) linkFails(p *part, throttles []*fault, frozenS float64) bool {
 	// The link is followed through its changes, so a short throttle does not fail it.
 	vectors := 0.0
 	for _, piece := range pieces(r.usable(p), spansOf(throttles)) {
-		vectors += (piece.toS - piece.fromS) / transferS(piece.fromS)
+		vectors += r.traces[p.Name].airtimeS(piece) / transferS(piece.fromS)
 	}
 	// But a rate that cannot meet the deadline does, after trickleS: no system can know that the link will recover,
 	// and one that must drop a straggler early cannot be blamed for doing so.
-	trickledS := 0.0
+	trickledS, speed := 0.0, r.meanSpeed(p.Peer, r.startS)
 	for _, piece := range pieces(r.window(p), spansOf(throttles)) {
-		if transferS(piece.fromS) > r.Work.DeadlineS-r.latenessS(p) {
+		if transferS(piece.fromS)/speed > r.Work.DeadlineS-r.latenessS(p) {
 			trickledS += piece.toS - piece.fromS
 		}
 	}

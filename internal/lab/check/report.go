@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
 
 // A Report is the verdict on a run, and its score.
@@ -14,11 +16,23 @@ type Report struct {
 	Seed       uint64      `json:"seed"`
 	Violations []Violation `json:"violations"`
 	// Overloaded says that an emulator fell behind: the promises are still checked, but times mean nothing.
-	Overloaded bool    `json:"overloaded"`
-	Summary    Summary `json:"summary"`
-	Rounds     []Round `json:"rounds"`
-	Steps      []Step  `json:"steps,omitempty"`
-	Costs      []Cost  `json:"costs,omitempty"`
+	Overloaded bool        `json:"overloaded"`
+	Summary    Summary     `json:"summary"`
+	Rounds     []Round     `json:"rounds"`
+	Steps      []Step      `json:"steps,omitempty"`
+	Costs      []Cost      `json:"costs,omitempty"`
+	Household  []Household `json:"household,omitempty"`
+}
+
+// A Household is how one competing flow fared.
+type Household struct {
+	Peer       string              `json:"peer"`
+	Round      int                 `json:"round"`
+	Direction  scenario.Direction  `json:"direction"`
+	Congestion scenario.Congestion `json:"congestion"`
+	// Share is the flow's part of the link during the ContestedS in which the peer moved vectors the same way.
+	Share      Figure `json:"share"`
+	ContestedS Figure `json:"contested_s"`
 }
 
 // A Round is the score of one step in one stage.
@@ -43,6 +57,8 @@ type Round struct {
 	Ratio        Figure             `json:"ratio"`
 	StepS        Figure             `json:"step_s"`
 	Microbatches int                `json:"microbatches"`
+	// Contested says that a flow competed with an eligible peer.
+	Contested bool `json:"contested,omitempty"`
 }
 
 // A Step is the score of one whole step of a pipeline.
@@ -66,9 +82,11 @@ type Step struct {
 
 // A Summary has the figures of a whole run, with and without the rounds in which it settles.
 type Summary struct {
-	All        Spreads   `json:"all"`
-	FromRound3 Spreads   `json:"from_round_3"`
-	Machines   []Machine `json:"machines"`
+	All        Spreads `json:"all"`
+	FromRound3 Spreads `json:"from_round_3"`
+	// Contested sums up the contested rounds among those from round 3 on.
+	Contested Spreads   `json:"contested,omitzero"`
+	Machines  []Machine `json:"machines"`
 	// PlanChanges shows that the fourth promise was put to the test.
 	PlanChanges PlanChanges `json:"plan_changes"`
 }

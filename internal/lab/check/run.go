@@ -36,6 +36,9 @@ type run struct {
 	sentBytes  map[uint64]map[string]uint64 // by step and peer
 	loads      []history.Event
 	usages     []history.Event
+	competed   []history.Event
+	lineStartS map[string]float64
+	traces     map[string]trace
 	// ledgers names the coordinators whose ledger was read.
 	ledgers    map[string]bool
 	endS       float64
@@ -83,6 +86,7 @@ func newRun(s *scenario.Scenario, events []history.Event) (*run, error) {
 		firstStartS: map[string]float64{}, faultsOn: map[string][]*fault{}, ledgers: map[string]bool{},
 		stepStartS: map[uint64]float64{}, sentBytes: map[uint64]map[string]uint64{}, toldStage: map[turn]int{},
 		worked: map[uint64][]history.Event{}, startsS: map[string][]float64{}, feedbacks: map[string]feedback{},
+		lineStartS: map[string]float64{}, traces: map[string]trace{},
 	}
 	for _, p := range s.Peers() {
 		r.peers[p.Name] = p
@@ -104,7 +108,7 @@ func newRun(s *scenario.Scenario, events []history.Event) (*run, error) {
 	for _, f := range r.faults {
 		r.takeSides(f)
 	}
-	return r, nil
+	return r, r.replayLines()
 }
 
 func (r *run) addToRun(e history.Event) error {
@@ -135,6 +139,10 @@ func (r *run) addToRun(e history.Event) error {
 			r.sentBytes[e.Step] = map[string]uint64{}
 		}
 		r.sentBytes[e.Step][e.Name] += e.Bytes
+	case history.LineStarted:
+		r.lineStartS[e.Name] = e.AtS
+	case history.Competed:
+		r.competed = append(r.competed, e)
 	case history.Load:
 		r.loads = append(r.loads, e)
 	case history.Used:

@@ -25,9 +25,13 @@ func (r *run) report() (*Report, error) {
 	}
 	report.Steps = r.steps(report.Rounds)
 	report.Costs = r.costs()
+	report.Household = r.households()
 	report.Summary = Summary{
 		All: spreadsOf(report.Rounds, 1), FromRound3: spreadsOf(report.Rounds, 3),
 		Machines: r.machines(), PlanChanges: r.planChanges(),
+	}
+	if contested := slices.DeleteFunc(slices.Clone(report.Rounds), func(row Round) bool { return !row.Contested }); len(contested) > 0 {
+		report.Summary.Contested = spreadsOf(contested, 3)
 	}
 	for _, m := range report.Summary.Machines {
 		report.Overloaded = report.Overloaded || m.LatePackets*100 > m.Packets
@@ -37,22 +41,57 @@ func (r *run) report() (*Report, error) {
 
 // scoreStep fills in a row for each stage's round.
 func scoreStep(rounds []*round, rows []Round) error {
-	var everyone []scenario.Peer
-	for _, r := range rounds {
-		everyone = append(everyone, r.eligibleLinks()...)
-	}
-	evenS, err := rounds[0].butterflyS(everyone, len(rounds))
+	evenS, err := evenFloorS(rounds)
 	if err != nil {
 		return err
 	}
 	for i, r := range rounds {
-		ownS, err := r.butterflyS(r.eligibleLinks(), 1)
+		ownS, err := evenFloorS(rounds[i : i+1])
 		if err != nil {
 			return err
 		}
 		rows[i] = r.row(r.floorS(min(ownS, evenS)))
 	}
 	return nil
+}
+
+// evenFloorS is the floor of some rounds' eligible peers, spread evenly over as many stages.
+func evenFloorS(rounds []*round) (float64, error) {
+	swarm := func(neededS float64) floor.Swarm {
+		var everyone []scenario.Peer
+		for _, r := range rounds {
+			for _, p := range r.eligible {
+				everyone = append(everyone, r.steadyLink(p.Peer, r.window(p), span{r.startS, r.startS + neededS}))
+			}
+		}
+		return rounds[0].swarm(everyone, len(rounds))
+	}
+	neededS := 0.0
+	if slices.ContainsFunc(rounds, (*round).isContested) {
+		neededS = leastEnoughS(func(neededS float64) float64 {
+			transferS, _ := swarm(neededS).TransferS() // the floor below reports any error
+			return transferS
+		})
+	}
+	return rounds[0].butterflyS(swarm(neededS).Peers, len(rounds))
+}
+
+// leastEnoughS finds the least time that is enough for a transfer, where needsS is what the transfer would take at
+// the mean rates of that much time. So a flow that starts or ends meanwhile counts for as long as it runs, and how
+// long the system took has no say.
+func leastEnoughS(needsS func(float64) float64) float64 {
+	tooShortS, enoughS := 0.0, needsS(0)
+	for needsS(enoughS) > enoughS {
+		tooShortS, enoughS = enoughS, 2*enoughS
+	}
+	for enoughS-tooShortS > 1e-4*enoughS {
+		if middleS := (tooShortS + enoughS) / 2; needsS(middleS) > middleS {
+			tooShortS = middleS
+		} else {
+			enoughS = middleS
+		}
+	}
+	return enoughS
 }
 
 func (r *run) swarm(peers []scenario.Peer, stages int) floor.Swarm {
@@ -68,27 +107,30 @@ func (r *run) butterflyS(peers []scenario.Peer, stages int) (float64, error) {
 	return floorS, err
 }
 
-// eligibleLinks returns the eligible peers, each with the lowest rates that it had in the round.
-func (r *round) eligibleLinks() []scenario.Peer {
-	links := make([]scenario.Peer, len(r.eligible))
-	for i, p := range r.eligible {
-		links[i] = r.lowestLink(p.Peer, r.window(p))
-	}
-	return links
-}
-
 // floorS raises the butterfly's floor for late peers. With no butterfly, own transfers are all that is left.
 func (r *round) floorS(butterflyS float64) float64 {
 	floorS := 0.0
 	if butterflyS != never {
 		floorS = butterflyS
 	}
-	for i, link := range r.eligibleLinks() {
-		if lateS := r.latenessS(r.eligible[i]); lateS > 0 || butterflyS == never {
-			floorS = max(floorS, lateS+floor.OwnTransferS(link, r.Work.WireMB()))
+	for _, p := range r.eligible {
+		if lateS := r.latenessS(p); lateS > 0 || butterflyS == never {
+			floorS = max(floorS, r.ownFloorS(p, lateS))
 		}
 	}
 	return floorS
+}
+
+// ownFloorS is a peer's lateness plus its own transfer.
+func (r *round) ownFloorS(p *part, lateS float64) float64 {
+	fromS := r.startS + lateS
+	needsS := func(neededS float64) float64 {
+		return floor.OwnTransferS(r.steadyLink(p.Peer, r.window(p), span{fromS, fromS + neededS}), r.Work.WireMB())
+	}
+	if r.isContested() {
+		return lateS + leastEnoughS(needsS)
+	}
+	return lateS + needsS(0)
 }
 
 // waitS is until the last eligible peer holds the average. With none eligible, it is until the decision.
@@ -116,7 +158,7 @@ func (r *round) row(floorS float64) Round {
 		Members: []string{}, Omitted: []string{}, Dropped: map[string]string{},
 		Shares: map[string]float64{}, SentMB: map[string]float64{},
 		WaitS: Figure(waitS), FloorS: Figure(floorS), Ratio: Figure(waitS / floorS), StepS: Figure(waitS),
-		DecidedS: Figure(r.decisionS()),
+		DecidedS: Figure(r.decisionS()), Contested: r.isContested(),
 	}
 	if startS, known := r.stepStartS[r.step]; known && r.Work.Microbatches > 0 && waitS != never {
 		row.StepS += Figure(r.startS - startS)

@@ -12,6 +12,8 @@ type span struct{ fromS, toS float64 }
 
 func (s span) overlaps(other span) bool { return s.fromS < other.toS && other.fromS < s.toS }
 
+func (s span) lengthS() float64 { return s.toS - s.fromS }
+
 func (s span) holds(atS float64) bool { return s.fromS <= atS && atS < s.toS }
 
 // pieces divides a span wherever one of the others starts or ends.

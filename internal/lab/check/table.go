@@ -29,6 +29,11 @@ func (r *Report) Table() string {
 	text.WriteString(stepTable(r.Steps))
 
 	text.WriteString("\n" + r.Summary.All.line("all rounds:  ") + r.Summary.FromRound3.line("from round 3:"))
+	text.WriteString(r.Summary.Contested.line("contested:   "))
+	for _, h := range r.Household {
+		fmt.Fprintf(&text, "%s's household (%s, %s, from round %d) kept %s of the link in the %s s in which both used it\n",
+			h.Peer, h.Direction, h.Congestion, h.Round, h.Share, h.ContestedS)
+	}
 	if c := r.Summary.PlanChanges; c.PeersPaused+c.CoordinatorsLost > 0 {
 		fmt.Fprintf(&text, "%d changes of plan; %d peers were paused across one, and %d coordinators lost before one came into force\n",
 			c.Rounds, c.PeersPaused, c.CoordinatorsLost)
@@ -88,6 +93,8 @@ func (r Round) note() string {
 		return "  OMITTED " + scenario.Some(r.Omitted)
 	case len(r.Dropped) > 0:
 		return "  dropped " + scenario.Some(slices.Sorted(maps.Keys(r.Dropped)))
+	case r.Contested:
+		return "  contested"
 	}
 	return ""
 }

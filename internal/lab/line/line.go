@@ -4,6 +4,7 @@ package line
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -56,6 +57,18 @@ func (l Line) IsRough() bool { return l != Line{} }
 
 // Buffer is the length of the queue at the full rate.
 func (l Line) Buffer() time.Duration { return milliseconds(cmp.Or(l.BufferMs, defaultBufferMs)) }
+
+// UsualSpeed is the share of its full rate that the line has in the long run.
+func (l Line) UsualSpeed() float64 {
+	speed := 1.0
+	if l.Wander.EveryS > 0 {
+		speed = (1 + l.Wander.Least) / 2
+	}
+	if l.Stall.EveryS > 0 {
+		speed *= math.Exp(-l.Stall.LongestS / 2 / l.Stall.EveryS)
+	}
+	return speed
+}
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 

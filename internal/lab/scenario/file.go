@@ -64,12 +64,15 @@ func Parse(text []byte, folder string) (*Scenario, error) {
 
 // Save writes the scenario as one file that needs no other.
 func (s *Scenario) Save(path string) error {
-	text, err := yaml.Marshal(s)
+	text, err := s.Text()
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(path, text, 0o644)
 }
+
+// Text is what Save writes.
+func (s *Scenario) Text() ([]byte, error) { return yaml.Marshal(s) }
 
 // UnmarshalYAML gives the keys that are left out their defaults.
 func (e *Entry) UnmarshalYAML(node *yaml.Node) error {

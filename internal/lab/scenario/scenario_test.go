@@ -19,12 +19,15 @@ network:
   shared_links: {campus: {up_mbit: 300, down_mbit: 300}}
 coordinators: [oregon]
 peers:
-  - {name: home, count: 2, site: tokyo, up_mbit: 10, down_mbit: 100, access_ms: 7, declared_mbit: 0}
+  - {name: home, count: 2, site: tokyo, up_mbit: 10, down_mbit: 100, access_ms: 7, declared_mbit: 0,
+     line: {buffer_ms: 300, wander: {least: 0.4, every_s: 8}}}
   - {name: uni, site: oregon, up_mbit: 500, down_mbit: 500, weight: 0, declared_mbit: null, shared_link: campus}
 work: {vector_mb: 50, rounds: 5, deadline_s: 120}
 faults:
   - {round: 2, after_s: 20, do: kill, who: largest-owner}
   - {round: 3, at: commit, do: cut, who: home-1, from: "site:oregon", one_way: true, for_s: 3}
+  - {round: 4, do: compete, who: home}
+  - {round: 4, do: reroute, who: uni, add_ms: 80}
 churn: {percent_per_minute: 1}
 `
 
@@ -51,6 +54,8 @@ func TestDefaultsPathsAndSaving(t *testing.T) {
 		"round trips": s.Network.RoundTripMs(home.Host, s.Coordinators()[0]) == 108,
 		"path caps":   s.Network.PathCapMbit(home.Host, uni.Host) == 300,
 		"work":        s.Work == scenario.NewWork(50, 5, 120) && s.Work.Values() == 12_500_000,
+		"lines":       home.Line.Wander.Least == 0.4 && !uni.Line.IsRough(),
+		"flows":       s.Faults[2].Direction == scenario.Up && s.Faults[2].Congestion == scenario.Cubic,
 		"faults":      s.Faults[0].At == scenario.AtHandIn && s.Faults[0].Disk == scenario.DiskKeep,
 	} {
 		if !ok {
@@ -93,6 +98,17 @@ func TestErrorsNameTheKey(t *testing.T) {
 		{"largest-owner", `"percent:0"`, "faults[0].who"},
 		{"home-1", "home-2", "faults[1].who"},
 		{"site:oregon", "stage:1", "faults[1].from"},
+		{"buffer_ms: 300", "buffer: 300", "peers[0].line.buffer: unknown key"},
+		{"buffer_ms: 300", "jitter_ms: -1", "peers[0].line.jitter_ms"},
+		{"buffer_ms: 300", "policer_kb: 1", "peers[0].line.policer_kb"},
+		{"buffer_ms: 300", "stall: {every_s: 3}", "peers[0].line.stall.longest_s"},
+		{"buffer_ms: 300", "bursts: {for_ms: 3}", "peers[0].line.bursts.every_s"},
+		{"buffer_ms: 300", "drift: {most_ms: 3}", "peers[0].line.drift.every_s"},
+		{"least: 0.4", "least: 1.4", "peers[0].line.wander.least"},
+		{"do: compete", "do: compete, direction: both", "faults[2].direction"},
+		{"do: compete", "do: compete, congestion: reno", "faults[2].congestion"},
+		{"do: compete", "do: compete, add_ms: 3", "faults[2].add_ms"},
+		{", add_ms: 80", "", "faults[3].add_ms"},
 		{"at: commit", "at: pipeline", "faults[1].at"},
 	} {
 		if _, err := parse(t, strings.Replace(example, c.old, c.new, 1)); err == nil || !strings.Contains(err.Error(), c.key) {

@@ -41,3 +41,16 @@ func TestHalfAnHourHasManyFaultsOfEveryKindEvenIfRoundsAreSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestRoughLinesComeOnTopOfTheOtherFaults(t *testing.T) {
+	plain, rough := soak.Scenario(17, 5*time.Minute, 7), soak.Scenario(17, 5*time.Minute, 7)
+	soak.AddRoughLines(rough)
+	added := map[scenario.Action]bool{}
+	for _, fault := range rough.Faults[len(plain.Faults):] {
+		added[fault.Do] = true
+	}
+	if err := rough.Validate(); err != nil || len(added) != 2 || !rough.Entries[0].Line.IsRough() ||
+		!reflect.DeepEqual(plain.Faults, rough.Faults[:len(plain.Faults)]) {
+		t.Errorf("added %v: %v", added, err)
+	}
+}

@@ -1,4 +1,4 @@
-// Package calibrate checks the emulated network from outside, with ordinary TCP connections and a stopwatch.
+// Package calibrate checks the emulated network from outside, with ordinary TCP and UDP sockets and a stopwatch.
 package calibrate
 
 import (
@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/commonweal/swarmweave/internal/lab/wan"
 )
@@ -49,46 +51,78 @@ var limits = []struct {
 type Reading struct {
 	What, Unit      string
 	Asked, Measured float64
-	Lateness        wan.Lateness
+	// Noise is the standard deviation that a perfect network would show, where the reading depends on chance.
+	Noise    float64
+	Lateness wan.Lateness
 }
 
-// Good reports whether the reading is within 5% of what was asked, or within 1 ms.
+// Good reports whether the reading is within 5% of what was asked, or within 1 ms, apart from its noise.
 func (r Reading) Good() bool {
-	miss := math.Abs(r.Measured - r.Asked)
+	miss := math.Abs(r.Measured-r.Asked) - 3*r.Noise
 	return miss <= 0.05*r.Asked || r.Unit == "ms" && miss <= 1
 }
 
-// Run takes every reading in turn, each on a network of its own. It needs about a minute.
+// A trial takes some readings on a network of its own.
+type trial struct {
+	network wan.Config
+	measure func(*wan.Network) ([]Reading, error)
+}
+
+// Run takes every reading in turn. It needs about three minutes.
 func Run(ctx context.Context, report func(Reading)) error {
-	take := func(r Reading, c wan.Config, measure func(*wan.Network) (float64, error)) error {
-		n, err := wan.Start(c)
+	for _, t := range slices.Concat(steadyTrials(), lineTrials(), faultTrials()) {
+		n, err := wan.Start(t.network)
 		if err != nil {
 			return err
 		}
-		r.Measured, err = measure(n)
-		r.Lateness = n.Lateness()
+		readings, err := t.measure(n)
+		lateness := n.Lateness()
 		if err := errors.Join(err, n.Close(), ctx.Err()); err != nil {
-			return fmt.Errorf("measure %s at %v %s: %w", r.What, r.Asked, r.Unit, err)
+			return fmt.Errorf("take the next reading: %w", err)
 		}
-		report(r)
-		return nil
+		for _, r := range readings {
+			r.Lateness = lateness
+			report(r)
+		}
 	}
+	return nil
+}
+
+func steadyTrials() (trials []trial) {
 	for _, limit := range limits {
 		for _, mbit := range []float64{10, 100, 1000} {
 			c := network(10)
 			limit.set(&c, mbit)
-			measure := func(n *wan.Network) (float64, error) { return rateMbit(n, limit.flows) }
-			if err := take(Reading{What: limit.name, Unit: "Mbit/s", Asked: mbit}, c, measure); err != nil {
-				return err
-			}
+			trials = append(trials, trial{c, func(n *wan.Network) ([]Reading, error) {
+				measured, err := rateMbit(n, limit.flows)
+				return []Reading{{What: limit.name, Unit: "Mbit/s", Asked: mbit, Measured: measured}}, err
+			}})
 		}
 	}
 	for _, ms := range []float64{5, 20, 100, 300} {
-		if err := take(Reading{What: "round trip", Unit: "ms", Asked: ms}, network(ms), roundTripMs); err != nil {
-			return err
-		}
+		trials = append(trials, trial{network(ms), func(n *wan.Network) ([]Reading, error) {
+			measured, err := roundTripMs(n)
+			return []Reading{{What: "round trip", Unit: "ms", Asked: ms, Measured: measured}}, err
+		}})
 	}
-	return nil
+	return trials
+}
+
+// bothWays measures up and down at once.
+func bothWays(measure func(down bool) ([]Reading, error)) ([]Reading, error) {
+	var up, down []Reading
+	var group errgroup.Group
+	group.Go(func() (err error) { up, err = measure(false); return err })
+	group.Go(func() (err error) { down, err = measure(true); return err })
+	err := group.Wait()
+	return slices.Concat(labelled(false, up), labelled(true, down)), err
+}
+
+func labelled(down bool, readings []Reading) []Reading {
+	for i := range readings {
+		readings[i].What += map[bool]string{false: ", up", true: ", down"}[down]
+	}
+	return readings
 }
 
 // network has access links well above any rate under test.
