@@ -347,7 +347,9 @@ type Seat struct {
 	HandIn uint64  `protobuf:"fixed64,6,opt,name=hand_in,json=handIn,proto3" json:"hand_in,omitempty"`
 	Weight float64 `protobuf:"fixed64,7,opt,name=weight,proto3" json:"weight,omitempty"`
 	// The peer that gets a copy of this owner's own parts, and its slices if it dies. Zero if there is none.
-	Heir          uint64 `protobuf:"fixed64,8,opt,name=heir,proto3" json:"heir,omitempty"`
+	Heir uint64 `protobuf:"fixed64,8,opt,name=heir,proto3" json:"heir,omitempty"`
+	// That of the hand-in.
+	Norm          float32 `protobuf:"fixed32,80,opt,name=norm,proto3" json:"norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +436,13 @@ func (x *Seat) GetWeight() float64 {
 func (x *Seat) GetHeir() uint64 {
 	if x != nil {
 		return x.Heir
+	}
+	return 0
+}
+
+func (x *Seat) GetNorm() float32 {
+	if x != nil {
+		return x.Norm
 	}
 	return 0
 }
@@ -1068,7 +1077,7 @@ type Progress struct {
 	// There is no room for more parts, so the peer should own nothing in this step.
 	StashFull bool `protobuf:"varint,8,opt,name=stash_full,json=stashFull,proto3" json:"stash_full,omitempty"`
 	// With the digest, in a run that bounds norms.
-	Testimony     *Testimony `protobuf:"bytes,40,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	Norms         *Norms `protobuf:"bytes,40,opt,name=norms,proto3" json:"norms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,15 +1168,15 @@ func (x *Progress) GetStashFull() bool {
 	return false
 }
 
-func (x *Progress) GetTestimony() *Testimony {
+func (x *Progress) GetNorms() *Norms {
 	if x != nil {
-		return x.Testimony
+		return x.Norms
 	}
 	return nil
 }
 
-// A Testimony is what a peer measured of others' vectors, as sums of squares.
-type Testimony struct {
+// Norms are what a peer measured of others' vectors, as sums of squares.
+type Norms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By seat, over the chunks that the peer owns.
 	PartSquares   []float64 `protobuf:"fixed64,1,rep,packed,name=part_squares,json=partSquares,proto3" json:"part_squares,omitempty"`
@@ -1178,20 +1187,20 @@ type Testimony struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Testimony) Reset() {
-	*x = Testimony{}
+func (x *Norms) Reset() {
+	*x = Norms{}
 	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Testimony) String() string {
+func (x *Norms) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Testimony) ProtoMessage() {}
+func (*Norms) ProtoMessage() {}
 
-func (x *Testimony) ProtoReflect() protoreflect.Message {
+func (x *Norms) ProtoReflect() protoreflect.Message {
 	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1203,26 +1212,26 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
-func (*Testimony) Descriptor() ([]byte, []int) {
+// Deprecated: Use Norms.ProtoReflect.Descriptor instead.
+func (*Norms) Descriptor() ([]byte, []int) {
 	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Testimony) GetPartSquares() []float64 {
+func (x *Norms) GetPartSquares() []float64 {
 	if x != nil {
 		return x.PartSquares
 	}
 	return nil
 }
 
-func (x *Testimony) GetResultSquares() float64 {
+func (x *Norms) GetResultSquares() float64 {
 	if x != nil {
 		return x.ResultSquares
 	}
 	return 0
 }
 
-func (x *Testimony) GetLargestChunk() uint32 {
+func (x *Norms) GetLargestChunk() uint32 {
 	if x != nil {
 		return x.LargestChunk
 	}
@@ -1308,7 +1317,9 @@ type HandIn struct {
 	// Of the state on which it was computed, if the trainer gave one.
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Why the trainer's input was refused. The peer then sits the step out.
-	Refused       string `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused string `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The Euclidean norm of the vector, as it is sent.
+	Norm          float32 `protobuf:"fixed32,80,opt,name=norm,proto3" json:"norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1376,6 +1387,13 @@ func (x *HandIn) GetRefused() string {
 		return x.Refused
 	}
 	return ""
+}
+
+func (x *HandIn) GetNorm() float32 {
+	if x != nil {
+		return x.Norm
+	}
+	return 0
 }
 
 // A Miss is a hand-in that nobody waited for, so that its step may be decided before the conductor hears of it.
@@ -1933,7 +1951,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04seen\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\"I\n" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12$\n" +
-	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xc8\x01\n" +
+	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xdc\x01\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1942,7 +1960,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04drop\x18\x05 \x01(\v2\x13.swarmweave.v1.DropR\x04drop\x12\x17\n" +
 	"\ahand_in\x18\x06 \x01(\x06R\x06handIn\x12\x16\n" +
 	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04heir\x18\b \x01(\x06R\x04heir\"\xb1\x03\n" +
+	"\x04heir\x18\b \x01(\x06R\x04heir\x12\x12\n" +
+	"\x04norm\x18P \x01(\x02R\x04norm\"\xb1\x03\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -2013,7 +2032,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\bestimate\x18\x04 \x01(\v2\x17.swarmweave.v1.EstimateR\bestimate\x123\n" +
 	"\bschedule\x18\x05 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12,\n" +
 	"\x12stage_memory_bytes\x18\x1e \x01(\x04R\x10stageMemoryBytesB\v\n" +
-	"\t_declared\"\x98\x04\n" +
+	"\t_declared\"\x8c\x04\n" +
 	"\bProgress\x122\n" +
 	"\x05flows\x18\x01 \x03(\v2\x1c.swarmweave.v1.Progress.FlowR\x05flows\x12'\n" +
 	"\x0fresults_missing\x18\x02 \x01(\rR\x0eresultsMissing\x12\x10\n" +
@@ -2024,16 +2043,16 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"diskFailed\x12\x1a\n" +
 	"\bconflict\x18\a \x01(\bR\bconflict\x12\x1d\n" +
 	"\n" +
-	"stash_full\x18\b \x01(\bR\tstashFull\x126\n" +
-	"\ttestimony\x18( \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x1a\xd7\x01\n" +
+	"stash_full\x18\b \x01(\bR\tstashFull\x12*\n" +
+	"\x05norms\x18( \x01(\v2\x14.swarmweave.v1.NormsR\x05norms\x1a\xd7\x01\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12!\n" +
 	"\fparts_unsent\x18\x02 \x01(\rR\vpartsUnsent\x12%\n" +
 	"\x0eresults_unsent\x18\x03 \x01(\rR\rresultsUnsent\x12#\n" +
 	"\rparts_missing\x18\x04 \x01(\rR\fpartsMissing\x12#\n" +
 	"\rmeans_missing\x18\x05 \x01(\rR\fmeansMissing\x12'\n" +
-	"\x0fresults_missing\x18\x06 \x01(\rR\x0eresultsMissing\"z\n" +
-	"\tTestimony\x12!\n" +
+	"\x0fresults_missing\x18\x06 \x01(\rR\x0eresultsMissing\"v\n" +
+	"\x05Norms\x12!\n" +
 	"\fpart_squares\x18\x01 \x03(\x01R\vpartSquares\x12%\n" +
 	"\x0eresult_squares\x18\x02 \x01(\x01R\rresultSquares\x12#\n" +
 	"\rlargest_chunk\x18\x03 \x01(\rR\flargestChunk\"\xa9\x03\n" +
@@ -2053,13 +2072,14 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aunheard\x18\x05 \x01(\bR\aunheard\x12\"\n" +
 	"\rround_trip_us\x18\x06 \x01(\rR\vroundTripUs\x12'\n" +
 	"\x0fdelivered_bytes\x18\a \x01(\rR\x0edeliveredBytesB\t\n" +
-	"\a_lag_ms\"\x90\x01\n" +
+	"\a_lag_ms\"\xa4\x01\n" +
 	"\x06HandIn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
-	"\arefused\x18\x04 \x01(\tR\arefused\"1\n" +
+	"\arefused\x18\x04 \x01(\tR\arefused\x12\x12\n" +
+	"\x04norm\x18P \x01(\x02R\x04norm\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xf6\x05\n" +
@@ -2124,7 +2144,7 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Order)(nil),             // 10: swarmweave.v1.Order
 	(*Hello)(nil),             // 11: swarmweave.v1.Hello
 	(*Progress)(nil),          // 12: swarmweave.v1.Progress
-	(*Testimony)(nil),         // 13: swarmweave.v1.Testimony
+	(*Norms)(nil),             // 13: swarmweave.v1.Norms
 	(*Traffic)(nil),           // 14: swarmweave.v1.Traffic
 	(*HandIn)(nil),            // 15: swarmweave.v1.HandIn
 	(*Miss)(nil),              // 16: swarmweave.v1.Miss
@@ -2167,7 +2187,7 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	8,  // 14: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
 	7,  // 15: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
 	19, // 16: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	13, // 17: swarmweave.v1.Progress.testimony:type_name -> swarmweave.v1.Testimony
+	13, // 17: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
 	20, // 18: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
 	31, // 19: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
 	11, // 20: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello

@@ -598,6 +598,68 @@ func (x *Drop) GetDetail() string {
 	return ""
 }
 
+// A Scale is the most that a stage's steps have had so far: see package admission.
+type Scale struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Medians over a step's members.
+	Weight        float64 `protobuf:"fixed64,1,opt,name=weight,proto3" json:"weight,omitempty"`
+	Norm          float64 `protobuf:"fixed64,2,opt,name=norm,proto3" json:"norm,omitempty"`
+	TotalWeight   float64 `protobuf:"fixed64,3,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scale) Reset() {
+	*x = Scale{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scale) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scale) ProtoMessage() {}
+
+func (x *Scale) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scale.ProtoReflect.Descriptor instead.
+func (*Scale) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Scale) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Scale) GetNorm() float64 {
+	if x != nil {
+		return x.Norm
+	}
+	return 0
+}
+
+func (x *Scale) GetTotalWeight() float64 {
+	if x != nil {
+		return x.TotalWeight
+	}
+	return 0
+}
+
 // A Receipt is the one outcome of a stage's step.
 type Receipt struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -625,13 +687,14 @@ type Receipt struct {
 	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
 	// Of the state on which the step was computed, as its hand-ins elected it: see package drift.
 	Sketch        *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Scale         *Scale  `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +706,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +719,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Receipt) GetStage() uint32 {
@@ -778,6 +841,13 @@ func (x *Receipt) GetSketch() *Sketch {
 	return nil
 }
 
+func (x *Receipt) GetScale() *Scale {
+	if x != nil {
+		return x.Scale
+	}
+	return nil
+}
+
 type Plan_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peers         []uint64               `protobuf:"fixed64,1,rep,packed,name=peers,proto3" json:"peers,omitempty"`
@@ -787,7 +857,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +869,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +901,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +913,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +952,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +964,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +977,7 @@ func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Member.ProtoReflect.Descriptor instead.
 func (*Receipt_Member) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Receipt_Member) GetId() uint64 {
@@ -1017,7 +1087,11 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x12\x13\n" +
 	"\x0fREASON_DIVERGED\x10<\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\v\x12\x12\n" +
-	"\x0eREASON_REVOKED\x10(\"\xe7\x05\n" +
+	"\x0eREASON_REVOKED\x10(\"V\n" +
+	"\x05Scale\x12\x16\n" +
+	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
+	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x93\x06\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1037,7 +1111,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12-\n" +
-	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x1a\xae\x01\n" +
+	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12*\n" +
+	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x1a\xae\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1065,7 +1140,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Codec)(0),             // 0: swarmweave.v1.Codec
 	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
@@ -1075,31 +1150,33 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Plan)(nil),           // 5: swarmweave.v1.Plan
 	(*Slice)(nil),          // 6: swarmweave.v1.Slice
 	(*Drop)(nil),           // 7: swarmweave.v1.Drop
-	(*Receipt)(nil),        // 8: swarmweave.v1.Receipt
-	(*Plan_Group)(nil),     // 9: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 10: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 11: swarmweave.v1.Receipt.Member
-	(*Pipeline)(nil),       // 12: swarmweave.v1.Pipeline
-	(*Sketch)(nil),         // 13: swarmweave.v1.Sketch
+	(*Scale)(nil),          // 8: swarmweave.v1.Scale
+	(*Receipt)(nil),        // 9: swarmweave.v1.Receipt
+	(*Plan_Group)(nil),     // 10: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 11: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 12: swarmweave.v1.Receipt.Member
+	(*Pipeline)(nil),       // 13: swarmweave.v1.Pipeline
+	(*Sketch)(nil),         // 14: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	12, // 0: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	13, // 0: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	3,  // 1: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 2: swarmweave.v1.Settings.codec:type_name -> swarmweave.v1.Codec
-	10, // 3: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	11, // 3: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
 	1,  // 4: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
 	0,  // 5: swarmweave.v1.Receipt.codec:type_name -> swarmweave.v1.Codec
-	11, // 6: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	12, // 6: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
 	6,  // 7: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	6,  // 8: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	7,  // 9: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	13, // 10: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	9,  // 11: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 10: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	8,  // 11: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	10, // 12: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -1115,7 +1192,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

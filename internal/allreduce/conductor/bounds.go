@@ -14,35 +14,35 @@ func (s *seat) outOfBounds() *pb.Drop {
 	if err := allreduce.CheckWeight(s.stage.settings.Bounds, s.handIn().GetWeight()); err != nil {
 		return s.dropped(pb.Drop_REASON_BAD_INPUT, "%v", err)
 	}
-	return s.convicted
+	return s.rejected
 }
 
-// hearWitnesses reports whether a result that is ready to commit keeps within the run's bound on norms. If not, it
+// isWithinBounds reports whether a result that is ready to commit keeps within the run's bound on norms. If not, it
 // has seen to a retry or an abort.
-func (s *stage) hearWitnesses(now time.Time) bool {
+func (s *stage) isWithinBounds(now time.Time) bool {
 	if s.settings.Bounds.GetNorm() == 0 {
 		return true
 	}
-	var witnesses []*seat
+	var reporters []*seat
 	for _, seat := range s.seats {
-		if seat.isActive() && len(seat.progress.GetTestimony().GetPartSquares()) == len(s.seats) {
-			witnesses = append(witnesses, seat)
+		if seat.isActive() && len(seat.progress.GetNorms().GetPartSquares()) == len(s.seats) {
+			reporters = append(reporters, seat)
 		}
 	}
-	for _, accused := range s.seats {
-		if accused.isMember() && s.try(now, accused, witnesses) {
+	for _, member := range s.seats {
+		if member.isMember() && s.enforceBound(now, member, reporters) {
 			return false
 		}
 	}
 	// An average of vectors within the bound is within it too, unless some part went unseen or an owner lied.
-	for _, witness := range witnesses {
-		t := witness.progress.Testimony
+	for _, reporter := range reporters {
+		t := reporter.progress.Norms
 		if s.checkNorm(t.ResultSquares) == nil {
 			continue
 		}
 		if s.retry = !s.remeasured; s.remeasured {
 			s.abort(now, fmt.Sprintf("%s finds the average over the run's bound on norms, most of all in a slice of %q: "+
-				"one of them is broken or hostile, so consider `swarmweave revoke`", witness.name, s.ownersOf(int(t.LargestChunk))))
+				"one of them is broken or hostile, so consider `swarmweave revoke`", reporter.name, s.ownersOf(int(t.LargestChunk))))
 		}
 		s.remeasured = true
 		return false
@@ -50,15 +50,15 @@ func (s *stage) hearWitnesses(now time.Time) bool {
 	return true
 }
 
-// try adds up what the owners saw of one member's vector, and reports whether anyone was dropped for it.
-// A witness may lie too, so in one step its word alone is good against one member only.
-func (s *stage) try(now time.Time, accused *seat, witnesses []*seat) bool {
+// enforceBound adds up what the owners saw of one member's vector, and reports whether anyone was dropped for it.
+// An owner may lie too, so in one step its word alone is good against one member only.
+func (s *stage) enforceBound(now time.Time, member *seat, reporters []*seat) bool {
 	var chief *seat
 	largest, rest := 0.0, 0.0
-	for _, witness := range witnesses {
-		seen := max(0, witness.progress.Testimony.PartSquares[accused.index])
+	for _, reporter := range reporters {
+		seen := max(0, reporter.progress.Norms.PartSquares[member.index])
 		if largest >= 0 && !(seen <= largest) { // the first NaN stands
-			chief, largest, seen = witness, seen, largest
+			chief, largest, seen = reporter, seen, largest
 		}
 		rest += seen
 	}
@@ -66,14 +66,13 @@ func (s *stage) try(now time.Time, accused *seat, witnesses []*seat) bool {
 	if err == nil {
 		return false
 	}
-	why := accused.dropped(pb.Drop_REASON_BAD_INPUT, "as its owners measured it, %s above all, %v", chief.name, err)
-	if alone := s.checkNorm(rest) == nil; alone && chief.accusedAlone {
-		accused, why = chief, chief.dropped(pb.Drop_REASON_BAD_INPUT, "it alone found two members' norms too large: check its memory and version")
+	why := fmt.Sprintf("as its owners measured it, %s above all, %v", chief.name, err)
+	if alone := s.checkNorm(rest) == nil; alone && chief.reportedAlone {
+		member, why = chief, "it alone found two members' norms too large: check its memory and version"
 	} else if alone {
-		chief.accusedAlone = true
+		chief.reportedAlone = true
 	}
-	accused.convicted = why
-	s.dropSeat(now, accused, why)
+	s.reject(now, member, why)
 	return true
 }
 

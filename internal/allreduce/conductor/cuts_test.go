@@ -11,7 +11,7 @@ import (
 
 // cutOffEarly is a pipeline's stage whose round has just begun, without a peer that was cut off during the microbatches.
 func cutOffEarly(now time.Time) (*stage, *seat) {
-	s := court()
+	s := boundedStage()
 	s.settings.Pipeline, s.deadline = &pb.Pipeline{Microbatches: 1}, 10*time.Second
 	seat := s.seats[0]
 	seat.hello, seat.cutAt = &pb.Hello{}, now.Add(-5*time.Second)

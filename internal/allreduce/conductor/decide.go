@@ -17,7 +17,7 @@ const mostDisagreements = 16
 
 // decide commits the step if it can, and aborts it if it never could.
 func (s *stage) decide(now time.Time) {
-	if s.retry || s.changed || (!s.started() && !s.isDeserted()) || s.awaitsVerdict(now) {
+	if s.retry || s.changed || (!s.started() && !s.isDeserted()) || s.screen(now) || s.awaitsVerdict(now) {
 		return
 	}
 	if s.refuseDiverged(now) {
@@ -43,7 +43,7 @@ func (s *stage) decide(now time.Time) {
 		if hopeless || (now.Sub(latest(s.ownerlessAt, s.startedAt)) > silentAfter && !s.awaitsOwner(now)) {
 			s.abort(now, "no peer can aggregate: the stage needs one that others can dial (open its port) and that does not declare 0 Mbit/s")
 		}
-	case known == members && !s.awaitsSketch():
+	case known == members && !s.awaitsSketch() && s.hasQuorum(now):
 		s.commit(now, members)
 	}
 	switch {
@@ -125,16 +125,16 @@ func (s *stage) commit(now time.Time, members int) {
 				s.dropSeat(now, seat, seat.dropped(pb.Drop_REASON_DISK_FULL, "too few peers have room for the result, and it has none: free some space on its disk"))
 			}
 		}
-	} else if !waiting && 2*holders > active && onDisk >= copies && s.hearWitnesses(now) {
+	} else if !waiting && 2*holders > active && onDisk >= copies && s.isWithinBounds(now) {
 		receipt := s.receipt(now)
-		receipt.Digest, receipt.Tag = digest, tag
+		receipt.Digest, receipt.Tag, receipt.Scale = digest, tag, s.admission().Scale()
 		s.store(receipt)
 	}
 }
 
 func (s *stage) abort(now time.Time, why string) {
 	receipt := s.receipt(now)
-	receipt.Aborted, receipt.Members, receipt.Slices = why, nil, nil
+	receipt.Aborted, receipt.Members, receipt.Slices, receipt.Scale = why, nil, nil, s.last.GetScale()
 	s.store(receipt)
 }
 

@@ -32,7 +32,7 @@ func (s *stage) refuseDiverged(now time.Time) (dropped bool) {
 			continue
 		}
 		if why := b.verdict(seat); why != nil {
-			seat.convicted = why
+			seat.rejected = why
 			s.dropSeat(now, seat, why)
 			dropped = true
 		}

@@ -53,9 +53,9 @@ func (s *seat) hadHiccup() bool {
 	return s.drop.Reason == pb.Drop_REASON_SILENT && (s.presumed || soonBack)
 }
 
-// isYoung reports whether a retry would still cost the step little. Without an owner it has got nowhere.
+// isYoung reports whether a retry would still cost the step little. Without an owner or a quorum it has got nowhere.
 func (s *stage) isYoung(now time.Time) bool {
-	return !s.started() || !s.ownerlessAt.IsZero() || now.Sub(s.startedAt) < max(admitWithin, seconds(s.seconds/10))
+	return !s.started() || !s.ownerlessAt.IsZero() || s.lacksQuorum || now.Sub(s.startedAt) < max(admitWithin, seconds(s.seconds/10))
 }
 
 func (s *seat) wasDroppedInRound() bool {

@@ -27,8 +27,9 @@ type seat struct {
 	progressAt time.Time    // when it last reported any
 	owing      bool         // as an owner, it was last seen with chunks unfinished
 
-	convicted    *pb.Drop // its vector was over the bound on norms
-	accusedAlone bool     // another was dropped for that on its word alone
+	norm          float32  // of its hand-in, as it reported it
+	rejected      *pb.Drop // why its hand-in cannot count in this step
+	reportedAlone bool     // another was dropped for a norm that only this peer found too large
 
 	handedInAt  time.Time
 	laggedWith  vector.Set    // seats

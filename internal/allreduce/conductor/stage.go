@@ -42,6 +42,7 @@ type attempt struct {
 	number   uint32
 	ballot   ballot
 
+	lacksQuorum   bool // its members are too little of the stage
 	remeasured    bool // a result over the bound on norms has been reduced again
 	disagreements int  // retries for which nobody was dropped
 
@@ -189,7 +190,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 	seat.absent = false
 	if !seat.Known() {
 		expected := seat.contributes()
-		seat.Contribution = named
+		seat.Contribution, seat.norm = named, h.Norm
 		if seat.contributes() != expected {
 			s.route()
 		}
@@ -240,7 +241,7 @@ func (s *stage) announce(now time.Time) {
 		seat.progress = nil
 		s.schedule.Seats = append(s.schedule.Seats, &pb.Seat{
 			Id: seat.id, Name: seat.name, Address: seat.address(), Group: uint32(seat.group),
-			Drop: seat.drop, HandIn: seat.HandIn, Weight: seat.Weight, Heir: seat.heirID(),
+			Drop: seat.drop, HandIn: seat.HandIn, Weight: seat.Weight, Norm: seat.norm, Heir: seat.heirID(),
 		})
 	}
 }

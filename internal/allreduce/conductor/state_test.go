@@ -10,7 +10,7 @@ import (
 
 // ownerless is a stage whose round has begun while the one peer that could aggregate still fetches the state.
 func ownerless(start time.Time) (*stage, *seat) {
-	s := court()
+	s := boundedStage()
 	s.deadline, s.slices, s.ownerlessAt = 10*time.Second, nil, start
 	for _, seat := range s.seats[1:] {
 		seat.Contribution = allreduce.Contribution{HandIn: 7, Weight: 1}

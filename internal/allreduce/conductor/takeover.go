@@ -86,7 +86,7 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 	for i, seat := range s.seats {
 		was := schedule.Seats[i]
 		seat.drop, seat.droppedAt = was.Drop, now
-		seat.Contribution = allreduce.Contribution{HandIn: was.HandIn, Weight: was.Weight}
+		seat.Contribution, seat.norm = allreduce.Contribution{HandIn: was.HandIn, Weight: was.Weight}, was.Norm
 		// The last conductor may only have presumed it gone.
 		seat.presumed, seat.presumedAt = was.Drop.GetReason() == pb.Drop_REASON_SILENT, s.bornAt
 		if heir, ok := schedule.Seat(was.Heir); ok && heir != i {

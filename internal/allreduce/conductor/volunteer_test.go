@@ -9,7 +9,7 @@ import (
 
 // A cut was once blamed on whoever had the cut peer's seat in the next plan.
 func TestNeighboursAreForgottenWhenSeatsAreNumberedAnew(t *testing.T) {
-	v, now := court().seats[0].volunteer, time.Now()
+	v, now := boundedStage().seats[0].volunteer, time.Now()
 	v.hear(now, &pb.Report{Life: 1, Number: 1, Plan: 1, Traffic: &pb.Traffic{Neighbours: []*pb.Traffic_Neighbour{{Seat: 2, Unheard: true}}}})
 	if v.hear(now, &pb.Report{Life: 1, Number: 2, Plan: 1}); len(v.traffic.Neighbours) != 1 {
 		t.Error("a report without traffic ended the cut")
@@ -20,7 +20,7 @@ func TestNeighboursAreForgottenWhenSeatsAreNumberedAnew(t *testing.T) {
 }
 
 func TestALateReportOfAnEarlierLifeIsNoRestart(t *testing.T) {
-	v, now := court().seats[0].volunteer, time.Now()
+	v, now := boundedStage().seats[0].volunteer, time.Now()
 	v.hear(now, &pb.Report{Life: 1, Number: 5})
 	v.hear(now, &pb.Report{Life: 2, Number: 1})
 	if v.hear(now, &pb.Report{Life: 1, Number: 4}) {

@@ -72,7 +72,7 @@ func (m *Member) ForgetFeedback() {
 }
 
 // encode makes a coded copy of a trainer's vector, and its rest.
-func (i Inspector) encode(data io.ReaderAt, weight float64) (Input, error) {
+func (i Inspector) encode(data io.ReaderAt, weight float64, squares []float64) (Input, error) {
 	coded, err := newScratch(i.storage, i.layout)
 	if err != nil {
 		return Input{}, err
@@ -84,6 +84,7 @@ func (i Inspector) encode(data io.ReaderAt, weight float64) (Input, error) {
 			if err != nil {
 				return err
 			}
+			squares[chunk] = i.layout.Codec.Squares(codes)
 			return cmp.Or(coded.write(chunk, codes), rest.write(chunk, lost))
 		})
 	}

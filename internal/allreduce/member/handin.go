@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -15,6 +16,7 @@ import (
 type Input struct {
 	allreduce.Contribution
 	source
+	norm float32
 	// Sketch is of the state on which it was computed. It may be nil.
 	Sketch *pb.Sketch
 	// With a lossy codec: the coded vector that source reads, and what the coding lost.
@@ -43,31 +45,39 @@ func (i Inspector) Inspect(data io.ReaderAt, sizeBytes int64, weight float64) (I
 	if weight == 0 {
 		return Input{Contribution: allreduce.Contribution{HandIn: allreduce.NoData}}, nil
 	}
-	input, err := i.read(data, sizeBytes, weight)
-	if err == nil {
-		err = i.checkNorm(input)
-	}
+	squares := make([]float64, i.layout.Chunks())
+	input, err := i.read(data, sizeBytes, weight, squares)
 	if err != nil {
+		return Input{}, err
+	}
+	sum := 0.0
+	for _, ofChunk := range squares {
+		sum += ofChunk
+	}
+	// The owners check this too, but that costs the stage a retry.
+	if err := allreduce.CheckNorm(i.bounds, i.layout.Codec, sum); err != nil {
 		input.Discard()
 		return Input{}, err
 	}
+	input.norm = float32(min(math.Sqrt(sum), math.MaxFloat32))
 	return input, nil
 }
 
-func (i Inspector) read(data io.ReaderAt, sizeBytes int64, weight float64) (Input, error) {
+// read notes the sum of each chunk's squares on its way.
+func (i Inspector) read(data io.ReaderAt, sizeBytes int64, weight float64, squares []float64) (Input, error) {
 	layout := i.layout
 	if plainBytes := layout.Plain().Bytes(); sizeBytes != plainBytes {
 		return Input{}, fmt.Errorf("the input has %d bytes, but this run averages %d float32 values (%d bytes): check that the model is the run's",
 			sizeBytes, layout.Values, plainBytes)
 	}
 	if layout.Codec != vector.Float32 {
-		return i.encode(data, weight)
+		return i.encode(data, weight, squares)
 	}
 	fingerprint, err := vector.Scan(data, layout, func(chunk int, data []byte) error {
-		if value := vector.FirstNonFinite(data); value >= 0 {
-			return fmt.Errorf("value %d is NaN or infinite: skip this step, or hand it in with weight 0", layout.Start(chunk)+value)
+		if squares[chunk] = layout.Codec.Squares(data); squares[chunk] <= math.MaxFloat64 {
+			return nil
 		}
-		return nil
+		return fmt.Errorf("value %d is NaN or infinite: skip this step, or hand it in with weight 0", layout.Start(chunk)+vector.FirstNonFinite(data))
 	})
 	if err != nil {
 		return Input{}, err

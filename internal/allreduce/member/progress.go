@@ -13,7 +13,7 @@ func (s *step) progress() *pb.Progress {
 		p.Tag, p.ResultsMissing = r.tag, uint32(r.missing)
 		if r.whole() {
 			p.Digest, p.OnDisk, p.DiskFailed = slices.Clone(r.digest[:]), r.OnDisk, r.DiskFailed
-			p.Testimony = s.testimony()
+			p.Norms = s.norms()
 		}
 	}
 	for seat, stream := range s.streams {

@@ -94,7 +94,7 @@ func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
 	switch group := int(f.Group); {
 	case f.Kind == wire.Part && allreduce.CheckWeight(s.Bounds, f.Weight) == nil:
 		s.receivePart(seat, chunk, f)
-	case f.Kind != wire.Part && current && s.isHearsay(seat, f):
+	case f.Kind != wire.Part && current && s.isUnauthorised(seat, f):
 		s.member.keepEarly(from, f) // the next schedule may bear it out
 	case f.Kind == wire.Mean && current && group < len(s.means) && f.Weight >= 0 && !math.IsInf(f.Weight, 0):
 		s.receiveMean(group, chunk, f)

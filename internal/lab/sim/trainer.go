@@ -191,7 +191,7 @@ func (m memory) WriteAt(b []byte, offset int64) (int, error) { return copy(m[off
 // handIn gives the member a fresh gradient.
 func (t *trainer) handIn(c *call) {
 	p, w, step := t.peer, t.peer.w, c.step
-	data, weight := w.gradient(), pick(w.dice, 1, 32, 0.1+w.Float64(), 1e9)
+	data, weight := w.gradient(), pick(w.dice, 1, 32, 0.1+w.Float64(), 4096)
 	if w.isPipelined() {
 		weight = float64(c.tally.Finished)
 	} else if w.now < p.habits.weightlessUntil {
@@ -233,12 +233,16 @@ func (t *trainer) handIn(c *call) {
 	}
 }
 
-// gradient has values of many sizes, so that the order of a sum shows in its bits.
+// gradient has values of many sizes, so that the order of a sum shows in its bits. The first is always among the
+// larger, or a short vector's norm would be absurd beside another's by chance.
 func (w *world) gradient() []byte {
-	const signAndFraction, exponents = 0x807fffff, 0x1f << 23
+	const signAndFraction, exponents, larger = 0x807fffff, 0x1f << 23, 0x1c << 23
 	data := make([]byte, 0, w.layout.Plain().Bytes())
-	for range w.layout.Values {
+	for i := range w.layout.Values {
 		bits := w.Uint32()
+		if i == 0 {
+			bits |= larger
+		}
 		data = binary.LittleEndian.AppendUint32(data, bits&signAndFraction|(bits&exponents+110<<23))
 	}
 	return data

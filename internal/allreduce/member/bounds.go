@@ -1,17 +1,15 @@
 package member
 
 import (
-	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// A hostile member would not check itself, so each peer is a witness of what the others send.
+// A hostile member would not check itself, so each peer checks what the others send.
 
-// isHearsay reports whether a mean or a result comes from a member that has no say over that chunk. Only its owners
+// isUnauthorised reports whether a mean or a result comes from a member that has no say over that chunk. Only its owners
 // have, until it changes hands: then whoever holds it may pass it on. So may the stand-in that the conductor names.
-func (s *step) isHearsay(seat int, f wire.Frame) bool {
+func (s *step) isUnauthorised(seat int, f wire.Frame) bool {
 	for group := range s.Owners {
 		if s.Owner(group, int(f.Chunk)) == seat && (f.Kind == wire.Result || group == int(f.Group)) {
 			return false
@@ -34,12 +32,12 @@ func (s *step) measure(of *squares, chunk int, data []byte) {
 	(*of)[chunk] = s.Layout.Codec.Squares(data)
 }
 
-// testimony is given with a whole result. It covers only the chunks that this peer now owns, so none counts twice.
-func (s *step) testimony() *pb.Testimony {
+// norms are reported with a whole result. They cover only the chunks that this peer now owns, so none counts twice.
+func (s *step) norms() *pb.Norms {
 	if s.Bounds.GetNorm() == 0 {
 		return nil
 	}
-	t := &pb.Testimony{PartSquares: make([]float64, len(s.Seats))}
+	t := &pb.Norms{PartSquares: make([]float64, len(s.Seats))}
 	for _, duty := range s.dutyOrder {
 		for _, seat := range s.Members[duty.group] {
 			t.PartSquares[seat] += s.parts[seat].squares[duty.chunk]
@@ -53,22 +51,4 @@ func (s *step) testimony() *pb.Testimony {
 		}
 	}
 	return t
-}
-
-// checkNorm spares the stage a retry when an honest trainer forgets to clip.
-func (i Inspector) checkNorm(input Input) error {
-	if i.bounds.GetNorm() == 0 {
-		return nil
-	}
-	sums := make([]float64, i.layout.Chunks())
-	_ = vector.Recode(i.layout, func(recoder *vector.Recoder, chunk int) error { // for its several cores; it cannot fail
-		data, _ := input.read(chunk, recoder.Buffer()) // a change is noticed when it is sent
-		sums[chunk] = i.layout.Codec.Squares(data)
-		return nil
-	})
-	total := 0.0
-	for _, sum := range sums {
-		total += sum
-	}
-	return allreduce.CheckNorm(i.bounds, i.layout.Codec, total)
 }

@@ -1,0 +1,75 @@
+package admission
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+const (
+	// A norm or a weight is absurd at more than this many times the usual one.
+	normFactor   = 1e3
+	weightFactor = 1e5
+	// The square of a larger norm overflows float32, so no optimizer or clipping can use it, whatever the others have.
+	largestNorm = 1 << 64
+)
+
+// A Rejection leaves one member out.
+type Rejection struct {
+	Seat int
+	Why  string
+}
+
+// Absurd lists the members whose norm or weight is far above the usual one. That is the stage's median, or the largest
+// median of earlier steps: late in a run most gradients may be tiny, and one of the old size is then no accident.
+//
+// Ask whenever hand-ins have arrived, and always before the membership closes. A member is listed as soon as no
+// hand-in that is still awaited could clear it.
+func (s Stage) Absurd() (rejections []Rejection) {
+	weight, norm := s.medians()
+	weight, norm = max(weight, s.Last.GetScale().GetWeight()), max(norm, s.Last.GetScale().GetNorm())
+	for i, seat := range s.Seats {
+		reject := func(format string, args ...any) {
+			rejections = append(rejections, Rejection{i, fmt.Sprintf(format, args...)})
+		}
+		switch {
+		case !seat.isMember() || seat.Weight == 0:
+		case seat.overflows():
+			reject("its norm is absurd, too large to square in float32: check its loss, its data and its hardware")
+		case seat.Norm > normFactor*norm:
+			reject("its norm of %.3g is absurd beside its stage's usual %.3g: check its loss scaling, its data and its hardware", seat.Norm, norm)
+		case seat.Weight > weightFactor*weight:
+			reject("its weight of %.3g is absurd beside its stage's usual %.3g: count samples or tokens as the other trainers do", seat.Weight, weight)
+		}
+	}
+	return rejections
+}
+
+func (s Seat) overflows() bool { return !(s.Norm < largestNorm) } // NaN does too
+
+// medians are over all hand-ins, even those of peers that were dropped, so that one rejection never leads to the next.
+// Zeros say nothing of scale. A member that has yet to hand in might bring anything, so it counts as infinite.
+func (s Stage) medians() (weight, norm float64) {
+	var weights, norms []float64
+	for _, seat := range s.Seats {
+		switch {
+		case !seat.HandedIn && seat.isMember():
+			weights, norms = append(weights, math.Inf(1)), append(norms, math.Inf(1))
+		case seat.Weight > 0 && !seat.overflows():
+			if weights = append(weights, seat.Weight); seat.Norm > 0 {
+				norms = append(norms, seat.Norm)
+			}
+		}
+	}
+	return lowerMedian(weights), lowerMedian(norms)
+}
+
+// lowerMedian sides with the smaller half in a tie: to leave out an honest gradient costs a batch, and to take an
+// absurd one costs the model.
+func lowerMedian(values []float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

@@ -1,0 +1,49 @@
+// Package admission holds the rules that protect every run without being asked for: an absurd contribution is left
+// out, and a step with too little of its stage's weight does not commit.
+//
+// The rules are pure functions of what the peers report, and of the stage's last receipt. They guard against accidents.
+// A peer that lies about its norm is caught only by the run's bounds. Journal 44 has the measurements behind them.
+package admission
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A Stage is what is known of one stage's open step.
+type Stage struct {
+	Seats []Seat
+	Last  *pb.Receipt // nil before the first step
+}
+
+// A Seat is one peer of the stage.
+type Seat struct {
+	ID           uint64
+	Drop         *pb.Drop // nil for a member
+	Heard        bool     // by this conductor, ever
+	HandedIn     bool
+	Weight, Norm float64
+}
+
+func (s Seat) isMember() bool { return s.Drop == nil }
+
+// Scale is for the receipt of a step that commits. An abort passes the last receipt's on.
+func (s Stage) Scale() *pb.Scale {
+	members := Stage{Seats: slices.DeleteFunc(slices.Clone(s.Seats), func(seat Seat) bool { return !seat.isMember() })}
+	weight, norm := members.medians()
+	total := 0.0
+	for _, seat := range members.Seats {
+		total += seat.Weight
+	}
+	last := s.Last.GetScale()
+	return &pb.Scale{Weight: raise(last.GetWeight(), weight), Norm: raise(last.GetNorm(), norm), TotalWeight: raise(last.GetTotalWeight(), total)}
+}
+
+// raise follows a peak, but at most doubles it, so that one wild step cannot blunt the rules for good.
+func raise(peak, value float64) float64 {
+	if peak == 0 {
+		return value
+	}
+	return max(peak, min(value, 2*peak))
+}

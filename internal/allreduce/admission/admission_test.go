@@ -1,0 +1,113 @@
+package admission_test
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/admission"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const awaited = -1 // in place of a norm or a weight: the peer has not handed in
+
+func withNorms(norms ...float64) (s admission.Stage) {
+	for _, norm := range norms {
+		seat := admission.Seat{}
+		if norm != awaited {
+			seat = admission.Seat{HandedIn: true, Weight: 1, Norm: norm}
+		}
+		s.Seats = append(s.Seats, seat)
+	}
+	return s
+}
+
+func withWeights(weights ...float64) (s admission.Stage) {
+	for i, weight := range weights {
+		s.Seats = append(s.Seats, admission.Seat{ID: uint64(i), Heard: true, HandedIn: weight != awaited, Weight: max(0, weight), Norm: 1})
+	}
+	return s
+}
+
+// after makes a stage follow a step that committed.
+func after(earlier, s admission.Stage) admission.Stage {
+	s.Last = &pb.Receipt{Scale: earlier.Scale()}
+	for _, seat := range earlier.Seats {
+		s.Last.Members = append(s.Last.Members, &pb.Receipt_Member{Id: seat.ID, Weight: seat.Weight})
+	}
+	return s
+}
+
+// keeping drops all but the first seats.
+func keeping(members int, reason pb.Drop_Reason, s admission.Stage) admission.Stage {
+	for i := range s.Seats[members:] {
+		s.Seats[members+i].Drop = &pb.Drop{Reason: reason}
+	}
+	return s
+}
+
+func TestAbsurd(t *testing.T) {
+	for name, c := range map[string]struct {
+		stage admission.Stage
+		want  []int
+	}{
+		"honest spike":                      {withNorms(1, 2, 300), nil},
+		"unequal batches":                   {withWeights(1, 1, 65536), nil},
+		"absurd norm":                       {withNorms(1, 1e6, 2), []int{1}},
+		"absurd weight":                     {withWeights(1e15, 8, 32), []int{0}},
+		"one of two":                        {withNorms(1e6, 1), []int{0}},
+		"half of the stage":                 {withNorms(1e9, 1, 1e6, 2), []int{0, 2}},
+		"a majority sets the scale":         {withNorms(1e6, 1, 1e6), nil},
+		"but not beyond float32":            {withNorms(3e38, 1, math.Inf(1), math.NaN(), 1e6), []int{0, 2, 3, 4}},
+		"alone":                             {after(withNorms(1), withNorms(1e9)), nil},
+		"alone beyond float32":              {withNorms(3e38), []int{0}},
+		"zero gradients":                    {withNorms(0, 0, 0, 5), nil},
+		"nothing but zero gradients":        {withNorms(0, 0), nil},
+		"zero weights":                      {withWeights(0, 0, 5), nil},
+		"most gradients have vanished":      {after(withNorms(1, 1, 1), withNorms(1e-9, 1e-12, 3)), nil},
+		"most weights have shrunk":          {after(withWeights(8, 8), withWeights(1e-9, 8)), nil},
+		"the awaited could clear it":        {withNorms(1, 1e6, awaited), nil},
+		"the awaited could not":             {withNorms(1, 1e6, 1, awaited), []int{1}},
+		"the dropped still show the scale":  {keeping(1, pb.Drop_REASON_SILENT, withNorms(1e6, 1, 1)), []int{0}},
+		"one wild step blunts nothing much": {after(after(withNorms(1), withNorms(1e12)), withNorms(1, 1e4)), []int{1}},
+	} {
+		var got []int
+		for _, r := range c.stage.Absurd() {
+			got = append(got, r.Seat)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: left out %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestShortfall(t *testing.T) {
+	const slow, silent = pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_SILENT
+	for name, c := range map[string]struct {
+		stage          admission.Stage
+		early, overdue bool // whether it falls short
+	}{
+		"alone":                      {withWeights(1), false, false},
+		"one of two":                 {keeping(1, silent, withWeights(1, 64)), false, false},
+		"one of three":               {keeping(1, silent, withWeights(1, 1, 1)), true, true},
+		"half of the weight":         {keeping(1, slow, withWeights(2, 1, 1)), false, false},
+		"the heaviest third dies":    {keeping(4, silent, withWeights(1, 1, 1, 1, 64, 64)), false, false},
+		"every uplink is too slow":   {keeping(1, slow, after(withWeights(1), withWeights(1, 1, 1))), true, true},
+		"the slow may yet hand in":   {keeping(1, slow, withWeights(1, awaited, awaited)), true, false},
+		"slow newcomers":             {keeping(2, slow, after(withWeights(1, 1), withWeights(1, 1, 1, 1, 1))), false, false},
+		"most have slowed down":      {keeping(2, slow, after(withWeights(1, 1, 1, 1, 1), withWeights(1, 1, 1, 1, 1))), true, true},
+		"most have just died":        {keeping(1, silent, after(withWeights(1, 1, 1), withWeights(1, awaited, awaited))), true, true},
+		"most died before that":      {keeping(1, silent, withWeights(1, awaited, awaited)), false, false},
+		"most have left":             {keeping(1, pb.Drop_REASON_LEFT, withWeights(1, 1, 1)), false, false},
+		"most handed in bad vectors": {keeping(1, pb.Drop_REASON_BAD_INPUT, withWeights(1, 1, 1)), false, false},
+		"most have no weight":        {keeping(1, slow, withWeights(1, 0, 0)), false, false},
+	} {
+		if early, overdue := c.stage.Shortfall(false), c.stage.Shortfall(true); (early != nil) != c.early || (overdue != nil) != c.overdue {
+			t.Errorf("%s: got %v before the deadline, and %v after it", name, early, overdue)
+		}
+	}
+	if err := keeping(1, slow, withWeights(1, 1, 2)).Shortfall(true); !strings.Contains(err.Error(), "only 1 of 3 contributors, with 25%") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,43 @@
+package conductor
+
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/admission"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func (s *stage) admission() admission.Stage {
+	seats := make([]admission.Seat, len(s.seats))
+	for i, seat := range s.seats {
+		seats[i] = admission.Seat{
+			ID: seat.id, Drop: seat.drop, Heard: seat.hello != nil,
+			HandedIn: seat.Known(), Weight: seat.Weight, Norm: float64(seat.norm),
+		}
+	}
+	return admission.Stage{Seats: seats, Last: s.last}
+}
+
+// screen compares the hand-ins with each other, and reports whether it has left any out.
+func (s *stage) screen(now time.Time) bool {
+	for _, r := range s.admission().Absurd() {
+		s.reject(now, s.seats[r.Seat], r.Why)
+	}
+	return s.retry
+}
+
+// reject drops a member for the rest of the step, because of what it handed in.
+func (s *stage) reject(now time.Time, seat *seat, why string) {
+	seat.rejected = seat.dropped(pb.Drop_REASON_BAD_INPUT, "%s", why)
+	s.dropSeat(now, seat, seat.rejected)
+}
+
+// hasQuorum reports whether the members are enough to commit. If they are not by the deadline, it aborts the step.
+func (s *stage) hasQuorum(now time.Time) bool {
+	overdue := now.Sub(s.startedAt) > s.deadline
+	err := s.admission().Shortfall(overdue)
+	if s.lacksQuorum = err != nil; s.lacksQuorum && overdue {
+		s.abort(now, err.Error())
+	}
+	return !s.lacksQuorum
+}
