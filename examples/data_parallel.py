@@ -69,25 +69,22 @@ class Run:
 
 
 def run(steps: int, faults: bool = False, codec: str | None = None, seed: int = 0) -> Run:
-    size = lm.values(lm.build())
-    with swarmweave.LocalSwarm(size, coordinators=3, codec=codec) as swarm, Volunteers(swarm) as volunteers:
+    with swarmweave.LocalSwarm(coordinators=3, codec=codec) as swarm, Volunteers(swarm) as volunteers:
 
-        def start(names: list[str], together: bool) -> None:
+        def start(names: list[str]) -> None:
             for name in names:
                 mbit = VOLUNTEERS[name].link_mbit
                 volunteers.join(name, up_limit_mbit=mbit, down_limit_mbit=mbit)
-            if together:
-                volunteers.await_peers(in_each_stage=len(names))
             for name in names:
-                volunteers.train(name, train, name, VOLUNTEERS[name].samples, steps, seed)
+                volunteers.train(name, train, name, VOLUNTEERS[name].samples, steps, seed, together=len(names))
 
-        start([name for name in VOLUNTEERS if not (faults and name == "dee")], together=True)
+        start([name for name in VOLUNTEERS if not (faults and name == "dee")])
         if faults:
             volunteers.await_step(steps // 6)
             volunteers.kill("ada")
             volunteers.await_step(2 * steps // 6)
             print("-- dee joins", flush=True)
-            start(["dee"], together=False)
+            start(["dee"])
             volunteers.await_step(3 * steps // 6)
             print("-- killing the leading coordinator", flush=True)
             swarm.leader().kill()

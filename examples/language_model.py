@@ -64,7 +64,3 @@ def loss(output: Tensor, labels: Tensor) -> Tensor:
 def held_out_loss(model: nn.Module) -> float:
     windows = WINDOWS[HELD_OUT]
     return loss(model(windows[:, :-1]), windows[:, 1:]).item()
-
-
-def values(model: nn.Module) -> int:
-    return sum(parameter.numel() for parameter in model.parameters())

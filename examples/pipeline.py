@@ -90,7 +90,6 @@ def gradient_gap(notes: list[Note]) -> float | None:
 def run(steps: int, faults: bool = False, placement: str = "random") -> dict[int, list[Note]]:
     """Returns each step's notes."""
     swarm = swarmweave.LocalSwarm(
-        values=max(lm.values(build(stage).module) for stage in range(len(CUTS))),
         stages=len(CUTS),
         microbatches=MICROBATCHES,
         placement=placement,
@@ -101,9 +100,8 @@ def run(steps: int, faults: bool = False, placement: str = "random") -> dict[int
         notes.mkdir()
         for index in range(REPLICAS * len(CUTS)):
             volunteers.join(f"peer-{index}")
-        volunteers.await_peers(in_each_stage=REPLICAS)
         for name in volunteers.peers:
-            volunteers.train(name, train, steps, notes)
+            volunteers.train(name, train, steps, notes, together=REPLICAS)
         if faults:
             volunteers.await_step(steps // 2)
             volunteers.kill(next(name for name, peer in volunteers.peers.items() if peer.status().stage == 1))

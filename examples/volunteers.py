@@ -29,10 +29,10 @@ class Volunteers:
     def join(self, name: str, **flags: Any) -> None:
         self.peers[name] = self.swarm.add_peer(name, **flags)
 
-    def train(self, name: str, trainer: Callable[..., object], *arguments: object) -> None:
-        """Calls `trainer(peer, *arguments)` in a process of its own."""
+    def train(self, name: str, trainer: Callable[..., object], *arguments: object, together: int = 1) -> None:
+        """Calls `trainer(peer, *arguments)` in a process of its own. It begins once its stage has `together` peers."""
         folder = self.peers[name].dir
-        self.trainers[name] = PROCESSES.Process(target=_train, args=(folder, trainer, *arguments), name=name)
+        self.trainers[name] = PROCESSES.Process(target=_train, args=(folder, together, trainer, *arguments), name=name)
         self.trainers[name].start()
 
     def kill(self, name: str) -> None:
@@ -42,10 +42,6 @@ class Volunteers:
         assert daemon
         trainer.kill()
         daemon.kill()
-
-    def await_peers(self, in_each_stage: int) -> None:
-        for peer in self.peers.values():
-            peer.wait_for(peers=in_each_stage)
 
     def await_step(self, step: int) -> None:
         self._await(lambda: any(peer.status().step >= step for peer in self.peers.values()))
@@ -69,7 +65,9 @@ class Volunteers:
             time.sleep(0.02)
 
 
-def _train(folder: Path, trainer: Callable[..., object], *arguments: object) -> None:
+def _train(folder: Path, together: int, trainer: Callable[..., object], *arguments: object) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent, which ends them all
     logging.basicConfig(format="%(processName)s: %(message)s")
-    torch.save(trainer(swarmweave.Peer.attach(folder, timeout_s=120), *arguments), folder / "returned.pt")
+    peer = swarmweave.Peer.attach(folder, timeout_s=120)
+    peer.wait_for(peers=together)
+    torch.save(trainer(peer, *arguments), folder / "returned.pt")

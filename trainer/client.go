@@ -44,10 +44,10 @@ func (c Client) Result(ctx context.Context, step uint64) (Reply, error) {
 	return c.call(ctx, Request{Op: OpResult, Step: step}, nil)
 }
 
-// CheckModel returns an *Error with CodeWrongModel unless the model is its stage's.
-func (c Client) CheckModel(ctx context.Context, model Model) error {
-	_, err := c.call(ctx, Request{Op: OpModel, Model: &model}, nil)
-	return err
+// CheckRecipe returns an *Error with CodeWrongRecipe unless the stages' recipes are the run's.
+func (c Client) CheckRecipe(ctx context.Context, stages ...Recipe) (*Run, error) {
+	reply, err := c.call(ctx, Request{Op: OpRecipe, Recipe: stages}, nil)
+	return reply.Run, err
 }
 
 // Save gives the peer the client's State as the file input, and returns once it is on disk.

@@ -10,8 +10,8 @@ const (
 	OpAverage = "average"
 	// OpResult waits for a step's outcome without handing anything in.
 	OpResult = "result"
-	// OpModel compares the trainer's model with its stage's. The first that fits the run becomes the stage's, for good.
-	OpModel = "model"
+	// OpRecipe compares the trainer's recipe with the run's. A stage that has none takes the first that fits, for good.
+	OpRecipe = "recipe"
 	// OpSave gives the peer the trainer's state to keep.
 	OpSave = "save"
 	// OpCatchUp asks for what brings the trainer's state nearer to its stage's.
@@ -33,11 +33,13 @@ type Request struct {
 	Input string `json:"input,omitempty"`
 	// State is the one that the trainer has, in a run whose stages have one.
 	State *State `json:"state,omitempty"`
-	// History is that of the last receipt applied to State, or else that with which State was loaded. It is optional.
+	// History is that of the last receipt applied to State, or else that with which State was loaded. It is optional,
+	// except at step 0 of a stage whose recipe has settings.
 	History string `json:"history,omitempty"`
 	// Sketch, with a hand-in or a save, shows which weights State really has.
 	Sketch []SketchPart `json:"sketch,omitempty"`
-	Model  *Model       `json:"model,omitempty"`
+	// Recipe has any number of stages. With none, the request only asks about the run.
+	Recipe []Recipe `json:"recipe,omitempty"`
 }
 
 // The events that may precede a final Reply.
@@ -63,6 +65,7 @@ type Reply struct {
 	Event  string  `json:"event,omitempty"`
 	Error  *Error  `json:"error,omitempty"`
 	Status *Status `json:"status,omitempty"`
+	Run    *Run    `json:"run,omitempty"`
 	Task   *Task   `json:"task,omitempty"`
 	Tally  *Tally  `json:"tally,omitempty"`
 	// HandIn names the data that counts for this step: the first that the peer accepted.
@@ -77,7 +80,7 @@ type Reply struct {
 	History string `json:"history,omitempty"`
 	// Current says that the trainer has its stage's state, and may compute the next step.
 	Current bool `json:"current,omitempty"`
-	// Save asks for the state that comes of applying Result.
+	// Save asks for the state that comes of applying Result, or that the trainer is told to start afresh.
 	Save bool `json:"save,omitempty"`
 }
 
@@ -89,8 +92,8 @@ const (
 	CodeDropped     = "dropped"      // the step committed without this hand-in; the reply has its receipt
 	CodeAborted     = "aborted"      // the step has no average; the reply has its receipt
 	CodeUnavailable = "unavailable"  // the outcome is not known here yet; ask again
-	CodeStale       = "stale"        // the peer has moved to another stage; catch up
-	CodeWrongModel  = "wrong_model"  // the stage's trainers have another model
+	CodeStale       = "stale"        // the peer has moved to another stage, or that has other first weights; catch up
+	CodeWrongRecipe = "wrong_recipe" // the run has another model, or other settings
 	CodeNotSaved    = "not_saved"    // the disk did not take a state
 	CodeLostHistory = "lost_history" // a restore or a forced start has lost steps that the peer or the trainer has seen
 )
@@ -139,18 +142,32 @@ type State struct {
 	Path string `json:"path,omitempty"`
 }
 
-// A Model says what a stage's vector is made of.
-type Model struct {
-	Stage   uint32   `json:"stage"`
+// A Recipe says what one stage trains, and how.
+type Recipe struct {
+	Stage uint32 `json:"stage"`
+	// Tensors that are not frozen make up the vector, in this order.
 	Tensors []Tensor `json:"tensors"`
-	// Start is any digest of the weights before step 1. A trainer that does not start from there leaves it out.
-	Start string `json:"start,omitempty"`
+	// ExtraValues follow the tensors' in the vector, for the trainers' own use.
+	ExtraValues uint64 `json:"extra_values,omitempty"`
+	// Settings say how an average changes the weights, in any words. A trainer that only averages has none.
+	Settings map[string]string `json:"settings,omitempty"`
 }
 
-// A Tensor is one run of values in the vector. Its name is for messages, and is not compared.
+// A Tensor is one of a stage's parameters.
 type Tensor struct {
-	Name  string   `json:"name"`
-	Shape []uint64 `json:"shape"`
+	Name   string   `json:"name"`
+	Shape  []uint64 `json:"shape"`
+	Type   string   `json:"type,omitempty"`
+	Frozen bool     `json:"frozen,omitempty"`
+}
+
+// A Run is the answer to a recipe that was accepted.
+type Run struct {
+	Stages uint32 `json:"stages"`
+	// Missing lists the stages that have no recipe yet.
+	Missing []uint32 `json:"missing,omitempty"`
+	// Values is the length of every stage's vector. While it is 0, no peer is placed: give the missing recipes.
+	Values uint64 `json:"values"`
 }
 
 // A SketchPart is a few random projections of one kind of tensor in a state, which all trainers of a stage make alike.

@@ -14,7 +14,7 @@ import (
 type initCommand struct {
 	Dir          string        `required:"" type:"path" help:"The first coordinator's folder."`
 	Address      string        `required:"" placeholder:"HOST:PORT" help:"Where others reach that coordinator. It uses PORT to PORT+2."`
-	Values       uint64        `required:"" help:"The length of a stage's vector, in float32 values."`
+	Values       uint64        `help:"The length of a stage's vector, in float32 values, for trainers that give no recipe. The default is: the first trainer's."`
 	Coordinators uint32        `default:"1" help:"How many the run will have: 3 survive a failure. It serves once most have joined. With 1, no other can ever join."`
 	Name         string        `default:"swarmweave" help:"The run's name."`
 	Stages       uint32        `default:"1" help:"The number of pipeline stages."`

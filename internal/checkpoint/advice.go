@@ -31,7 +31,11 @@ func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 	if standing.Stuck && offer.GetSnapshot().GetStep() <= standing.Trainer.GetStep() {
 		offer = own.newest // one peer's word is better than no way at all
 	}
-	for _, source := range slices.Compact([]*pb.Source{own.find(standing.Fetching), offer}) {
+	var first *pb.Source
+	if own.safeStep == 0 {
+		first = own.find(standing.First) // the ledger vouches for it, however few hold it
+	}
+	for _, source := range slices.Compact([]*pb.Source{own.find(standing.Fetching), offer, first}) {
 		if source != nil {
 			advice.Sources = append(advice.Sources, shortlist(source))
 		}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A step is safe once this many disks have a snapshot that contains it.
-	safeCopies = 3
+	// SafeCopies is how many disks must have a snapshot that contains a step before it is safe.
+	SafeCopies = 3
 	// A digest is trusted over any newer one once this many peers vouch for it.
 	vouchers = 2
 )
@@ -81,7 +81,7 @@ func takeStock(peers []Peer, stage int, decided uint64) (s stock) {
 		}
 	}
 	newest := slices.Sorted(maps.Values(newestOf))
-	if copies := max(1, min(safeCopies, placed)); len(newest) >= copies {
+	if copies := max(1, min(SafeCopies, placed)); len(newest) >= copies {
 		s.safeStep = newest[len(newest)-copies]
 	}
 	s.choose()

@@ -30,7 +30,7 @@ const (
 	Disk
 	// Holders is a snapshot that the peer must fetch.
 	Holders
-	// Scratch is the state before step 1, which every trainer can make.
+	// Scratch is the state before step 1, which the trainer must make.
 	Scratch
 )
 
@@ -55,17 +55,18 @@ func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
 			ways = append(ways, Way{start, source, step, bytes + (max(step, goal.Step)-step)*advice.ResultBytes})
 		}
 	}
+	isFalseStart := func(s *pb.Snapshot) bool { return s.Step == 0 && standing.First != nil && !Same(s, standing.First) }
 	if at := standing.Trainer; at != nil {
 		add(Trainer, nil, at.Stage, at.Step, 0)
 	}
 	for _, saved := range standing.Saved {
 		offered := slices.ContainsFunc(advice.Sources, func(source *pb.Source) bool { return Same(source.Snapshot, saved) })
-		if IsVouched(saved) || offered || standing.Stuck {
+		if (IsVouched(saved) || offered || standing.Stuck) && !isFalseStart(saved) {
 			add(Disk, &pb.Source{Snapshot: saved}, saved.Stage, saved.Step, 0)
 		}
 	}
 	for _, source := range advice.Sources {
-		if source.Snapshot == nil {
+		if source.Snapshot == nil || isFalseStart(source.Snapshot) {
 			continue
 		}
 		missing := source.Snapshot.SizeBytes

@@ -83,8 +83,11 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	c.running.Go(func() { _ = server.Serve(control.Tuned{Listener: listener}) }) // it ends only by Stop
 	c.running.Go(func() { c.beat(ctx) })
 	c.running.Go(func() { _ = l.WatchRevoked(ctx, c.bar) }) // it ends only with the ledger
-	c.running.Go(func() { c.leadWhenElected(ctx) })
-	c.running.Go(func() { w.run(ctx) })
+	c.running.Go(func() {
+		c.awaitValues(ctx)
+		c.running.Go(func() { c.leadWhenElected(ctx) })
+		w.run(ctx)
+	})
 	c.log.Info("serving", "address", l.Address())
 	select {
 	case <-ctx.Done():

@@ -29,6 +29,7 @@ type watcher struct {
 }
 
 func (w *watcher) run(ctx context.Context) {
+	w.WithRecord(func(*observe.Record) { w.record = observe.New(w.ledger.Settings()) }) // which are whole only now
 	// Each read of the ledger takes round trips between continents, and no glance should wait for them.
 	seen := make(chan struct{}, 1)
 	defer close(seen)
@@ -149,5 +150,8 @@ func (w *watcher) WithRecord(use func(*observe.Record)) {
 func (w *watcher) Overview() (overview observe.Overview) {
 	coordinators := w.ledger.Coordinators()
 	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
+	if w.ledger.Settings().Values == 0 {
+		overview.Health = observe.AwaitingRecipe()
+	}
 	return overview
 }

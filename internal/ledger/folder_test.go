@@ -33,7 +33,7 @@ func TestMistakesSayWhatToDo(t *testing.T) {
 		"check --join":                  opening(Config{Dir: t.TempDir(), Address: testkit.CoordinatorAddress(t), JoinToken: token}),
 		"already holds a run":           Init(dir, address, testSettings()),
 		"at which others reach it":      Init(t.TempDir(), "0.0.0.0:7300", testSettings()),
-		"--values":                      Init(t.TempDir(), address, &pb.Settings{}),
+		"--stages":                      Init(t.TempDir(), address, &pb.Settings{}),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

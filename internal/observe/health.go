@@ -21,6 +21,11 @@ type Health struct {
 	Concerns []string `json:"concerns"`
 }
 
+// AwaitingRecipe is the health of a run that does not know yet what it trains.
+func AwaitingRecipe() Health {
+	return Health{Idle, []string{"The run waits for its first trainer, whose recipe becomes the run's. Peers are placed after that."}}
+}
+
 // isBlind reports whether the conductor has not been seen for longer than a takeover takes.
 func (r *Record) isBlind(now time.Time) bool {
 	const takeover = 8 * time.Second

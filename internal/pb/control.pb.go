@@ -1468,9 +1468,11 @@ type Report struct {
 	Shift    *Shift    `protobuf:"bytes,30,opt,name=shift,proto3" json:"shift,omitempty"`
 	Traffic  *Traffic  `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// A trainer has handed something in during this life.
-	HasTrainer bool      `protobuf:"varint,10,opt,name=has_trainer,json=hasTrainer,proto3" json:"has_trainer,omitempty"`
-	Leaving    bool      `protobuf:"varint,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Standing   *Standing `protobuf:"bytes,20,opt,name=standing,proto3" json:"standing,omitempty"`
+	HasTrainer bool `protobuf:"varint,10,opt,name=has_trainer,json=hasTrainer,proto3" json:"has_trainer,omitempty"`
+	Leaving    bool `protobuf:"varint,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// Why its trainer was refused, if that is why it leaves. It is back once another is accepted.
+	Refusal  string    `protobuf:"bytes,50,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Standing *Standing `protobuf:"bytes,20,opt,name=standing,proto3" json:"standing,omitempty"`
 	// For each stage, the latest step of which the peer has had a receipt or a snapshot in this life.
 	Seen []*Mark `protobuf:"bytes,21,rep,name=seen,proto3" json:"seen,omitempty"`
 	// Round trips to the coordinators, by address: landmarks for placement.
@@ -1619,6 +1621,13 @@ func (x *Report) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *Report) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 func (x *Report) GetStanding() *Standing {
@@ -1933,7 +1942,7 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/model.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\":\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\":\n" +
 	"\fEnrolRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\".\n" +
@@ -2082,7 +2091,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04norm\x18P \x01(\x02R\x04norm\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xf6\x05\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\x90\x06\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -2101,18 +2110,20 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\vhas_trainer\x18\n" +
 	" \x01(\bR\n" +
 	"hasTrainer\x12\x18\n" +
-	"\aleaving\x18\v \x01(\bR\aleaving\x123\n" +
+	"\aleaving\x18\v \x01(\bR\aleaving\x12\x18\n" +
+	"\arefusal\x182 \x01(\tR\arefusal\x123\n" +
 	"\bstanding\x18\x14 \x01(\v2\x17.swarmweave.v1.StandingR\bstanding\x12'\n" +
 	"\x04seen\x18\x15 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x12I\n" +
 	"\flandmarks_us\x18\f \x03(\v2&.swarmweave.v1.Report.LandmarksUsEntryR\vlandmarksUs\x1a>\n" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\x96\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xc3\x04\n" +
 	"\vCoordinator\x12?\n" +
 	"\x05Enrol\x12\x1b.swarmweave.v1.EnrolRequest\x1a\x19.swarmweave.v1.EnrolReply\x12H\n" +
-	"\bDialBack\x12\x1e.swarmweave.v1.DialBackRequest\x1a\x1c.swarmweave.v1.DialBackReply\x12=\n" +
-	"\n" +
-	"CheckModel\x12\x14.swarmweave.v1.Model\x1a\x19.swarmweave.v1.ModelReply\x129\n" +
+	"\bDialBack\x12\x1e.swarmweave.v1.DialBackRequest\x1a\x1c.swarmweave.v1.DialBackReply\x12@\n" +
+	"\vCheckRecipe\x12\x15.swarmweave.v1.Recipe\x1a\x1a.swarmweave.v1.RecipeReply\x12[\n" +
+	"\x13AgreeOnFirstWeights\x12\".swarmweave.v1.FirstWeightsRequest\x1a .swarmweave.v1.FirstWeightsReply\x12K\n" +
+	"\vReadWeights\x12\x1d.swarmweave.v1.WeightsRequest\x1a\x1b.swarmweave.v1.WeightsPiece0\x01\x129\n" +
 	"\x06Attend\x12\x15.swarmweave.v1.Report\x1a\x14.swarmweave.v1.Order(\x010\x01\x12@\n" +
 	"\aOutcome\x12\x1d.swarmweave.v1.OutcomeRequest\x1a\x16.swarmweave.v1.Receipt\x12@\n" +
 	"\x06Revoke\x12\x1c.swarmweave.v1.RevokeRequest\x1a\x18.swarmweave.v1.VolunteerB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
@@ -2131,43 +2142,47 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 
 var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_swarmweave_v1_control_proto_goTypes = []any{
-	(*EnrolRequest)(nil),      // 0: swarmweave.v1.EnrolRequest
-	(*EnrolReply)(nil),        // 1: swarmweave.v1.EnrolReply
-	(*DialBackRequest)(nil),   // 2: swarmweave.v1.DialBackRequest
-	(*DialBackReply)(nil),     // 3: swarmweave.v1.DialBackReply
-	(*OutcomeRequest)(nil),    // 4: swarmweave.v1.OutcomeRequest
-	(*RevokeRequest)(nil),     // 5: swarmweave.v1.RevokeRequest
-	(*Seat)(nil),              // 6: swarmweave.v1.Seat
-	(*Schedule)(nil),          // 7: swarmweave.v1.Schedule
-	(*Estimate)(nil),          // 8: swarmweave.v1.Estimate
-	(*Pace)(nil),              // 9: swarmweave.v1.Pace
-	(*Order)(nil),             // 10: swarmweave.v1.Order
-	(*Hello)(nil),             // 11: swarmweave.v1.Hello
-	(*Progress)(nil),          // 12: swarmweave.v1.Progress
-	(*Norms)(nil),             // 13: swarmweave.v1.Norms
-	(*Traffic)(nil),           // 14: swarmweave.v1.Traffic
-	(*HandIn)(nil),            // 15: swarmweave.v1.HandIn
-	(*Miss)(nil),              // 16: swarmweave.v1.Miss
-	(*Report)(nil),            // 17: swarmweave.v1.Report
-	(*Pace_Flow)(nil),         // 18: swarmweave.v1.Pace.Flow
-	(*Progress_Flow)(nil),     // 19: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil), // 20: swarmweave.v1.Traffic.Neighbour
-	nil,                       // 21: swarmweave.v1.Report.LandmarksUsEntry
-	(*Mark)(nil),              // 22: swarmweave.v1.Mark
-	(*Drop)(nil),              // 23: swarmweave.v1.Drop
-	(Codec)(0),                // 24: swarmweave.v1.Codec
-	(*Slice)(nil),             // 25: swarmweave.v1.Slice
-	(*Bounds)(nil),            // 26: swarmweave.v1.Bounds
-	(*Receipt)(nil),           // 27: swarmweave.v1.Receipt
-	(*Course)(nil),            // 28: swarmweave.v1.Course
-	(*Advice)(nil),            // 29: swarmweave.v1.Advice
-	(*Position)(nil),          // 30: swarmweave.v1.Position
-	(*Sketch)(nil),            // 31: swarmweave.v1.Sketch
-	(*Shift)(nil),             // 32: swarmweave.v1.Shift
-	(*Standing)(nil),          // 33: swarmweave.v1.Standing
-	(*Model)(nil),             // 34: swarmweave.v1.Model
-	(*ModelReply)(nil),        // 35: swarmweave.v1.ModelReply
-	(*Volunteer)(nil),         // 36: swarmweave.v1.Volunteer
+	(*EnrolRequest)(nil),        // 0: swarmweave.v1.EnrolRequest
+	(*EnrolReply)(nil),          // 1: swarmweave.v1.EnrolReply
+	(*DialBackRequest)(nil),     // 2: swarmweave.v1.DialBackRequest
+	(*DialBackReply)(nil),       // 3: swarmweave.v1.DialBackReply
+	(*OutcomeRequest)(nil),      // 4: swarmweave.v1.OutcomeRequest
+	(*RevokeRequest)(nil),       // 5: swarmweave.v1.RevokeRequest
+	(*Seat)(nil),                // 6: swarmweave.v1.Seat
+	(*Schedule)(nil),            // 7: swarmweave.v1.Schedule
+	(*Estimate)(nil),            // 8: swarmweave.v1.Estimate
+	(*Pace)(nil),                // 9: swarmweave.v1.Pace
+	(*Order)(nil),               // 10: swarmweave.v1.Order
+	(*Hello)(nil),               // 11: swarmweave.v1.Hello
+	(*Progress)(nil),            // 12: swarmweave.v1.Progress
+	(*Norms)(nil),               // 13: swarmweave.v1.Norms
+	(*Traffic)(nil),             // 14: swarmweave.v1.Traffic
+	(*HandIn)(nil),              // 15: swarmweave.v1.HandIn
+	(*Miss)(nil),                // 16: swarmweave.v1.Miss
+	(*Report)(nil),              // 17: swarmweave.v1.Report
+	(*Pace_Flow)(nil),           // 18: swarmweave.v1.Pace.Flow
+	(*Progress_Flow)(nil),       // 19: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil),   // 20: swarmweave.v1.Traffic.Neighbour
+	nil,                         // 21: swarmweave.v1.Report.LandmarksUsEntry
+	(*Mark)(nil),                // 22: swarmweave.v1.Mark
+	(*Drop)(nil),                // 23: swarmweave.v1.Drop
+	(Codec)(0),                  // 24: swarmweave.v1.Codec
+	(*Slice)(nil),               // 25: swarmweave.v1.Slice
+	(*Bounds)(nil),              // 26: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 27: swarmweave.v1.Receipt
+	(*Course)(nil),              // 28: swarmweave.v1.Course
+	(*Advice)(nil),              // 29: swarmweave.v1.Advice
+	(*Position)(nil),            // 30: swarmweave.v1.Position
+	(*Sketch)(nil),              // 31: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 32: swarmweave.v1.Shift
+	(*Standing)(nil),            // 33: swarmweave.v1.Standing
+	(*Recipe)(nil),              // 34: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 35: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 36: swarmweave.v1.WeightsRequest
+	(*RecipeReply)(nil),         // 37: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 38: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 39: swarmweave.v1.WeightsPiece
+	(*Volunteer)(nil),           // 40: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	22, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -2201,18 +2216,22 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	21, // 28: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
 	0,  // 29: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
 	2,  // 30: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	34, // 31: swarmweave.v1.Coordinator.CheckModel:input_type -> swarmweave.v1.Model
-	17, // 32: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 33: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 34: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 35: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 36: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	35, // 37: swarmweave.v1.Coordinator.CheckModel:output_type -> swarmweave.v1.ModelReply
-	10, // 38: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	27, // 39: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	36, // 40: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	35, // [35:41] is the sub-list for method output_type
-	29, // [29:35] is the sub-list for method input_type
+	34, // 31: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	35, // 32: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	36, // 33: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	17, // 34: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 35: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 36: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 37: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 38: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	37, // 39: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	38, // 40: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	39, // 41: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	10, // 42: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	27, // 43: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	40, // 44: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	37, // [37:45] is the sub-list for method output_type
+	29, // [29:37] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
 	29, // [29:29] is the sub-list for extension extendee
 	0,  // [0:29] is the sub-list for field type_name
@@ -2224,8 +2243,8 @@ func file_swarmweave_v1_control_proto_init() {
 		return
 	}
 	file_swarmweave_v1_ledger_proto_init()
-	file_swarmweave_v1_model_proto_init()
 	file_swarmweave_v1_pipeline_proto_init()
+	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}

@@ -22,12 +22,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Coordinator_Enrol_FullMethodName      = "/swarmweave.v1.Coordinator/Enrol"
-	Coordinator_DialBack_FullMethodName   = "/swarmweave.v1.Coordinator/DialBack"
-	Coordinator_CheckModel_FullMethodName = "/swarmweave.v1.Coordinator/CheckModel"
-	Coordinator_Attend_FullMethodName     = "/swarmweave.v1.Coordinator/Attend"
-	Coordinator_Outcome_FullMethodName    = "/swarmweave.v1.Coordinator/Outcome"
-	Coordinator_Revoke_FullMethodName     = "/swarmweave.v1.Coordinator/Revoke"
+	Coordinator_Enrol_FullMethodName               = "/swarmweave.v1.Coordinator/Enrol"
+	Coordinator_DialBack_FullMethodName            = "/swarmweave.v1.Coordinator/DialBack"
+	Coordinator_CheckRecipe_FullMethodName         = "/swarmweave.v1.Coordinator/CheckRecipe"
+	Coordinator_AgreeOnFirstWeights_FullMethodName = "/swarmweave.v1.Coordinator/AgreeOnFirstWeights"
+	Coordinator_ReadWeights_FullMethodName         = "/swarmweave.v1.Coordinator/ReadWeights"
+	Coordinator_Attend_FullMethodName              = "/swarmweave.v1.Coordinator/Attend"
+	Coordinator_Outcome_FullMethodName             = "/swarmweave.v1.Coordinator/Outcome"
+	Coordinator_Revoke_FullMethodName              = "/swarmweave.v1.Coordinator/Revoke"
 )
 
 // CoordinatorClient is the client API for Coordinator service.
@@ -38,8 +40,12 @@ type CoordinatorClient interface {
 	Enrol(ctx context.Context, in *EnrolRequest, opts ...grpc.CallOption) (*EnrolReply, error)
 	// DialBack finds out whether others can reach the caller.
 	DialBack(ctx context.Context, in *DialBackRequest, opts ...grpc.CallOption) (*DialBackReply, error)
-	// CheckModel refuses a model that is not its stage's.
-	CheckModel(ctx context.Context, in *Model, opts ...grpc.CallOption) (*ModelReply, error)
+	// CheckRecipe refuses a recipe that is not the run's.
+	CheckRecipe(ctx context.Context, in *Recipe, opts ...grpc.CallOption) (*RecipeReply, error)
+	// AgreeOnFirstWeights names a stage's first weights, after heeding what the request offers or fixes.
+	AgreeOnFirstWeights(ctx context.Context, in *FirstWeightsRequest, opts ...grpc.CallOption) (*FirstWeightsReply, error)
+	// ReadWeights gives a stage's tensors from the organiser's file.
+	ReadWeights(ctx context.Context, in *WeightsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WeightsPiece], error)
 	// Attend is a peer's standing line to one coordinator, which conducts or relays to the one that does.
 	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Order], error)
 	// Outcome reads the receipt of the caller's stage for a decided step.
@@ -76,19 +82,48 @@ func (c *coordinatorClient) DialBack(ctx context.Context, in *DialBackRequest, o
 	return out, nil
 }
 
-func (c *coordinatorClient) CheckModel(ctx context.Context, in *Model, opts ...grpc.CallOption) (*ModelReply, error) {
+func (c *coordinatorClient) CheckRecipe(ctx context.Context, in *Recipe, opts ...grpc.CallOption) (*RecipeReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ModelReply)
-	err := c.cc.Invoke(ctx, Coordinator_CheckModel_FullMethodName, in, out, cOpts...)
+	out := new(RecipeReply)
+	err := c.cc.Invoke(ctx, Coordinator_CheckRecipe_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
+func (c *coordinatorClient) AgreeOnFirstWeights(ctx context.Context, in *FirstWeightsRequest, opts ...grpc.CallOption) (*FirstWeightsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FirstWeightsReply)
+	err := c.cc.Invoke(ctx, Coordinator_AgreeOnFirstWeights_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) ReadWeights(ctx context.Context, in *WeightsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WeightsPiece], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Coordinator_ServiceDesc.Streams[0], Coordinator_ReadWeights_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WeightsRequest, WeightsPiece]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Coordinator_ReadWeightsClient = grpc.ServerStreamingClient[WeightsPiece]
+
 func (c *coordinatorClient) Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Order], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Coordinator_ServiceDesc.Streams[0], Coordinator_Attend_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Coordinator_ServiceDesc.Streams[1], Coordinator_Attend_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -127,8 +162,12 @@ type CoordinatorServer interface {
 	Enrol(context.Context, *EnrolRequest) (*EnrolReply, error)
 	// DialBack finds out whether others can reach the caller.
 	DialBack(context.Context, *DialBackRequest) (*DialBackReply, error)
-	// CheckModel refuses a model that is not its stage's.
-	CheckModel(context.Context, *Model) (*ModelReply, error)
+	// CheckRecipe refuses a recipe that is not the run's.
+	CheckRecipe(context.Context, *Recipe) (*RecipeReply, error)
+	// AgreeOnFirstWeights names a stage's first weights, after heeding what the request offers or fixes.
+	AgreeOnFirstWeights(context.Context, *FirstWeightsRequest) (*FirstWeightsReply, error)
+	// ReadWeights gives a stage's tensors from the organiser's file.
+	ReadWeights(*WeightsRequest, grpc.ServerStreamingServer[WeightsPiece]) error
 	// Attend is a peer's standing line to one coordinator, which conducts or relays to the one that does.
 	Attend(grpc.BidiStreamingServer[Report, Order]) error
 	// Outcome reads the receipt of the caller's stage for a decided step.
@@ -151,8 +190,14 @@ func (UnimplementedCoordinatorServer) Enrol(context.Context, *EnrolRequest) (*En
 func (UnimplementedCoordinatorServer) DialBack(context.Context, *DialBackRequest) (*DialBackReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method DialBack not implemented")
 }
-func (UnimplementedCoordinatorServer) CheckModel(context.Context, *Model) (*ModelReply, error) {
-	return nil, status.Error(codes.Unimplemented, "method CheckModel not implemented")
+func (UnimplementedCoordinatorServer) CheckRecipe(context.Context, *Recipe) (*RecipeReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckRecipe not implemented")
+}
+func (UnimplementedCoordinatorServer) AgreeOnFirstWeights(context.Context, *FirstWeightsRequest) (*FirstWeightsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method AgreeOnFirstWeights not implemented")
+}
+func (UnimplementedCoordinatorServer) ReadWeights(*WeightsRequest, grpc.ServerStreamingServer[WeightsPiece]) error {
+	return status.Error(codes.Unimplemented, "method ReadWeights not implemented")
 }
 func (UnimplementedCoordinatorServer) Attend(grpc.BidiStreamingServer[Report, Order]) error {
 	return status.Error(codes.Unimplemented, "method Attend not implemented")
@@ -220,23 +265,52 @@ func _Coordinator_DialBack_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Coordinator_CheckModel_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Model)
+func _Coordinator_CheckRecipe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Recipe)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(CoordinatorServer).CheckModel(ctx, in)
+		return srv.(CoordinatorServer).CheckRecipe(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Coordinator_CheckModel_FullMethodName,
+		FullMethod: Coordinator_CheckRecipe_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorServer).CheckModel(ctx, req.(*Model))
+		return srv.(CoordinatorServer).CheckRecipe(ctx, req.(*Recipe))
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Coordinator_AgreeOnFirstWeights_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FirstWeightsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).AgreeOnFirstWeights(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_AgreeOnFirstWeights_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).AgreeOnFirstWeights(ctx, req.(*FirstWeightsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_ReadWeights_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WeightsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(CoordinatorServer).ReadWeights(m, &grpc.GenericServerStream[WeightsRequest, WeightsPiece]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Coordinator_ReadWeightsServer = grpc.ServerStreamingServer[WeightsPiece]
 
 func _Coordinator_Attend_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(CoordinatorServer).Attend(&grpc.GenericServerStream[Report, Order]{ServerStream: stream})
@@ -297,8 +371,12 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Coordinator_DialBack_Handler,
 		},
 		{
-			MethodName: "CheckModel",
-			Handler:    _Coordinator_CheckModel_Handler,
+			MethodName: "CheckRecipe",
+			Handler:    _Coordinator_CheckRecipe_Handler,
+		},
+		{
+			MethodName: "AgreeOnFirstWeights",
+			Handler:    _Coordinator_AgreeOnFirstWeights_Handler,
 		},
 		{
 			MethodName: "Outcome",
@@ -310,6 +388,11 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ReadWeights",
+			Handler:       _Coordinator_ReadWeights_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "Attend",
 			Handler:       _Coordinator_Attend_Handler,

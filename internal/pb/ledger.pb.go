@@ -76,17 +76,18 @@ func (Codec) EnumDescriptor() ([]byte, []int) {
 type Drop_Reason int32
 
 const (
-	Drop_REASON_UNSPECIFIED Drop_Reason = 0
-	Drop_REASON_SILENT      Drop_Reason = 1
-	Drop_REASON_LEFT        Drop_Reason = 2
-	Drop_REASON_NO_HAND_IN  Drop_Reason = 3
-	Drop_REASON_TOO_SLOW    Drop_Reason = 4
-	Drop_REASON_CUT_OFF     Drop_Reason = 5
-	Drop_REASON_BAD_INPUT   Drop_Reason = 6
-	Drop_REASON_CATCHING_UP Drop_Reason = 10
-	Drop_REASON_DIVERGED    Drop_Reason = 60
-	Drop_REASON_DISK_FULL   Drop_Reason = 11
-	Drop_REASON_REVOKED     Drop_Reason = 40
+	Drop_REASON_UNSPECIFIED  Drop_Reason = 0
+	Drop_REASON_SILENT       Drop_Reason = 1
+	Drop_REASON_LEFT         Drop_Reason = 2
+	Drop_REASON_NO_HAND_IN   Drop_Reason = 3
+	Drop_REASON_TOO_SLOW     Drop_Reason = 4
+	Drop_REASON_CUT_OFF      Drop_Reason = 5
+	Drop_REASON_BAD_INPUT    Drop_Reason = 6
+	Drop_REASON_CATCHING_UP  Drop_Reason = 10
+	Drop_REASON_DIVERGED     Drop_Reason = 60
+	Drop_REASON_DISK_FULL    Drop_Reason = 11
+	Drop_REASON_REVOKED      Drop_Reason = 40
+	Drop_REASON_WRONG_RECIPE Drop_Reason = 50
 )
 
 // Enum value maps for Drop_Reason.
@@ -103,19 +104,21 @@ var (
 		60: "REASON_DIVERGED",
 		11: "REASON_DISK_FULL",
 		40: "REASON_REVOKED",
+		50: "REASON_WRONG_RECIPE",
 	}
 	Drop_Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED": 0,
-		"REASON_SILENT":      1,
-		"REASON_LEFT":        2,
-		"REASON_NO_HAND_IN":  3,
-		"REASON_TOO_SLOW":    4,
-		"REASON_CUT_OFF":     5,
-		"REASON_BAD_INPUT":   6,
-		"REASON_CATCHING_UP": 10,
-		"REASON_DIVERGED":    60,
-		"REASON_DISK_FULL":   11,
-		"REASON_REVOKED":     40,
+		"REASON_UNSPECIFIED":  0,
+		"REASON_SILENT":       1,
+		"REASON_LEFT":         2,
+		"REASON_NO_HAND_IN":   3,
+		"REASON_TOO_SLOW":     4,
+		"REASON_CUT_OFF":      5,
+		"REASON_BAD_INPUT":    6,
+		"REASON_CATCHING_UP":  10,
+		"REASON_DIVERGED":     60,
+		"REASON_DISK_FULL":    11,
+		"REASON_REVOKED":      40,
+		"REASON_WRONG_RECIPE": 50,
 	}
 )
 
@@ -150,12 +153,13 @@ func (Drop_Reason) EnumDescriptor() ([]byte, []int) {
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The length of a stage's vector, in float32 values.
-	Values   uint64    `protobuf:"varint,2,opt,name=values,proto3" json:"values,omitempty"`
-	Stages   uint32    `protobuf:"varint,3,opt,name=stages,proto3" json:"stages,omitempty"`
-	Pipeline *Pipeline `protobuf:"bytes,30,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
-	GroupMin uint32    `protobuf:"varint,4,opt,name=group_min,json=groupMin,proto3" json:"group_min,omitempty"`
-	GroupMax uint32    `protobuf:"varint,5,opt,name=group_max,json=groupMax,proto3" json:"group_max,omitempty"`
+	// The length of a stage's vector, in float32 values. If it is 0, the recipe decides.
+	Values   uint64       `protobuf:"varint,2,opt,name=values,proto3" json:"values,omitempty"`
+	Weights  *WeightsFile `protobuf:"bytes,50,opt,name=weights,proto3" json:"weights,omitempty"`
+	Stages   uint32       `protobuf:"varint,3,opt,name=stages,proto3" json:"stages,omitempty"`
+	Pipeline *Pipeline    `protobuf:"bytes,30,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	GroupMin uint32       `protobuf:"varint,4,opt,name=group_min,json=groupMin,proto3" json:"group_min,omitempty"`
+	GroupMax uint32       `protobuf:"varint,5,opt,name=group_max,json=groupMax,proto3" json:"group_max,omitempty"`
 	// Counted from a stage's first hand-in.
 	DeadlineMs uint32 `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// The unweighted butterfly, for comparison.
@@ -210,6 +214,13 @@ func (x *Settings) GetValues() uint64 {
 		return x.Values
 	}
 	return 0
+}
+
+func (x *Settings) GetWeights() *WeightsFile {
+	if x != nil {
+		return x.Weights
+	}
+	return nil
 }
 
 func (x *Settings) GetStages() uint32 {
@@ -1033,10 +1044,11 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/sketch.proto\"\x80\x03\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\"\xb6\x03\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06values\x18\x02 \x01(\x04R\x06values\x12\x16\n" +
+	"\x06values\x18\x02 \x01(\x04R\x06values\x124\n" +
+	"\aweights\x182 \x01(\v2\x1a.swarmweave.v1.WeightsFileR\aweights\x12\x16\n" +
 	"\x06stages\x18\x03 \x01(\rR\x06stages\x123\n" +
 	"\bpipeline\x18\x1e \x01(\v2\x17.swarmweave.v1.PipelineR\bpipeline\x12\x1b\n" +
 	"\tgroup_min\x18\x04 \x01(\rR\bgroupMin\x12\x1b\n" +
@@ -1069,12 +1081,12 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\rR\x02to\"\xea\x02\n" +
+	"\x02to\x18\x04 \x01(\rR\x02to\"\x83\x03\n" +
 	"\x04Drop\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x1a.swarmweave.v1.Drop.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xf1\x01\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x8a\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_SILENT\x10\x01\x12\x0f\n" +
@@ -1087,7 +1099,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x12\x13\n" +
 	"\x0fREASON_DIVERGED\x10<\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\v\x12\x12\n" +
-	"\x0eREASON_REVOKED\x10(\"V\n" +
+	"\x0eREASON_REVOKED\x10(\x12\x17\n" +
+	"\x13REASON_WRONG_RECIPE\x102\"V\n" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
@@ -1155,28 +1168,30 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Plan_Group)(nil),     // 10: swarmweave.v1.Plan.Group
 	(*Plan_Stage)(nil),     // 11: swarmweave.v1.Plan.Stage
 	(*Receipt_Member)(nil), // 12: swarmweave.v1.Receipt.Member
-	(*Pipeline)(nil),       // 13: swarmweave.v1.Pipeline
-	(*Sketch)(nil),         // 14: swarmweave.v1.Sketch
+	(*WeightsFile)(nil),    // 13: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 14: swarmweave.v1.Pipeline
+	(*Sketch)(nil),         // 15: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	13, // 0: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
-	3,  // 1: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
-	0,  // 2: swarmweave.v1.Settings.codec:type_name -> swarmweave.v1.Codec
-	11, // 3: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	1,  // 4: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	0,  // 5: swarmweave.v1.Receipt.codec:type_name -> swarmweave.v1.Codec
-	12, // 6: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	6,  // 7: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	6,  // 8: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	7,  // 9: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	14, // 10: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	8,  // 11: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	10, // 12: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	14, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	3,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
+	0,  // 3: swarmweave.v1.Settings.codec:type_name -> swarmweave.v1.Codec
+	11, // 4: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	1,  // 5: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	0,  // 6: swarmweave.v1.Receipt.codec:type_name -> swarmweave.v1.Codec
+	12, // 7: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	6,  // 8: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	6,  // 9: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	7,  // 10: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	15, // 11: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	8,  // 12: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	10, // 13: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -1185,6 +1200,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 		return
 	}
 	file_swarmweave_v1_pipeline_proto_init()
+	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

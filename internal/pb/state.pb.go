@@ -249,7 +249,9 @@ type Standing struct {
 	// The step of the state that its trainer loaded when it last changed stage, or 0.
 	MovedAfter uint64 `protobuf:"varint,7,opt,name=moved_after,json=movedAfter,proto3" json:"moved_after,omitempty"`
 	// Rounding has taken the trainer's state far enough from the stage's reference that it should reload.
-	Drifted       bool `protobuf:"varint,60,opt,name=drifted,proto3" json:"drifted,omitempty"`
+	Drifted bool `protobuf:"varint,60,opt,name=drifted,proto3" json:"drifted,omitempty"`
+	// The first weights of the stage that it is heading for, if it has asked the ledger. No others of step 0 are of use.
+	First         *Snapshot `protobuf:"bytes,50,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *Standing) GetDrifted() bool {
 		return x.Drifted
 	}
 	return false
+}
+
+func (x *Standing) GetFirst() *Snapshot {
+	if x != nil {
+		return x.First
+	}
+	return nil
 }
 
 // A Source is a snapshot, and some of the peers that hold it.
@@ -555,7 +564,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x18\n" +
 	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x14\n" +
-	"\x05close\x18= \x01(\bR\x05close\"\xae\x02\n" +
+	"\x05close\x18= \x01(\bR\x05close\"\xdd\x02\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -565,7 +574,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x1f\n" +
 	"\vmoved_after\x18\a \x01(\x04R\n" +
 	"movedAfter\x12\x18\n" +
-	"\adrifted\x18< \x01(\bR\adrifted\"\xa9\x01\n" +
+	"\adrifted\x18< \x01(\bR\adrifted\x12-\n" +
+	"\x05first\x182 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05first\"\xa9\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1a2\n" +
@@ -608,17 +618,18 @@ var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	0,  // 1: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
 	2,  // 2: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
 	2,  // 3: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	2,  // 4: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	6,  // 5: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	0,  // 6: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	4,  // 7: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
-	2,  // 8: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
-	4,  // 9: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 4: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	2,  // 5: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	6,  // 6: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	0,  // 7: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	4,  // 8: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
+	2,  // 9: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
+	4,  // 10: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }

@@ -17,7 +17,7 @@ import (
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-const largestRequestBytes = 256 << 10 // enough for a model of some thousand tensors
+const largestRequestBytes = 2 << 20 // enough for a recipe of ten thousand tensors
 
 func listenLocally(dir string) (net.Listener, error) {
 	listener, err := local.Listen(filepath.Join(dir, trainer.SocketName))
@@ -89,11 +89,7 @@ func checkRequest(r trainer.Request) error {
 		}
 	}
 	switch r.Op {
-	case trainer.OpStatus, trainer.OpCatchUp, trainer.OpTrial:
-	case trainer.OpModel:
-		if r.Model == nil {
-			return errors.New("the request has no model")
-		}
+	case trainer.OpStatus, trainer.OpCatchUp, trainer.OpTrial, trainer.OpRecipe:
 	case trainer.OpSave:
 		if r.State == nil {
 			return errors.New("a save must say which state it is")

@@ -23,6 +23,9 @@ func (c *call) average() (trainer.Reply, error) {
 	} else if missed != nil {
 		return trainer.Reply{Receipt: view.Receipt(missed)}, c.leftOut(missed)
 	}
+	if err := c.clearState(); err != nil {
+		return trainer.Reply{}, err
+	}
 	layout, err := c.awaitStep()
 	if err != nil {
 		return trainer.Reply{}, err

@@ -23,9 +23,10 @@ const (
 type call struct {
 	*Peer
 	trainer.Request
-	ctx   context.Context
-	emit  func(trainer.Reply)
-	began time.Time
+	ctx     context.Context
+	emit    func(trainer.Reply)
+	began   time.Time
+	askedAt time.Time // when it last asked about first weights
 }
 
 // run serves any request in which the trainer has no tasks to do.
@@ -33,14 +34,15 @@ func (c *call) run() (trainer.Reply, error) {
 	if c.Op == trainer.OpStatus {
 		return trainer.Reply{Status: c.status()}, nil
 	}
+	if c.Op == trainer.OpRecipe {
+		return c.checkRecipe()
+	}
 	if err := c.checkTrainer(); err != nil {
 		return trainer.Reply{}, err
 	}
 	switch c.Op {
 	case trainer.OpSave:
 		return trainer.Reply{}, c.save()
-	case trainer.OpModel:
-		return trainer.Reply{}, c.checkModel()
 	case trainer.OpCatchUp:
 		return c.catchUp()
 	case trainer.OpAverage:

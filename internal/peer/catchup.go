@@ -33,6 +33,11 @@ func (c *call) catchUp() (trainer.Reply, error) {
 			err = c.seal(leg.Snapshot)
 		case leg.Move == holder.Read:
 			err = c.readStep(leg.At)
+		case leg.Move == holder.Ask:
+			err = c.askAboutFirst(leg.Request)
+		case leg.Move == holder.Initialise:
+			c.noteLoad(leg)
+			return c.initialise(leg)
 		case leg.Move == holder.Apply && leg.Result != nil:
 			reply := trainer.Reply{Receipt: view.Receipt(leg.Receipt), Save: checkpoint.WantsSave(leg.Receipt, c.credentials.ID)}
 			if reply.Result, err = c.deliver(leg.Receipt, leg.Result, reading); reply.Result != "" {
@@ -51,6 +56,7 @@ func (c *call) catchUp() (trainer.Reply, error) {
 // awaitLeg waits out any fetch. If the leg has a result, it also returns its reading.
 func (c *call) awaitLeg() (leg holder.Leg, reading member.Reading, err error) {
 	err = c.await(func(now time.Time) (done bool, err error) {
+		c.state.NoteStart(c.start())
 		if leg, err = c.state.Next(now, position(c.State)); leg.Move == holder.Fetch {
 			c.connect(now, leg.Asked)
 		}
@@ -84,10 +90,11 @@ func (c *call) explain(err error) error {
 
 func replyWith(leg holder.Leg) trainer.Reply {
 	switch s := leg.Snapshot; leg.Move {
-	case holder.Initialise:
-		return trainer.Reply{State: &trainer.State{Stage: int(leg.At.Stage)}}
 	case holder.Load:
 		loaded := &trainer.State{Stage: int(s.Stage), Step: s.Step, Path: s.File.(*checkpointstore.File).Name()}
+		if s.Step == 0 {
+			return trainer.Reply{State: loaded, History: history.Format(holder.StartOf(s.Snapshot))}
+		}
 		return trainer.Reply{State: loaded, History: history.Format(s.History)}
 	case holder.Apply:
 		return trainer.Reply{Receipt: view.Receipt(leg.Receipt)} // of an aborted step

@@ -47,11 +47,11 @@ func (c *call) markOf(at *pb.Position) (*pb.Mark, error) {
 	return history.MarkOf(receipt), err
 }
 
-// checkTrainer refuses a trainer whose state is of a lost step. Unless it names its history, that shows only while
-// the ledger has not reached the step again.
+// checkTrainer refuses a trainer that has another recipe, or whose state is of a lost step. Unless it names its
+// history, that shows only while the ledger has not reached the step again.
 func (c *call) checkTrainer() error {
-	if c.State == nil || c.State.Step == 0 {
-		return nil
+	if err := c.checkAccepted(); err != nil || c.State == nil || c.State.Step == 0 {
+		return err
 	}
 	mark, err := c.markOf(position(c.State))
 	switch {

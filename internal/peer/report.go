@@ -30,6 +30,7 @@ type reporter struct {
 	epoch     uint64
 	introduce bool
 	leaving   bool
+	refusal   string // why the last recipe that a trainer gave was refused
 }
 
 // report is the peer's clock. It reports at a steady beat, with traffic, and at once when there is news.
@@ -88,7 +89,8 @@ func (p *Peer) tick(now time.Time) {
 
 func (p *Peer) newReport(now time.Time) *pb.Report {
 	p.number++
-	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, Leaving: p.leaving, Seen: p.seen.Latest()}
+	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, Seen: p.seen.Latest()}
+	report.Leaving, report.Refusal = p.leaving || p.refusal != "", p.refusal
 	p.member.Report(now, report)
 	report.Standing = p.state.Standing(now)
 	if p.introduce || p.epoch == 0 {

@@ -140,13 +140,24 @@ func (c *call) save() error {
 	} else if err != nil {
 		return err
 	}
+	if mark.Step == 0 {
+		c.Sketch = nil // the ledger vouches for first weights
+	}
 	file, contents, err := c.state.vault.Save(input, sizeBytes, mark, sketchOf(c.Sketch))
 	if err != nil {
 		return failure(trainer.CodeNotSaved, "the state was not saved (%v): check the file, and the free space in %s", err, c.config.Dir)
+	}
+	wanted := true
+	if mark.Step == 0 {
+		wanted, err = c.offerFirst(file.Snapshot)
+	}
+	if !wanted {
+		file.Remove()
+		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.state.Add(c.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks))
 	ring(c.reportBell)
-	return nil
+	return err
 }

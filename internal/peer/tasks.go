@@ -112,6 +112,9 @@ func (w *workbench) pipeline() (station.Tally, error) {
 	if _, err := w.awaitStep(); err != nil {
 		return station.Tally{}, err
 	}
+	if err := w.clearState(); err != nil {
+		return station.Tally{}, err
+	}
 	if w.Idle {
 		return station.Tally{}, w.awaitPipeline()
 	}

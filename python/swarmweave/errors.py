@@ -13,8 +13,8 @@ class Timeout(Error):
     """The swarm made no progress for the peer's `timeout_s`."""
 
 
-class WrongModel(Error):
-    """The stage's other trainers have other shapes, or started from other weights."""
+class WrongRecipe(Error):
+    """The run has other tensors, freezes others, or has other settings for the optimizer or the scheduler."""
 
 
 class BadInput(Error):
@@ -34,7 +34,7 @@ class Dropped(Error):
 
 
 class Stale(Error):
-    """The peer has been moved to another stage."""
+    """The peer has been moved to another stage, or its stage starts from other weights."""
 
 
 class NotSaved(Error):
@@ -53,5 +53,5 @@ BY_CODE: dict[str, type[Error]] = {
     "not_saved": NotSaved,
     "stale": Stale,
     "unavailable": Unavailable,
-    "wrong_model": WrongModel,
+    "wrong_recipe": WrongRecipe,
 }

@@ -28,7 +28,7 @@ class LocalSwarm:
     The settings are the flags of `swarmweave init`, such as `stages=4`, `deadline="30s"` or `codec="int8"`.
     """
 
-    def __init__(self, values: int, *, coordinators: int = 1, **settings: Flag) -> None:
+    def __init__(self, values: int | None = None, *, coordinators: int = 1, **settings: Flag) -> None:
         self.coordinators: list[Daemon] = []
         with contextlib.ExitStack() as self._cleanup:
             self.dir = Path(self._cleanup.enter_context(tempfile.TemporaryDirectory(prefix="swarm-")))

@@ -1,5 +1,6 @@
 """The parts of the local API's messages that a trainer has use for. The Go package `trainer` has them all."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, fields
 from typing import Any, Self
 
@@ -30,6 +31,15 @@ class Status(Message):
     up_mbit: float
     down_mbit: float
     codec: str
+
+
+@dataclass(frozen=True)
+class Run(Message):
+    """How far the run's recipe is. Its peers are placed once `values` is known, which may need the `missing` stages."""
+
+    stages: int
+    values: int
+    missing: Sequence[int] = ()
 
 
 @dataclass(frozen=True)

@@ -14,8 +14,8 @@ from typing import Any, Generic, Self, TypeVar
 from . import vectors
 from .client import Client
 from .daemon import Daemon, Flag
-from .errors import Aborted, BadInput, Dropped, Error, PeerGone, Timeout
-from .messages import Json, Receipt, Status
+from .errors import Aborted, BadInput, Dropped, Error, PeerGone, Timeout, WrongRecipe
+from .messages import Json, Receipt, Run, Status
 
 SOCKET = "peer.sock"
 DEFAULT_DIR = "swarmweave-peer"
@@ -47,7 +47,8 @@ class Peer:
         self.dir, self.daemon = Path(dir), daemon
         self.client = Client(self.dir / SOCKET, timeout_s, daemon.last_words if daemon else lambda: "")
         self._spare_inputs: list[vectors.Input] = []
-        self._checked_model: Json | None = None
+        self._checked_shapes: Json | None = None
+        self._awaited_peers = 0  # by a `wait_for` that came before the recipe
         self._values = 0
         self._next_step = 0  # 0 until the first average
         self._pending: list[futures.Future[Any]] = []  # the last average_async, which the next average follows
@@ -107,7 +108,13 @@ class Peer:
         return Status.parse(self.client.call("status")["status"])
 
     def wait_for(self, peers: int = 1) -> Status:
-        """Waits until the stage has that many peers, and this one's link is measured. A step waits for no newcomer."""
+        """Waits until the stage has that many peers, and this one's link is measured. A step waits for no newcomer.
+
+        A run has no stages before it has a recipe. Then this returns at once, and the call that gives one waits.
+        """
+        if not (status := self.status()).joined and not self.check_recipe().values:
+            self._awaited_peers = peers
+            return status
         return self._await(lambda status: status.ready and status.stage_peers >= peers, f"{peers} peers in its stage")
 
     def placed(self) -> Status:
@@ -144,12 +151,14 @@ class Peer:
         threading.Thread(target=run, daemon=True).start()  # an executor's thread would hold up the exit after Ctrl-C
         return future
 
-    def check_model(self, tensors: vectors.Named, stage: int, start: str = "") -> None:
-        """Raises `WrongModel` unless the shapes, and any digest of the first weights, are those of the stage."""
-        model = {"stage": stage, "tensors": vectors.shapes(tensors), "start": start}
-        if model != self._checked_model:
-            self.client.call("model", model=model)
-            self._checked_model = model
+    def check_recipe(self, *stages: Json) -> Run:
+        """Raises `WrongRecipe` unless the stages' recipes are the run's. A stage that has none takes this one."""
+        self._checked_shapes = None
+        run = Run.parse(self.client.call("recipe", recipe=stages)["run"])
+        if stages and run.values and self._awaited_peers:
+            peers, self._awaited_peers = self._awaited_peers, 0
+            self.wait_for(peers)
+        return run
 
     @contextlib.contextmanager
     def packed(self, tensors: vectors.Named, weight: float) -> Iterator[Json]:
@@ -174,8 +183,8 @@ class Peer:
         into = vectors.named(result)
         if vectors.shapes(into) != vectors.shapes(given):
             raise ValueError("out must have the same names and shapes as the tensors")
-        status, earlier = self.placed(), self._pending
-        self.check_model(given, status.stage)
+        self._check_shapes(given)
+        status, earlier = self.status(), self._pending
         holding = contextlib.ExitStack()
         hand_in = holding.enter_context(self.packed(given, weight))
 
@@ -189,6 +198,17 @@ class Peer:
             return Average(result, Receipt.parse(reply["receipt"]), counted)
 
         return finish
+
+    def _check_shapes(self, tensors: vectors.Named) -> None:
+        """The recipe of a trainer that only averages is its tensors' shapes."""
+        if not self.status().joined and not (run := self.check_recipe()).values:
+            if run.stages > 1:
+                raise WrongRecipe("a run of several stages that only averages must be created with --values")
+            self.check_recipe({"stage": 0, "tensors": vectors.shapes(tensors)})
+        recipe = {"stage": self.placed().stage, "tensors": vectors.shapes(tensors)}
+        if recipe != self._checked_shapes:
+            self.check_recipe(recipe)
+            self._checked_shapes = recipe
 
     def _decide(self, hand_in: Json) -> tuple[Json, bool]:
         """Returns the next step's reply, and whether the hand-in counted in it."""

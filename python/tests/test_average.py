@@ -55,10 +55,10 @@ def test_an_aborted_step_raises_and_the_next_commits(swarm_of):
 
 def test_another_models_shapes_are_refused_by_name_and_the_step_goes_on(swarm_of):
     _, ada, eve = swarm_of(6, "ada", "eve")
-    with pytest.raises(swarmweave.WrongModel, match="eve has a model of 7 values, but the run averages 6"):
+    with pytest.raises(swarmweave.WrongRecipe, match="eve has a model of 7 values, but the run averages 6"):
         eve.average(np.ones(7))
     ada.average({"head": np.ones((2, 3))})
-    with pytest.raises(swarmweave.WrongModel, match=r'eve has another .* "head" \[3 2\] in place of "head" \[2 3\]'):
+    with pytest.raises(swarmweave.WrongRecipe, match=r'eve has another .* "head" \[3 2\] in place of "head" \[2 3\]'):
         eve.average({"head": np.ones((3, 2))})
     receipt = ada.average({"head": np.ones((2, 3))}).receipt
-    assert [(drop.name, drop.reason) for drop in receipt.dropped] == [("eve", "bad_input")]
+    assert [(drop.name, drop.reason) for drop in receipt.dropped] == [("eve", "wrong_recipe")]

@@ -6,8 +6,6 @@ import torch
 import swarmweave
 from swarmweave.torch import Optimizer, Part
 
-VALUES = 4 * 8 + 8 + 8 + 1
-
 
 def new_part(seed=0, dtype=torch.float32):
     model = torch.nn.Sequential(torch.nn.Linear(4, 8), torch.nn.Linear(8, 1)).to(dtype)
@@ -27,7 +25,7 @@ def step(optimizer, weight=1, scale=1.0):
     optimizer.zero_grad()
     model = optimizer.part.module
     (scale * model(torch.randn(3, 4, dtype=model[0].weight.dtype)).square().mean()).backward()
-    return optimizer.step(weight)
+    return optimizer.step(weight=weight)
 
 
 def saved(optimizer):
@@ -38,7 +36,7 @@ def saved(optimizer):
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_a_late_joiner_gets_the_weights_the_optimizer_and_the_schedule(swarm_of, together, dtype):
-    swarm, ada = swarm_of(VALUES, "ada")
+    swarm, ada = swarm_of(None, "ada")
     first = wrap(ada, dtype=dtype)
     while first.steps < 6:
         step(first)
@@ -57,8 +55,8 @@ def test_a_late_joiner_gets_the_weights_the_optimizer_and_the_schedule(swarm_of,
 
 
 def test_only_a_commit_changes_the_model(swarm_of, together, caplog):
-    _, *peers = swarm_of(VALUES, "ada", "ben")
-    both = ada, ben = [wrap(peer) for peer in peers]
+    _, *peers = swarm_of(None, "ada", "ben")
+    both = ada, ben = [wrap(peer, seed=seed) for seed, peer in enumerate(peers)]
     start = saved(ada)
     assert together(step, both, [0, 0]) == [None, None]
     assert (ada.steps, saved(ada), saved(ben)) == (1, start, start)
@@ -71,12 +69,10 @@ def test_only_a_commit_changes_the_model(swarm_of, together, caplog):
 
 
 def test_what_would_let_replicas_drift_apart_is_refused(swarm_of):
-    _, ada, eve = swarm_of(VALUES, "ada", "eve")
+    _, ada, eve = swarm_of(None, "ada", "eve")
     optimizer = wrap(ada)
-    with pytest.raises(swarmweave.WrongModel, match=r"eve .* starts from other weights"):
-        wrap(eve, seed=1)
-    other = torch.nn.Linear(VALUES - 1, 1)
-    with pytest.raises(swarmweave.WrongModel, match=r'"weight" \[1 48\] in place of "0.weight" \[8 4\]'):
+    other = torch.nn.Sequential(torch.nn.Linear(8, 4))
+    with pytest.raises(swarmweave.WrongRecipe, match=r'"0.weight" \[4 8\] in place of "0.weight" \[8 4\]'):
         Optimizer(eve, other, torch.optim.SGD(other.parameters()))
     assert step(optimizer)
     optimizer.param_groups[0]["lr"] /= 2
@@ -85,6 +81,6 @@ def test_what_would_let_replicas_drift_apart_is_refused(swarm_of):
 
 
 def test_peers_that_draw_the_same_samples_are_warned(swarm_of, together):
-    _, *peers = swarm_of(VALUES, "ada", "ben")
+    _, *peers = swarm_of(None, "ada", "ben")
     with pytest.warns(UserWarning, match="its own samples"):
         together(Optimizer.step, [wrap(peer) for peer in peers])

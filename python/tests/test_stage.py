@@ -22,7 +22,7 @@ def batch(step, microbatch):
 
 def test_a_peer_that_is_moved_takes_over_its_new_stages_state(swarm_of, together):
     size = activation_bytes(torch.empty(2, 4, dtype=torch.bfloat16))
-    swarm, *_ = swarm_of(4 * 4 + 4, stages=2, microbatches=4, activation_bytes=size)
+    swarm, *_ = swarm_of(None, stages=2, microbatches=4, activation_bytes=size)
     peers = [swarm.add_peer(f"peer-{i}", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) for i in range(5)]
     stages_of = collections.defaultdict(list)  # by peer: the stage of each step that counted it
     digests = collections.defaultdict(set)  # by stage and step

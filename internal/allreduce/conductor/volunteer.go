@@ -168,6 +168,8 @@ func (v *volunteer) silence(now time.Time) *pb.Drop {
 	switch {
 	case v.revoked:
 		return v.dropped(pb.Drop_REASON_REVOKED, "the organiser revoked it")
+	case v.last.GetRefusal() != "":
+		return v.dropped(pb.Drop_REASON_WRONG_RECIPE, "%.400s", v.last.Refusal)
 	case v.last.GetLeaving():
 		return v.dropped(pb.Drop_REASON_LEFT, "it left")
 	case now.Sub(latest(reported, v.overheardAt, v.sparedAt)) > silentAfter:

@@ -22,7 +22,7 @@ var ErrNoRoom = errors.New("cannot store what the trainer needs to catch up")
 // A Move is what must be done next to bring a trainer to its stage.
 type Move int
 
-// The moves. The first four are the peer's, and the others are answers to the trainer.
+// The moves. The first five are the peer's, and the others are answers to the trainer.
 const (
 	// Wait is for the goal, or a schedule, to be known.
 	Wait Move = iota
@@ -32,7 +32,9 @@ const (
 	Seal
 	// Read the receipt of the step At from the ledger, and call Learn or Miss.
 	Read
-	// Initialise makes the state before step 1 of the stage At. Call Loaded.
+	// Ask the ledger the Request, and call LearnFirst.
+	Ask
+	// Initialise makes the state before step 1 of the stage At. Call Loaded, and Offer it once it is saved.
 	Initialise
 	// Load the Snapshot, if its Result passes an audit. Then call Loaded.
 	Load
@@ -50,6 +52,9 @@ type Leg struct {
 	Receipt  *pb.Receipt
 	Result   *member.Result
 	Asked    []uint64
+	Request  *pb.FirstWeightsRequest
+	// Save and FromOrganiser go with Initialise.
+	Save, FromOrganiser bool
 }
 
 // Next takes the state that a trainer has, or nil, and returns the next leg of the cheapest way to its stage.
@@ -67,13 +72,19 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 		return leg, err
 	}
 	standing.Trainer = h.replica.position(at) // another trainer may have spoken since
+	if h.isOutdated(at, h.trainerStart) {
+		standing.Trainer = nil
+	}
 	way, goal := checkpoint.Cheapest(standing, h.advice), h.advice.Goal
+	if way.Step == 0 {
+		if leg, due, err := h.begin(now, way, goal); due {
+			return leg, err
+		}
+	}
 	if way.Start != checkpoint.Holders && way.Bytes == 0 && h.advice.Fresh == nil {
 		h.abandonFetch()
 	}
 	switch s := h.member.Schedule(); {
-	case way.Start == checkpoint.Scratch:
-		return Leg{Move: Initialise, At: &pb.Position{Stage: goal.Stage}}, nil
 	case way.Start == checkpoint.Holders:
 		return h.fetchSnapshot(now, way.Source)
 	case way.Start == checkpoint.Disk:

@@ -28,6 +28,7 @@ func TestAStuckReplayAsksTheWholeStage(t *testing.T) {
 	m.Follow(began, &pb.Schedule{Serial: 1, Step: 2, Values: values, Seats: []*pb.Seat{{Id: me}, {Id: counted}, {Id: newcomer}}})
 	h.Use()
 	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 1}}})
+	h.LearnFirst(&pb.FirstWeightsRequest{}, &pb.FirstWeightsReply{Unrecorded: true})
 	h.Learn(&pb.Receipt{Step: 1, Values: values, Digest: make([]byte, len(vector.Digest{})), Members: []*pb.Receipt_Member{{Id: counted}}})
 	for s := range 6 {
 		after := time.Duration(s) * time.Second

@@ -53,11 +53,14 @@ type Holder struct {
 	movedAfter uint64
 	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
 	madeIn map[uint64]uint32
+
+	origins      map[uint32]*origin // by stage
+	trainerStart uint64
 }
 
 // New returns the holder of a peer that has just started.
 func New(now time.Time, m *member.Member, chunkValues int, host Host) *Holder {
-	return &Holder{member: m, host: host, chunkValues: chunkValues, bornAt: now, madeIn: map[uint64]uint32{}}
+	return &Holder{member: m, host: host, chunkValues: chunkValues, bornAt: now, madeIn: map[uint64]uint32{}, origins: map[uint32]*origin{}}
 }
 
 // Use says that the run has a state. Until the conductor says what is safe, every result is kept.
@@ -118,7 +121,7 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 	h.drop(func(s *Snapshot) bool { return s.Result() == nil }) // the disk has damaged it
 	h.review()
 	standing := &pb.Standing{
-		Trainer: h.replica.position(h.trainer), Drifted: h.replica.drifted,
+		Trainer: h.replica.position(h.trainer), Drifted: h.replica.drifted, First: h.first(),
 		Stuck: h.stuck, MovedAfter: h.movedAfter, AgeMs: uint64(now.Sub(h.bornAt).Milliseconds()),
 	}
 	for _, s := range h.saved {

@@ -73,6 +73,9 @@ func (t *trainer) catchUp() bool {
 	case holder.Read:
 		t.readStep(leg.At)
 		return false
+	case holder.Ask:
+		p.holder.LearnFirst(leg.Request, &pb.FirstWeightsReply{Unrecorded: true})
+		return t.catchUp()
 	case holder.Seal:
 		p.seal(leg.Snapshot)
 	case holder.Initialise:

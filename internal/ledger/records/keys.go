@@ -13,6 +13,7 @@ import (
 // The keys are laid out so that etcd itself can judge every rule, within the transaction that writes.
 const (
 	settingsKey = "settings"
+	recipeKey   = "recipe"
 	epochKey    = "epoch"
 
 	planPrefix      = "plan/"
@@ -48,7 +49,7 @@ func revokedKey(id identity.ID) string   { return revokedPrefix + number(id) }
 func usesKey(ticket uint64) string      { return "uses/" + number(ticket) }
 func withdrawnKey(ticket uint64) string { return "withdrawn/" + number(ticket) }
 
-func modelKey(stage uint32) string { return "model/" + number(uint64(stage)) }
+func firstWeightsKey(stage uint32) string { return "first-weights/" + number(uint64(stage)) }
 
 const numberDigits = 16
 

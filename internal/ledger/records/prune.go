@@ -41,7 +41,7 @@ func (b *Book) Prune(ctx context.Context, keep Retention) error {
 // receiptDeletes also returns the oldest step of which any stage will still have a receipt, or 0 if none has any.
 func (b *Book) receiptDeletes(ctx context.Context, keep Retention) (deletes []clientv3.Op, oldestStep uint64, err error) {
 	var keptFrom []uint64
-	for stage := range b.settings.Stages {
+	for stage := range b.Settings().Stages {
 		steps, sizes, err := b.readNumbers(ctx, sizeKey(stage, 0), sizeKey(stage, never))
 		if err != nil {
 			return nil, 0, err
@@ -49,7 +49,7 @@ func (b *Book) receiptDeletes(ctx context.Context, keep Retention) (deletes []cl
 		if len(steps) == 0 {
 			continue
 		}
-		from := steps[len(steps)-receiptsToKeep(sizes, keep.ReceiptsPerStage, keep.ReceiptBytes/uint64(b.settings.Stages))]
+		from := steps[len(steps)-receiptsToKeep(sizes, keep.ReceiptsPerStage, keep.ReceiptBytes/uint64(b.Settings().Stages))]
 		keptFrom = append(keptFrom, from)
 		if from > steps[0] {
 			deletes = append(deletes,

@@ -1,4 +1,4 @@
-// Package records is what the ledger holds, and the rules for adding to it: settings, roster, models, plans and receipts.
+// Package records is what the ledger holds, and the rules for adding to it: settings, roster, recipe, plans and receipts.
 //
 // It knows etcd only as a Store that runs transactions. Its tests are in package ledger, which has a real one.
 package records
@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -58,7 +59,7 @@ func (o Outcome) pairs(i int) []*mvccpb.KeyValue { return o.Responses[i].GetResp
 type Book struct {
 	store    Store
 	pin      identity.Pin
-	settings *pb.Settings
+	settings atomic.Pointer[pb.Settings]
 }
 
 // Open returns the records in the store of the run that pin names.
@@ -73,11 +74,14 @@ func Open(ctx context.Context, store Store, pin identity.Pin) (*Book, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Book{store, pin, settings}, nil
+	b := &Book{store: store, pin: pin}
+	b.settings.Store(settings)
+	_, err = b.Recipe(ctx) // for the length of the vectors
+	return b, err
 }
 
-// Settings returns the run's settings. Do not change them.
-func (b *Book) Settings() *pb.Settings { return b.settings }
+// Settings returns the run's settings. Do not change them. Values may be 0 until Recipe has read a whole recipe.
+func (b *Book) Settings() *pb.Settings { return b.settings.Load() }
 
 type record[T any] interface {
 	*T

@@ -13,8 +13,6 @@ const maxStages = 1024
 // CheckSettings says whether a run can have these, in the words of `swarmweave init`.
 func CheckSettings(s *pb.Settings) error {
 	switch {
-	case s.GetValues() == 0:
-		return errors.New("--values must be at least 1: give the length of a stage's vector")
 	case s.Stages < 1 || s.Stages > maxStages:
 		return fmt.Errorf("--stages must be from 1 to %d", maxStages)
 	case s.GroupMin < 1 || s.GroupMin > s.GroupMax:

@@ -59,8 +59,8 @@ func (t *Term) Inheritance(ctx context.Context) (plans []*pb.Plan, last []*pb.Re
 	if plans, err = readAll[pb.Plan](ctx, b, planKey(0), planKey(never), local); err != nil {
 		return nil, nil, err
 	}
-	last = make([]*pb.Receipt, b.settings.Stages)
-	for stage := range b.settings.Stages {
+	last = make([]*pb.Receipt, b.Settings().Stages)
+	for stage := range b.Settings().Stages {
 		if last[stage], err = b.lastReceipt(ctx, stage, local); err != nil && !errors.Is(err, ErrUndecided) {
 			return nil, nil, err
 		}

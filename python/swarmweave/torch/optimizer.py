@@ -1,22 +1,24 @@
 """Data-parallel training."""
 
 import warnings
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NoReturn
 
 import torch
 
 from ..errors import Error
 from ..messages import Receipt
 from ..peer import Peer
+from . import recipe
 from .part import Part
 from .replica import Replica
 
 
-class Optimizer:
+class Optimizer(torch.optim.Optimizer):
     """Wraps a torch optimizer, so that it steps with the swarm's average gradient, and only on a commit.
 
     Making one brings the model, the optimizer and the scheduler to the swarm's current step, and so does every `step`.
-    All peers that are there for step 1 must build the same weights: call `torch.manual_seed` first.
+    The model's own weights count only if they are the run's first. `weight` is for a `step` that is given none.
     """
 
     def __init__(
@@ -25,11 +27,18 @@ class Optimizer:
         model: torch.nn.Module,
         optimizer: torch.optim.Optimizer,
         scheduler: torch.optim.lr_scheduler.LRScheduler | None = None,
+        *,
+        weight: float = 1.0,
     ) -> None:
-        self.part = Part(model, optimizer, scheduler)
-        # Check before catching up, so that no step comes to wait for a peer with the wrong model.
-        peer.check_model(self.part.parameters(), 0, self.part.digest() if peer.placed().step == 1 else "")
-        self._replica = Replica(peer, self._own_part)
+        # The base class is not initialised: its groups, state and hooks are the wrapped optimizer's.
+        if hasattr(optimizer, "gradient_state"):
+            raise Error("wrap the optimizer first, and give the wrapper to accelerator.prepare")
+        if peer.check_recipe().stages > 1:
+            raise Error("this run is a pipeline: use swarmweave.torch.Stage")
+        self.part, self.weight = Part(model, optimizer, scheduler), weight
+        # Check before catching up, so that no step comes to wait for a peer with the wrong recipe.
+        peer.check_recipe(recipe.describe(self.part, 0))
+        self._replica = Replica(peer, lambda _: self.part)
         self._replica.catch_up()
         self.zero_grad()
 
@@ -38,26 +47,39 @@ class Optimizer:
         """The swarm's steps so far, which the model contains. It can rise by more than one in a `step`."""
         return self._replica.current().step
 
-    @property
-    def param_groups(self) -> list[dict[str, Any]]:
-        return self.part.optimizer.param_groups
-
-    def zero_grad(self, set_to_none: bool = True) -> None:
-        self.part.optimizer.zero_grad(set_to_none)
-
-    def step(self, weight: float = 1.0) -> Receipt | None:
+    def step(  # type: ignore[override]
+        self, closure: Callable[[], Any] | None = None, *, weight: float | None = None
+    ) -> Receipt | None:
         """Hands in the gradients, and updates the model with the average. `weight` is usually the batch's size.
 
         Returns the step's receipt, or None if the step did not commit with this peer in it: the peer was late or its
         gradient had a NaN, or the step aborted. That is logged, and the model is current all the same.
+        A closure is called once, to compute the gradients.
         """
-        receipt = self._replica.step(weight)
+        if closure is not None:
+            if not callable(closure):
+                raise TypeError("give the weight by its name: step(weight=...)")
+            with torch.enable_grad():
+                closure()
+        receipt = self._replica.step(self.weight if weight is None else weight)
         hand_ins = [member.hand_in for member in receipt.members if member.weight > 0] if receipt else []
         if len(set(hand_ins)) < len(hand_ins):
             warnings.warn("peers compute the same gradients: give each its own samples (torch.seed())", stacklevel=2)
         return receipt
 
-    def _own_part(self, stage: int) -> Part:
-        if stage != 0:
-            raise Error(f"this peer is in stage {stage} of a pipeline: use swarmweave.torch.Stage")
-        return self.part
+    def zero_grad(self, set_to_none: bool = True) -> None:
+        self.part.optimizer.zero_grad(set_to_none)
+
+    def state_dict(self) -> dict[str, Any]:
+        return self.part.optimizer.state_dict()
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        self.part.optimizer.load_state_dict(state_dict)
+
+    def register_step_pre_hook(self, hook: Any) -> NoReturn:
+        raise Error("register the hook before you wrap the optimizer, or the steps that it has replayed would lack it")
+
+    def __getattr__(self, name: str) -> Any:
+        if name == "part":  # there is none yet
+            raise AttributeError(name)
+        return getattr(self.part.optimizer, name)

@@ -47,9 +47,6 @@ class Part:
             gradients[name] = parameter.grad
         return gradients
 
-    def learning_rates(self) -> list[float]:
-        return [float(group.get("lr", 0)) for group in self.optimizer.param_groups]
-
     def digest(self) -> str:
         """Hashes the trained weights. Replicas that agree on it are byte-identical."""
         digest = hashlib.sha256()

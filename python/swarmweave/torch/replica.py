@@ -11,6 +11,7 @@ from ..client import Pass
 from ..errors import Aborted, BadInput, Dropped, Error, NotSaved, Stale, Timeout, Unavailable
 from ..messages import Json, Receipt
 from ..peer import Peer
+from . import recipe, usage
 from .part import Part
 
 log = logging.getLogger("swarmweave")
@@ -26,7 +27,7 @@ class State:
 
 
 class Replica:
-    """Follows a stage's state: the loop of docs/local-api.md. `build` makes a stage's part as it is before step 1."""
+    """Follows a stage's state: the loop of docs/local-api.md. `build` makes a stage's part, with any weights."""
 
     part: Part
 
@@ -34,7 +35,7 @@ class Replica:
         self.peer, self._build = peer, build
         # None while the part holds no whole state, as after an interrupted update. Catching up then loads one.
         self.state: State | None = None
-        self._learning_rates: list[float] = []
+        self._settled: recipe.Dials | None = None  # as the last load or update left them
         self._unavailable_since: float | None = None
         self._last_warning = ""
 
@@ -67,19 +68,20 @@ class Replica:
 
     def step(self, weight: float) -> Receipt | None:
         """Hands in the part's gradients, and catches up. Returns the receipt, if the step committed with them."""
-        if self.state and self.part.learning_rates() != self._learning_rates:
-            raise Error(
-                "the learning rate was changed by hand, which a peer that replays missed steps could not repeat: "
-                "pass a scheduler to the wrapper, and do not step it yourself"
-            )
         receipt = None
         try:
             if self.state:
+                self.check_unchanged()
                 receipt = self._apply(self._average(self.state.step + 1, weight))
         except (Aborted, Dropped, Stale, Unavailable) as error:
             self.tolerate(error)
         self.catch_up()
         return receipt
+
+    def check_unchanged(self) -> None:
+        """Refuses what was changed by hand since the last update, as the other replicas have not changed it."""
+        if self.state and self._settled and recipe.dials(self.part) != self._settled:
+            self.peer.check_recipe(recipe.describe_changed(self.part, self.state.stage, self._settled))
 
     def tolerate(self, error: Error) -> None:
         """Notes an error that catching up will mend, unless it has gone on for too long."""
@@ -93,7 +95,7 @@ class Replica:
             time.sleep(1)
 
     def _average(self, step: int, weight: float) -> Json:
-        with self.peer.packed(self.part.gradients(), weight) as hand_in:
+        with self.peer.packed(usage.to_average(self.part), weight) as hand_in:
             try:
                 return self.call("average", step=step, **hand_in)
             except BadInput as error:
@@ -104,35 +106,40 @@ class Replica:
         state = State(reply["state"]["stage"], reply["state"]["step"], reply.get("history", ""))
         self.state, path = None, reply["state"].get("path")
         self.part = self._build(state.stage)
-        self.peer.check_model(self.part.parameters(), state.stage, "" if path else self.part.digest())
+        self.peer.check_recipe(recipe.describe(self.part, state.stage))
         if path:
             self.part.load(path)
+        if reply.get("save"):
+            # Another trainer's weights may come first, so the state stays None until the peer gives the stage's.
+            self._save(state={"stage": state.stage, "step": 0})
+            return
         log.info("has the state of stage %d after step %d", state.stage, state.step)
         self._reach(state)
 
     def _apply(self, reply: Json) -> Receipt:
         receipt = Receipt.parse(reply["receipt"])
         if not receipt.aborted:
-            vectors.read(reply["result"], self.part.gradients())
+            self.check_unchanged()
+            usage.read_average(reply["result"], self.part)
             self.state = None
             self.part.optimizer.step()
             if self.part.scheduler:
                 self.part.scheduler.step()
         self._reach(State(receipt.stage, receipt.step, receipt.history))
         if reply.get("save"):
-            self._save()
+            try:
+                self._save()
+            except NotSaved as error:
+                log.warning("%s", error)  # other peers save too, and results are kept until they have
         return receipt
 
     def _reach(self, state: State) -> None:
-        self.state, self._learning_rates = state, self.part.learning_rates()
+        self.state, self._settled = state, recipe.dials(self.part)
         self._unavailable_since, self._last_warning = None, ""
 
-    def _save(self) -> None:
+    def _save(self, **request: Any) -> None:
         file, path = vectors.memory_file()
         with file:
             self.part.save(file)
             file.flush()
-            try:
-                self.call("save", input=path)
-            except NotSaved as error:
-                log.warning("%s", error)  # other peers save too, and results are kept until they have
+            self.call("save", input=path, **request)

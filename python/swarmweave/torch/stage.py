@@ -8,6 +8,7 @@ import torch
 from ..errors import Stale, Unavailable
 from ..messages import Json, Receipt
 from ..peer import Peer
+from . import recipe
 from .checkpoint import raw_bytes
 from .part import Part
 from .replica import Replica
@@ -36,9 +37,9 @@ class Work:
 class Stage:
     """Trains whichever stage of a pipeline the swarm gives this peer, and follows it if it is moved.
 
-    `build(stage)` makes that stage's part, with the same first weights on every peer. Its module takes one tensor and
-    returns one. `batch(step, microbatch)` gives inputs and labels, the same on every peer: the first stage uses the
-    inputs, and the last `loss(output, labels)`.
+    `build(stage)` makes that stage's part, whose weights count only if they are the first. Its module takes one tensor
+    and returns one. `batch(step, microbatch)` gives inputs and labels, the same on every peer: the first stage uses
+    the inputs, and the last `loss(output, labels)`.
     """
 
     def __init__(
@@ -49,6 +50,8 @@ class Stage:
         loss: Callable[[torch.Tensor, torch.Tensor], torch.Tensor],
     ) -> None:
         self._batch, self._loss = batch, loss
+        if missing := peer.check_recipe().missing:  # the first trainer gives the whole recipe, one part at a time
+            peer.check_recipe(*(recipe.describe(build(stage), stage) for stage in missing))
         self._replica = Replica(peer, build)
         self._replica.catch_up()
 
@@ -77,6 +80,7 @@ class Stage:
                 return b"" if last else _encode(y)
             return self._backward(work, microbatch, data, *kept.pop(microbatch))
 
+        replica.check_unchanged()
         self.part.optimizer.zero_grad()
         try:
             finished = replica.call("pipeline", do, step=work.step)["tally"]["finished"]
@@ -84,8 +88,9 @@ class Stage:
             replica.tolerate(error)
             replica.catch_up()
             return work
-        for gradient in self.part.gradients().values():
-            gradient.div_(max(1, finished))
+        for parameter in self.part.parameters().values():
+            if parameter.grad is not None:
+                parameter.grad.div_(max(1, finished))
         work.receipt = replica.step(finished)
         return work
 

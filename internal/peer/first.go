@@ -1,0 +1,68 @@
+package peer
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// askAboutFirst puts a request about a stage's first weights to the ledger, and tells the holder the answer.
+func (c *call) askAboutFirst(request *pb.FirstWeightsRequest) error {
+	if request.Offer == nil && request.Fix == nil {
+		sleep(c.ctx, retryAfter-time.Since(c.askedAt)) // a request that only reads is repeated while the peer waits
+	}
+	c.askedAt = time.Now()
+	reply, err := askCoordinator(c, pb.CoordinatorClient.AgreeOnFirstWeights, request)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.state.LearnFirst(request, reply)
+	ring(c.reportBell)
+	return nil
+}
+
+// initialise has the trainer make a stage's state of step 0.
+func (c *call) initialise(leg holder.Leg) (trainer.Reply, error) {
+	return trainer.Reply{State: &trainer.State{Stage: int(leg.At.Stage)}, Save: leg.Save}, nil
+}
+
+// offerFirst proposes a state of step 0 that has just been saved, and reports whether the stage starts from it.
+func (c *call) offerFirst(made *pb.Snapshot) (taken bool, err error) {
+	c.mu.Lock()
+	request := c.state.Offer(made)
+	c.mu.Unlock()
+	err = c.askAboutFirst(request)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return err != nil || c.state.Begins(made), err // an offer that was not answered may have been taken
+}
+
+// clearState returns once the trainer may compute on its state: at step 0, when that is fixed as the stage's first.
+func (c *call) clearState() error {
+	for c.State != nil {
+		c.mu.Lock()
+		clearance := c.state.Clear(position(c.State), c.start(), time.Since(c.began))
+		c.mu.Unlock()
+		if clearance == (holder.Clearance{}) {
+			break
+		}
+		if clearance.Outdated {
+			return failure(trainer.CodeStale, "the stage starts from other weights than this trainer has: catch up, and compute the step again")
+		}
+		if err := c.askAboutFirst(clearance.Request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// start is the history that the trainer names, or 0.
+func (c *call) start() uint64 {
+	history, _ := strconv.ParseUint(c.History, 16, 64)
+	return history
+}

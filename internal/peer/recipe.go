@@ -1,0 +1,80 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// checkRecipe has a coordinator compare the trainer's recipe with the run's.
+//
+// A peer whose trainer is refused leaves the run until one is accepted. So no step waits for it, no stage counts on
+// it, and nobody is sent to it for a state.
+func (c *call) checkRecipe() (trainer.Reply, error) {
+	reply, err := askCoordinator(c, pb.CoordinatorClient.CheckRecipe, recipeMessage(c.Recipe))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer ring(c.reportBell)
+	if status.Code(err) == codes.FailedPrecondition {
+		c.refusal = status.Convert(err).Message()
+		c.log.Error("left the run until a trainer has its recipe", "why", c.refusal)
+		return trainer.Reply{}, failure(trainer.CodeWrongRecipe, "%s", c.refusal)
+	}
+	if err != nil {
+		return trainer.Reply{}, err
+	}
+	if len(c.Recipe) > 0 {
+		c.refusal = ""
+	}
+	return trainer.Reply{Run: &trainer.Run{Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values}}, nil
+}
+
+// checkAccepted fails any call of a trainer whose recipe was refused.
+func (c *call) checkAccepted() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.refusal != "" {
+		return failure(trainer.CodeWrongRecipe, "%s", c.refusal)
+	}
+	return nil
+}
+
+func recipeMessage(stages []trainer.Recipe) *pb.Recipe {
+	recipe := &pb.Recipe{}
+	for _, given := range stages {
+		stage := &pb.Recipe_Stage{Stage: given.Stage, ExtraValues: given.ExtraValues, Settings: given.Settings}
+		for _, t := range given.Tensors {
+			stage.Tensors = append(stage.Tensors, &pb.Tensor{Name: t.Name, Shape: t.Shape, Type: t.Type, Frozen: t.Frozen})
+		}
+		recipe.Stages = append(recipe.Stages, stage)
+	}
+	return recipe
+}
+
+// askCoordinator repeats a request until a coordinator answers or refuses it.
+func askCoordinator[Request, Reply any](
+	c *call, method func(pb.CoordinatorClient, context.Context, Request, ...grpc.CallOption) (Reply, error), request Request,
+) (reply Reply, err error) {
+	for began := time.Now(); ; {
+		err = status.Error(codes.Unavailable, "none is up")
+		if client := c.lines.Client(); client != nil {
+			ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
+			reply, err = method(client, ctx, request)
+			cancel()
+		}
+		switch {
+		case err == nil, status.Code(err) == codes.FailedPrecondition:
+			return reply, err
+		case time.Since(began) > conductorPatience:
+			return reply, failure(trainer.CodeUnavailable, "no coordinator answers (%s); check the connection, and ask again", status.Convert(err).Message())
+		case !sleep(c.ctx, retryAfter):
+			return reply, c.ctx.Err()
+		}
+	}
+}

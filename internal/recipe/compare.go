@@ -1,0 +1,95 @@
+package recipe
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// mostListed keeps an error readable when a whole model differs.
+const mostListed = 4
+
+// compare says how a recipe differs from the one that came first in its stage, or is nil.
+func compare(theirs, first *pb.Recipe_Stage) error {
+	differences := append(compareTensors(theirs, first), compareSettings(theirs.Settings, first.Settings)...)
+	if len(differences) == 0 {
+		differences = compareLayouts(theirs, first)
+	}
+	if len(differences) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s has another recipe than %s, who came first in stage %d: %s. Train with the run's model and settings",
+		theirs.Author, first.Author, first.Stage, list(differences))
+}
+
+func compareTensors(theirs, first *pb.Recipe_Stage) (differences []string) {
+	have, want := byName(theirs.Tensors), byName(first.Tensors)
+	for _, wanted := range first.Tensors {
+		switch tensor := have[wanted.Name]; {
+		case tensor == nil:
+			differences = append(differences, "it lacks "+describe(wanted))
+		case !slices.Equal(tensor.Shape, wanted.Shape):
+			differences = append(differences, "it has "+describe(tensor)+" in place of "+describe(wanted))
+		case tensor.Type != wanted.Type:
+			differences = append(differences, fmt.Sprintf("%.120q is of %.20s in place of %.20s", tensor.Name, tensor.Type, wanted.Type))
+		case tensor.Frozen && !wanted.Frozen:
+			differences = append(differences, fmt.Sprintf("it freezes %.120q, which the run trains", tensor.Name))
+		case !tensor.Frozen && wanted.Frozen:
+			differences = append(differences, fmt.Sprintf("it trains %.120q, which the run freezes", tensor.Name))
+		}
+	}
+	for _, tensor := range theirs.Tensors {
+		if want[tensor.Name] == nil {
+			differences = append(differences, "it also has "+describe(tensor))
+		}
+	}
+	return differences
+}
+
+func compareSettings(theirs, first map[string]string) (differences []string) {
+	names := slices.AppendSeq(slices.Collect(maps.Keys(theirs)), maps.Keys(first))
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if theirs[name] != first[name] {
+			differences = append(differences, fmt.Sprintf("%.120s is %.200s in place of %.200s", name, cmp.Or(theirs[name], "unset"), cmp.Or(first[name], "unset")))
+		}
+	}
+	return differences
+}
+
+// compareLayouts is for recipes with the same tensors, which may still put them in other places of the vector.
+func compareLayouts(theirs, first *pb.Recipe_Stage) []string {
+	have, want := trained(theirs), trained(first)
+	for i := range min(len(have), len(want)) {
+		if have[i].Name != want[i].Name {
+			return []string{fmt.Sprintf("it has the tensors in another order, with %.120q before %.120q", have[i].Name, want[i].Name)}
+		}
+	}
+	if count(theirs) != count(first) {
+		return []string{fmt.Sprintf("its vector has %.0f values in place of %.0f", count(theirs), count(first))}
+	}
+	return nil
+}
+
+func byName(tensors []*pb.Tensor) map[string]*pb.Tensor {
+	named := make(map[string]*pb.Tensor, len(tensors))
+	for _, tensor := range tensors {
+		named[tensor.Name] = tensor
+	}
+	return named
+}
+
+func describe(tensor *pb.Tensor) string {
+	return fmt.Sprintf("%.120q %.80s", tensor.Name, fmt.Sprint(tensor.Shape))
+}
+
+func list(differences []string) string {
+	if more := len(differences) - mostListed; more > 0 {
+		return fmt.Sprintf("%s; and %d more", strings.Join(differences[:mostListed], "; "), more)
+	}
+	return strings.Join(differences, "; ")
+}

@@ -1,0 +1,117 @@
+// Package recipe keeps a run to one model: the tensors, what is frozen, the settings by which an average changes
+// the weights, and the weights that it all starts from. Vectors of one length show none of that. It is pure.
+package recipe
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Of returns a stage's part of a recipe, or nil.
+func Of(recipe *pb.Recipe, stage uint32) *pb.Recipe_Stage {
+	for _, part := range recipe.GetStages() {
+		if part.Stage == stage {
+			return part
+		}
+	}
+	return nil
+}
+
+// HasState reports whether a stage's trainers keep weights, and do not only average.
+func HasState(stage *pb.Recipe_Stage) bool { return len(stage.GetSettings()) > 0 }
+
+// Merge returns the run's recipe, with the stages that it lacked taken from a trainer's.
+// If the trainer's differs in any stage, nothing of it is taken, and the error says what differs.
+func Merge(run *pb.Settings, kept, theirs *pb.Recipe) (*pb.Recipe, error) {
+	merged := &pb.Recipe{Stages: slices.Clone(kept.GetStages())}
+	for _, stage := range theirs.Stages {
+		var err error
+		if first := Of(merged, stage.Stage); first != nil {
+			err = compare(stage, first)
+		} else {
+			merged.Stages, err = append(merged.Stages, stage), fit(stage, run)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return merged, nil
+}
+
+// Missing lists the stages that have no recipe.
+func Missing(run *pb.Settings, recipe *pb.Recipe) (stages []uint32) {
+	for stage := range run.Stages {
+		if Of(recipe, stage) == nil {
+			stages = append(stages, stage)
+		}
+	}
+	return stages
+}
+
+// Values is the length of the run's vectors: what the organiser chose, or else the longest stage's, to which the
+// others are padded. It is 0 while that is not known.
+func Values(run *pb.Settings, recipe *pb.Recipe) (values uint64) {
+	if run.Values > 0 || len(Missing(run, recipe)) > 0 {
+		return run.Values
+	}
+	for _, stage := range recipe.Stages {
+		values = max(values, uint64(count(stage)))
+	}
+	return values
+}
+
+// fit says why a recipe cannot be the first of its stage, or is nil.
+func fit(stage *pb.Recipe_Stage, run *pb.Settings) error {
+	switch values := count(stage); {
+	case stage.Stage >= run.Stages:
+		return fmt.Errorf("%s has a model for stage %d, but the run's last stage is %d", stage.Author, stage.Stage, run.Stages-1)
+	case values == float64(stage.ExtraValues):
+		return fmt.Errorf("%s has nothing to train in stage %d: give it a tensor that is not frozen", stage.Author, stage.Stage)
+	case values > allreduce.MaxValues:
+		return fmt.Errorf("%s has a model of %.0f values, and a stage can average %d: use more stages", stage.Author, values, uint64(allreduce.MaxValues))
+	case run.Values > 0 && values > float64(run.Values):
+		return fmt.Errorf("%s has a model of %.0f values, but the run averages %d: use the run's model, or create a run without --values",
+			stage.Author, values, run.Values)
+	case run.Weights != nil:
+		return fitWeights(stage, run.Weights)
+	}
+	return nil
+}
+
+// fitWeights says what a recipe needs that the organiser's file does not have, or is nil.
+func fitWeights(stage *pb.Recipe_Stage, file *pb.WeightsFile) error {
+	var differences []string
+	given := byName(file.Tensors)
+	for _, tensor := range stage.Tensors {
+		if other := given[tensor.Name]; other == nil {
+			differences = append(differences, "the file has no "+describe(tensor))
+		} else if !slices.Equal(tensor.Shape, other.Shape) {
+			differences = append(differences, "it has "+describe(tensor)+" in place of "+describe(other))
+		}
+	}
+	if len(differences) > 0 {
+		return fmt.Errorf("%s has a model that the organiser's first weights do not fit: %s. Use the run's model, with the same names",
+			stage.Author, list(differences))
+	}
+	return nil
+}
+
+// count is a float so that no shape can overflow it.
+func count(stage *pb.Recipe_Stage) float64 {
+	values := float64(stage.ExtraValues)
+	for _, tensor := range trained(stage) {
+		size := 1.0
+		for _, length := range tensor.Shape {
+			size = min(size*float64(length), 1<<64)
+		}
+		values += size
+	}
+	return values
+}
+
+func trained(stage *pb.Recipe_Stage) []*pb.Tensor {
+	return slices.DeleteFunc(slices.Clone(stage.Tensors), (*pb.Tensor).GetFrozen)
+}

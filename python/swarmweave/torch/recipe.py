@@ -1,0 +1,117 @@
+"""Puts a part into the words of a recipe, which the coordinators compare with the run's."""
+
+import functools
+import hashlib
+import weakref
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+
+from ..messages import Json
+from . import usage
+from .part import Part
+
+Settings = dict[str, str]
+
+# These choose how an update is computed, or name its tensors, and each volunteer may have its own.
+NOT_SETTINGS = {"params", "param_names", "foreach", "fused", "capturable", "differentiable", "verbose"}
+# A scheduler's function cannot be compared, but its values can.
+SAMPLED_STEPS = [0, *(2**power for power in range(21))]
+
+# Training changes a rate, so an optimizer that is wrapped again is described as it was at first.
+_first_settings: weakref.WeakKeyDictionary[torch.optim.Optimizer, Settings] = weakref.WeakKeyDictionary()
+
+
+@dataclass(frozen=True)
+class Dials:
+    """All that a training loop can change by hand. It is quick to read."""
+
+    trained: list[str]
+    settings: Settings
+
+
+def dials(part: Part) -> Dials:
+    settings = dict(_groups(part))
+    if part.scheduler:
+        settings["scheduler.last_epoch"] = str(getattr(part.scheduler, "last_epoch", None))
+    return Dials(list(part.parameters()), settings)
+
+
+def describe(part: Part, stage: int) -> Json:
+    """The recipe of a part."""
+    if part.optimizer not in _first_settings:
+        _first_settings[part.optimizer] = dict(_settings(part))
+    trained = part.parameters()
+    tensors = [
+        {"name": name, "shape": list(weight.shape), "type": str(weight.dtype), "frozen": name not in trained}
+        for name, weight in part.weights().items()
+    ]
+    settings = _first_settings[part.optimizer]
+    return {"stage": stage, "tensors": tensors, "extra_values": usage.extra_values(part), "settings": settings}
+
+
+def describe_changed(part: Part, stage: int, settled: Dials) -> Json:
+    """The recipe of a part that has been changed by hand, with the change as a setting that no run has."""
+    changed = {
+        name: f"{value} (set by hand; pass a scheduler to the wrapper, and do not step it yourself)"
+        for name, value in dials(part).settings.items()
+        if value != settled.settings.get(name)
+    }
+    described = describe(part, stage)
+    return described | {"settings": described["settings"] | changed}
+
+
+def _settings(part: Part) -> Iterator[tuple[str, str]]:
+    yield "optimizer", type(part.optimizer).__name__
+    yield from _groups(part)
+    if len(part.optimizer.param_groups) > 1:
+        names = {id(weight): name for name, weight in part.weights().items()}
+        for index, group in enumerate(part.optimizer.param_groups):
+            members = hashlib.sha256(repr([names[id(p)] for p in group["params"]]).encode()).hexdigest()[:8]
+            yield f"optimizer.{index}.params", f"{len(group['params'])} tensors ({members})"
+    if part.scheduler:
+        yield from _scheduler("scheduler", part.scheduler)
+
+
+def _groups(part: Part) -> Iterator[tuple[str, str]]:
+    for index, group in enumerate(part.optimizer.param_groups):
+        for key in group.keys() - NOT_SETTINGS:
+            yield f"optimizer.{index}.{key}", _text(group[key])
+
+
+def _scheduler(name: str, scheduler: Any) -> Iterator[tuple[str, str]]:
+    yield name, type(scheduler).__name__
+    for key, value in vars(scheduler).items():
+        if key == "_schedulers":
+            for index, inner in enumerate(value):
+                yield from _scheduler(f"{name}.{index}", inner)
+        elif key == "lr_lambdas":
+            for index, function in enumerate(value):
+                yield from ((f"{name}.lr_lambda.{index}({step})", _sample(function, step)) for step in SAMPLED_STEPS)
+        elif key not in {"optimizer", "_last_lr", *NOT_SETTINGS}:
+            yield f"{name}.{key}", _text(value)
+
+
+def _sample(function: Any, step: int) -> str:
+    try:
+        return _text(round(float(function(step)), 9))
+    except Exception:  # the run may end before that step
+        return "undefined"
+
+
+def _text(value: Any) -> str:
+    """Writes a value so that it is the same in every process, and on processors that round differently."""
+    match value:
+        case float():
+            return f"{value:.12g}"
+        case None | int() | str():
+            return str(value)
+        case list() | tuple():
+            return f"[{', '.join(map(_text, value))}]"
+        case Mapping():
+            return _text(sorted(value.items(), key=repr))
+        case functools.partial():
+            return _text([value.func, value.args, value.keywords])
+    return _text(value.tolist()) if hasattr(value, "tolist") else getattr(value, "__name__", type(value).__name__)
