@@ -13,7 +13,7 @@ type labSimCommand struct {
 	Seed     uint64      `default:"1" help:"The first seed."`
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
-	Story    []sim.Story `enum:"averaging,training" default:"averaging,training" help:"Each seed's stories: averaging alone, and training with a pipeline and states."`
+	Story    []sim.Story `enum:"averaging,training,rough" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, and rough lines."`
 	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
 }
 

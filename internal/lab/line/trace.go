@@ -103,6 +103,22 @@ func (t *Trace) MeanSpeed(from, to time.Duration) float64 {
 	return float64(t.Airtime(to)-t.Airtime(from)) / float64(to-from)
 }
 
+// Speed is the share of its full rate that the line has at a moment.
+func (t *Trace) Speed(at time.Duration) float64 {
+	if t == nil {
+		return 1
+	}
+	return t.phaseAt(at).speed
+}
+
+// Stall is how much longer the line stands still from a moment on.
+func (t *Trace) Stall(at time.Duration) time.Duration {
+	if t.Speed(at) > 0 {
+		return 0
+	}
+	return t.When(t.Airtime(at)) - at
+}
+
 // Loses reports whether a moment lies in a burst of loss.
 func (t *Trace) Loses(at time.Duration) bool { return t != nil && t.phaseAt(at).losing }
 

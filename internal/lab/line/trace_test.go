@@ -16,7 +16,7 @@ func TestADayOfDrawsIsAsDescribed(t *testing.T) {
 	trace := everything.Trace(1, "home-0")
 	var samples, lost, stalled, driftMs float64
 	for at := time.Duration(0); at < day; at += step {
-		speed := trace.phaseAt(at).speed
+		speed := trace.Speed(at)
 		if speed > 1 || speed > 0 && speed < everything.Wander.Least {
 			t.Fatalf("a speed of %v", speed)
 		}

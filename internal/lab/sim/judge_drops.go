@@ -23,6 +23,9 @@ func (j *judge) checkDrops(r *pb.Receipt) {
 	if w.climate == stormy || w.now < warmUp {
 		return
 	}
+	if w.climate == households {
+		j.checkHouseholds(r)
+	}
 	if r.Aborted != "" && j.couldCommit(r) {
 		j.violate(nobodyLeft, "step %d is aborted for mere %s: %s", r.Step, w.climate, r.Aborted)
 	}

@@ -93,6 +93,7 @@ func (j *judge) opened() {
 
 // noteAnswer ends the run once it is healthy.
 func (j *judge) noteAnswer(step uint64) {
+	j.checkPace(step)
 	j.answered[step]++
 	peers := len(slices.DeleteFunc(slices.Clone(j.w.machines), func(m *machine) bool { return m.gone }))
 	j.satisfied = step >= j.lastStormyRound+healthyRounds && j.w.now > j.w.calmAt

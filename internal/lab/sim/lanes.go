@@ -29,6 +29,8 @@ type lane struct {
 
 	deliveredBytes, receivedBytes uint32
 	lag                           time.Duration
+
+	lastArrival, leastDelay time.Duration // of frames on rough lines
 }
 
 func (l *lane) note(bytes int, lag time.Duration) {
@@ -116,7 +118,9 @@ func (p *peer) fill(interval time.Duration) {
 		}
 		bytes := int(rate * interval.Seconds())
 		p.lanes[to.index].deliveredBytes += uint32(bytes)
-		to.peer.lanes[p.index].note(bytes, lag)
+		filler := &parcel{lane: &p.lanes[to.index], lag: lag}
+		p.roughen(to.peer, filler)
+		to.peer.lanes[p.index].note(bytes, filler.lag)
 	}
 }
 

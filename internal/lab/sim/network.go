@@ -41,8 +41,8 @@ func (w *world) travel(delay time.Duration, arrive func()) (lost bool) {
 	return false
 }
 
-// held is how long a hiccup keeps the machine's bytes back.
-func (m *machine) held() time.Duration { return max(0, m.outUntil-m.w.now) }
+// held is how long a hiccup or a stall of its line keeps the machine's bytes back.
+func (m *machine) held() time.Duration { return max(m.up.trace.Stall(m.w.now), m.outUntil-m.w.now) }
 
 // A link is one direction of a machine's access: frames cross it one by one.
 type link struct {
@@ -50,6 +50,7 @@ type link struct {
 	slowRate  float64
 	slowUntil time.Duration
 	queue     []crossing
+	roughness
 }
 
 type crossing struct {
@@ -72,7 +73,7 @@ func (l *link) rateAt(now time.Duration) float64 {
 	if now < l.slowUntil {
 		return l.slowRate
 	}
-	return l.rate
+	return l.rate * l.share(now)
 }
 
 func (m *machine) cross(l *link, p *parcel, then func()) {
@@ -132,7 +133,7 @@ func (p *peer) transmit(id uint64, f wire.Frame) {
 		to.cross(&to.down, sent, func() {
 			if land(); !to.dead && !sent.isVoid() {
 				lane.deliveredBytes += uint32(len(sent.bytes))
-				to.soon(0, func() { to.receive(p, sent) })
+				to.soon(p.roughen(to, sent), func() { to.receive(p, sent) })
 			}
 		})
 	}

@@ -71,8 +71,9 @@ type world struct {
 	ambushes    [moments][]func()
 	calmAt      time.Duration // when the last fault is over
 	recruitedAt time.Duration
-	round       uint64 // the newest step that trainers may hand in
-	opening     bool   // the next round is on the agenda
+	roughFloor  time.Duration // that of the rough story's slowest link, if it were steady
+	round       uint64        // the newest step that trainers may hand in
+	opening     bool          // the next round is on the agenda
 }
 
 // Run simulates a seed's stories until one fails: both, if none is named. It tells them to transcript, unless that is nil.
@@ -91,7 +92,7 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 }
 
 func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
-	streams := map[Story]uint64{Averaging: 0, Training: 1}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Rough: 3}
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, transcript: transcript, byID: map[uint64]*machine{}}
 	defer func() {
 		switch failure := recover().(type) {
@@ -133,6 +134,9 @@ func (w *world) populate(seed uint64) {
 // chooseRun decides the settings, the climate and the number of peers. Most runs are small, as most bugs need only a few.
 func (w *world) chooseRun(seed uint64) int {
 	codec := codecs[seed%uint64(len(codecs))]
+	if w.story == Rough {
+		return w.chooseRough(codec)
+	}
 	peers, stages := pick(w.dice, 1, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 9, 12), 1
 	if peers > 1 && w.chance(0.25) {
 		stages = min(peers, pick(w.dice, 2, 2, mostStages))

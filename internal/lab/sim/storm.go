@@ -41,6 +41,9 @@ func (w *world) brew() {
 	case hiccups:
 		w.brewHiccups(length)
 		return
+	case households:
+		w.brewRough()
+		return
 	case stragglers:
 		begin, kinds = warmUp, []fault{lateness}
 	case elections:

@@ -122,7 +122,7 @@ func (t *term) sendOrder(to *peer, order *pb.Order) {
 		return
 	}
 	sent := proto.CloneOf(order)
-	t.w.travel(to.held()+to.delay, func() { to.soon(0, func() { to.obey(t, sent) }) })
+	t.w.travel(to.held()+to.delay+t.w.extraDelay(&to.down), func() { to.soon(0, func() { to.obey(t, sent) }) })
 }
 
 func (t *term) sendReport(from *peer, report *pb.Report) {
@@ -132,7 +132,7 @@ func (t *term) sendReport(from *peer, report *pb.Report) {
 	if report.Hello != nil || len(t.w.terms) > 1 {
 		report = proto.CloneOf(report) // any other was made afresh, and has one reader
 	}
-	t.w.travel(from.held()+from.delay, func() {
+	t.w.travel(from.held()+from.delay+t.w.extraDelay(&from.up), func() {
 		t.soon(0, func() {
 			t.w.judge.heard(t, from, report)
 			t.conductor.Hear(t.clock(), conductor.Arrival{ID: from.id, Name: from.name, Report: report})
