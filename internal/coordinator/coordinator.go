@@ -4,6 +4,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -41,7 +42,9 @@ func Run(ctx context.Context, config ledger.Config) error {
 	for ctx.Err() == nil {
 		l, err := ledger.Open(ctx, config)
 		if err == nil {
-			err = serve(ctx, l, config)
+			if err = serve(ctx, l, config); errors.Is(err, ledger.ErrDamaged) {
+				err = nil // opening it again replaces the copy
+			}
 			l.Close()
 		}
 		if err != nil && ctx.Err() == nil {

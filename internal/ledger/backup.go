@@ -61,6 +61,9 @@ func (f *folder) backupStopped(ctx context.Context, path string) error {
 	}
 	defer os.RemoveAll(scratch)
 	if err = os.CopyFS(scratch, os.DirFS(f.dataDir())); err == nil {
+		_, _, err = verifyStopped(scratch)
+	}
+	if err == nil {
 		err = amendLog(scratch, func(state *raftpb.HardState, end position) { state.Commit = &end.Index })
 	}
 	if err != nil {

@@ -102,7 +102,7 @@ func compareLogs(own report, others []report, force bool) (resumption, error) {
 
 // checkEnough is nil if the reports meet every majority of the voters twice.
 func checkEnough(voters map[string]types.ID, reports map[string]report, force bool) error {
-	var intact, exposed int // A disk is exposed as empty or old if it does not know its own identity.
+	var intact, exposed int // A disk is exposed as empty, damaged or old if it does not know its own identity.
 	var silent []string
 	for address, member := range voters {
 		switch r, answered := reports[address]; {
@@ -125,7 +125,7 @@ func checkEnough(voters map[string]types.ID, reports map[string]report, force bo
 	case force || intact+min(exposed, 1) >= enough:
 		return nil
 	case len(silent) == 0:
-		return fmt.Errorf("%d of %d disks are empty or out of date, so receipts may be lost: bring back "+
+		return fmt.Errorf("%d of %d disks are empty, damaged or out of date, so receipts may be lost: bring back "+
 			"their folders, or accept that and restart the coordinators with --force", exposed, count)
 	}
 	return fmt.Errorf("%d of %d logs must be compared, in case one disk is out of date: start %v; if "+

@@ -16,6 +16,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/commonweal/swarmweave/internal/transport/backlog"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
@@ -41,6 +42,9 @@ type door struct {
 	server  *etcdserver.EtcdServer // Nil while the member is stopped.
 	raft    http.Handler
 	stopped report // What the log holds, while the member is stopped.
+	unfit   error  // Why it holds nothing.
+
+	quarantined sync.Map // The damage, by member.
 
 	sentry atomic.Pointer[sentry] // Nil until the member has caught up.
 
@@ -116,6 +120,7 @@ func (d *door) routes() http.Handler {
 	mux.Handle("POST "+databasePath, d.handle(d.serveDatabase))
 	mux.Handle("POST "+logPath, d.handle(d.serveLog))
 	mux.Handle("POST "+backupPath, d.handle(d.serveBackup))
+	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, d.serveSnapshot)
 	mux.HandleFunc("/", d.serveRaft)
 	return mux
 }
@@ -151,7 +156,7 @@ func (d *door) startMember() (*etcdserver.EtcdServer, error) {
 	return server, nil
 }
 
-// stopMember stops the member if it runs, and reads what its log holds.
+// stopMember stops the member if it runs, and reads what its log holds. A damaged copy counts as none.
 func (d *door) stopMember() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -159,10 +164,9 @@ func (d *door) stopMember() {
 		d.server.HardStop()
 		d.server, d.raft = nil, nil
 	}
-	var err error
-	if d.stopped, err = reportStopped(d.folder.dataDir(), d.folder.address); err != nil {
-		if !errors.Is(err, os.ErrNotExist) {
-			d.log.Warn("this folder's ledger is damaged; it will be copied from another coordinator", "error", err)
+	if d.stopped, d.unfit = reportStopped(d.folder.dataDir(), d.folder.address); d.unfit != nil {
+		if _, err := os.Stat(d.folder.dataDir()); err == nil && !d.folder.alone {
+			d.log.Warn("this folder's ledger will be replaced by another coordinator's; check the disk", "error", d.unfit)
 		}
 		d.stopped = report{Address: d.folder.address}
 	}

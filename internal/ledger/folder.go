@@ -24,11 +24,14 @@ type folder struct {
 	address      string
 	authority    *identity.Authority
 	coordinators []string
+	// alone means that the run was made for one coordinator. A damaged ledger could not say so.
+	alone bool
 }
 
 type savedFolder struct {
 	Address string `json:"address"`
 	Token   string `json:"token"`
+	Alone   bool   `json:"alone,omitempty"`
 }
 
 func (f *folder) savedPath() string       { return filepath.Join(f.dir, "coordinator.json") }
@@ -76,7 +79,7 @@ func readFolder(dir string) (*folder, error) {
 	if err != nil || tokenErr != nil || checkAddress(saved.Address) != nil {
 		return nil, fmt.Errorf("%s is damaged: delete it, and start the coordinator with --address and --join", f.savedPath())
 	}
-	f.address, f.authority, f.coordinators = saved.Address, token.Authority, token.Coordinators
+	f.address, f.authority, f.coordinators, f.alone = saved.Address, token.Authority, token.Coordinators, saved.Alone
 	return f, nil
 }
 
@@ -126,7 +129,7 @@ func (f *folder) save() error {
 	if err != nil {
 		return err
 	}
-	saved, err := json.Marshal(savedFolder{f.address, f.token().Encode()})
+	saved, err := json.Marshal(savedFolder{f.address, f.token().Encode(), f.alone})
 	if err == nil {
 		err = os.MkdirAll(f.dir, 0o700)
 	}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
+	"github.com/commonweal/swarmweave/internal/ledger/integrity"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 )
 
@@ -21,14 +22,18 @@ var (
 )
 
 // madeFor returns the number of coordinators with which the run was created or restored.
-func madeFor(ctx context.Context, server *etcdserver.EtcdServer) (count int, err error) {
+func (d *door) madeFor(ctx context.Context, server *etcdserver.EtcdServer) (count int, err error) {
 	err = whileRunning(ctx, server, func(ctx context.Context) error {
 		settings, err := records.ReadSettings(func(key string) ([]byte, error) {
 			found, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(key), Serializable: true})
 			if err != nil || len(found.Kvs) == 0 {
 				return nil, errors.Join(errors.New("cannot read the run's settings"), err)
 			}
-			return found.Kvs[0].Value, nil
+			value, err := integrity.Unseal(found.Kvs[0])
+			if err = damaged("the database", err); err != nil {
+				d.quarantine(server, err)
+			}
+			return value, err
 		})
 		count = max(1, int(settings.GetCoordinators()))
 		return err
@@ -38,7 +43,7 @@ func madeFor(ctx context.Context, server *etcdserver.EtcdServer) (count int, err
 
 // checkFormed says why a member that has caught up may not answer yet, or is nil.
 func (d *door) checkFormed(ctx context.Context, server *etcdserver.EtcdServer) error {
-	wanted, err := madeFor(ctx, server)
+	wanted, err := d.madeFor(ctx, server)
 	own := reportRunning(server, d.from)
 	if err != nil || len(own.Voters) > wanted/2 {
 		return err

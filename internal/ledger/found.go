@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
+	"github.com/commonweal/swarmweave/internal/ledger/integrity"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -29,7 +30,7 @@ func Init(dir, address string, settings *pb.Settings) error {
 	}
 	f := &folder{dir: dir, address: address, authority: identity.NewAuthority()}
 	cluster := newClusterID(firstGeneration, settings.Coordinators)
-	return f.found(bytes.NewReader(nil), cluster, func(d records.Database) error { return records.Found(d, settings) })
+	return f.found(nil, cluster, func(d records.Database) error { return records.Found(d, settings) })
 }
 
 // refound makes f the first coordinator of a run that goes on from a copy of its database.
@@ -56,12 +57,19 @@ func (f *folder) found(database io.Reader, cluster clusterID, edit func(records.
 			return raftLog{}, err
 		}
 		keys := mvcc.New(zap.NewNop(), store, &lease.FakeLessor{}, mvcc.StoreConfig{})
-		return raftLog{}, errors.Join(edit(unserved{keys}), keys.Close())
+		transaction := keys.Write(traceutil.TODO())
+		err := edit(unserved{transaction})
+		transaction.Put([]byte(integrity.MarkerKey), integrity.NewMarker(), lease.NoLease)
+		transaction.End()
+		return raftLog{}, errors.Join(err, keys.Close())
 	}
-	if err := (seed{founder.ID, cluster, database, prepare}).install(f.dataDir()); err != nil {
+	switch err := (seed{founder.ID, cluster, database, prepare}).install(f.dataDir()); {
+	case errors.Is(err, ErrDamaged):
+		return fmt.Errorf("%w: use another backup", err)
+	case err != nil:
 		return fmt.Errorf("cannot create the ledger (%w): check --dir and its free space", err)
 	}
-	f.coordinators = []string{f.address}
+	f.coordinators, f.alone = []string{f.address}, cluster.madeForOne()
 	return f.save()
 }
 
@@ -85,14 +93,16 @@ func leaveOnly(founder *membership.Member, store backend.Backend) error {
 }
 
 // An unserved database is one that no member runs yet.
-type unserved struct{ keys mvcc.KV }
+type unserved struct{ keys mvcc.TxnWrite }
 
 func (u unserved) Get(key string) ([]byte, error) {
 	found, err := u.keys.Range(context.Background(), []byte(key), nil, mvcc.RangeOptions{})
 	if err != nil || len(found.KVs) == 0 {
 		return nil, errors.Join(errors.New("the database holds no run"), err)
 	}
-	return found.KVs[0].Value, nil
+	return integrity.Unseal(found.KVs[0])
 }
 
-func (u unserved) Put(key, value string) { u.keys.Put([]byte(key), []byte(value), lease.NoLease) }
+func (u unserved) Put(key, value string) {
+	u.keys.Put([]byte(key), integrity.Seal([]byte(key), []byte(value)), lease.NoLease)
+}

@@ -3,12 +3,14 @@
 // Each coordinator embeds one etcd member. This package sees to what etcd does not:
 //   - that a member on an old or empty disk catches up before it votes (compare.go decides, rejoin.go acts);
 //   - that a dead leader is replaced at once (vigil.go decides, sentry.go acts);
-//   - the port at which coordinators ask each other for both (door.go answers, caller.go asks);
+//   - that a damaged copy is never used (verify.go checks it before each start and each copy, scrub.go while it runs);
+//   - the port at which coordinators ask each other for these (door.go answers, caller.go asks);
 //   - founding a run, backing it up, and retiring a coordinator.
 package ledger
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -79,8 +81,12 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 	l.keepInTouch(running)
 	if l.Book, err = records.Open(ctx, store{l}, folder.authority.Pin()); err != nil {
 		l.Close()
+		if errors.Is(err, ErrDamaged) {
+			return Open(ctx, config)
+		}
 		return nil, err
 	}
+	l.background.Go(func() { door.scrub(running, server) })
 	l.every(running, tidyInterval, func() {
 		if err := l.tidy(running, defaultRetention); err != nil && running.Err() == nil {
 			config.Log.Warn("could not tidy the ledger; it will be tried again", "error", err)
@@ -129,8 +135,8 @@ func (l *Ledger) Close() {
 	l.noteLeader()
 }
 
-// Done is closed once the ledger has stopped: after Close, or because the run no longer counts this member. Opening
-// it again mends that.
+// Done is closed once the ledger has stopped: after Close, because the run no longer counts this member, or because its
+// copy is damaged. Opening it again mends those.
 func (l *Ledger) Done() <-chan struct{} { return l.server.StopNotify() }
 
 // Authority returns the run's authority.

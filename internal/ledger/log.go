@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,15 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-	"time"
 
-	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -37,7 +33,12 @@ type raftLog struct {
 }
 
 // readLog changes nothing, and works while the member runs.
-func readLog(dataDir string) (raftLog, error) {
+func readLog(dataDir string) (log raftLog, err error) {
+	defer func() { // A record's checksum leaves out its type, and etcd panics at one that is not what its type says.
+		if reason := recover(); reason != nil {
+			err = fmt.Errorf("a record is malformed: %v", reason)
+		}
+	}()
 	dir := datadir.ToWALDir(dataDir)
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil {
@@ -62,7 +63,41 @@ func readLog(dataDir string) (raftLog, error) {
 	if len(entries) > 0 {
 		end.Term, end.Index = entries[len(entries)-1].GetTerm(), entries[len(entries)-1].GetIndex()
 	}
-	return raftLog{types.ID(metadata.GetNodeID()), cluster, end, state, snapshot, entries}, nil
+	log = raftLog{types.ID(metadata.GetNodeID()), cluster, end, state, snapshot, entries}
+	return log, log.checkShape()
+}
+
+// checkShape exposes a record that was taken for one of another type.
+func (l raftLog) checkShape() error {
+	term, index := l.Snapshot.GetTerm(), l.Snapshot.GetIndex()
+	for _, entry := range l.Entries {
+		if entry.GetIndex() != index+1 || entry.GetTerm() < term || entry.GetType() != raftpb.EntryNormal && entry.GetType() != raftpb.EntryConfChange {
+			return fmt.Errorf("the entry after %d does not follow from it", index)
+		}
+		term, index = entry.GetTerm(), entry.GetIndex()
+	}
+	if l.Member == 0 || l.State.GetCommit() > index {
+		return errors.New("its beginning or its end is missing")
+	}
+	return nil
+}
+
+// membersAtEnd says of each member whether it votes, at the end of the log, given the members as of any point in it.
+func (l raftLog) membersAtEnd(known *raftpb.ConfState) map[uint64]bool {
+	votes := map[uint64]bool{}
+	for _, id := range slices.Concat(known.GetVoters(), known.GetLearners()) {
+		votes[id] = slices.Contains(known.GetVoters(), id)
+	}
+	for _, entry := range l.Entries {
+		var change raftpb.ConfChange
+		if entry.GetType() != raftpb.EntryConfChange || proto.Unmarshal(entry.Data, &change) != nil {
+			continue
+		}
+		if votes[change.GetNodeId()] = change.GetType() == raftpb.ConfChangeAddNode; change.GetType() == raftpb.ConfChangeRemoveNode {
+			delete(votes, change.GetNodeId())
+		}
+	}
+	return votes
 }
 
 // report describes the log, given the members as of any point in it, and an index up to which it has been applied.
@@ -101,17 +136,13 @@ func (l raftLog) report(address string, known []*membership.Member, applied uint
 	return r, nil
 }
 
-// reportStopped describes the log of a member that is not running.
+// reportStopped describes the log of a member that is not running, unless its files are damaged.
 func reportStopped(dataDir, address string) (report, error) {
-	log, err := readLog(dataDir)
+	log, database, err := verifyStopped(dataDir)
 	if err != nil {
 		return report{}, err
 	}
-	members, applied, err := readMembers(log.databasePath(dataDir))
-	if err != nil {
-		return report{}, err
-	}
-	return log.report(address, members, applied)
+	return log.report(address, database.members, database.applied)
 }
 
 // databasePath finds a stopped member's database. If it died while taking one from its leader, it has two.
@@ -124,33 +155,11 @@ func (l raftLog) databasePath(dataDir string) string {
 }
 
 func readDatabase(dataDir string) ([]byte, error) {
-	log, err := readLog(dataDir)
+	log, _, err := verifyStopped(dataDir)
 	if err != nil {
 		return nil, err
 	}
 	return os.ReadFile(log.databasePath(dataDir))
-}
-
-func readMembers(databasePath string) (members []*membership.Member, applied uint64, err error) {
-	database, err := bolt.Open(databasePath, 0o600, &bolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return nil, 0, err
-	}
-	defer database.Close()
-	err = database.View(func(tx *bolt.Tx) error {
-		bucket, meta := tx.Bucket(schema.Members.Name()), tx.Bucket(schema.Meta.Name())
-		if bucket == nil || meta == nil {
-			return errors.New("the database lists no members")
-		}
-		if _, err := binary.Decode(meta.Get(schema.MetaConsistentIndexKeyName), binary.BigEndian, &applied); err != nil {
-			return err
-		}
-		return bucket.ForEach(func(_, value []byte) error {
-			members = append(members, &membership.Member{})
-			return json.Unmarshal(value, members[len(members)-1])
-		})
-	})
-	return members, applied, err
 }
 
 // awaitLog returns once a stopped member's log can be locked, because etcd ends the process if it cannot. A child that

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -17,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
@@ -58,7 +60,7 @@ func memberConfig(dataDir, address string, log *slog.Logger) config.ServerConfig
 		MaxWALFiles:            2,
 		QuotaBackendBytes:      maxStoreBytes,
 		MaxRequestBytes:        records.MaxBytes,
-		MaxTxnOps:              records.MaxOperations,
+		MaxTxnOps:              2*records.MaxOperations + 2, // Package integrity adds a read for each condition, and a marker.
 		BackendFreelistType:    bolt.FreelistMapType,
 
 		Logger:                      logger,
@@ -90,12 +92,34 @@ func etcdLogger(log *slog.Logger) *zap.Logger {
 	return zap.New(core(zapcore.DPanicLevel, slog.LevelError), loudly)
 }
 
+// A member's ID ends in a checksum of its URL, which etcd stores without one.
+const urlChecksumMask = 1<<20 - 1
+
+func urlChecksum(url string) uint64 { return xxhash.Sum64String(url) & urlChecksumMask }
+
 // newMember makes an identity that no earlier member had.
 func newMember(address string) *membership.Member {
+	random := rand.Uint64()>>2 | 1<<62 // Raft reserves zero and the highest numbers.
 	return &membership.Member{
-		ID:             types.ID(rand.Uint64()>>1 + 1), // Raft reserves zero and the highest numbers.
+		ID:             types.ID(random&^urlChecksumMask | urlChecksum(urlOf(address))),
 		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{urlOf(address)}},
 	}
+}
+
+func matchesItsID(member *membership.Member) bool {
+	return len(member.PeerURLs) == 1 && uint64(member.ID)&urlChecksumMask == urlChecksum(member.PeerURLs[0])
+}
+
+func confStateOf(members []*membership.Member) *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, member := range members {
+		if member.IsLearner {
+			state.Learners = append(state.Learners, uint64(member.ID))
+		} else {
+			state.Voters = append(state.Voters, uint64(member.ID))
+		}
+	}
+	return state
 }
 
 func addressOf(member *membership.Member) string {

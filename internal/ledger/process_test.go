@@ -9,12 +9,15 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -33,7 +36,10 @@ const childVariable = "LEDGER_TEST_CHILD"
 
 func TestMain(m *testing.M) {
 	if config := os.Getenv(childVariable); config != "" {
-		conduct(config)
+		conduct(childConfig(config))
+	}
+	if config := os.Getenv(readerVariable); config != "" {
+		conductAndRead(childConfig(config))
 	}
 	// Go would run a test on every core, though other packages use them too. Each test has up to five members, and
 	// those of 32 tests can starve each other until none keeps a leader. The command line still has the last word.
@@ -41,20 +47,27 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// conduct is a coordinator that commits as fast as it can, and prints each receipt that is confirmed. It goes on with
-// a Term until the ledger refuses, whatever it hears about leaders.
-func conduct(configJSON string) {
+func childConfig(configJSON string) (config Config) {
 	go func() { // Never outlive the test.
 		_, _ = os.Stdin.Read(make([]byte, 1))
 		os.Exit(0)
 	}()
-	var config Config
 	testkit.Must(0, json.Unmarshal([]byte(configJSON), &config))
 	config.Log = slog.Default().With("node", config.Address)
-	ctx := context.Background()
-	l := testkit.Must(Open(ctx, config))
+	return config
+}
+
+func conduct(config Config) {
+	l := testkit.Must(Open(context.Background(), config))
 	fmt.Println("open")
-	for ; !stopping(l.server); time.Sleep(tick) {
+	commitUntilStopped(l)
+	panic("the ledger stopped by itself")
+}
+
+// commitUntilStopped commits as fast as it can, and prints each receipt that is confirmed. It goes on with a Term until
+// the ledger refuses, whatever it hears about leaders.
+func commitUntilStopped(l *Ledger) {
+	for ctx := context.Background(); !stopping(l.server); time.Sleep(tick) {
 		term, err := l.Claim(ctx)
 		if err != nil || term.StorePlan(ctx, &pb.Plan{Version: 1}) != nil {
 			continue
@@ -71,13 +84,13 @@ func conduct(configJSON string) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
-	panic("the ledger stopped by itself")
 }
 
 // A witness remembers what the processes were told is confirmed.
 type witness struct {
 	sync.Mutex
 	epochs map[uint64]uint64 // By step.
+	newest uint64
 	open   map[*process]bool
 	leader *process
 }
@@ -85,19 +98,25 @@ type witness struct {
 type process struct {
 	*node
 	witness *witness
+	role    string // childVariable or readerVariable
+	stderr  io.Writer
 	command *exec.Cmd
 	heard   sync.WaitGroup
+	ended   atomic.Bool
+	served  uint64 // The last step that it has shown. The witness's lock guards it.
 }
 
 func (p *process) start() {
 	p.command = exec.Command(testkit.Must(os.Executable()))
 	config := Config{Dir: p.config.Dir, Address: p.config.Address, JoinToken: p.config.JoinToken}
-	p.command.Env = append(os.Environ(), childVariable+"="+string(testkit.Must(json.Marshal(config))))
-	p.command.Stderr = p.t.Output()
+	p.command.Env = append(os.Environ(), p.role+"="+string(testkit.Must(json.Marshal(config))))
+	p.command.Stderr = p.stderr
 	testkit.Must(p.command.StdinPipe())
 	lines := bufio.NewScanner(testkit.Must(p.command.StdoutPipe()))
 	testkit.Check(p.t, p.command.Start())
+	p.ended.Store(false)
 	p.heard.Go(func() {
+		defer p.ended.Store(true)
 		for w := p.witness; lines.Scan(); {
 			w.Lock()
 			w.open[p] = true
@@ -106,7 +125,16 @@ func (p *process) start() {
 				if earlier, ok := w.epochs[step]; ok {
 					p.t.Errorf("step %d was confirmed in epochs %d and %d", step, earlier, epoch)
 				}
-				w.epochs[step], w.leader = epoch, p
+				w.epochs[step], w.newest, w.leader = epoch, max(w.newest, step), p
+			}
+			if _, err := fmt.Sscanf(lines.Text(), "serves %d %d", &step, &epoch); err == nil {
+				if confirmed, ok := w.epochs[step]; ok && confirmed != epoch {
+					p.t.Errorf("%s serves step %d with epoch %d, not %d", p.config.Address, step, epoch, confirmed)
+				}
+				p.served = step
+			}
+			if strings.HasPrefix(lines.Text(), "wrong") {
+				p.t.Errorf("%s: %s", p.config.Address, lines.Text())
 			}
 			w.Unlock()
 		}
@@ -160,7 +188,7 @@ func TestRealProcesses(t *testing.T) {
 			oldDisks := map[*process]string{}
 			for _, n := range nodes {
 				n.kill()
-				p := &process{node: n, witness: w}
+				p := &process{node: n, witness: w, role: childVariable, stderr: t.Output()}
 				processes, oldDisks[p] = append(processes, p), n.copyDisk()
 				t.Cleanup(p.sigkill)
 			}

@@ -41,7 +41,15 @@ func (d *door) rejoin(ctx context.Context, force bool) (*etcdserver.EtcdServer, 
 			nextLog = time.Now().Add(logInterval)
 		}
 	}
-	for began := time.Now(); ; {
+	for began, verified := time.Now(), time.Now(); ; {
+		if time.Since(verified) > stallLimit { // The others may be waiting to copy a disk that has gone bad since.
+			d.stopMember()
+			verified = time.Now()
+		}
+		if d.unfit != nil && d.folder.alone {
+			return nil, fmt.Errorf("cannot use %s (%w), and the run has no other coordinator to copy it from: check the disk, and "+
+				"use `swarmweave restore` with a backup and an empty --dir", d.folder.dataDir(), d.unfit)
+		}
 		server, err := d.start(ctx, force, time.Since(began) < stallLimit)
 		if err == nil {
 			if err = d.catchUp(ctx, server, force, waiting); err == nil {
@@ -129,6 +137,9 @@ func (d *door) resume(ctx context.Context, r resumption) (*etcdserver.EtcdServer
 			return nil, err
 		}
 	}
+	if d.stopMember(); d.unfit != nil { // It may have waited for long since it last looked.
+		return nil, d.unfit
+	}
 	if len(r.best.Voters) == 1 && !r.best.Cluster.madeForOne() {
 		if err := d.foundAgain(); err != nil {
 			return nil, fmt.Errorf("cannot rewrite %s (%w): check the disk and its free space", d.folder.dataDir(), err)
@@ -185,7 +196,10 @@ func (d *door) copyBest(ctx context.Context, r resumption) error {
 
 func (d *door) install(source string, s seed) error {
 	defer d.stopMember() // It reads the log again, which may have changed even after a failure.
-	if err := s.install(d.folder.dataDir()); err != nil {
+	switch err := s.install(d.folder.dataDir()); {
+	case errors.Is(err, ErrDamaged):
+		return fmt.Errorf("refused the copy from %s (%w): if this lasts, check both disks", source, err)
+	case err != nil:
 		return fmt.Errorf("copying the ledger from %s (%w): if this lasts, check this disk's free space", source, err)
 	}
 	d.log.Info("copied the ledger", "from", source)

@@ -47,7 +47,7 @@ func (d *door) serveRetire(_ http.ResponseWriter, request *http.Request) error {
 			return fmt.Errorf("the run has no such coordinator: it has %v", addressesOf(server.Cluster().Members()))
 		}
 		// With fewer, the rest would take themselves for a run that has yet to form.
-		wanted, err := madeFor(ctx, server)
+		wanted, err := d.madeFor(ctx, server)
 		delete(voters, addressOf(retiree))
 		if err == nil && len(voters) <= wanted/2 {
 			err = fmt.Errorf("a run made for %d coordinators must keep at least %d: join another first", wanted, wanted/2+1)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/ledger/records"
@@ -62,7 +63,8 @@ func TestRefusals(t *testing.T) {
 	refused(valid, &pb.Volunteer{Id: ada.Id, Name: "thief", PublicKey: bob.PublicKey}, "does not follow")
 	testkit.Check(t, l.Enrol(ctx, valid, ada))
 	testkit.Check(t, l.Enrol(ctx, expired, ada))
-	testkit.Must(l.client.Put(ctx, "volunteer/"+identity.FormatID(bob.Id), string(testkit.Must(proto.Marshal(&pb.Volunteer{Id: bob.Id, PublicKey: ada.PublicKey})))))
+	impostor := string(testkit.Must(proto.Marshal(&pb.Volunteer{Id: bob.Id, PublicKey: ada.PublicKey})))
+	testkit.Must(store{l.Ledger}.Try(ctx, nil, []clientv3.Op{clientv3.OpPut("volunteer/"+identity.FormatID(bob.Id), impostor)}, nil))
 	refused(valid, bob, "another peer has this ID")
 
 	testkit.Check(t, l.Revoke(ctx, ada.Id))

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"slices"
 
@@ -24,22 +25,28 @@ import (
 type seed struct {
 	member   types.ID
 	cluster  clusterID
-	database io.Reader
+	database io.Reader // Nil for a new run.
 	// prepare, if there is one, may edit the stored database, and gives the log that follows it.
 	prepare func(backend.Backend) (raftLog, error)
 }
 
-// install replaces dataDir with a new member. After a crash, undoInstall leaves the old member or the new.
+// install replaces dataDir with a new member, unless its database is damaged.
+// After a crash, undoInstall leaves the old member or the new.
 func (s seed) install(dataDir string) error {
 	fresh, stale := dataDir+".new", dataDir+staleSuffix
 	if err := errors.Join(os.RemoveAll(fresh), os.RemoveAll(stale), os.MkdirAll(datadir.ToSnapDir(fresh), 0o700)); err != nil {
 		return err
 	}
-	if err := atomicfile.Write(datadir.ToBackendFileName(fresh), s.database); err != nil {
-		return err
+	if s.database != nil {
+		if err := atomicfile.Write(datadir.ToBackendFileName(fresh), s.database); err != nil {
+			return err
+		}
+		if _, err := verifyFile(datadir.ToBackendFileName(fresh)); err != nil {
+			return err
+		}
 	}
 	store := backend.NewDefaultBackend(zap.NewNop(), datadir.ToBackendFileName(fresh))
-	if err := errors.Join(s.beginLog(fresh, store), store.Close(), atomicfile.SyncDir(fresh)); err != nil {
+	if err := errors.Join(s.beginLog(fresh, store), store.Close(), atomicfile.SyncDir(datadir.ToSnapDir(fresh)), atomicfile.SyncDir(fresh)); err != nil {
 		return err
 	}
 	if err := os.Rename(dataDir, stale); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -75,9 +82,9 @@ func (s seed) beginLog(dataDir string, store backend.Backend) (err error) {
 	if err != nil {
 		return err
 	}
-	// etcd insists on a ConfState here, but takes the members from the database.
+	members, _ := schema.NewMembershipBackend(zap.NewNop(), store).MustReadMembersFromBackend()
 	return errors.Join(
-		file.SaveSnapshot(&walpb.Snapshot{Index: &index, Term: &term, ConfState: &raftpb.ConfState{}}),
+		file.SaveSnapshot(&walpb.Snapshot{Index: &index, Term: &term, ConfState: confStateOf(slices.Collect(maps.Values(members)))}),
 		file.Save(&raftpb.HardState{Term: new(max(term, log.State.GetTerm())), Commit: &index}, entries),
 		file.Close())
 }

@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 )
 
 func (d *door) serveReport(w http.ResponseWriter, _ *http.Request) error {
@@ -55,7 +56,7 @@ func (d *door) serveAdmit(w http.ResponseWriter, request *http.Request) error {
 	learner.IsLearner = true
 	// The caller's member is stopped, so the majority that changeMembers finds is one without it.
 	server, err := d.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, caller *membership.Member) error {
-		if count, err := madeFor(ctx, server); err != nil || count == 1 {
+		if count, err := d.madeFor(ctx, server); err != nil || count == 1 {
 			return cmp.Or(err, errMadeForOne)
 		}
 		if caller != nil && !caller.IsLearner && len(votersAmong(server.Cluster().Members())) <= 2 {
@@ -166,11 +167,7 @@ func (d *door) serveBackup(w http.ResponseWriter, request *http.Request) error {
 func (d *door) sendDatabase(ctx context.Context, w http.ResponseWriter, server *etcdserver.EtcdServer) error {
 	d.sending.RLock()
 	defer d.sending.RUnlock()
-	return whileRunning(ctx, server, func(context.Context) error {
-		snapshot := server.Backend().Snapshot()
-		send(w, snapshot.Size(), snapshot)
-		return snapshot.Close()
-	})
+	return d.withVerified(ctx, server, func(snapshot backend.Snapshot, _ *contents) { send(w, snapshot.Size(), snapshot) })
 }
 
 // send states the length first. That is how the caller notices a failure, for which it is too late to send an error.

@@ -7,10 +7,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/commonweal/swarmweave/internal/ledger/integrity"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 )
 
-// A store is the ledger as package records uses it.
+// A store is the ledger as package records uses it. Every record passes through it, and gets or shows its checksum here.
 type store struct{ *Ledger }
 
 // Try gives up when the leader changes, as what was sent to the old one is never answered.
@@ -19,15 +20,28 @@ func (s store) Try(ctx context.Context, conditions []clientv3.Cmp, then, otherwi
 	defer cancel()
 	_, reign := s.noteLeader()
 	defer context.AfterFunc(reign, cancel)()
+	if damage := s.door.damageOf(s.server); damage != nil {
+		return records.Outcome{}, fmt.Errorf("%w: %w", records.ErrUnknown, damage)
+	}
+	transaction := integrity.Transaction{Conditions: conditions, Then: then, Otherwise: otherwise}
 	var response *clientv3.TxnResponse
 	err := whileRunning(ctx, s.server, func(ctx context.Context) (err error) {
-		response, err = s.client.Txn(ctx).If(conditions...).Then(then...).Else(otherwise...).Commit()
+		response, err = s.client.Txn(ctx).Then(transaction.Sealed()...).Commit()
 		return err
 	})
 	if err != nil {
 		return records.Outcome{}, fmt.Errorf("%w (%w): check that most of them are up and reach each other", records.ErrUnknown, err)
 	}
+	if response, err = transaction.Unsealed(response); err != nil {
+		return records.Outcome{}, fmt.Errorf("%w: %w", records.ErrUnknown, s.quarantine(err))
+	}
 	return records.Outcome{TxnResponse: response}, nil
+}
+
+func (s store) quarantine(finding error) error {
+	damage := damaged("the database", finding)
+	s.door.quarantine(s.server, damage)
+	return damage
 }
 
 func (s store) Insist(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (records.Outcome, error) {
@@ -57,6 +71,17 @@ func (s store) Hurry(ctx context.Context) {
 	}
 }
 
-func (s store) Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan {
-	return s.client.Watch(ctx, key, options...)
+func (s store) Watch(ctx context.Context, prefix string, fromRevision int64, written func(value []byte)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for changes := range s.client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(fromRevision), clientv3.WithFilterDelete()) {
+		for _, event := range changes.Events {
+			value, err := integrity.Unseal(event.Kv)
+			if err != nil {
+				_ = s.quarantine(err) // The next read says so.
+				return
+			}
+			written(value)
+		}
+	}
 }

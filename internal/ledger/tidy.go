@@ -7,8 +7,10 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
+	"github.com/commonweal/swarmweave/internal/ledger/integrity"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 )
 
@@ -36,16 +38,23 @@ func (l *Ledger) tidy(ctx context.Context, keep retention) error {
 	return whileRunning(ctx, l.server, func(context.Context) error { return l.shrink(keep.slackBytes) })
 }
 
-// prune drops old records, and the history that etcd keeps of every key.
+// prune drops old records, writes a manifest of the rest, and drops the history that etcd keeps of every key up to that.
 func (l *Ledger) prune(ctx context.Context, keep retention) error {
 	if err := l.Prune(ctx, keep.Retention); err != nil {
 		return err
 	}
+	var manifest integrity.Manifest
+	if err := l.door.withVerified(ctx, l.server, func(_ backend.Snapshot, c *contents) { manifest = c.manifest }); err != nil {
+		return err
+	}
+	if _, err := (store{l}).Try(ctx, nil, []clientv3.Op{clientv3.OpPut(integrity.ManifestKey, manifest.Encode())}, nil); err != nil {
+		return err
+	}
 	err := whileRunning(ctx, l.server, func(ctx context.Context) error {
-		_, err := l.client.Compact(ctx, l.server.KV().Rev(), clientv3.WithCompactPhysical())
+		_, err := l.client.Compact(ctx, manifest.Revision, clientv3.WithCompactPhysical())
 		return err
 	})
-	if errors.Is(err, rpctypes.ErrCompacted) { // Nothing was written since the last time.
+	if errors.Is(err, rpctypes.ErrCompacted) { // Another leader has done so since.
 		return nil
 	}
 	return err

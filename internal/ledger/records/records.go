@@ -26,7 +26,8 @@ const (
 // ErrUnknown means that no majority answered in time. A write may or may not have happened: repeat it to find out.
 var ErrUnknown = errors.New("no majority of the coordinators answered")
 
-// A Store is one coordinator's way to what all have agreed on. Its transactions fail only with ErrUnknown.
+// A Store is one coordinator's way to what all have agreed on. Its transactions fail only with ErrUnknown, and
+// never return a record that has changed on the disk.
 type Store interface {
 	// Try runs a transaction once.
 	Try(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (Outcome, error)
@@ -34,8 +35,8 @@ type Store interface {
 	Insist(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (Outcome, error)
 	// Read sees everything that was confirmed, by any coordinator, before it began, unless all the gets are serializable.
 	Read(ctx context.Context, gets ...clientv3.Op) (Outcome, error)
-	// Watch follows the changes to some keys.
-	Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan
+	// Watch tells of each value that is written under a prefix, from a revision on. It may end at any time.
+	Watch(ctx context.Context, prefix string, fromRevision int64, written func(value []byte))
 	// Leads says whether this coordinator is the leader.
 	Leads() bool
 	// Hurry speeds up a new leader's first write.
@@ -119,7 +120,7 @@ func (b *Book) readNumbers(ctx context.Context, fromKey, toKey string) (keys, va
 func decode[T any, R record[T]](value []byte) (R, error) {
 	decoded := R(new(T))
 	if err := proto.Unmarshal(value, decoded); err != nil {
-		return nil, fmt.Errorf("a record is damaged (%w): restart this coordinator, so that it copies the ledger again", err)
+		return nil, fmt.Errorf("cannot read a record (%w): see that all coordinators run the same version", err)
 	}
 	return decoded, nil
 }

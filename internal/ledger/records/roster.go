@@ -131,10 +131,6 @@ func (b *Book) WatchRevoked(ctx context.Context, revoked func(identity.ID)) erro
 		for _, pair := range found.pairs(0) {
 			revoked(numberIn(pair.Value))
 		}
-		for changes := range b.store.Watch(ctx, revokedPrefix, clientv3.WithPrefix(), clientv3.WithRev(found.Header.Revision+1)) {
-			for _, event := range changes.Events {
-				revoked(numberIn(event.Kv.Value))
-			}
-		}
+		b.store.Watch(ctx, revokedPrefix, found.Header.Revision+1, func(value []byte) { revoked(numberIn(value)) })
 	}
 }

@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/commonweal/swarmweave/internal/ledger/boltfile"
+)
+
+const (
+	// A scrub reads the whole database and log. So it rests fifty times as long as it took, and at least a second.
+	scrubRestFactor = 50
+	leastScrubRest  = time.Second
+	// A running member may change its files under a look at them. But damage stays, so it is believed the third time.
+	looks = 3
+)
+
+// scrub verifies the running member's files again and again, until ctx ends. It finds damage that no read has met.
+func (d *door) scrub(ctx context.Context, server *etcdserver.EtcdServer) {
+	for rest := leastScrubRest; pause(ctx, rest) == nil; {
+		began := time.Now()
+		_ = d.withVerified(ctx, server, func(backend.Snapshot, *contents) {}) // It deals with damage, and the rest passes.
+		rest = max(leastScrubRest, scrubRestFactor*time.Since(began))
+	}
+}
+
+// withVerified calls use with the running member's database as it is now, or else quarantines a damaged member.
+func (d *door) withVerified(ctx context.Context, server *etcdserver.EtcdServer, use func(backend.Snapshot, *contents)) (err error) {
+	for range looks {
+		err = whileRunning(ctx, server, func(context.Context) error {
+			applied := server.AppliedIndex()
+			snapshot := server.Backend().Snapshot()
+			defer snapshot.Close()
+			c, err := verifySnapshot(d.folder.dataDir(), snapshot, applied)
+			if err == nil {
+				use(snapshot, c)
+			}
+			return err
+		})
+		if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		time.Sleep(tick)
+	}
+	d.quarantine(server, err)
+	return err
+}
+
+// verifySnapshot reads the file itself. etcd leaves a snapshot's pages as they are until it is closed.
+func verifySnapshot(dataDir string, snapshot backend.Snapshot, applied uint64) (*contents, error) {
+	file, err := os.Open(datadir.ToBackendFileName(dataDir))
+	if err != nil {
+		return nil, damaged("the database", err)
+	}
+	defer file.Close()
+	log, err := readLog(dataDir)
+	if err != nil {
+		return nil, damaged("the log", err)
+	}
+	if applied > 0 && log.Snapshot.GetIndex() > applied { // The file may already be one that the leader has sent.
+		return nil, errors.New("the log has moved on while the database was being checked")
+	}
+	var first firstPage
+	_, _ = snapshot.WriteTo(&first) // It is cut short.
+	head, err := boltfile.ParseHead(first)
+	if err != nil {
+		return nil, damaged("the database", err)
+	}
+	c, err := verifyDatabase(file, head)
+	if err != nil {
+		return nil, err
+	}
+	return c, c.verifyAgainst(log)
+}
+
+// A firstPage keeps the first write, and refuses more.
+type firstPage []byte
+
+func (p *firstPage) Write(page []byte) (int, error) {
+	*p = append(*p, page...)
+	return len(page), io.EOF
+}
+
+// quarantine stops a member whose copy is damaged. Its coordinator then opens the ledger again, as after a restart.
+func (d *door) quarantine(server *etcdserver.EtcdServer, damage error) {
+	if _, already := d.quarantined.LoadOrStore(server, damage); already {
+		return
+	}
+	d.log.Error("this coordinator answers nobody until it has a sound copy; check its disk", "error", damage)
+	go func() {
+		handOver(server)
+		server.HardStop()
+	}()
+}
+
+// damageOf returns why a member is in quarantine, or nil.
+func (d *door) damageOf(server *etcdserver.EtcdServer) error {
+	damage, _ := d.quarantined.Load(server)
+	err, _ := damage.(error)
+	return err
+}
