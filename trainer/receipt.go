@@ -17,9 +17,17 @@ type Receipt struct {
 	Dropped     []Drop   `json:"dropped,omitempty"`
 	Digest      string   `json:"digest"`
 	Aborted     string   `json:"aborted,omitempty"`
-	ElapsedS    float64  `json:"elapsed_s"`
+	// Rollbacks are all that the stage has had so far. The model has none of the steps that they gave up.
+	Rollbacks []Rollback `json:"rollbacks,omitempty"`
+	ElapsedS  float64    `json:"elapsed_s"`
 	// History names the stage's results up to this step.
 	History string `json:"history"`
+}
+
+// A Rollback says that a stage's state after AtStep is that after ToStep, as the results in between were lost.
+type Rollback struct {
+	ToStep uint64 `json:"to_step"`
+	AtStep uint64 `json:"at_step"`
 }
 
 // A Member is one contribution to an average.

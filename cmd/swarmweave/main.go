@@ -26,6 +26,8 @@ type commands struct {
 	Demo        demoCommand        `cmd:"" help:"Watch a three-continent swarm average, with equal slices and with weighted ones."`
 	Peer        peerCommand        `cmd:"" help:"Volunteer this machine for a run."`
 	Coordinator coordinatorCommand `cmd:"" help:"Run one of a run's coordinators."`
+	Archive     archiveCommand     `cmd:"" help:"Keep the organiser's own copy of every stage's state, from which new volunteers can go on."`
+	Export      exportCommand      `cmd:"" help:"Write an archive's newest model, and its optimizer's state, as safetensors files."`
 	Status      statusCommand      `cmd:"" help:"Say whether a run is healthy and what sets its pace, or what a peer is doing."`
 	Peers       peersCommand       `cmd:"" help:"List a run's peers."`
 	Receipts    receiptsCommand    `cmd:"" help:"List the outcomes of a run's last steps."`

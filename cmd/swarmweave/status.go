@@ -13,6 +13,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/observe/page"
 	"github.com/commonweal/swarmweave/internal/observe/terminal"
+	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -25,6 +26,9 @@ type statusCommand struct {
 }
 
 func (c statusCommand) Run(ctx context.Context) error {
+	if _, err := (archivestore.Store{Dir: c.Dir}).Stages(); err == nil {
+		return fmt.Errorf("%s is an archive's folder: give a coordinator's, whose status says how old the archive's copy is", c.Dir)
+	}
 	if _, err := ledger.ReadAddress(c.Dir); err != nil {
 		status, err := peerStatus(ctx, c.Dir)
 		if err != nil {

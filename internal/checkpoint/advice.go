@@ -11,7 +11,7 @@ const (
 	keptSnapshots = 2
 	// A fetcher is told of this many holders.
 	mostHolders = 12
-	// SaveEvery is how many steps pass between the snapshots of a peer that is no keeper.
+	// SaveEvery is how many steps pass between the snapshots of a peer that is no keeper, or of an archive.
 	SaveEvery = 16
 )
 
@@ -26,7 +26,7 @@ func WantsSave(receipt *pb.Receipt, id uint64) bool {
 // Advise tells a peer what it can fetch on its way to the goal, and what it must keep for others.
 func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uint64) *pb.Advice {
 	own := c.stock(goal.Stage)
-	advice := &pb.Advice{Goal: goal, ResultBytes: resultBytes, SafeStep: own.safeStep}
+	advice := &pb.Advice{Goal: goal, ResultBytes: resultBytes, SafeStep: own.safeStep, Rollbacks: own.rollbacks, Archives: own.archives}
 	offer := own.offer
 	if standing.Stuck && offer.GetSnapshot().GetStep() <= standing.Trainer.GetStep() {
 		offer = own.newest // one peer's word is better than no way at all
@@ -69,7 +69,8 @@ func (c Census) isSpare(saved *pb.Snapshot, standing *pb.Standing, goal *pb.Posi
 		}
 	}
 	stock := c.stock(saved.Stage)
-	if Same(saved, stock.offer.GetSnapshot()) || slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) }) {
+	if Same(saved, stock.offer.GetSnapshot()) || Same(saved, stock.common.GetSnapshot()) ||
+		slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) }) {
 		return false
 	}
 	return (newer >= keptSnapshots && (vouched || !IsVouched(saved))) || (saved.Stage != goal.Stage && saved.Step < stock.safeStep)

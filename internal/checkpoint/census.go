@@ -24,6 +24,7 @@ type Peer struct {
 	// Stage is where it is placed, or -1.
 	Stage    int
 	Silent   bool
+	Archive  bool
 	Standing *pb.Standing
 }
 
@@ -35,16 +36,19 @@ type Census struct {
 
 // A stock is the snapshots of one stage.
 type stock struct {
-	sources  []*pb.Source // each with all its holders, the best first
-	offer    *pb.Source
-	newest   *pb.Source
-	safeStep uint64 // enough disks have a snapshot that contains it
-	decided  uint64
+	sources   []*pb.Source // each with all its holders, the best first
+	offer     *pb.Source
+	newest    *pb.Source
+	safeStep  uint64 // enough disks have a snapshot that contains it
+	decided   uint64
+	rollbacks Rollbacks
+	common    *pb.Source // of a step that all stages have
+	reach
 }
 
-// Take counts the snapshots of peers that can be heard. Decided has each stage's last decided step.
-func Take(peers []Peer, decided []uint64) Census {
-	c := Census{stages: make([]stock, len(decided))}
+// Take counts the snapshots of peers that can be heard. Last has each stage's last receipt, or nil.
+func Take(peers []Peer, last []*pb.Receipt) Census {
+	c := Census{stages: make([]stock, len(last))}
 	slices.SortFunc(peers, func(a, b Peer) int {
 		return cmp.Or(cmp.Compare(dialable(b.Address), dialable(a.Address)), cmp.Compare(b.Up, a.Up), cmp.Compare(a.ID, b.ID))
 	})
@@ -54,21 +58,22 @@ func Take(peers []Peer, decided []uint64) Census {
 		}
 	}
 	for stage := range c.stages {
-		c.stages[stage] = takeStock(peers, stage, decided[stage])
+		c.stages[stage] = takeStock(peers, stage, last[stage])
 	}
+	c.chooseCommon()
 	return c
 }
 
-func takeStock(peers []Peer, stage int, decided uint64) (s stock) {
+func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 	var held []holding
-	s.decided = decided
+	s.decided, s.rollbacks, s.reach = last.GetStep(), last.GetRollbacks(), takeReach(peers, stage, last)
 	placed := 0
 	for _, p := range peers {
 		if p.Stage == stage {
 			placed++
 		}
 		for _, saved := range p.Standing.Saved {
-			if !p.Silent && int(saved.Stage) == stage && saved.Step <= decided {
+			if !p.Silent && int(saved.Stage) == stage && saved.Step <= s.decided && !s.rollbacks.Undid(saved.Step) {
 				held = append(held, holding{saved, p})
 			}
 		}
@@ -121,7 +126,7 @@ func (s *stock) add(snapshot *pb.Snapshot, holder Peer) {
 	if IsVouched(snapshot) && !source.Snapshot.Close { // what vouches for one copy vouches for all
 		source.Snapshot = snapshot
 	}
-	source.Holders = append(source.Holders, &pb.Source_Holder{Id: holder.ID, Address: holder.Address})
+	source.Holders = append(source.Holders, holder.holder())
 }
 
 func (s *stock) find(snapshot *pb.Snapshot) *pb.Source {

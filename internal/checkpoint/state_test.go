@@ -26,7 +26,7 @@ func holder(id uint64, saved ...*pb.Snapshot) checkpoint.Peer {
 
 func advise(standing *pb.Standing, stage uint32, peers ...checkpoint.Peer) *pb.Advice {
 	const decided = 10
-	return checkpoint.Take(peers, []uint64{decided, decided}).Advise(standing, &pb.Position{Stage: stage, Step: decided}, resultBytes)
+	return checkpoint.Take(peers, []*pb.Receipt{{Step: decided}, {Step: decided}}).Advise(standing, &pb.Position{Stage: stage, Step: decided}, resultBytes)
 }
 
 func TestOneDivergedTrainerIsNotBelieved(t *testing.T) {
@@ -70,7 +70,7 @@ func TestASnapshotStaysWhileAnyoneNeedsIt(t *testing.T) {
 
 func TestThePlannerHearsOnlyOfUsefulCopies(t *testing.T) {
 	fresh := snapshot(0, 10, "b")
-	census := checkpoint.Take([]checkpoint.Peer{holder(1, fresh), holder(2, fresh), holder(3, fresh), holder(4, snapshot(0, 2, "a")), holder(5)}, []uint64{10})
+	census := checkpoint.Take([]checkpoint.Peer{holder(1, fresh), holder(2, fresh), holder(3, fresh), holder(4, snapshot(0, 2, "a")), holder(5)}, []*pb.Receipt{{Step: 10}})
 	if got := census.Holders(); !maps.Equal(got, map[uint64]int{1: 0, 2: 0, 3: 0}) || census.LargestBytes() != stateBytes {
 		t.Errorf("holders %v of %d bytes", got, census.LargestBytes())
 	}

@@ -30,7 +30,7 @@ func TestAJoinerGetsOnlyAStateThatIsVouchedFor(t *testing.T) {
 func TestNothingRestsOnASnapshotThatNothingVouchesFor(t *testing.T) {
 	older := snapshot(0, 9, "older")
 	ada, ben := holder(1, older, unvouched("a", 1)), holder(2, older, unvouched("b", 2))
-	census := checkpoint.Take([]checkpoint.Peer{ada, ben}, []uint64{10})
+	census := checkpoint.Take([]checkpoint.Peer{ada, ben}, []*pb.Receipt{{Step: 10}})
 	advice := census.Advise(ada.Standing, &pb.Position{Step: 10}, resultBytes)
 	if way := checkpoint.Cheapest(ada.Standing, advice); way.Step != 9 || advice.SafeStep != 9 {
 		t.Errorf("it would load step %d, and step %d is called safe", way.Step, advice.SafeStep)

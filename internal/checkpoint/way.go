@@ -48,11 +48,11 @@ type Way struct {
 // It is asked again after every step. A link that brings results faster than the stage makes them keeps to the
 // snapshot that it began. A slower one moves on to newer snapshots, and so its way never grows much longer than one.
 func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
-	goal := advice.Goal
+	goal, rollbacks := advice.Goal, Rollbacks(advice.Rollbacks)
 	var ways []Way
 	add := func(start Start, source *pb.Source, stage uint32, step, bytes uint64) {
-		if stage == goal.Stage {
-			ways = append(ways, Way{start, source, step, bytes + (max(step, goal.Step)-step)*advice.ResultBytes})
+		if stage == goal.Stage && !rollbacks.Undid(step) {
+			ways = append(ways, Way{start, source, step, bytes + rollbacks.Results(step, goal.Step)*advice.ResultBytes})
 		}
 	}
 	isFalseStart := func(s *pb.Snapshot) bool { return s.Step == 0 && standing.First != nil && !Same(s, standing.First) }

@@ -107,7 +107,7 @@ func (c *Coordinator) listen(ctx context.Context, a *attendee, caller *control.C
 		if err != nil || caller.Throttle(ctx, report) != nil {
 			return
 		}
-		c.vet(a.id, report)
+		c.vet(a, report)
 		if !c.hear(a, report) && !a.relayed {
 			forwarding = c.forward(ctx, a, forwarding, report)
 		}

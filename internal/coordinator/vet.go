@@ -12,7 +12,10 @@ import (
 
 // vet strikes from a report what the conductor would pass on to other peers unchecked. A peer's address goes into
 // every schedule. A schedule that it shows a new conductor says who is dropped, and what others have handed in.
-func (c *Coordinator) vet(from identity.ID, report *pb.Report) {
+func (c *Coordinator) vet(from *attendee, report *pb.Report) {
+	if from.name != identity.ArchiveName {
+		report.Archive = nil // its word would pass for the organiser's
+	}
 	const longestAddress = 64 // An IPv6 address may name an interface, at any length.
 	if _, err := netip.ParseAddrPort(report.Address); err != nil || len(report.Address) > longestAddress {
 		report.Address = ""
@@ -29,7 +32,7 @@ func (c *Coordinator) vet(from identity.ID, report *pb.Report) {
 		shown := schedule.Seal
 		schedule.Seal = nil
 		if c.seal(schedule); !hmac.Equal(shown, schedule.Seal) {
-			c.log.Warn("a peer shows a schedule that no coordinator made", "peer", identity.FormatID(from))
+			c.log.Warn("a peer shows a schedule that no coordinator made", "peer", identity.FormatID(from.id))
 			report.Hello.Schedule = nil
 		}
 	}

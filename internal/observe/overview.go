@@ -28,6 +28,7 @@ type Overview struct {
 
 	Peers        map[string]int `json:"peers"` // by state
 	Coordinators []Coordinator  `json:"coordinators"`
+	Archive      *Archive       `json:"archive,omitempty"`
 	Stages       []Stage        `json:"stages"`
 	Totals       Totals         `json:"totals"`
 	Rounds       []*Round       `json:"rounds,omitempty"`
@@ -72,6 +73,7 @@ func (r *Record) Overview(now time.Time, coordinators []string) Overview {
 	}
 	o.WaitS, o.Ratio = r.medians()
 	o.Pacing = r.pacing(o.Step - 1)
+	o.Archive = r.archive(now)
 	o.Health = r.health(now, o)
 	return o
 }

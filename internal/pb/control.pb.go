@@ -814,6 +814,8 @@ type Order struct {
 	Pace      *Pace     `protobuf:"bytes,5,opt,name=pace,proto3" json:"pace,omitempty"`
 	Relayed   bool      `protobuf:"varint,6,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Advice    *Advice   `protobuf:"bytes,20,opt,name=advice,proto3" json:"advice,omitempty"`
+	// For an archive, by stage.
+	ArchiveAdvice []*ArchiveAdvice `protobuf:"bytes,70,rep,name=archive_advice,json=archiveAdvice,proto3" json:"archive_advice,omitempty"`
 	// For a peer that waits for its seat: the stage that it will have, and the last step decided there.
 	Waiting      *Position `protobuf:"bytes,21,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Coordinators []string  `protobuf:"bytes,7,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
@@ -914,6 +916,13 @@ func (x *Order) GetRelayed() bool {
 func (x *Order) GetAdvice() *Advice {
 	if x != nil {
 		return x.Advice
+	}
+	return nil
+}
+
+func (x *Order) GetArchiveAdvice() []*ArchiveAdvice {
+	if x != nil {
+		return x.ArchiveAdvice
 	}
 	return nil
 }
@@ -1473,6 +1482,8 @@ type Report struct {
 	// Why its trainer was refused, if that is why it leaves. It is back once another is accepted.
 	Refusal  string    `protobuf:"bytes,50,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Standing *Standing `protobuf:"bytes,20,opt,name=standing,proto3" json:"standing,omitempty"`
+	// Set by an archive, which is then given no seat.
+	Archive *ArchiveReport `protobuf:"bytes,70,opt,name=archive,proto3" json:"archive,omitempty"`
 	// For each stage, the latest step of which the peer has had a receipt or a snapshot in this life.
 	Seen []*Mark `protobuf:"bytes,21,rep,name=seen,proto3" json:"seen,omitempty"`
 	// Round trips to the coordinators, by address: landmarks for placement.
@@ -1633,6 +1644,13 @@ func (x *Report) GetRefusal() string {
 func (x *Report) GetStanding() *Standing {
 	if x != nil {
 		return x.Standing
+	}
+	return nil
+}
+
+func (x *Report) GetArchive() *ArchiveReport {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -1942,7 +1960,7 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\":\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\":\n" +
 	"\fEnrolRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\".\n" +
@@ -2014,7 +2032,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05flush\x18\x06 \x01(\bR\x05flush\x12 \n" +
 	"\fstand_in_for\x18\a \x03(\rR\n" +
 	"standInFor\x12\x1b\n" +
-	"\tstands_in\x18\b \x01(\bR\bstandsIn\"\xd9\x04\n" +
+	"\tstands_in\x18\b \x01(\bR\bstandsIn\"\x9e\x05\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +
@@ -2023,7 +2041,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06course\x18\x1e \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x12'\n" +
 	"\x04pace\x18\x05 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\x12\x18\n" +
 	"\arelayed\x18\x06 \x01(\bR\arelayed\x12-\n" +
-	"\x06advice\x18\x14 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x121\n" +
+	"\x06advice\x18\x14 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12C\n" +
+	"\x0earchive_advice\x18F \x03(\v2\x1c.swarmweave.v1.ArchiveAdviceR\rarchiveAdvice\x121\n" +
 	"\awaiting\x18\x15 \x01(\v2\x17.swarmweave.v1.PositionR\awaiting\x12\"\n" +
 	"\fcoordinators\x18\a \x03(\tR\fcoordinators\x12\x18\n" +
 	"\arevoked\x18( \x03(\x06R\arevoked\x12\x17\n" +
@@ -2091,7 +2110,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04norm\x18P \x01(\x02R\x04norm\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\x90\x06\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xc8\x06\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -2112,7 +2131,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"hasTrainer\x12\x18\n" +
 	"\aleaving\x18\v \x01(\bR\aleaving\x12\x18\n" +
 	"\arefusal\x182 \x01(\tR\arefusal\x123\n" +
-	"\bstanding\x18\x14 \x01(\v2\x17.swarmweave.v1.StandingR\bstanding\x12'\n" +
+	"\bstanding\x18\x14 \x01(\v2\x17.swarmweave.v1.StandingR\bstanding\x126\n" +
+	"\aarchive\x18F \x01(\v2\x1c.swarmweave.v1.ArchiveReportR\aarchive\x12'\n" +
 	"\x04seen\x18\x15 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x12I\n" +
 	"\flandmarks_us\x18\f \x03(\v2&.swarmweave.v1.Report.LandmarksUsEntryR\vlandmarksUs\x1a>\n" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
@@ -2172,17 +2192,19 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Receipt)(nil),             // 27: swarmweave.v1.Receipt
 	(*Course)(nil),              // 28: swarmweave.v1.Course
 	(*Advice)(nil),              // 29: swarmweave.v1.Advice
-	(*Position)(nil),            // 30: swarmweave.v1.Position
-	(*Sketch)(nil),              // 31: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 32: swarmweave.v1.Shift
-	(*Standing)(nil),            // 33: swarmweave.v1.Standing
-	(*Recipe)(nil),              // 34: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 35: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 36: swarmweave.v1.WeightsRequest
-	(*RecipeReply)(nil),         // 37: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 38: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 39: swarmweave.v1.WeightsPiece
-	(*Volunteer)(nil),           // 40: swarmweave.v1.Volunteer
+	(*ArchiveAdvice)(nil),       // 30: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 31: swarmweave.v1.Position
+	(*Sketch)(nil),              // 32: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 33: swarmweave.v1.Shift
+	(*Standing)(nil),            // 34: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 35: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 36: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 37: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 38: swarmweave.v1.WeightsRequest
+	(*RecipeReply)(nil),         // 39: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 40: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 41: swarmweave.v1.WeightsPiece
+	(*Volunteer)(nil),           // 42: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	22, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -2198,43 +2220,45 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	28, // 10: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
 	9,  // 11: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
 	29, // 12: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	30, // 13: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 14: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 15: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	19, // 16: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	13, // 17: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	20, // 18: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	31, // 19: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	11, // 20: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	15, // 21: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	16, // 22: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	12, // 23: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	32, // 24: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	14, // 25: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	33, // 26: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	22, // 27: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	21, // 28: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 29: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 30: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	34, // 31: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	35, // 32: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	36, // 33: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	17, // 34: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 35: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 36: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 37: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 38: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	37, // 39: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	38, // 40: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	39, // 41: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	10, // 42: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	27, // 43: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	40, // 44: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	37, // [37:45] is the sub-list for method output_type
-	29, // [29:37] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	30, // 13: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	31, // 14: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 15: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 16: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	19, // 17: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	13, // 18: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	20, // 19: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	32, // 20: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	11, // 21: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	15, // 22: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	16, // 23: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	12, // 24: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	33, // 25: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	14, // 26: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	34, // 27: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	35, // 28: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	22, // 29: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	21, // 30: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	0,  // 31: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 32: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	36, // 33: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	37, // 34: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	38, // 35: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	17, // 36: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 37: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 38: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 39: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 40: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	39, // 41: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	40, // 42: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	41, // 43: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	10, // 44: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	27, // 45: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	42, // 46: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	39, // [39:47] is the sub-list for method output_type
+	31, // [31:39] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -2242,6 +2266,7 @@ func file_swarmweave_v1_control_proto_init() {
 	if File_swarmweave_v1_control_proto != nil {
 		return
 	}
+	file_swarmweave_v1_archive_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_pipeline_proto_init()
 	file_swarmweave_v1_recipe_proto_init()

@@ -692,6 +692,8 @@ type Receipt struct {
 	Tag uint64 `protobuf:"fixed64,12,opt,name=tag,proto3" json:"tag,omitempty"`
 	// Why the round aborted. Empty if it committed.
 	Aborted string `protobuf:"bytes,13,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	// All that the stage has had so far, in order. A step that rolls back is aborted.
+	Rollbacks []*Rollback `protobuf:"bytes,70,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// From the first hand-in to the decision, on the coordinator's clock.
 	ElapsedMs uint32 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// Names the stage's results up to this one: see package history.
@@ -829,6 +831,13 @@ func (x *Receipt) GetAborted() string {
 		return x.Aborted
 	}
 	return ""
+}
+
+func (x *Receipt) GetRollbacks() []*Rollback {
+	if x != nil {
+		return x.Rollbacks
+	}
+	return nil
 }
 
 func (x *Receipt) GetElapsedMs() uint32 {
@@ -1044,7 +1053,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\"\xb6\x03\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xb6\x03\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x124\n" +
@@ -1104,7 +1113,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x93\x06\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xca\x06\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1120,7 +1129,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x13.swarmweave.v1.DropR\adropped\x12\x16\n" +
 	"\x06digest\x18\v \x01(\fR\x06digest\x12\x10\n" +
 	"\x03tag\x18\f \x01(\x06R\x03tag\x12\x18\n" +
-	"\aaborted\x18\r \x01(\tR\aaborted\x12\x1d\n" +
+	"\aaborted\x18\r \x01(\tR\aaborted\x125\n" +
+	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12-\n" +
@@ -1170,7 +1180,8 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Receipt_Member)(nil), // 12: swarmweave.v1.Receipt.Member
 	(*WeightsFile)(nil),    // 13: swarmweave.v1.WeightsFile
 	(*Pipeline)(nil),       // 14: swarmweave.v1.Pipeline
-	(*Sketch)(nil),         // 15: swarmweave.v1.Sketch
+	(*Rollback)(nil),       // 15: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 16: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	13, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
@@ -1184,14 +1195,15 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	6,  // 8: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	6,  // 9: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	7,  // 10: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	15, // 11: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	8,  // 12: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	10, // 13: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 11: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	16, // 12: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	8,  // 13: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	10, // 14: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -1202,6 +1214,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_pipeline_proto_init()
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
+	file_swarmweave_v1_state_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -137,6 +137,59 @@ func (x *Mark) GetHistory() uint64 {
 	return 0
 }
 
+// A Rollback gives up steps whose results have been lost: the stage's state after at_step is that after to_step.
+type Rollback struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ToStep        uint64                 `protobuf:"varint,1,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
+	AtStep        uint64                 `protobuf:"varint,2,opt,name=at_step,json=atStep,proto3" json:"at_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rollback) Reset() {
+	*x = Rollback{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rollback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rollback) ProtoMessage() {}
+
+func (x *Rollback) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
+func (*Rollback) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Rollback) GetToStep() uint64 {
+	if x != nil {
+		return x.ToStep
+	}
+	return 0
+}
+
+func (x *Rollback) GetAtStep() uint64 {
+	if x != nil {
+		return x.AtStep
+	}
+	return 0
+}
+
 // A Snapshot names the bytes that a trainer saved at a position.
 type Snapshot struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -156,7 +209,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +221,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +234,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Snapshot) GetStage() uint32 {
@@ -258,7 +311,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +323,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +336,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Standing) GetTrainer() *Position {
@@ -360,7 +413,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +425,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +438,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Source) GetSnapshot() *Snapshot {
@@ -402,12 +455,69 @@ func (x *Source) GetHolders() []*Source_Holder {
 	return nil
 }
 
+// An ArchiveCopy is an archive, and the last step of a stage whose result it has.
+type ArchiveCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        *Source_Holder         `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Step          uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveCopy) Reset() {
+	*x = ArchiveCopy{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveCopy) ProtoMessage() {}
+
+func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
+func (*ArchiveCopy) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ArchiveCopy) GetHolder() *Source_Holder {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+func (x *ArchiveCopy) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
 // Advice is the conductor's answer to a Standing.
 type Advice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stage that the peer is in, or is about to enter, after its last decided step.
-	Goal        *Position `protobuf:"bytes,1,opt,name=goal,proto3" json:"goal,omitempty"`
-	ResultBytes uint64    `protobuf:"varint,2,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	Goal *Position `protobuf:"bytes,1,opt,name=goal,proto3" json:"goal,omitempty"`
+	// As in the receipt of the goal's step.
+	Rollbacks []*Rollback `protobuf:"bytes,70,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	// The archives that have a copy of the stage.
+	Archives    []*ArchiveCopy `protobuf:"bytes,71,rep,name=archives,proto3" json:"archives,omitempty"`
+	ResultBytes uint64         `protobuf:"varint,2,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	// What the peer may fetch: the snapshot that it has begun, if anyone still holds it, and the stage's best.
 	Sources []*Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
 	// Results of later steps must be kept: no safe snapshot contains them yet.
@@ -422,7 +532,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +544,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,12 +557,26 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Advice) GetGoal() *Position {
 	if x != nil {
 		return x.Goal
+	}
+	return nil
+}
+
+func (x *Advice) GetRollbacks() []*Rollback {
+	if x != nil {
+		return x.Rollbacks
+	}
+	return nil
+}
+
+func (x *Advice) GetArchives() []*ArchiveCopy {
+	if x != nil {
+		return x.Archives
 	}
 	return nil
 }
@@ -502,7 +626,7 @@ type Source_Holder struct {
 
 func (x *Source_Holder) Reset() {
 	*x = Source_Holder{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +638,7 @@ func (x *Source_Holder) String() string {
 func (*Source_Holder) ProtoMessage() {}
 
 func (x *Source_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +651,7 @@ func (x *Source_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source_Holder.ProtoReflect.Descriptor instead.
 func (*Source_Holder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4, 0}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Source_Holder) GetId() uint64 {
@@ -555,7 +679,10 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x18\n" +
-	"\ahistory\x18\x03 \x01(\x06R\ahistory\"\xca\x01\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\"<\n" +
+	"\bRollback\x12\x17\n" +
+	"\ato_step\x18\x01 \x01(\x04R\x06toStep\x12\x17\n" +
+	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\xca\x01\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -581,9 +708,14 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1a2\n" +
 	"\x06Holder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x82\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"W\n" +
+	"\vArchiveCopy\x124\n" +
+	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\"\xf1\x02\n" +
 	"\x06Advice\x12+\n" +
-	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x12!\n" +
+	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
+	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
+	"\barchives\x18G \x03(\v2\x1a.swarmweave.v1.ArchiveCopyR\barchives\x12!\n" +
 	"\fresult_bytes\x18\x02 \x01(\x04R\vresultBytes\x12/\n" +
 	"\asources\x18\x03 \x03(\v2\x15.swarmweave.v1.SourceR\asources\x12\x1b\n" +
 	"\tsafe_step\x18\x04 \x01(\x04R\bsafeStep\x12-\n" +
@@ -602,34 +734,39 @@ func file_swarmweave_v1_state_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_state_proto_rawDescData
 }
 
-var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Position)(nil),      // 0: swarmweave.v1.Position
 	(*Mark)(nil),          // 1: swarmweave.v1.Mark
-	(*Snapshot)(nil),      // 2: swarmweave.v1.Snapshot
-	(*Standing)(nil),      // 3: swarmweave.v1.Standing
-	(*Source)(nil),        // 4: swarmweave.v1.Source
-	(*Advice)(nil),        // 5: swarmweave.v1.Advice
-	(*Source_Holder)(nil), // 6: swarmweave.v1.Source.Holder
-	(*Sketch)(nil),        // 7: swarmweave.v1.Sketch
+	(*Rollback)(nil),      // 2: swarmweave.v1.Rollback
+	(*Snapshot)(nil),      // 3: swarmweave.v1.Snapshot
+	(*Standing)(nil),      // 4: swarmweave.v1.Standing
+	(*Source)(nil),        // 5: swarmweave.v1.Source
+	(*ArchiveCopy)(nil),   // 6: swarmweave.v1.ArchiveCopy
+	(*Advice)(nil),        // 7: swarmweave.v1.Advice
+	(*Source_Holder)(nil), // 8: swarmweave.v1.Source.Holder
+	(*Sketch)(nil),        // 9: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
-	7,  // 0: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
+	9,  // 0: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
 	0,  // 1: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	2,  // 2: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	2,  // 3: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	2,  // 4: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	2,  // 5: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	6,  // 6: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	0,  // 7: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	4,  // 8: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
-	2,  // 9: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
-	4,  // 10: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 2: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	3,  // 3: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	3,  // 4: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	3,  // 5: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	8,  // 6: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	8,  // 7: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 8: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 9: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	6,  // 10: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	5,  // 11: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
+	3,  // 12: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
+	5,  // 13: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
@@ -644,7 +781,7 @@ func file_swarmweave_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_state_proto_rawDesc), len(file_swarmweave_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,6 +81,7 @@ type Glance struct {
 	// The peers that no plan in force has placed.
 	Waiting          []*Glance_Seat `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	MicrobatchesDone uint32         `protobuf:"varint,7,opt,name=microbatches_done,json=microbatchesDone,proto3" json:"microbatches_done,omitempty"`
+	Archive          *ArchiveGlance `protobuf:"bytes,70,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The coordinators that have been heard of lately, the conductor's first.
 	Coordinators  []string `protobuf:"bytes,8,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -164,6 +165,13 @@ func (x *Glance) GetMicrobatchesDone() uint32 {
 		return x.MicrobatchesDone
 	}
 	return 0
+}
+
+func (x *Glance) GetArchive() *ArchiveGlance {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 func (x *Glance) GetCoordinators() []string {
@@ -568,10 +576,9 @@ var File_swarmweave_v1_watch_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
-	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
+	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xdd\n" +
-	"\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x95\v\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -580,7 +587,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\fvector_bytes\x18\x04 \x01(\x04R\vvectorBytes\x123\n" +
 	"\x06stages\x18\x05 \x03(\v2\x1b.swarmweave.v1.Glance.StageR\x06stages\x124\n" +
 	"\awaiting\x18\x06 \x03(\v2\x1a.swarmweave.v1.Glance.SeatR\awaiting\x12+\n" +
-	"\x11microbatches_done\x18\a \x01(\rR\x10microbatchesDone\x12\"\n" +
+	"\x11microbatches_done\x18\a \x01(\rR\x10microbatchesDone\x126\n" +
+	"\aarchive\x18F \x01(\v2\x1c.swarmweave.v1.ArchiveGlanceR\aarchive\x12\"\n" +
 	"\fcoordinators\x18\b \x03(\tR\fcoordinators\x1al\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x04R\x04rate\x12\x14\n" +
@@ -646,33 +654,35 @@ func file_swarmweave_v1_watch_proto_rawDescGZIP() []byte {
 
 var file_swarmweave_v1_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_swarmweave_v1_watch_proto_goTypes = []any{
-	(*PeekRequest)(nil),  // 0: swarmweave.v1.PeekRequest
-	(*Glance)(nil),       // 1: swarmweave.v1.Glance
-	(*Glance_Link)(nil),  // 2: swarmweave.v1.Glance.Link
-	(*Glance_Seat)(nil),  // 3: swarmweave.v1.Glance.Seat
-	(*Glance_Port)(nil),  // 4: swarmweave.v1.Glance.Port
-	(*Glance_Stage)(nil), // 5: swarmweave.v1.Glance.Stage
-	(*Drop)(nil),         // 6: swarmweave.v1.Drop
-	(*Slice)(nil),        // 7: swarmweave.v1.Slice
+	(*PeekRequest)(nil),   // 0: swarmweave.v1.PeekRequest
+	(*Glance)(nil),        // 1: swarmweave.v1.Glance
+	(*Glance_Link)(nil),   // 2: swarmweave.v1.Glance.Link
+	(*Glance_Seat)(nil),   // 3: swarmweave.v1.Glance.Seat
+	(*Glance_Port)(nil),   // 4: swarmweave.v1.Glance.Port
+	(*Glance_Stage)(nil),  // 5: swarmweave.v1.Glance.Stage
+	(*ArchiveGlance)(nil), // 6: swarmweave.v1.ArchiveGlance
+	(*Drop)(nil),          // 7: swarmweave.v1.Drop
+	(*Slice)(nil),         // 8: swarmweave.v1.Slice
 }
 var file_swarmweave_v1_watch_proto_depIdxs = []int32{
 	5,  // 0: swarmweave.v1.Glance.stages:type_name -> swarmweave.v1.Glance.Stage
 	3,  // 1: swarmweave.v1.Glance.waiting:type_name -> swarmweave.v1.Glance.Seat
-	2,  // 2: swarmweave.v1.Glance.Seat.up:type_name -> swarmweave.v1.Glance.Link
-	2,  // 3: swarmweave.v1.Glance.Seat.down:type_name -> swarmweave.v1.Glance.Link
-	6,  // 4: swarmweave.v1.Glance.Seat.drop:type_name -> swarmweave.v1.Drop
-	2,  // 5: swarmweave.v1.Glance.Port.up:type_name -> swarmweave.v1.Glance.Link
-	2,  // 6: swarmweave.v1.Glance.Port.down:type_name -> swarmweave.v1.Glance.Link
-	3,  // 7: swarmweave.v1.Glance.Stage.seats:type_name -> swarmweave.v1.Glance.Seat
-	7,  // 8: swarmweave.v1.Glance.Stage.slices:type_name -> swarmweave.v1.Slice
-	4,  // 9: swarmweave.v1.Glance.Stage.ports:type_name -> swarmweave.v1.Glance.Port
-	0,  // 10: swarmweave.v1.Watch.Peek:input_type -> swarmweave.v1.PeekRequest
-	1,  // 11: swarmweave.v1.Watch.Peek:output_type -> swarmweave.v1.Glance
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 2: swarmweave.v1.Glance.archive:type_name -> swarmweave.v1.ArchiveGlance
+	2,  // 3: swarmweave.v1.Glance.Seat.up:type_name -> swarmweave.v1.Glance.Link
+	2,  // 4: swarmweave.v1.Glance.Seat.down:type_name -> swarmweave.v1.Glance.Link
+	7,  // 5: swarmweave.v1.Glance.Seat.drop:type_name -> swarmweave.v1.Drop
+	2,  // 6: swarmweave.v1.Glance.Port.up:type_name -> swarmweave.v1.Glance.Link
+	2,  // 7: swarmweave.v1.Glance.Port.down:type_name -> swarmweave.v1.Glance.Link
+	3,  // 8: swarmweave.v1.Glance.Stage.seats:type_name -> swarmweave.v1.Glance.Seat
+	8,  // 9: swarmweave.v1.Glance.Stage.slices:type_name -> swarmweave.v1.Slice
+	4,  // 10: swarmweave.v1.Glance.Stage.ports:type_name -> swarmweave.v1.Glance.Port
+	0,  // 11: swarmweave.v1.Watch.Peek:input_type -> swarmweave.v1.PeekRequest
+	1,  // 12: swarmweave.v1.Watch.Peek:output_type -> swarmweave.v1.Glance
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_watch_proto_init() }
@@ -680,6 +690,7 @@ func file_swarmweave_v1_watch_proto_init() {
 	if File_swarmweave_v1_watch_proto != nil {
 		return
 	}
+	file_swarmweave_v1_archive_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_watch_proto_msgTypes[3].OneofWrappers = []any{}
 	file_swarmweave_v1_watch_proto_msgTypes[5].OneofWrappers = []any{}

@@ -20,11 +20,17 @@ const callTimeout = 8 * time.Second
 // Enrol returns the peer's credentials, trading the invite for a certificate on its first start. If ctx ends first, they are nil.
 func Enrol(ctx context.Context, config Config) (*identity.Credentials, error) {
 	credentials, err := identity.LoadOrCreate(config.Dir, config.Invite.Pin)
-	if err != nil || credentials.Role == identity.Peer {
-		return credentials, err
+	if err != nil {
+		return nil, err
+	}
+	if credentials.Role == identity.Peer {
+		if (credentials.Name == identity.ArchiveName) != (config.Authority != nil) {
+			return nil, fmt.Errorf("an archive and a volunteer cannot share the folder %s: choose another --dir", config.Dir)
+		}
+		return credentials, nil
 	}
 	for {
-		certificate, err := askAll(ctx, credentials, config)
+		certificate, err := certify(ctx, credentials, config)
 		var refusal refusal
 		switch {
 		case err == nil:
@@ -40,6 +46,14 @@ func Enrol(ctx context.Context, config Config) (*identity.Credentials, error) {
 			return nil, nil
 		}
 	}
+}
+
+// certify gets a certificate. An archive has the run's key, and makes its own.
+func certify(ctx context.Context, credentials *identity.Credentials, config Config) ([]byte, error) {
+	if config.Authority != nil {
+		return config.Authority.SignArchive(credentials.PublicKey)
+	}
+	return askAll(ctx, credentials, config)
 }
 
 // A refusal is an answer that asking again will not change.

@@ -28,7 +28,10 @@ var errStranded = failure(trainer.CodeLostHistory, "the run has been restored or
 func (p *Peer) strand() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.stranded {
+	if p.archivist != nil { // it has no trainer
+		p.quit(errors.New("the run has been restored or forced, and has lost steps that this archive has: " +
+			"export them if you want them, and then start the archive again"))
+	} else if !p.stranded {
 		p.stranded = true
 		p.log.Error(errStranded.Message)
 		p.announce()
@@ -67,22 +70,29 @@ func (c *call) checkTrainer() error {
 
 // traceFile reports whether a snapshot of an earlier life is of the ledger's history. If not, it sets the file aside.
 func (p *Peer) traceFile(ctx context.Context, file *checkpointstore.File) bool {
+	err := p.trace(ctx, file.Snapshot)
+	if isOffHistory(err) {
+		p.setAside(file, err)
+	}
+	return err == nil
+}
+
+// trace is history.Trace, for as long as it takes the ledger to answer.
+func (p *Peer) trace(ctx context.Context, snapshot *pb.Snapshot) error {
 	for ; ctx.Err() == nil; sleep(ctx, linePoll) {
 		if p.lines.Client() == nil {
 			continue
 		}
 		c := &call{Peer: p, ctx: ctx, began: time.Now()}
-		switch err := history.Trace(history.MarkOf(file.Snapshot), c.readHistory); {
-		case err == nil:
-			return true
-		case errors.Is(err, errStranded):
-			return false
-		case errors.Is(err, history.ErrLost), errors.Is(err, history.ErrTooOld):
-			p.setAside(file, err)
-			return false
+		if err := history.Trace(history.MarkOf(snapshot), c.readHistory); err == nil || isOffHistory(err) || errors.Is(err, errStranded) {
+			return err
 		}
 	}
-	return false
+	return ctx.Err()
+}
+
+func isOffHistory(err error) bool {
+	return errors.Is(err, history.ErrLost) || errors.Is(err, history.ErrTooOld)
 }
 
 func (p *Peer) setAside(file *checkpointstore.File, why error) {

@@ -20,6 +20,9 @@ func (p *Peer) obey(order *pb.Order) {
 		p.introduce, p.epoch = order.Introduce, order.Epoch
 		ring(p.reportBell)
 	}
+	if p.archivist != nil {
+		p.archivist.heed(now, order)
+	}
 	p.heed(order)
 	p.waiting = order.Waiting
 	if order.Receipt != nil {

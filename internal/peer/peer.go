@@ -29,9 +29,11 @@ import (
 // Config is what a volunteer chooses. Rates are in bytes a second.
 type Config struct {
 	Invite identity.Invite
-	Dir    string
-	Name   string
-	Port   int
+	// Authority makes the peer an archive, which needs no ticket in its invite. A volunteer has none.
+	Authority *identity.Authority
+	Dir       string
+	Name      string
+	Port      int
 	// AskRouter lets a peer behind NAT ask its router to forward a port.
 	AskRouter bool
 	// Declared is a first guess at the link, or nil. Zero means that the peer will not aggregate.
@@ -56,6 +58,7 @@ type Peer struct {
 	shelf       *resultstore.Store
 	mesh        *link.Mesh
 	lines       *control.Lines
+	archivist   *archivist // nil for a volunteer
 	running     sync.WaitGroup
 
 	pumpBell, reportBell, movedBell chan struct{}
@@ -123,6 +126,9 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 	p.limitDisk()
 	p.piping = newPiping(credentials.ID, p.life)
 	p.station.Limit(config.UpLimit, config.DownLimit)
+	if config.Authority != nil {
+		p.archivist = p.newArchivist()
+	}
 	return p
 }
 
@@ -145,6 +151,9 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.running.Go(func() { p.heedNews(work) })
 	p.running.Go(func() { p.learnAddress(work) })
 	p.running.Go(func() { p.serve(work, api) })
+	if p.archivist != nil {
+		p.running.Go(func() { p.archivist.keep(work) })
+	}
 
 	select {
 	case <-ctx.Done():
@@ -156,6 +165,14 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	stop()
 	p.running.Wait()
 	return err
+}
+
+// quit has the peer leave, and exit with an error.
+func (p *Peer) quit(why error) {
+	select {
+	case p.unfit <- why:
+	default:
+	}
 }
 
 // ring wakes a goroutine, or leaves word for it.

@@ -93,6 +93,9 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 	report.Leaving, report.Refusal = p.leaving || p.refusal != "", p.refusal
 	p.member.Report(now, report)
 	report.Standing = p.state.Standing(now)
+	if p.archivist != nil {
+		report.Archive = p.archivist.summary()
+	}
 	if p.introduce || p.epoch == 0 {
 		report.Hello = &pb.Hello{
 			Declared: p.config.Declared, UpLimit: p.config.UpLimit, DownLimit: p.config.DownLimit, Estimate: p.pace.GetEstimate(),

@@ -35,6 +35,9 @@ func (c *call) awaitOutcome(handIn string) (trainer.Reply, error) {
 	if err != nil {
 		return reply, err
 	}
+	if c.State != nil && receipt.Rollback() != nil { // shown an abort, the trainer would keep the steps that are given up
+		return reply, failure(trainer.CodeStale, "%s: catch up", receipt.Aborted)
+	}
 	reply.Receipt = view.Receipt(receipt)
 	switch me := c.memberOf(receipt); {
 	case me != nil:

@@ -104,6 +104,9 @@ func (p *Peer) heed(order *pb.Order) {
 			p.addresses[h.Id] = h.Address
 		}
 	}
+	for _, archive := range order.Advice.Archives {
+		p.addresses[archive.Holder.GetId()] = archive.Holder.GetAddress()
+	}
 	p.announce()
 }
 

@@ -54,10 +54,7 @@ func (p *Peer) checkDisk(layout vector.Layout) {
 		vectorsNeeded += decodedResults + 1
 	}
 	if needed := vectorsNeeded * layout.Plain().Bytes(); p.config.DiskBytes > 0 && p.config.DiskBytes < needed {
-		select {
-		case p.unfit <- fmt.Errorf("this run needs room for %d of its vectors: give --disk-mb %d or more", vectorsNeeded, (needed-1)/1e6+1):
-		default:
-		}
+		p.quit(fmt.Errorf("this run needs room for %d of its vectors: give --disk-mb %d or more", vectorsNeeded, (needed-1)/1e6+1))
 	}
 }
 

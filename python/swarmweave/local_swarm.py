@@ -20,6 +20,7 @@ from .peer import Peer
 PATIENCE_S = 90.0
 # With no limit, peers that measure a loopback link take every core.
 LINK_MBIT = 200
+OVERVIEW = "/page/api/overview"
 
 
 class LocalSwarm:
@@ -43,6 +44,19 @@ class LocalSwarm:
         """Starts a peer, as `Peer.start` does. Another process can use it through `Peer.attach(peer.dir)`."""
         flags = {"port": 0, "ask_router": False, "up_limit_mbit": LINK_MBIT, "down_limit_mbit": LINK_MBIT} | flags
         return self._cleanup.enter_context(Peer.start(self.invite, self.dir / name, name=name, **flags))
+
+    def add_archive(self) -> Daemon:
+        """Starts the run's archive, or starts it again."""
+        token = {"SWARMWEAVE_JOIN": daemon.run("invite", "--coordinator", dir=self._folder(0))}
+        archive = Daemon("archive", self.dir / "archive.log", token, dir=self.dir / "archive", port=0)
+        self._cleanup.callback(archive.kill)
+        return archive
+
+    def export(self, folder: Path, step: int = 1) -> Path:
+        """Waits until the archive has a model of that step or a later one, and exports it into the folder."""
+        self._find(lambda run: run.get("archive", {}).get("export_step", 0) >= step, "the archive", OVERVIEW)
+        daemon.run("export", str(folder), dir=self.dir / "archive")
+        return folder
 
     def leader(self) -> Daemon:
         """Finds the coordinator that conducts the rounds."""
@@ -75,12 +89,12 @@ class LocalSwarm:
         if index > 0:
             self._find(lambda status: status["leading"] and status["voters"] > index, f"coordinator {index} to vote")
 
-    def _find(self, wanted: Callable[[Any], bool], what: str) -> int:
+    def _find(self, wanted: Callable[[Any], bool], what: str, path: str = "/status") -> int:
         deadline = time.monotonic() + PATIENCE_S
         while time.monotonic() < deadline:
             for index in range(len(self.coordinators)):
                 with contextlib.suppress(OSError, Error):
-                    if wanted(self._get(index, "/status")):
+                    if wanted(self._get(index, path)):
                         return index
             time.sleep(0.05)
         raise Timeout(f"waited {PATIENCE_S:g} s for {what}. {self.coordinators[-1].tail()}")

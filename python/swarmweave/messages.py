@@ -64,7 +64,10 @@ class Drop(Message):
 
 @dataclass(frozen=True)
 class Receipt(Message):
-    """The one outcome of a stage's step, as the coordinators stored it. `aborted` is empty if it committed."""
+    """The one outcome of a stage's step, as the coordinators stored it. `aborted` is empty if it committed.
+
+    An aborted step changes no state, unless it has `rolled_back_to` an earlier step's, as the later ones were lost.
+    """
 
     stage: int
     step: int
@@ -78,9 +81,11 @@ class Receipt(Message):
     codec: str
     history: str
     aborted: str = ""
+    rolled_back_to: int | None = None
 
     @classmethod
     def parse(cls, json: Json) -> Self:
         members = [Member.parse(member) for member in json.get("members") or []]
         dropped = [Drop.parse(drop) for drop in json.get("dropped") or []]
-        return super().parse(json | {"members": members, "dropped": dropped})
+        back = next((b["to_step"] for b in json.get("rollbacks", []) if b["at_step"] == json["step"]), None)
+        return super().parse(json | {"members": members, "dropped": dropped, "rolled_back_to": back})

@@ -1,5 +1,7 @@
 """What a receipt fixes, and the codecs, written from docs/local-api.md alone."""
 
+import json
+
 import numpy as np
 from blake3 import blake3
 
@@ -86,3 +88,18 @@ def first_state(stage):
 def next_state(state, result_digest):
     """Stands in for an optimizer: every byte depends on all results so far, and on their order."""
     return blake3(state + result_digest.encode()).digest(STATE_BYTES) if result_digest else state
+
+
+def pack(stage, state):
+    """Writes a state as a safetensors file, with half of it as the optimizer's."""
+    ends = {f"stage.{stage}": (0, len(state) // 2), f"optimizer/stage.{stage}/moment": (len(state) // 2, len(state))}
+    header = json.dumps({name: {"dtype": "U8", "shape": [b - a], "data_offsets": [a, b]} for name, (a, b) in ends.items()})
+    return len(header).to_bytes(8, "little") + header.encode() + state
+
+
+def unpack(data):
+    """Returns a safetensors file's metadata, and each tensor's bytes."""
+    start = 8 + int.from_bytes(data[:8], "little")
+    header = json.loads(data[8:start])
+    metadata = header.pop("__metadata__", {})
+    return metadata, {name: data[start:][slice(*tensor["data_offsets"])] for name, tensor in header.items()}

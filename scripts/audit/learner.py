@@ -18,6 +18,8 @@ class Learner(Trainer):
     history, names_history = None, False
     refusals = 0  # how often it was told `lost_history`
     saves = True
+    packs = False  # its saved states are safetensors files
+    rests_after = None  # the last step that it computes
     goes_back_to = None  # a step whose state it takes from its own checkpoints at the next restart
     dies_with = None  # a life of its peer that its state must not outlast, even by the rest of a step
 
@@ -32,7 +34,9 @@ class Learner(Trainer):
                 self.life, self.goes_back_to = self.peer.life, None
             call = self.call({"op": "catch_up", "state": self.state}, {})
             reply = call.get("reply", {})
-            if reply.get("current"):
+            if reply.get("current") and self.state["step"] == self.rests_after:
+                time.sleep(COMPUTE_S)
+            elif reply.get("current"):
                 time.sleep(COMPUTE_S)
                 self.apply(self.work(self.state["step"] + 1))
             elif "state" in reply:
@@ -54,6 +58,8 @@ class Learner(Trainer):
         path = state.get("path")
         try:
             weights = pathlib.Path(path).read_bytes() if path else arithmetic.first_state(state["stage"])
+            if path and self.packs:
+                weights = b"".join(arithmetic.unpack(weights)[1].values())
             self.hold({"stage": state["stage"], "step": state["step"]}, weights, history, path)
         except FileNotFoundError:
             if self.peer.process and self.life == self.peer.life:
@@ -64,9 +70,9 @@ class Learner(Trainer):
         if "got" not in call and ("error" in reply or not reply.get("receipt", {}).get("aborted")):
             return False
         weights = arithmetic.next_state(self.weights, call.get("got"))
-        self.hold({**self.state, "step": self.state["step"] + 1}, weights, reply["receipt"]["history"])
+        self.hold({**self.state, "step": reply["receipt"]["step"]}, weights, reply["receipt"]["history"])
         if reply.get("save") and self.saves:
-            with self.input_file(self.weights) as path:
+            with self.input_file(arithmetic.pack(self.state["stage"], weights) if self.packs else weights) as path:
                 self.call({"op": "save", "state": self.state, "input": str(path)}, {})
         return True
 

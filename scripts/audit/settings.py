@@ -19,6 +19,7 @@ class Settings:
     stateful: bool = False
     names_history: bool = False
     bounded: bool = False
+    archive: bool = False
 
     def init_flags(self):
         flags = {"coordinators": self.coordinators, "stages": self.stages, "codec": self.codec, "values": VALUES}

@@ -4,13 +4,14 @@ import collections
 import contextlib
 import dataclasses
 import itertools
+import json
 import random
 import threading
 import time
 
 from learner import kind_of_trainer
 from machines import Machine, make_network, sh
-from programs import Reader, Stuck, wait_for
+from programs import PATIENCE_S, Reader, Stuck, wait_for
 
 from trainer import Trainer
 
@@ -24,6 +25,8 @@ class Swarm:
         self.machines, self.coordinators, self.readers, self.trainers = [], [], [], []
         make_network()
         self.found()
+        if settings.archive:
+            self.add_archive()
         for _ in range(settings.peers):
             self.add_peer()
         threading.Thread(target=self.time_stalls, daemon=True).start()
@@ -67,6 +70,15 @@ class Swarm:
         for c in self.coordinators:
             c.command[6:] = ["--join", token]
 
+    def add_archive(self):
+        self.archive = self.add_machine("archive", 300)
+        token = self.run(self.coordinators[0], "invite", "--coordinator")
+        self.archive.command = [self.binary, "archive", token, "--dir", self.archive.dir]
+        self.archive.start()
+
+    def overview(self):
+        return json.loads(self.run(self.leader(), "status", "--json"))
+
     def add_peer(self, invite=None):
         """The limits keep bytes in flight for most of a step. Peer 1 has zero throughput, and peer 2 no weight."""
         i = next(self.peer_numbers)
@@ -79,6 +91,7 @@ class Swarm:
         peer.start()
         self.trainers.append(kind_of_trainer(self.settings)(peer, 0 if i == 2 else 0.7 + 3.1 * i, self.note, self.seed))
         self.trainers[-1].names_history = self.settings.names_history
+        self.trainers[-1].packs = self.settings.archive
         return self.trainers[-1]
 
     @contextlib.contextmanager
@@ -123,11 +136,11 @@ class Swarm:
         leader = self.leader()
         return [leader, *(c for c in self.coordinators if c != leader)]
 
-    def await_commit(self, trainers):
+    def await_commit(self, trainers, patience_s=PATIENCE_S):
         """Waits until each has been counted in a step that it handed in from now on."""
         now = time.time()
         try:
-            wait_for("a commit", lambda: all(t.complete_at > now for t in trainers))
+            wait_for("a commit", lambda: all(t.complete_at > now for t in trainers), patience_s)
         except Stuck as stuck:
             raise Stuck(f"{stuck} with {[t.peer.name for t in trainers if t.complete_at <= now]}") from None
 

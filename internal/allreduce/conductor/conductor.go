@@ -73,6 +73,7 @@ type Conductor struct {
 	piping
 
 	census    checkpoint.Census
+	archives  checkpoint.Archives
 	countedAt time.Time
 }
 
@@ -130,6 +131,10 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 	moved := false
 	for _, a := range arrivals {
 		if c.revoked[a.ID] {
+			continue
+		}
+		if a.Report.Archive != nil {
+			c.hearArchive(now, a)
 			continue
 		}
 		v := c.volunteer(now, a.ID)

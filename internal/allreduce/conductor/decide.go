@@ -151,7 +151,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.number, Epoch: s.epoch,
 		Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.sliceMessages(), FirstSlices: s.firstSlices,
-		Sketch: s.reference(),
+		Sketch: s.reference(), Rollbacks: s.last.GetRollbacks(),
 	}
 	if s.started() {
 		receipt.ElapsedMs = uint32(now.Sub(s.startedAt).Milliseconds())

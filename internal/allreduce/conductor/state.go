@@ -47,13 +47,17 @@ func (c *Conductor) takeCensus(now time.Time) {
 			ID: v.id, Address: v.address(), Up: v.up.Sure(), Stage: stage, Silent: v.silence(now) != nil, Standing: v.last.Standing,
 		})
 	}
-	decided := make([]uint64, len(c.stages))
+	last := make([]*pb.Receipt, len(c.stages))
 	for i, s := range c.stages {
-		decided[i] = s.last.GetStep()
+		last[i] = s.last
 	}
-	c.census = checkpoint.Take(peers, decided)
+	peers = append(peers, c.archives.Peers(now)...)
+	c.census = checkpoint.Take(peers, last)
+	c.archives.Watch(now, c.census, c.deadline)
 	for _, peer := range peers {
-		c.pursue(now, c.volunteers[peer.ID])
+		if !peer.Archive {
+			c.pursue(now, c.volunteers[peer.ID])
+		}
 	}
 }
 

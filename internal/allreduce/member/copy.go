@@ -10,7 +10,10 @@ import (
 
 // A Copy is a vector from outside the member's own steps, such as a stage's state or a result from before it
 // came. It is fetched and served as a committed result is, but stays until it is dropped.
-type Copy struct{ Outcome }
+type Copy struct {
+	Outcome
+	inflow inflow
+}
 
 // AddCopy takes the file for the vector with this step and digest. It has the given chunks already.
 func (m *Member) AddCopy(step uint64, digest vector.Digest, file File, layout vector.Layout, fingerprint vector.Fingerprint, have vector.Set) *Copy {
@@ -18,7 +21,7 @@ func (m *Member) AddCopy(step uint64, digest vector.Digest, file File, layout ve
 		File: file, source: source{layout, file, fingerprint}, step: step,
 		have: have, missing: layout.Chunks() - have.CountWithout(), digest: fingerprint.Digest(),
 	}
-	c := &Copy{Outcome{Receipt: &pb.Receipt{Step: step, Digest: digest[:], Values: uint64(layout.Values)}, result: r}}
+	c := &Copy{Outcome: Outcome{Receipt: &pb.Receipt{Step: step, Digest: digest[:], Values: uint64(layout.Values)}, result: r}}
 	m.archive.copies = append(m.archive.copies, c)
 	return c
 }
@@ -52,7 +55,11 @@ func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []ui
 		m.archive.prepare(&c.Outcome) // it came out wrong, so the fetch turns wary
 		c.result.clear()
 	}
-	f.batch = m.archive.inflow.batch(now, c, min(len(f.holders), holdersAtOnce))
+	if c.inflow.copy == nil {
+		c.inflow = m.archive.inflow // each is timed on its own, as several may be under way, but begins as the last one went
+	}
+	f.batch = c.inflow.batch(now, c, min(len(f.holders), holdersAtOnce))
+	m.archive.inflow.chunksPerS = c.inflow.chunksPerS
 	m.archive.ask(now, &c.Outcome)
 	return f.busy(), now.Sub(f.gainedAt)
 }

@@ -23,7 +23,11 @@ var (
 
 // Extend returns a receipt's history, given that of the step before. Step 0 has the history 0.
 func Extend(before uint64, receipt *pb.Receipt) uint64 {
-	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, before), receipt.Digest...))
+	hashed := append(binary.BigEndian.AppendUint64(nil, before), receipt.Digest...)
+	if rollback := receipt.Rollback(); rollback != nil { // unlike any other abort, it changes the state
+		hashed = binary.BigEndian.AppendUint64(hashed, rollback.ToStep)
+	}
+	sum := sha256.Sum256(hashed)
 	return binary.BigEndian.Uint64(sum[:])
 }
 

@@ -131,6 +131,7 @@ func (h *Holder) fetch(now time.Time, wanted *member.Copy, holders []uint64) (Le
 }
 
 func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
+	at.Step = checkpoint.Rollbacks(h.advice.Rollbacks).Next(at.Step - 1)
 	receipt := h.receipt
 	if o := h.member.Outcome(at.Step); o != nil && o.Receipt.Stage == at.Stage {
 		receipt = o.Receipt
@@ -166,12 +167,24 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	if h.askAround {
 		holders = h.member.PossibleHolders
 	}
-	leg, stalled := h.fetch(now, h.replay, holders(receipt))
-	h.stuck = stalled > member.StuckAfter // the step is then passed over, if there is a snapshot that contains it
+	leg, stalled := h.fetch(now, h.replay, append(h.archivesWith(receipt.Step), holders(receipt)...))
+	// The step is passed over if there is a snapshot that contains it. Only a chunk ends that, not a pause in asking.
+	held := h.replay.HeldBytes()
+	h.stuck, h.heldBytes = stalled > member.StuckAfter || (h.stuck && held == h.heldBytes), held
 	if h.askAround = h.askAround || h.stuck; stalled > giveUpAfter {
 		return leg, lost(receipt.Step)
 	}
 	return leg, nil
+}
+
+// archivesWith lists the archives whose copies go as far as a step. They are asked first, which spares the volunteers.
+func (h *Holder) archivesWith(step uint64) (ids []uint64) {
+	for _, archive := range h.advice.Archives {
+		if archive.Step >= step {
+			ids = append(ids, archive.Holder.GetId())
+		}
+	}
+	return ids
 }
 
 // Learn takes the receipt that a Read has found.
@@ -188,5 +201,5 @@ func (h *Holder) Miss(step uint64) error {
 
 func lost(step uint64) error {
 	return fmt.Errorf("no peer that answers has the result of step %d, or a state that contains it; "+
-		"bring back the stage's peers with their disks, and ask again", step)
+		"bring back the stage's peers with their disks, or wait for a run with an archive to roll back, and ask again", step)
 }

@@ -45,6 +45,7 @@ type Holder struct {
 	receipt   *pb.Receipt  // the last that was read from the ledger
 	replay    *member.Copy // the last result that was fetched
 	askAround bool         // for that result, as its fetch was stuck
+	heldBytes int64        // of that result, when it was last asked for
 	advice    *pb.Advice
 
 	trainer    *pb.Position

@@ -45,6 +45,9 @@ func Run(to io.Writer, o observe.Overview) error {
 	for _, c := range o.Coordinators {
 		fmt.Fprintf(to, "Coordinator %s is %s.\n", c.Address, c.State)
 	}
+	if o.Archive != nil {
+		fmt.Fprintln(to, o.Archive.Text)
+	}
 	fmt.Fprintln(to)
 	return stages(to, o.Stages)
 }

@@ -27,6 +27,9 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 			Weight: m.Weight, Unconfirmed: m.Unconfirmed, OnDisk: m.OnDisk,
 		})
 	}
+	for _, b := range r.Rollbacks {
+		receipt.Rollbacks = append(receipt.Rollbacks, trainer.Rollback{ToStep: b.ToStep, AtStep: b.AtStep})
+	}
 	for _, d := range r.Dropped {
 		receipt.Dropped = append(receipt.Dropped, trainer.Drop{ID: identity.FormatID(d.Id), Name: d.Name, Reason: Reason(d.Reason), Detail: d.Detail})
 	}

@@ -38,6 +38,11 @@ func (a *Authority) SignPeer(key ed25519.PublicKey, name string) ([]byte, error)
 	return certify(a.key, key, Peer, name)
 }
 
+// SignArchive returns the certificate that makes the holder of key an archive of the run.
+func (a *Authority) SignArchive(key ed25519.PublicKey) ([]byte, error) {
+	return certify(a.key, key, Peer, ArchiveName)
+}
+
 // NewCoordinator makes credentials for one coordinator. They need no saving: it makes new ones at each start.
 func (a *Authority) NewCoordinator() (*Credentials, error) { return a.issue(Coordinator, "") }
 

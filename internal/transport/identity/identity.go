@@ -68,11 +68,17 @@ func (p Pin) party(certificate *x509.Certificate) (Party, error) {
 
 const maxNameBytes = 64
 
+// ArchiveName marks a peer as an archive. No invite gets a certificate with it, so only the run's key can make one.
+const ArchiveName = "archive"
+
 // CheckName says whether a peer may have this name. Names end up in logs and terminals.
 func CheckName(name string) error {
 	unprintable := func(r rune) bool { return !unicode.IsPrint(r) }
 	if name == "" || len(name) > maxNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unprintable) {
 		return fmt.Errorf("%q cannot be a peer's name: choose 1 to %d bytes of printable text", name, maxNameBytes)
+	}
+	if name == ArchiveName {
+		return fmt.Errorf("the name %q is kept for the organiser's archive: choose another with --name", name)
 	}
 	return nil
 }

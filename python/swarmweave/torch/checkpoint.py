@@ -51,7 +51,10 @@ def save(file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRS
     training = {"optimizer": {"groups": groups, "state": others}}
     if scheduler:
         training["scheduler"] = scheduler.state_dict()
-    metadata = {name: json.dumps(_encode(value, name, tensors), sort_keys=True) for name, value in training.items()}
+    metadata = {
+        name: json.dumps(_encode(value, f"settings/{name}", tensors), sort_keys=True)
+        for name, value in training.items()
+    }
     write(file, tensors, metadata)
 
 

@@ -118,6 +118,8 @@ class Replica:
 
     def _apply(self, reply: Json) -> Receipt:
         receipt = Receipt.parse(reply["receipt"])
+        if receipt.rolled_back_to is not None:
+            log.warning("step %d: %s", receipt.step, receipt.aborted)
         if not receipt.aborted:
             self.check_unchanged()
             usage.read_average(reply["result"], self.part)

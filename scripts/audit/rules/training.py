@@ -6,18 +6,46 @@ import arithmetic
 from record import key
 
 
-def true_state(record):
-    """Every state that a trainer loaded or made follows from the ledger's results, each once and in order."""
+def rollback_of(receipt):
+    return next((b for b in receipt.get("rollbacks", []) if b["at_step"] == receipt["step"]), None)
+
+
+def true_digests(record):
+    """Each state follows from the ledger's results, each once and in order, or is the one that a receipt goes back to."""
     digests = {}
     for stage in range(record.settings.stages):
-        state, step = arithmetic.first_state(stage), 0
-        while step == 0 or (stage, step) in record.receipts:
-            state = arithmetic.next_state(state, record.decoded.get((stage, step)))
-            digests[stage, step] = arithmetic.digest(state)
-            step += 1
+        states = [arithmetic.first_state(stage)]
+        while receipt := record.receipts.get((stage, len(states))):
+            back = rollback_of(receipt)
+            before = states[back["to_step"] if back else -1]
+            states.append(arithmetic.next_state(before, record.decoded.get(key(receipt))))
+        digests |= {(stage, step): arithmetic.digest(state) for step, state in enumerate(states)}
+    return digests
+
+
+def true_state(record):
+    """Every state that a trainer loaded or made is the true one."""
+    digests = true_digests(record)
     for held in record.entries["state"]:
         if held["digest"] != digests.get(key(held)):
             yield f"{held['name']} had a wrong state of {key(held)}"
+
+
+def true_export(record):
+    """An export has every stage's true state of one step."""
+    digests = true_digests(record)
+    for export in record.entries["export"]:
+        true = [digests.get((stage, export["steps"][0])) for stage in range(record.settings.stages)]
+        if len(export["steps"]) > 1 or export["digests"] != true:
+            yield f"the export of step {export['steps']} is not that step's model"
+
+
+def gives_up_only_what_is_lost(record):
+    """A stage rolls back only where a trial has destroyed its steps, and never past what the archive said it had."""
+    for r in record.receipts.values():
+        if back := rollback_of(r):
+            if not any(s["least"] <= back["to_step"] and r["step"] <= s["last"] for s in record.entries["may_roll_back"]):
+                yield f"{key(r)} goes back to step {back['to_step']}, though later steps were safe"
 
 
 def counted_in_its_stage(record):

@@ -2,7 +2,7 @@
 
 from settings import Settings
 
-from trials import coordinators, disks, door, lost, network, plans, trainers, training
+from trials import archive, coordinators, disks, door, lost, network, plans, trainers, training
 
 RESTARTS = [
     trainers.bad_habits,
@@ -66,6 +66,24 @@ SWARMS = {
     "restore": (Settings(stateful=True, peers=6), [lost.states_after_a_restore]),
     "absent": (Settings(stateful=True, peers=9, names_history=True), [lost.away_through_two_restores]),
     "forced": (Settings(stateful=True, peers=9, names_history=True, codec="int8"), [lost.away_through_a_forced_start]),
+    "archive": (
+        Settings(stateful=True, stages=3, peers=9, microbatches=24, names_history=True, archive=True),
+        [
+            archive.exports_while_the_run_goes_on,
+            archive.every_volunteer_is_wiped,
+            archive.wiped_ahead_of_the_archive,
+            archive.the_archive_loses_its_files,
+        ],
+    ),
+    "archive-int8": (
+        Settings(stateful=True, codec="int8", archive=True),
+        [
+            archive.volunteers_are_only_away,
+            archive.wiped_ahead_of_the_archive,
+            plans.mayhem,
+            archive.every_volunteer_is_wiped,
+        ],
+    ),
     "pipeline": (
         Settings(stateful=True, stages=3, peers=9, microbatches=24),
         [

@@ -35,7 +35,13 @@ function tiles(run) {
     tile("Wait / floor", run.ratio ? run.ratio.toFixed(2) : "–", "1 is all that the links allow"),
     tile("Peers at work", member.toLocaleString("en"), away.join(", ") || "nobody is left out"),
     tile("Rounds committed", committed.toLocaleString("en"), `${repaired} repaired, ${aborted} aborted`),
-    tile("Coordinators", `${up.length} of ${run.coordinators.length}`, conducting ? `${conducting.address} conducts` : "none conducts"));
+    tile("Coordinators", `${up.length} of ${run.coordinators.length}`, conducting ? `${conducting.address} conducts` : "none conducts"),
+    run.archive && tile("Archive", archiveAge(run.archive), run.archive.text));
+}
+
+function archiveAge({running, whole, steps_behind, age_s}) {
+  if (!whole) return running ? "filling" : "none";
+  return steps_behind ? `${duration(age_s)} old` : "up to date";
 }
 
 function stageCards(run) {

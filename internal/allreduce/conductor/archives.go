@@ -1,0 +1,29 @@
+package conductor
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// hearArchive answers an archive. It is no volunteer, so no plan places it and no step waits for it.
+func (c *Conductor) hearArchive(now time.Time, from Arrival) {
+	order := &pb.Order{Epoch: c.epoch, ArchiveAdvice: c.archives.Hear(now, from.ID, from.Report, c.census, c.resultBytes())}
+	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{from.ID, order}) })
+}
+
+// rollBack ends the open step of a stage whose last results are lost, and reports whether it did.
+func (s *stage) rollBack(now time.Time) bool {
+	rollback := s.archives.Rollback(now, s.last)
+	if rollback == nil || s.plan == nil {
+		return false
+	}
+	receipt := s.receipt(now)
+	receipt.Members, receipt.Slices, receipt.Rollbacks = nil, nil, checkpoint.Rollbacks(receipt.Rollbacks).With(rollback)
+	receipt.Aborted = fmt.Sprintf("all who had the result of step %d are gone, so the stage goes back to its state after step %d",
+		rollback.ToStep+1, rollback.ToStep)
+	s.store(receipt)
+	return s.decided
+}

@@ -1,0 +1,227 @@
+// Package archive is the organiser's copy of every stage's state. It does no I/O of its own and reads no clock.
+//
+// An archive has no trainer, so it cannot apply a result. For each stage it keeps a snapshot and every result since,
+// from which any trainer can reach the present. It takes its snapshots of one step in all stages, so that they make
+// one model. It only fetches and serves: no step ever waits for it.
+package archive
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A Kind says what a file holds. Both kinds are named as snapshots are.
+type Kind int
+
+// The kinds.
+const (
+	Snapshot Kind = iota
+	Result
+)
+
+// A Host is the peer that an archive is part of.
+type Host interface {
+	// NewFile returns an empty file to fetch into.
+	NewFile(Kind, *pb.Snapshot) (member.File, error)
+}
+
+// An Item is a snapshot or a result in a file, whole or half fetched.
+type Item struct {
+	*pb.Snapshot
+	Kind Kind
+	File member.File
+
+	copy    *member.Copy
+	holders []*pb.Source_Holder
+}
+
+// An Archive is not safe for concurrent use, nor for use beside its member.
+type Archive struct {
+	member      *member.Member
+	host        Host
+	chunkValues int
+
+	stages []*stage
+	// target is the snapshots of one step that are being gathered, by stage, or nil.
+	target []*pb.Source
+	// The run's last two advances tell when it has come to rest.
+	advancedAt time.Time
+	stepTook   time.Duration
+}
+
+// A stage is the archive's copy of one.
+type stage struct {
+	advice   *pb.ArchiveAdvice // nil until the conductor has spoken
+	items    []*Item           // whole, and on disk
+	fetching [2]*Item          // by kind
+	receipt  *pb.Receipt       // the last that was read from the ledger
+	// reached is the last step to which the items are known to lead, if there is a snapshot.
+	reached uint64
+	stuck   bool // nobody gives the next result
+}
+
+// New returns an archive that holds nothing.
+func New(m *member.Member, chunkValues int, host Host) *Archive {
+	return &Archive{member: m, host: host, chunkValues: chunkValues}
+}
+
+func (a *Archive) stage(index uint32) *stage {
+	for int(index) >= len(a.stages) {
+		a.stages = append(a.stages, &stage{})
+	}
+	return a.stages[index]
+}
+
+// Stages is how many the run has, or 0 until the conductor has said.
+func (a *Archive) Stages() int {
+	if i := slices.IndexFunc(a.stages, func(s *stage) bool { return s.advice == nil }); i >= 0 {
+		return i
+	}
+	return len(a.stages)
+}
+
+func (a *Archive) layout(s *pb.Snapshot) vector.Layout {
+	return vector.Layout{Values: int((s.SizeBytes + vector.ValueBytes - 1) / vector.ValueBytes), ChunkValues: a.chunkValues}
+}
+
+// Hold takes a file, which has the given chunks, and serves it once it has all. Add or Drop must follow.
+func (a *Archive) Hold(kind Kind, s *pb.Snapshot, file member.File, fingerprint vector.Fingerprint, chunks vector.Set) *Item {
+	return &Item{Snapshot: s, Kind: kind, File: file, copy: a.member.AddCopy(s.Step, vector.Digest(s.Digest), file, a.layout(s), fingerprint, chunks)}
+}
+
+// Add counts on an item that would survive a loss of power.
+func (a *Archive) Add(item *Item) {
+	s := a.stage(item.Stage)
+	if s.items = append(s.items, item); item.Kind == Snapshot {
+		s.reached = max(s.reached, item.Step)
+	}
+}
+
+// Drop removes an item that has not been added.
+func (a *Archive) Drop(item *Item) { a.member.DropCopy(item.copy) }
+
+// Report says how far each stage's copy goes.
+func (a *Archive) Report() *pb.ArchiveReport {
+	report := &pb.ArchiveReport{}
+	for index, s := range a.stages {
+		a.discard(s, func(item *Item) bool { return item.copy.Result() == nil }) // the disk has damaged it
+		standing := &pb.Standing{Stuck: s.stuck}
+		for _, item := range s.items {
+			if item.Kind == Snapshot {
+				standing.Saved, standing.Trainer = append(standing.Saved, item.Snapshot), &pb.Position{Stage: uint32(index), Step: s.reached}
+			}
+		}
+		if item := s.fetching[Snapshot]; item != nil {
+			standing.Fetching = item.Snapshot
+		}
+		report.Stages = append(report.Stages, standing)
+	}
+	if step, ok := a.exportStep(); ok {
+		report.ExportStep = &step
+	}
+	return report
+}
+
+// Heed takes the conductor's advice, and removes what nobody needs any more.
+func (a *Archive) Heed(now time.Time, all []*pb.ArchiveAdvice) {
+	if slices.ContainsFunc(all, func(advice *pb.ArchiveAdvice) bool { return advice.Advice.GetGoal() == nil }) {
+		return
+	}
+	for index, advice := range all {
+		s := a.stage(uint32(index))
+		if s.advice != nil && advice.Advice.Goal.Step < s.goal() {
+			return // it has been overtaken
+		}
+		if index == 0 && (s.advice == nil || advice.Advice.Goal.Step > s.goal()) {
+			if s.advice != nil {
+				a.stepTook = now.Sub(a.advancedAt)
+			}
+			a.advancedAt = now
+		}
+		s.advice = advice
+	}
+	for _, s := range a.stages[:a.Stages()] {
+		a.prune(s)
+	}
+}
+
+// prune keeps the snapshots that are in use or make the newest model, and the results since the oldest in use.
+func (a *Archive) prune(s *stage) {
+	a.discard(s, func(item *Item) bool { return s.rollbacks().Undid(item.Step) })
+	if s.rollbacks().Undid(s.reached) {
+		s.reached = s.newest().GetStep()
+	}
+	exportStep, _ := a.exportStep()
+	newest := s.newest()
+	neededFrom := newest.GetStep()
+	a.remove(s, func(item *Item) bool {
+		if item.Kind != Snapshot || item.Snapshot == newest {
+			return false
+		}
+		if !slices.ContainsFunc(s.advice.Advice.Spare, func(spare *pb.Snapshot) bool { return checkpoint.Same(spare, item.Snapshot) }) {
+			neededFrom = min(neededFrom, item.Step)
+			return false
+		}
+		return item.Step != exportStep && (a.target == nil || item.Step != a.target[0].Snapshot.Step)
+	})
+	a.remove(s, func(item *Item) bool { return item.Kind == Result && item.Step <= neededFrom })
+}
+
+// discard removes items on which the copy may have counted, so that how far it goes must be found out again.
+func (a *Archive) discard(s *stage, doomed func(*Item) bool) {
+	if before := len(s.items); a.remove(s, doomed) < before {
+		s.reached = s.newest().GetStep()
+	}
+}
+
+// remove returns how many items are left.
+func (a *Archive) remove(s *stage, doomed func(*Item) bool) int {
+	s.items = slices.DeleteFunc(s.items, func(item *Item) bool {
+		if !doomed(item) {
+			return false
+		}
+		a.Drop(item)
+		return true
+	})
+	return len(s.items)
+}
+
+// exportStep is the newest step of which every stage has a snapshot.
+func (a *Archive) exportStep() (step uint64, ok bool) {
+	if a.Stages() == 0 {
+		return 0, false
+	}
+	for _, item := range a.stages[0].items {
+		lacks := func(s *stage) bool { return s.find(Snapshot, item.Step) == nil }
+		if item.Step >= step && !slices.ContainsFunc(a.stages[:a.Stages()], lacks) {
+			step, ok = item.Step, true
+		}
+	}
+	return step, ok
+}
+
+func (s *stage) goal() uint64 { return s.advice.Advice.Goal.Step }
+
+func (s *stage) rollbacks() checkpoint.Rollbacks { return s.advice.Advice.Rollbacks }
+
+func (s *stage) find(kind Kind, step uint64) *Item {
+	if i := slices.IndexFunc(s.items, func(item *Item) bool { return item.Kind == kind && item.Step == step }); i >= 0 {
+		return s.items[i]
+	}
+	return nil
+}
+
+// newest is nil if the stage has no snapshot.
+func (s *stage) newest() (newest *pb.Snapshot) {
+	for _, item := range s.items {
+		if item.Kind == Snapshot && item.Step >= newest.GetStep() {
+			newest = item.Snapshot
+		}
+	}
+	return newest
+}

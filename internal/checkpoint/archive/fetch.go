@@ -1,0 +1,199 @@
+package archive
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+const (
+	// A snapshot that its holders still report, but do not send, is given up after this long.
+	giveUpAfter = 20 * time.Second
+	// The run is at rest once it has stood for this much more than twice its last step.
+	restsAfter = time.Second
+)
+
+// Work is what the peer must do for one stage's copy.
+type Work struct {
+	// Asked are the holders to connect to, before the member's letters are posted.
+	Asked []*pb.Source_Holder
+	// Seal has the items that have arrived whole. Sync each, and then Add or Drop it.
+	Seal []*Item
+	// Read is a step whose receipt should be given to Learn or Miss, or 0.
+	Read uint64
+}
+
+// Next takes one stage's copy as far as it can go now. Fetches go on only while it is called.
+// An error is the host's, and the work is to be done all the same.
+func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
+	s := a.stages[index]
+	for kind, item := range s.fetching {
+		if item != nil && item.copy.Result() != nil {
+			work.Seal, s.fetching[kind] = append(work.Seal, item), nil
+		}
+	}
+	if len(work.Seal) > 0 {
+		return work, nil
+	}
+	return work, errors.Join(a.fetchSnapshot(now, index, &work), a.fetchResult(now, s, &work))
+}
+
+// Learn takes the receipt that a Read has found.
+func (a *Archive) Learn(receipt *pb.Receipt) { a.stages[receipt.Stage].receipt = receipt }
+
+// Miss says that the ledger no longer has the receipt that a Read asked for. A newer snapshot then bridges the gap.
+func (a *Archive) Miss(stage uint32) { a.stages[stage].stuck = true }
+
+// fetchResult moves on past the steps that need nothing, and asks for the result of the first that does.
+func (a *Archive) fetchResult(now time.Time, s *stage, work *Work) error {
+	step, wanted := s.advance()
+	if item := s.fetching[Result]; item != nil && (!wanted || item.Step != step) {
+		a.abandon(s, Result)
+	}
+	switch {
+	case !wanted:
+		s.stuck = false
+		return nil
+	case s.receipt.GetStep() != step:
+		work.Read = step
+		return nil
+	case s.fetching[Result] == nil:
+		r := s.receipt
+		size := uint64(allreduce.LayoutOf(r, a.chunkValues).Bytes())
+		if err := a.begin(s, Result, &pb.Snapshot{Stage: r.Stage, Step: r.Step, Digest: r.Digest, SizeBytes: size, History: r.History}); err != nil {
+			return err
+		}
+	}
+	s.fetching[Result].holders = s.advice.Peers
+	s.stuck = a.ask(now, s.fetching[Result], work) > member.StuckAfter
+	return nil
+}
+
+// advance returns the first decided step whose result may be needed and is not here.
+func (s *stage) advance() (step uint64, wanted bool) {
+	for s.newest() != nil && s.reached < s.goal() {
+		step = s.rollbacks().Next(s.reached)
+		aborted := step > s.reached+1 || (s.receipt.GetStep() == step && s.receipt.Aborted != "")
+		if !aborted && s.find(Result, step) == nil {
+			return step, true
+		}
+		s.reached = step
+	}
+	return 0, false
+}
+
+func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
+	s := a.stages[index]
+	if s.fetching[Snapshot] == nil {
+		source := a.chooseSnapshot(now, index)
+		if source == nil {
+			return nil
+		}
+		if err := a.begin(s, Snapshot, source.Snapshot); err != nil {
+			a.target = nil
+			return err
+		}
+		s.fetching[Snapshot].holders = source.Holders
+	}
+	item, patience := s.fetching[Snapshot], member.StuckAfter
+	for _, source := range s.advice.Advice.Sources {
+		if checkpoint.Same(source.Snapshot, item.Snapshot) {
+			item.holders, patience = source.Holders, giveUpAfter
+		}
+	}
+	if a.ask(now, item, work) > patience {
+		a.abandon(s, Snapshot)
+		a.target = nil
+	}
+	return nil
+}
+
+// chooseSnapshot returns the next that a stage should fetch, or nil. All stages begin a target together, as holders
+// keep a snapshot only while somebody fetches it. A stage takes one of its own only where no target serves it.
+func (a *Archive) chooseSnapshot(now time.Time, index uint32) *pb.Source {
+	s := a.stages[index]
+	if step, ok := a.exportStep(); ok && a.target != nil && step >= a.target[0].Snapshot.Step {
+		a.target = nil
+	}
+	if common := a.dueCommon(now); a.target == nil && common != nil {
+		if slices.ContainsFunc(a.stages, func(s *stage) bool { return s.fetching[Snapshot] != nil }) {
+			return nil
+		}
+		a.target = common
+	}
+	if a.target != nil && s.find(Snapshot, a.target[index].Snapshot.Step) == nil {
+		return a.target[index]
+	}
+	for _, source := range s.advice.Advice.Sources {
+		if s.needs(source.Snapshot) {
+			return source
+		}
+	}
+	return nil
+}
+
+// dueCommon returns the newest snapshots of one step, if it is time for another model.
+func (a *Archive) dueCommon(now time.Time) (common []*pb.Source) {
+	for _, s := range a.stages[:a.Stages()] {
+		source := s.advice.Common
+		if !isLasting(source.GetSnapshot()) || (common != nil && source.Snapshot.Step != common[0].Snapshot.Step) {
+			return nil
+		}
+		common = append(common, source)
+	}
+	step, rests := common[0].Snapshot.Step, now.Sub(a.advancedAt) > 2*a.stepTook+restsAfter
+	if have, ok := a.exportStep(); ok && (step <= have || (step < have+checkpoint.SaveEvery && !rests)) {
+		return nil
+	}
+	return common
+}
+
+// needs reports whether a snapshot is the only way on, or the cheaper, or ends a log that has grown too long.
+func (s *stage) needs(offered *pb.Snapshot) bool {
+	newest := s.newest()
+	if !isLasting(offered) || newest == nil {
+		return isLasting(offered)
+	}
+	skippedBytes := s.rollbacks().Results(s.reached, offered.Step) * s.advice.Advice.ResultBytes
+	return (s.stuck && offered.Step > s.reached) || skippedBytes > offered.SizeBytes || offered.Step >= newest.Step+2*checkpoint.SaveEvery
+}
+
+// isLasting reports whether a snapshot is sure to be the stage's. The archive's copy will vouch for it, so the stage
+// must have done so first. One of step 0 may be replaced before the run begins.
+func isLasting(s *pb.Snapshot) bool { return s.GetStep() > 0 && checkpoint.IsVouched(s) }
+
+func (a *Archive) begin(s *stage, kind Kind, wanted *pb.Snapshot) error {
+	file, err := a.host.NewFile(kind, wanted)
+	if err == nil {
+		s.fetching[kind] = a.Hold(kind, wanted, file, vector.NewFingerprint(a.layout(wanted)), nil)
+	}
+	return err
+}
+
+func (a *Archive) abandon(s *stage, kind Kind) {
+	a.Drop(s.fetching[kind])
+	s.fetching[kind] = nil
+}
+
+// ask keeps an item's fetch going, and returns how long it has been since a chunk came.
+func (a *Archive) ask(now time.Time, item *Item, work *Work) time.Duration {
+	var ids []uint64
+	for _, holder := range item.holders {
+		if holder.Address != "" {
+			ids = append(ids, holder.Id)
+		}
+	}
+	asked, stalled := a.member.FetchCopy(now, item.copy, ids)
+	for _, holder := range item.holders {
+		if slices.Contains(asked, holder.Id) {
+			work.Asked = append(work.Asked, holder)
+		}
+	}
+	return stalled
+}

@@ -1,0 +1,88 @@
+package checkpoint
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// An archive is told of this many peers in each stage.
+const mostPeers = 32
+
+// A reach is how far those who can be heard have come in one stage.
+type reach struct {
+	// furthest is the last step that any trainer, snapshot or archive has.
+	furthest uint64
+	// lost says that a trainer has come that far, and that nobody gives it the next result.
+	lost     bool
+	archives []*pb.ArchiveCopy
+	// peers have the newest snapshots. They are the keepers, so they have the newest results too.
+	peers []*pb.Source_Holder
+}
+
+func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
+	stands := func(inStage uint32, step uint64) bool {
+		return int(inStage) == stage && step <= last.GetStep() && !Rollbacks(last.GetRollbacks()).Undid(step)
+	}
+	var stuckAt []uint64
+	savedAt := map[uint64]uint64{}
+	for _, p := range peers {
+		if p.Silent {
+			continue
+		}
+		for _, saved := range p.Standing.Saved {
+			if stands(saved.Stage, saved.Step) {
+				r.furthest, savedAt[p.ID] = max(r.furthest, saved.Step), max(savedAt[p.ID], saved.Step)
+			}
+		}
+		if at := p.Standing.Trainer; at != nil && stands(at.Stage, at.Step) {
+			if r.furthest = max(r.furthest, at.Step); p.Archive {
+				r.archives = append(r.archives, &pb.ArchiveCopy{Holder: p.holder(), Step: at.Step})
+			} else if p.Standing.Stuck {
+				stuckAt = append(stuckAt, at.Step)
+			}
+		}
+		if !p.Archive && p.Address != "" && (p.Stage == stage || savedAt[p.ID] > 0) {
+			r.peers = append(r.peers, p.holder())
+		}
+	}
+	slices.SortStableFunc(r.peers, func(a, b *pb.Source_Holder) int { return cmp.Compare(savedAt[b.Id], savedAt[a.Id]) })
+	r.peers = r.peers[:min(len(r.peers), mostPeers)]
+	r.lost = r.furthest < last.GetStep() && slices.Contains(stuckAt, r.furthest)
+	return r
+}
+
+func (p Peer) holder() *pb.Source_Holder { return &pb.Source_Holder{Id: p.ID, Address: p.Address} }
+
+// chooseCommon finds the newest step of which every stage has a snapshot that an archive could take.
+func (c Census) chooseCommon() {
+	var best []*pb.Source
+	for _, first := range c.stock(0).sources {
+		if best != nil && first.Snapshot.Step <= best[0].Snapshot.Step {
+			continue
+		}
+		var common []*pb.Source
+		for i := range c.stages {
+			if source := c.stages[i].trustedAt(first.Snapshot.Step); source != nil {
+				common = append(common, source)
+			}
+		}
+		if len(common) == len(c.stages) {
+			best = common
+		}
+	}
+	for stage, source := range best {
+		c.stages[stage].common = source
+	}
+}
+
+func (s *stock) trustedAt(step uint64) (best *pb.Source) {
+	for _, source := range s.sources {
+		fit := source.Snapshot.Step == step && IsVouched(source.Snapshot) && source.Holders[0].Address != ""
+		if fit && (best == nil || compareTrust(source, best) > 0) {
+			best = source
+		}
+	}
+	return best
+}

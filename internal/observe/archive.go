@@ -1,0 +1,107 @@
+package observe
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// An Archive says how much of the run would outlast all its volunteers. Of several archives it describes the best.
+type Archive struct {
+	// Running says that one answers, and Whole that it has a copy of every stage.
+	Running bool `json:"running"`
+	Whole   bool `json:"whole"`
+	// Step is the last that it has of the hindmost stage. The stage that lacks most lacks StepsBehind, for AgeS now.
+	Step        uint64  `json:"step"`
+	StepsBehind uint64  `json:"steps_behind"`
+	AgeS        float64 `json:"age_s"`
+	// ExportStep is that of the model which `swarmweave export` would write, if there is one.
+	ExportStep *uint64 `json:"export_step,omitempty"`
+	// Text says all that in a sentence. Warning is empty unless the organiser should act.
+	Text    string `json:"text"`
+	Warning string `json:"warning,omitempty"`
+}
+
+// archive is nil in a run that has nothing to archive.
+func (r *Record) archive(now time.Time) *Archive {
+	glance := r.glance.GetArchive()
+	if glance == nil {
+		return nil
+	}
+	var all []*Archive
+	for _, archive := range glance.Archives {
+		all = append(all, r.describeArchive(now, archive))
+	}
+	if len(all) == 0 {
+		return &Archive{
+			Text:    "No archive answers.",
+			Warning: "The run has no archive, so its weights are only on the volunteers' disks: start one with `swarmweave archive`.",
+		}
+	}
+	warnings := func(a *Archive) int { return min(1, len(a.Warning)) }
+	return slices.MinFunc(all, func(a, b *Archive) int {
+		return cmp.Or(cmp.Compare(warnings(a), warnings(b)), cmp.Compare(a.StepsBehind, b.StepsBehind))
+	})
+}
+
+func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive) *Archive {
+	stages := r.glance.Stages
+	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep}
+	for index, stage := range stages {
+		var step uint64
+		if i := slices.IndexFunc(shown.Copies, func(at *pb.Position) bool { return int(at.Stage) == index }); i >= 0 {
+			step = shown.Copies[i].Step
+		}
+		if index == 0 || step < a.Step {
+			a.Step = step
+		}
+		a.StepsBehind, a.AgeS = max(a.StepsBehind, max(stage.Step, step+1)-step-1), max(a.AgeS, r.secondsSinceNext(now, index, step))
+	}
+	switch {
+	case !a.Whole:
+		a.Text = fmt.Sprintf("The archive has a copy of %d of %s.", len(shown.Copies), counted(len(stages), "stage"))
+	case a.StepsBehind == 0:
+		a.Text = fmt.Sprintf("The archive is up to date, at step %d.", a.Step)
+	default:
+		a.Text = fmt.Sprintf("The archive's copy is of step %d, which is %s and %s old.", a.Step, counted(int(a.StepsBehind), "step"), Duration(a.AgeS))
+	}
+	if a.ExportStep != nil {
+		a.Text += fmt.Sprintf(" An export would be of step %d.", *a.ExportStep)
+	}
+	switch {
+	case !a.Running:
+		a.Warning = "The archive does not answer, so new steps are only on the volunteers' disks: start it again."
+	case a.StepsBehind > checkpoint.SaveEvery:
+		a.Warning = fmt.Sprintf("The archive is %d steps behind: check its log, its link and its disk.", a.StepsBehind)
+	case !shown.Reachable && a.Whole:
+		a.Warning = "Nothing can dial the archive, so no volunteer could go on from it: open its port."
+	}
+	return a
+}
+
+// secondsSinceNext is how long a stage has been beyond a step, as far as the record reaches back.
+func (r *Record) secondsSinceNext(now time.Time, stage int, step uint64) float64 {
+	for _, round := range r.rounds {
+		if round.Stage == stage && round.Step > step && round.EndedAtMs > 0 {
+			return rounded(now.Sub(time.UnixMilli(round.EndedAtMs)).Seconds())
+		}
+	}
+	return 0
+}
+
+// losses names the stages whose trainers cannot catch up, and says what will come of it.
+func (r *Record) losses() (stalls []string) {
+	for _, loss := range r.glance.GetArchive().GetLosses() {
+		outlook := "No archive has a copy of the stage, so it waits for them."
+		if loss.RollbackInMs != nil {
+			outlook = fmt.Sprintf("Otherwise it gives up the later steps in %s, and goes on from there.", Duration(float64(*loss.RollbackInMs)/1000))
+		}
+		stalls = append(stalls, fmt.Sprintf("Nobody who answers can take stage %d beyond step %d: bring back its peers with their disks. %s",
+			loss.At.GetStage(), loss.At.GetStep(), outlook))
+	}
+	return stalls
+}

@@ -1,0 +1,179 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/archivestore"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+const (
+	// No round measures an archive's link, so without a limit it serves as fast as its connections allow.
+	archiveUplink = 10e9 / 8
+	// A full disk is mentioned this often.
+	complainEvery = time.Minute
+)
+
+// An archivist is the part of a peer that only an archive has. It drives package archive.
+type archivist struct {
+	*Peer
+	store archivestore.Store
+
+	// Guarded by the peer's lock.
+	copies   *archive.Archive
+	restored bool
+}
+
+func (p *Peer) newArchivist() *archivist {
+	a := &archivist{Peer: p, store: archivestore.Store{Dir: p.config.Dir}}
+	a.copies = archive.New(p.member, vector.ChunkValues, a)
+	p.sender.uplink = cmp.Or(float64(p.config.UpLimit), archiveUplink)
+	return a
+}
+
+func (a *archivist) storeOf(kind archive.Kind) checkpointstore.Store {
+	if kind == archive.Result {
+		return a.store.Results()
+	}
+	return a.store.Snapshots()
+}
+
+func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, error) {
+	file, err := a.storeOf(kind).Create(s)
+	if err != nil {
+		return nil, err
+	}
+	ring(a.reportBell) // so that its holders keep it
+	return file, nil
+}
+
+// summary shows nothing until all the files of an earlier life are checked, as a part would understate what is safe.
+func (a *archivist) summary() *pb.ArchiveReport {
+	if !a.restored {
+		return &pb.ArchiveReport{}
+	}
+	return a.copies.Report()
+}
+
+func (a *archivist) heed(now time.Time, order *pb.Order) {
+	if a.restored && len(order.ArchiveAdvice) > 0 {
+		a.copies.Heed(now, order.ArchiveAdvice)
+		a.announce()
+	}
+}
+
+// keep copies every stage until ctx ends.
+func (a *archivist) keep(ctx context.Context) {
+	for _, kind := range []archive.Kind{archive.Snapshot, archive.Result} {
+		for _, file := range a.storeOf(kind).Files() {
+			a.restoreFile(ctx, kind, file)
+		}
+	}
+	stages := 0
+	for ; stages == 0 && ctx.Err() == nil; sleep(ctx, linePoll) {
+		a.mu.Lock()
+		a.restored, stages = true, a.copies.Stages()
+		a.mu.Unlock()
+	}
+	if stages == 0 {
+		return
+	}
+	if err := a.store.SetStages(stages); err != nil {
+		a.quit(fmt.Errorf("cannot write to the archive's folder (check its disk): %w", err))
+	}
+	for stage := range uint32(stages) {
+		a.running.Go(func() { a.copyStage(ctx, stage) })
+	}
+}
+
+// restoreFile takes up a file of an earlier life, if it is whole and of the ledger's history.
+func (a *archivist) restoreFile(ctx context.Context, kind archive.Kind, file *checkpointstore.File) {
+	contents := file.Inspect()
+	if contents.Fingerprint.Digest() != vector.Digest(file.Snapshot.Digest) || file.Seal() != nil {
+		a.log.Info("removing a file that is half fetched or damaged", "path", file.Name())
+		file.Remove()
+		return
+	}
+	switch err := a.trace(ctx, file.Snapshot); {
+	case err == nil:
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.copies.Add(a.copies.Hold(kind, file.Snapshot, file, contents.Fingerprint, contents.Chunks))
+	case !isOffHistory(err): // the archive is stopping
+	case kind == archive.Snapshot:
+		a.setAside(file, err)
+	default:
+		file.Remove()
+	}
+}
+
+func (a *archivist) copyStage(ctx context.Context, stage uint32) {
+	var complainedAt time.Time
+	for ctx.Err() == nil {
+		a.mu.Lock()
+		now := time.Now()
+		work, err := a.copies.Next(now, stage)
+		for _, holder := range work.Asked {
+			a.addresses[holder.Id], a.fetching[holder.Id] = holder.Address, now
+		}
+		a.connect(now, nil)
+		changed := a.changed
+		a.mu.Unlock()
+
+		c := &call{Peer: a.Peer, ctx: ctx, began: now}
+		for _, item := range work.Seal {
+			err = errors.Join(err, a.seal(c, item))
+		}
+		if err != nil && ctx.Err() == nil && now.Sub(complainedAt) > complainEvery {
+			complainedAt = now
+			a.log.Error("cannot copy a stage; check the archive's disk and its free space", "stage", stage, "error", err)
+		}
+		if progressed := len(work.Seal) > 0 || (work.Read != 0 && a.read(c, stage, work.Read)); !progressed || err != nil {
+			select {
+			case <-ctx.Done():
+			case <-changed:
+			case <-time.After(retryAfter):
+			}
+		}
+	}
+}
+
+// seal syncs an item. Reading its receipt also puts its step among those that the archive has seen.
+func (a *archivist) seal(c *call, item *archive.Item) error {
+	err := errors.Join(history.Trace(history.MarkOf(item.Snapshot), c.readHistory), item.File.(*checkpointstore.File).Seal())
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err != nil {
+		a.copies.Drop(item)
+		return err
+	}
+	if a.copies.Add(item); item.Kind == archive.Snapshot {
+		a.log.Info("archived a state", "stage", item.Stage, "step", item.Step, "bytes", item.SizeBytes)
+	}
+	ring(a.reportBell)
+	return nil
+}
+
+// read reports whether the ledger gave a step's receipt.
+func (a *archivist) read(c *call, stage uint32, step uint64) bool {
+	receipt, err := c.askLedger(&pb.OutcomeRequest{Stage: stage, Step: step, Exact: true})
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if isTooOld(err) {
+		a.copies.Miss(stage)
+	}
+	found := err == nil && receipt.Stage == stage && receipt.Step == step
+	if found {
+		a.copies.Learn(receipt)
+	}
+	return found
+}

@@ -1,0 +1,85 @@
+package archivestore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+	"github.com/commonweal/swarmweave/internal/storage/safetensors"
+)
+
+// The files of an export.
+const (
+	ModelFile     = "model.safetensors"
+	OptimizerFile = "optimizer.safetensors"
+)
+
+// A state's tensors are weights, but for the optimizer's of each weight, and those of the stage's settings.
+const (
+	optimizerPrefix = "optimizer/"
+	settingsPrefix  = "settings/"
+)
+
+// Export joins the stages' states, which must be safetensors files, into two new files in a folder.
+func (m Model) Export(dir string) error {
+	weights, training, err := m.join()
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{ModelFile, OptimizerFile} {
+		if _, err := os.Stat(filepath.Join(dir, name)); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s has a %s already, or cannot be read: name a new folder", dir, name)
+		}
+	}
+	err = os.MkdirAll(dir, 0o700)
+	if err == nil {
+		err = atomicfile.Write(filepath.Join(dir, OptimizerFile), training.Encode())
+	}
+	if err == nil { // it comes last, so that an export which has it is whole
+		err = atomicfile.Write(filepath.Join(dir, ModelFile), weights.Encode())
+	}
+	if err != nil {
+		return fmt.Errorf("cannot write the export (check the folder and its free space): %w", err)
+	}
+	return nil
+}
+
+func (m Model) join() (weights, training safetensors.File, err error) {
+	step := strconv.FormatUint(m.Step, 10)
+	weights.Metadata, training.Metadata = map[string]string{"format": "pt", "step": step}, map[string]string{"format": "pt", "step": step}
+	stageOf := map[string]int{}
+	for stage, snapshot := range m.Stages {
+		state, err := safetensors.Read(snapshot.File, int64(snapshot.Snapshot.SizeBytes))
+		if err != nil {
+			return weights, training, fmt.Errorf("the state of stage %d is no safetensors file (%w): "+
+				"read the files of step %d in %s with the run's own trainer", stage, err, m.Step, filepath.Dir(snapshot.Name()))
+		}
+		for key, value := range state.Metadata {
+			if key != "format" {
+				training.Metadata[ofStage(stage, key)] = value
+			}
+		}
+		for _, tensor := range state.Tensors {
+			into := &weights
+			if strings.HasPrefix(tensor.Name, optimizerPrefix) {
+				into = &training
+			} else if strings.HasPrefix(tensor.Name, settingsPrefix) {
+				into, tensor.Name = &training, ofStage(stage, tensor.Name)
+			}
+			if other, taken := stageOf[tensor.Name]; taken {
+				return weights, training, fmt.Errorf("stages %d and %d both have a tensor %q, so they make no one model: give each its name "+
+					"in the whole model, as swarmweave.torch.Part(model=...) does. The states of step %d are in %s",
+					other, stage, tensor.Name, m.Step, filepath.Dir(snapshot.Name()))
+			}
+			into.Tensors, stageOf[tensor.Name] = append(into.Tensors, tensor), stage
+		}
+	}
+	return weights, training, nil
+}
+
+func ofStage(stage int, name string) string { return fmt.Sprintf("stage-%d/%s", stage, name) }

@@ -1,0 +1,103 @@
+// Package safetensors reads and writes files of named tensors. It moves their bytes, and never looks at a value.
+//
+// A file is the length of its header in 8 bytes, the header in JSON, and then each tensor's bytes.
+package safetensors
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+const (
+	lengthBytes     = 8
+	mostHeaderBytes = 100_000_000 // as in the format's own library
+	metadataKey     = "__metadata__"
+)
+
+// A File is what a header describes.
+type File struct {
+	Tensors  []Tensor
+	Metadata map[string]string
+}
+
+// A Tensor has a type such as "F32", and its bytes wherever they were found.
+type Tensor struct {
+	Name  string
+	Type  string
+	Shape []uint64
+	Data  *io.SectionReader
+}
+
+// An entry is a tensor in a header. Its offsets count from the header's end.
+type entry struct {
+	Type    string   `json:"dtype"`
+	Shape   []uint64 `json:"shape"`
+	Offsets [2]int64 `json:"data_offsets"`
+}
+
+// Read parses a header, and returns the tensors by name. They are good for as long as the source is.
+func Read(source io.ReaderAt, sizeBytes int64) (file File, err error) {
+	var length uint64
+	whole := io.NewSectionReader(source, 0, sizeBytes)
+	if binary.Read(whole, binary.LittleEndian, &length) != nil || length > uint64(min(mostHeaderBytes, sizeBytes-lengthBytes)) {
+		return file, errors.New("it does not begin with the length of a header")
+	}
+	var header map[string]json.RawMessage
+	if err := json.NewDecoder(io.LimitReader(whole, int64(length))).Decode(&header); err != nil {
+		return file, fmt.Errorf("its header is not JSON: %w", err)
+	}
+	start := lengthBytes + int64(length)
+	for name, text := range header {
+		var e entry
+		if name == metadataKey {
+			err = json.Unmarshal(text, &file.Metadata)
+		} else if err = json.Unmarshal(text, &e); err == nil {
+			from, to := e.Offsets[0], e.Offsets[1]
+			if from < 0 || to < from || to > sizeBytes-start {
+				return File{}, fmt.Errorf("the tensor %q lies outside the file", name)
+			}
+			file.Tensors = append(file.Tensors, Tensor{name, e.Type, e.Shape, io.NewSectionReader(source, start+from, to-from)})
+		}
+		if err != nil {
+			return File{}, fmt.Errorf("its header is wrong at %q: %w", name, err)
+		}
+	}
+	slices.SortFunc(file.Tensors, func(a, b Tensor) int { return cmp.Compare(a.Name, b.Name) })
+	return file, nil
+}
+
+// Encode returns the file's bytes, which do not depend on the order of its tensors. No two may have one name.
+func (f File) Encode() io.Reader {
+	// With the widest values first, every tensor is aligned.
+	tensors := slices.SortedFunc(slices.Values(f.Tensors), func(a, b Tensor) int {
+		return cmp.Or(cmp.Compare(b.valueBytes(), a.valueBytes()), cmp.Compare(a.Name, b.Name))
+	})
+	header, data, end := map[string]any{}, []io.Reader{}, int64(0)
+	if len(f.Metadata) > 0 {
+		header[metadataKey] = f.Metadata
+	}
+	for _, t := range tensors {
+		header[t.Name] = entry{t.Type, append([]uint64{}, t.Shape...), [2]int64{end, end + t.Data.Size()}}
+		data, end = append(data, io.NewSectionReader(t.Data, 0, t.Data.Size())), end+t.Data.Size()
+	}
+	text, _ := json.Marshal(header) // it has only strings and integers
+	for len(text)%lengthBytes != 0 {
+		text = append(text, ' ')
+	}
+	head := append(binary.LittleEndian.AppendUint64(nil, uint64(len(text))), text...)
+	return io.MultiReader(bytes.NewReader(head), io.MultiReader(data...))
+}
+
+func (t Tensor) valueBytes() uint64 {
+	size := uint64(t.Data.Size())
+	for _, length := range t.Shape {
+		size /= max(1, length)
+	}
+	return size
+}

@@ -1,0 +1,127 @@
+"""The organiser's archive, and the loss of every volunteer."""
+
+import contextlib
+import shutil
+import time
+
+import arithmetic
+from programs import Stuck, wait_for
+from settings import DEADLINE_S
+
+
+def summary(s):
+    """What `swarmweave status` says of the archive."""
+    return s.overview().get("archive", {})
+
+
+def last_step(s):
+    return max(r["step"] for r in s.leader().get("/receipts?last=1"))
+
+
+def await_copy(s):
+    """Waits until the archive has all that is decided so far, and returns the step that it claims in every stage."""
+    step = last_step(s)
+    wait_for("the archive to catch up", lambda: summary(s).get("step", 0) >= step and "warning" not in summary(s))
+    return step
+
+
+@contextlib.contextmanager
+def at_rest(s):
+    """No trainer begins another step."""
+    last = last_step(s) + 3
+    for trainer in s.trainers:
+        trainer.rests_after = last
+    try:
+        wait_for("the last step", lambda: all(r["step"] == last for r in s.leader().get("/receipts?last=1")))
+        yield last
+    finally:
+        for trainer in s.trainers:
+            trainer.rests_after = None
+
+
+def kill(trainers, wipe):
+    for trainer in trainers:
+        trainer.dies_with = trainer.peer.life
+        trainer.peer.kill()
+    for trainer in trainers if wipe else []:
+        trainer.peer.swap_disk()
+
+
+def export(s):
+    folder = s.disks / "export"
+    shutil.rmtree(folder, ignore_errors=True)
+    s.run(s.archive, "export", folder)
+    tensors, steps = {}, set()
+    for name in ("model", "optimizer"):
+        metadata, tensors[name] = arithmetic.unpack((folder / f"{name}.safetensors").read_bytes())
+        steps.add(int(metadata["step"]))
+    stages = range(s.settings.stages)
+    states = [tensors["model"][f"stage.{i}"] + tensors["optimizer"][f"optimizer/stage.{i}/moment"] for i in stages]
+    s.note("export", {"steps": sorted(steps), "digests": [arithmetic.digest(state) for state in states]})
+    return min(steps)
+
+
+def exports_while_the_run_goes_on(s):
+    """Then the run rests, and the export must come to be of its last step."""
+    wait_for("a model in the archive", lambda: "export_step" in summary(s))
+    for _ in range(5):
+        export(s)
+        s.await_steps(4)
+    with at_rest(s) as last:
+        wait_for(f"an export of step {last}", lambda: export(s) == last, 20)
+
+
+def every_volunteer_is_wiped(s):
+    """The archive is up to date, so no step may be lost. It is restarted too: only its disk is left."""
+    s.await_steps(3)
+    with at_rest(s) as last:
+        wait_for("the archive to catch up", lambda: summary(s).get("step") == last)
+        kill(s.trainers, wipe=True)
+        s.archive.kill()
+    export(s)
+
+
+def volunteers_are_only_away(s):
+    """They come back within the wait, with the steps that the archive lacks. One is new, and stuck meanwhile."""
+    await_copy(s)
+    with s.cut([s.archive], [t.peer for t in s.trainers]):
+        s.await_steps(4)
+        kill(s.trainers, wipe=False)
+    s.add_peer()
+    time.sleep(2 * DEADLINE_S)
+
+
+def wiped_ahead_of_the_archive(s):
+    """Steps are lost, and given up. One volunteer sleeps through it all, and wakes with their state."""
+    step, sleeper = await_copy(s), s.trainers[3]
+    with s.cut([s.archive], [t.peer for t in s.trainers]):
+        s.await_steps(2)
+        sleeper.peer.pause()
+        kill(s.others(sleeper), wipe=True)
+    for trainer in s.others(sleeper):
+        trainer.peer.start()
+    wait_for("a warning", lambda: any("gives up" in line for line in s.overview()["health"]["concerns"]))
+    s.await_commit(s.others(sleeper), patience_s=120)
+    s.note("may_roll_back", {"least": step, "last": last_step(s)})
+    if not all(r.get("rollbacks") for r in s.leader().get("/receipts?last=1")):
+        raise Stuck("a stage went on with no rollback, so the trial lost nothing")
+
+
+def the_archive_loses_its_files(s):
+    """While it is down no step waits, and status warns. Its files are then damaged, or gone."""
+    for wipe in (False, True):
+        s.archive.kill()
+        with s.may_drop([], 0):
+            s.await_steps(3)
+            wait_for("a warning", lambda: "warning" in summary(s))
+        for path in (path for path in s.archive.dir.glob("*/*") if path.is_file()):
+            with open(path, "r+b") as file:
+                file.write(b"bit rot")
+        with contextlib.suppress(RuntimeError):
+            export(s)  # it must fail, or else be right
+        if wipe:
+            s.archive.swap_disk()
+        s.archive.start()
+        await_copy(s)
+        wait_for("a model in the archive", lambda: "export_step" in summary(s))
+        export(s)
