@@ -2,7 +2,7 @@
 
 from settings import Settings
 
-from trials import archive, coordinators, disks, door, lost, network, plans, trainers, training
+from trials import archive, coordinators, disks, door, lost, network, plans, rot, trainers, training
 
 RESTARTS = [
     trainers.bad_habits,
@@ -39,6 +39,15 @@ SWARMS = {
     "plans": (Settings(stages=2, peers=6), [plans.plans_change, plans.a_stage_empties, plans.mayhem]),
     "three": (Settings(peers=5), [coordinators.leader_sleeps, *BAD_DISKS]),
     "five": (Settings(peers=5, coordinators=5), BAD_DISKS),
+    "rot": (
+        Settings(peers=5),
+        [
+            rot.flipped_digest_while_all_are_down,
+            rot.flipped_digest_under_a_running_coordinator,
+            rot.damaged_pages_and_logs,
+        ],
+    ),
+    "lone-rot": (Settings(peers=5, coordinators=1), [rot.the_only_ledger_is_damaged]),
     "operator": (
         Settings(peers=5, bounded=True),
         [
