@@ -9,7 +9,7 @@ other follower often stands too. The winner took three more round trips before i
 
 ## What we do
 
-- Coordinators that have caught up send each other a *pulse* every 50 ms (`vigil.go`, `sentry.go`).
+- Coordinators that have caught up send each other a *pulse* every 50 ms (now a heartbeat, in `detector.go` and `monitor.go`).
 - A follower that has had none from the leader for 470 ms adds a *doubt* to its own: where its log ends, and its round
   trip to a majority.
 - At 700 ms, if a majority doubts and nobody in earshot still hears the leader, the fittest stands: the longest log,

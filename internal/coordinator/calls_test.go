@@ -25,7 +25,7 @@ import (
 )
 
 // FuzzCalls sends a real coordinator any bytes as any call's request. A stranger must get nowhere.
-// A peer's DialBack has a fuzzer of its own, as here it would knock at this machine's other ports.
+// A peer's DialBack has a fuzzer of its own, as here it would dial this machine's other ports.
 func FuzzCalls(f *testing.F) {
 	config := ledger.Config{Dir: testkit.Must(os.MkdirTemp("", "run-")), Log: slog.New(slog.DiscardHandler)}
 	defer os.RemoveAll(config.Dir)

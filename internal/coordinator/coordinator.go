@@ -32,9 +32,9 @@ type Coordinator struct {
 	// term is nil unless this coordinator conducts. It changes only under the lock, for which reports need not wait.
 	term atomic.Pointer[term]
 
-	mu        sync.Mutex
-	attendees map[*attendee]bool
-	revoked   []identity.ID // it only grows, so orders may share it
+	mu       sync.Mutex
+	sessions map[*session]bool
+	revoked  []identity.ID // it only grows, so orders may share it
 }
 
 // Run is a coordinator from its start until ctx ends.
@@ -67,7 +67,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 		return fmt.Errorf("cannot listen on port %s, which peers know this coordinator by (stop what uses it): %w", port, err)
 	}
 	defer listener.Close()
-	c := &Coordinator{ledger: l, authority: l.Authority(), credentials: credentials, log: config.Log, attendees: map[*attendee]bool{}}
+	c := &Coordinator{ledger: l, authority: l.Authority(), credentials: credentials, log: config.Log, sessions: map[*session]bool{}}
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err
 	}
@@ -82,10 +82,10 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	server := control.NewServer(credentials)
 	pb.RegisterCoordinatorServer(server, c)
 	pb.RegisterWatchServer(server, w)
-	pb.RegisterClinicServer(server, newClinic(w))
+	pb.RegisterDiagnosticsServer(server, newDiagnostics(w))
 	c.running.Go(func() { _ = server.Serve(control.Tuned{Listener: listener}) }) // it ends only by Stop
-	c.running.Go(func() { c.beat(ctx) })
-	c.running.Go(func() { _ = l.WatchRevoked(ctx, c.bar) }) // it ends only with the ledger
+	c.running.Go(func() { c.sendHeartbeats(ctx) })
+	c.running.Go(func() { _ = l.WatchRevoked(ctx, c.applyRevocation) }) // it ends only with the ledger
 	c.running.Go(func() {
 		c.awaitValues(ctx)
 		c.running.Go(func() { c.leadWhenElected(ctx) })

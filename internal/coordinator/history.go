@@ -13,25 +13,25 @@ import (
 
 // sharesHistory reports whether the conductor may hear a peer. One that has seen a lost step would offer that step's
 // states to others. The ledger can only go back between two terms, so each stream is checked once in each.
-func (c *Coordinator) sharesHistory(t *term, a *attendee, report *pb.Report) bool {
-	if epoch := t.ledger.Epoch; a.tracedIn != epoch {
+func (c *Coordinator) sharesHistory(t *term, s *session, report *pb.Report) bool {
+	if epoch := t.ledger.Epoch; s.tracedIn != epoch {
 		ctx, cancel := context.WithTimeout(t.ctx, ledgerTimeout)
 		defer cancel()
 		err := c.trace(ctx, report.Seen)
-		a.historyLost = errors.Is(err, history.ErrLost)
-		if a.historyLost {
-			c.log.Warn("a peer has seen steps that the ledger has lost; it must be restarted", "peer", identity.FormatID(a.id), "name", a.name)
+		s.historyLost = errors.Is(err, history.ErrLost)
+		if s.historyLost {
+			c.log.Warn("a peer has seen steps that the ledger has lost; it must be restarted", "peer", identity.FormatID(s.id), "name", s.name)
 		} else if err != nil {
 			return false // its next report tries again
 		}
-		a.tracedIn = epoch
+		s.tracedIn = epoch
 	}
-	if a.historyLost {
+	if s.historyLost {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		a.send(&pb.Order{Epoch: a.tracedIn, HistoryLost: true})
+		s.send(&pb.Order{Epoch: s.tracedIn, HistoryLost: true})
 	}
-	return !a.historyLost
+	return !s.historyLost
 }
 
 // trace returns history.ErrLost if the ledger has lost a step that a peer has seen.

@@ -67,7 +67,7 @@ type forwarding struct {
 }
 
 // forward passes a report on to the leader, and returns the forwarding to use for the next.
-func (c *Coordinator) forward(ctx context.Context, a *attendee, f *forwarding, report *pb.Report) *forwarding {
+func (c *Coordinator) forward(ctx context.Context, s *session, f *forwarding, report *pb.Report) *forwarding {
 	leader, self := c.ledger.Leader()
 	if leader == "" || self {
 		return nil
@@ -85,7 +85,7 @@ func (c *Coordinator) forward(ctx context.Context, a *attendee, f *forwarding, r
 		go func() {
 			defer c.relay.forwardings.Add(-1)
 			defer cancel()
-			c.carry(a, f)
+			c.carry(s, f)
 		}()
 	}
 	f.idle.Reset(forwardingIdle)
@@ -94,12 +94,12 @@ func (c *Coordinator) forward(ctx context.Context, a *attendee, f *forwarding, r
 }
 
 // carry moves reports one way and orders the other until something fails. The next report tries again.
-func (c *Coordinator) carry(a *attendee, f *forwarding) {
+func (c *Coordinator) carry(s *session, f *forwarding) {
 	conn, err := c.relay.to(f.leader, c.credentials)
 	if err != nil {
 		return
 	}
-	onBehalf := metadata.AppendToOutgoingContext(f.ctx, peerIDHeader, identity.FormatID(a.id), peerNameHeader, a.name)
+	onBehalf := metadata.AppendToOutgoingContext(f.ctx, peerIDHeader, identity.FormatID(s.id), peerNameHeader, s.name)
 	stream, err := pb.NewCoordinatorClient(conn).Attend(onBehalf)
 	if err != nil {
 		return
@@ -112,7 +112,7 @@ func (c *Coordinator) carry(a *attendee, f *forwarding) {
 		}
 		if order.Epoch != 0 {
 			c.mu.Lock()
-			a.send(order)
+			s.send(order)
 			c.mu.Unlock()
 		}
 	}

@@ -65,17 +65,17 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 	return volunteer, err
 }
 
-// bar puts a revoked peer out of this coordinator and its rounds. The next beat tells the other peers.
-func (c *Coordinator) bar(id identity.ID) {
+// applyRevocation puts a revoked peer out of this coordinator and its rounds. The next heartbeat tells the other peers.
+func (c *Coordinator) applyRevocation(id identity.ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if slices.Contains(c.revoked, id) {
 		return
 	}
 	c.revoked = append(c.revoked, id)
-	for a := range c.attendees {
-		if a.id == id {
-			a.end(errRevoked)
+	for s := range c.sessions {
+		if s.id == id {
+			s.end(errRevoked)
 		}
 	}
 	if t := c.term.Load(); t != nil {

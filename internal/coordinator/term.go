@@ -28,19 +28,19 @@ type term struct {
 	ledger    *records.Term
 	conductor *conductor.Conductor
 	routes    map[uint64]route
-	reports   chan letter
+	reports   chan incomingReport
 	stored    chan *pb.Receipt
 }
 
-// A letter is a report, and the stream on which it came.
-type letter struct {
-	from   *attendee
+// An incomingReport is a report, and the stream on which it came.
+type incomingReport struct {
+	from   *session
 	report *pb.Report
 }
 
 // A route is the stream on which a peer's latest report came first, and so the best way back.
 type route struct {
-	attendee     *attendee
+	session      *session
 	life, number uint64
 }
 
@@ -77,11 +77,11 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 	}
 	t := &term{
 		ctx: ctx, end: end, ledger: claimed, conductor: conductor.New(time.Now(), config), routes: map[uint64]route{},
-		reports: make(chan letter, mostWaiting), stored: make(chan *pb.Receipt, config.Settings.Stages),
+		reports: make(chan incomingReport, mostWaiting), stored: make(chan *pb.Receipt, config.Settings.Stages),
 	}
 	c.log.Info("conducting", "epoch", claimed.Epoch)
-	c.takeOffice(t)
-	defer c.leaveOffice()
+	c.startTerm(t)
+	defer c.endTerm()
 	c.running.Go(func() { c.plan(t) })
 
 	for tick := time.Tick(conductor.TickEvery); ctx.Err() == nil; {
@@ -99,20 +99,20 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 	return context.Cause(ctx)
 }
 
-// takeOffice lets reports through to a new conductor, and asks every attendee to introduce itself.
-func (c *Coordinator) takeOffice(t *term) {
+// startTerm lets reports through to a new conductor, and asks every session to introduce itself.
+func (c *Coordinator) startTerm(t *term) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, id := range c.revoked {
 		t.conductor.Revoke(id)
 	}
 	c.term.Store(t)
-	for a := range c.attendees {
-		a.send(&pb.Order{Epoch: t.ledger.Epoch, Introduce: true})
+	for s := range c.sessions {
+		s.send(&pb.Order{Epoch: t.ledger.Epoch, Introduce: true})
 	}
 }
 
-func (c *Coordinator) leaveOffice() {
+func (c *Coordinator) endTerm() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.term.Store(nil)
@@ -122,7 +122,7 @@ func (c *Coordinator) leaveOffice() {
 func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Config, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*ledgerTimeout)
 	defer cancel()
-	config := conductor.Config{Settings: c.ledger.Settings(), ChunkValues: vector.ChunkValues, Log: c.log, Abreast: abreast}
+	config := conductor.Config{Settings: c.ledger.Settings(), ChunkValues: vector.ChunkValues, Log: c.log, Abreast: inParallel}
 	claimed, err := c.ledger.Claim(ctx)
 	if err != nil {
 		return nil, config, err
@@ -133,15 +133,15 @@ func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Confi
 }
 
 // deliver gives the conductor some reports, and notes the way back to each sender.
-func (c *Coordinator) deliver(t *term, letters []letter) {
+func (c *Coordinator) deliver(t *term, reports []incomingReport) {
 	c.drive(t, func(now time.Time) {
-		arrivals := make([]conductor.Arrival, len(letters))
-		for i, l := range letters {
-			a, report := l.from, l.report
-			if r := t.routes[a.id]; c.attendees[a] && (r.life != report.Life || r.number < report.Number) {
-				t.routes[a.id] = route{a, report.Life, report.Number}
+		arrivals := make([]conductor.Arrival, len(reports))
+		for i, l := range reports {
+			s, report := l.from, l.report
+			if r := t.routes[s.id]; c.sessions[s] && (r.life != report.Life || r.number < report.Number) {
+				t.routes[s.id] = route{s, report.Life, report.Number}
 			}
-			arrivals[i] = conductor.Arrival{ID: a.id, Name: a.name, Report: report}
+			arrivals[i] = conductor.Arrival{ID: s.id, Name: s.name, Report: report}
 		}
 		t.conductor.Hear(now, arrivals...)
 	})
@@ -158,8 +158,8 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 	out := t.conductor.Drain()
 	for _, dispatch := range out.Orders {
 		c.seal(dispatch.Order.Schedule)
-		if a := t.routes[dispatch.To].attendee; a != nil {
-			a.send(dispatch.Order)
+		if s := t.routes[dispatch.To].session; s != nil {
+			s.send(dispatch.Order)
 		}
 	}
 	for _, receipt := range out.Receipts {
@@ -222,8 +222,8 @@ func waiting[T any](channel <-chan T, taken ...T) []T {
 	return taken
 }
 
-// abreast gives each job a goroutine of its own.
-func abreast(count int, do func(int)) {
+// inParallel gives each job a goroutine of its own.
+func inParallel(count int, do func(int)) {
 	var jobs sync.WaitGroup
 	for i := range count {
 		jobs.Go(func() { do(i) })

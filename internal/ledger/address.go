@@ -25,7 +25,7 @@ func shiftPort(address string, by int) string {
 	return net.JoinHostPort(host, strconv.Itoa(number+by))
 }
 
-// urlOf is where the coordinator at an address has its door.
+// urlOf is where the coordinator at an address has its ledger port.
 func urlOf(address string) string { return "https://" + shiftPort(address, 1) }
 
 // union returns each address once, sorted.

@@ -157,7 +157,7 @@ func BenchmarkFullStore(b *testing.B) {
 			})
 		}
 		stages.Wait()
-		testkit.Check(b, errors.Join(append(errs, leader.tidy(b.Context(), defaultRetention))...))
+		testkit.Check(b, errors.Join(append(errs, leader.maintain(b.Context(), defaultRetention))...))
 		b.Logf("%d MB after %d rounds", leader.server.Backend().Size()/1e6, from+1000)
 	}
 	others[0].kill()

@@ -17,26 +17,26 @@ import (
 )
 
 const (
-	// patience covers a handshake and a few raft round trips on the slowest paths.
-	patience      = 3 * time.Second
-	knockInterval = 250 * time.Millisecond
+	// callTimeout covers a handshake and a few raft round trips on the slowest paths.
+	callTimeout      = 3 * time.Second
+	announceInterval = 250 * time.Millisecond
 )
 
-// A caller calls at other coordinators' doors.
+// A caller calls other coordinators' ledger ports.
 type caller struct {
-	from     string
-	client   *http.Client
-	knocking *sync.Map
+	from       string
+	client     *http.Client
+	announcing *sync.Map
 }
 
 func newCaller(f *folder) (caller, error) {
-	roundTripper, err := transport.NewTransport(f.tlsInfo(), patience)
+	roundTripper, err := transport.NewTransport(f.tlsInfo(), callTimeout)
 	if err != nil {
 		return caller{}, err
 	}
 	// Probes end a copy from a machine that has lost power, but not one from a machine that is only slow.
-	probes := net.KeepAliveConfig{Enable: true, Idle: patience, Interval: time.Second, Count: 5}
-	roundTripper.DialContext = (&net.Dialer{Timeout: patience, KeepAliveConfig: probes}).DialContext
+	probes := net.KeepAliveConfig{Enable: true, Idle: callTimeout, Interval: time.Second, Count: 5}
+	roundTripper.DialContext = (&net.Dialer{Timeout: callTimeout, KeepAliveConfig: probes}).DialContext
 	roundTripper.MaxIdleConnsPerHost = 2 // Spare each call a handshake.
 	return caller{f.address, &http.Client{Transport: roundTripper}, &sync.Map{}}, nil
 }
@@ -63,7 +63,7 @@ func (c caller) call(ctx context.Context, address, path string) (*http.Response,
 // callAll calls the others at once. The channel has the answers of those that gave one, and closes when all are in.
 func (c caller) callAll(ctx context.Context, addresses []string, path string) <-chan []byte {
 	answers := make(chan []byte, len(addresses))
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	var calls sync.WaitGroup
 	for _, address := range addresses {
 		if address == c.from {
@@ -88,14 +88,14 @@ func (c caller) callAll(ctx context.Context, addresses []string, path string) <-
 	return answers
 }
 
-// knock makes this coordinator known to one whose disk is so old that it has not heard of it. It does not wait, but
-// knocks only once at a time at each door: more would cost a handshake each, just when that coordinator is slow.
-func (c caller) knock(ctx context.Context, addresses []string) {
+// announce makes this coordinator known to one whose disk is so old that it has not heard of it. It does not wait, but
+// makes only one call at a time to each: more would cost a handshake each, just when that coordinator is slow.
+func (c caller) announce(ctx context.Context, addresses []string) {
 	for _, address := range addresses {
-		if _, busy := c.knocking.LoadOrStore(address, true); !busy {
+		if _, busy := c.announcing.LoadOrStore(address, true); !busy {
 			go func() {
-				<-c.callAll(ctx, []string{address}, knockPath)
-				c.knocking.Delete(address)
+				<-c.callAll(ctx, []string{address}, announcePath)
+				c.announcing.Delete(address)
 			}()
 		}
 	}

@@ -31,7 +31,7 @@ var (
 
 const readerVariable = "LEDGER_TEST_READER"
 
-// conductAndRead is a coordinator that also tidies and shows its receipts all the time. Like the real one, it opens its
+// conductAndRead is a coordinator that also prunes and shows its receipts all the time. Like the real one, it opens its
 // ledger again if that stops.
 func conductAndRead(config Config) {
 	keep := retention{Retention: records.Retention{ReceiptsPerStage: 300, ReceiptBytes: 1 << 30, NewestPlans: 1}, slackBytes: 1 << 20}
@@ -39,7 +39,7 @@ func conductAndRead(config Config) {
 		l := testkit.Must(Open(context.Background(), config))
 		fmt.Println("open")
 		ctx, stop := context.WithCancel(context.Background())
-		l.every(ctx, time.Second, func() { _ = l.tidy(ctx, keep) })
+		l.every(ctx, time.Second, func() { _ = l.maintain(ctx, keep) })
 		shown := map[uint64]uint64{}
 		l.every(ctx, tick, func() { showReceipts(ctx, l, shown) })
 		commitUntilStopped(l)
@@ -155,17 +155,17 @@ func (w logWatcher) Write(text []byte) (int, error) {
 // A trial is three coordinators, of which one at a time is damaged.
 type trial struct {
 	*testing.T
-	witness   witness
+	observer  observer
 	processes []*process
 	findings  atomic.Int64
 	crashes   int
 }
 
 func newTrial(t *testing.T) *trial {
-	r := &trial{T: t, witness: witness{epochs: map[uint64]uint64{}, open: map[*process]bool{}}}
+	r := &trial{T: t, observer: observer{epochs: map[uint64]uint64{}, open: map[*process]bool{}}}
 	for _, n := range newRun(t, 3) {
 		n.kill()
-		p := &process{node: n, witness: &r.witness, role: readerVariable, stderr: logWatcher{t.Output(), &r.findings}}
+		p := &process{node: n, observer: &r.observer, role: readerVariable, stderr: logWatcher{t.Output(), &r.findings}}
 		r.processes = append(r.processes, p)
 		t.Cleanup(p.sigkill)
 	}
@@ -177,7 +177,7 @@ func newTrial(t *testing.T) *trial {
 
 // awaitServing returns the leader once every process has shown steps that are confirmed after a time.
 func (r *trial) awaitServing(after time.Time) (leader *process) {
-	w, target := &r.witness, uint64(0)
+	w, target := &r.observer, uint64(0)
 	eventually(r, "all serving", func() bool {
 		if *live {
 			r.restartCrashed()
@@ -231,8 +231,8 @@ func TestRandomCorruption(t *testing.T) {
 		leader = r.awaitServing(time.Now().Add(watchFor))
 		found += count(r.findings.Load() > before)
 	}
-	r.witness.Lock()
-	defer r.witness.Unlock()
+	r.observer.Lock()
+	defer r.observer.Unlock()
 	t.Logf("%d corruptions, %d of the leader, %d with all down: %d were reported as damage, %d crashed a process; %d steps confirmed",
-		*corruptions, ofLeaders, withAllDown, found, r.crashes, len(r.witness.epochs))
+		*corruptions, ofLeaders, withAllDown, found, r.crashes, len(r.observer.epochs))
 }

@@ -34,12 +34,12 @@ func (c caller) fence(ctx context.Context, reports []report, electionTerm uint64
 	return fenced
 }
 
-func (d *door) serveFence(w http.ResponseWriter, request *http.Request) error {
+func (rep *replica) serveFence(w http.ResponseWriter, request *http.Request) error {
 	electionTerm, err := strconv.ParseUint(request.FormValue("term"), 10, 64)
 	if err != nil {
 		return err
 	}
-	server, ctx := d.member(), request.Context()
+	server, ctx := rep.member(), request.Context()
 	if server == nil || leaderOf(server) != "" {
 		return errors.New("this coordinator has stopped, or found a leader")
 	}
@@ -47,7 +47,7 @@ func (d *door) serveFence(w http.ResponseWriter, request *http.Request) error {
 	self := uint64(server.MemberID())
 	err = server.Process(ctx, &raftpb.Message{Type: new(raftpb.MsgHeartbeatResp), From: &self, To: &self, Term: &electionTerm})
 	for ; err == nil; err = pause(ctx, tick/5) { // Reports are read from the disk, which raft writes a little later.
-		switch r, err := d.report(); {
+		switch r, err := rep.report(); {
 		case err != nil || r.Leader != "":
 			return cmp.Or(err, errors.New("this coordinator has found a leader"))
 		case r.ElectionTerm >= electionTerm:

@@ -22,7 +22,7 @@ var (
 )
 
 // madeFor returns the number of coordinators with which the run was created or restored.
-func (d *door) madeFor(ctx context.Context, server *etcdserver.EtcdServer) (count int, err error) {
+func (rep *replica) madeFor(ctx context.Context, server *etcdserver.EtcdServer) (count int, err error) {
 	err = whileRunning(ctx, server, func(ctx context.Context) error {
 		settings, err := records.ReadSettings(func(key string) ([]byte, error) {
 			found, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(key), Serializable: true})
@@ -31,7 +31,7 @@ func (d *door) madeFor(ctx context.Context, server *etcdserver.EtcdServer) (coun
 			}
 			value, err := integrity.Unseal(found.Kvs[0])
 			if err = damaged("the database", err); err != nil {
-				d.quarantine(server, err)
+				rep.quarantine(server, err)
 			}
 			return value, err
 		})
@@ -42,20 +42,20 @@ func (d *door) madeFor(ctx context.Context, server *etcdserver.EtcdServer) (coun
 }
 
 // checkFormed says why a member that has caught up may not answer yet, or is nil.
-func (d *door) checkFormed(ctx context.Context, server *etcdserver.EtcdServer) error {
-	wanted, err := d.madeFor(ctx, server)
-	own := reportRunning(server, d.from)
+func (rep *replica) checkFormed(ctx context.Context, server *etcdserver.EtcdServer) error {
+	wanted, err := rep.madeFor(ctx, server)
+	own := reportRunning(server, rep.from)
 	if err != nil || len(own.Voters) > wanted/2 {
 		return err
 	}
-	if err := pause(ctx, knockInterval); err != nil { // Asking more often would slow those who are joining.
+	if err := pause(ctx, announceInterval); err != nil { // Asking more often would slow those who are joining.
 		return err
 	}
-	leader, reports := d.survey(ctx, d.hearOf())
+	leader, reports := rep.survey(ctx, rep.hearOf())
 	if leader != nil {
 		reports = append(reports, *leader)
 	}
-	own = reportRunning(server, d.from) // Somebody may have joined meanwhile.
+	own = reportRunning(server, rep.from) // Somebody may have joined meanwhile.
 	for _, other := range reports {
 		// One that joined this founding may know of its own promotion before the founder does.
 		if other.outgrew(own) && other.Cluster != own.Cluster {

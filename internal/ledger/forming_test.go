@@ -15,18 +15,18 @@ func TestAFounderIsNotOutgrownByItsOwnJoiner(t *testing.T) {
 	founder, settings := newNode(t, ""), testSettings()
 	settings.Coordinators = 3
 	testkit.Check(t, Init(founder.config.Dir, founder.config.Address, settings))
-	d, joiner := founder.openDoor(), newNode(t, testkit.Must(ReadToken(founder.config.Dir)).Encode()).openDoor()
-	startUnheard(t, d)
+	rep, joiner := founder.openReplica(), newNode(t, testkit.Must(ReadToken(founder.config.Dir)).Encode()).openReplica()
+	startUnheard(t, rep)
 	ctx := within(t, longWait)
-	eventually(t, "the founder lead", func() bool { return d.becomeVoter(ctx, d.member()) == nil })
-	d.hearOf(joiner.from)
-	own := reportRunning(d.member(), d.from)
+	eventually(t, "the founder lead", func() bool { return rep.becomeVoter(ctx, rep.member()) == nil })
+	rep.hearOf(joiner.from)
+	own := reportRunning(rep.member(), rep.from)
 	reportTwoVoters := func(cluster clusterID) {
 		joiner.mu.Lock()
 		defer joiner.mu.Unlock()
-		joiner.stopped = report{Address: joiner.from, Cluster: cluster, End: own.End, Voters: map[string]types.ID{d.from: 1, joiner.from: 2}}
+		joiner.stopped = report{Address: joiner.from, Cluster: cluster, End: own.End, Voters: map[string]types.ID{rep.from: 1, joiner.from: 2}}
 	}
-	outgrown := func() bool { return errors.Is(d.checkFormed(ctx, d.member()), errOutgrown) }
+	outgrown := func() bool { return errors.Is(rep.checkFormed(ctx, rep.member()), errOutgrown) }
 
 	reportTwoVoters(own.Cluster ^ 1)
 	eventually(t, "it yield to another founding", outgrown)

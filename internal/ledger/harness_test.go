@@ -129,7 +129,7 @@ func (n *node) kill() {
 		n.Ledger, n.opened = <-n.opened, nil
 	}
 	if n.Ledger != nil {
-		n.door.close()
+		n.replica.close()
 		n.Close()
 		n.Ledger = nil
 	}

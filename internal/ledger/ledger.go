@@ -2,9 +2,9 @@
 //
 // Each coordinator embeds one etcd member. This package sees to what etcd does not:
 //   - that a member on an old or empty disk catches up before it votes (compare.go decides, rejoin.go acts);
-//   - that a dead leader is replaced at once (vigil.go decides, sentry.go acts);
+//   - that a dead leader is replaced at once (detector.go decides, monitor.go acts);
 //   - that a damaged copy is never used (verify.go checks it before each start and each copy, scrub.go while it runs);
-//   - the port at which coordinators ask each other for these (door.go answers, caller.go asks);
+//   - the port at which coordinators ask each other for these (replica.go answers, caller.go asks);
 //   - founding a run, backing it up, and retiring a coordinator.
 package ledger
 
@@ -41,19 +41,19 @@ type Config struct {
 // A Ledger is one coordinator's voting, caught-up copy of the run's records. It is safe for concurrent use.
 type Ledger struct {
 	*records.Book
-	folder *folder
-	door   *door
-	server *etcdserver.EtcdServer
-	client *clientv3.Client
+	folder  *folder
+	replica *replica
+	server  *etcdserver.EtcdServer
+	client  *clientv3.Client
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
 
 	mu     sync.Mutex
 	leader string
-	// reign ends when the leader changes.
-	reign    context.Context
-	endReign context.CancelFunc
+	// leadership ends when the leader changes.
+	leadership    context.Context
+	endLeadership context.CancelFunc
 }
 
 // Open joins or rejoins the run, and returns once this coordinator has caught up and votes. That may take until other
@@ -66,18 +66,18 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	door, err := openDoor(folder, config)
+	replica, err := openReplica(folder, config)
 	if err != nil {
 		return nil, err
 	}
-	server, err := door.rejoin(ctx, config.Force)
+	server, err := replica.rejoin(ctx, config.Force)
 	if err != nil {
-		door.close()
+		replica.close()
 		return nil, err
 	}
 	running, stop := context.WithCancel(context.Background())
-	l := &Ledger{folder: folder, door: door, server: server, client: v3client.New(server), stop: stop}
-	l.reign, l.endReign = context.WithCancel(context.Background())
+	l := &Ledger{folder: folder, replica: replica, server: server, client: v3client.New(server), stop: stop}
+	l.leadership, l.endLeadership = context.WithCancel(context.Background())
 	l.keepInTouch(running)
 	if l.Book, err = records.Open(ctx, store{l}, folder.authority.Pin()); err != nil {
 		l.Close()
@@ -86,10 +86,10 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 		}
 		return nil, err
 	}
-	l.background.Go(func() { door.scrub(running, server) })
-	l.every(running, tidyInterval, func() {
-		if err := l.tidy(running, defaultRetention); err != nil && running.Err() == nil {
-			config.Log.Warn("could not tidy the ledger; it will be tried again", "error", err)
+	l.background.Go(func() { replica.scrub(running, server) })
+	l.every(running, maintenanceInterval, func() {
+		if err := l.maintain(running, defaultRetention); err != nil && running.Err() == nil {
+			config.Log.Warn("could not prune the ledger; it will be tried again", "error", err)
 		}
 	})
 	return l, nil
@@ -98,15 +98,15 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 // keepInTouch starts following who the coordinators are and which of them leads, until ctx ends.
 func (l *Ledger) keepInTouch(ctx context.Context) {
 	members := l.Coordinators()
-	l.door.remember(members)
-	l.background.Go(func() { l.door.keepVigil(ctx, l.server) })
+	l.replica.remember(members)
+	l.background.Go(func() { l.replica.monitorLeader(ctx, l.server) })
 	l.every(ctx, tick/2, func() { l.noteLeader() })
-	l.every(ctx, knockInterval, func() {
+	l.every(ctx, announceInterval, func() {
 		before := members // One that restarts is no member for a moment, so it takes two looks to forget it.
 		members = l.Coordinators()
-		l.door.remember(union(before, members))
+		l.replica.remember(union(before, members))
 	})
-	l.every(ctx, knockInterval, func() { l.door.knock(ctx, l.Coordinators()) })
+	l.every(ctx, announceInterval, func() { l.replica.announce(ctx, l.Coordinators()) })
 }
 
 func (l *Ledger) every(ctx context.Context, interval time.Duration, do func()) {
@@ -131,7 +131,7 @@ func (l *Ledger) Close() {
 	l.background.Wait()
 	_ = l.client.Close() // It has no connection, and always reports that it was cancelled.
 	handOver(l.server)
-	l.door.close()
+	l.replica.close()
 	l.noteLeader()
 }
 
@@ -165,18 +165,18 @@ func (l *Ledger) Leads() bool {
 
 // LeaderChanged is closed when Leader's answer next changes. Call it before Leader, so as to miss no change.
 func (l *Ledger) LeaderChanged() <-chan struct{} {
-	_, reign := l.noteLeader()
-	return reign.Done()
+	_, leadership := l.noteLeader()
+	return leadership.Done()
 }
 
 // noteLeader is also polled, because etcd announces a new leader but not the loss of one.
-func (l *Ledger) noteLeader() (leader string, reign context.Context) {
+func (l *Ledger) noteLeader() (leader string, leadership context.Context) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if leader := leaderOf(l.server); leader != l.leader {
-		l.endReign()
+		l.endLeadership()
 		l.leader = leader
-		l.reign, l.endReign = context.WithCancel(context.Background())
+		l.leadership, l.endLeadership = context.WithCancel(context.Background())
 	}
-	return l.leader, l.reign
+	return l.leader, l.leadership
 }

@@ -86,8 +86,8 @@ func commitUntilStopped(l *Ledger) {
 	}
 }
 
-// A witness remembers what the processes were told is confirmed.
-type witness struct {
+// An observer remembers what the processes were told is confirmed.
+type observer struct {
 	sync.Mutex
 	epochs map[uint64]uint64 // By step.
 	newest uint64
@@ -97,13 +97,13 @@ type witness struct {
 
 type process struct {
 	*node
-	witness *witness
-	role    string // childVariable or readerVariable
-	stderr  io.Writer
-	command *exec.Cmd
-	heard   sync.WaitGroup
-	ended   atomic.Bool
-	served  uint64 // The last step that it has shown. The witness's lock guards it.
+	observer *observer
+	role     string // childVariable or readerVariable
+	stderr   io.Writer
+	command  *exec.Cmd
+	heard    sync.WaitGroup
+	ended    atomic.Bool
+	served   uint64 // The last step that it has shown. The observer's lock guards it.
 }
 
 func (p *process) start() {
@@ -117,7 +117,7 @@ func (p *process) start() {
 	p.ended.Store(false)
 	p.heard.Go(func() {
 		defer p.ended.Store(true)
-		for w := p.witness; lines.Scan(); {
+		for w := p.observer; lines.Scan(); {
 			w.Lock()
 			w.open[p] = true
 			var step, epoch uint64
@@ -155,13 +155,13 @@ func (p *process) sigkill() {
 		p.t.Errorf("%s ended with: %v", p.config.Address, err)
 	}
 	p.command = nil
-	p.witness.Lock()
-	defer p.witness.Unlock()
-	delete(p.witness.open, p)
+	p.observer.Lock()
+	defer p.observer.Unlock()
+	delete(p.observer.open, p)
 }
 
 // awaitProgress returns the leader once count processes are open and more steps are confirmed.
-func (w *witness) awaitProgress(t *testing.T, count int) (leader *process) {
+func (w *observer) awaitProgress(t *testing.T, count int) (leader *process) {
 	target := -1
 	eventually(t, "progress", func() bool {
 		w.Lock()
@@ -182,13 +182,13 @@ func TestRealProcesses(t *testing.T) {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(*faultSeed, uint64(count)))
-			w := &witness{epochs: map[uint64]uint64{}, open: map[*process]bool{}}
+			w := &observer{epochs: map[uint64]uint64{}, open: map[*process]bool{}}
 			nodes := newRun(t, count)
 			var processes []*process
 			oldDisks := map[*process]string{}
 			for _, n := range nodes {
 				n.kill()
-				p := &process{node: n, witness: w, role: childVariable, stderr: t.Output()}
+				p := &process{node: n, observer: w, role: childVariable, stderr: t.Output()}
 				processes, oldDisks[p] = append(processes, p), n.copyDisk()
 				t.Cleanup(p.sigkill)
 			}

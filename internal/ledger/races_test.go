@@ -17,20 +17,20 @@ import (
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
-// These tests take a door through the steps of Open by hand, to hold it in states that last only moments.
+// These tests take a replica through the steps of Open by hand, to hold it in states that last only moments.
 
-func (n *node) openDoor() *door {
-	d := testkit.Must(openDoor(testkit.Must(openFolder(n.config)), n.config))
-	n.t.Cleanup(d.close)
-	return d
+func (n *node) openReplica() *replica {
+	rep := testkit.Must(openReplica(testkit.Must(openFolder(n.config)), n.config))
+	n.t.Cleanup(rep.close)
+	return rep
 }
 
 // startUnheard starts the member as if every question to the others had timed out.
-func startUnheard(t *testing.T, d *door) {
+func startUnheard(t *testing.T, rep *replica) {
 	t.Helper()
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := d.start(expired, false, false)
+	_, err := rep.start(expired, false, false)
 	testkit.Check(t, err)
 }
 
@@ -40,7 +40,7 @@ func founderFollows(t *testing.T) (founder, leader, third *node, firstDisk strin
 	nodes := newRun(t, 3, func(n *node) { firstDisks = append(firstDisks, n.copyDisk()) })
 	founder, leader, third = nodes[0], nodes[1], nodes[2]
 	eventually(t, "the lead handed over", func() bool {
-		_ = founder.server.MoveLeader(within(t, patience), uint64(founder.server.Leader()), uint64(leader.server.MemberID()))
+		_ = founder.server.MoveLeader(within(t, callTimeout), uint64(founder.server.Leader()), uint64(leader.server.MemberID()))
 		term, _ = leader.Claim(t.Context())
 		return term != nil
 	})
@@ -55,10 +55,10 @@ func TestAFounderThatStartsAloneIsNotTakenForItsLaterSelf(t *testing.T) {
 	founder, leader, third, firstDisk, _ := founderFollows(t)
 	founder.kill()
 	founder.config.Dir, founder.config.JoinToken = firstDisk, ""
-	d := founder.openDoor()
-	startUnheard(t, d)
-	eventually(t, "it lead itself", func() bool { return leaderOf(d.member()) == founder.config.Address })
-	d.close()
+	rep := founder.openReplica()
+	startUnheard(t, rep)
+	eventually(t, "it lead itself", func() bool { return leaderOf(rep.member()) == founder.config.Address })
+	rep.close()
 	open(founder)
 	wantSteps(t, 3, founder, leader, third)
 }
@@ -73,14 +73,14 @@ func TestAFounderThatStartsAloneElectsNobodyElse(t *testing.T) {
 	founder.kill()
 	third.server.ResumeSending()
 	founder.config.Dir, founder.config.JoinToken = firstDisk, ""
-	d := founder.openDoor()
-	time.Sleep(6 * electionTicks * tick) // The third finds its old streams dead, and its next request waits at the door.
-	startUnheard(t, d)
-	eventually(t, "it follow or lead", func() bool { return d.member().Leader() != 0 })
-	if d.member().Leader() != d.member().MemberID() {
+	rep := founder.openReplica()
+	time.Sleep(6 * electionTicks * tick) // The third finds its old streams dead, and its next request waits at the replica.
+	startUnheard(t, rep)
+	eventually(t, "it follow or lead", func() bool { return rep.member().Leader() != 0 })
+	if rep.member().Leader() != rep.member().MemberID() {
 		t.Error("the founder's first disk elected one that lacks confirmed steps")
 	}
-	d.close()
+	rep.close()
 	open(founder, leader)
 	wantSteps(t, 6, founder, leader, third)
 }
@@ -93,15 +93,15 @@ func TestALearnerGivesUpALeaderThatIsGone(t *testing.T) {
 	leader, others, term := lead(nodes)
 	commit(t, term, 0, 3)
 	others[0].kill()
-	d, ctx := others[0].openDoor(), within(t, longWait)
-	eventually(t, "it admitted", func() bool { _, err := d.start(ctx, false, true); return err == nil })
-	eventually(t, "it follow", func() bool { return leaderOf(d.member()) != "" })
+	rep, ctx := others[0].openReplica(), within(t, longWait)
+	eventually(t, "it admitted", func() bool { _, err := rep.start(ctx, false, true); return err == nil })
+	eventually(t, "it follow", func() bool { return leaderOf(rep.member()) != "" })
 	leader.kill()
 	others[1].kill()
-	if err := d.catchUp(ctx, d.member(), false, func(error) {}); err == nil || ctx.Err() != nil {
+	if err := rep.catchUp(ctx, rep.member(), false, func(error) {}); err == nil || ctx.Err() != nil {
 		t.Fatal("it never gave up:", err)
 	}
-	d.close()
+	rep.close()
 	open(nodes...)
 	wantSteps(t, 3, nodes...)
 }
@@ -112,11 +112,11 @@ func TestThoseWhoseLogsWereComparedNoLongerFollowASilentLeader(t *testing.T) {
 	t.Parallel()
 	forgetful, holders, laggards := amnesia(t, 5, "old")
 	leadersTerm := laggards[0].server.Term()
-	holders[1].openDoor()
-	d, ctx := forgetful.openDoor(), within(t, longWait)
-	eventually(t, "it may resume", func() bool { _, _, err := d.decide(ctx, false, false); return err == nil })
+	holders[1].openReplica()
+	rep, ctx := forgetful.openReplica(), within(t, longWait)
+	eventually(t, "it may resume", func() bool { _, _, err := rep.decide(ctx, false, false); return err == nil })
 	for _, n := range laggards {
-		if testkit.Must(n.door.report()).ElectionTerm <= leadersTerm {
+		if testkit.Must(n.replica.report()).ElectionTerm <= leadersTerm {
 			t.Errorf("%s would still follow it", n.Address())
 		}
 	}
@@ -126,7 +126,7 @@ func TestThoseWhoseLogsWereComparedNoLongerFollowASilentLeader(t *testing.T) {
 func TestARunNeverGoesBackToOneVoter(t *testing.T) {
 	t.Parallel()
 	leader, others, _ := lead(newRun(t, 2))
-	if response, err := others[0].door.call(t.Context(), leader.Address(), admitPath); err == nil {
+	if response, err := others[0].replica.call(t.Context(), leader.Address(), admitPath); err == nil {
 		response.Body.Close()
 	}
 	if leader.Voters() != 2 {
@@ -135,12 +135,12 @@ func TestARunNeverGoesBackToOneVoter(t *testing.T) {
 }
 
 // steadfastPair returns a leader and a follower, of a run made for three, that never lose patience with each other: they
-// keep no vigil, and raft would wait for an hour. So however slow the machine is, an election is a third's doing.
-func steadfastPair(t *testing.T) (leader, follower *door) {
-	steadfast := func(n *node) *door {
-		d := n.openDoor()
-		d.electionTicks = int(time.Hour / tick)
-		return d
+// run no failure detector, and raft would wait for an hour. So however slow the machine is, an election is a third's doing.
+func steadfastPair(t *testing.T) (leader, follower *replica) {
+	steadfast := func(n *node) *replica {
+		rep := n.openReplica()
+		rep.electionTicks = int(time.Hour / tick)
+		return rep
 	}
 	founder, settings := newNode(t, ""), testSettings()
 	settings.Coordinators = 3
@@ -153,11 +153,11 @@ func steadfastPair(t *testing.T) (leader, follower *door) {
 	return leader, follower
 }
 
-func elect(t *testing.T, d *door) {
-	self := uint64(d.member().MemberID())
-	eventually(t, d.from+" lead", func() bool {
-		testkit.Check(t, d.member().Process(t.Context(), &raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: &self, To: &self}))
-		return leaderOf(d.member()) == d.from
+func elect(t *testing.T, rep *replica) {
+	self := uint64(rep.member().MemberID())
+	eventually(t, rep.from+" lead", func() bool {
+		testkit.Check(t, rep.member().Process(t.Context(), &raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: &self, To: &self}))
+		return leaderOf(rep.member()) == rep.from
 	})
 }
 
@@ -192,9 +192,9 @@ func TestAReturningMemberDoesNotDisturbTheLeader(t *testing.T) {
 		}
 		open(n)
 		wantSteps(t, uint64(step+1), n)
-		for _, d := range []*door{leader, follower} {
-			if leaderOf(d.member()) != leader.from || testkit.Must(readLog(d.folder.dataDir())).State.GetTerm() != electionTerm {
-				t.Fatalf("with a disk that is %s, it disturbed %s", disk, d.from)
+		for _, rep := range []*replica{leader, follower} {
+			if leaderOf(rep.member()) != leader.from || testkit.Must(readLog(rep.folder.dataDir())).State.GetTerm() != electionTerm {
+				t.Fatalf("with a disk that is %s, it disturbed %s", disk, rep.from)
 			}
 		}
 		if n.Voters() != 3 {
@@ -208,10 +208,10 @@ func TestAMemberWaitsForItsLogToBeUnlocked(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, "")
 	testkit.Check(t, Init(n.config.Dir, n.config.Address, testSettings()))
-	d := n.openDoor()
-	path := testkit.Must(filepath.Glob(filepath.Join(datadir.ToWALDir(d.folder.dataDir()), "*.wal")))[0]
+	rep := n.openReplica()
+	path := testkit.Must(filepath.Glob(filepath.Join(datadir.ToWALDir(rep.folder.dataDir()), "*.wal")))[0]
 	held := testkit.Must(fileutil.LockFile(path, os.O_RDWR, fileutil.PrivateFileMode))
 	time.AfterFunc(electionTicks*tick, func() { held.Close() })
-	_, err := d.startMember()
+	_, err := rep.startMember()
 	testkit.Check(t, err)
 }

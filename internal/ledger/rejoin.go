@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// lonelyWait is how long a member whose log knows no other voter listens for a knock before it starts.
-	lonelyWait = 4 * knockInterval
+	// discoveryWait is how long a member whose log knows no other voter listens for an announcement before it starts.
+	discoveryWait = 4 * announceInterval
 	// stallLimit is how long a started member may go without a leader before it stops and looks again.
 	stallLimit = 8 * time.Second
 	// logInterval spaces out the reminders of what a coordinator waits for.
@@ -26,36 +26,36 @@ const (
 
 // rejoin returns the member once it has caught up and votes. Each attempt begins with the member stopped and relies
 // on nothing that an earlier one did, so it may be killed anywhere.
-func (d *door) rejoin(ctx context.Context, force bool) (*etcdserver.EtcdServer, error) {
-	if len(d.stopped.Voters) == 1 {
-		for began := time.Now(); len(d.hearOf(d.from)) == 1 && time.Since(began) < lonelyWait; {
+func (rep *replica) rejoin(ctx context.Context, force bool) (*etcdserver.EtcdServer, error) {
+	if len(rep.stopped.Voters) == 1 {
+		for began := time.Now(); len(rep.hearOf(rep.from)) == 1 && time.Since(began) < discoveryWait; {
 			if err := pause(ctx, tick); err != nil {
 				return nil, err
 			}
 		}
 	}
-	nextLog := time.Now().Add(patience)
+	nextLog := time.Now().Add(callTimeout)
 	waiting := func(reason error) {
 		if time.Now().After(nextLog) {
-			d.log.Warn("waiting for the other coordinators", "reason", reason)
+			rep.log.Warn("waiting for the other coordinators", "reason", reason)
 			nextLog = time.Now().Add(logInterval)
 		}
 	}
 	for began, verified := time.Now(), time.Now(); ; {
 		if time.Since(verified) > stallLimit { // The others may be waiting to copy a disk that has gone bad since.
-			d.stopMember()
+			rep.stopMember()
 			verified = time.Now()
 		}
-		if d.unfit != nil && d.folder.alone {
+		if rep.unfit != nil && rep.folder.alone {
 			return nil, fmt.Errorf("cannot use %s (%w), and the run has no other coordinator to copy it from: check the disk, and "+
-				"use `swarmweave restore` with a backup and an empty --dir", d.folder.dataDir(), d.unfit)
+				"use `swarmweave restore` with a backup and an empty --dir", rep.folder.dataDir(), rep.unfit)
 		}
-		server, err := d.start(ctx, force, time.Since(began) < stallLimit)
+		server, err := rep.start(ctx, force, time.Since(began) < stallLimit)
 		if err == nil {
-			if err = d.catchUp(ctx, server, force, waiting); err == nil {
+			if err = rep.catchUp(ctx, server, force, waiting); err == nil {
 				return server, nil
 			}
-			d.stopMember()
+			rep.stopMember()
 		}
 		if errors.Is(err, errMadeForOne) {
 			return nil, err
@@ -68,23 +68,23 @@ func (d *door) rejoin(ctx context.Context, force bool) (*etcdserver.EtcdServer, 
 }
 
 // start starts the member in whichever way is safe now, or says why none is. A patient one waits out an election.
-func (d *door) start(ctx context.Context, force, patient bool) (*etcdserver.EtcdServer, error) {
-	leader, resumption, err := d.decide(ctx, force, patient)
+func (rep *replica) start(ctx context.Context, force, patient bool) (*etcdserver.EtcdServer, error) {
+	leader, resumption, err := rep.decide(ctx, force, patient)
 	switch {
 	case err != nil:
 		return nil, err
 	case leader != "":
-		return d.startAfresh(ctx, leader)
+		return rep.startAfresh(ctx, leader)
 	}
-	return d.resume(ctx, resumption)
+	return rep.resume(ctx, resumption)
 }
 
 // decide returns a leader to join, or else how to resume without one.
-func (d *door) decide(ctx context.Context, force, patient bool) (string, resumption, error) {
-	asked := d.hearOf(d.stopped.addresses()...)
-	leader, reports := d.survey(ctx, asked)
+func (rep *replica) decide(ctx context.Context, force, patient bool) (string, resumption, error) {
+	asked := rep.hearOf(rep.stopped.addresses()...)
+	leader, reports := rep.survey(ctx, asked)
 	if leader != nil {
-		if d.stopped.outgrew(*leader) && !force {
+		if rep.stopped.outgrew(*leader) && !force {
 			return "", resumption{}, fmt.Errorf("%s leads alone on a disk that is older than this one: if this lasts, restart it without "+
 				"--force; or restart this coordinator with --force to give up this copy", leader.Address)
 		}
@@ -92,29 +92,29 @@ func (d *door) decide(ctx context.Context, force, patient bool) (string, resumpt
 	}
 	for _, r := range reports {
 		if r.Leader != "" {
-			d.hearOf(r.Leader)
+			rep.hearOf(r.Leader)
 			return "", resumption{}, fmt.Errorf("%s follows %s, which does not answer: check that this coordinator can reach the "+
 				"port after that one", r.Address, r.Leader)
 		}
-		d.hearOf(r.addresses()...)
+		rep.hearOf(r.addresses()...)
 	}
-	if len(d.hearOf()) > len(asked) {
+	if len(rep.hearOf()) > len(asked) {
 		return "", resumption{}, errors.New("there are more coordinators to ask")
 	}
 	// Resuming would upset their election. But they may never hold one, if they cannot reach each other.
 	if patient && electing(reports) {
 		return "", resumption{}, errors.New("the others are electing a leader")
 	}
-	r, err := compareLogs(d.stopped, reports, force)
+	r, err := compareLogs(rep.stopped, reports, force)
 	if err == nil && r.partial {
-		r, err = compareLogs(d.stopped, d.fence(ctx, reports, r.electionTerm), force)
+		r, err = compareLogs(rep.stopped, rep.fence(ctx, reports, r.electionTerm), force)
 	}
 	return "", r, err
 }
 
 // startAfresh trusts nothing on this disk: it takes a new identity and a copy of the leader's database.
-func (d *door) startAfresh(ctx context.Context, leader string) (*etcdserver.EtcdServer, error) {
-	response, err := d.call(ctx, leader, admitPath)
+func (rep *replica) startAfresh(ctx context.Context, leader string) (*etcdserver.EtcdServer, error) {
+	response, err := rep.call(ctx, leader, admitPath)
 	if err != nil {
 		return nil, err
 	}
@@ -124,62 +124,62 @@ func (d *door) startAfresh(ctx context.Context, leader string) (*etcdserver.Etcd
 	if err := errors.Join(memberErr, clusterErr); err != nil {
 		return nil, err
 	}
-	if err := d.install(leader, seed{member: member, cluster: clusterID(cluster), database: response.Body}); err != nil {
+	if err := rep.install(leader, seed{member: member, cluster: clusterID(cluster), database: response.Body}); err != nil {
 		return nil, err
 	}
-	return d.startMember()
+	return rep.startMember()
 }
 
 // resume starts the member under its old identity, with the best log.
-func (d *door) resume(ctx context.Context, r resumption) (*etcdserver.EtcdServer, error) {
-	if r.best.Address != d.from || r.best.Member != r.member {
-		if err := d.copyBest(ctx, r); err != nil {
+func (rep *replica) resume(ctx context.Context, r resumption) (*etcdserver.EtcdServer, error) {
+	if r.best.Address != rep.from || r.best.Member != r.member {
+		if err := rep.copyBest(ctx, r); err != nil {
 			return nil, err
 		}
 	}
-	if d.stopMember(); d.unfit != nil { // It may have waited for long since it last looked.
-		return nil, d.unfit
+	if rep.stopMember(); rep.unfit != nil { // It may have waited for long since it last looked.
+		return nil, rep.unfit
 	}
 	if len(r.best.Voters) == 1 && !r.best.Cluster.madeForOne() {
-		if err := d.foundAgain(); err != nil {
-			return nil, fmt.Errorf("cannot rewrite %s (%w): check the disk and its free space", d.folder.dataDir(), err)
+		if err := rep.foundAgain(); err != nil {
+			return nil, fmt.Errorf("cannot rewrite %s (%w): check the disk and its free space", rep.folder.dataDir(), err)
 		}
 	}
-	err := amendLog(d.folder.dataDir(), func(state *raftpb.HardState, _ position) {
+	err := amendLog(rep.folder.dataDir(), func(state *raftpb.HardState, _ position) {
 		state.Term, state.Vote = new(max(state.GetTerm()+1, r.electionTerm)), nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("cannot resume from %s (%w): check the disk, or empty the folder", d.folder.dataDir(), err)
+		return nil, fmt.Errorf("cannot resume from %s (%w): check the disk, or empty the folder", rep.folder.dataDir(), err)
 	}
-	d.log.Info("compared logs with the other coordinators; resuming")
-	return d.startMember()
+	rep.log.Info("compared logs with the other coordinators; resuming")
+	return rep.startMember()
 }
 
 // foundAgain gives a lone founder a new cluster ID. Its log is the only one that starts without being compared, so
 // others may have joined since, and be out of reach for now. They must not take it for the member that they knew.
-func (d *door) foundAgain() error {
-	defer d.stopMember() // It reads the log again.
-	log, err := readLog(d.folder.dataDir())
+func (rep *replica) foundAgain() error {
+	defer rep.stopMember() // It reads the log again.
+	log, err := readLog(rep.folder.dataDir())
 	if err != nil {
 		return err
 	}
-	database, err := os.ReadFile(log.databasePath(d.folder.dataDir())) // Windows renames no folder with an open file.
+	database, err := os.ReadFile(log.databasePath(rep.folder.dataDir())) // Windows renames no folder with an open file.
 	if err != nil {
 		return err
 	}
 	sameLog := func(backend.Backend) (raftLog, error) { return log, nil }
-	return seed{log.Member, log.Cluster.foundAgain(), bytes.NewReader(database), sameLog}.install(d.folder.dataDir())
+	return seed{log.Member, log.Cluster.foundAgain(), bytes.NewReader(database), sameLog}.install(rep.folder.dataDir())
 }
 
-func (d *door) copyBest(ctx context.Context, r resumption) error {
-	response, err := d.call(ctx, r.best.Address, databasePath)
+func (rep *replica) copyBest(ctx context.Context, r resumption) error {
+	response, err := rep.call(ctx, r.best.Address, databasePath)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	// The log is fetched second, so that it reaches at least as far as the database.
 	fetchLog := func(backend.Backend) (log raftLog, err error) {
-		response, err := d.call(ctx, r.best.Address, logPath)
+		response, err := rep.call(ctx, r.best.Address, logPath)
 		if err != nil {
 			return raftLog{}, err
 		}
@@ -191,36 +191,36 @@ func (d *door) copyBest(ctx context.Context, r resumption) error {
 		log.State = &raftpb.HardState{Term: new(max(log.State.GetTerm(), r.electionTerm))}
 		return log, err
 	}
-	return d.install(r.best.Address, seed{r.member, r.best.Cluster, response.Body, fetchLog})
+	return rep.install(r.best.Address, seed{r.member, r.best.Cluster, response.Body, fetchLog})
 }
 
-func (d *door) install(source string, s seed) error {
-	defer d.stopMember() // It reads the log again, which may have changed even after a failure.
-	switch err := s.install(d.folder.dataDir()); {
+func (rep *replica) install(source string, s seed) error {
+	defer rep.stopMember() // It reads the log again, which may have changed even after a failure.
+	switch err := s.install(rep.folder.dataDir()); {
 	case errors.Is(err, ErrDamaged):
 		return fmt.Errorf("refused the copy from %s (%w): if this lasts, check both disks", source, err)
 	case err != nil:
 		return fmt.Errorf("copying the ledger from %s (%w): if this lasts, check this disk's free space", source, err)
 	}
-	d.log.Info("copied the ledger", "from", source)
+	rep.log.Info("copied the ledger", "from", source)
 	return nil
 }
 
 // catchUp waits until the member holds all that is confirmed. Only then does a learner ask for a vote.
 // While it has a leader it never gives up, because starting over would only add to whatever load slows it.
-func (d *door) catchUp(ctx context.Context, server *etcdserver.EtcdServer, force bool, waiting func(error)) error {
+func (rep *replica) catchUp(ctx context.Context, server *etcdserver.EtcdServer, force bool, waiting func(error)) error {
 	for led := time.Now(); ; {
-		err := d.becomeVoter(ctx, server)
+		err := rep.becomeVoter(ctx, server)
 		if err != nil {
 			err = fmt.Errorf("not yet caught up (%w): if this lasts, check that the coordinators reach each other's ports", err)
 		} else if !force {
-			err = d.checkFormed(ctx, server)
+			err = rep.checkFormed(ctx, server)
 		}
 		if err == nil || errors.Is(err, errOutgrown) {
 			return err
 		}
 		waiting(err)
-		if time.Since(led) > electionTicks*tick && d.isLed(ctx, server) {
+		if time.Since(led) > electionTicks*tick && rep.isLed(ctx, server) {
 			led = time.Now()
 		}
 		if time.Since(led) > stallLimit || stopping(server) || pause(ctx, tick/2) != nil {
@@ -230,29 +230,29 @@ func (d *door) catchUp(ctx context.Context, server *etcdserver.EtcdServer, force
 }
 
 // isLed asks the leader in the case of a learner, which holds no elections, and so never notices that its leader is gone.
-func (d *door) isLed(ctx context.Context, server *etcdserver.EtcdServer) bool {
-	own := reportRunning(server, d.from)
-	if _, votes := own.Voters[d.from]; votes || own.Leader == "" {
+func (rep *replica) isLed(ctx context.Context, server *etcdserver.EtcdServer) bool {
+	own := reportRunning(server, rep.from)
+	if _, votes := own.Voters[rep.from]; votes || own.Leader == "" {
 		return own.Leader != ""
 	}
-	leader, _ := d.survey(ctx, []string{own.Leader})
+	leader, _ := rep.survey(ctx, []string{own.Leader})
 	return leader != nil && leader.Cluster == own.Cluster
 }
 
-func (d *door) becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) error {
+func (rep *replica) becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) error {
 	leader := leaderOf(server)
 	if leader == "" {
 		return errors.New("no leader")
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if err := d.confirm(ctx, server); err != nil {
+	if err := rep.confirm(ctx, server); err != nil {
 		return err
 	}
 	if self := server.Cluster().Member(server.MemberID()); self != nil && !self.IsLearner {
 		return nil
 	}
-	response, err := d.call(ctx, leader, promotePath)
+	response, err := rep.call(ctx, leader, promotePath)
 	if err != nil {
 		return err
 	}

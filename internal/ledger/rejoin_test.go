@@ -193,7 +193,7 @@ func TestAFounderOnItsFirstDiskDoesNotRunAlone(t *testing.T) {
 	wantSteps(t, 3, nodes...)
 }
 
-// Nobody tells the founder of the others: no token, no knock. It is restarted meanwhile, so that its log ends last.
+// Nobody tells the founder of the others: no token, no announcement. It is restarted meanwhile, so that its log ends last.
 func TestAFounderOnItsFirstDiskWaitsWhileTheOthersAreDown(t *testing.T) {
 	t.Parallel()
 	var firstDisks []string

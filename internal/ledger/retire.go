@@ -37,17 +37,17 @@ func Retire(ctx context.Context, dir, address string) error {
 	return response.Body.Close()
 }
 
-func (d *door) serveRetire(_ http.ResponseWriter, request *http.Request) error {
-	if _, answers := <-d.callAll(request.Context(), []string{request.Header.Get(fromHeader)}, knockPath); answers {
+func (rep *replica) serveRetire(_ http.ResponseWriter, request *http.Request) error {
+	if _, answers := <-rep.callAll(request.Context(), []string{request.Header.Get(fromHeader)}, announcePath); answers {
 		return errors.New("that coordinator is running, and would join again at once: stop it for good first")
 	}
-	_, err := d.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, retiree *membership.Member) error {
+	_, err := rep.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, retiree *membership.Member) error {
 		voters := votersAmong(server.Cluster().Members())
 		if retiree == nil {
 			return fmt.Errorf("the run has no such coordinator: it has %v", addressesOf(server.Cluster().Members()))
 		}
 		// With fewer, the rest would take themselves for a run that has yet to form.
-		wanted, err := d.madeFor(ctx, server)
+		wanted, err := rep.madeFor(ctx, server)
 		delete(voters, addressOf(retiree))
 		if err == nil && len(voters) <= wanted/2 {
 			err = fmt.Errorf("a run made for %d coordinators must keep at least %d: join another first", wanted, wanted/2+1)

@@ -106,7 +106,7 @@ func TestTheRosterForgetsThoseLongGone(t *testing.T) {
 	}
 	keep := defaultRetention
 	keep.Volunteers = 3
-	testkit.Check(t, l.tidy(ctx, keep))
+	testkit.Check(t, l.maintain(ctx, keep))
 	for i, id := range ids {
 		found := testkit.Must(l.Volunteer(ctx, identity.FormatID(id))) // All can still be revoked.
 		if kept := found.Name != ""; found.Id != id || kept != (i == 1 || i >= 9) {

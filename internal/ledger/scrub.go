@@ -23,22 +23,22 @@ const (
 )
 
 // scrub verifies the running member's files again and again, until ctx ends. It finds damage that no read has met.
-func (d *door) scrub(ctx context.Context, server *etcdserver.EtcdServer) {
+func (rep *replica) scrub(ctx context.Context, server *etcdserver.EtcdServer) {
 	for rest := leastScrubRest; pause(ctx, rest) == nil; {
 		began := time.Now()
-		_ = d.withVerified(ctx, server, func(backend.Snapshot, *contents) {}) // It deals with damage, and the rest passes.
+		_ = rep.withVerified(ctx, server, func(backend.Snapshot, *contents) {}) // It deals with damage, and the rest passes.
 		rest = max(leastScrubRest, scrubRestFactor*time.Since(began))
 	}
 }
 
 // withVerified calls use with the running member's database as it is now, or else quarantines a damaged member.
-func (d *door) withVerified(ctx context.Context, server *etcdserver.EtcdServer, use func(backend.Snapshot, *contents)) (err error) {
+func (rep *replica) withVerified(ctx context.Context, server *etcdserver.EtcdServer, use func(backend.Snapshot, *contents)) (err error) {
 	for range looks {
 		err = whileRunning(ctx, server, func(context.Context) error {
 			applied := server.AppliedIndex()
 			snapshot := server.Backend().Snapshot()
 			defer snapshot.Close()
-			c, err := verifySnapshot(d.folder.dataDir(), snapshot, applied)
+			c, err := verifySnapshot(rep.folder.dataDir(), snapshot, applied)
 			if err == nil {
 				use(snapshot, c)
 			}
@@ -49,7 +49,7 @@ func (d *door) withVerified(ctx context.Context, server *etcdserver.EtcdServer, 
 		}
 		time.Sleep(tick)
 	}
-	d.quarantine(server, err)
+	rep.quarantine(server, err)
 	return err
 }
 
@@ -89,11 +89,11 @@ func (p *firstPage) Write(page []byte) (int, error) {
 }
 
 // quarantine stops a member whose copy is damaged. Its coordinator then opens the ledger again, as after a restart.
-func (d *door) quarantine(server *etcdserver.EtcdServer, damage error) {
-	if _, already := d.quarantined.LoadOrStore(server, damage); already {
+func (rep *replica) quarantine(server *etcdserver.EtcdServer, damage error) {
+	if _, already := rep.quarantined.LoadOrStore(server, damage); already {
 		return
 	}
-	d.log.Error("this coordinator answers nobody until it has a sound copy; check its disk", "error", damage)
+	rep.log.Error("this coordinator answers nobody until it has a sound copy; check its disk", "error", damage)
 	go func() {
 		handOver(server)
 		server.HardStop()
@@ -101,8 +101,8 @@ func (d *door) quarantine(server *etcdserver.EtcdServer, damage error) {
 }
 
 // damageOf returns why a member is in quarantine, or nil.
-func (d *door) damageOf(server *etcdserver.EtcdServer) error {
-	damage, _ := d.quarantined.Load(server)
+func (rep *replica) damageOf(server *etcdserver.EtcdServer) error {
+	damage, _ := rep.quarantined.Load(server)
 	err, _ := damage.(error)
 	return err
 }

@@ -15,29 +15,29 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 )
 
-func (d *door) serveReport(w http.ResponseWriter, _ *http.Request) error {
-	report, err := d.report()
+func (rep *replica) serveReport(w http.ResponseWriter, _ *http.Request) error {
+	report, err := rep.report()
 	if err != nil {
 		return err
 	}
 	return json.NewEncoder(w).Encode(report)
 }
 
-func (d *door) report() (report, error) {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	if d.server == nil {
-		return d.stopped, nil
+func (rep *replica) report() (report, error) {
+	rep.mu.RLock()
+	defer rep.mu.RUnlock()
+	if rep.server == nil {
+		return rep.stopped, nil
 	}
-	if r := reportRunning(d.server, d.from); r.Leader != "" {
+	if r := reportRunning(rep.server, rep.from); r.Leader != "" {
 		return r, nil
 	}
-	applied := d.server.AppliedIndex()
-	log, err := readLog(d.folder.dataDir())
+	applied := rep.server.AppliedIndex()
+	log, err := readLog(rep.folder.dataDir())
 	if err != nil {
 		return report{}, err
 	}
-	r, err := log.report(d.folder.address, d.server.Cluster().Members(), applied)
+	r, err := log.report(rep.folder.address, rep.server.Cluster().Members(), applied)
 	r.Running = true
 	return r, err
 }
@@ -51,12 +51,12 @@ func reportRunning(server *etcdserver.EtcdServer, address string) report {
 }
 
 // serveAdmit gives the caller a new identity, without a vote, in place of any that it had, and sends it the database.
-func (d *door) serveAdmit(w http.ResponseWriter, request *http.Request) error {
+func (rep *replica) serveAdmit(w http.ResponseWriter, request *http.Request) error {
 	learner := newMember(request.Header.Get(fromHeader))
 	learner.IsLearner = true
 	// The caller's member is stopped, so the majority that changeMembers finds is one without it.
-	server, err := d.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, caller *membership.Member) error {
-		if count, err := d.madeFor(ctx, server); err != nil || count == 1 {
+	server, err := rep.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, caller *membership.Member) error {
+		if count, err := rep.madeFor(ctx, server); err != nil || count == 1 {
 			return cmp.Or(err, errMadeForOne)
 		}
 		if caller != nil && !caller.IsLearner && len(votersAmong(server.Cluster().Members())) <= 2 {
@@ -73,15 +73,15 @@ func (d *door) serveAdmit(w http.ResponseWriter, request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	d.remember(addressesOf(server.Cluster().Members()))
+	rep.remember(addressesOf(server.Cluster().Members()))
 	w.Header().Set(memberHeader, learner.ID.String())
 	w.Header().Set(clusterHeader, server.Cluster().ID().String())
-	return d.sendDatabase(request.Context(), w, server)
+	return rep.sendDatabase(request.Context(), w, server)
 }
 
 // servePromote gives its vote to a caller that has caught up.
-func (d *door) servePromote(_ http.ResponseWriter, request *http.Request) error {
-	_, err := d.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, caller *membership.Member) error {
+func (rep *replica) servePromote(_ http.ResponseWriter, request *http.Request) error {
+	_, err := rep.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, caller *membership.Member) error {
 		if caller == nil || !caller.IsLearner {
 			return nil
 		}
@@ -94,24 +94,24 @@ func (d *door) servePromote(_ http.ResponseWriter, request *http.Request) error 
 type memberChange func(ctx context.Context, leader *etcdserver.EtcdServer, caller *membership.Member) error
 
 // changeMembers makes one change at a time, because raft silently drops one that comes while another is under way.
-func (d *door) changeMembers(request *http.Request, change memberChange) (*etcdserver.EtcdServer, error) {
-	d.changingMembers.Lock()
-	defer d.changingMembers.Unlock()
-	server, from := d.member(), request.Header.Get(fromHeader)
-	if server == nil || leaderOf(server) != d.from || from == d.from {
+func (rep *replica) changeMembers(request *http.Request, change memberChange) (*etcdserver.EtcdServer, error) {
+	rep.changingMembers.Lock()
+	defer rep.changingMembers.Unlock()
+	server, from := rep.member(), request.Header.Get(fromHeader)
+	if server == nil || leaderOf(server) != rep.from || from == rep.from {
 		return nil, errors.New("this coordinator does not lead, or has the caller's --address")
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), patience)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), callTimeout)
 	defer cancel()
 	go func() { // A leader without a majority soon steps down. Then the caller had better compare logs.
 		for pause(ctx, tick) == nil {
-			if leaderOf(server) != d.from {
+			if leaderOf(server) != rep.from {
 				cancel()
 			}
 		}
 	}()
 	// Go on only if a majority follows, and the caller still waits. From then on, finish even if it dies.
-	if err := errors.Join(d.confirm(ctx, server), request.Context().Err()); err != nil {
+	if err := errors.Join(rep.confirm(ctx, server), request.Context().Err()); err != nil {
 		return nil, err
 	}
 	for _, member := range server.Cluster().Members() {
@@ -123,17 +123,17 @@ func (d *door) changeMembers(request *http.Request, change memberChange) (*etcds
 }
 
 // serveDatabase and serveLog let a coordinator copy this one's disk when nobody leads.
-func (d *door) serveDatabase(w http.ResponseWriter, request *http.Request) error {
-	d.mu.RLock()
-	server := d.server
+func (rep *replica) serveDatabase(w http.ResponseWriter, request *http.Request) error {
+	rep.mu.RLock()
+	server := rep.server
 	var data []byte
 	var err error
 	if server == nil { // It goes through memory, so that a slow caller does not keep this member from starting.
-		data, err = readDatabase(d.folder.dataDir())
+		data, err = readDatabase(rep.folder.dataDir())
 	}
-	d.mu.RUnlock()
+	rep.mu.RUnlock()
 	if server != nil {
-		return d.sendDatabase(request.Context(), w, server)
+		return rep.sendDatabase(request.Context(), w, server)
 	}
 	if err == nil {
 		send(w, int64(len(data)), bytes.NewReader(data))
@@ -141,8 +141,8 @@ func (d *door) serveDatabase(w http.ResponseWriter, request *http.Request) error
 	return err
 }
 
-func (d *door) serveLog(w http.ResponseWriter, _ *http.Request) error {
-	log, err := readLog(d.folder.dataDir())
+func (rep *replica) serveLog(w http.ResponseWriter, _ *http.Request) error {
+	log, err := readLog(rep.folder.dataDir())
 	if err != nil {
 		return err
 	}
@@ -150,24 +150,24 @@ func (d *door) serveLog(w http.ResponseWriter, _ *http.Request) error {
 }
 
 // serveBackup sends a database that holds everything confirmed so far.
-func (d *door) serveBackup(w http.ResponseWriter, request *http.Request) error {
-	server := d.member()
+func (rep *replica) serveBackup(w http.ResponseWriter, request *http.Request) error {
+	server := rep.member()
 	if server == nil {
 		return errMemberStopped
 	}
-	if err := d.confirm(request.Context(), server); err != nil {
+	if err := rep.confirm(request.Context(), server); err != nil {
 		return err
 	}
-	if err := d.checkFormed(request.Context(), server); err != nil {
+	if err := rep.checkFormed(request.Context(), server); err != nil {
 		return err
 	}
-	return d.sendDatabase(request.Context(), w, server)
+	return rep.sendDatabase(request.Context(), w, server)
 }
 
-func (d *door) sendDatabase(ctx context.Context, w http.ResponseWriter, server *etcdserver.EtcdServer) error {
-	d.sending.RLock()
-	defer d.sending.RUnlock()
-	return d.withVerified(ctx, server, func(snapshot backend.Snapshot, _ *contents) { send(w, snapshot.Size(), snapshot) })
+func (rep *replica) sendDatabase(ctx context.Context, w http.ResponseWriter, server *etcdserver.EtcdServer) error {
+	rep.sending.RLock()
+	defer rep.sending.RUnlock()
+	return rep.withVerified(ctx, server, func(snapshot backend.Snapshot, _ *contents) { send(w, snapshot.Size(), snapshot) })
 }
 
 // send states the length first. That is how the caller notices a failure, for which it is too late to send an error.

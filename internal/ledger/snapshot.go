@@ -12,10 +12,10 @@ import (
 
 // serveSnapshot verifies the database that etcd's leader sends to a member that has fallen far behind, before etcd sees
 // it. The body is the length of a raft message, that message, and the database.
-func (d *door) serveSnapshot(w http.ResponseWriter, request *http.Request) {
+func (rep *replica) serveSnapshot(w http.ResponseWriter, request *http.Request) {
 	var message bytes.Buffer
 	var length int64
-	database, err := os.CreateTemp(datadir.ToSnapDir(d.folder.dataDir()), "tmp") // etcd clears these away as it starts.
+	database, err := os.CreateTemp(datadir.ToSnapDir(rep.folder.dataDir()), "tmp") // etcd clears these away as it starts.
 	if err == nil {
 		defer os.Remove(database.Name())
 		defer database.Close()
@@ -31,10 +31,10 @@ func (d *door) serveSnapshot(w http.ResponseWriter, request *http.Request) {
 		_, err = verifyFile(database.Name())
 	}
 	if err != nil {
-		d.log.Warn("refused the leader's copy of the ledger; it will be sent again", "error", err)
+		rep.log.Warn("refused the leader's copy of the ledger; it will be sent again", "error", err)
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
 	request.Body = io.NopCloser(io.MultiReader(&message, io.NewSectionReader(database, 0, length)))
-	d.serveRaft(w, request)
+	rep.serveRaft(w, request)
 }

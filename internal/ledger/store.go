@@ -18,9 +18,9 @@ type store struct{ *Ledger }
 func (s store) Try(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (records.Outcome, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_, reign := s.noteLeader()
-	defer context.AfterFunc(reign, cancel)()
-	if damage := s.door.damageOf(s.server); damage != nil {
+	_, leadership := s.noteLeader()
+	defer context.AfterFunc(leadership, cancel)()
+	if damage := s.replica.damageOf(s.server); damage != nil {
 		return records.Outcome{}, fmt.Errorf("%w: %w", records.ErrUnknown, damage)
 	}
 	transaction := integrity.Transaction{Conditions: conditions, Then: then, Otherwise: otherwise}
@@ -40,7 +40,7 @@ func (s store) Try(ctx context.Context, conditions []clientv3.Cmp, then, otherwi
 
 func (s store) quarantine(finding error) error {
 	damage := damaged("the database", finding)
-	s.door.quarantine(s.server, damage)
+	s.replica.quarantine(s.server, damage)
 	return damage
 }
 
@@ -54,7 +54,7 @@ func (s store) Insist(ctx context.Context, conditions []clientv3.Cmp, then, othe
 }
 
 func (s store) Read(ctx context.Context, gets ...clientv3.Op) (records.Outcome, error) {
-	defer s.door.watch(ctx, s.server)()
+	defer s.replica.watch(ctx, s.server)()
 	return s.Insist(ctx, nil, gets, nil)
 }
 

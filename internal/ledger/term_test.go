@@ -129,7 +129,7 @@ func TestTheStoreStaysBounded(t *testing.T) {
 	t.Parallel()
 	l, _, term := lead(newRun(t, 1))
 	keep := retention{Retention: records.Retention{ReceiptsPerStage: 10, ReceiptBytes: 8 * 450_000, NewestPlans: 1}}
-	tidy := func(ctx context.Context) error { return l.tidy(ctx, keep) }
+	maintain := func(ctx context.Context) error { return l.maintain(ctx, keep) }
 	// A plan begins at every fourth step, and supersedes one that never comes into force.
 	var version uint64
 	for step := range uint64(60) {
@@ -142,10 +142,10 @@ func TestTheStoreStaysBounded(t *testing.T) {
 		testkit.Check(t, storeReceipt(t, term, receipt(0, step, version)))
 		testkit.Check(t, storeReceipt(t, term, large))
 		if step == 30 || step == 59 {
-			testkit.Check(t, settle(t, tidy))
+			testkit.Check(t, settle(t, maintain))
 		}
 	}
-	testkit.Check(t, settle(t, tidy))
+	testkit.Check(t, settle(t, maintain))
 
 	ctx := within(t, longWait)
 	if byCount, byBytes := len(testkit.Must(l.Receipts(ctx, 0, 0))), len(testkit.Must(l.Receipts(ctx, 1, 0))); byCount != 10 || byBytes != 4 {
@@ -178,7 +178,7 @@ func TestCallsDuringAndAfterCloseFailCleanly(t *testing.T) {
 	for _, call := range []func() error{
 		func() error { _, err := l.LastReceipt(ctx, 0); return err },
 		func() error { _, err := l.Claim(ctx); return err },
-		func() error { return l.tidy(ctx, defaultRetention) },
+		func() error { return l.maintain(ctx, defaultRetention) },
 		func() error { return l.WatchRevoked(ctx, nil) },
 	} {
 		callers.Go(func() {
@@ -195,7 +195,7 @@ func TestCallsDuringAndAfterCloseFailCleanly(t *testing.T) {
 }
 
 // Shrinking the file holds up every write until all who read it have finished.
-func TestASlowCopyDoesNotHoldUpTidyingOrCommits(t *testing.T) {
+func TestASlowCopyDoesNotHoldUpMaintenanceOrCommits(t *testing.T) {
 	t.Parallel()
 	l, _, term := lead(newRun(t, 1))
 	ctx, keep := within(t, longWait), retention{Retention: records.Retention{ReceiptsPerStage: 1, ReceiptBytes: 1 << 20, NewestPlans: 1}}
@@ -211,15 +211,15 @@ func TestASlowCopyDoesNotHoldUpTidyingOrCommits(t *testing.T) {
 
 	reader, writer := io.Pipe()
 	defer reader.Close()
-	go l.door.serveBackup(pipedResponse{httptest.NewRecorder(), writer}, httptest.NewRequest(http.MethodPost, backupPath, nil)) //nolint:errcheck // It is cut off.
+	go l.replica.serveBackup(pipedResponse{httptest.NewRecorder(), writer}, httptest.NewRequest(http.MethodPost, backupPath, nil)) //nolint:errcheck // It is cut off.
 	testkit.Must(reader.Read(make([]byte, 1)))
-	tidied := make(chan error, 1)
-	go func() { tidied <- l.tidy(ctx, keep) }()
+	maintained := make(chan error, 1)
+	go func() { maintained <- l.maintain(ctx, keep) }()
 	select {
-	case err := <-tidied:
+	case err := <-maintained:
 		testkit.Check(t, err)
 	case <-ctx.Done():
-		t.Error("tidying waits for the copy")
+		t.Error("maintenance waits for the copy")
 	}
 	testkit.Check(t, term.Commit(t.Context(), receipt(0, 10, 1)))
 }

@@ -69,7 +69,7 @@ func stoppedLedger(t *testing.T) *node {
 	n, _, term := lead(newRun(t, 1))
 	commit(t, term, 0, 8)
 	testkit.Check(t, n.Enrol(t.Context(), n.Authority().SignTicket(time.Time{}, 2), newVolunteer()))
-	testkit.Check(t, n.tidy(t.Context(), retention{Retention: records.Retention{ReceiptsPerStage: 4, ReceiptBytes: 1 << 20, Volunteers: 9}}))
+	testkit.Check(t, n.maintain(t.Context(), retention{Retention: records.Retention{ReceiptsPerStage: 4, ReceiptBytes: 1 << 20, Volunteers: 9}}))
 	commit(t, term, 8, 12)
 	testkit.Check(t, errors.Join(n.Revoke(t.Context(), 7), n.Withdraw(t.Context(), 8)))
 	n.kill()
@@ -267,7 +267,7 @@ func TestADamagedCopyIsRefusedWhereverItArrives(t *testing.T) {
 	wantError(t, seed{member: 1, database: bytes.NewReader(database)}.install(n.dataDir()), ErrDamaged)
 
 	answer := httptest.NewRecorder()
-	n.door.routes().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, rafthttp.RaftSnapshotPrefix, bytes.NewReader(append(make([]byte, 8), database...))))
+	n.replica.routes().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, rafthttp.RaftSnapshotPrefix, bytes.NewReader(append(make([]byte, 8), database...))))
 	if !strings.Contains(answer.Body.String(), ErrDamaged.Error()) {
 		t.Errorf("etcd's snapshot was answered with %q", answer.Body)
 	}
@@ -301,6 +301,6 @@ func BenchmarkVerify(b *testing.B) {
 	}
 	b.SetBytes(n.server.Backend().SizeInUse())
 	for b.Loop() {
-		testkit.Check(b, n.door.withVerified(b.Context(), n.server, func(backend.Snapshot, *contents) {}))
+		testkit.Check(b, n.replica.withVerified(b.Context(), n.server, func(backend.Snapshot, *contents) {}))
 	}
 }

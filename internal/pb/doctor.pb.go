@@ -262,8 +262,8 @@ const file_swarmweave_v1_doctor_proto_rawDesc = "" +
 	"\x05bytes\x18\x01 \x01(\fR\x05bytes\"!\n" +
 	"\vUploadReply\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\"\x11\n" +
-	"\x0fDownloadRequest2\xcd\x01\n" +
-	"\x06Clinic\x12?\n" +
+	"\x0fDownloadRequest2\xd2\x01\n" +
+	"\vDiagnostics\x12?\n" +
 	"\x05Needs\x12\x1b.swarmweave.v1.NeedsRequest\x1a\x19.swarmweave.v1.NeedsReply\x12=\n" +
 	"\x06Upload\x12\x15.swarmweave.v1.Filler\x1a\x1a.swarmweave.v1.UploadReply(\x01\x12C\n" +
 	"\bDownload\x12\x1e.swarmweave.v1.DownloadRequest\x1a\x15.swarmweave.v1.Filler0\x01B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
@@ -289,12 +289,12 @@ var file_swarmweave_v1_doctor_proto_goTypes = []any{
 	(*DownloadRequest)(nil), // 4: swarmweave.v1.DownloadRequest
 }
 var file_swarmweave_v1_doctor_proto_depIdxs = []int32{
-	0, // 0: swarmweave.v1.Clinic.Needs:input_type -> swarmweave.v1.NeedsRequest
-	2, // 1: swarmweave.v1.Clinic.Upload:input_type -> swarmweave.v1.Filler
-	4, // 2: swarmweave.v1.Clinic.Download:input_type -> swarmweave.v1.DownloadRequest
-	1, // 3: swarmweave.v1.Clinic.Needs:output_type -> swarmweave.v1.NeedsReply
-	3, // 4: swarmweave.v1.Clinic.Upload:output_type -> swarmweave.v1.UploadReply
-	2, // 5: swarmweave.v1.Clinic.Download:output_type -> swarmweave.v1.Filler
+	0, // 0: swarmweave.v1.Diagnostics.Needs:input_type -> swarmweave.v1.NeedsRequest
+	2, // 1: swarmweave.v1.Diagnostics.Upload:input_type -> swarmweave.v1.Filler
+	4, // 2: swarmweave.v1.Diagnostics.Download:input_type -> swarmweave.v1.DownloadRequest
+	1, // 3: swarmweave.v1.Diagnostics.Needs:output_type -> swarmweave.v1.NeedsReply
+	3, // 4: swarmweave.v1.Diagnostics.Upload:output_type -> swarmweave.v1.UploadReply
+	2, // 5: swarmweave.v1.Diagnostics.Download:output_type -> swarmweave.v1.Filler
 	3, // [3:6] is the sub-list for method output_type
 	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name

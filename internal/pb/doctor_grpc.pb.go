@@ -21,43 +21,43 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Clinic_Needs_FullMethodName    = "/swarmweave.v1.Clinic/Needs"
-	Clinic_Upload_FullMethodName   = "/swarmweave.v1.Clinic/Upload"
-	Clinic_Download_FullMethodName = "/swarmweave.v1.Clinic/Download"
+	Diagnostics_Needs_FullMethodName    = "/swarmweave.v1.Diagnostics/Needs"
+	Diagnostics_Upload_FullMethodName   = "/swarmweave.v1.Diagnostics/Upload"
+	Diagnostics_Download_FullMethodName = "/swarmweave.v1.Diagnostics/Download"
 )
 
-// ClinicClient is the client API for Clinic service.
+// DiagnosticsClient is the client API for Diagnostics service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// A Clinic serves enrolled peers only. It times one link at a time, and few in a minute.
-type ClinicClient interface {
+// Diagnostics serves enrolled peers only. It times one link at a time, and few in a minute.
+type DiagnosticsClient interface {
 	Needs(ctx context.Context, in *NeedsRequest, opts ...grpc.CallOption) (*NeedsReply, error)
 	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Filler, UploadReply], error)
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Filler], error)
 }
 
-type clinicClient struct {
+type diagnosticsClient struct {
 	cc grpc.ClientConnInterface
 }
 
-func NewClinicClient(cc grpc.ClientConnInterface) ClinicClient {
-	return &clinicClient{cc}
+func NewDiagnosticsClient(cc grpc.ClientConnInterface) DiagnosticsClient {
+	return &diagnosticsClient{cc}
 }
 
-func (c *clinicClient) Needs(ctx context.Context, in *NeedsRequest, opts ...grpc.CallOption) (*NeedsReply, error) {
+func (c *diagnosticsClient) Needs(ctx context.Context, in *NeedsRequest, opts ...grpc.CallOption) (*NeedsReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NeedsReply)
-	err := c.cc.Invoke(ctx, Clinic_Needs_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Diagnostics_Needs_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *clinicClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Filler, UploadReply], error) {
+func (c *diagnosticsClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Filler, UploadReply], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Clinic_ServiceDesc.Streams[0], Clinic_Upload_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Diagnostics_ServiceDesc.Streams[0], Diagnostics_Upload_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -66,11 +66,11 @@ func (c *clinicClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grp
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Clinic_UploadClient = grpc.ClientStreamingClient[Filler, UploadReply]
+type Diagnostics_UploadClient = grpc.ClientStreamingClient[Filler, UploadReply]
 
-func (c *clinicClient) Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Filler], error) {
+func (c *diagnosticsClient) Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Filler], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Clinic_ServiceDesc.Streams[1], Clinic_Download_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Diagnostics_ServiceDesc.Streams[1], Diagnostics_Download_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -85,114 +85,114 @@ func (c *clinicClient) Download(ctx context.Context, in *DownloadRequest, opts .
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Clinic_DownloadClient = grpc.ServerStreamingClient[Filler]
+type Diagnostics_DownloadClient = grpc.ServerStreamingClient[Filler]
 
-// ClinicServer is the server API for Clinic service.
-// All implementations must embed UnimplementedClinicServer
+// DiagnosticsServer is the server API for Diagnostics service.
+// All implementations must embed UnimplementedDiagnosticsServer
 // for forward compatibility.
 //
-// A Clinic serves enrolled peers only. It times one link at a time, and few in a minute.
-type ClinicServer interface {
+// Diagnostics serves enrolled peers only. It times one link at a time, and few in a minute.
+type DiagnosticsServer interface {
 	Needs(context.Context, *NeedsRequest) (*NeedsReply, error)
 	Upload(grpc.ClientStreamingServer[Filler, UploadReply]) error
 	Download(*DownloadRequest, grpc.ServerStreamingServer[Filler]) error
-	mustEmbedUnimplementedClinicServer()
+	mustEmbedUnimplementedDiagnosticsServer()
 }
 
-// UnimplementedClinicServer must be embedded to have
+// UnimplementedDiagnosticsServer must be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
 // pointer dereference when methods are called.
-type UnimplementedClinicServer struct{}
+type UnimplementedDiagnosticsServer struct{}
 
-func (UnimplementedClinicServer) Needs(context.Context, *NeedsRequest) (*NeedsReply, error) {
+func (UnimplementedDiagnosticsServer) Needs(context.Context, *NeedsRequest) (*NeedsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Needs not implemented")
 }
-func (UnimplementedClinicServer) Upload(grpc.ClientStreamingServer[Filler, UploadReply]) error {
+func (UnimplementedDiagnosticsServer) Upload(grpc.ClientStreamingServer[Filler, UploadReply]) error {
 	return status.Error(codes.Unimplemented, "method Upload not implemented")
 }
-func (UnimplementedClinicServer) Download(*DownloadRequest, grpc.ServerStreamingServer[Filler]) error {
+func (UnimplementedDiagnosticsServer) Download(*DownloadRequest, grpc.ServerStreamingServer[Filler]) error {
 	return status.Error(codes.Unimplemented, "method Download not implemented")
 }
-func (UnimplementedClinicServer) mustEmbedUnimplementedClinicServer() {}
-func (UnimplementedClinicServer) testEmbeddedByValue()                {}
+func (UnimplementedDiagnosticsServer) mustEmbedUnimplementedDiagnosticsServer() {}
+func (UnimplementedDiagnosticsServer) testEmbeddedByValue()                     {}
 
-// UnsafeClinicServer may be embedded to opt out of forward compatibility for this service.
-// Use of this interface is not recommended, as added methods to ClinicServer will
+// UnsafeDiagnosticsServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to DiagnosticsServer will
 // result in compilation errors.
-type UnsafeClinicServer interface {
-	mustEmbedUnimplementedClinicServer()
+type UnsafeDiagnosticsServer interface {
+	mustEmbedUnimplementedDiagnosticsServer()
 }
 
-func RegisterClinicServer(s grpc.ServiceRegistrar, srv ClinicServer) {
-	// If the following call panics, it indicates UnimplementedClinicServer was
+func RegisterDiagnosticsServer(s grpc.ServiceRegistrar, srv DiagnosticsServer) {
+	// If the following call panics, it indicates UnimplementedDiagnosticsServer was
 	// embedded by pointer and is nil.  This will cause panics if an
 	// unimplemented method is ever invoked, so we test this at initialization
 	// time to prevent it from happening at runtime later due to I/O.
 	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
 		t.testEmbeddedByValue()
 	}
-	s.RegisterService(&Clinic_ServiceDesc, srv)
+	s.RegisterService(&Diagnostics_ServiceDesc, srv)
 }
 
-func _Clinic_Needs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Diagnostics_Needs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(NeedsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ClinicServer).Needs(ctx, in)
+		return srv.(DiagnosticsServer).Needs(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Clinic_Needs_FullMethodName,
+		FullMethod: Diagnostics_Needs_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ClinicServer).Needs(ctx, req.(*NeedsRequest))
+		return srv.(DiagnosticsServer).Needs(ctx, req.(*NeedsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Clinic_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(ClinicServer).Upload(&grpc.GenericServerStream[Filler, UploadReply]{ServerStream: stream})
+func _Diagnostics_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(DiagnosticsServer).Upload(&grpc.GenericServerStream[Filler, UploadReply]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Clinic_UploadServer = grpc.ClientStreamingServer[Filler, UploadReply]
+type Diagnostics_UploadServer = grpc.ClientStreamingServer[Filler, UploadReply]
 
-func _Clinic_Download_Handler(srv interface{}, stream grpc.ServerStream) error {
+func _Diagnostics_Download_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(DownloadRequest)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(ClinicServer).Download(m, &grpc.GenericServerStream[DownloadRequest, Filler]{ServerStream: stream})
+	return srv.(DiagnosticsServer).Download(m, &grpc.GenericServerStream[DownloadRequest, Filler]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Clinic_DownloadServer = grpc.ServerStreamingServer[Filler]
+type Diagnostics_DownloadServer = grpc.ServerStreamingServer[Filler]
 
-// Clinic_ServiceDesc is the grpc.ServiceDesc for Clinic service.
+// Diagnostics_ServiceDesc is the grpc.ServiceDesc for Diagnostics service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
-var Clinic_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "swarmweave.v1.Clinic",
-	HandlerType: (*ClinicServer)(nil),
+var Diagnostics_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "swarmweave.v1.Diagnostics",
+	HandlerType: (*DiagnosticsServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
 			MethodName: "Needs",
-			Handler:    _Clinic_Needs_Handler,
+			Handler:    _Diagnostics_Needs_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Upload",
-			Handler:       _Clinic_Upload_Handler,
+			Handler:       _Diagnostics_Upload_Handler,
 			ClientStreams: true,
 		},
 		{
 			StreamName:    "Download",
-			Handler:       _Clinic_Download_Handler,
+			Handler:       _Diagnostics_Download_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -37,7 +37,7 @@ func receiptKey(stage uint32, step uint64) string {
 	return "receipt/" + number(uint64(stage)) + "/" + number(step)
 }
 
-// sizeKey holds a receipt's length, so that tidying need not read receipts.
+// sizeKey holds a receipt's length, so that pruning need not read receipts.
 func sizeKey(stage uint32, step uint64) string {
 	return "size/" + number(uint64(stage)) + "/" + number(step)
 }

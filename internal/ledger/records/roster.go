@@ -123,7 +123,7 @@ func (b *Book) Revoked(ctx context.Context) ([]identity.ID, error) {
 func (b *Book) WatchRevoked(ctx context.Context, revoked func(identity.ID)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for { // A watch ends if it falls behind the tidying.
+	for { // A watch ends if it falls behind the pruning.
 		found, err := b.store.Read(ctx, clientv3.OpGet(revokedPrefix, clientv3.WithPrefix()))
 		if err != nil {
 			return err

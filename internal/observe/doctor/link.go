@@ -13,10 +13,10 @@ import (
 
 const mbit = 1e6 / 8
 
-func timeLink(ctx context.Context, clinic pb.ClinicClient) (up, down float64, err error) {
+func timeLink(ctx context.Context, diagnostics pb.DiagnosticsClient) (up, down float64, err error) {
 	trial, cancel := context.WithTimeout(ctx, speed.Longest)
 	defer cancel()
-	upload, err := clinic.Upload(trial)
+	upload, err := diagnostics.Upload(trial)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -27,7 +27,7 @@ func timeLink(ctx context.Context, clinic pb.ClinicClient) (up, down float64, er
 	}
 	trial, cancel = context.WithTimeout(ctx, speed.Longest)
 	defer cancel()
-	download, err := clinic.Download(trial, &pb.DownloadRequest{})
+	download, err := diagnostics.Download(trial, &pb.DownloadRequest{})
 	if err != nil {
 		return 0, 0, err
 	}

@@ -48,8 +48,8 @@ func examineNetwork(ctx context.Context, config peer.Config, report func(Finding
 		return refused(err)
 	}
 	defer conn.Close()
-	clinic := pb.NewClinicClient(conn)
-	needs, err := clinic.Needs(call, &pb.NeedsRequest{})
+	diagnostics := pb.NewDiagnosticsClient(conn)
+	needs, err := diagnostics.Needs(call, &pb.NeedsRequest{})
 	if err != nil {
 		return refused(err)
 	}
@@ -62,7 +62,7 @@ func examineNetwork(ctx context.Context, config peer.Config, report func(Finding
 		return needs
 	}
 	report(examinePort(call, pb.NewCoordinatorClient(conn), credentials, config.Port))
-	if up, down, err := timeLink(ctx, clinic); err != nil {
+	if up, down, err := timeLink(ctx, diagnostics); err != nil {
 		report(Finding{"link", Skipped, status.Convert(err).Message(), "Try again in a minute."})
 	} else {
 		report(judgeLink(up, down, min(speed.TopRate, control.WindowBytes/nearest.roundTrip.Seconds()), needs))

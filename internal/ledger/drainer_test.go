@@ -23,7 +23,7 @@ func (s *stalled) LinearizableReadNotify(ctx context.Context) error {
 
 func TestSlowReadsAreFollowedByOthersUntilOneIsQuick(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s sweeper
+		var s drainer
 		member := &stalled{until: time.Now().Add(5 * slowRead)}
 		for range 10 {
 			wantError(t, s.confirm(within(t, tick), member), context.DeadlineExceeded)

@@ -8,14 +8,14 @@ import (
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
-// convinced returns a sentry whose vigil says to stand, in the given election term.
-func convinced(n, leader, third *node, electionTerm uint64) (*sentry, standing) {
-	believed := standing{electionTerm, leader.Address(), n.Coordinators()}
-	v := newVigil(n.Address())
-	v.standing = believed
+// convinced returns a monitor whose detector says to stand, in the given election term.
+func convinced(n, leader, third *node, electionTerm uint64) (*monitor, raftView) {
+	believed := raftView{electionTerm, leader.Address(), n.Coordinators()}
+	v := newDetector(n.Address())
+	v.raftView = believed
 	v.neighbours[leader.Address()] = &neighbour{heardAt: grace, silence: 2 * grace}
-	v.neighbours[third.Address()] = &neighbour{last: pulse{ElectionTerm: electionTerm, Doubt: &doubt{}}}
-	return &sentry{door: n.door, server: n.server, began: time.Now().Add(-grace), vigil: v}, believed
+	v.neighbours[third.Address()] = &neighbour{last: heartbeat{ElectionTerm: electionTerm, Suspicion: &suspicion{}}}
+	return &monitor{replica: n.replica, server: n.server, began: time.Now().Add(-grace), detector: v}, believed
 }
 
 // The leader is well, so raft itself would hold no election.
@@ -44,13 +44,13 @@ func TestASuccessorStandsAtOnceAndInheritsAll(t *testing.T) {
 	}
 }
 
-func TestOnlyThoseWhoHaveCaughtUpSendPulses(t *testing.T) {
+func TestOnlyThoseWhoHaveCaughtUpSendHeartbeats(t *testing.T) {
 	t.Parallel()
 	nodes := newRun(t, 3)
 	for _, n := range nodes {
 		eventually(t, "round trips to both others", func() (measured bool) {
-			if s := n.door.sentry.Load(); s != nil {
-				s.with(func(v *vigil, _ time.Duration) {
+			if s := n.replica.monitor.Load(); s != nil {
+				s.with(func(v *detector, _ time.Duration) {
 					measured = len(v.neighbours) == 2
 					for _, other := range v.neighbours {
 						measured = measured && other.roundTrip > 0
@@ -61,13 +61,13 @@ func TestOnlyThoseWhoHaveCaughtUpSendPulses(t *testing.T) {
 		})
 	}
 	nodes[2].kill()
-	d := testkit.Must(openDoor(testkit.Must(openFolder(nodes[2].config)), nodes[2].config))
-	defer d.close()
+	rep := testkit.Must(openReplica(testkit.Must(openFolder(nodes[2].config)), nodes[2].config))
+	defer rep.close()
 	ctx := within(t, longWait)
-	eventually(t, "it admitted", func() bool { _, err := d.start(ctx, false, true); return err == nil })
-	if response, err := nodes[0].door.call(ctx, d.from, pulsePath); err == nil {
+	eventually(t, "it admitted", func() bool { _, err := rep.start(ctx, false, true); return err == nil })
+	if response, err := nodes[0].replica.call(ctx, rep.from, heartbeatPath); err == nil {
 		response.Body.Close()
-		t.Error("a learner sends pulses")
+		t.Error("a learner sends heartbeats")
 	}
 }
 
@@ -89,12 +89,12 @@ func TestHurryingConfirmsNothing(t *testing.T) {
 }
 
 // Otherwise it would not hear a neighbour that has restarted, and both would stand.
-func TestASentryHangsUpALineThatGoesQuiet(t *testing.T) {
+func TestAMonitorHangsUpALineThatGoesQuiet(t *testing.T) {
 	t.Parallel()
 	n := newRun(t, 1)[0]
-	eventually(t, "a sentry", func() bool { return n.door.sentry.Load() != nil })
-	mute, listener := n.door.sentry.Load(), &sentry{door: n.door, vigil: newVigil("")}
+	eventually(t, "a monitor", func() bool { return n.replica.monitor.Load() != nil })
+	mute, listener := n.replica.monitor.Load(), &monitor{replica: n.replica, detector: newDetector("")}
 	ctx := within(t, longWait)
-	mute.with(func(*vigil, time.Duration) { listener.listen(ctx, n.Address()) })
+	mute.with(func(*detector, time.Duration) { listener.listen(ctx, n.Address()) })
 	testkit.Check(t, ctx.Err())
 }

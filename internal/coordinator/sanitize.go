@@ -10,9 +10,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// vet strikes from a report what the conductor would pass on to other peers unchecked. A peer's address goes into
+// sanitize strikes from a report what the conductor would pass on to other peers unchecked. A peer's address goes into
 // every schedule. A schedule that it shows a new conductor says who is dropped, and what others have handed in.
-func (c *Coordinator) vet(from *attendee, report *pb.Report) {
+func (c *Coordinator) sanitize(from *session, report *pb.Report) {
 	if from.name != identity.ArchiveName {
 		report.Archive = nil // its word would pass for the organiser's
 	}

@@ -14,31 +14,31 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// A clinic answers `swarmweave doctor`.
-type clinic struct {
-	pb.UnimplementedClinicServer
+// The diagnostics service answers `swarmweave doctor`.
+type diagnostics struct {
+	pb.UnimplementedDiagnosticsServer
 	watcher *watcher
 	timing  sync.Mutex
 	trials  *rate.Limiter
 }
 
-func newClinic(w *watcher) *clinic {
+func newDiagnostics(w *watcher) *diagnostics {
 	const trialEvery, trialsAtFirst = 30 * time.Second, 10
-	return &clinic{watcher: w, trials: rate.NewLimiter(rate.Every(trialEvery), trialsAtFirst)}
+	return &diagnostics{watcher: w, trials: rate.NewLimiter(rate.Every(trialEvery), trialsAtFirst)}
 }
 
 // Needs says what the run asks of a machine.
-func (c *clinic) Needs(ctx context.Context, _ *pb.NeedsRequest) (*pb.NeedsReply, error) {
-	if _, err := c.watcher.caller(ctx, identity.Peer); err != nil {
+func (d *diagnostics) Needs(ctx context.Context, _ *pb.NeedsRequest) (*pb.NeedsReply, error) {
+	if _, err := d.watcher.caller(ctx, identity.Peer); err != nil {
 		return nil, err
 	}
-	settings := c.watcher.ledger.Settings()
-	return &pb.NeedsReply{Values: settings.Values, DeadlineMs: settings.DeadlineMs, VectorBytes: c.watcher.Overview().VectorBytes}, nil
+	settings := d.watcher.ledger.Settings()
+	return &pb.NeedsReply{Values: settings.Values, DeadlineMs: settings.DeadlineMs, VectorBytes: d.watcher.Overview().VectorBytes}, nil
 }
 
 // Upload times the caller's uplink.
-func (c *clinic) Upload(stream pb.Clinic_UploadServer) error {
-	return c.try(stream.Context(), func(ctx context.Context) error {
+func (d *diagnostics) Upload(stream pb.Diagnostics_UploadServer) error {
+	return d.try(stream.Context(), func(ctx context.Context) error {
 		rate, err := speed.Time(ctx, stream.Recv)
 		if err != nil {
 			return err
@@ -48,27 +48,27 @@ func (c *clinic) Upload(stream pb.Clinic_UploadServer) error {
 }
 
 // Download lets the caller time its downlink.
-func (c *clinic) Download(_ *pb.DownloadRequest, stream pb.Clinic_DownloadServer) error {
-	return c.try(stream.Context(), func(ctx context.Context) error {
+func (d *diagnostics) Download(_ *pb.DownloadRequest, stream pb.Diagnostics_DownloadServer) error {
+	return d.try(stream.Context(), func(ctx context.Context) error {
 		speed.Pour(ctx, stream.Send)
 		return nil
 	})
 }
 
 // try runs one trial at a time. The call must have a deadline, at which gRPC ends it even if the caller stalls.
-func (c *clinic) try(ctx context.Context, trial func(context.Context) error) error {
+func (d *diagnostics) try(ctx context.Context, trial func(context.Context) error) error {
 	busy := status.Error(codes.ResourceExhausted, "the coordinator is timing other links")
-	if _, err := c.watcher.caller(ctx, identity.Peer); err != nil {
+	if _, err := d.watcher.caller(ctx, identity.Peer); err != nil {
 		return err
 	}
 	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > speed.Longest {
 		return status.Errorf(codes.InvalidArgument, "give a trial a deadline of at most %v", speed.Longest)
 	}
-	if !c.timing.TryLock() {
+	if !d.timing.TryLock() {
 		return busy
 	}
-	defer c.timing.Unlock()
-	if !c.trials.Allow() {
+	defer d.timing.Unlock()
+	if !d.trials.Allow() {
 		return busy
 	}
 	return trial(ctx)

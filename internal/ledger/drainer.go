@@ -18,18 +18,18 @@ type reader interface {
 	LinearizableReadNotify(context.Context) error
 }
 
-// A sweeper makes those reads, one at a time.
-type sweeper struct{ busy atomic.Bool }
+// A drainer makes those reads, one at a time.
+type drainer struct{ busy atomic.Bool }
 
 // confirm returns once the member holds all that was confirmed before the call.
-func (s *sweeper) confirm(ctx context.Context, member reader) error {
-	defer s.watch(ctx, member)()
+func (d *drainer) confirm(ctx context.Context, member reader) error {
+	defer d.watch(ctx, member)()
 	return member.LinearizableReadNotify(ctx)
 }
 
 // watch is called as a read begins.
-func (s *sweeper) watch(ctx context.Context, member reader) (ended func()) {
-	slow := time.AfterFunc(slowRead, func() { s.sweep(context.WithoutCancel(ctx), member) })
+func (d *drainer) watch(ctx context.Context, member reader) (ended func()) {
+	slow := time.AfterFunc(slowRead, func() { d.drain(context.WithoutCancel(ctx), member) })
 	return func() {
 		if ctx.Err() == nil { // If the caller has given up, etcd has not.
 			slow.Stop()
@@ -37,11 +37,11 @@ func (s *sweeper) watch(ctx context.Context, member reader) (ended func()) {
 	}
 }
 
-func (s *sweeper) sweep(ctx context.Context, member reader) {
-	if s.busy.Swap(true) {
+func (d *drainer) drain(ctx context.Context, member reader) {
+	if d.busy.Swap(true) {
 		return
 	}
-	defer s.busy.Store(false)
+	defer d.busy.Store(false)
 	for slow := true; slow; {
 		began := time.Now()
 		_ = member.LinearizableReadNotify(ctx) // It fails at once if the member has stopped.

@@ -14,7 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 )
 
-const tidyInterval = time.Minute
+const maintenanceInterval = time.Minute
 
 // A retention bounds the database.
 type retention struct {
@@ -28,8 +28,8 @@ var defaultRetention = retention{
 	slackBytes: 64 << 20,
 }
 
-// tidy has the leader drop old records, and any member shrink its own file.
-func (l *Ledger) tidy(ctx context.Context, keep retention) error {
+// maintain has the leader drop old records, and any member shrink its own file.
+func (l *Ledger) maintain(ctx context.Context, keep retention) error {
 	if l.Leads() {
 		if err := l.prune(ctx, keep); err != nil {
 			return err
@@ -44,7 +44,7 @@ func (l *Ledger) prune(ctx context.Context, keep retention) error {
 		return err
 	}
 	var manifest integrity.Manifest
-	if err := l.door.withVerified(ctx, l.server, func(_ backend.Snapshot, c *contents) { manifest = c.manifest }); err != nil {
+	if err := l.replica.withVerified(ctx, l.server, func(_ backend.Snapshot, c *contents) { manifest = c.manifest }); err != nil {
 		return err
 	}
 	if _, err := (store{l}).Try(ctx, nil, []clientv3.Op{clientv3.OpPut(integrity.ManifestKey, manifest.Encode())}, nil); err != nil {
@@ -72,9 +72,9 @@ func (l *Ledger) shrink(slackBytes int64) error {
 	}
 	// Shrinking holds up this member's commits, and first waits for every copy that is being sent, however slowly.
 	// A leader of others is spared, as etcd sends them copies of its own. Its free pages are used again anyway.
-	if l.Leads() && len(l.Coordinators()) > 1 || !l.door.sending.TryLock() {
+	if l.Leads() && len(l.Coordinators()) > 1 || !l.replica.sending.TryLock() {
 		return nil
 	}
-	defer l.door.sending.Unlock()
+	defer l.replica.sending.Unlock()
 	return l.server.Defragment()
 }

@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-// A vigilSim runs vigils on a made-up clock. Coordinator 0 leads, and all was well until troubleAt.
-type vigilSim struct {
+// A detectorSim runs detectors on a made-up clock. Coordinator 0 leads, and all was well until troubleAt.
+type detectorSim struct {
 	count int
-	// delay is one way, for a pulse sent at a time since the trouble began. If it is negative, the pulse is lost.
+	// delay is one way, for a heartbeat sent at a time since the trouble began. If it is negative, the heartbeat is lost.
 	delay func(from, to int, at time.Duration) time.Duration
 	// paused coordinators neither send, hear nor tick.
 	paused func(who int, at time.Duration) bool
@@ -25,27 +25,27 @@ const (
 )
 
 // run returns who stood, and when the first did.
-func (s vigilSim) run() (stood []int, after time.Duration) {
+func (s detectorSim) run() (stood []int, after time.Duration) {
 	type flight struct {
 		from int
 		due  time.Duration
-		pulse
+		heartbeat
 	}
-	believed := standing{electionTerm: 7, leader: "0"}
-	var vigils []*vigil
+	believed := raftView{electionTerm: 7, leader: "0"}
+	var detectors []*detector
 	for i := range s.count {
 		believed.voters = append(believed.voters, fmt.Sprint(i))
-		vigils = append(vigils, newVigil(fmt.Sprint(i)))
+		detectors = append(detectors, newDetector(fmt.Sprint(i)))
 	}
 	inFlight := make([][]flight, s.count)
 	for now := time.Duration(0); now < s.troubleAt+5*time.Second; now += 5 * time.Millisecond {
-		for i, v := range vigils {
+		for i, v := range detectors {
 			if s.paused != nil && s.paused(i, now-s.troubleAt) {
 				continue
 			}
 			if now%(tick/2) == 0 { // Before it hears, which is the worse order after a pause.
 				if v.tick(now, believed) {
-					v.raiseDoubt(position{Index: s.logs[i]})
+					v.suspect(position{Index: s.logs[i]})
 				}
 				if v.succeeds() && !slices.Contains(stood, i) {
 					if stood = append(stood, i); len(stood) == 1 {
@@ -55,13 +55,13 @@ func (s vigilSim) run() (stood []int, after time.Duration) {
 			}
 			inFlight[i] = slices.DeleteFunc(inFlight[i], func(f flight) bool {
 				if from := fmt.Sprint(f.from); f.due <= now {
-					v.hear(now, from, f.pulse, v.neighbours[from] == nil)
+					v.hear(now, from, f.heartbeat, v.neighbours[from] == nil)
 				}
 				return f.due <= now
 			})
 			for to := range s.count {
 				if delay := s.delay(i, to, now-s.troubleAt); to != i && now%tick == 0 && delay >= 0 {
-					inFlight[to] = append(inFlight[to], flight{i, now + delay, v.pulseFor(now, fmt.Sprint(to))})
+					inFlight[to] = append(inFlight[to], flight{i, now + delay, v.heartbeatFor(now, fmt.Sprint(to))})
 				}
 			}
 		}
@@ -91,7 +91,7 @@ func TestWhoStands(t *testing.T) {
 		place := []time.Duration{115, 0, 75, 90, 110}
 		return (place[from] - place[to]).Abs() * time.Millisecond
 	}
-	// Pulses from the leader come in bunches, which are ever further apart, up to a second.
+	// Heartbeats from the leader come in bunches, which are ever further apart, up to a second.
 	crowded := func(from, _ int, at time.Duration) time.Duration {
 		if period := min(max(at, 0)/time.Second+2, 5) * 200 * time.Millisecond; from == 0 && at > 0 {
 			return farAway + period - at%period
@@ -99,24 +99,24 @@ func TestWhoStands(t *testing.T) {
 		return farAway
 	}
 	for name, test := range map[string]struct {
-		vigilSim
+		detectorSim
 		want []int
 	}{
-		"the leader of three dies":         {vigilSim{count: 3, delay: cut(), paused: stop(forGood, 0)}, []int{1}},
-		"the nearest to a majority":        {vigilSim{count: 5, delay: onALine, paused: stop(forGood, 0)}, []int{3}},
-		"the longest log, however far":     {vigilSim{count: 5, delay: onALine, paused: stop(forGood, 0), logs: map[int]uint64{1: 9}}, []int{1}},
-		"the fittest dies with the leader": {vigilSim{count: 5, delay: cut(), paused: stop(forGood, 0, 1)}, []int{2}},
-		"the leader hears but is mute":     {vigilSim{count: 3, delay: cut([2]int{0, 1}, [2]int{0, 2})}, []int{1}},
+		"the leader of three dies":         {detectorSim{count: 3, delay: cut(), paused: stop(forGood, 0)}, []int{1}},
+		"the nearest to a majority":        {detectorSim{count: 5, delay: onALine, paused: stop(forGood, 0)}, []int{3}},
+		"the longest log, however far":     {detectorSim{count: 5, delay: onALine, paused: stop(forGood, 0), logs: map[int]uint64{1: 9}}, []int{1}},
+		"the fittest dies with the leader": {detectorSim{count: 5, delay: cut(), paused: stop(forGood, 0, 1)}, []int{2}},
+		"the leader hears but is mute":     {detectorSim{count: 3, delay: cut([2]int{0, 1}, [2]int{0, 2})}, []int{1}},
 
-		"a short pause":              {vigilSim{count: 3, delay: cut(), paused: stop(500*time.Millisecond, 0)}, nil},
-		"both followers pause":       {vigilSim{count: 3, delay: cut(), paused: stop(2*time.Second, 1, 2)}, nil},
-		"the whole machine stalls":   {vigilSim{count: 5, delay: cut(), paused: stop(2*time.Second, 0, 1, 2, 3, 4)}, nil},
-		"the leader's link fills up": {vigilSim{count: 3, delay: crowded}, nil},
-		"one is cut from the leader": {vigilSim{count: 3, delay: cut([2]int{0, 1}, [2]int{1, 0})}, nil},
-		"one hears nobody":           {vigilSim{count: 3, delay: cut([2]int{0, 1}, [2]int{2, 1})}, nil},
-		"one of five still hears it": {vigilSim{count: 5, delay: cut([2]int{0, 1}, [2]int{0, 2}, [2]int{0, 3})}, nil},
-		"no majority is left":        {vigilSim{count: 5, delay: cut(), paused: stop(forGood, 0, 1, 2)}, nil},
-		"one of two is left":         {vigilSim{count: 2, delay: cut(), paused: stop(forGood, 0)}, nil},
+		"a short pause":              {detectorSim{count: 3, delay: cut(), paused: stop(500*time.Millisecond, 0)}, nil},
+		"both followers pause":       {detectorSim{count: 3, delay: cut(), paused: stop(2*time.Second, 1, 2)}, nil},
+		"the whole machine stalls":   {detectorSim{count: 5, delay: cut(), paused: stop(2*time.Second, 0, 1, 2, 3, 4)}, nil},
+		"the leader's link fills up": {detectorSim{count: 3, delay: crowded}, nil},
+		"one is cut from the leader": {detectorSim{count: 3, delay: cut([2]int{0, 1}, [2]int{1, 0})}, nil},
+		"one hears nobody":           {detectorSim{count: 3, delay: cut([2]int{0, 1}, [2]int{2, 1})}, nil},
+		"one of five still hears it": {detectorSim{count: 5, delay: cut([2]int{0, 1}, [2]int{0, 2}, [2]int{0, 3})}, nil},
+		"no majority is left":        {detectorSim{count: 5, delay: cut(), paused: stop(forGood, 0, 1, 2)}, nil},
+		"one of two is left":         {detectorSim{count: 2, delay: cut(), paused: stop(forGood, 0)}, nil},
 	} {
 		test.troubleAt = 2 * grace
 		stood, after := test.run()
@@ -128,7 +128,7 @@ func TestWhoStands(t *testing.T) {
 
 func TestANewLeaderIsLeftToRaft(t *testing.T) {
 	t.Parallel()
-	if stood, _ := (vigilSim{count: 3, delay: cut(), paused: stop(time.Hour, 0), troubleAt: grace / 2}).run(); stood != nil {
+	if stood, _ := (detectorSim{count: 3, delay: cut(), paused: stop(time.Hour, 0), troubleAt: grace / 2}).run(); stood != nil {
 		t.Errorf("%v stood", stood)
 	}
 }
@@ -139,7 +139,7 @@ func TestALeaderThatWasSlowGetsMorePatienceForAWhile(t *testing.T) {
 		paused := func(who int, at time.Duration) bool {
 			return stop(time.Hour, 0)(who, at) || stop(500*time.Millisecond, 0)(who, at+ago)
 		}
-		stood, after := vigilSim{count: 3, delay: cut(), paused: paused, troubleAt: 4 * grace}.run()
+		stood, after := detectorSim{count: 3, delay: cut(), paused: paused, troubleAt: 4 * grace}.run()
 		if quick := after <= farAway+deadAfter+tick; len(stood) != 1 || quick != wantQuick {
 			t.Errorf("%v after a pause, %v stood after %v", ago, stood, after)
 		}

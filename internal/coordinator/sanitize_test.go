@@ -24,7 +24,7 @@ func TestANewConductorBelievesOnlyASealedSchedule(t *testing.T) {
 		report := &pb.Report{Hello: &pb.Hello{Schedule: &pb.Schedule{}}}
 		testkit.Check(t, proto.Unmarshal(testkit.Must(proto.Marshal(schedule)), report.Hello.Schedule))
 		change(report.Hello.Schedule)
-		(&Coordinator{authority: authority, log: slog.New(slog.DiscardHandler)}).vet(&attendee{id: 1}, report)
+		(&Coordinator{authority: authority, log: slog.New(slog.DiscardHandler)}).sanitize(&session{id: 1}, report)
 		if believed := report.Hello.Schedule != nil; believed != (name == "as it was") {
 			t.Errorf("%s: believed is %v", name, believed)
 		}

@@ -1,0 +1,149 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+// A session is one peer's stream to this coordinator.
+type session struct {
+	id      uint64
+	name    string
+	relayed bool // the stream is another coordinator's, on the peer's behalf
+	orders  *control.Mailbox[pb.Order]
+	end     context.CancelCauseFunc
+	// The term in which the peer's history was last checked, and the outcome. Only the stream's reader uses them.
+	tracedIn    uint64
+	historyLost bool
+
+	// Guarded by the coordinator's lock.
+	sentAt       time.Time
+	coordinators []string // as last told
+	revoked      int      // how many it has been told of
+}
+
+// newSession names the peer on a new stream, which is its own or a relay's.
+func (c *Coordinator) newSession(ctx context.Context) (*session, error) {
+	who, err := c.caller(ctx, identity.Peer, identity.Coordinator)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{id: who.ID, name: who.Name, relayed: who.Role == identity.Coordinator, orders: control.NewMailbox(control.MergeOrders)}
+	if s.relayed {
+		ids, names := metadata.ValueFromIncomingContext(ctx, peerIDHeader), metadata.ValueFromIncomingContext(ctx, peerNameHeader)
+		if len(ids) != 1 || len(names) != 1 {
+			return nil, status.Error(codes.InvalidArgument, "a relay must name its peer")
+		}
+		s.name = names[0]
+		s.id, err = strconv.ParseUint(ids[0], 16, 64)
+	}
+	return s, err
+}
+
+func (s *session) send(order *pb.Order) {
+	order.Relayed, s.sentAt = order.Relayed || s.relayed, time.Now()
+	s.orders.Put(order)
+}
+
+// Attend serves a peer's standing line.
+func (c *Coordinator) Attend(stream pb.Coordinator_AttendServer) error {
+	ctx, end := context.WithCancelCause(stream.Context())
+	defer end(nil)
+	s, err := c.newSession(ctx)
+	if err != nil {
+		return err
+	}
+	s.end = end
+	caller, from := control.CallerOf(ctx)
+	c.register(s, from)
+	defer c.unregister(s)
+	go func() {
+		defer end(nil)
+		c.listen(ctx, s, caller, stream)
+	}()
+	err = s.orders.Drain(ctx, c.scribe.Sender(ctx, stream.Send))
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// register enters a session, and tells it the news.
+func (c *Coordinator) register(s *session, from net.Addr) {
+	host, _, _ := net.SplitHostPort(from.String())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sessions[s] = true
+	if slices.Contains(c.revoked, s.id) {
+		s.end(errRevoked) // just now, or behind s relay
+	}
+	s.coordinators, s.revoked = c.ledger.Coordinators(), len(c.revoked)
+	s.send(&pb.Order{Coordinators: s.coordinators, Revoked: c.revoked, SeenAs: host})
+}
+
+func (c *Coordinator) unregister(s *session) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.sessions, s)
+	if t := c.term.Load(); t != nil && t.routes[s.id].session == s {
+		delete(t.routes, s.id)
+	}
+}
+
+// listen passes a session's reports to the conductor, here or elsewhere, until its stream ends.
+func (c *Coordinator) listen(ctx context.Context, s *session, caller *control.Caller, stream pb.Coordinator_AttendServer) {
+	var forwarding *forwarding
+	for {
+		report, err := stream.Recv()
+		if err != nil || caller.Throttle(ctx, report) != nil {
+			return
+		}
+		c.sanitize(s, report)
+		if !c.hear(s, report) && !s.relayed {
+			forwarding = c.forward(ctx, s, forwarding, report)
+		}
+	}
+}
+
+// hear gives a report to the conductor, if that is here.
+func (c *Coordinator) hear(s *session, report *pb.Report) bool {
+	t := c.term.Load()
+	if t != nil && c.sharesHistory(t, s, report) {
+		select {
+		case t.reports <- incomingReport{s, report}:
+		case <-t.ctx.Done():
+		}
+	}
+	return t != nil
+}
+
+// sendHeartbeats shows every session that its line is alive, and tells it when the coordinators or the revoked change.
+func (c *Coordinator) sendHeartbeats(ctx context.Context) {
+	for tick := time.Tick(control.HeartbeatEvery / 4); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		coordinators := c.ledger.Coordinators()
+		c.mu.Lock()
+		for s := range c.sessions {
+			if !slices.Equal(s.coordinators, coordinators) || s.revoked < len(c.revoked) {
+				s.coordinators, s.revoked = coordinators, len(c.revoked)
+				s.send(&pb.Order{Coordinators: coordinators, Revoked: c.revoked})
+			} else if time.Since(s.sentAt) >= control.HeartbeatEvery {
+				s.send(&pb.Order{})
+			}
+		}
+		c.mu.Unlock()
+	}
+}

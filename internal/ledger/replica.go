@@ -1,0 +1,230 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/commonweal/swarmweave/internal/transport/backlog"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+)
+
+// A replica is a coordinator's etcd member and the port in front of it. It answers other coordinators' questions whether or not its member runs, and passes
+// etcd's own traffic on when it does. Only holders of the run's authority get through its TLS.
+type replica struct {
+	caller
+	drainer
+	folder *folder
+	log    *slog.Logger
+	http   *http.Server
+	// electionTicks is a field so that tests can have members that never lose patience.
+	electionTicks int
+
+	changingMembers sync.Mutex
+	saving          sync.Mutex
+	// sending is shared by those who send the running member's database.
+	sending sync.RWMutex
+
+	mu      sync.RWMutex
+	server  *etcdserver.EtcdServer // Nil while the member is stopped.
+	raft    http.Handler
+	stopped report // What the log holds, while the member is stopped.
+	unfit   error  // Why it holds nothing.
+
+	quarantined sync.Map // The damage, by member.
+
+	monitor atomic.Pointer[monitor] // Nil until the member has caught up.
+
+	knownMu sync.Mutex
+	known   []string // Addresses at which there may be a coordinator.
+}
+
+const (
+	reportPath    = "/ledger/report"
+	fencePath     = "/ledger/fence"
+	announcePath  = "/ledger/announce"
+	admitPath     = "/ledger/admit"
+	heartbeatPath = "/ledger/heartbeat"
+	promotePath   = "/ledger/promote"
+	retirePath    = "/ledger/retire"
+	databasePath  = "/ledger/database"
+	logPath       = "/ledger/log"
+	backupPath    = "/ledger/backup"
+
+	fromHeader    = "Swarmweave-From"
+	memberHeader  = "Swarmweave-Member"
+	clusterHeader = "Swarmweave-Cluster"
+)
+
+func openReplica(f *folder, config Config) (*replica, error) {
+	if err := f.save(); err != nil {
+		return nil, err
+	}
+	caller, err := newCaller(f)
+	if err != nil {
+		return nil, err
+	}
+	secure, err := f.tlsInfo().ServerConfig()
+	if err != nil {
+		return nil, err
+	}
+	tcp, err := net.Listen("tcp", listenAddress(cmp.Or(config.listenAt, shiftPort(f.address, 1))))
+	if err != nil {
+		return nil, fmt.Errorf("the ledger needs the port after the coordinator's (%w): "+
+			"stop what uses it, which may be this coordinator, or choose another --address", err)
+	}
+
+	rep := &replica{caller: caller, folder: f, log: config.Log, electionTicks: electionTicks, known: f.coordinators}
+	undoInstall(f.dataDir())
+	rep.stopMember()
+	listener := limitedListener{tcp, backlog.New(mostStrangers)}
+	rep.http = &http.Server{
+		Handler: rep.routes(), ConnState: listener.note,
+		ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute,
+		ErrorLog: slog.NewLogLogger(rep.log.Handler(), slog.LevelDebug),
+	}
+	go func() { _ = rep.http.Serve(tls.NewListener(listener, secure)) }() // It ends at close.
+	return rep, nil
+}
+
+// listenAddress is every interface, as the address may be a router's, unless that is meant for this machine alone.
+func listenAddress(address string) string {
+	if host, port, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return ":" + port
+	}
+	return address
+}
+
+func (rep *replica) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+announcePath, rep.handle(func(http.ResponseWriter, *http.Request) error { return nil }))
+	mux.Handle("POST "+reportPath, rep.handle(rep.serveReport))
+	mux.Handle("POST "+fencePath, rep.handle(rep.serveFence))
+	mux.Handle("POST "+admitPath, rep.handle(rep.serveAdmit))
+	mux.Handle("POST "+heartbeatPath, rep.handle(rep.serveHeartbeats))
+	mux.Handle("POST "+promotePath, rep.handle(rep.servePromote))
+	mux.Handle("POST "+retirePath, rep.handle(rep.serveRetire))
+	mux.Handle("POST "+databasePath, rep.handle(rep.serveDatabase))
+	mux.Handle("POST "+logPath, rep.handle(rep.serveLog))
+	mux.Handle("POST "+backupPath, rep.handle(rep.serveBackup))
+	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, rep.serveSnapshot)
+	mux.HandleFunc("/", rep.serveRaft)
+	return mux
+}
+
+func (rep *replica) close() {
+	_ = rep.http.Close()
+	rep.client.CloseIdleConnections()
+	if server := rep.member(); server != nil {
+		server.HardStop()
+	}
+}
+
+func (rep *replica) member() *etcdserver.EtcdServer {
+	rep.mu.RLock()
+	defer rep.mu.RUnlock()
+	return rep.server
+}
+
+func (rep *replica) startMember() (*etcdserver.EtcdServer, error) {
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	if err := awaitLog(rep.folder.dataDir()); err != nil {
+		return nil, err
+	}
+	config := memberConfig(rep.folder.dataDir(), rep.folder.address, rep.log)
+	config.PeerTLSInfo, config.ElectionTicks = rep.folder.tlsInfo(), rep.electionTicks
+	server, err := etcdserver.NewServer(config)
+	if err != nil {
+		return nil, err
+	}
+	server.Start()
+	rep.server, rep.raft = server, etcdhttp.NewPeerHandler(config.Logger, server)
+	return server, nil
+}
+
+// stopMember stops the member if it runs, and reads what its log holds. A damaged copy counts as none.
+func (rep *replica) stopMember() {
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	if rep.server != nil {
+		rep.server.HardStop()
+		rep.server, rep.raft = nil, nil
+	}
+	if rep.stopped, rep.unfit = reportStopped(rep.folder.dataDir(), rep.folder.address); rep.unfit != nil {
+		if _, err := os.Stat(rep.folder.dataDir()); err == nil && !rep.folder.alone {
+			rep.log.Warn("this folder's ledger will be replaced by another coordinator's; check the disk", "error", rep.unfit)
+		}
+		rep.stopped = report{Address: rep.folder.address}
+	}
+}
+
+// hearOf notes coordinators' addresses, and returns all that are known.
+func (rep *replica) hearOf(addresses ...string) []string {
+	rep.knownMu.Lock()
+	defer rep.knownMu.Unlock()
+	rep.known = union(rep.known, addresses)
+	return rep.known
+}
+
+// remember saves these as the run's coordinators, for invites and for the next start.
+func (rep *replica) remember(addresses []string) {
+	rep.saving.Lock()
+	defer rep.saving.Unlock()
+	if err := rep.folder.remember(addresses); err != nil {
+		rep.log.Warn("new invites may lack a coordinator", "error", err)
+	}
+}
+
+// handle refuses a caller that speaks another protocol, notes the address of any other, and sends it serve's error.
+func (rep *replica) handle(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		from := request.Header.Get(fromHeader)
+		err := checkAddress(from)
+		if theirs := wire.ParseVersions(request.UserAgent()); !wire.Spoken.Meets(theirs) {
+			err = fmt.Errorf("%v and %v have no protocol in common: upgrade the older coordinator", wire.Spoken, theirs)
+		}
+		if err == nil {
+			rep.hearOf(from)
+			err = serve(w, request)
+		}
+		if errors.Is(err, errMadeForOne) {
+			w.WriteHeader(http.StatusForbidden)
+		} else if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	}
+}
+
+// serveRaft lets a caller wait a while for the member to start. Refused at once, etcd calls back 20 times a second,
+// each time with a handshake.
+func (rep *replica) serveRaft(w http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), callTimeout)
+	defer cancel()
+	for {
+		rep.mu.RLock()
+		raft := rep.raft
+		rep.mu.RUnlock()
+		if raft != nil {
+			raft.ServeHTTP(w, request)
+			return
+		}
+		if pause(ctx, tick) != nil {
+			http.Error(w, errMemberStopped.Error(), http.StatusServiceUnavailable)
+			return
+		}
+	}
+}
