@@ -25,6 +25,7 @@ type labRunCommand struct {
 	LossPercent *float64         `group:"Instead of the scenario's" help:"The loss on every path, each way."`
 	Codec       *reference.Codec `group:"Instead of the scenario's" help:"The codec: float32, bfloat16 or int8."`
 	Churn       *float64         `group:"Instead of the scenario's" placeholder:"PERCENT" help:"How many peers in a hundred die each minute."`
+	NoBarrier   *bool            `group:"Instead of the scenario's" help:"Each trainer hands in pause_s after its own result, without waiting for the others."`
 	Rounds      *int             `group:"Instead of the scenario's" help:"The number of rounds. Later faults and joins are left out."`
 
 	Hosts     []string `group:"On several machines" help:"The machines. Start the same command on each; the first writes the report."`
@@ -42,6 +43,7 @@ func (c labRunCommand) Run(ctx context.Context) error {
 	override(&s.Network.LossPercent, c.LossPercent)
 	override(&s.Work.Codec, c.Codec)
 	override(&s.Churn.PercentPerMinute, c.Churn)
+	override(&s.Work.NoBarrier, c.NoBarrier)
 	if c.Rounds != nil {
 		s.SetRounds(*c.Rounds)
 	}

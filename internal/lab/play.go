@@ -24,6 +24,7 @@ func (d *director) playRounds() error {
 		d.order(rig.Order{Verb: rig.CopyDisks})
 	}
 	d.faults.tasks.Go(d.churn)
+	d.faults.tasks.Go(d.watchLeader)
 	work, began := d.Scenario.Work, time.Now()
 	for step := 1; d.ctx.Err() == nil; step++ {
 		d.open(step)
@@ -43,7 +44,9 @@ func (d *director) playRounds() error {
 		if stuck != nil || step == work.Rounds || d.Limit > 0 && time.Since(began) > d.Limit {
 			return stuck
 		}
-		wait.For(d.ctx, scenario.Seconds(work.PauseS)-time.Since(ended))
+		if !work.NoBarrier { // or else each trainer takes its own pause
+			wait.For(d.ctx, scenario.Seconds(work.PauseS)-time.Since(ended))
+		}
 	}
 	return nil
 }
@@ -65,7 +68,7 @@ func (d *director) open(step int) {
 	d.order(rig.Order{Verb: rig.Open, Step: uint64(step), Hosts: poisoned})
 }
 
-// awaitEnd waits for the outcome in every stage, and then a deadline at most for the members' answers.
+// awaitEnd waits for the outcome in every stage, and then, at the barrier, a deadline at most for the members' answers.
 func (d *director) awaitEnd() error {
 	deadline := scenario.Seconds(d.Scenario.Work.DeadlineS)
 	patience := 3*deadline + time.Minute + longestPipeline(d.Scenario)
@@ -73,7 +76,7 @@ func (d *director) awaitEnd() error {
 	for wait.For(d.ctx, 5*time.Millisecond) {
 		d.mu.Lock()
 		r, decided, stuck := d.round, d.round.decided(), d.stuckFor() > patience
-		ended := decided && (r.answered(d.away()) || time.Since(undecided) > deadline)
+		ended := decided && (d.Scenario.Work.NoBarrier || r.answered(d.away()) || time.Since(undecided) > deadline)
 		state := r.String()
 		d.mu.Unlock()
 

@@ -52,18 +52,24 @@ func (d *director) surveyPeers() {
 
 // surveyCoordinators reports whether one leads.
 func (d *director) surveyCoordinators() bool {
-	var asking sync.WaitGroup
-	statuses := make([]coordinator.Status, len(d.Scenario.CoordinatorSites))
-	for _, host := range d.coordinatorsUnless(cast.Strikes.Paused) {
-		asking.Go(func() { statuses[host], _ = d.own.CoordinatorStatus(d.ctx, host) }) // one that is silent does not lead
-	}
-	asking.Wait()
+	statuses := d.askCoordinators(d.coordinatorsUnless(cast.Strikes.Paused))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for host, status := range statuses {
 		d.seen[host].Leading, d.seen[host].Connected = status.Leading, status.Peers
 	}
 	return slices.ContainsFunc(statuses, func(s coordinator.Status) bool { return s.Leading })
+}
+
+// askCoordinators returns every coordinator's status. One that is silent, or not among hosts, does not lead.
+func (d *director) askCoordinators(hosts []int) []coordinator.Status {
+	var asking sync.WaitGroup
+	statuses := make([]coordinator.Status, len(d.Scenario.CoordinatorSites))
+	for _, host := range hosts {
+		asking.Go(func() { statuses[host], _ = d.own.CoordinatorStatus(d.ctx, host) })
+	}
+	asking.Wait()
+	return statuses
 }
 
 // coordinatorsUnless lists those that run, less those that the faults in force make absent.

@@ -138,7 +138,7 @@ var planted = map[string]struct {
 	}},
 	"a follower's death is no excuse for long": {check.MissedDeadline, func(r *record, _ *trainer.Receipt) {
 		r.fire(scenario.Fault{Round: 2, Do: scenario.Kill}, []string{"coordinator-1"})
-		r.replyAfter(2, 40)
+		r.replyAfter(2, 34)
 	}},
 	"a straggler counted": {check.MissedDeadline, func(r *record, _ *trainer.Receipt) {
 		r.event(history.HandIn, "home-0", 2).AtS += 21.5
@@ -154,7 +154,9 @@ var planted = map[string]struct {
 	}},
 	"an election puts off the end only by its own time": {check.MissedHardEnd, func(r *record, _ *trainer.Receipt) {
 		r.fire(scenario.Fault{Round: 2, Do: scenario.Kill}, []string{"coordinator-1"})
-		r.replyAfter(2, 45.1)
+		r.add(history.Event{Kind: history.Leader, AtS: 1, Name: "coordinator-1"})
+		r.add(history.Event{Kind: history.Leader, AtS: 203, Name: "coordinator-0"})
+		r.replyAfter(2, 38.1)
 	}},
 	"dropped in silence": {check.NotTold, func(r *record, _ *trainer.Receipt) { r.handInInVain("home-2", 2) }},
 	"dropped, and told of success": {check.NotTold, func(r *record, _ *trainer.Receipt) {

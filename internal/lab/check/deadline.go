@@ -28,7 +28,7 @@ func (r *round) checkDeadline() {
 		return
 	}
 	whole := span{clockS, min(r.decidedS, r.endS)}
-	deadlineS := r.Work.DeadlineS + hearingS + r.leaderlessS(whole)
+	deadlineS := r.Work.DeadlineS + hearingS + r.electionsS(whole)
 	if r.committed() {
 		for _, m := range r.receipt.Members {
 			if handIns := r.candidates(m); len(handIns) > 0 && handIns[0].AtS-clockS > deadlineS {
@@ -56,9 +56,6 @@ func (r *round) decisionS() float64 {
 	}
 	return r.ledS(span{r.startS, r.decidedS})
 }
-
-// ledS is how much of a span the coordinators had a leader.
-func (r *run) ledS(during span) float64 { return during.toS - during.fromS - r.leaderlessS(during) }
 
 // clockStartS is the first hand-in of which the coordinators must have heard, once the step before is decided.
 func (r *round) clockStartS() float64 {
@@ -122,28 +119,6 @@ func (r *round) retriesS(during span) float64 {
 	return float64(retries) * (detectionS + againS)
 }
 
-// leaderlessS is how much of a span the coordinators had no quorum, or may have been electing.
-func (r *run) leaderlessS(during span) float64 {
-	var gaps []span
-	coordinators := r.Coordinators()
-	before := 0
-	for _, piece := range pieces(span{0, never}, spansOf(r.faults)) {
-		out := 0
-		for _, coordinator := range coordinators {
-			if r.away(coordinator.Name, piece) {
-				out++
-			}
-		}
-		if 2*out >= len(coordinators) {
-			gaps = append(gaps, span{piece.fromS, piece.toS + electionS})
-		} else if out > before {
-			gaps = append(gaps, span{piece.fromS, piece.fromS + electionS})
-		}
-		before = out
-	}
-	return coveredS(during, gaps)
-}
-
 func (r *round) checkDroppedAreTold() {
 	for _, p := range r.sortedParts() {
 		if p.member || len(p.handIns) == 0 {
@@ -151,7 +126,7 @@ func (r *round) checkDroppedAreTold() {
 		}
 		askedS := p.handIns[0].AtS
 		knownS := max(askedS, r.decidedS)
-		dueS := knownS + tellingS + r.leaderlessS(span{knownS, knownS + tellingS + electionS})
+		dueS := knownS + tellingS + r.electionsS(span{knownS, knownS + tellingS + electionS})
 		if p.stillAsks(dueS) && dueS < r.endS && !r.away(p.Name, span{askedS, dueS}) {
 			r.violate(NotTold, "%s was left out, and %.0f s later had not been told", p.Name, dueS-knownS)
 		}

@@ -17,7 +17,8 @@ const (
 	trickleS = 4
 	// usableShare is how much of the time that the deadline leaves an eligible peer's link may need.
 	usableShare = 0.8
-	// lingerS is how long after the decision a fault can still excuse a member that has no result.
+	// lingerS, and the time to download the result, is how long after the decision a fault can still excuse a
+	// member that has none. A round may commit before all its members hold the result.
 	lingerS = 5
 	// A peer that joins or recovers is eligible from this many round starts after it could have its state.
 	startsToReturn = 2
@@ -97,7 +98,7 @@ func (r *round) window(p *part) span {
 	case r.decidedS == never:
 		return span{r.startS, min(r.startS+r.Work.DeadlineS, r.endS)}
 	case p.member:
-		return span{r.startS, min(p.heldS, r.decidedS+lingerS)}
+		return span{r.startS, min(p.heldS, r.decidedS+lingerS+r.downloadS(r.linkAt(p.Peer, r.decidedS)))}
 	}
 	return span{r.startS, r.decidedS}
 }

@@ -79,6 +79,11 @@ func (r *run) detourMs(name string, atS float64) (ms float64) {
 	return ms
 }
 
+// downloadS is ample time for a link to bring in one result.
+func (r *run) downloadS(link scenario.Peer) float64 {
+	return 8 * r.Work.WireMB() / link.DownMbit / usableShare
+}
+
 // linkFails reports whether its link keeps a peer from the round, if the link changes no more after frozenS.
 // Here and below, a competing flow is one of the throttles.
 func (r *round) linkFails(p *part, throttles []*fault, frozenS float64) bool {
@@ -90,11 +95,11 @@ func (r *round) linkFails(p *part, throttles []*fault, frozenS float64) bool {
 	for _, piece := range pieces(r.usable(p), spansOf(throttles)) {
 		vectors += r.traces[p.Name].airtimeS(piece) / transferS(piece.fromS)
 	}
-	// But a rate that cannot meet the deadline does, after trickleS: no system can know that the link will recover,
+	// But a rate that is too slow for that does, after trickleS: no system can know that the link will recover,
 	// and one that must drop a straggler early cannot be blamed for doing so.
 	trickledS, speed := 0.0, r.meanSpeed(p.Peer, r.startS)
-	for _, piece := range pieces(r.window(p), spansOf(throttles)) {
-		if transferS(piece.fromS)/speed > r.Work.DeadlineS-r.latenessS(p) {
+	for _, piece := range pieces(span{r.startS, min(r.window(p).toS, r.decidedS)}, spansOf(throttles)) {
+		if r.usable(p).lengthS()*speed/transferS(piece.fromS) < wholeVector {
 			trickledS += piece.toS - piece.fromS
 		}
 	}

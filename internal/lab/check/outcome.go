@@ -167,7 +167,9 @@ func valid(handIn history.Event) bool {
 
 func (r *round) checkDelivery() {
 	for _, p := range r.eligible {
-		if p.member && p.heldS == never {
+		// A link that fails for good after the decision leaves its peer eligible, but no way to the result.
+		hopeless := r.downloadS(r.linkAt(p.Peer, r.endS)) > r.Work.DeadlineS
+		if p.member && p.heldS == never && !hopeless {
 			r.violate(MissingResult, "%s is an eligible member, but never got the average", p.Name)
 		}
 	}

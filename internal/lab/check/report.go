@@ -21,6 +21,7 @@ type Report struct {
 	Rounds     []Round     `json:"rounds"`
 	Steps      []Step      `json:"steps,omitempty"`
 	Costs      []Cost      `json:"costs,omitempty"`
+	Pace       *Pace       `json:"pace,omitempty"`
 	Household  []Household `json:"household,omitempty"`
 }
 

@@ -34,6 +34,7 @@ type run struct {
 	plans      []*plan
 	stepStartS map[uint64]float64
 	sentBytes  map[uint64]map[string]uint64 // by step and peer
+	terms      []term
 	loads      []history.Event
 	usages     []history.Event
 	competed   []history.Event
@@ -134,6 +135,8 @@ func (r *run) addToRun(e history.Event) error {
 		return r.addFault(e)
 	case history.FaultEnded:
 		r.endFault(e)
+	case history.Leader:
+		r.addTerm(e.Name, e.AtS)
 	case history.Sent:
 		if r.sentBytes[e.Step] == nil {
 			r.sentBytes[e.Step] = map[string]uint64{}

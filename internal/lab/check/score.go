@@ -25,6 +25,7 @@ func (r *run) report() (*Report, error) {
 	}
 	report.Steps = r.steps(report.Rounds)
 	report.Costs = r.costs()
+	report.Pace = r.pace()
 	report.Household = r.households()
 	report.Summary = Summary{
 		All: spreadsOf(report.Rounds, 1), FromRound3: spreadsOf(report.Rounds, 3),

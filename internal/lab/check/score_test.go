@@ -40,7 +40,8 @@ func TestWhoIsEligible(t *testing.T) {
 		"throttled, but in time":   {fault: fault{Round: 2, Do: scenario.Throttle, UpMbit: mbit / 16}, want: []uint64{1, 2, 3, 4}},
 		"throttled too far":        {fault: fault{Round: 2, Do: scenario.Throttle, UpMbit: mbit / 17, ForS: 50}, want: []uint64{1, 4}},
 		"throttled briefly":        {fault: fault{Round: 2, Do: scenario.Throttle, UpMbit: mbit / 99, ForS: 4}, want: []uint64{1, 2, 3, 4}},
-		"slow, but not hopeless":   {fault: fault{Round: 2, Do: scenario.Throttle, UpMbit: mbit / 19, ForS: 9}, want: []uint64{1, 2, 3, 4}},
+		"slow, but not hopeless":   {fault: fault{Round: 2, Do: scenario.Throttle, UpMbit: mbit / 16, ForS: 9}, want: []uint64{1, 2, 3, 4}},
+		"too slow for a while":     {fault: fault{Round: 2, Do: scenario.Throttle, UpMbit: mbit / 17, ForS: 9}, want: []uint64{1, 4}},
 		"late, but in time":        {change: home(func(e *scenario.Entry) { e.ReadyAfterS = 18 }), want: []uint64{1, 2, 3, 4}},
 		"too late":                 {change: home(func(e *scenario.Entry) { e.ReadyAfterS = 19 })},
 		"joins":                    {change: home(func(e *scenario.Entry) { e.JoinsAtRound = 2 }), want: []uint64{3, 4}},
@@ -85,7 +86,7 @@ func TestATrickleExcusesOnlyAfterFourSeconds(t *testing.T) {
 	}{
 		"it recovered in time":        {upMbit: mbit / 99, forS: 4, decidedS: 8, omitted: true},
 		"it was given up too soon":    {upMbit: mbit / 99, forS: 9, decidedS: 3, omitted: true},
-		"it could make the deadline":  {upMbit: mbit / 19, forS: 9, decidedS: 8, omitted: true},
+		"it could make the deadline":  {upMbit: mbit / 16, forS: 9, decidedS: 8, omitted: true},
 		"it trickled for long enough": {upMbit: mbit / 99, forS: 4.5, decidedS: 8},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -26,7 +26,7 @@ func (r *Report) Table() string {
 	if slices.ContainsFunc(r.Rounds, func(row Round) bool { return row.Stage > 0 }) {
 		fmt.Fprintf(&text, "Each round shows its worst stage; %s has them all.\n", ReportName)
 	}
-	text.WriteString(stepTable(r.Steps))
+	text.WriteString(stepTable(r.Steps) + r.Pace.table())
 
 	text.WriteString("\n" + r.Summary.All.line("all rounds:  ") + r.Summary.FromRound3.line("from round 3:"))
 	text.WriteString(r.Summary.Contested.line("contested:   "))

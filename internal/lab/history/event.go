@@ -54,6 +54,8 @@ const (
 	FaultFired Kind = "fault_fired"
 	// FaultEnded is written when a fault is undone, or its process is started again: FaultID.
 	FaultEnded Kind = "fault_ended"
+	// Leader is written when the coordinator Name is first seen to lead, and without a Name when none is.
+	Leader Kind = "leader"
 	// Sent has the Bytes that the peer Name put on its link during Step.
 	Sent Kind = "sent"
 	// LineStarted is time 0 in the trace of the rough line of the host Name.

@@ -31,12 +31,13 @@ type trainee struct {
 	// life counts the restarts. Each life computes other gradients.
 	life int
 	// step is the latest that it has taken part in, in this life or an earlier one.
-	step    atomic.Uint64
-	asked   uint64 // the latest step whose result it has asked for
-	status  atomic.Pointer[trainer.Status]
-	errands sync.WaitGroup
-	done    chan struct{}
-	model   model
+	step     atomic.Uint64
+	asked    uint64 // the latest step whose result it has asked for
+	answered uint64 // the latest step in which its hand-in got the average, or an abort
+	status   atomic.Pointer[trainer.Status]
+	errands  sync.WaitGroup
+	done     chan struct{}
+	model    model
 
 	mu       sync.Mutex
 	prepared map[uint64]*input // by step; nil once the trainee has ended
@@ -74,6 +75,7 @@ func (t *trainee) run() {
 		}
 		step = round.step
 		t.takePart(round)
+		t.keepOwnPace(step)
 		t.look(t.ctx)
 	}
 }
@@ -119,7 +121,7 @@ func (t *trainee) train(round round) string {
 	} else if in != nil {
 		t.rig.inputs.recycle(in)
 	}
-	if tried && code != "" && code != trainer.CodeAborted && t.rig.inForce().Sound(t.host) {
+	if tried && code != "" && code != trainer.CodeAborted && t.rig.inForce().Sound(t.host) && !t.rig.Scenario.Work.NoBarrier {
 		t.askForResult(round.step)
 	}
 	return code
@@ -130,22 +132,25 @@ func undecided(code string) bool {
 	return code == trainer.CodeUnavailable || code == trainer.CodeWrongStep || code == history.CodeNoAnswer
 }
 
-// askForResult fetches a step's average on the side, once, and keeps trying for a deadline.
+// askForResult fetches a step's average on the side, once.
 func (t *trainee) askForResult(step uint64) {
 	if step <= t.asked || t.hasModel() { // which gets it by catching up
 		return
 	}
 	t.asked = step
+	t.errands.Go(func() { t.awaitResult(step) })
+}
+
+// awaitResult keeps trying for a deadline.
+func (t *trainee) awaitResult(step uint64) {
 	giveUp := time.Now().Add(scenario.Seconds(t.rig.Scenario.Work.DeadlineS))
-	t.errands.Go(func() {
-		for t.awake() {
-			code := t.ask(history.Event{Kind: history.Query, Step: step}, trainer.OpResult,
-				func(client trainer.Client) (trainer.Reply, error) { return client.Result(t.ctx, step) })
-			if !undecided(code) || time.Now().After(giveUp) || !wait.For(t.ctx, 2*retryInterval) {
-				return
-			}
+	for t.awake() {
+		code := t.ask(history.Event{Kind: history.Query, Step: step}, trainer.OpResult,
+			func(client trainer.Client) (trainer.Reply, error) { return client.Result(t.ctx, step) })
+		if !undecided(code) || time.Now().After(giveUp) || !wait.For(t.ctx, 2*retryInterval) {
+			return
 		}
-	})
+	}
 }
 
 // awake waits while the peer is paused, and reports whether the trainee is still alive.
@@ -174,6 +179,9 @@ func (t *trainee) ask(request history.Event, op string, call func(trainer.Client
 	event.Kind, event.AtS, event.Op = history.Reply, history.NowS(), op
 	event.HandIn, event.Receipt = reply.HandIn, reply.Receipt
 	event.Code, event.Message = codeOf(err)
+	if op == trainer.OpAverage && (event.Code == "" || event.Code == trainer.CodeAborted) {
+		t.answered = request.Step
+	}
 	if reply.Result == "" {
 		t.rig.tell(event)
 	} else {

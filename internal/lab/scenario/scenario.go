@@ -85,6 +85,8 @@ type Work struct {
 	Microbatches int     `yaml:"microbatches"`
 	ActivationMB float64 `yaml:"activation_mb"`
 	ComputeS     float64 `yaml:"compute_s"`
+	// NoBarrier has each trainer hand in PauseS after its own result, and not after everybody's.
+	NoBarrier bool `yaml:"no_barrier,omitempty"`
 }
 
 // NewWork returns work with every optional key at its default.

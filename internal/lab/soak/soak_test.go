@@ -54,3 +54,29 @@ func TestRoughLinesComeOnTopOfTheOtherFaults(t *testing.T) {
 		t.Errorf("added %v: %v", added, err)
 	}
 }
+
+func TestAttritionKillsAShareOfThePeersInEveryRound(t *testing.T) {
+	names := map[string]bool{}
+	for seed := range uint64(6) {
+		for _, peers := range []int{soak.LeastPeers, 64} {
+			s, deaths := soak.Attrition(peers, 5*time.Minute, seed), map[int]int{}
+			if err := s.Validate(); err != nil || len(s.StartingPeers()) != peers {
+				t.Errorf("%s has %d of %d peers: %v", s.Name, len(s.StartingPeers()), peers, err)
+			}
+			for _, fault := range s.Faults {
+				if fault.Who == "any" {
+					deaths[fault.Round]++
+				}
+			}
+			for round := 1; round <= s.Work.Rounds; round++ {
+				if n := deaths[round]; 100*n < 5*peers || 100*(n-1) > 30*peers {
+					t.Errorf("%s kills %d of %d peers in round %d", s.Name, n, peers, round)
+				}
+			}
+			names[s.Name] = true
+		}
+	}
+	if len(names) != 6 {
+		t.Errorf("six seeds give only %v", names)
+	}
+}
