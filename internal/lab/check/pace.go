@@ -23,7 +23,7 @@ type Peer struct {
 	Name string `json:"name"`
 	// WaitsS run from its own hand-in until it held the average, for each round that counted it.
 	WaitsS map[uint64]Figure `json:"waits_s"`
-	// LeftOut has the rounds that it ran through and that went without it, from the first for which it was eligible.
+	// LeftOut has the rounds that it ran through and that went without it, once it has been eligible or counted.
 	LeftOut []uint64 `json:"left_out"`
 }
 
@@ -60,6 +60,7 @@ func (r *run) fateOf(name string) Peer {
 		expected = expected || slices.ContainsFunc(round.eligible, func(p *part) bool { return p.Name == name })
 		switch p := round.parts[name]; {
 		case p != nil && p.member:
+			expected = true
 			if len(p.handIns) > 0 && p.heldS != never {
 				peer.WaitsS[step] = Figure(p.heldS - p.handIns[0].AtS)
 			}
