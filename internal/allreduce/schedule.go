@@ -32,7 +32,9 @@ type Schedule struct {
 	// Members lists each group's member seats, in the order in which they are summed.
 	Members [][]int
 	// Owners lists each group's slices in order. A group has none if nobody can aggregate.
-	Owners    [][]Slice
+	Owners [][]Slice
+	// Mirrors lists each group's mirrored chunks in order, with the mirror as their Owner.
+	Mirrors   [][]Slice
 	seats     map[uint64]int
 	runChunks int
 }
@@ -69,18 +71,18 @@ func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
 		}
 		s.seats[seat.Id] = i
 		for len(s.Members) <= int(seat.Group) {
-			s.Members, s.Owners = append(s.Members, nil), append(s.Owners, nil)
+			s.Members = append(s.Members, nil)
 		}
 		if seat.Drop == nil {
 			s.Members[seat.Group] = append(s.Members[seat.Group], i)
 		}
 	}
-	for _, slice := range message.Slices {
-		owner, seated := s.seats[slice.GetOwner()]
-		if !seated || !s.IsMember(owner) || int(slice.Group) >= len(s.Members) || slice.From >= slice.To {
-			return nil, fmt.Errorf("schedule with a bad slice %v", slice)
-		}
-		s.Owners[slice.Group] = append(s.Owners[slice.Group], Slice{int(slice.Group), owner, int(slice.From), int(slice.To)})
+	var err error
+	if s.Owners, err = s.readSlices(message.Slices); err != nil {
+		return nil, err
+	}
+	if s.Mirrors, err = s.readSlices(message.Mirrors); err != nil {
+		return nil, err
 	}
 	for _, owners := range s.Owners {
 		if len(owners) > 0 && !Covers(owners, s.Layout.Chunks()) {
@@ -88,6 +90,19 @@ func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
 		}
 	}
 	return s, nil
+}
+
+// readSlices sorts slices into their groups, in each of which they must be in order.
+func (s *Schedule) readSlices(messages []*pb.Slice) ([][]Slice, error) {
+	groups, ends := make([][]Slice, len(s.Members)), make([]uint32, len(s.Members))
+	for _, m := range messages {
+		owner, seated := s.seats[m.GetOwner()]
+		if !seated || !s.IsMember(owner) || int(m.Group) >= len(groups) || m.From < ends[m.Group] || m.From >= m.To || int(m.To) > s.Layout.Chunks() {
+			return nil, fmt.Errorf("schedule with a bad slice %v", m)
+		}
+		groups[m.Group], ends[m.Group] = append(groups[m.Group], Slice{int(m.Group), owner, int(m.From), int(m.To)}), m.To
+	}
+	return groups, nil
 }
 
 // Covers reports whether the slices, in their order, hold each chunk exactly once.

@@ -37,7 +37,7 @@ func (u *uplink) run(rate float64, seconds int) (used, longestS float64) {
 func TestAnUplinkIsKeptFullWithAShortQueueWhenItsRateDrifts(t *testing.T) {
 	const believed = 1.2e6
 	for _, rate := range []float64{0.8, 0.9, 0.97, 1, 1.03, 1.1, 1.3} {
-		u := uplink{gauge: bandwidth.Recall(believed, believed, 0), now: time.Unix(1e9, 0), orders: [2]float64{believed, believed}}
+		u := uplink{gauge: bandwidth.Recall(believed, believed, 0, true), now: time.Unix(1e9, 0), orders: [2]float64{believed, believed}}
 		u.run(believed, 10)
 		u.run(rate*believed, 30)
 		if used, longestS := u.run(rate*believed, 60); used < 0.998 || longestS > 0.03 {

@@ -98,14 +98,17 @@ func Guess(rate, limit float64) *Gauge {
 	return g
 }
 
-// Recall returns a gauge for a link that was measured before. Only what it was proven to carry is taken as known.
-func Recall(rate, proven, limit float64) *Gauge {
+// Recall returns a gauge for a link that was measured before. Only what it was proven to carry is taken as known,
+// and that is no more than a lower bound unless the link was filled.
+func Recall(rate, proven, limit float64, filled bool) *Gauge {
 	if !(proven > 0) {
 		return Guess(rate, limit)
 	}
 	g := Guess(min(rate, proven/Headroom), limit)
-	g.peak, g.held, g.found, g.usual = g.rate, g.rate, g.rate, g.rate
-	g.step, g.mostStep = smallStep, doubtStep
+	g.peak, g.held, g.step, g.mostStep = g.rate, g.rate, boldStep, boldStep
+	if filled {
+		g.found, g.usual, g.step, g.mostStep = g.rate, g.rate, smallStep, doubtStep
+	}
 	return g
 }
 
@@ -203,6 +206,11 @@ func (g *Gauge) Urge(now time.Time) {
 		g.step, g.mostStep, g.calmUntil = max(g.step, urgedStep), max(g.mostStep, urgedStep), now
 		g.urged = true
 	}
+}
+
+// Probe has a link that was never full tried in the largest leaps, until Relax.
+func (g *Gauge) Probe(now time.Time) {
+	g.step, g.mostStep, g.calmUntil, g.urged = largestStep, largestStep, now, true
 }
 
 // Relax gives up what was left untested of an urged link's last leap. The next repair would count on it.

@@ -346,8 +346,6 @@ type Seat struct {
 	// Zero until the conductor has heard of it.
 	HandIn uint64  `protobuf:"fixed64,6,opt,name=hand_in,json=handIn,proto3" json:"hand_in,omitempty"`
 	Weight float64 `protobuf:"fixed64,7,opt,name=weight,proto3" json:"weight,omitempty"`
-	// The peer that gets a copy of this owner's own parts, and its slices if it dies. Zero if there is none.
-	Heir uint64 `protobuf:"fixed64,8,opt,name=heir,proto3" json:"heir,omitempty"`
 	// That of the hand-in.
 	Norm          float32 `protobuf:"fixed32,80,opt,name=norm,proto3" json:"norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -433,13 +431,6 @@ func (x *Seat) GetWeight() float64 {
 	return 0
 }
 
-func (x *Seat) GetHeir() uint64 {
-	if x != nil {
-		return x.Heir
-	}
-	return 0
-}
-
 func (x *Seat) GetNorm() float32 {
 	if x != nil {
 		return x.Norm
@@ -461,6 +452,9 @@ type Schedule struct {
 	Codec   Codec    `protobuf:"varint,22,opt,name=codec,proto3,enum=swarmweave.v1.Codec" json:"codec,omitempty"`
 	Seats   []*Seat  `protobuf:"bytes,8,rep,name=seats,proto3" json:"seats,omitempty"`
 	Slices  []*Slice `protobuf:"bytes,9,rep,name=slices,proto3" json:"slices,omitempty"`
+	// The owner of one of these is the chunks' mirror: it gets copies of their parts, and the chunks if their owner fails.
+	// Where links have no room, chunks have none.
+	Mirrors []*Slice `protobuf:"bytes,10,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	// The step begins with microbatches.
 	Pipelined bool `protobuf:"varint,30,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
 	// Shows a later conductor, to which a peer passes the schedule on, that a coordinator made it.
@@ -568,6 +562,13 @@ func (x *Schedule) GetSeats() []*Seat {
 func (x *Schedule) GetSlices() []*Slice {
 	if x != nil {
 		return x.Slices
+	}
+	return nil
+}
+
+func (x *Schedule) GetMirrors() []*Slice {
+	if x != nil {
+		return x.Mirrors
 	}
 	return nil
 }
@@ -711,7 +712,11 @@ type Pace struct {
 	// The most that all flows and acknowledgements together may put on the uplink.
 	Budget float32 `protobuf:"fixed32,7,opt,name=budget,proto3" json:"budget,omitempty"`
 	// The conductor has so many peers that it wants no more reports while they are busy than while they are idle.
-	Crowded       bool `protobuf:"varint,8,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	Crowded bool `protobuf:"varint,8,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// For an owner: the set of seats whose parts it is to copy to its mirrors.
+	MirroredSeats []byte `protobuf:"bytes,9,opt,name=mirrored_seats,json=mirroredSeats,proto3" json:"mirrored_seats,omitempty"`
+	// Absent until the first hand-in.
+	Clock         *Clock `protobuf:"bytes,10,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +807,91 @@ func (x *Pace) GetCrowded() bool {
 	return false
 }
 
+func (x *Pace) GetMirroredSeats() []byte {
+	if x != nil {
+		return x.MirroredSeats
+	}
+	return nil
+}
+
+func (x *Pace) GetClock() *Clock {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
+// A Clock is how far a round has come. Peers keep it for the next conductor, so that the round's hard end stands.
+type Clock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  uint64                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	Stage uint32                 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	// Since the first hand-in, without the times in which there was no conductor.
+	ElapsedMs uint32 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// The attempt whose membership has closed, or 0.
+	ClosedAttempt uint32 `protobuf:"varint,4,opt,name=closed_attempt,json=closedAttempt,proto3" json:"closed_attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clock) Reset() {
+	*x = Clock{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clock) ProtoMessage() {}
+
+func (x *Clock) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clock.ProtoReflect.Descriptor instead.
+func (*Clock) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Clock) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Clock) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *Clock) GetElapsedMs() uint32 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *Clock) GetClosedAttempt() uint32 {
+	if x != nil {
+		return x.ClosedAttempt
+	}
+	return 0
+}
+
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero in the heartbeat of a coordinator that does not conduct.
@@ -836,7 +926,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +938,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +951,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Order) GetEpoch() uint64 {
@@ -993,6 +1083,7 @@ type Hello struct {
 	DownLimit float32   `protobuf:"fixed32,3,opt,name=down_limit,json=downLimit,proto3" json:"down_limit,omitempty"`
 	Estimate  *Estimate `protobuf:"bytes,4,opt,name=estimate,proto3" json:"estimate,omitempty"`
 	Schedule  *Schedule `protobuf:"bytes,5,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Clock     *Clock    `protobuf:"bytes,6,opt,name=clock,proto3" json:"clock,omitempty"`
 	// What the machine has for a stage's weights and gradient. Zero if it has not said.
 	StageMemoryBytes uint64 `protobuf:"varint,30,opt,name=stage_memory_bytes,json=stageMemoryBytes,proto3" json:"stage_memory_bytes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1001,7 +1092,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1104,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1117,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hello) GetDeclared() float32 {
@@ -1064,6 +1155,13 @@ func (x *Hello) GetSchedule() *Schedule {
 	return nil
 }
 
+func (x *Hello) GetClock() *Clock {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
 func (x *Hello) GetStageMemoryBytes() uint64 {
 	if x != nil {
 		return x.StageMemoryBytes
@@ -1084,7 +1182,7 @@ type Progress struct {
 	// Data of two memberships or two hand-ins met. Only a new attempt can settle which counts.
 	Conflict bool `protobuf:"varint,7,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// There is no room for more parts, so the peer should own nothing in this step.
-	StashFull bool `protobuf:"varint,8,opt,name=stash_full,json=stashFull,proto3" json:"stash_full,omitempty"`
+	PartsFull bool `protobuf:"varint,8,opt,name=parts_full,json=partsFull,proto3" json:"parts_full,omitempty"`
 	// With the digest, in a run that bounds norms.
 	Norms         *Norms `protobuf:"bytes,40,opt,name=norms,proto3" json:"norms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1093,7 +1191,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1203,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1216,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Progress) GetFlows() []*Progress_Flow {
@@ -1170,9 +1268,9 @@ func (x *Progress) GetConflict() bool {
 	return false
 }
 
-func (x *Progress) GetStashFull() bool {
+func (x *Progress) GetPartsFull() bool {
 	if x != nil {
-		return x.StashFull
+		return x.PartsFull
 	}
 	return false
 }
@@ -1198,7 +1296,7 @@ type Norms struct {
 
 func (x *Norms) Reset() {
 	*x = Norms{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1308,7 @@ func (x *Norms) String() string {
 func (*Norms) ProtoMessage() {}
 
 func (x *Norms) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1321,7 @@ func (x *Norms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Norms.ProtoReflect.Descriptor instead.
 func (*Norms) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Norms) GetPartSquares() []float64 {
@@ -1261,7 +1359,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1371,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1384,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Traffic) GetIntervalUs() uint32 {
@@ -1335,7 +1433,7 @@ type HandIn struct {
 
 func (x *HandIn) Reset() {
 	*x = HandIn{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1445,7 @@ func (x *HandIn) String() string {
 func (*HandIn) ProtoMessage() {}
 
 func (x *HandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1458,7 @@ func (x *HandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandIn.ProtoReflect.Descriptor instead.
 func (*HandIn) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HandIn) GetId() uint64 {
@@ -1416,7 +1514,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1526,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1539,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Miss) GetStep() uint64 {
@@ -1494,7 +1592,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1604,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1617,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Report) GetLife() uint64 {
@@ -1690,7 +1788,7 @@ type Pace_Flow struct {
 
 func (x *Pace_Flow) Reset() {
 	*x = Pace_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1800,7 @@ func (x *Pace_Flow) String() string {
 func (*Pace_Flow) ProtoMessage() {}
 
 func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,13 +1882,19 @@ type Progress_Flow struct {
 	// The same of its means, as a co-owner, and of its results, as an owner. Sent is not yet arrived.
 	MeansMissing   uint32 `protobuf:"varint,5,opt,name=means_missing,json=meansMissing,proto3" json:"means_missing,omitempty"`
 	ResultsMissing uint32 `protobuf:"varint,6,opt,name=results_missing,json=resultsMissing,proto3" json:"results_missing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The means and results that could go out now.
+	ResultsReady uint32 `protobuf:"varint,7,opt,name=results_ready,json=resultsReady,proto3" json:"results_ready,omitempty"`
+	// Others' parts that wait to go to that seat, as this owner's mirror.
+	CopiesUnsent uint32 `protobuf:"varint,8,opt,name=copies_unsent,json=copiesUnsent,proto3" json:"copies_unsent,omitempty"`
+	// Of that seat's contribution, what this mirror should have and has not.
+	CopiesMissing uint32 `protobuf:"varint,9,opt,name=copies_missing,json=copiesMissing,proto3" json:"copies_missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress_Flow) Reset() {
 	*x = Progress_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1906,7 @@ func (x *Progress_Flow) String() string {
 func (*Progress_Flow) ProtoMessage() {}
 
 func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1919,7 @@ func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Flow.ProtoReflect.Descriptor instead.
 func (*Progress_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Progress_Flow) GetSeat() uint32 {
@@ -1860,6 +1964,27 @@ func (x *Progress_Flow) GetResultsMissing() uint32 {
 	return 0
 }
 
+func (x *Progress_Flow) GetResultsReady() uint32 {
+	if x != nil {
+		return x.ResultsReady
+	}
+	return 0
+}
+
+func (x *Progress_Flow) GetCopiesUnsent() uint32 {
+	if x != nil {
+		return x.CopiesUnsent
+	}
+	return 0
+}
+
+func (x *Progress_Flow) GetCopiesMissing() uint32 {
+	if x != nil {
+		return x.CopiesMissing
+	}
+	return 0
+}
+
 type Traffic_Neighbour struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Seat          uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
@@ -1879,7 +2004,7 @@ type Traffic_Neighbour struct {
 
 func (x *Traffic_Neighbour) Reset() {
 	*x = Traffic_Neighbour{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2016,7 @@ func (x *Traffic_Neighbour) String() string {
 func (*Traffic_Neighbour) ProtoMessage() {}
 
 func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2029,7 @@ func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Neighbour.ProtoReflect.Descriptor instead.
 func (*Traffic_Neighbour) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Traffic_Neighbour) GetSeat() uint32 {
@@ -1978,7 +2103,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04seen\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\"I\n" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12$\n" +
-	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xdc\x01\n" +
+	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xc8\x01\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1987,8 +2112,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04drop\x18\x05 \x01(\v2\x13.swarmweave.v1.DropR\x04drop\x12\x17\n" +
 	"\ahand_in\x18\x06 \x01(\x06R\x06handIn\x12\x16\n" +
 	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04heir\x18\b \x01(\x06R\x04heir\x12\x12\n" +
-	"\x04norm\x18P \x01(\x02R\x04norm\"\xb1\x03\n" +
+	"\x04norm\x18P \x01(\x02R\x04norm\"\xe1\x03\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -1999,7 +2123,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06values\x18\a \x01(\x04R\x06values\x12*\n" +
 	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\x12)\n" +
 	"\x05seats\x18\b \x03(\v2\x13.swarmweave.v1.SeatR\x05seats\x12,\n" +
-	"\x06slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x12\x1c\n" +
+	"\x06slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x12.\n" +
+	"\amirrors\x18\n" +
+	" \x03(\v2\x14.swarmweave.v1.SliceR\amirrors\x12\x1c\n" +
 	"\tpipelined\x18\x1e \x01(\bR\tpipelined\x12\x12\n" +
 	"\x04seal\x18( \x01(\fR\x04seal\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12!\n" +
@@ -2013,7 +2139,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"provenDown\x12\x1b\n" +
 	"\tup_filled\x18\x06 \x01(\bR\bupFilled\x12\x1f\n" +
 	"\vdown_filled\x18\a \x01(\bR\n" +
-	"downFilled\"\xc5\x03\n" +
+	"downFilled\"\x98\x04\n" +
 	"\x04Pace\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12.\n" +
 	"\x05flows\x18\x02 \x03(\v2\x18.swarmweave.v1.Pace.FlowR\x05flows\x123\n" +
@@ -2022,7 +2148,10 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12\x14\n" +
 	"\x05ready\x18\x06 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06budget\x18\a \x01(\x02R\x06budget\x12\x18\n" +
-	"\acrowded\x18\b \x01(\bR\acrowded\x1a\xcb\x01\n" +
+	"\acrowded\x18\b \x01(\bR\acrowded\x12%\n" +
+	"\x0emirrored_seats\x18\t \x01(\fR\rmirroredSeats\x12*\n" +
+	"\x05clock\x18\n" +
+	" \x01(\v2\x14.swarmweave.v1.ClockR\x05clock\x1a\xcb\x01\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x18\n" +
@@ -2032,7 +2161,13 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05flush\x18\x06 \x01(\bR\x05flush\x12 \n" +
 	"\fstand_in_for\x18\a \x03(\rR\n" +
 	"standInFor\x12\x1b\n" +
-	"\tstands_in\x18\b \x01(\bR\bstandsIn\"\x9e\x05\n" +
+	"\tstands_in\x18\b \x01(\bR\bstandsIn\"w\n" +
+	"\x05Clock\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x03 \x01(\rR\telapsedMs\x12%\n" +
+	"\x0eclosed_attempt\x18\x04 \x01(\rR\rclosedAttempt\"\x9e\x05\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +
@@ -2051,16 +2186,17 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\rshort_receipt\x18\b \x01(\fR\fshortReceipt\x12%\n" +
 	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\x12\x1b\n" +
 	"\tsame_pace\x18\n" +
-	" \x01(\bR\bsamePace\"\x87\x02\n" +
+	" \x01(\bR\bsamePace\"\xb3\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\bdeclared\x18\x01 \x01(\x02H\x00R\bdeclared\x88\x01\x01\x12\x19\n" +
 	"\bup_limit\x18\x02 \x01(\x02R\aupLimit\x12\x1d\n" +
 	"\n" +
 	"down_limit\x18\x03 \x01(\x02R\tdownLimit\x123\n" +
 	"\bestimate\x18\x04 \x01(\v2\x17.swarmweave.v1.EstimateR\bestimate\x123\n" +
-	"\bschedule\x18\x05 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12,\n" +
+	"\bschedule\x18\x05 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12*\n" +
+	"\x05clock\x18\x06 \x01(\v2\x14.swarmweave.v1.ClockR\x05clock\x12,\n" +
 	"\x12stage_memory_bytes\x18\x1e \x01(\x04R\x10stageMemoryBytesB\v\n" +
-	"\t_declared\"\x8c\x04\n" +
+	"\t_declared\"\xfd\x04\n" +
 	"\bProgress\x122\n" +
 	"\x05flows\x18\x01 \x03(\v2\x1c.swarmweave.v1.Progress.FlowR\x05flows\x12'\n" +
 	"\x0fresults_missing\x18\x02 \x01(\rR\x0eresultsMissing\x12\x10\n" +
@@ -2071,15 +2207,18 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"diskFailed\x12\x1a\n" +
 	"\bconflict\x18\a \x01(\bR\bconflict\x12\x1d\n" +
 	"\n" +
-	"stash_full\x18\b \x01(\bR\tstashFull\x12*\n" +
-	"\x05norms\x18( \x01(\v2\x14.swarmweave.v1.NormsR\x05norms\x1a\xd7\x01\n" +
+	"parts_full\x18\b \x01(\bR\tpartsFull\x12*\n" +
+	"\x05norms\x18( \x01(\v2\x14.swarmweave.v1.NormsR\x05norms\x1a\xc8\x02\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12!\n" +
 	"\fparts_unsent\x18\x02 \x01(\rR\vpartsUnsent\x12%\n" +
 	"\x0eresults_unsent\x18\x03 \x01(\rR\rresultsUnsent\x12#\n" +
 	"\rparts_missing\x18\x04 \x01(\rR\fpartsMissing\x12#\n" +
 	"\rmeans_missing\x18\x05 \x01(\rR\fmeansMissing\x12'\n" +
-	"\x0fresults_missing\x18\x06 \x01(\rR\x0eresultsMissing\"v\n" +
+	"\x0fresults_missing\x18\x06 \x01(\rR\x0eresultsMissing\x12#\n" +
+	"\rresults_ready\x18\a \x01(\rR\fresultsReady\x12#\n" +
+	"\rcopies_unsent\x18\b \x01(\rR\fcopiesUnsent\x12%\n" +
+	"\x0ecopies_missing\x18\t \x01(\rR\rcopiesMissing\"v\n" +
 	"\x05Norms\x12!\n" +
 	"\fpart_squares\x18\x01 \x03(\x01R\vpartSquares\x12%\n" +
 	"\x0eresult_squares\x18\x02 \x01(\x01R\rresultSquares\x12#\n" +
@@ -2160,7 +2299,7 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_control_proto_rawDescData
 }
 
-var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*EnrolRequest)(nil),        // 0: swarmweave.v1.EnrolRequest
 	(*EnrolReply)(nil),          // 1: swarmweave.v1.EnrolReply
@@ -2172,93 +2311,97 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Schedule)(nil),            // 7: swarmweave.v1.Schedule
 	(*Estimate)(nil),            // 8: swarmweave.v1.Estimate
 	(*Pace)(nil),                // 9: swarmweave.v1.Pace
-	(*Order)(nil),               // 10: swarmweave.v1.Order
-	(*Hello)(nil),               // 11: swarmweave.v1.Hello
-	(*Progress)(nil),            // 12: swarmweave.v1.Progress
-	(*Norms)(nil),               // 13: swarmweave.v1.Norms
-	(*Traffic)(nil),             // 14: swarmweave.v1.Traffic
-	(*HandIn)(nil),              // 15: swarmweave.v1.HandIn
-	(*Miss)(nil),                // 16: swarmweave.v1.Miss
-	(*Report)(nil),              // 17: swarmweave.v1.Report
-	(*Pace_Flow)(nil),           // 18: swarmweave.v1.Pace.Flow
-	(*Progress_Flow)(nil),       // 19: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil),   // 20: swarmweave.v1.Traffic.Neighbour
-	nil,                         // 21: swarmweave.v1.Report.LandmarksUsEntry
-	(*Mark)(nil),                // 22: swarmweave.v1.Mark
-	(*Drop)(nil),                // 23: swarmweave.v1.Drop
-	(Codec)(0),                  // 24: swarmweave.v1.Codec
-	(*Slice)(nil),               // 25: swarmweave.v1.Slice
-	(*Bounds)(nil),              // 26: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 27: swarmweave.v1.Receipt
-	(*Course)(nil),              // 28: swarmweave.v1.Course
-	(*Advice)(nil),              // 29: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 30: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 31: swarmweave.v1.Position
-	(*Sketch)(nil),              // 32: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 33: swarmweave.v1.Shift
-	(*Standing)(nil),            // 34: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 35: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 36: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 37: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 38: swarmweave.v1.WeightsRequest
-	(*RecipeReply)(nil),         // 39: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 40: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 41: swarmweave.v1.WeightsPiece
-	(*Volunteer)(nil),           // 42: swarmweave.v1.Volunteer
+	(*Clock)(nil),               // 10: swarmweave.v1.Clock
+	(*Order)(nil),               // 11: swarmweave.v1.Order
+	(*Hello)(nil),               // 12: swarmweave.v1.Hello
+	(*Progress)(nil),            // 13: swarmweave.v1.Progress
+	(*Norms)(nil),               // 14: swarmweave.v1.Norms
+	(*Traffic)(nil),             // 15: swarmweave.v1.Traffic
+	(*HandIn)(nil),              // 16: swarmweave.v1.HandIn
+	(*Miss)(nil),                // 17: swarmweave.v1.Miss
+	(*Report)(nil),              // 18: swarmweave.v1.Report
+	(*Pace_Flow)(nil),           // 19: swarmweave.v1.Pace.Flow
+	(*Progress_Flow)(nil),       // 20: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil),   // 21: swarmweave.v1.Traffic.Neighbour
+	nil,                         // 22: swarmweave.v1.Report.LandmarksUsEntry
+	(*Mark)(nil),                // 23: swarmweave.v1.Mark
+	(*Drop)(nil),                // 24: swarmweave.v1.Drop
+	(Codec)(0),                  // 25: swarmweave.v1.Codec
+	(*Slice)(nil),               // 26: swarmweave.v1.Slice
+	(*Bounds)(nil),              // 27: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 28: swarmweave.v1.Receipt
+	(*Course)(nil),              // 29: swarmweave.v1.Course
+	(*Advice)(nil),              // 30: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 31: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 32: swarmweave.v1.Position
+	(*Sketch)(nil),              // 33: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 34: swarmweave.v1.Shift
+	(*Standing)(nil),            // 35: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 36: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 37: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 38: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 39: swarmweave.v1.WeightsRequest
+	(*RecipeReply)(nil),         // 40: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 41: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 42: swarmweave.v1.WeightsPiece
+	(*Volunteer)(nil),           // 43: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	22, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
-	23, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	24, // 2: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
+	23, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
+	24, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	25, // 2: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
 	6,  // 3: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	25, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	26, // 5: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	18, // 6: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	8,  // 7: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	27, // 8: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	7,  // 9: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	28, // 10: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	9,  // 11: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	29, // 12: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	30, // 13: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	31, // 14: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 15: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 16: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	19, // 17: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	13, // 18: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	20, // 19: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	32, // 20: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	11, // 21: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	15, // 22: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	16, // 23: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	12, // 24: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	33, // 25: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	14, // 26: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	34, // 27: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	35, // 28: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	22, // 29: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	21, // 30: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 31: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 32: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	36, // 33: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	37, // 34: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	38, // 35: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	17, // 36: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 37: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 38: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 39: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 40: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	39, // 41: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	40, // 42: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	41, // 43: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	10, // 44: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	27, // 45: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	42, // 46: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	39, // [39:47] is the sub-list for method output_type
-	31, // [31:39] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	26, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	26, // 5: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	27, // 6: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	19, // 7: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	8,  // 8: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	10, // 9: swarmweave.v1.Pace.clock:type_name -> swarmweave.v1.Clock
+	28, // 10: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	7,  // 11: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	29, // 12: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	9,  // 13: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	30, // 14: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	31, // 15: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	32, // 16: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 17: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 18: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	10, // 19: swarmweave.v1.Hello.clock:type_name -> swarmweave.v1.Clock
+	20, // 20: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	14, // 21: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	21, // 22: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	33, // 23: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	12, // 24: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	16, // 25: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	17, // 26: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	13, // 27: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	34, // 28: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	15, // 29: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	35, // 30: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	36, // 31: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	23, // 32: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	22, // 33: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	0,  // 34: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 35: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	37, // 36: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	38, // 37: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	39, // 38: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	18, // 39: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 40: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 41: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 42: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 43: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	40, // 44: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	41, // 45: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	42, // 46: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	11, // 47: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	28, // 48: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	43, // 49: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	42, // [42:50] is the sub-list for method output_type
+	34, // [34:42] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -2272,15 +2415,15 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
-	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[12].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_control_proto_rawDesc), len(file_swarmweave_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

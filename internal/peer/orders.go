@@ -50,7 +50,7 @@ func (p *Peer) followPace(now time.Time, s *allreduce.Schedule, pace *pb.Pace) {
 	p.pace, p.pacedAt = pace, now
 	mine, _ := s.Seat(p.credentials.ID)
 	p.sender.follow(now, s, mine, pace)
-	p.member.StandIn(now, pace)
+	p.member.Heed(now, pace)
 	ring(p.pumpBell)
 }
 

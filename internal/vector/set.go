@@ -17,6 +17,13 @@ func (s *Set) Add(chunk int) {
 	(*s)[chunk/64] |= 1 << (chunk % 64)
 }
 
+// AddRange puts the chunks [from, to) in the set.
+func (s *Set) AddRange(from, to int) {
+	for chunk := from; chunk < to; chunk++ {
+		s.Add(chunk)
+	}
+}
+
 // Remove takes the chunk out of the set.
 func (s Set) Remove(chunk int) {
 	if s.Has(chunk) {

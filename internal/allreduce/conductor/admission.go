@@ -23,18 +23,18 @@ func (s *stage) screen(now time.Time) bool {
 	for _, r := range s.admission().Absurd() {
 		s.reject(now, s.seats[r.Seat], r.Why)
 	}
-	return s.retry
+	return s.round.IsRetrying()
 }
 
 // reject drops a member for the rest of the step, because of what it handed in.
 func (s *stage) reject(now time.Time, seat *seat, why string) {
 	seat.rejected = seat.dropped(pb.Drop_REASON_BAD_INPUT, "%s", why)
-	s.dropSeat(now, seat, seat.rejected)
+	s.refuse(now, seat, seat.rejected)
 }
 
 // hasQuorum reports whether the members are enough to commit. If they are not by the deadline, it aborts the step.
 func (s *stage) hasQuorum(now time.Time) bool {
-	overdue := now.Sub(s.startedAt) > s.deadline
+	overdue := s.elapsed(now) > s.deadline
 	err := s.admission().Shortfall(overdue)
 	if s.lacksQuorum = err != nil; s.lacksQuorum && overdue {
 		s.abort(now, err.Error())

@@ -22,27 +22,28 @@ const (
 	auditionMargin = 1.6
 )
 
-func (s *stage) dropSlow(now time.Time, seat *seat) {
-	why := seat.dropped(pb.Drop_REASON_TOO_SLOW, "its transfers did not finish within the deadline of %v", s.deadline)
+// noteSlow records that a member was dropped for its upload.
+func (s *stage) noteSlow(now time.Time, seat *seat) {
+	why := seat.dropped(pb.Drop_REASON_TOO_SLOW, "its upload did not finish within the deadline of %v", s.deadline)
 	// A link that was never found full gets the benefit of the doubt, once.
-	suspect := seat.up.Found() || seat.down.Found() || seat.overdue
+	suspect := seat.up.Found() || seat.overdue
 	if seat.benched, seat.overdue = suspect && !s.canMeetDeadline(seat), true; seat.benched {
 		why = s.tooSlow(seat)
 	}
-	s.dropSeat(now, seat, why)
+	s.noteDrop(now, seat, why)
 }
 
 func (s *stage) tooSlow(seat *seat) *pb.Drop {
 	const mbit = 1e6 / 8
 	return seat.dropped(pb.Drop_REASON_TOO_SLOW,
-		"its link (%.1f Mbit/s up, %.1f down) is too slow for the deadline, which needs %.1f; it is let back in when it is faster",
-		seat.up.Sure()/mbit, seat.down.Sure()/mbit, s.neededRate()/mbit)
+		"its uplink (%.1f Mbit/s) is too slow for the deadline, which needs %.1f; it is let back in when it is faster",
+		seat.up.Sure()/mbit, s.neededRate()/mbit)
 }
 
-// canMeetDeadline reports whether the links have shown that they could move the vector in time.
+// canMeetDeadline reports whether the uplink has shown that it could move the vector in time.
 func (s *stage) canMeetDeadline(seat *seat) bool {
 	const margin = 1.1
-	return seat.down.Sustained() > margin*s.neededRate() && (!seat.contributes() || seat.up.Sustained() > margin*s.neededRate())
+	return !seat.contributes() || seat.up.Sustained() > margin*s.neededRate()
 }
 
 // reviewBench lets a peer off the bench if its link has shown enough.
@@ -63,7 +64,7 @@ func (s *stage) emptyBench(now time.Time) {
 
 // isAppealing reports whether a peer that was dropped early can still get back in by showing that its link has recovered.
 func (s *stage) isAppealing(now time.Time, seat *seat) bool {
-	return !seat.isMember() && now.Before(seat.appealUntil) && now.Before(s.uploadBy(seat))
+	return !seat.isMember() && now.Before(seat.appealUntil) && now.Before(s.round.Due(seat.index))
 }
 
 // hearAppeals takes back the peers whose links have recovered in time.
@@ -72,11 +73,10 @@ func (s *stage) hearAppeals(now time.Time) {
 		if s.isYoung(now) && !seat.wasDroppedInRound() {
 			s.reviewBench(seat) // its audition may have ended just after the step opened
 		}
-		if s.isAppealing(now, seat) && s.canMeetDeadline(seat) && !seat.isQuiet(now) && seat.cuts == 0 {
+		if s.isAppealing(now, seat) && s.canMeetDeadline(seat) && !seat.IsQuiet(now) && seat.cuts == 0 && s.admit(now, seat) {
 			s.log.Info("admitted on appeal", "stage", s.index, "step", s.step, "peer", seat.name)
-			seat.extra += now.Sub(seat.droppedAt)
+			s.round.Extend(seat.index, now.Sub(seat.droppedAt))
 			seat.benched, seat.overdue, seat.doomedAt, seat.appealUntil = false, false, time.Time{}, time.Time{}
-			seat.drop, s.retry = nil, true
 			seat.up.Recover(now)
 			seat.down.Recover(now)
 		}
@@ -118,7 +118,7 @@ func (s *stage) tryLink(now time.Time, seat *seat) {
 
 // isAuditioning reports whether a benched peer's link is being tried: while the stage works, and until it passes.
 func (s *stage) isAuditioning(now time.Time, seat *seat) bool {
-	due := (s.started() || now.Sub(s.openedAt) < auditionFor) && now.Sub(seat.triedAt) < auditionFor && !seat.isUnheard(now)
+	due := (s.started() || now.Sub(s.openedAt) < auditionFor) && now.Sub(seat.triedAt) < auditionFor && !seat.IsUnheard(now)
 	return (due || s.isAppealing(now, seat)) && !s.canMeetDeadline(seat)
 }
 

@@ -16,8 +16,8 @@ func (e ends) has(seat int) bool { return e.from == seat || e.to == seat }
 func (e ends) sorted() ends { return ends{min(e.from, e.to), max(e.from, e.to)} }
 
 // cover picks few seats that between them have an end of every troubled flow: each flow has two ends,
-// and mutual blame must cost the fewest peers. Among equals it picks the one that is cut from the most others,
-// then the one with the fewest alibis, the one that has lagged with the most in this step, and the slowest.
+// and mutual blame must cost the fewest peers. Among equals it picks one that has failed as an owner, then the one
+// that is cut from the most others, the one with the fewest alibis, the one that has lagged with the most in this step, and the slowest.
 func (s *stage) cover(troubled []ends) (picked []int) {
 	if len(troubled) == 0 {
 		return nil
@@ -29,6 +29,12 @@ func (s *stage) cover(troubled []ends) (picked []int) {
 		}
 	}
 	lagged := func(index int) int { return s.seats[index].laggedWith.CountWithout() }
+	relieved := func(index int) int {
+		if s.seats[index].relieved {
+			return 1
+		}
+		return 0
+	}
 	alibis := s.alibis(troubled)
 	for troubled = slices.Clone(troubled); len(troubled) > 0; {
 		blamed := make([]int, len(s.seats))
@@ -38,7 +44,7 @@ func (s *stage) cover(troubled []ends) (picked []int) {
 		}
 		worst := 0
 		for index, count := range blamed {
-			if cmp.Or(count-blamed[worst], s.seats[index].cuts-s.seats[worst].cuts, alibis[worst]-alibis[index],
+			if cmp.Or(count-blamed[worst], relieved(index)-relieved(worst), s.seats[index].cuts-s.seats[worst].cuts, alibis[worst]-alibis[index],
 				lagged(index)-lagged(worst), cmp.Compare(speed(worst), speed(index))) > 0 {
 				worst = index
 			}

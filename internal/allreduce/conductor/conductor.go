@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -182,9 +183,9 @@ func (c *Conductor) Tick(now time.Time) {
 	c.runPipeline(now)
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
 		switch v := c.volunteers[id]; {
-		case v.seat == nil && now.Sub(v.reportedAt) > forgetAfter:
+		case v.seat == nil && now.Sub(v.ReportedAt) > forgetAfter:
 			delete(c.volunteers, id)
-		case now.Sub(v.orderedAt) >= c.remindEvery() && now.Sub(v.reportedAt) < forgetAfter:
+		case now.Sub(v.orderedAt) >= c.remindEvery() && now.Sub(v.ReportedAt) < forgetAfter:
 			c.order(v, now, v.reminder(now))
 		}
 	}
@@ -193,14 +194,16 @@ func (c *Conductor) Tick(now time.Time) {
 // wake makes sure that the conductor's own trouble is not held against the peers: if it was paused, or
 // hears from nobody at all, their silence starts anew, and nobody is judged late on stale reports.
 func (c *Conductor) wake(now time.Time) {
-	if now.Sub(c.tickedAt) > quietAfter || (now.Sub(c.heardAt) > quietAfter && len(c.volunteers) > 0) {
+	if now.Sub(c.tickedAt) > commit.QuietAfter || (now.Sub(c.heardAt) > commit.QuietAfter && len(c.volunteers) > 0) {
 		for _, v := range c.volunteers {
 			if v.silence(c.tickedAt) == nil {
-				v.excusedAt = now
+				v.ExcusedAt = now
 			}
 		}
 		for _, s := range c.stages {
-			s.resumedAt = now
+			if asleep := now.Sub(c.tickedAt); asleep > commit.QuietAfter {
+				s.round.Skip(asleep)
+			}
 			s.reprieve(now)
 		}
 	}
@@ -229,7 +232,7 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 		}
 	}
 	const startsKept = 4
-	s.last, s.recentStarts[s.step] = receipt, s.startedAt
+	s.last, s.recentStarts[s.step] = receipt, s.round.StartedAt()
 	delete(s.recentStarts, s.step-startsKept)
 	s.open(now)
 	s.mayWait = true
@@ -259,7 +262,7 @@ func (c *Conductor) rehome() {
 func (c *Conductor) Connected(now time.Time) int {
 	count := 0
 	for _, v := range c.volunteers {
-		if v.hello != nil && now.Sub(v.reportedAt) < silentAfter {
+		if v.hello != nil && now.Sub(v.ReportedAt) < commit.SilentAfter {
 			count++
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -18,10 +19,11 @@ const (
 )
 
 // settleCuts deals with peers that the conductor hears but that do not hear each other. Two such peers can
-// both stay if neither owns anything that the other needs. If that is too dear, the fewest are dropped.
+// both stay if neither owns anything that the other needs. If that is too dear, the fewest count as gone,
+// which drops only those whose parts are still needed.
 func (s *stage) settleCuts(now time.Time) {
 	cuts, ripe := s.findCuts(now)
-	if len(cuts) == 0 || !ripe {
+	if len(cuts) == 0 || !ripe || s.round.IsSettled() {
 		return
 	}
 	if s.isCut() {
@@ -36,11 +38,14 @@ func (s *stage) settleCuts(now time.Time) {
 	_, unsolved := s.shares(now)
 	for _, suspect := range suspects {
 		own := slices.DeleteFunc(slices.Clone(cuts), func(cut ends) bool { return !cut.has(suspect.index) })
-		if unsolved == nil && (len(own) == 1 || s.isWorthKeeping(now, suspect, suspects, own)) {
+		// One that is safe needs nothing but the result, which it can fetch. Slices need not move for that.
+		needless := suspect.State == commit.Safe && s.count((*seat).isActive) > 2*commit.Copies
+		if unsolved == nil && !needless && (len(own) == 1 || s.isWorthKeeping(now, suspect, suspects, own)) {
 			continue
 		}
-		s.dropSeat(now, suspect, suspect.dropped(pb.Drop_REASON_CUT_OFF, "it cannot reach %d peers of its stage: check its firewall and route", len(own)))
-		suspect.appealUntil = now.Add(silentAfter) // a link that has just slowed leaves pings unanswered too
+		suspect.cutOff = suspect.dropped(pb.Drop_REASON_CUT_OFF, "it cannot reach %d peers of its stage: check its firewall and route", len(own))
+		suspect.gone = suspect.cutOff
+		suspect.appealUntil = now.Add(commit.SilentAfter) // a link that has just slowed leaves pings unanswered too
 		_, unsolved = s.shares(now)
 	}
 }
@@ -72,7 +77,7 @@ func (s *stage) isWorthKeeping(now time.Time, suspect *seat, suspects []*seat, c
 func (s *stage) unheardPairs(now time.Time) map[pair]bool {
 	unheard := map[pair]bool{}
 	for _, seat := range s.seats {
-		if !seat.isSeated() || seat.isQuiet(now) || s.trickles(now, seat) {
+		if !seat.isSeated() || seat.IsQuiet(now) || s.trickles(now, seat) {
 			continue
 		}
 		for _, n := range seat.traffic.GetNeighbours() {
@@ -80,7 +85,7 @@ func (s *stage) unheardPairs(now time.Time) map[pair]bool {
 				continue
 			}
 			other := s.seats[n.Seat]
-			if other == seat || other.hello == nil || other.isQuiet(now) || s.trickles(now, other) {
+			if other == seat || other.hello == nil || other.IsQuiet(now) || s.trickles(now, other) {
 				continue
 			}
 			// A cut makes flows stick, and so can shake a gauge. Where one is known, the rest of it is believed.
@@ -118,9 +123,14 @@ func (s *stage) findCuts(now time.Time) (cuts []ends, ripe bool) {
 			a.cutAt = p.cutAt
 		}
 		if a.isActive() && b.isActive() {
-			alive := a.reportedAt.After(p.cutAt) && b.reportedAt.After(p.cutAt) // or it is a death
+			alive := a.ReportedAt.After(p.cutAt) && b.ReportedAt.After(p.cutAt) // or it is a death
 			cuts, ripe = append(cuts, ends{a.index, b.index}), ripe && alive && now.Sub(p.cutAt) >= cutPatience
 			overripe = overripe || (alive && now.Sub(p.cutAt) >= 3*cutPatience)
+		}
+	}
+	for _, seat := range s.seats {
+		if seat.cutAt.IsZero() && !seat.IsQuiet(now) {
+			seat.cutOff = nil
 		}
 	}
 	ripe = ripe || overripe
@@ -130,7 +140,7 @@ func (s *stage) findCuts(now time.Time) (cuts []ends, ripe bool) {
 
 // trickles reports whether a link is so full that its pings go unanswered. That is for the deadline to judge.
 func (s *stage) trickles(now time.Time, seat *seat) bool {
-	return now.Sub(latest(seat.jammedAt[:]...)) < silentAfter ||
+	return now.Sub(latest(seat.jammedAt[:]...)) < commit.SilentAfter ||
 		(seat.up.WasFull(now) && seat.up.Proven() < s.neededRate()) || (seat.down.WasFull(now) && seat.down.Proven() < s.neededRate())
 }
 

@@ -12,10 +12,10 @@ import (
 // cutOffEarly is a pipeline's stage whose round has just begun, without a peer that was cut off during the microbatches.
 func cutOffEarly(now time.Time) (*stage, *seat) {
 	s := boundedStage()
-	s.settings.Pipeline, s.deadline = &pb.Pipeline{Microbatches: 1}, 10*time.Second
+	s.settings.Pipeline = &pb.Pipeline{Microbatches: 1}
 	seat := s.seats[0]
 	seat.hello, seat.cutAt = &pb.Hello{}, now.Add(-5*time.Second)
-	s.dropSeat(now.Add(-4*time.Second), seat, seat.dropped(pb.Drop_REASON_CUT_OFF, ""))
+	s.refuse(now.Add(-4*time.Second), seat, seat.dropped(pb.Drop_REASON_CUT_OFF, ""))
 	s.start(now, now)
 	return s, seat
 }
@@ -24,7 +24,7 @@ func TestACutThatEndsJustAfterTheMicrobatchesCostsNoPlace(t *testing.T) {
 	start := time.Now()
 	s, seat := cutOffEarly(start)
 	now := start.Add(4 * time.Second) // a hiccup, and the time to dial again
-	seat.reportedAt = now
+	seat.ReportedAt = now
 	if s.readmit(now, seat); seat.isMember() || !s.awaitsVerdict(now) {
 		t.Error("while the cut lasts, the round must wait without the peer")
 	}
@@ -48,10 +48,9 @@ func TestALastingCutIsWaitedForBrieflyAndOnce(t *testing.T) {
 func TestACutThatNoFlowCrossesCostsNobodyARoundThatHasBegun(t *testing.T) {
 	for _, crossed := range []bool{false, true} {
 		s, start := stageOf(6), time.Now()
-		s.deadline = time.Minute
 		now := start.Add(time.Second)
 		for _, seat := range s.seats {
-			seat.hello, seat.last, seat.reportedAt = &pb.Hello{}, &pb.Report{Plan: 1, Address: "open:7400"}, now
+			seat.hello, seat.last, seat.ReportedAt = &pb.Hello{}, &pb.Report{Plan: 1, Address: "open:7400"}, now
 		}
 		cut := s.seats[0]
 		cut.traffic = &pb.Traffic{Neighbours: []*pb.Traffic_Neighbour{{Seat: 1, Unheard: true}, {Seat: 2, Unheard: true}}}
@@ -62,7 +61,8 @@ func TestACutThatNoFlowCrossesCostsNobodyARoundThatHasBegun(t *testing.T) {
 		s.route()
 		s.start(start, start)
 		s.settleCuts(start)
-		if s.settleCuts(now); cut.isMember() == crossed {
+		s.settleCuts(now)
+		if s.review(now); cut.isMember() == crossed {
 			t.Errorf("crossed by a flow: %v, and still a member: %v", crossed, cut.isMember())
 		}
 	}

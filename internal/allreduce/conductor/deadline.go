@@ -1,9 +1,12 @@
 package conductor
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
 const (
@@ -11,122 +14,101 @@ const (
 	// and has looked so for doomedFor without a break.
 	doomMargin = 1.5
 	doomedFor  = 2 * time.Second
-	// The round trips around a repair, and after the last part.
-	latencyAllowance = 2 * time.Second
 )
 
-// uploadBy is when a member's last part must have arrived.
-func (s *stage) uploadBy(seat *seat) time.Time { return s.startedAt.Add(s.deadline + seat.extra) }
-
 // extend gives a member the time to upload some chunks again, and no more: churn must not shelter a straggler.
-func (s *stage) extend(now time.Time, seat *seat, chunks int, repair bool) {
-	again, before := seconds(doomMargin*s.bytes(chunks)/max(seat.up.Rate(), s.neededRate())), seat.extra
-	seat.extra += again
-	by := now.Add(again + latencyAllowance) // the new schedule takes a round trip too
-	if repair && chunks > 0 {
-		by = by.Add(min(s.repairTakes, latencyAllowance)) // they share every link with the second download
-	}
+func (s *stage) extend(now time.Time, seat *seat, chunks int) {
+	again := seconds(doomMargin * s.bytes(chunks) / max(seat.up.Rate(), s.neededRate()))
+	s.round.Extend(seat.index, again)
 	if seat.doomedAt.IsZero() {
-		seat.extra += max(0, by.Sub(s.uploadBy(seat)))
-	}
-	if !repair {
-		seat.extra = min(seat.extra, max(before, latencyAllowance)) // only a retry puts the deadline off for longer
+		// They set out only when the new schedule has come, and may share every link with a second download.
+		shared := min(s.repairTakes, commit.RoundTrips) * time.Duration(min(chunks, 1))
+		s.round.Excuse(seat.index, now.Add(again+commit.RoundTrips+shared))
 	}
 }
 
-// mayMove reports whether parts that were sent to a new owner now would be given the time to arrive.
+// mayMove reports whether parts that were sent to a new owner now could arrive within the deadline, or that of a retry.
 func (s *stage) mayMove(now time.Time) bool {
-	return !s.started() || s.number > 1 || now.Sub(s.startedAt) < s.deadline-latencyAllowance/2
+	return !s.started() || s.round.Attempt > 1 || s.elapsed(now) < s.deadline-commit.RoundTrips/2
 }
 
 // reprieve gives every member the time to say how far it has come.
 func (s *stage) reprieve(now time.Time) {
-	if !s.started() {
-		return
-	}
-	s.uploadedAt = time.Time{}
 	for _, seat := range s.seats {
-		seat.extra += max(0, now.Add(latencyAllowance).Sub(s.uploadBy(seat)))
+		s.round.Excuse(seat.index, now.Add(commit.RoundTrips))
+		seat.download.restart()
 	}
-}
-
-// giveUpAt ends a step in which nothing happens any more: every member's time is up, and nobody is left to drop.
-func (s *stage) giveUpAt() time.Time {
-	const grace = 5 * time.Second
-	at := s.startedAt.Add(s.deadline)
-	for _, seat := range s.seats {
-		if at = latest(at, seat.droppedAt); seat.isMember() {
-			at = latest(at, s.uploadBy(seat), seat.downloadBy)
-		}
-	}
-	return at.Add(grace)
-}
-
-// overtimeEndsAt ends a step in which too much happens. Each drop buys the others time, so a bad network could
-// otherwise keep it open until nobody is left. Only a death, or a time without a conductor, starts the overtime anew.
-func (s *stage) overtimeEndsAt() time.Time {
-	const leastOvertime, repairs = 10 * time.Second, 3
-	from := latest(s.startedAt.Add(s.deadline), s.resumedAt)
-	for _, seat := range s.seats {
-		switch reason := seat.drop.GetReason(); {
-		case seat.gone != nil:
-			from = latest(from, seat.reportedAt.Add(silentAfter))
-		case seat.drop != nil && reason != pb.Drop_REASON_TOO_SLOW && reason != pb.Drop_REASON_NO_HAND_IN:
-			from = latest(from, seat.droppedAt)
-		}
-	}
-	return from.Add(max(leastOvertime, repairs*(min(seconds(s.seconds), s.deadline)+time.Second)))
 }
 
 // neededRate is the slowest link that moves the vector within the deadline.
 func (s *stage) neededRate() float64 { return float64(s.layout.Bytes()) / s.deadline.Seconds() }
 
+// isTrickle reports whether a link is known to be far too slow for the deadline.
+func (s *stage) isTrickle(g *bandwidth.Gauge) bool {
+	return g.Found() && doomMargin*g.Rate() < s.neededRate()
+}
+
 func (s *stage) bytes(chunks int) float64 { return float64(chunks) * float64(s.layout.Size(0)) }
 
-// dropLate keeps the third promise: no round waits on a straggler past its deadline.
-func (s *stage) dropLate(now time.Time) {
+// blameUploads proposes to drop the members that cannot make the deadline. The round itself drops those that miss it,
+// so where an owner is the likelier cause, that owner loses its slices and they get the time to send again.
+func (s *stage) blameUploads(now time.Time) {
 	owed := s.owedParts()
 	for _, seat := range s.seats {
-		switch {
-		case !seat.isActive():
-		case !seat.Known():
-			if now.After(s.uploadBy(seat)) {
-				seat.absent = true
-				s.dropSeat(now, seat, seat.dropped(pb.Drop_REASON_NO_HAND_IN, "it did not hand in within the deadline of %v", s.deadline))
-			}
-		case s.isDoomed(now, seat, owed[seat.index]) && s.isWaitingCostly(owed):
-			s.dropSlow(now, seat)
+		if seat.isActive() && seat.Known() && s.isDoomed(now, seat, owed[seat.index]) && s.isWaitingCostly(owed) && s.round.Drop(seat.index) {
+			s.noteSlow(now, seat)
 			seat.appealUntil = seat.doomedAt.Add(appealFor)
 		}
 	}
-	if s.retry || s.changed || len(s.slices) == 0 || s.hasOrphans() {
-		return // no transfer is to blame while chunks lack an owner
+	late := s.lateUploads(now)
+	if len(late) == 0 {
+		return
 	}
-	late, uploaded := s.lateUploads(now)
-	if uploaded {
-		late = s.lateDownloads(now)
-	}
-	if len(late) > 0 {
-		s.log.Info("overdue", "stage", s.index, "step", s.step, "uploaded", uploaded, "flows", s.describe(late))
-	}
-	for _, index := range s.cover(late) {
-		s.dropSlow(now, s.seats[index])
+	s.log.Info("parts are overdue", "stage", s.index, "step", s.step, "flows", s.describe(late))
+	blamed := s.cover(late)
+	for _, f := range late {
+		// One that has been in trouble as an owner, and is now late as a sender, gets no more benefit of the doubt.
+		if from := s.seats[f.from]; f.from != f.to && slices.Contains(blamed, f.to) && !(from.relieved && slices.Contains(blamed, f.from)) {
+			s.relieve(s.seats[f.to])
+		}
 	}
 }
 
-// isDoomed reports whether it is clear by now that a member's own link will miss the deadline.
-func (s *stage) isDoomed(now time.Time, seat *seat, owed int) bool {
-	left := max(0, (s.uploadBy(seat).Sub(now) + time.Second).Seconds()) // or having nothing left would be too much
-	slowUp := seat.up.WasFull(now) && s.bytes(owed)/seat.up.Rate() > doomMargin*left
-	slowDown := seat.down.WasFull(now) && seat.down.Rate()*doomMargin < s.neededRate() &&
-		s.bytes(int(seat.progress.GetResultsMissing()))/seat.down.Rate() > doomMargin*left
-	switch {
-	case !slowUp && !slowDown && seat.progress != nil:
-		seat.doomedAt = time.Time{}
-	case seat.doomedAt.IsZero() && (slowUp || slowDown):
-		seat.doomedAt = now
+// lateUploads lists the flows whose parts are overdue.
+func (s *stage) lateUploads(now time.Time) (late []ends) {
+	if s.round.IsSettled() {
+		return nil
 	}
-	return !seat.doomedAt.IsZero() && (slowUp || slowDown) && now.Sub(seat.doomedAt) > doomedFor
+	for _, owner := range s.seats {
+		for _, f := range owner.progress.GetFlows() {
+			if from := s.seats[f.Seat]; f.PartsMissing > 0 && from.isActive() && from.Known() && s.canReceive(now, owner) && now.After(s.round.Due(from.index)) {
+				late = append(late, s.blameUpload(now, from, owner))
+			}
+		}
+	}
+	return late
+}
+
+// blameUpload returns the ends that may be to blame for overdue parts: not the owner, if they set out too late
+// or their sender is quiet, or has just been.
+func (s *stage) blameUpload(now time.Time, from, owner *seat) ends {
+	needed := commit.RoundTrips + seconds(float64(s.layout.Bytes())/from.up.Rate())
+	if from.IsQuiet(now) || now.Sub(from.backAt) < commit.SilentAfter || s.elapsed(from.handedInAt) > max(s.deadline-needed, s.deadline/10) {
+		return ends{from.index, from.index}
+	}
+	return ends{from.index, owner.index}
+}
+
+// isDoomed reports whether it is clear by now that a member's uplink will miss the deadline.
+func (s *stage) isDoomed(now time.Time, seat *seat, owed int) bool {
+	left := max(0, (s.round.Due(seat.index).Sub(now) + time.Second).Seconds()) // or having nothing left would be too much
+	slow := seat.up.WasFull(now) && s.bytes(owed)/seat.up.Rate() > doomMargin*left
+	if slow {
+		seat.doomedAt = cmp.Or(seat.doomedAt, now)
+	} else if seat.progress != nil {
+		seat.doomedAt = time.Time{}
+	}
+	return slow && now.Sub(seat.doomedAt) > doomedFor
 }
 
 // isWaitingCostly reports whether the doomed now hold the round up. Until then their links may as well recover.
@@ -138,5 +120,5 @@ func (s *stage) isWaitingCostly(owed []int) bool {
 			repair = max(repair, float64(s.layout.Bytes())/seat.down.Rate())
 		}
 	}
-	return uploads < 2*repair+latencyAllowance.Seconds()
+	return uploads < 2*repair+commit.RoundTrips.Seconds()
 }

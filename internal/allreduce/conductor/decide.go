@@ -1,135 +1,67 @@
 package conductor
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// A retry is given time, so a peer that always disagrees would otherwise keep the round open for ever.
-const mostDisagreements = 16
-
-// decide commits the step if it can, and aborts it if it never could.
+// decide commits the step if the round will, and aborts it if it never could.
 func (s *stage) decide(now time.Time) {
-	if s.retry || s.changed || (!s.started() && !s.isDeserted()) || s.screen(now) || s.awaitsVerdict(now) {
+	fit := !s.isStale() && (s.started() || s.isDeserted()) && s.assess(now)
+	if s.decided {
 		return
 	}
-	if s.refuseDiverged(now) {
-		return
+	switch decision := s.round.Decide(now, !fit); {
+	case decision.Abort != "":
+		s.abort(now, decision.Abort)
+	case decision.Tag != 0 && s.isWithinBounds(now):
+		receipt := s.receipt(now)
+		receipt.Digest, receipt.Tag, receipt.Scale = decision.Digest[:], decision.Tag, s.admission().Scale()
+		s.store(receipt)
 	}
-	members, known, weight := 0, 0, 0.0
-	for _, seat := range s.seats {
-		if seat.isMember() {
-			members++
-			if seat.Known() {
-				known, weight = known+1, weight+seat.Weight
-			}
-		}
+}
+
+// assess checks the hand-ins, and reports whether their average may be committed. It aborts a step that is hopeless.
+func (s *stage) assess(now time.Time) bool {
+	if s.screen(now) || (s.awaitsVerdict(now) && (!s.started() || now.Before(s.round.HardEnd()))) || s.refuseDiverged(now) {
+		return false
 	}
+	if why := s.whyHopeless(now); why != "" {
+		s.abort(now, why)
+		return false
+	}
+	handedIn := s.count(func(seat *seat) bool { return seat.State == commit.Expected }) == 0
+	return handedIn && len(s.slices) > 0 && !s.awaitsSketch() && s.hasQuorum(now)
+}
+
+func (s *stage) whyHopeless(now time.Time) string {
 	switch {
-	case members == 0:
-		s.abort(now, "every peer was dropped: see each one's reason")
-	case known == members && weight == 0:
-		s.abort(now, "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0")
-	case !s.ownerlessAt.IsZero():
-		// An owner may yet come back, but not be admitted after the deadline.
-		hopeless := now.Sub(s.startedAt) > s.deadline && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isMember() && seat.aggregates() })
-		if hopeless || (now.Sub(latest(s.ownerlessAt, s.startedAt)) > silentAfter && !s.awaitsOwner(now)) {
-			s.abort(now, "no peer can aggregate: the stage needs one that others can dial (open its port) and that does not declare 0 Mbit/s")
-		}
-	case known == members && !s.awaitsSketch() && s.hasQuorum(now):
-		s.commit(now, members)
+	case s.count((*seat).isMember) == 0:
+		return "every peer was dropped: see each one's reason"
+	case s.count(func(seat *seat) bool { return seat.isMember() && (!seat.Known() || seat.Weight > 0) }) == 0:
+		return "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0"
+	case s.ownerlessAt.IsZero():
+		return ""
 	}
-	switch {
-	case s.decided || s.retry:
-	case now.After(s.giveUpAt()):
-		s.abort(now, fmt.Sprintf("the result was not on %d disks within the deadline of %v: check the peers' links and free space", copiesOnDisk, s.deadline))
-	case now.After(s.overtimeEndsAt()):
-		s.abort(now, fmt.Sprintf("one peer after another missed the deadline of %v: check the network, or set a longer one", s.deadline))
+	// An owner may yet come back, but not be admitted after the deadline.
+	tooLate := s.elapsed(now) > s.deadline && s.count(func(seat *seat) bool { return seat.isMember() && seat.aggregates() }) == 0
+	if tooLate || (now.Sub(latest(s.ownerlessAt, s.round.StartedAt())) > commit.SilentAfter && !s.awaitsOwner(now)) {
+		return "no peer can aggregate: the stage needs one that others can dial (open its port) and that does not declare 0 Mbit/s"
 	}
+	return ""
 }
 
 // isDeserted reports whether trainers have waited a while for a step that has no member to start it,
 // as when every input was refused.
 func (s *stage) isDeserted() bool {
-	waits := func(seat *seat) bool { return time.Duration(seat.handIn().GetAgeMs())*time.Millisecond > silentAfter }
+	waits := func(seat *seat) bool {
+		return time.Duration(seat.handIn().GetAgeMs())*time.Millisecond > commit.SilentAfter
+	}
 	return !slices.ContainsFunc(s.seats, (*seat).isMember) && slices.ContainsFunc(s.seats, waits)
-}
-
-// tag names the current membership.
-func (s *stage) tag() uint64 {
-	groups := make([]*allreduce.Tag, s.groups)
-	for _, seat := range s.seats {
-		if seat.isMember() {
-			if groups[seat.group] == nil {
-				groups[seat.group] = allreduce.NewTag(s.plan.Version, s.step, s.number)
-			}
-			groups[seat.group].Member(seat.id, seat.Contribution)
-		}
-	}
-	tag := allreduce.NewTag(s.plan.Version, s.step, s.number)
-	for _, group := range groups {
-		if group != nil {
-			tag.Group(group.Sum())
-		}
-	}
-	return tag.Sum()
-}
-
-// commit needs every member that can be heard to hold one and the same result, and enough of them on disk.
-func (s *stage) commit(now time.Time, members int) {
-	var digest []byte
-	tag, waiting := s.tag(), false
-	active, disks, holders, onDisk := 0, 0, 0, 0
-	for _, seat := range s.seats {
-		if !seat.isActive() {
-			continue
-		}
-		active++
-		p := seat.progress
-		if !p.GetDiskFailed() {
-			disks++
-		}
-		holds := len(p.GetDigest()) == len(vector.Digest{})
-		if p.GetConflict() || (p.GetTag() != 0 && p.Tag != tag) || (holds && digest != nil && !bytes.Equal(digest, p.Digest)) {
-			s.log.Warn("results disagree; reducing again", "stage", s.index, "step", s.step, "peer", seat.name)
-			if s.disagreements++; s.disagreements < mostDisagreements {
-				s.retry = true
-			} else {
-				s.abort(now, fmt.Sprintf("the results disagreed %d times, the last at %s: check the peers' memory and versions", s.disagreements, seat.name))
-			}
-			return
-		}
-		switch {
-		case holds && p.Tag == tag:
-			digest, holders = p.Digest, holders+1
-			if p.OnDisk {
-				onDisk++
-			}
-		case !seat.isQuiet(now):
-			waiting = true
-		}
-	}
-	if copies := min(copiesOnDisk, members); disks < copies {
-		// Neither the gone nor the full can keep a copy. Without them, fewer are needed.
-		for _, seat := range s.seats {
-			if seat.gone != nil {
-				s.dropSeat(now, seat, seat.gone)
-			} else if seat.isMember() && seat.progress.GetDiskFailed() {
-				s.dropSeat(now, seat, seat.dropped(pb.Drop_REASON_DISK_FULL, "too few peers have room for the result, and it has none: free some space on its disk"))
-			}
-		}
-	} else if !waiting && 2*holders > active && onDisk >= copies && s.isWithinBounds(now) {
-		receipt := s.receipt(now)
-		receipt.Digest, receipt.Tag, receipt.Scale = digest, tag, s.admission().Scale()
-		s.store(receipt)
-	}
 }
 
 func (s *stage) abort(now time.Time, why string) {
@@ -149,22 +81,22 @@ func (s *stage) store(receipt *pb.Receipt) {
 
 func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
-		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.number, Epoch: s.epoch,
-		Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.sliceMessages(), FirstSlices: s.firstSlices,
+		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt, Epoch: s.epoch,
+		Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
 		Sketch: s.reference(), Rollbacks: s.last.GetRollbacks(),
 	}
 	if s.started() {
-		receipt.ElapsedMs = uint32(now.Sub(s.startedAt).Milliseconds())
+		receipt.ElapsedMs = uint32(s.elapsed(now).Milliseconds())
 	}
 	for _, seat := range s.seats {
 		if !seat.isMember() {
 			receipt.Dropped = append(receipt.Dropped, seat.drop)
 			continue
 		}
-		holds := seat.isActive() && len(seat.progress.GetDigest()) > 0
+		holds, onDisk := seat.Confirms()
 		receipt.Members = append(receipt.Members, &pb.Receipt_Member{
 			Id: seat.id, Name: seat.name, Group: uint32(seat.group), HandIn: seat.HandIn, Weight: seat.Weight,
-			Unconfirmed: !holds, OnDisk: holds && seat.progress.OnDisk,
+			Unconfirmed: !holds, OnDisk: onDisk,
 		})
 	}
 	return receipt

@@ -33,7 +33,7 @@ func (s *stage) refuseDiverged(now time.Time) (dropped bool) {
 		}
 		if why := b.verdict(seat); why != nil {
 			seat.rejected = why
-			s.dropSeat(now, seat, why)
+			s.refuse(now, seat, why)
 			dropped = true
 		}
 	}

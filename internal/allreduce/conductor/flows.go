@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // A flow has stalled when none of what it has sent arrives for this long.
@@ -18,12 +20,13 @@ type flow struct {
 	parts, partsSent     int
 	results, resultsSent int       // means for a co-owner count as results
 	means                int       // how many of the results are such
+	resultsReady         int       // how many of the unsent could go now
+	copies               int       // others' parts that wait to go to a mirror
 	missing              int       // what the receiver last said that it lacks
 	partsMissing         int       // the parts among that
 	arrivedAt            time.Time // when something last arrived, or nothing was under way
 	stalled              bool      // at some time in this step, nothing arrived for a while though both ends were awake
 	standsInFor          []uint32  // the seats whose results it carries too
-	standInChunks        int
 	filler               bool
 	rate                 float64
 }
@@ -31,11 +34,14 @@ type flow struct {
 func (f *flow) size() int   { return f.parts + f.results }
 func (f *flow) unsent() int { return f.size() - f.partsSent - f.resultsSent }
 
+// partsLeft counts those that wait in the sender's sockets too, which can hold all of a small vector.
+func (f *flow) partsLeft() int { return max(f.parts-f.partsSent, f.partsMissing) }
+
 // left is what the flow has yet to move. A sender's buffers can hold all of a small flow, so what the receiver
 // lacks counts too, beyond what could be under way.
 func (s *stage) left(f *flow) float64 {
 	const underWay = 0.75 // seconds, with the age of the reports
-	return max(s.bytes(f.unsent()), s.bytes(min(f.missing, f.size()))-underWay*f.rate) + s.bytes(f.standInChunks)
+	return max(s.bytes(f.unsent()), s.bytes(min(f.missing, f.size()))-underWay*f.rate)
 }
 
 func (s *stage) route() { s.flows = s.flowsFor(s.slices) }
@@ -67,9 +73,6 @@ func (s *stage) flowsFor(cut []allreduce.Slice) []*flow {
 				}
 			}
 		}
-		if owner := s.seats[slice.Owner]; owner.heir != nil && owner.heir.isMember() && owner.group == slice.Group && owner.contributes() {
-			between(owner.index, owner.heir.index).parts += slice.To - slice.From
-		}
 		for _, other := range cut {
 			if shared := min(slice.To, other.To) - max(slice.From, other.From); shared > 0 && other.Owner != slice.Owner {
 				f := between(slice.Owner, other.Owner)
@@ -77,15 +80,24 @@ func (s *stage) flowsFor(cut []allreduce.Slice) []*flow {
 			}
 		}
 	}
+	for _, piece := range allreduce.Overlay(cut, s.mirrors) {
+		if owner, mirror := s.seats[piece.Owner], s.mirrorOf(piece); mirror != nil {
+			between(mirror.index, owner.index) // flows come in pairs
+			if f := between(owner.index, mirror.index); owner.group == piece.Group && owner.contributes() {
+				f.parts += piece.Chunks()
+			}
+		}
+	}
 	for _, old := range s.flows {
 		if f := flows.find(old.from, old.to); f != nil {
 			// Chunks go out evenly over a slice, so a slice that shrinks loses sent and unsent ones alike.
 			f.partsSent = old.partsSent * min(f.parts, old.parts) / max(1, old.parts)
-			f.rate, f.stalled = old.rate, old.stalled
+			f.rate, f.stalled, f.copies = old.rate, old.stalled, old.copies
 			f.missing = old.missing * min(f.size(), old.size()) / max(1, old.size())
 			f.partsMissing = old.partsMissing * min(f.parts, old.parts) / max(1, old.parts)
-			if !s.retry {
+			if !s.round.IsRetrying() {
 				f.resultsSent = old.resultsSent * min(f.results, old.results) / max(1, old.results)
+				f.resultsReady = min(old.resultsReady, f.results-f.resultsSent)
 			}
 		}
 	}
@@ -112,7 +124,10 @@ func (s *stage) flowBetween(from, to int) *flow {
 func (s *stage) noteProgress(now time.Time, seat *seat) {
 	p, first := seat.last.Progress, seat.progress == nil
 	p.Flows = slices.DeleteFunc(p.Flows, func(f *pb.Progress_Flow) bool { return f == nil || int(f.Seat) >= len(s.seats) })
-	seat.progress, seat.progressAt, seat.owing, seat.full = p, now, false, seat.full || p.StashFull
+	if p.ResultsMissing < seat.progress.GetResultsMissing() {
+		seat.download.advancedAt = now
+	}
+	seat.progress, seat.progressAt, seat.owing, seat.full = p, now, false, seat.full || p.PartsFull
 	s.reported = slices.Grow(s.reported[:0], len(s.seats))[:len(s.seats)]
 	reported := s.reported
 	clear(reported)
@@ -123,6 +138,11 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 	if !seat.isMember() {
 		return
 	}
+	result := commit.Result{Tag: p.Tag, OnDisk: p.OnDisk, DiskFailed: p.DiskFailed, Conflict: p.Conflict}
+	if len(p.Digest) == len(result.Digest) {
+		result.Whole, result.Digest = true, vector.Digest(p.Digest)
+	}
+	s.round.Report(seat.index, result)
 	again := 0
 	for _, f := range s.flowsFrom(seat.index) {
 		// Flows come in pairs, so this finds every one that ends here.
@@ -132,7 +152,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 			if missing <= back.unsent() || missing < back.missing || back.arrivedAt.IsZero() {
 				back.arrivedAt = now
 			}
-			if from := s.seats[back.from]; !from.isQuiet(now) && now.Sub(latest(back.arrivedAt, from.backAt, seat.backAt)) > stalledAfter {
+			if from := s.seats[back.from]; !from.IsQuiet(now) && now.Sub(latest(back.arrivedAt, from.backAt, seat.backAt)) > stalledAfter {
 				back.stalled = true
 			}
 			back.missing, back.partsMissing = missing, int(r.GetPartsMissing())
@@ -140,9 +160,10 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 		sent := max(0, f.parts-int(reported[f.to].GetPartsUnsent()))
 		f.partsSent, again = sent, again+f.partsSent-sent
 		f.resultsSent = max(0, f.results-int(reported[f.to].GetResultsUnsent()))
+		f.resultsReady, f.copies = min(f.results-f.resultsSent, int(reported[f.to].GetResultsReady())), int(reported[f.to].GetCopiesUnsent())
 	}
 	if first && again > 0 && s.started() && seat.Known() {
-		s.extend(now, seat, again, true) // parts that a finished result had spared it, until the retry
+		s.extend(now, seat, again) // parts that a finished result had spared it, until the retry
 	}
 }
 
@@ -155,11 +176,11 @@ func (s *stage) unsentParts() []int {
 	return unsent
 }
 
-// owedParts is unsentParts with those that wait in a sender's sockets, which can hold all of a small vector.
+// owedParts counts, by seat, the chunks of its own that have yet to arrive.
 func (s *stage) owedParts() []int {
 	owed := make([]int, len(s.seats))
 	for _, f := range s.flows {
-		owed[f.from] += max(f.parts-f.partsSent, f.partsMissing)
+		owed[f.from] += f.partsLeft()
 	}
 	return owed
 }

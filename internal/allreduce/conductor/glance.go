@@ -3,6 +3,7 @@ package conductor
 import (
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline"
@@ -37,9 +38,9 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 func (v *volunteer) glance(now time.Time) *pb.Glance_Seat {
 	seat := &pb.Glance_Seat{
 		Id: v.id, Name: v.name, Up: glanceAt(v.up), Down: glanceAt(v.down), Measured: v.measured || v.up.Found() || v.down.Found(),
-		Reachable: v.address() != "", Aggregates: v.aggregates(), Silent: v.last.GetLeaving() || now.Sub(v.reportedAt) > silentAfter,
+		Reachable: v.address() != "", Aggregates: v.aggregates(), Silent: v.last.GetLeaving() || now.Sub(v.ReportedAt) > commit.SilentAfter,
 	}
-	if intervalUs := uint64(v.traffic.GetIntervalUs()); intervalUs > 0 && now.Sub(v.trafficAt) < quietAfter {
+	if intervalUs := uint64(v.traffic.GetIntervalUs()); intervalUs > 0 && now.Sub(v.trafficAt) < commit.QuietAfter {
 		seat.Up.UsedRate, seat.Down.UsedRate = 1e6*v.traffic.DeliveredBytes/intervalUs, 1e6*v.traffic.ReceivedBytes/intervalUs
 	}
 	if load := v.last.GetShift().GetLoad(); pipeline.IsOpen(load) {
@@ -60,8 +61,8 @@ func glanceAt(gauge *bandwidth.Gauge) *pb.Glance_Link {
 }
 
 func (s *stage) glance(now time.Time) *pb.Glance_Stage {
-	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.number, Rehearsing: s.rehearsing(), Slices: s.schedule.GetSlices()}
-	intoRound := func(at time.Time) uint32 { return uint32(max(0, at.Sub(s.startedAt).Milliseconds())) }
+	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.round.Attempt, Rehearsing: s.rehearsing(), Slices: s.schedule.GetSlices()}
+	intoRound := func(at time.Time) uint32 { return uint32(max(0, at.Sub(s.round.StartedAt()).Milliseconds())) }
 	if s.started() {
 		glance.ElapsedMs = new(intoRound(now))
 	}

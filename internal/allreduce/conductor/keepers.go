@@ -4,16 +4,15 @@ import (
 	"cmp"
 	"slices"
 	"time"
-)
 
-// A commit needs the result on this many disks. One more is asked, so that the slowest does not count.
-const copiesOnDisk = 3
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+)
 
 // lastKeepers are asked again, so that a joiner finds a run of results on the same few disks.
 func (s *stage) lastKeepers() map[uint64]bool {
 	keepers := map[uint64]bool{}
 	for _, member := range s.last.GetMembers() {
-		if member.OnDisk && len(keepers) <= copiesOnDisk {
+		if member.OnDisk && len(keepers) <= commit.Copies {
 			keepers[member.Id] = true
 		}
 	}
@@ -21,20 +20,23 @@ func (s *stage) lastKeepers() map[uint64]bool {
 }
 
 // appointKeepers asks enough members to put the result on disk: ones that others can fetch from, at
-// several sites. While the round waits for disks alone, one more is asked at each call.
+// several sites, and one more than a commit needs, so that the slowest does not count. While the round waits for
+// disks alone, one more that holds the result is asked at each call.
 func (s *stage) appointKeepers(now time.Time) {
 	var able []*seat
-	keepers, sites, holding := 0, map[int]bool{}, true
+	keepers, onDisk, sites := 0, 0, map[int]bool{}
 	for _, seat := range s.seats {
 		switch {
-		case !seat.isActive() || seat.isQuiet(now) || seat.progress.GetDiskFailed():
+		case !seat.isActive() || seat.IsQuiet(now) || seat.progress.GetDiskFailed():
 			continue
 		case seat.keeper:
 			keepers, sites[seat.site] = keepers+1, true
 		default:
 			able = append(able, seat)
 		}
-		holding = holding && len(seat.progress.GetDigest()) > 0
+		if seat.progress.GetOnDisk() {
+			onDisk++
+		}
 	}
 	worth := func(seat *seat) float64 {
 		worth := seat.up.Sure()
@@ -46,9 +48,9 @@ func (s *stage) appointKeepers(now time.Time) {
 		}
 		return worth
 	}
-	wanted := copiesOnDisk + 1
-	if holding {
-		wanted = keepers + 1
+	wanted := commit.Copies + 1
+	if s.round.IsSettled() && onDisk < commit.Copies {
+		wanted, able = keepers+1, slices.DeleteFunc(able, func(seat *seat) bool { return !seat.holds() })
 	}
 	for ; keepers < wanted && len(able) > 0; keepers++ {
 		best := slices.MaxFunc(able, func(a, b *seat) int { return cmp.Compare(worth(a), worth(b)) })

@@ -61,7 +61,7 @@ func (s *stage) sightings(now time.Time) []*sighting {
 			if n.LagMs != nil {
 				in.lag, in.timed = max(in.lag, time.Duration(*n.LagMs)*time.Millisecond), true
 			}
-			if n.Stuck && !n.Unheard && !other.isUnheard(now) {
+			if n.Stuck && !n.Unheard && !other.IsUnheard(now) {
 				out.lag, out.timed = max(out.lag, stuckLag), true
 			}
 		}
@@ -135,7 +135,7 @@ func (m *measurement) observeSeat(seat *seat) {
 		seat.down.Observe(m.now, down)
 		m.stage.log.Debug("measured", "peer", seat.name, "step", m.stage.step, "up", seat.up, "sent", up, "down", seat.down, "got", down)
 		t.Reset()
-	case !seat.hasFreshTraffic(m.now) && !seat.isUnheard(m.now):
+	case !seat.hasFreshTraffic(m.now) && !seat.IsUnheard(m.now):
 		// Its own reports are stuck in the same queue. Its neighbours' must do.
 		m.observeFlows(uplink(seat.index))
 		m.observeFlows(downlink(seat.index))

@@ -20,14 +20,14 @@ const (
 
 // demand is what the flows have left to move. Nothing is set aside for peers that nobody hears.
 func (s *stage) demand(now time.Time, flows []*flow) []bandwidth.Flow {
-	idle := make([]bool, len(s.seats))
+	idle, done := make([]bool, len(s.seats)), make([]bool, len(s.seats))
 	for i, seat := range s.seats {
-		idle[i] = seat.gone != nil || seat.isUnheard(now)
+		idle[i], done[i] = seat.gone != nil || seat.IsUnheard(now), seat.holds() && !s.round.IsRetrying()
 	}
 	demand, room := make([]bandwidth.Flow, len(flows)), make([]int, len(flows)*mostCrossed)
 	for i, f := range flows {
 		demand[i].Links = s.numbered.appendCrossed(room[i*mostCrossed:][:0], s.seats[f.from], s.seats[f.to])
-		if !idle[f.from] && !idle[f.to] {
+		if !idle[f.from] && !idle[f.to] && !done[f.to] {
 			demand[i].Bytes = s.left(f)
 		}
 	}
@@ -38,12 +38,12 @@ func (s *stage) demand(now time.Time, flows []*flow) []bandwidth.Flow {
 func (s *stage) setPace(now time.Time) {
 	s.pacedAt = now
 	s.appointKeepers(now)
-	s.nameStandIns(now)
 	links := s.links()
 	flows := slices.Concat(s.flows, s.auditions(now))
 	demand := s.demand(now, flows)
 	s.forecast(links, demand[:len(s.flows)])
 	s.setRates(now, links, flows, demand)
+	s.shareSpare(now, links, demand)
 	s.offer(links, flows)
 	s.writePaces(now, flows, demand)
 	for _, seat := range s.seats {
@@ -53,15 +53,21 @@ func (s *stage) setPace(now time.Time) {
 	}
 }
 
-// forecast works out how long the rest of the step takes, the whole of it, and a second download.
+// forecast works out how long the uploads and the rest of the step take, the whole of it, and a second download.
 func (s *stage) forecast(links links, demand []bandwidth.Flow) {
-	flows := slices.Clone(demand)
+	flows, capacities := slices.Clone(demand), links.capacities()
+	for _, seat := range s.seats {
+		if s.isTrickle(seat.down) && !s.owns(seat) {
+			capacities[downlink(seat.index)] = boundless // nobody waits for it
+		}
+	}
 	takes := func(bytes func(i int) float64) float64 {
 		for i := range flows {
 			flows[i].Bytes = bytes(i)
 		}
-		return max(slices.Max(links.seconds(flows)), paceEvery.Seconds())
+		return max(slices.Max(bandwidth.Seconds(capacities, flows)), paceEvery.Seconds())
 	}
+	s.uploadsTake = seconds(takes(func(i int) float64 { return min(demand[i].Bytes, s.bytes(s.flows[i].partsLeft())) }))
 	s.restTakes = seconds(takes(func(i int) float64 { return demand[i].Bytes }))
 	s.seconds = takes(func(i int) float64 { return s.bytes(s.flows[i].size()) })
 	s.repairTakes = seconds(takes(func(i int) float64 { return s.bytes(s.flows[i].results) }))
@@ -70,9 +76,10 @@ func (s *stage) forecast(links links, demand []bandwidth.Flow) {
 func (s *stage) writePaces(now time.Time, flows []*flow, demand []bandwidth.Flow) {
 	busy := s.started() || s.rehearsing() || len(flows) > len(s.flows)
 	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
+	clock, mirrored := s.clock(now), s.mirroredSeats(now)
 	for _, seat := range s.seats {
 		seat.pace = &pb.Pace{
-			Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,
+			Clock: clock, MirroredSeats: mirrored, Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,
 			Budget: float32(seat.up.PaceAtLeast(max(s.leastPace(seat), at(s.hurried, uplink(seat.index))))),
 			Estimate: &pb.Estimate{
 				Up: float32(seat.up.Rate()), Down: float32(seat.down.Rate()), Measured: seat.measured,

@@ -2,8 +2,11 @@ package conductor
 
 import (
 	"cmp"
+	"math"
+	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
@@ -17,24 +20,27 @@ const (
 	ahead = 0.7
 	// In a repair, parts and means get up to this much extra weight over results, which wait for them.
 	mostHaste = 2
+	// And the results for a few members get up to this much, so that they can soon serve the rest and keep it on disk.
+	mostSeedHaste = 8
 )
 
 func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []bandwidth.Flow) {
 	rest := s.restTakes.Seconds()
 	capacities, haste := s.allowances(links, demand, rest), s.haste(rest)
 	s.hurry(now, links, demand, capacities)
-	slowest := s.slowestPace(now)
+	slowest, safeWithin, seeds := s.slowestPace(now), s.safeWithin(now), s.seedHaste()
 	for i, f := range flows {
 		speed, d := float64(eagerness), &demand[i]
 		if (s.rehearsing() && !s.isPipelined()) || s.seats[f.from].isUnproven() || s.seats[f.to].isUnproven() {
 			speed = curiosity
 		}
-		if d.Bytes > 0 && s.number > 1 {
-			d.Bytes += haste*s.bytes(f.parts-f.partsSent) + mostHaste*s.bytes(min(f.means, f.results-f.resultsSent))
+		if d.Bytes > 0 && s.round.Attempt > 1 {
+			d.Bytes += haste*s.bytes(f.parts-f.partsSent) + mostHaste*s.bytes(min(f.means, f.results-f.resultsSent)) + seeds[f.to]*s.bytes(f.resultsReady)
 		}
 		// Even a flow that seems done keeps a trickle: its last frames may have to be sent again.
 		d.Bytes = max(d.Bytes, s.bytes(f.size()+1)/100)
 		d.Most = max(d.Bytes/(ahead*min(rest, slowest)), speed*s.bytes(f.size()+1)/min(s.seconds, slowest))
+		d.Most = max(d.Most, min(s.bytes(f.parts-f.partsSent)/safeWithin, curiosity*s.bytes(f.size())/s.seconds))
 	}
 	s.loads = make([]float64, len(capacities))
 	for i, rate := range bandwidth.Share(capacities, demand) {
@@ -45,6 +51,37 @@ func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []ban
 	}
 }
 
+// safeWithin is the time, in seconds, within which the members with room should upload the rest. One that dies before
+// then is noticed, and everybody downloads the result again, before the slowest upload is over.
+func (s *stage) safeWithin(now time.Time) float64 {
+	within := s.seconds - (s.repairTakes + commit.SilentAfter).Seconds()
+	switch {
+	case within < s.seconds/3:
+		return math.Inf(1) // the round is too short for that
+	case s.started():
+		return max(within-s.elapsed(now).Seconds(), time.Second.Seconds())
+	}
+	return within
+}
+
+// seedHaste is, by seat, the extra weight of the results that are ready for it in a repair. It goes to the keepers and to
+// each group's strongest owners, as far as their downlinks can take it without becoming the slowest.
+func (s *stage) seedHaste() []float64 {
+	const seedsPerGroup = 2
+	haste, seeds := make([]float64, len(s.seats)), make([]int, s.groups)
+	if s.round.Attempt == 1 || s.round.IsSettled() {
+		return haste
+	}
+	for _, seat := range slices.SortedStableFunc(slices.Values(s.seats), func(a, b *seat) int { return cmp.Compare(b.up.Sure(), a.up.Sure()) }) {
+		if s.mayOwn(seat) && (seat.keeper || seeds[seat.group] < seedsPerGroup) {
+			seeds[seat.group]++
+			room := ahead * s.restTakes.Seconds() * seat.down.Sure() / float64(s.layout.Bytes())
+			haste[seat.index] = max(0, min(mostSeedHaste, room-1-mostHaste))
+		}
+	}
+	return haste
+}
+
 // slowestPace bounds the time over which flows with room are spread. One link that has come to seem very slow
 // must not hold the others back, least of all near the deadline.
 func (s *stage) slowestPace(now time.Time) float64 {
@@ -53,8 +90,9 @@ func (s *stage) slowestPace(now time.Time) float64 {
 		s.plannedSeconds = s.seconds
 		return s.deadline.Seconds() * partOfTimeLeft
 	}
-	left := s.startedAt.Add(s.deadline).Sub(now).Seconds()
-	return max(paceEvery.Seconds(), min(cmp.Or(s.plannedSeconds, s.seconds), left*partOfTimeLeft))
+	s.plannedSeconds = cmp.Or(s.plannedSeconds, s.seconds) // an earlier conductor began the round
+	left := (s.deadline - s.elapsed(now)).Seconds()
+	return max(paceEvery.Seconds(), min(s.plannedSeconds, left*partOfTimeLeft))
 }
 
 // allowances says how much of each link the flows may have. A link is filled to the brim only if the round
@@ -110,16 +148,18 @@ func (s *stage) haste(left float64) float64 {
 // whether it can.
 func (s *stage) hurry(now time.Time, links links, demand []bandwidth.Flow, capacities []float64) {
 	s.hurried = nil
-	elapsed := now.Sub(s.startedAt)
-	behind := elapsed.Seconds() > 1.5*s.plannedSeconds+1 || elapsed+s.restTakes > s.deadline*9/10
-	if !s.started() || elapsed < s.deadline/3 || !behind {
+	within, elapsed := s.slowestPace(now), s.elapsed(now)
+	behind := elapsed.Seconds() > 1.5*s.plannedSeconds+1 && now.Sub(s.retriedAt) > s.repairTakes*3/2
+	pressed := (s.uploadsTake > paceEvery && elapsed+s.uploadsTake > s.deadline*9/10) || now.Add(s.restTakes).After(s.round.HardEnd())
+	if !s.started() || elapsed < s.deadline/3 || !(behind || pressed) {
 		return
 	}
 	s.hurried = make([]float64, len(capacities))
-	within := s.slowestPace(now)
-	for _, flow := range demand[:len(s.flows)] {
+	downloadWithin := max(within, s.round.HardEnd().Sub(now).Seconds()/3)
+	for i, flow := range demand[:len(s.flows)] {
+		parts := min(flow.Bytes, s.bytes(s.flows[i].partsLeft()))
 		for _, link := range flow.Links {
-			s.hurried[link] += flow.Bytes / within
+			s.hurried[link] += parts/within + (flow.Bytes-parts)/min(downloadWithin, s.plannedSeconds)
 		}
 	}
 	for link, gauge := range links.gauges {

@@ -105,7 +105,7 @@ func (s *stage) finishRehearsal(now time.Time) {
 	for _, seat := range s.seats {
 		if seat.isActive() && seat.hello != nil {
 			seat.measured = true
-			seat.benched = seat.up.Found() && seat.contributes() && doomMargin*seat.up.Rate() < s.neededRate()
+			seat.benched = seat.contributes() && s.isTrickle(seat.up)
 		}
 	}
 }

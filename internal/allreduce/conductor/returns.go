@@ -19,9 +19,8 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 	if seat.hello == nil {
 		return // after a takeover everybody's silence starts anew, which is no sign of life
 	}
-	if s.mayReturn(now, seat) {
+	if s.mayReturn(now, seat) && s.admit(now, seat) {
 		s.log.Info("admitted", "stage", s.index, "step", s.step, "peer", seat.name)
-		seat.drop, seat.gone, s.retry = nil, nil, true
 		s.noteHandIn(now, seat)
 	}
 	seat.presumed = false
@@ -31,12 +30,10 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 	reason := seat.drop.Reason
 	switch {
-	case reason == pb.Drop_REASON_CUT_OFF && (!seat.cutAt.IsZero() || seat.isQuiet(now)):
+	case reason == pb.Drop_REASON_CUT_OFF && (!seat.cutAt.IsZero() || seat.IsQuiet(now)):
 		return false
 	case !s.started():
 		return true
-	case now.After(s.uploadBy(seat)):
-		return false
 	case seat.hadHiccup() || s.awaitsReturn(now, seat):
 		return true
 	case reason == pb.Drop_REASON_CUT_OFF || (reason == pb.Drop_REASON_TOO_SLOW && seat.wasDroppedInRound()):
@@ -55,11 +52,11 @@ func (s *seat) hadHiccup() bool {
 
 // isYoung reports whether a retry would still cost the step little. Without an owner or a quorum it has got nowhere.
 func (s *stage) isYoung(now time.Time) bool {
-	return !s.started() || !s.ownerlessAt.IsZero() || s.lacksQuorum || now.Sub(s.startedAt) < max(admitWithin, seconds(s.seconds/10))
+	return !s.started() || !s.ownerlessAt.IsZero() || s.lacksQuorum || s.elapsed(now) < max(admitWithin, seconds(s.seconds/10))
 }
 
 func (s *seat) wasDroppedInRound() bool {
-	return s.stage.started() && s.droppedAt.After(s.stage.startedAt)
+	return s.stage.started() && s.droppedAt.After(s.stage.round.StartedAt())
 }
 
 // awaitsVerdict reports whether a peer is out of the step that may still turn out to be alive, or fast enough.
@@ -75,7 +72,7 @@ func (s *stage) awaitsVerdict(now time.Time) bool {
 func (s *stage) awaitsReturn(now time.Time, seat *seat) bool {
 	// A cut is known to be over only when all its lanes have been dialled again.
 	const hiccupAndRedial, hiccupAndLanes = 3500 * time.Millisecond, 5500 * time.Millisecond
-	reason, age := seat.drop.GetReason(), now.Sub(s.startedAt)
+	reason, age := seat.drop.GetReason(), s.elapsed(now)
 	soon := (reason == pb.Drop_REASON_SILENT && age < hiccupAndRedial) || (reason == pb.Drop_REASON_CUT_OFF && age < min(hiccupAndLanes, s.deadline))
 	return s.isPipelined() && soon &&
 		!slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason == reason })

@@ -3,7 +3,7 @@ package conductor
 import (
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -11,7 +11,7 @@ import (
 // A seat is one volunteer's place in the open step.
 type seat struct {
 	*volunteer
-	allreduce.Contribution
+	*commit.Member
 	stage        *stage
 	index, group int
 
@@ -32,14 +32,13 @@ type seat struct {
 	reportedAlone bool     // another was dropped for a norm that only this peer found too large
 
 	handedInAt  time.Time
-	laggedWith  vector.Set    // seats
-	extra       time.Duration // what retries have added to its deadline
-	followed    uint64        // the serial in its last report
-	heir        *seat
-	inherits    bool // it has a dead owner's slices, and the only copy of that owner's parts
-	relieved    bool // it stalled, and owns nothing more in this step
-	toDownload  int  // the chunks that it lacked when the last part arrived
-	downloadBy  time.Time
+	laggedWith  vector.Set // seats
+	followed    uint64     // the serial in its last report
+	mirrored    bool       // its parts are copied to their chunks' mirrors
+	inherits    bool       // it owns chunks that it was the mirror of, and may have the only copy of some parts
+	relieved    bool       // it was in trouble as an owner, and owns nothing more in this step
+	download    download
+	cutOff      *pb.Drop // why it can do no more while its cuts last
 	appealUntil time.Time
 	triedAt     time.Time // when its last audition began
 	doomedAt    time.Time // since when it has looked unable to make the deadline
@@ -52,10 +51,10 @@ type seat struct {
 	toldLife uint64 // the life in which it was sent the last receipt
 }
 
-func (s *seat) isMember() bool { return s.drop == nil }
+func (s *seat) isMember() bool { return s.State != commit.Dropped }
 
 // isActive reports whether the seat is a member that still works.
-func (s *seat) isActive() bool { return s.drop == nil && s.gone == nil }
+func (s *seat) isActive() bool { return s.isMember() && s.gone == nil }
 
 func (s *seat) isHome() bool { return s.seat == s }
 
@@ -68,8 +67,8 @@ func (s *seat) absence(now time.Time) *pb.Drop {
 	if s.hasMovedOn() {
 		return s.dropped(pb.Drop_REASON_LEFT, "a newer plan had already moved it to another stage")
 	}
-	if s.isHome() && !s.behindAt.IsZero() && s.reportedAt.Sub(latest(s.behindAt, s.excusedAt)) > muteAfter {
-		return s.dropped(pb.Drop_REASON_SILENT, "it has not heard a coordinator for %v: check its route from them", muteAfter)
+	if s.isHome() && !s.behindAt.IsZero() && s.ReportedAt.Sub(latest(s.behindAt, s.ExcusedAt)) > commit.MuteAfter {
+		return s.dropped(pb.Drop_REASON_SILENT, "it has not heard a coordinator for %v: check its route from them", commit.MuteAfter)
 	}
 	return s.silence(now)
 }

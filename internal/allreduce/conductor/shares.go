@@ -17,6 +17,7 @@ func (s *stage) shares(now time.Time, without ...*seat) (slicing.Solution, error
 	problem := slicing.Problem{Bytes: float64(s.layout.Bytes())}
 	place, portOf := map[uint64]int{}, map[int]int{}
 	var seats []*seat
+	hasOwner := slices.ContainsFunc(s.seats, func(seat *seat) bool { return s.mayOwn(seat) && !s.isTrickle(seat.down) })
 	for _, seat := range s.seats {
 		if !seat.isMember() || slices.Contains(without, seat) {
 			continue
@@ -24,7 +25,10 @@ func (s *stage) shares(now time.Time, without ...*seat) (slicing.Solution, error
 		peer := slicing.Peer{Up: boundless, Down: boundless, Group: seat.group}
 		if seat.isActive() {
 			peer.Up, peer.Down = s.planned(seat.up), s.planned(seat.down)
-			peer.Contributes, peer.Aggregates = seat.contributes(), seat.aggregates() && !seat.full && !seat.relieved && !seat.isUnheard(now)
+			peer.Contributes, peer.Aggregates = seat.contributes(), seat.aggregates() && !seat.full && !seat.relieved && !seat.IsUnheard(now)
+			if s.isTrickle(seat.down) && hasOwner {
+				peer.Down = 0 // nobody will wait for it, so it must not set the pace
+			}
 			place[seat.id] = len(seats)
 		}
 		if p := s.ports[seat.site]; p != nil {
@@ -94,7 +98,7 @@ func returners(problem slicing.Problem, solution slicing.Solution, seats []*seat
 }
 
 // weakOwners are the peers that need much of the round for their own vector, if the others can do without them.
-// Such an owner has no time to keep an heir, so its death would always cost a second download.
+// Such an owner has no time to keep a mirror, so its death would always cost a second download.
 func weakOwners(problem slicing.Problem, solution slicing.Solution) sparing {
 	const weakPart, mostLost, sameTime = 0.35, 0.3, 1.002
 	var weak []int

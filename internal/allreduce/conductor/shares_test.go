@@ -21,9 +21,9 @@ func TestAPeerThatFetchesAMissedResultOwnsNothingUnlessItIsNeeded(t *testing.T) 
 		}
 		away := s.seats[0]
 		away.up, away.down = bandwidth.Guess(c.fasterBy*rate, 0), bandwidth.Guess(c.fasterBy*rate, 0)
-		away.drop = away.dropped(pb.Drop_REASON_SILENT, "")
+		s.refuse(s.bornAt, away, away.dropped(pb.Drop_REASON_SILENT, ""))
 		away.learnFrom(&pb.Receipt{})
-		away.drop = nil
+		s.admit(s.bornAt, away)
 		if share := testkit.Must(s.shares(s.bornAt)).Shares[0][away.index]; (share > 0) != c.owns {
 			t.Errorf("%s gets a share of %v", name, share)
 		}

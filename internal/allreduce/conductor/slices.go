@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -36,8 +37,11 @@ func (s *stage) hasOrphans() bool {
 // reslice gives every chunk of every group a fit owner. Before the first hand-in the vector is cut afresh.
 // After it, only chunks that must or had better move do, since their parts have to be sent again.
 func (s *stage) reslice(now time.Time, due bool) {
-	fresh := !s.started() && !s.inherited && (s.changed || s.retry || (due && (s.rehearsing() || s.isCut())))
-	needy := s.retry || (due && s.isCut()) || (due && !s.ownerlessAt.IsZero()) || s.hasOrphans()
+	if s.round.IsSettled() && len(s.slices) > 0 {
+		return // whoever lacks the result gets it from those that hold it
+	}
+	fresh := !s.started() && !s.inherited && (s.isStale() || (due && (s.rehearsing() || s.isCut())))
+	needy := s.round.IsRetrying() || (due && s.isCut()) || (due && !s.ownerlessAt.IsZero()) || s.hasOrphans() || s.hasLostMirror()
 	balance := due && s.started() && s.mayMove(now) && !s.settings.EqualSlices && now.Sub(s.balancedAt) >= balanceEvery<<min(s.moves, 4)
 	if !fresh && !needy && !balance && len(s.slices) > 0 {
 		return
@@ -45,15 +49,15 @@ func (s *stage) reslice(now time.Time, due bool) {
 	solution, err := s.shares(now)
 	if err != nil {
 		if needy || len(s.slices) == 0 || fresh {
-			s.setSlices(now, nil)
+			s.setSlices(now, nil, nil)
 			s.ownerlessAt = cmp.Or(s.ownerlessAt, now)
 		}
 		return
 	}
 	s.ownerlessAt = time.Time{}
 	if fresh {
-		s.nameHeirs(solution)
-		s.setSlices(now, s.move(nil, solution.Shares, nil, toTheShort))
+		cut := s.move(nil, solution.Shares, nil, toTheShort)
+		s.setSlices(now, cut, s.nameMirrors(cut, nil, solution))
 		s.route()
 		return
 	}
@@ -65,15 +69,19 @@ func (s *stage) reslice(now time.Time, due bool) {
 		return 1
 	}
 	takers := toTheShort
-	if s.started() && now.Sub(s.startedAt).Seconds() > s.plannedSeconds*lateFrom {
+	if s.started() && s.elapsed(now).Seconds() > s.plannedSeconds*lateFrom {
 		takers = toAll
 	}
-	next := s.move(s.bequeath(s.slices), solution.Shares, keeps, takers)
-	if balance || needy {
-		s.balancedAt = now
+	next, inherited := s.inherit(keeps)
+	next = s.move(next, solution.Shares, keeps, takers)
+	if s.balancedAt = now; !inherited { // until the heirs have reported, all that they have seems unsent
 		next = s.balance(now, next, solution.Shares)
 	}
-	s.setSlices(now, next)
+	mirrors := s.mirrors
+	if needy || !slices.Equal(next, s.slices) {
+		mirrors = s.nameMirrors(next, s.mirrors, solution)
+	}
+	s.setSlices(now, next, mirrors)
 }
 
 // balance moves chunks off the owners that hold the round up, if that pays for the parts sent again.
@@ -92,40 +100,43 @@ func (s *stage) balance(now time.Time, current []allreduce.Slice, shares [][]flo
 		return current
 	}
 	after := slices.Max(links.seconds(s.demand(now, s.flowsFor(next))))
+	if slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.gone != nil && seat.Weight > 0 }) {
+		after = max(after, s.repairTakes.Seconds()) // the dead cannot send again, and to drop them costs a second download
+	}
 	if s.settings.EqualSlices || after > before*(1-worthMovingShare)-worthMovingSeconds {
 		return current
 	}
 	for _, seat := range s.seats {
-		if seat.down.FellAt().After(s.startedAt) && seat.down.Backlog() > bandwidth.SwampedLag {
+		if seat.down.FellAt().After(s.round.StartedAt()) && seat.down.Backlog() > bandwidth.SwampedLag {
 			seat.flush = true // seconds of its downlink are taken up by parts that it no longer needs
 		}
 	}
 	s.moves++ // each makes the next wait longer, so that noisy estimates cannot keep the slices in the air
-	s.log.Info("moving slices", "stage", s.index, "step", s.step, "after", now.Sub(s.startedAt), "seconds_left", before, "now", after)
+	s.log.Info("moving slices", "stage", s.index, "step", s.step, "after", s.elapsed(now), "seconds_left", before, "now", after)
 	return next
 }
 
-func (s *stage) setSlices(now time.Time, next []allreduce.Slice) {
+func (s *stage) setSlices(now time.Time, next, mirrors []allreduce.Slice) {
 	moved := !slices.Equal(next, s.slices)
-	if !moved && !s.retry {
+	if !moved && !s.round.IsRetrying() && slices.Equal(mirrors, s.mirrors) {
 		return
 	}
-	before, forced := s.unsentParts(), s.retry || s.hasOrphans() || s.number > 1
-	s.slices, s.changed, s.uploadedAt = next, true, time.Time{}
+	before, orphaned := s.unsentParts(), s.hasOrphans()
+	s.slices, s.mirrors, s.changed = next, mirrors, true
 	s.route()
 	if !s.started() {
 		return
 	}
 	if moved {
-		s.log.Info("resliced", "stage", s.index, "step", s.step, "after", now.Sub(s.startedAt), "slices", len(next))
+		s.log.Info("resliced", "stage", s.index, "step", s.step, "after", s.elapsed(now), "slices", len(next))
 	}
 	// A group that had no member or no owner at the first hand-in has its first slices only now.
-	s.firstSlices = append(s.firstSlices, slices.DeleteFunc(s.sliceMessages(), func(slice *pb.Slice) bool {
+	s.firstSlices = append(s.firstSlices, slices.DeleteFunc(s.messages(s.slices), func(slice *pb.Slice) bool {
 		return slices.ContainsFunc(s.firstSlices, func(first *pb.Slice) bool { return first.Group == slice.Group })
 	})...)
 	for index, unsent := range s.unsentParts() {
-		if seat := s.seats[index]; seat.Known() && seat.isMember() {
-			s.extend(now, seat, max(0, unsent-before[index]), forced)
+		if seat, again := s.seats[index], max(0, unsent-before[index]); seat.Known() && seat.isMember() && (again > 0 || orphaned) {
+			s.extend(now, seat, again)
 		}
 	}
 }
@@ -135,22 +146,30 @@ func (s *stage) setSlices(now time.Time, next []allreduce.Slice) {
 // only its own vector to wait for.
 func (s *stage) relieveStuck(now time.Time) {
 	const fewestOwners = 4
-	if s.hurried == nil || !s.mayMove(now) {
+	if s.hurried == nil || !s.mayMove(now) || s.round.IsSettled() {
 		return
 	}
-	awake := func(seat *seat) bool { return seat.isActive() && !seat.isQuiet(now) }
+	awake := func(seat *seat) bool { return seat.isActive() && !seat.IsQuiet(now) }
 	var stuck []ends
 	for _, f := range s.flows {
 		from, to := s.seats[f.from], s.seats[f.to]
-		if f.unsent() == 0 && f.missing > 0 && now.Sub(f.arrivedAt) > latencyAllowance && to.progress != nil && awake(from) && awake(to) {
+		if f.unsent() == 0 && f.missing > 0 && now.Sub(f.arrivedAt) > commit.RoundTrips && to.progress != nil && awake(from) && awake(to) {
 			stuck = append(stuck, f.ends)
 		}
 	}
 	owners := s.count(s.mayOwn)
 	for _, index := range s.cover(stuck) {
 		if seat := s.seats[index]; !seat.relieved && s.owns(seat) && owners > fewestOwners {
-			s.log.Info("relieved of its slices", "stage", s.index, "step", s.step, "peer", seat.name)
-			seat.relieved, seat.flush, owners = true, true, owners-1
+			s.relieve(seat)
+			owners--
 		}
+	}
+}
+
+// relieve is all that trouble as an owner costs a member: its slices.
+func (s *stage) relieve(seat *seat) {
+	if !seat.relieved {
+		s.log.Info("relieved of its slices", "stage", s.index, "step", s.step, "peer", seat.name)
+		seat.relieved, seat.flush = true, true
 	}
 }

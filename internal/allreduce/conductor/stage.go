@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -39,26 +40,24 @@ type attempt struct {
 	openedAt time.Time
 	seats    []*seat
 	groups   int
-	number   uint32
+	round    *commit.Round
 	ballot   ballot
 
-	lacksQuorum   bool // its members are too little of the stage
-	remeasured    bool // a result over the bound on norms has been reduced again
-	disagreements int  // retries for which nobody was dropped
+	lacksQuorum bool // its members are too little of the stage
+	remeasured  bool // a result over the bound on norms has been reduced again
 
 	slices      []allreduce.Slice // by group, then by chunk
+	mirrors     []allreduce.Slice // likewise, with the mirror as owner
 	firstSlices []*pb.Slice
 	flows       []*flow      // by sender
 	schedule    *pb.Schedule // as last announced
 	announcedAt time.Time
 
-	startedAt   time.Time // the first hand-in
 	firstHeldAt time.Time // since when some member has held the whole result
-	uploadedAt  time.Time // when this attempt's last part arrived
-	resumedAt   time.Time // when the conductor took the round on, or was last asleep or deaf
-	decided     bool      // a receipt is on its way into the ledger; nothing may change any more
+	retriedAt   time.Time
+	decided     bool // a receipt is on its way into the ledger; nothing may change any more
 
-	retry, changed         bool // what the next announcement must bring: a new attempt, or just a new schedule
+	changed                bool // a new schedule must be announced
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
 	inherited              bool // the slices are an earlier conductor's, and bytes may be moving along them
 	cutsAreRipe            bool
@@ -68,11 +67,18 @@ type attempt struct {
 	plannedSeconds         float64   // how long the step was to take, before it began
 	hurried                []float64 // by link: the rate that it is given in spite of its gauge
 	balancedAt             time.Time
+	uploadsTake            time.Duration // how long the parts that are left take
 	restTakes, repairTakes time.Duration // how long the rest takes, and how long sending the result again would
 	seconds                float64       // how long the whole step takes, by the estimates
 }
 
-func (s *stage) started() bool { return !s.startedAt.IsZero() }
+func (s *stage) started() bool { return s.round.IsStarted() }
+
+// elapsed is the time since the first hand-in.
+func (s *stage) elapsed(now time.Time) time.Duration { return now.Sub(s.round.StartedAt()) }
+
+// isStale reports whether the schedule that the peers follow is about to be replaced.
+func (s *stage) isStale() bool { return s.changed || s.round.IsRetrying() }
 
 func (s *stage) count(counts func(*seat) bool) (count int) {
 	for _, seat := range s.seats {
@@ -86,7 +92,8 @@ func (s *stage) count(counts func(*seat) bool) (count int) {
 // open begins the step after the last receipt, under the plan in force for it.
 func (s *stage) open(now time.Time) {
 	step := s.last.GetStep() + 1
-	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, number: 1, changed: true}
+	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true}
+	s.round = commit.New(s.plan.GetVersion(), step, s.deadline, nil)
 	if s.plan == nil || s.index >= len(s.plan.Stages) {
 		return
 	}
@@ -95,11 +102,13 @@ func (s *stage) open(now time.Time) {
 	for group, peers := range groups {
 		for _, id := range peers.Peers {
 			s.seats = append(s.seats, &seat{volunteer: s.volunteer(now, id), stage: s, index: len(s.seats), group: group, keeper: keepers[id]})
+			s.round.Members = append(s.round.Members, commit.Member{ID: id, Group: group})
 		}
 	}
-	for _, seat := range s.seats {
-		if seat.hello != nil && now.Sub(latest(seat.reportedAt, seat.overheardAt)) < silentAfter-heartbeatEvery {
-			seat.sparedAt = now
+	for i, seat := range s.seats {
+		seat.Member = &s.round.Members[i]
+		if seat.hello != nil && now.Sub(latest(seat.ReportedAt, seat.OverheardAt)) < commit.SilentAfter-heartbeatEvery {
+			seat.SparedAt = now
 		}
 	}
 	s.tryLinks(now)
@@ -123,14 +132,16 @@ func (s *stage) tick(now time.Time) {
 		s.relieveStuck(now)
 	}
 	if s.started() {
-		s.dropLate(now)
+		s.blameUploads(now)
+		s.blameDownloads(now)
 	}
+	s.review(now)
 	s.reslice(now, due)
-	retrying := s.retry
-	if s.decide(now); s.decided || s.retry != retrying {
+	retrying := s.round.IsRetrying()
+	if s.decide(now); s.decided || s.round.IsRetrying() != retrying {
 		return // if deciding dropped somebody, the slices are stale until the next tick
 	}
-	if s.changed || s.retry {
+	if s.isStale() {
 		s.announce(now)
 		due = true
 	}
@@ -190,48 +201,38 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 	seat.absent = false
 	if !seat.Known() {
 		expected := seat.contributes()
-		seat.Contribution, seat.norm = named, h.Norm
+		s.round.HandIn(seat.index, named)
+		seat.norm = h.Norm
 		if seat.contributes() != expected {
 			s.route()
 		}
 	}
 	at := now.Add(-time.Duration(h.AgeMs) * time.Millisecond)
-	if s.openedAt.After(s.bornAt) {
-		at = latest(at, s.openedAt) // a trainer that runs ahead does not start the clock early
-	}
-	seat.handedInAt = at
+	seat.handedInAt = latest(at, s.openedAt) // neither a trainer that runs ahead nor a time without a conductor counts
 	if seat.isMember() && !s.started() {
-		s.start(now, at)
+		s.start(now, latest(seat.handedInAt, now.Add(-s.deadline/2))) // if the news was long in coming, that is not the others' fault
 	}
 }
 
-// start sets the round's clock going. The time in which no conductor knew of the hand-in is nobody's fault,
-// so at least half the deadline is left.
+// start sets the round's clock going.
 func (s *stage) start(now, at time.Time) {
-	s.startedAt, s.resumedAt, s.firstSlices = at, now, s.sliceMessages()
-	for _, seat := range s.seats {
-		seat.extra = max(0, now.Sub(at)-s.deadline/2)
-	}
+	s.round.Start(at)
+	s.firstSlices = s.messages(s.slices)
 	s.endRehearsal(now)
 }
 
 // announce tells the stage's peers the current schedule.
 func (s *stage) announce(now time.Time) {
-	if s.retry && s.started() {
-		s.number++
-		s.urge(now)
-		s.uploadedAt = time.Time{}
-		for _, f := range s.flows {
-			f.resultsSent = 0
-		}
+	if s.round.IsRetrying() && s.started() {
+		s.beginRetry(now)
 	}
-	s.retry, s.changed = false, false
-	s.announcedAt = now
-	cut := s.sliceMessages()
+	s.round.Announce()
+	s.changed, s.announcedAt = false, now
+	cut := s.messages(s.slices)
 	s.schedule = &pb.Schedule{
-		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut),
+		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut), Mirrors: s.messages(s.mirrors),
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
-		Attempt: s.number, Values: s.settings.Values, Codec: s.settings.Codec, Slices: cut, Pipelined: s.isPipelined(),
+		Attempt: s.round.Attempt, Values: s.settings.Values, Codec: s.settings.Codec, Slices: cut, Pipelined: s.isPipelined(),
 	}
 	s.share(func(all *shared) {
 		all.serial++
@@ -241,14 +242,26 @@ func (s *stage) announce(now time.Time) {
 		seat.progress = nil
 		s.schedule.Seats = append(s.schedule.Seats, &pb.Seat{
 			Id: seat.id, Name: seat.name, Address: seat.address(), Group: uint32(seat.group),
-			Drop: seat.drop, HandIn: seat.HandIn, Weight: seat.Weight, Norm: seat.norm, Heir: seat.heirID(),
+			Drop: seat.drop, HandIn: seat.HandIn, Weight: seat.Weight, Norm: seat.norm,
 		})
 	}
 }
 
-func (s *stage) sliceMessages() []*pb.Slice {
-	messages := make([]*pb.Slice, len(s.slices))
-	for i, slice := range s.slices {
+// beginRetry forgets the last attempt's results.
+func (s *stage) beginRetry(now time.Time) {
+	s.retriedAt = now
+	s.urge(now)
+	for _, f := range s.flows {
+		f.resultsSent, f.resultsReady = 0, f.results
+	}
+	for _, seat := range s.seats {
+		seat.download = download{}
+	}
+}
+
+func (s *stage) messages(list []allreduce.Slice) []*pb.Slice {
+	messages := make([]*pb.Slice, len(list))
+	for i, slice := range list {
 		messages[i] = &pb.Slice{Group: uint32(slice.Group), Owner: s.seats[slice.Owner].id, From: uint32(slice.From), To: uint32(slice.To)}
 	}
 	return messages

@@ -14,7 +14,7 @@ func stageOf(peers uint64) *stage {
 		group.Peers = append(group.Peers, id+1)
 	}
 	return New(time.Now(), Config{
-		Settings: &pb.Settings{Values: 4, Stages: 1, DeadlineMs: 1000}, ChunkValues: 1, Log: slog.New(slog.DiscardHandler),
+		Settings: &pb.Settings{Values: 4, Stages: 1, DeadlineMs: 10_000}, ChunkValues: 1, Log: slog.New(slog.DiscardHandler),
 		Plans: []*pb.Plan{{Version: 1, FirstStep: 1, Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{group}}}}},
 	}).stages[0]
 }

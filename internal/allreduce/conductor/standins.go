@@ -4,64 +4,98 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 )
 
-// A round ends with its slowest flow, and among two thousand there is always one that TCP or a wrong estimate
-// holds up. By then others have the whole result. So one of them stands in for the owners that a member still
-// waits for: it sends the same chunks from the other end, and whichever copy arrives first counts.
+// Slices are cut for the uploads, and a round ends with its slowest flow. So once somebody holds the whole result, it
+// stands in for the owners that a member still waits for, with the room that both their links have left.
+// It sends the same chunks from the other end, and whichever copy arrives first counts.
 
 const (
 	// In an ordinary ending, everybody has the result within this long of the first.
 	standInAfter = 200 * time.Millisecond
-	// A stand-in may be held up too. The next one gets its turn after this long.
-	standInFor = 1500 * time.Millisecond
+	// A stand-in may be held up too. Another gets its turn when it has brought nothing for this long.
+	standInPatience = time.Second
 )
 
-// nameStandIns picks a stand-in for each member that waits for results though its own link has room.
-func (s *stage) nameStandIns(now time.Time) {
-	for _, f := range s.flows {
-		f.standsInFor, f.standInChunks = nil, 0
-	}
-	holds := func(seat *seat) bool {
-		return seat.isActive() && !seat.isQuiet(now) && len(seat.progress.GetDigest()) > 0
-	}
-	if !slices.ContainsFunc(s.seats, holds) {
+// standIns gives a stand-in to each member that waits for results though its downlink has room.
+func (s *stage) standIns(now time.Time) (wants []want) {
+	canServe := func(seat *seat) bool { return seat.isActive() && !seat.IsQuiet(now) && seat.holds() }
+	if !slices.ContainsFunc(s.seats, canServe) {
 		s.firstHeldAt = time.Time{}
-		return
+		return nil
 	}
 	if s.firstHeldAt = cmp.Or(s.firstHeldAt, now); now.Sub(s.firstHeldAt) < standInAfter {
-		return
+		return nil
 	}
+	served := make([]int, len(s.seats))
 	for _, seat := range s.seats {
-		if !seat.isActive() || !seat.isStarved(now) {
+		idle, d := s.idleDownlink(now, seat), &seat.download
+		if !seat.isActive() || idle == 0 {
+			d.standIn = nil
 			continue
 		}
-		var offers []*flow
+		stalled := now.Sub(latest(d.advancedAt, d.standInAt)) > standInPatience
+		var best *flow
+		bestWorth := 0.0
 		for _, f := range s.flowsFrom(seat.index) {
-			if holds(s.seats[f.to]) && f.back != nil && f.back.missing == 0 {
-				offers = append(offers, f.back)
+			holder := s.seats[f.to]
+			worth := holder.up.Sure() / float64(1+served[f.to])
+			switch {
+			case f.back == nil || !canServe(holder) || (holder == d.standIn && stalled):
+				continue
+			case holder == d.standIn:
+				worth *= 2 // a change costs the chunks that both send
+			case f.back.stalled:
+				worth /= 100
+			}
+			if worth > bestWorth {
+				best, bestWorth = f.back, worth
 			}
 		}
-		if len(offers) == 0 {
+		if best == nil {
+			d.standIn = nil
 			continue
 		}
-		// Neighbours take different ones of the fastest few.
-		const few = 4
-		slices.SortStableFunc(offers, func(a, b *flow) int { return cmp.Compare(s.seats[b.from].up.Sure(), s.seats[a.from].up.Sure()) })
-		chosen := offers[(seat.index+int(now.Sub(s.firstHeldAt)/standInFor))%min(few, len(offers))]
-		for _, late := range seat.progress.Flows {
-			if late.ResultsMissing > 0 || late.MeansMissing > 0 {
-				chosen.standsInFor = append(chosen.standsInFor, late.Seat)
-			}
+		if served[best.from]++; d.standIn != s.seats[best.from] {
+			d.standIn, d.standInAt = s.seats[best.from], now
 		}
-		chosen.standInChunks = int(min(seat.progress.ResultsMissing, uint32(s.layout.Chunks())))
+		wants = append(wants, s.standIn(best, idle))
 	}
+	return wants
 }
 
-// isStarved reports whether the peer lacks results, and gets less than half of what its link could bring.
-func (s *seat) isStarved(now time.Time) bool {
-	if s.progress.GetResultsMissing() == 0 || !s.hasFreshTraffic(now) || now.Sub(s.jammedAt[inbound]) < quietAfter {
-		return false
+// standIn has a flow carry the results of all the owners that its receiver waits for.
+func (s *stage) standIn(f *flow, idle float64) want {
+	progress := s.seats[f.to].progress
+	for _, late := range progress.Flows {
+		if late.ResultsMissing > 0 || late.MeansMissing > 0 {
+			f.standsInFor = append(f.standsInFor, late.Seat)
+		}
 	}
-	return 2*float64(s.traffic.ReceivedBytes) < s.down.Sure()*float64(s.traffic.IntervalUs)/1e6
+	bytes := s.bytes(int(min(progress.ResultsMissing, uint32(s.layout.Chunks()))))
+	w := s.want(f, bytes, min(idle, bytes/paceEvery.Seconds()))
+	// The downlink's room was measured. By the pace it has none, if it is all given to flows that are stuck.
+	w.Links = slices.DeleteFunc(w.Links, func(link int) bool { return link == downlink(f.to) })
+	return w
+}
+
+// idleDownlink is the rate that the owners leave unused on the link of a member that lacks results, or 0 if that is little.
+func (s *stage) idleDownlink(now time.Time, seat *seat) float64 {
+	const filled, worthUsing = 0.9, 0.25
+	if seat.progress.GetResultsMissing() == 0 || !seat.hasFreshTraffic(now) || now.Sub(seat.jammedAt[inbound]) < commit.QuietAfter {
+		return 0
+	}
+	received := float64(seat.traffic.ReceivedBytes)
+	for _, n := range seat.traffic.Neighbours {
+		if standIn := seat.download.standIn; standIn != nil && int(n.GetSeat()) == standIn.index {
+			received -= float64(n.GetReceivedBytes())
+		}
+	}
+	idle := filled*seat.down.Sure() - received/(float64(max(1, seat.traffic.IntervalUs))/1e6)
+	if idle < worthUsing*seat.down.Sure() {
+		return 0
+	}
+	return idle
 }

@@ -68,7 +68,7 @@ func (c *Conductor) pursue(now time.Time, v *volunteer) {
 	p.behind = p.goal != nil && c.lag(v, p.goal).Bytes > c.resultBytes()
 	switch {
 	case p.life != was.life:
-		p.since = v.reportedAt.Add(-time.Duration(v.last.Standing.AgeMs) * time.Millisecond)
+		p.since = v.ReportedAt.Add(-time.Duration(v.last.Standing.AgeMs) * time.Millisecond)
 	case p.goal == nil:
 		return
 	case v.silence(now) != nil:
@@ -155,14 +155,14 @@ func (s *stage) catchingUp(seat *seat) *pb.Drop {
 // Whoever a new plan puts there could do nothing without it.
 func (s *stage) awaitsHolders(now time.Time) bool {
 	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
-		return len(seat.last.GetStanding().GetSaved()) > 0 && !seat.hasMovedOn() && now.Sub(seat.reportedAt) < s.deadline
+		return len(seat.last.GetStanding().GetSaved()) > 0 && !seat.hasMovedOn() && now.Sub(seat.ReportedAt) < s.deadline
 	})
 }
 
 // awaitsOwner gives a peer that could aggregate until the deadline to catch up. Only a step without any owner
 // waits so, as it would otherwise be lost.
 func (s *stage) awaitsOwner(now time.Time) bool {
-	return now.Sub(s.startedAt) <= s.deadline && slices.ContainsFunc(s.seats, func(seat *seat) bool {
+	return s.elapsed(now) <= s.deadline && slices.ContainsFunc(s.seats, func(seat *seat) bool {
 		return seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP && seat.aggregates() && seat.absence(now) == nil
 	})
 }

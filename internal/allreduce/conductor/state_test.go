@@ -11,15 +11,15 @@ import (
 // ownerless is a stage whose round has begun while the one peer that could aggregate still fetches the state.
 func ownerless(start time.Time) (*stage, *seat) {
 	s := boundedStage()
-	s.deadline, s.slices, s.ownerlessAt = 10*time.Second, nil, start
+	s.slices, s.ownerlessAt = nil, start
 	for _, seat := range s.seats[1:] {
-		seat.Contribution = allreduce.Contribution{HandIn: 7, Weight: 1}
+		s.round.HandIn(seat.index, allreduce.Contribution{HandIn: 7, Weight: 1})
 	}
 	owner := s.seats[0]
 	owner.hello, owner.last = &pb.Hello{}, &pb.Report{Address: "open:7400"}
-	owner.drop = owner.dropped(pb.Drop_REASON_CATCHING_UP, "")
+	s.refuse(start, owner, owner.dropped(pb.Drop_REASON_CATCHING_UP, ""))
+	s.announce(start)
 	s.start(start, start)
-	s.changed = false
 	return s, owner
 }
 
@@ -35,7 +35,7 @@ func TestAStepWaitsForItsOnlyOwnerToCatchUp(t *testing.T) {
 		start := time.Now()
 		s, owner := ownerless(start)
 		now := start.Add(c.after)
-		owner.reportedAt = now.Add(-c.silentFor)
+		owner.ReportedAt = now.Add(-c.silentFor)
 		if s.decide(now); s.decided != c.aborted {
 			t.Errorf("after %v, with the owner silent for %v: want it aborted: %v", c.after, c.silentFor, c.aborted)
 		}
@@ -46,7 +46,7 @@ func TestAStepWithoutAnOwnerAdmitsOneUntilTheDeadline(t *testing.T) {
 	for after, admitted := range map[time.Duration]bool{9 * time.Second: true, 11 * time.Second: false} {
 		start := time.Now()
 		s, owner := ownerless(start)
-		owner.Contribution = allreduce.Contribution{HandIn: 7, Weight: 1}
+		s.round.HandIn(owner.index, allreduce.Contribution{HandIn: 7, Weight: 1})
 		if s.readmit(start.Add(after), owner); owner.isMember() != admitted {
 			t.Errorf("it hands in after %v: want it admitted: %v", after, admitted)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth/latency"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -53,7 +54,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		_, wasPlaced := c.stageByID[id]
 		stays := v.hello != nil && v.silence(now) == nil
 		if wasPlaced {
-			stays = now.Sub(latest(v.reportedAt, v.excusedAt)) < forgetAfter && !v.revoked
+			stays = now.Sub(latest(v.ReportedAt, v.ExcusedAt)) < forgetAfter && !v.revoked
 		}
 		if changed = changed || stays != wasPlaced; stays {
 			present, sighted = append(present, v), sighted || len(v.landmarks) > v.surveyedLandmarks
@@ -62,7 +63,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	trial := !changed && !c.settled && !c.hasBegun() && !slices.ContainsFunc(c.stages, func(s *stage) bool {
 		return len(s.seats) > 0 && !s.isRehearsed()
 	})
-	routine := c.hasBegun() && now.Sub(c.surveyedAt) > surveyEvery && now.Sub(c.bornAt) > silentAfter
+	routine := c.hasBegun() && now.Sub(c.surveyedAt) > surveyEvery && now.Sub(c.bornAt) > commit.SilentAfter
 	// A newcomer may be placed before it has timed every coordinator, and a rehearsal finds no port of a wrong site.
 	sighted = sighted && !c.hasBegun()
 	if len(present) == 0 || (!changed && !trial && !routine && !sighted) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -44,11 +45,16 @@ func (s *stage) recover(now time.Time) bool {
 	s.recovering = false
 	for _, was := range s.last.GetDropped() {
 		if v := s.volunteers[was.Id]; v != nil && v.seatedIn == s && v.hello == nil && was.Reason <= pb.Drop_REASON_LEFT {
-			v.excusedAt, v.reportedAt = time.Time{}, now.Add(-2*silentAfter) // it was gone before, and is not waited for again
+			v.ExcusedAt, v.ReportedAt = time.Time{}, now.Add(-2*commit.SilentAfter) // it was gone before, and is not waited for again
 		}
 	}
+	clock := s.lastClock()
 	if newest != nil {
-		s.adopt(now, newest)
+		s.adopt(now, newest, clock.ClosedAttempt == newest.Attempt)
+	}
+	if clock.Step == s.step {
+		s.start(now, s.bornAt.Add(-time.Duration(clock.ElapsedMs)*time.Millisecond))
+		s.reprieve(now)
 	}
 	for _, seat := range s.seats {
 		s.noteHandIn(now, seat)
@@ -57,6 +63,29 @@ func (s *stage) recover(now time.Time) bool {
 		s.start(now, now) // by a member that will never say so again
 	}
 	return true
+}
+
+// lastClock is the furthest that the peers have heard this round to have come.
+func (s *stage) lastClock() *pb.Clock {
+	last := &pb.Clock{}
+	for _, seat := range s.seats {
+		if c := seat.hello.GetClock(); c.GetStep() == s.step && int(c.Stage) == s.index && c.ElapsedMs >= last.ElapsedMs {
+			last = c
+		}
+	}
+	return last
+}
+
+// clock is what the peers keep for the next conductor.
+func (s *stage) clock(now time.Time) *pb.Clock {
+	if !s.started() {
+		return nil
+	}
+	clock := &pb.Clock{Step: s.step, Stage: uint32(s.index), ElapsedMs: uint32(max(0, s.elapsed(now).Milliseconds()))}
+	if s.round.IsClosed() {
+		clock.ClosedAttempt = s.round.Attempt
+	}
+	return clock
 }
 
 func (c *Conductor) awaitsHellos(now time.Time) bool {
@@ -81,17 +110,16 @@ func (s *stage) isOwn(m *pb.Schedule) bool {
 	return true
 }
 
-func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
-	s.number = schedule.Attempt
+func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule, closed bool) {
+	handover := commit.Handover{Attempt: schedule.Attempt, Members: make([]commit.Member, len(s.seats)), Closed: closed}
 	for i, seat := range s.seats {
 		was := schedule.Seats[i]
-		seat.drop, seat.droppedAt = was.Drop, now
-		seat.Contribution, seat.norm = allreduce.Contribution{HandIn: was.HandIn, Weight: was.Weight}, was.Norm
+		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, was.Norm
+		if handover.Members[i].Contribution = (allreduce.Contribution{HandIn: was.HandIn, Weight: was.Weight}); was.Drop != nil {
+			handover.Members[i].State = commit.Dropped
+		}
 		// The last conductor may only have presumed it gone.
 		seat.presumed, seat.presumedAt = was.Drop.GetReason() == pb.Drop_REASON_SILENT, s.bornAt
-		if heir, ok := schedule.Seat(was.Heir); ok && heir != i {
-			seat.heir = s.seats[heir]
-		}
 		seat.absent = was.Drop.GetReason() == pb.Drop_REASON_NO_HAND_IN
 		seat.benched = was.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW
 		if seat.last == nil {
@@ -99,9 +127,8 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 			seat.last = &pb.Report{Address: was.Address}
 		}
 	}
-	for _, owners := range schedule.Owners {
-		s.slices = append(s.slices, owners...)
-	}
+	s.round.Resume(handover)
+	s.slices, s.mirrors = slices.Concat(schedule.Owners...), slices.Concat(schedule.Mirrors...)
 	s.inherited, s.balancedAt = true, now.Add(balanceEvery) // until it has heard how far they are, all seems unsent
 	s.route()
 }

@@ -58,9 +58,9 @@ func (s *stage) canWait(now time.Time) bool {
 	if s.schedule == nil {
 		return s.postponed && s.mayWait
 	}
-	troubled := func(seat *seat) bool { return seat.presumed || seat.isMember() == seat.isQuiet(now) } // it may be going, or coming back
-	overdue := s.started() && now.Sub(s.startedAt) >= s.deadline
-	return s.crowded && !overdue && !s.isDue(now) && !s.changed && !s.retry && !slices.ContainsFunc(s.seats, troubled)
+	troubled := func(seat *seat) bool { return seat.presumed || seat.isMember() == seat.IsQuiet(now) } // it may be going, or coming back
+	overdue := s.started() && s.elapsed(now) >= s.deadline
+	return s.crowded && !overdue && !s.isDue(now) && !s.isStale() && !slices.ContainsFunc(s.seats, troubled)
 }
 
 // remindEvery is the longest that a peer goes without an order. A crowd's paces should come before it.

@@ -5,18 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 const (
 	heartbeatEvery = 500 * time.Millisecond
-	// A quiet peer is not waited for, but nothing is taken from it.
-	quietAfter = time.Second
-	// A hiccup of 2 s, a report's interval and TCP's next retry all fit in this.
-	silentAfter = 3 * time.Second
-	// A peer that others still hear, though the conductor does not, has longer.
-	muteAfter = 8 * time.Second
 	// After this a peer loses its place in the plan.
 	forgetAfter = 30 * time.Second
 
@@ -36,17 +31,15 @@ type volunteer struct {
 	// seatedIn is one of the stages in which it has a seat, even one that it has left behind.
 	seatedIn *stage
 
-	reportedAt  time.Time
-	overheardAt time.Time // when anyone last had bytes from it
-	excusedAt   time.Time // no silence counts from before this
-	sparedAt    time.Time // a step opened then, during what may still be a hiccup, and allows one of its own
-	backAt      time.Time // when its last quiet spell ended
-	wokeAt      time.Time // when the last one ended in which no peer heard it either
-	behindAt    time.Time // since when it has reported one and the same old schedule; zero if it does not
-	orderedAt   time.Time
+	commit.Detector
+	backAt    time.Time // when its last quiet spell ended
+	wokeAt    time.Time // when the last one ended in which no peer heard it either
+	behindAt  time.Time // since when it has reported one and the same old schedule; zero if it does not
+	orderedAt time.Time
 
 	up, down  *bandwidth.Gauge
 	measured  bool
+	probedAt  [2]time.Time // by way: when the link's last probe began
 	jammedAt  [2]time.Time // by way: when many flows were last held up in the link
 	traffic   *pb.Traffic  // its latest
 	trafficAt time.Time
@@ -73,7 +66,8 @@ func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {
 	v := c.volunteers[id]
 	if v == nil {
 		// After a takeover, peers need a moment to find the new conductor.
-		v = &volunteer{id: id, revoked: c.revoked[id], excusedAt: now.Add(quietAfter), reportedAt: now, site: -1, roundTrip: map[uint64]time.Duration{}}
+		v = &volunteer{id: id, revoked: c.revoked[id], site: -1, roundTrip: map[uint64]time.Duration{}}
+		v.ExcusedAt, v.ReportedAt = now.Add(commit.QuietAfter), now
 		v.up, v.down = bandwidth.Guess(firstGuess, 0), bandwidth.Guess(firstGuess, 0)
 		c.volunteers[id] = v
 	}
@@ -91,8 +85,8 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 	if v.hello == nil && report.Hello != nil {
 		v.introduce(report.Hello)
 	}
-	if now.Sub(v.reportedAt) > quietAfter {
-		v.backAt, v.wasAwayFor = now, now.Sub(latest(v.reportedAt, v.excusedAt))
+	if now.Sub(v.ReportedAt) > commit.QuietAfter {
+		v.backAt, v.wasAwayFor = now, v.Unreported(now)
 	}
 	if v.hello == nil || v.seat == nil || report.Epoch != v.last.GetEpoch() || report.Serial != v.last.GetSerial() {
 		v.behindAt = time.Time{}
@@ -101,7 +95,7 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 		v.traffic.Neighbours = nil // they are named by their seats in another plan
 	}
 	v.overhear(now)
-	v.last, v.reportedAt = report, now
+	v.last, v.ReportedAt = report, now
 	if len(report.LandmarksUs) > 0 {
 		v.landmarks = report.LandmarksUs
 	}
@@ -120,10 +114,10 @@ func overtakes(heard, report *pb.Report) bool {
 
 // overhear notes that somebody had bytes from the peer at that time.
 func (v *volunteer) overhear(at time.Time) {
-	if at.Sub(v.overheardAt) > quietAfter {
+	if at.Sub(v.OverheardAt) > commit.QuietAfter {
 		v.wokeAt = at
 	}
-	v.overheardAt = latest(v.overheardAt, at)
+	v.OverheardAt = latest(v.OverheardAt, at)
 }
 
 func (v *volunteer) introduce(hello *pb.Hello) {
@@ -131,10 +125,10 @@ func (v *volunteer) introduce(hello *pb.Hello) {
 	upLimit, downLimit := float64(hello.UpLimit), float64(hello.DownLimit)
 	switch e, declared := hello.Estimate, float64(hello.GetDeclared()); {
 	case e.GetMeasured():
-		v.up, v.down = bandwidth.Recall(float64(e.Up), float64(e.ProvenUp), upLimit), bandwidth.Recall(float64(e.Down), float64(e.ProvenDown), downLimit)
+		v.up, v.down = bandwidth.Recall(float64(e.Up), float64(e.ProvenUp), upLimit, e.UpFilled), bandwidth.Recall(float64(e.Down), float64(e.ProvenDown), downLimit, e.DownFilled)
 		v.measured = true
 	case v.measured:
-		v.up, v.down = bandwidth.Recall(v.up.Rate(), v.up.Proven(), upLimit), bandwidth.Recall(v.down.Rate(), v.down.Proven(), downLimit)
+		v.up, v.down = bandwidth.Recall(v.up.Rate(), v.up.Proven(), upLimit, v.up.Found()), bandwidth.Recall(v.down.Rate(), v.down.Proven(), downLimit, v.down.Found())
 	default:
 		v.up, v.down = bandwidth.Guess(max(declared, firstGuess), upLimit), bandwidth.Guess(max(declared, firstGuess), downLimit)
 	}
@@ -152,19 +146,8 @@ func (v *volunteer) aggregates() bool {
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
-// isQuiet reports whether the conductor has missed several of the peer's reports.
-func (v *volunteer) isQuiet(now time.Time) bool {
-	return now.Sub(latest(v.reportedAt, v.excusedAt)) > quietAfter
-}
-
-// isUnheard reports whether the other peers have missed it too.
-func (v *volunteer) isUnheard(now time.Time) bool {
-	return v.isQuiet(now) && now.Sub(v.overheardAt) > quietAfter
-}
-
 // silence says why the peer counts as gone, or is nil.
 func (v *volunteer) silence(now time.Time) *pb.Drop {
-	reported := latest(v.reportedAt, v.excusedAt)
 	switch {
 	case v.revoked:
 		return v.dropped(pb.Drop_REASON_REVOKED, "the organiser revoked it")
@@ -172,10 +155,10 @@ func (v *volunteer) silence(now time.Time) *pb.Drop {
 		return v.dropped(pb.Drop_REASON_WRONG_RECIPE, "%.400s", v.last.Refusal)
 	case v.last.GetLeaving():
 		return v.dropped(pb.Drop_REASON_LEFT, "it left")
-	case now.Sub(latest(reported, v.overheardAt, v.sparedAt)) > silentAfter:
-		return v.dropped(pb.Drop_REASON_SILENT, "nobody heard from it for %v", silentAfter)
-	case now.Sub(reported) > muteAfter && !v.patient:
-		return v.dropped(pb.Drop_REASON_SILENT, "no coordinator heard from it for %v: check its route to them", muteAfter)
+	case v.IsSilent(now):
+		return v.dropped(pb.Drop_REASON_SILENT, "nobody heard from it for %v", commit.SilentAfter)
+	case v.IsMute(now) && !v.patient:
+		return v.dropped(pb.Drop_REASON_SILENT, "no coordinator heard from it for %v: check its route to them", commit.MuteAfter)
 	}
 	return nil
 }
@@ -193,9 +176,9 @@ func (v *volunteer) reminder(now time.Time) *pb.Order {
 }
 
 // isWaking reports whether the peer is just back from a hiccup, so that its flows lag by the hiccup's length.
-func (v *volunteer) isWaking(now time.Time) bool { return now.Sub(v.wokeAt) < quietAfter }
+func (v *volunteer) isWaking(now time.Time) bool { return now.Sub(v.wokeAt) < commit.QuietAfter }
 
 // isShaken reports whether the peer has lately had trouble that would explain any of its flows'.
 func (v *volunteer) isShaken(now time.Time) bool {
-	return v.isQuiet(now) || now.Sub(latest(v.backAt, v.up.FellAt(), v.down.FellAt())) < silentAfter
+	return v.IsQuiet(now) || now.Sub(latest(v.backAt, v.up.FellAt(), v.down.FellAt())) < commit.SilentAfter
 }

@@ -8,7 +8,7 @@ import (
 
 // progress is what the conductor is told of the open attempt.
 func (s *step) progress() *pb.Progress {
-	p := &pb.Progress{ResultsMissing: uint32(s.Layout.Chunks()), Conflict: s.conflict, StashFull: s.stashFull}
+	p := &pb.Progress{ResultsMissing: uint32(s.Layout.Chunks()), Conflict: s.conflict, PartsFull: s.stashFull}
 	if r := s.result; r != nil {
 		p.Tag, p.ResultsMissing = r.tag, uint32(r.missing)
 		if r.whole() {
@@ -22,10 +22,12 @@ func (s *step) progress() *pb.Progress {
 		}
 		parts, results := s.unsent(stream)
 		meansMissing, resultsMissing := s.awaited(stream)
-		if missing := s.partsMissing(seat); parts+results+missing+meansMissing+resultsMissing > 0 {
+		partsMissing, copiesMissing := s.partsMissing(seat), s.copiesMissing(stream)
+		if parts+results+len(stream.copyQueue)+partsMissing+copiesMissing+meansMissing+resultsMissing > 0 {
 			p.Flows = append(p.Flows, &pb.Progress_Flow{
-				Seat: uint32(seat), PartsUnsent: uint32(parts), ResultsUnsent: uint32(results),
-				PartsMissing: uint32(missing), MeansMissing: uint32(meansMissing), ResultsMissing: uint32(resultsMissing),
+				Seat: uint32(seat), PartsUnsent: uint32(parts), PartsMissing: uint32(partsMissing), MeansMissing: uint32(meansMissing),
+				ResultsUnsent: uint32(results), ResultsReady: uint32(min(results, len(stream.replyQueue))), ResultsMissing: uint32(resultsMissing),
+				CopiesUnsent: uint32(len(stream.copyQueue)), CopiesMissing: uint32(copiesMissing),
 			})
 		}
 	}
@@ -47,7 +49,7 @@ func (s *step) partsMissing(seat int) int {
 // unsent counts the chunks that the neighbour is still owed, ready or not.
 func (s *step) unsent(stream *stream) (parts, results int) {
 	if own := s.parts[s.me]; !own.Known() || own.Weight > 0 {
-		parts = stream.theirs.CountWithout(stream.parts, stream.results) + stream.bequest.CountWithout(stream.parts, stream.results)
+		parts = stream.theirs.CountWithout(stream.parts, stream.results) + stream.ownCopies.CountWithout(stream.parts, stream.results)
 	}
 	for group, duty := range s.duty {
 		if group == s.GroupOf(stream.seat) {

@@ -63,7 +63,7 @@ func (s *step) isBefore(f wire.Frame) bool {
 	if f.Plan != s.Plan || f.Step != s.Step {
 		return f.Plan >= s.Plan && f.Step >= s.Step
 	}
-	return f.Kind != wire.Part && f.Attempt > s.Attempt
+	return f.Kind != wire.Part && f.Kind != wire.Copy && f.Attempt > s.Attempt
 }
 
 func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
@@ -80,7 +80,9 @@ func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
 		s.hear(now, stream, f)
 		return
 	}
-	stream.heardAt, stream.reminders = now, 0
+	if f.Kind != wire.Copy {
+		stream.heardAt, stream.reminders = now, 0
+	}
 	chunk := int(f.Chunk)
 	sizeBytes := s.Layout.Size(chunk)
 	if f.Kind != wire.Result && f.Weight == 0 {
@@ -92,9 +94,12 @@ func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
 	}
 	current := f.Attempt == s.Attempt && s.IsMember(seat) && s.IsMember(s.me)
 	switch group := int(f.Group); {
-	case f.Kind == wire.Part && allreduce.CheckWeight(s.Bounds, f.Weight) == nil:
+	case (f.Kind == wire.Part || f.Kind == wire.Copy) && allreduce.CheckWeight(s.Bounds, f.Weight) != nil:
+	case f.Kind == wire.Part:
 		s.receivePart(seat, chunk, f)
-	case f.Kind != wire.Part && current && s.isUnauthorised(seat, f):
+	case f.Kind == wire.Copy:
+		s.receiveCopy(stream, f)
+	case current && s.isUnauthorised(seat, f):
 		s.member.keepEarly(from, f) // the next schedule may bear it out
 	case f.Kind == wire.Mean && current && group < len(s.means) && f.Weight >= 0 && !math.IsInf(f.Weight, 0):
 		s.receiveMean(group, chunk, f)
@@ -124,6 +129,7 @@ func (s *step) receivePart(seat, chunk int, f wire.Frame) {
 		return
 	}
 	held.chunks.Add(chunk)
+	s.offerToMirror(Key{seat, chunk})
 	if s.isReady(s.GroupOf(seat), chunk) {
 		s.tasks = append(s.tasks, task{s.GroupOf(seat), chunk})
 	}

@@ -36,10 +36,13 @@ func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
 	if !ok {
 		return
 	}
-	if f.Kind == wire.Lost || (!stream.owes() && now.Sub(stream.sentAt) > lostAfter) {
+	if f.Kind == wire.Lost {
+		stream.copyQueue, stream.copied = nil, nil
+	}
+	if f.Kind == wire.Lost || (!stream.owesRound() && now.Sub(stream.sentAt) > lostAfter) {
 		stream.parts, stream.abstained = nil, false
 		if f.Attempt == s.Attempt || f.Kind == wire.Lost {
-			stream.results, stream.means = nil, nil
+			stream.results, stream.means, stream.standInFor = nil, nil, nil
 		}
 		s.route(stream)
 	}
@@ -48,6 +51,16 @@ func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
 	}
 	if f.Attempt == s.Attempt {
 		stream.results.AddAll(results)
+	}
+}
+
+// remindOf tells a neighbour what is here, unless it was told too lately.
+func (s *step) remindOf(now time.Time, stream *stream) {
+	reminderBytes := s.finished().Bytes() + s.parts[stream.seat].chunks.Bytes()
+	if now.Sub(stream.remindedAt).Seconds() >= float64(reminderBytes)/reminderBytesPerSecond {
+		s.tell(stream.seat, wire.Have)
+		stream.remindedAt = now
+		stream.reminders++
 	}
 }
 
@@ -64,14 +77,8 @@ func (s *step) remind(now time.Time) {
 		}
 		patience := remindAfter << min(stream.reminders, 1)
 		quietSince := slices.MaxFunc([]time.Time{stream.heardAt, stream.remindedAt, s.begun}, time.Time.Compare)
-		reminderBytes := s.finished().Bytes() + s.parts[seat].chunks.Bytes()
-		if now.Sub(quietSince) < patience || now.Sub(stream.remindedAt).Seconds() < float64(reminderBytes)/reminderBytesPerSecond {
-			continue
-		}
-		if s.partsMissing(seat)+stream.theirs.CountWithout(s.finished())+stream.shared.CountWithout(s.finished()) > 0 {
-			s.tell(seat, wire.Have)
-			stream.remindedAt = now
-			stream.reminders++
+		if now.Sub(quietSince) >= patience && s.partsMissing(seat)+stream.theirs.CountWithout(s.finished())+stream.shared.CountWithout(s.finished()) > 0 {
+			s.remindOf(now, stream)
 		}
 	}
 	if len(s.tasks) == 0 && now.Sub(s.sweptAt) > remindAfter {

@@ -17,6 +17,9 @@ func (s *step) next(now time.Time, stream *stream, buffer []byte) (f wire.Frame,
 		case len(stream.replyQueue) > 0:
 			f, ok = s.replyFrame(stream, stream.replyQueue[0], buffer)
 			stream.replyQueue = stream.replyQueue[1:]
+		case len(stream.standInQueue) == 0:
+			f, ok = s.copyFrame(stream.copyQueue[0], buffer)
+			stream.copyQueue = stream.copyQueue[1:]
 		default:
 			last := len(stream.standInQueue) - 1
 			if chunk := stream.standInQueue[last]; !stream.results.Has(chunk) {
@@ -26,7 +29,10 @@ func (s *step) next(now time.Time, stream *stream, buffer []byte) (f wire.Frame,
 		}
 	}
 	if ok {
-		f.Plan, f.Step, f.Attempt, stream.sentAt = s.Plan, s.Step, s.Attempt, now
+		f.Plan, f.Step, f.Attempt = s.Plan, s.Step, s.Attempt
+	}
+	if ok && f.Kind != wire.Copy {
+		stream.sentAt = now
 	}
 	return f, ok
 }

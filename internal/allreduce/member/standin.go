@@ -1,29 +1,39 @@
 package member
 
 import (
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// StandIn follows what a pace of the current schedule says of stand-ins: whose results this peer is to send
-// in their place, and from whom it may take results that they do not own.
-func (m *Member) StandIn(now time.Time, pace *pb.Pace) {
+// A stand-in cannot see what the owners have delivered, unless it is told.
+const remindStandInAfter = time.Second
+
+// Heed follows what a pace of the current schedule says besides rates: whose parts this peer is to copy, whose
+// results it is to send in their place, and from whom it may take results that they do not own.
+func (m *Member) Heed(now time.Time, pace *pb.Pace) {
 	s := m.open()
 	if s == nil {
 		return
 	}
+	seats, _, _ := vector.ParseSet(pace.MirroredSeats)
+	s.mirror(seats)
 	for _, flow := range pace.Flows {
 		if int(flow.Seat) >= len(s.streams) || s.streams[flow.Seat] == nil {
 			continue
 		}
 		stream := s.streams[flow.Seat]
-		if stream.standInQueue = nil; len(flow.StandInFor) > 0 && m.Holding() != nil {
-			stream.standInQueue, m.stirred = s.chunksOf(flow.StandInFor, s.GroupOf(stream.seat)), true
+		if !slices.Equal(flow.StandInFor, stream.standInFor) && m.Holding() != nil {
+			stream.standInQueue, stream.standInFor, m.stirred = s.chunksOf(flow.StandInFor, s.GroupOf(stream.seat)), flow.StandInFor, true
 		}
 		if flow.StandsIn && !stream.standsIn {
 			stream.standsIn = true
 			m.receiveEarly(now) // its chunks may have outrun the pace
+		}
+		if flow.StandsIn && now.Sub(stream.remindedAt) > remindStandInAfter {
+			s.remindOf(now, stream)
 		}
 	}
 }

@@ -28,11 +28,11 @@ func TestAStandInIsBelievedOnlyOnceItIsNamed(t *testing.T) {
 		}
 	}
 	exchange()
-	s.members[standIn].StandIn(s.now, &pb.Pace{Flows: []*pb.Pace_Flow{{Seat: starved, StandInFor: []uint32{owner}}}})
+	s.members[standIn].Heed(s.now, &pb.Pace{Flows: []*pb.Pace_Flow{{Seat: starved, StandInFor: []uint32{owner}}}})
 	if exchange(); s.members[standIn].Holding() == nil || s.members[starved].Holding() != nil {
 		t.Fatal("only the member whose owner is stalled should lack the result")
 	}
-	s.members[starved].StandIn(s.now, &pb.Pace{Flows: []*pb.Pace_Flow{{Seat: standIn, StandsIn: true}}})
+	s.members[starved].Heed(s.now, &pb.Pace{Flows: []*pb.Pace_Flow{{Seat: standIn, StandsIn: true}}})
 	if s.members[starved].Holding() == nil {
 		t.Error("the stand-in's chunks did not count")
 	}

@@ -28,6 +28,10 @@ type step struct {
 	conflict      bool
 	resultSquares squares
 
+	mirrored      vector.Set   // the seats whose parts owners copy
+	mirrorDuty    []vector.Set // by group: the chunks that this peer mirrors
+	mirrorStreams []*stream    // to this peer's own mirrors
+
 	duty      []vector.Set // by group: the chunks that this peer owns
 	dutyOrder []task
 	tasks     []task // chunks that may have become ready
@@ -78,15 +82,22 @@ func (s *step) follow(schedule *allreduce.Schedule) {
 			}
 		}
 	}
+	mirrored := s.mirrorDuty
 	s.takeDuty()
 	s.contribute()
-	if sameAttempt && s.result != nil && !slices.EqualFunc(old.Owners, schedule.Owners, slices.Equal) {
+	moved := !slices.EqualFunc(old.Owners, schedule.Owners, slices.Equal)
+	if moved && ((sameAttempt && s.result != nil) || s.ownsAnyOf(mirrored)) {
 		for seat, stream := range s.streams {
 			if stream != nil && schedule.IsMember(seat) {
-				s.tell(seat, wire.Have) // so that finished chunks which changed hands are not moved again
+				s.tell(seat, wire.Have) // so that the results and the copies that are here are not moved again
 			}
 		}
 	}
+}
+
+// ownsAnyOf takes a set of chunks for each group.
+func (s *step) ownsAnyOf(chunks []vector.Set) bool {
+	return slices.ContainsFunc(s.dutyOrder, func(t task) bool { return t.group < len(chunks) && chunks[t.group].Has(t.chunk) })
 }
 
 func (s *step) beginAttempt() {

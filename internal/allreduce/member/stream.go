@@ -20,18 +20,24 @@ type stream struct {
 	theirs     vector.Set         // the chunks that it owns for this peer's group
 	shared     vector.Set         // the chunks that both own, for different groups
 	theirMeans map[int]vector.Set // the same, by the group for which it owns them
-	bequest    vector.Set         // as this peer's heir: the chunks that this peer owns for its own group
+	// The chunks for which it gets this peer's own parts as a mirror, and the reverse.
+	ownCopies, theirCopies vector.Set
+	mirroring
 	partQueue  []int
 	replyQueue []task // means and results, in the order in which they became ready
 
-	standInQueue []int // other owners' results, to be sent from the end
-	standsIn     bool  // it does the same for this peer
+	standInQueue []int    // other owners' results, to be sent from the end
+	standInFor   []uint32 // those owners
+	standsIn     bool     // it does the same for this peer
 
 	sentAt, heardAt, remindedAt time.Time
 	reminders                   int
 }
 
-func (t *stream) owes() bool { return len(t.partQueue)+len(t.replyQueue)+len(t.standInQueue) > 0 }
+func (t *stream) owes() bool { return t.owesRound() || len(t.copyQueue) > 0 }
+
+// owesRound leaves out the copies, for which nobody waits.
+func (t *stream) owesRound() bool { return len(t.partQueue)+len(t.replyQueue)+len(t.standInQueue) > 0 }
 
 func (s *step) stream(seat int) *stream {
 	if s.streams[seat] == nil {
@@ -44,20 +50,20 @@ func (s *step) stream(seat int) *stream {
 func (s *step) routeAll() {
 	for _, stream := range s.streams {
 		if stream != nil {
-			stream.theirs, stream.shared, stream.theirMeans, stream.bequest = nil, nil, nil, nil
-			stream.partQueue, stream.replyQueue, stream.standInQueue = nil, nil, nil
+			stream.theirs, stream.shared, stream.theirMeans, stream.ownCopies, stream.theirCopies = nil, nil, nil, nil, nil
+			stream.partQueue, stream.replyQueue, stream.standInQueue, stream.standInFor = nil, nil, nil, nil
+			stream.given, stream.taken = nil, nil
+			stream.unqueueCopies()
 		}
 	}
+	s.routeMirrors()
 	if !s.IsMember(s.me) {
 		return
 	}
 	for _, slice := range s.Owners[s.GroupOf(s.me)] {
-		for chunk := slice.From; slice.Owner != s.me && chunk < slice.To; chunk++ {
-			s.stream(slice.Owner).theirs.Add(chunk)
+		if slice.Owner != s.me {
+			s.stream(slice.Owner).theirs.AddRange(slice.From, slice.To)
 		}
-	}
-	if heir, ok := s.Seat(s.Seats[s.me].Heir); ok && heir != s.me {
-		s.stream(heir).bequest = s.duty[s.GroupOf(s.me)]
 	}
 	for group, duty := range s.duty {
 		for _, seat := range s.Members[group] {
@@ -86,11 +92,14 @@ func (s *step) route(stream *stream) {
 		return
 	}
 	for _, slice := range s.Owners[s.GroupOf(s.me)] {
-		due := slice.Owner == stream.seat || (slice.Owner == s.me && stream.bequest != nil)
+		due := slice.Owner == stream.seat || (slice.Owner == s.me && stream.ownCopies != nil)
 		for chunk := slice.From; s.input != nil && due && chunk < slice.To; chunk++ {
-			stream.partQueue = append(stream.partQueue, chunk)
+			if slice.Owner == stream.seat || stream.ownCopies.Has(chunk) {
+				stream.partQueue = append(stream.partQueue, chunk)
+			}
 		}
 	}
+	s.queueCopies(stream)
 	if len(stream.partQueue) > 0 && s.input.Weight == 0 {
 		s.abstain(stream)
 	}
@@ -113,13 +122,13 @@ func (s *step) abstain(stream *stream) {
 	stream.abstained, stream.partQueue = true, nil
 }
 
-func addTo(sets *map[int]vector.Set, group, chunk int) {
+func addTo(sets *map[int]vector.Set, key, chunk int) {
 	if *sets == nil {
 		*sets = map[int]vector.Set{}
 	}
-	set := (*sets)[group]
+	set := (*sets)[key]
 	set.Add(chunk)
-	(*sets)[group] = set
+	(*sets)[key] = set
 }
 
 func (s *step) eachCoOwner(t task, do func(stream *stream, group int)) {

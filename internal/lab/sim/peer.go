@@ -135,7 +135,7 @@ func (p *peer) report(traffic *pb.Traffic) {
 		binary.LittleEndian.PutUint64(digest, p.w.Uint64())
 	}
 	if p.introduce || p.term == nil {
-		report.Hello = &pb.Hello{Declared: p.declared, Estimate: p.pace.GetEstimate()}
+		report.Hello = &pb.Hello{Declared: p.declared, Estimate: p.pace.GetEstimate(), Clock: p.pace.GetClock()}
 		report.LandmarksUs = map[string]uint32{"coordinator": uint32(2 * p.delay.Microseconds())}
 		if s := p.member.Schedule(); s != nil {
 			report.Hello.Schedule = s.Schedule
@@ -190,7 +190,7 @@ func (p *peer) follow(pace *pb.Pace, s *pb.Schedule) {
 			p.filler[p.w.byID[flows[i].To].index] = flows[i].Rate
 		}
 	}
-	p.member.StandIn(p.clock(), pace)
+	p.member.Heed(p.clock(), pace)
 	p.pacer.Set(p.clock(), max(1, float64(pace.Budget)), flows)
 	p.wake()
 }

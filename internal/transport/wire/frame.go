@@ -30,9 +30,11 @@ const (
 	Lack
 	// Filler is traffic that exists only to be measured.
 	Filler
+	// Copy is a Part that its owner passes on to the chunk's mirror. Group is the seat that it came from.
+	Copy
 )
 
-func (k Kind) isKnown() bool { return k >= Part && k <= Filler || k.IsPipeline() }
+func (k Kind) isKnown() bool { return k >= Part && k <= Copy || k.IsPipeline() }
 
 // A Frame is one message between peers.
 type Frame struct {

@@ -8,8 +8,8 @@ import "fmt"
 // release later, so that a run can be upgraded one machine at a time.
 type Versions struct{ Oldest, Newest int }
 
-// Spoken are the versions of this program. A peer of version 1 names no history, and so could pass on a lost state.
-var Spoken = Versions{Oldest: 2, Newest: 2}
+// Spoken are the versions of this program. An older peer knows neither mirrors nor the checks on its weights.
+var Spoken = Versions{Oldest: 3, Newest: 3}
 
 const versionsFormat = "swarmweave/%d-%d"
 

@@ -1,0 +1,53 @@
+package commit
+
+import "time"
+
+// RoundTrips is the time for an order to reach a peer, for its bytes to reach another, and for that one to report.
+const RoundTrips = 2 * time.Second
+
+// Start sets the clock going at the first hand-in. A successor passes the time that makes it go on where it stopped.
+func (r *Round) Start(at time.Time) {
+	if !r.IsStarted() {
+		r.startedAt = at
+	}
+}
+
+// IsStarted reports whether anybody has handed in.
+func (r *Round) IsStarted() bool { return !r.startedAt.IsZero() }
+
+// StartedAt is the first hand-in, put off by any time without a leader.
+func (r *Round) StartedAt() time.Time { return r.startedAt }
+
+// Skip leaves out a time in which the leader did not run.
+func (r *Round) Skip(gap time.Duration) {
+	if r.IsStarted() {
+		r.startedAt = r.startedAt.Add(gap)
+	}
+}
+
+// HardEnd is when the round is decided, whatever has happened. The promise is 1.5 deadlines + 5 s. A margin is kept
+// for hashing the first hand-in, hearing of it, and storing the receipt.
+func (r *Round) HardEnd() time.Time {
+	margin := time.Second + r.deadline/50
+	return r.startedAt.Add(r.deadline*3/2 + 5*time.Second - margin)
+}
+
+// Due is when a member's last part must have arrived: the deadline, and the time for what it has had to send again.
+// But a round without it must still be able to commit before the hard end.
+func (r *Round) Due(i int) time.Time {
+	lastCall := r.HardEnd().Add(-max(time.Second, r.deadline/8))
+	if due := r.startedAt.Add(r.deadline + r.Members[i].extra); due.Before(lastCall) {
+		return due
+	}
+	return lastCall
+}
+
+// Extend gives a member the time that it takes to send some parts again.
+func (r *Round) Extend(i int, takes time.Duration) { r.Members[i].extra += takes }
+
+// Excuse keeps a member from being late before some time, since it waits for others until then.
+func (r *Round) Excuse(i int, until time.Time) {
+	if r.IsStarted() {
+		r.Members[i].extra = max(r.Members[i].extra, until.Sub(r.startedAt)-r.deadline)
+	}
+}

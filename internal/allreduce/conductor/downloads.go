@@ -1,0 +1,110 @@
+package conductor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A download is a member's way to the result, once all parts have arrived. Nobody is dropped for it. The commit waits
+// for it while it is as fast as the deadline asks of any link, and otherwise leaves the member to fetch the rest.
+type download struct {
+	missing    int
+	advancedAt time.Time
+	waitUntil  time.Time // each chunk puts it off by that chunk's share of the deadline, up to a few round trips from now
+	lagging    bool
+	standIn    *seat
+	standInAt  time.Time
+}
+
+func (d *download) restart() { d.waitUntil = time.Time{} }
+
+// isOverdue takes how much is missing now.
+func (d *download) isOverdue(now time.Time, missing int, perChunk time.Duration) bool {
+	if most := now.Add(commit.RoundTrips); d.waitUntil.IsZero() {
+		d.waitUntil = most
+	} else if missing < d.missing {
+		d.waitUntil = slices.MinFunc([]time.Time{most, d.waitUntil.Add(time.Duration(d.missing-missing) * perChunk)}, time.Time.Compare)
+	}
+	d.missing = missing
+	return now.After(d.waitUntil)
+}
+
+// blameDownloads finds the downloads that are too slow to wait for. While too few hold the result for a commit, the
+// cause may be an owner, which loses its slices once the deadline has passed.
+func (s *stage) blameDownloads(now time.Time) {
+	settled := s.round.IsSettled()
+	watching := settled || (!s.isStale() && s.elapsed(now) > s.deadline-commit.RoundTrips && s.areOwnersReady(now))
+	var overdue []*seat
+	for _, seat := range s.seats {
+		switch d := &seat.download; {
+		case !watching || !seat.isActive() || seat.IsQuiet(now) || seat.holds():
+			d.restart()
+		case seat.progress == nil && now.Sub(s.announcedAt) < commit.RoundTrips: // it has yet to say what it holds
+		case d.isOverdue(now, s.awaitedBy(seat), s.deadline/time.Duration(s.layout.Chunks())):
+			overdue = append(overdue, seat)
+			d.lagging = d.lagging || settled
+		}
+	}
+	if settled || len(overdue) == 0 {
+		return
+	}
+	late, means := s.lateDownloads(overdue)
+	if len(late) > 0 {
+		s.log.Info("results are overdue", "stage", s.index, "step", s.step, "flows", s.describe(late))
+	}
+	for _, index := range s.cover(late) {
+		if means || slices.ContainsFunc(late, func(f ends) bool { return f.from == index && f.to != index }) {
+			s.relieve(s.seats[index])
+		} else {
+			s.seats[index].download.lagging = true
+		}
+	}
+}
+
+func (s *seat) holds() bool { return len(s.progress.GetDigest()) > 0 }
+
+// awaitedBy counts the means and results that a member lacks.
+func (s *stage) awaitedBy(seat *seat) int {
+	if seat.progress == nil {
+		return s.layout.Chunks()
+	}
+	missing := int(min(seat.progress.ResultsMissing, uint32(s.layout.Chunks())))
+	for _, f := range seat.progress.Flows {
+		missing += int(min(f.MeansMissing, uint32(s.layout.Chunks())))
+	}
+	return missing
+}
+
+// areOwnersReady reports whether every owner is at work and has all its parts, so that results should be flowing.
+// An owner that is quiet is about to be found gone, or to come back.
+func (s *stage) areOwnersReady(now time.Time) bool {
+	return len(s.slices) > 0 && !slices.ContainsFunc(s.slices, func(slice allreduce.Slice) bool {
+		owner := s.seats[slice.Owner]
+		return !s.canReceive(now, owner) || owner.progress == nil || owner.owing || !owner.Known()
+	})
+}
+
+// lateDownloads goes by what members lack, since a sender's buffers can hold all that it has sent. While any means
+// are under way, only they count: the results wait for them.
+func (s *stage) lateDownloads(overdue []*seat) (late []ends, means bool) {
+	lacksMeans := func(f *pb.Progress_Flow) bool { return f.MeansMissing > 0 }
+	means = slices.ContainsFunc(s.seats, func(seat *seat) bool {
+		return seat.isActive() && slices.ContainsFunc(seat.progress.GetFlows(), lacksMeans)
+	})
+	for _, seat := range overdue {
+		before := len(late)
+		for _, f := range seat.progress.GetFlows() {
+			if lacksMeans(f) || (!means && f.ResultsMissing > 0) {
+				late = append(late, ends{int(f.Seat), seat.index})
+			}
+		}
+		if len(late) == before && !means {
+			late = append(late, ends{seat.index, seat.index})
+		}
+	}
+	return late, means
+}

@@ -1,0 +1,133 @@
+package member
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// An owner passes parts on to a second peer, the chunks' mirror, which takes the chunks over if the owner fails.
+// It always sends its own parts, which would otherwise never leave it. The conductor says whose else to copy.
+// Copies only save time: whatever a mirror lacks is sent again, or its sender is dropped.
+
+// A mirroring is what one neighbour and this peer mirror for each other.
+type mirroring struct {
+	given, taken []allreduce.Slice // this peer's chunks that the neighbour mirrors, and the reverse
+	copyQueue    []Key
+	copied       map[int]vector.Set // by seat: what has been queued or sent
+}
+
+// routeMirrors works out who mirrors what for this peer, and for whom it does.
+func (s *step) routeMirrors() {
+	s.mirrorDuty, s.mirrorStreams = make([]vector.Set, len(s.Owners)), nil
+	for _, piece := range allreduce.Overlay(slices.Concat(s.Owners...), slices.Concat(s.Mirrors...)) {
+		switch {
+		case piece.Mirror == allreduce.NoMirror || piece.Mirror == piece.Owner:
+		case piece.Owner == s.me:
+			stream := s.stream(piece.Mirror)
+			if stream.given = append(stream.given, piece.Slice); len(stream.given) == 1 {
+				s.mirrorStreams = append(s.mirrorStreams, stream)
+			}
+			if piece.Group == s.GroupOf(s.me) {
+				stream.ownCopies.AddRange(piece.From, piece.To)
+			}
+		case piece.Mirror == s.me:
+			stream := s.stream(piece.Owner)
+			stream.taken = append(stream.taken, piece.Slice)
+			if s.mirrorDuty[piece.Group].AddRange(piece.From, piece.To); piece.Group == s.GroupOf(piece.Owner) {
+				stream.theirCopies.AddRange(piece.From, piece.To)
+			}
+		}
+	}
+}
+
+// mirror starts to copy the parts of more seats. They go first: the conductor adds a seat when it fears for it.
+func (s *step) mirror(seats vector.Set) {
+	if seats.CountWithout(s.mirrored) == 0 {
+		return
+	}
+	s.mirrored.AddAll(seats)
+	for _, stream := range s.mirrorStreams {
+		waiting := stream.copyQueue
+		stream.copyQueue = nil
+		s.queueCopies(stream)
+		stream.copyQueue = append(stream.copyQueue, waiting...)
+	}
+}
+
+// queueCopies queues the parts here that a mirror should have, and has not been given.
+func (s *step) queueCopies(stream *stream) {
+	for _, slice := range stream.given {
+		for _, seat := range s.Members[slice.Group] {
+			for chunk := slice.From; s.mirrored.Has(seat) && chunk < slice.To; chunk++ {
+				s.queueCopy(stream, Key{seat, chunk})
+			}
+		}
+	}
+}
+
+func (s *step) queueCopy(stream *stream, part Key) {
+	if part.Source != stream.seat && s.parts[part.Source].chunks.Has(part.Chunk) && !stream.copied[part.Source].Has(part.Chunk) {
+		addTo(&stream.copied, part.Source, part.Chunk)
+		stream.copyQueue, s.member.stirred = append(stream.copyQueue, part), true
+	}
+}
+
+// unqueueCopies forgets the copies that are still waiting, as they may now be due elsewhere.
+func (m *mirroring) unqueueCopies() {
+	for _, part := range m.copyQueue {
+		m.copied[part.Source].Remove(part.Chunk)
+	}
+	m.copyQueue = nil
+}
+
+// offerToMirror passes on a part that has just arrived.
+func (s *step) offerToMirror(part Key) {
+	for _, stream := range s.mirrorStreams {
+		if s.mirrored.Has(part.Source) && holds(stream.given, s.GroupOf(part.Source), part.Chunk) {
+			s.queueCopy(stream, part)
+		}
+	}
+}
+
+func holds(list []allreduce.Slice, group, chunk int) bool {
+	return slices.ContainsFunc(list, func(s allreduce.Slice) bool { return s.Group == group && s.From <= chunk && chunk < s.To })
+}
+
+func (s *step) copyFrame(part Key, buffer []byte) (wire.Frame, bool) {
+	held := s.parts[part.Source]
+	if !held.chunks.Has(part.Chunk) {
+		return wire.Frame{}, false // the schedule has since named another hand-in
+	}
+	data, ok := s.stash.Get(part)
+	return wire.Frame{
+		Kind: wire.Copy, Group: uint32(part.Source), Chunk: uint32(part.Chunk), Name: held.HandIn, Weight: held.Weight,
+		Payload: append(buffer, data...)[len(buffer):], Checksum: vector.Checksum(data),
+	}, ok
+}
+
+// receiveCopy keeps a part from the chunk's owner. No other peer may speak for the part's sender.
+func (s *step) receiveCopy(stream *stream, f wire.Frame) {
+	source, chunk := int(f.Group), int(f.Chunk)
+	switch {
+	case source >= len(s.Seats) || source == s.me || f.Weight == 0:
+	case !holds(stream.taken, s.GroupOf(source), chunk):
+		s.member.keepEarly(s.Seats[stream.seat].Id, f) // the next schedule may bear it out
+	default:
+		s.receivePart(source, chunk, f)
+	}
+}
+
+// copiesMissing counts the chunks of a seat's that this mirror could not finish, if it had to take them over.
+func (s *step) copiesMissing(stream *stream) int {
+	wanted, held := stream.theirCopies, s.parts[stream.seat]
+	if s.mirrored.Has(stream.seat) {
+		wanted = s.mirrorDuty[s.GroupOf(stream.seat)]
+	}
+	if held.Known() && held.Weight == 0 {
+		return 0
+	}
+	return wanted.CountWithout(held.chunks, s.finished())
+}
