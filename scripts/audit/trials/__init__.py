@@ -2,7 +2,7 @@
 
 from settings import Settings
 
-from trials import coordinators, disks, door, lost, network, plans, trainers, training
+from trials import coordinators, deaths, disks, door, lost, network, plans, trainers, training
 
 RESTARTS = [
     trainers.bad_habits,
@@ -36,6 +36,7 @@ SWARMS = {
         ],
     ),
     "network": (Settings(), [network.cuts_cost_the_fewest, network.hiccups_cost_nobody, network.cuts_between_peers]),
+    "deaths": (Settings(peers=12, group_max=8, link_share=0.15), [deaths.attrition]),
     "plans": (Settings(stages=2, peers=6), [plans.plans_change, plans.a_stage_empties, plans.mayhem]),
     "three": (Settings(peers=5), [coordinators.leader_sleeps, *BAD_DISKS]),
     "five": (Settings(peers=5, coordinators=5), BAD_DISKS),
