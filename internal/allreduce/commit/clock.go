@@ -32,14 +32,15 @@ func (r *Round) HardEnd() time.Time {
 	return r.startedAt.Add(r.deadline*3/2 + 5*time.Second - margin)
 }
 
+// LastCall is the latest that any part may arrive. A round without its sender can then still commit by the hard end.
+func (r *Round) LastCall() time.Time { return r.HardEnd().Add(-max(time.Second, r.deadline/8)) }
+
 // Due is when a member's last part must have arrived: the deadline, and the time for what it has had to send again.
-// But a round without it must still be able to commit before the hard end.
 func (r *Round) Due(i int) time.Time {
-	lastCall := r.HardEnd().Add(-max(time.Second, r.deadline/8))
-	if due := r.startedAt.Add(r.deadline + r.Members[i].extra); due.Before(lastCall) {
+	if due := r.startedAt.Add(r.deadline + r.Members[i].extra); due.Before(r.LastCall()) {
 		return due
 	}
-	return lastCall
+	return r.LastCall()
 }
 
 // Extend gives a member the time that it takes to send some parts again.

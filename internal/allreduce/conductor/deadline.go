@@ -22,14 +22,19 @@ func (s *stage) extend(now time.Time, seat *seat, chunks int) {
 	s.round.Extend(seat.index, again)
 	if seat.doomedAt.IsZero() {
 		// They set out only when the new schedule has come, and may share every link with a second download.
-		shared := min(s.repairTakes, commit.RoundTrips) * time.Duration(min(chunks, 1))
+		shared := s.repairTakes * time.Duration(min(chunks, 1))
 		s.round.Excuse(seat.index, now.Add(again+commit.RoundTrips+shared))
 	}
 }
 
 // mayMove reports whether parts that were sent to a new owner now could arrive within the deadline, or that of a retry.
 func (s *stage) mayMove(now time.Time) bool {
-	return !s.started() || s.round.Attempt > 1 || s.elapsed(now) < s.deadline-commit.RoundTrips/2
+	inTime := s.round.Attempt > 1 || s.elapsed(now) < s.deadline-commit.RoundTrips/2
+	return !s.started() || (inTime && s.hasTimeToMove(now))
+}
+
+func (s *stage) hasTimeToMove(now time.Time) bool {
+	return now.Add(commit.RoundTrips).Before(s.round.LastCall())
 }
 
 // reprieve gives every member the time to say how far it has come.
@@ -61,7 +66,7 @@ func (s *stage) blameUploads(now time.Time) {
 		}
 	}
 	late := s.lateUploads(now)
-	if len(late) == 0 {
+	if len(late) == 0 || !s.hasTimeToMove(now) {
 		return
 	}
 	s.log.Info("parts are overdue", "stage", s.index, "step", s.step, "flows", s.describe(late))

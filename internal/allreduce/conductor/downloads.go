@@ -58,7 +58,9 @@ func (s *stage) blameDownloads(now time.Time) {
 	}
 	for _, index := range s.cover(late) {
 		if means || slices.ContainsFunc(late, func(f ends) bool { return f.from == index && f.to != index }) {
-			s.relieve(s.seats[index])
+			if s.hasTimeToMove(now) {
+				s.relieve(s.seats[index])
+			}
 		} else {
 			s.seats[index].download.lagging = true
 		}

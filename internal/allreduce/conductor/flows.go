@@ -101,7 +101,25 @@ func (s *stage) flowsFor(cut []allreduce.Slice) []*flow {
 			}
 		}
 	}
+	s.creditCopies(cut, flows)
 	return flows.sorted()
+}
+
+// creditCopies counts as sent the parts that a mirror has of the chunks that it takes over.
+func (s *stage) creditCopies(cut []allreduce.Slice, flows *pairs[flow]) {
+	for _, was := range allreduce.Overlay(s.slices, s.mirrors) {
+		for _, is := range cut {
+			chunks := min(was.To, is.To) - max(was.From, is.From)
+			if is.Group != was.Group || is.Owner != was.Mirror || is.Owner == was.Owner || chunks <= 0 {
+				continue
+			}
+			for _, seat := range s.seats {
+				if f, old := flows.find(seat.index, is.Owner), s.flowBetween(seat.index, was.Owner); f != nil && old != nil && seat.mirrored && seat.group == is.Group {
+					f.partsSent = min(f.parts, f.partsSent+chunks*max(0, old.parts-old.partsLeft())/max(1, old.parts))
+				}
+			}
+		}
+	}
 }
 
 // flowsFrom returns one seat's flows.

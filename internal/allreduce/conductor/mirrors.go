@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"os"
 	"slices"
 	"time"
@@ -50,10 +51,15 @@ func (s *stage) nameMirrors(cut, kept []allreduce.Slice, solution slicing.Soluti
 	takes := func(seat *seat, more int) float64 {
 		return s.bytes(s.layout.Chunks()+load[seat.index]+more) / min(seat.up.Sure(), seat.down.Sure())
 	}
-	copies := make([]int, len(s.seats))
+	copies, legacy := make([]int, len(s.seats)), map[ends]int{}
+	name := func(owner int, mirror allreduce.Slice) {
+		copies[mirror.Owner] += members[mirror.Group] * mirror.Chunks()
+		legacy[ends{owner, mirror.Owner}] += members[mirror.Group] * mirror.Chunks()
+		mirrors = append(mirrors, mirror)
+	}
 	for _, piece := range pieces {
 		if load[piece.Owner] += members[piece.Group] * piece.Chunks(); s.mirrorOf(piece) != nil {
-			copies[piece.Mirror] += members[piece.Group] * piece.Chunks()
+			name(piece.Owner, allreduce.Slice{Group: piece.Group, Owner: piece.Mirror, From: piece.From, To: piece.To})
 		}
 	}
 	choose := func(slice allreduce.Slice) (mirror int) {
@@ -61,7 +67,7 @@ func (s *stage) nameMirrors(cut, kept []allreduce.Slice, solution slicing.Soluti
 		mirror, best, more := allreduce.NoMirror, boundless, members[slice.Group]*slice.Chunks()
 		for i, share := range solution.Shares[slice.Group] {
 			cost := takes(s.seats[i], more+copies[i])
-			if share == 0 || i == slice.Owner || !s.mayOwn(s.seats[i]) || takes(s.seats[i], more) > solution.Seconds {
+			if share == 0 || i == slice.Owner || !s.mayOwn(s.seats[i]) || takes(s.seats[i], more+legacy[ends{slice.Owner, i}]) > solution.Seconds {
 				continue
 			}
 			if s.seats[i].site == s.seats[slice.Owner].site {
@@ -75,7 +81,6 @@ func (s *stage) nameMirrors(cut, kept []allreduce.Slice, solution slicing.Soluti
 	}
 	for _, piece := range pieces {
 		if s.mirrorOf(piece) != nil {
-			mirrors = append(mirrors, allreduce.Slice{Group: piece.Group, Owner: piece.Mirror, From: piece.From, To: piece.To})
 			continue
 		}
 		count := min(mostMirrors, piece.Chunks(), 1+int(float64(piece.Chunks())/float64(s.layout.Chunks())/mirroredShare))
@@ -83,22 +88,23 @@ func (s *stage) nameMirrors(cut, kept []allreduce.Slice, solution slicing.Soluti
 			part := piece.Slice
 			part.From, part.To = piece.From+piece.Chunks()*i/count, piece.From+piece.Chunks()*(i+1)/count
 			if part.Owner = choose(part); part.Owner != allreduce.NoMirror {
-				mirrors, copies[part.Owner] = append(mirrors, part), copies[part.Owner]+members[part.Group]*part.Chunks()
+				name(piece.Owner, part)
 			}
 		}
 	}
+	slices.SortFunc(mirrors, func(a, b allreduce.Slice) int { return cmp.Or(a.Group-b.Group, a.From-b.From) })
 	return mirrors
 }
 
-// inherit passes the chunks of the owners that cannot keep them to their mirrors, and reports whether there were any.
-func (s *stage) inherit(keeps func(group int, owner *seat) float64) (next []allreduce.Slice, inherited bool) {
+// inherit passes the chunks of the owners that cannot keep them to their mirrors.
+func (s *stage) inherit(keeps func(group int, owner *seat) float64) (next []allreduce.Slice) {
 	for _, piece := range allreduce.Overlay(s.slices, s.mirrors) {
 		if heir := s.mirrorOf(piece); heir != nil && keeps(piece.Group, s.seats[piece.Owner]) == 0 && keeps(piece.Group, heir) > 0 {
-			piece.Owner, heir.inherits, inherited = heir.index, true, true
+			piece.Owner, heir.inherits = heir.index, true
 		}
 		next = append(next, piece.Slice)
 	}
-	return next, inherited
+	return next
 }
 
 // mirroredSeats are those whose parts owners copy: the ones that could not send them again, or only by holding the round up.

@@ -44,6 +44,7 @@ func (s *stage) setPace(now time.Time) {
 	s.forecast(links, demand[:len(s.flows)])
 	s.setRates(now, links, flows, demand)
 	s.shareSpare(now, links, demand)
+	s.trace(now, links, demand)
 	s.offer(links, flows)
 	s.writePaces(now, flows, demand)
 	for _, seat := range s.seats {

@@ -26,7 +26,7 @@ const (
 
 func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []bandwidth.Flow) {
 	rest := s.restTakes.Seconds()
-	capacities, haste := s.allowances(links, demand, rest), s.haste(rest)
+	capacities, haste := s.allowances(links, demand, rest), s.haste(now, rest)
 	s.hurry(now, links, demand, capacities)
 	slowest, safeWithin, seeds := s.slowestPace(now), s.safeWithin(now), s.seedHaste()
 	for i, f := range flows {
@@ -34,8 +34,11 @@ func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []ban
 		if (s.rehearsing() && !s.isPipelined()) || s.seats[f.from].isUnproven() || s.seats[f.to].isUnproven() {
 			speed = curiosity
 		}
+		if d.Bytes > 0 {
+			d.Bytes += haste[f.from] * s.bytes(f.parts-f.partsSent)
+		}
 		if d.Bytes > 0 && s.round.Attempt > 1 {
-			d.Bytes += haste*s.bytes(f.parts-f.partsSent) + mostHaste*s.bytes(min(f.means, f.results-f.resultsSent)) + seeds[f.to]*s.bytes(f.resultsReady)
+			d.Bytes += mostHaste*s.bytes(min(f.means, f.results-f.resultsSent)) + seeds[f.to]*s.bytes(f.resultsReady)
 		}
 		// Even a flow that seems done keeps a trickle: its last frames may have to be sent again.
 		d.Bytes = max(d.Bytes, s.bytes(f.size()+1)/100)
@@ -131,16 +134,21 @@ func (s *stage) leastPace(seat *seat) float64 {
 	return 0
 }
 
-// haste is the extra weight of parts in a repair. The few that are left should end as early as their own links
-// allow, and not with the whole second download.
-func (s *stage) haste(left float64) float64 {
-	uploads := paceEvery.Seconds()
-	for index, unsent := range s.unsentParts() {
-		if s.seats[index].isActive() {
-			uploads = max(uploads, s.bytes(unsent)/s.seats[index].up.Pace())
+// haste is, by seat, the extra weight of its parts. In a repair, the few that are left should end as early as the slowest
+// upload, and not with the whole second download. And our own pace must never be what makes a member late.
+func (s *stage) haste(now time.Time, left float64) []float64 {
+	const partOfTimeLeft, mostUrgency = 0.5, 16
+	haste := make([]float64, len(s.seats))
+	for i, seat := range s.seats {
+		if s.round.Attempt > 1 {
+			haste[i] = max(0, min(mostHaste, left/s.uploadsTake.Seconds()-1))
+		}
+		if s.started() && seat.Known() {
+			within := max(s.uploadsTake.Seconds(), partOfTimeLeft*s.round.Due(i).Sub(now).Seconds())
+			haste[i] = max(haste[i], min(mostUrgency, left/within-1))
 		}
 	}
-	return max(0, min(mostHaste, left/uploads-1))
+	return haste
 }
 
 // hurry stops trusting low estimates once a third of a step's time is gone, if it is far behind its plan or would

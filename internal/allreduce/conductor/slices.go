@@ -72,9 +72,8 @@ func (s *stage) reslice(now time.Time, due bool) {
 	if s.started() && s.elapsed(now).Seconds() > s.plannedSeconds*lateFrom {
 		takers = toAll
 	}
-	next, inherited := s.inherit(keeps)
-	next = s.move(next, solution.Shares, keeps, takers)
-	if s.balancedAt = now; !inherited { // until the heirs have reported, all that they have seems unsent
+	next := s.move(s.inherit(keeps), solution.Shares, keeps, takers)
+	if s.balancedAt = now; s.mayMove(now) {
 		next = s.balance(now, next, solution.Shares)
 	}
 	mirrors := s.mirrors
@@ -100,7 +99,7 @@ func (s *stage) balance(now time.Time, current []allreduce.Slice, shares [][]flo
 		return current
 	}
 	after := slices.Max(links.seconds(s.demand(now, s.flowsFor(next))))
-	if slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.gone != nil && seat.Weight > 0 }) {
+	if slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.gone != nil && seat.Weight > 0 }) && !s.round.IsRetrying() {
 		after = max(after, s.repairTakes.Seconds()) // the dead cannot send again, and to drop them costs a second download
 	}
 	if s.settings.EqualSlices || after > before*(1-worthMovingShare)-worthMovingSeconds {
