@@ -107,7 +107,7 @@ func (s *stage) blameUpload(now time.Time, from, owner *seat) ends {
 // isDoomed reports whether it is clear by now that a member's uplink will miss the deadline.
 func (s *stage) isDoomed(now time.Time, seat *seat, owed int) bool {
 	left := max(0, (s.round.Due(seat.index).Sub(now) + time.Second).Seconds()) // or having nothing left would be too much
-	slow := seat.up.WasFull(now) && s.bytes(owed)/seat.up.Rate() > doomMargin*left
+	slow := seat.up.WasFull(now) && !s.canMeetDeadline(seat) && s.bytes(owed)/seat.up.Rate() > doomMargin*left
 	if slow {
 		seat.doomedAt = cmp.Or(seat.doomedAt, now)
 	} else if seat.progress != nil {

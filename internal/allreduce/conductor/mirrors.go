@@ -19,7 +19,7 @@ const (
 	// An owner has mirrors only if its own bytes take no more than this part of the round.
 	mostMirroredLoad = 0.7
 	// A large slice has several mirrors, so that no heir has to serve all of it.
-	mostMirrors, mirroredShare = 4, 0.04
+	mostMirrors, mirroredShare = 6, 0.04
 )
 
 var mirrorPolicy = os.Getenv("SW_MIRROR")

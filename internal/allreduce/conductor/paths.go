@@ -65,7 +65,7 @@ func (s *stage) pathLimits(place map[uint64]int) map[slicing.Path]float64 {
 func (s *stage) findSlowPaths(now time.Time, seen []*sighting, delays []bandwidth.Delay) {
 	for i, sight := range seen {
 		ids := pair{sight.from.id, sight.to.id}
-		if delays[i].Lag < pathLag || sight.from.isShaken(now) || sight.to.isShaken(now) {
+		if delays[i].Lag < pathLag || sight.from.isShaken(now) || sight.to.isShaken(now) || sight.from.isProbed(now, outbound) || sight.to.isProbed(now, inbound) {
 			if p := s.paths[ids]; p != nil {
 				p.laggingAt = time.Time{}
 			}

@@ -18,6 +18,11 @@ const (
 	probesAtOnce = 3
 )
 
+// isProbed reports whether a link is being overfilled on purpose, or has just been.
+func (v *volunteer) isProbed(now time.Time, way way) bool {
+	return now.Sub(v.probedAt[way]) < probeFor+commit.RoundTrips
+}
+
 // probedLinks begins and ends probes, and returns the links that have one.
 func (s *stage) probedLinks(now time.Time) (probed []int) {
 	if !s.started() || s.uploadsTake < 2*probeFor {

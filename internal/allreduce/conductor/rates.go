@@ -26,7 +26,7 @@ const (
 
 func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []bandwidth.Flow) {
 	rest := s.restTakes.Seconds()
-	capacities, haste := s.allowances(links, demand, rest), s.haste(now, rest)
+	capacities, haste := s.allowances(links, demand), s.haste(now, rest)
 	s.hurry(now, links, demand, capacities)
 	slowest, safeWithin, seeds := s.slowestPace(now), s.safeWithin(now), s.seedHaste()
 	for i, f := range flows {
@@ -100,10 +100,16 @@ func (s *stage) slowestPace(now time.Time) float64 {
 
 // allowances says how much of each link the flows may have. A link is filled to the brim only if the round
 // needs that: its estimate may be a little high, and an overflow costs far more than going slower.
-func (s *stage) allowances(links links, demand []bandwidth.Flow, left float64) []float64 {
+func (s *stage) allowances(links links, demand []bandwidth.Flow) []float64 {
 	const leastPart, slack = 0.8, 1.04
 	capacities := links.capacities()
-	for link, needed := range bandwidth.Seconds(capacities, demand) {
+	needs, left := bandwidth.Seconds(capacities, demand), paceEvery.Seconds()
+	for link, gauge := range links.gauges[:len(needs)-len(links.paths)] {
+		if gauge != nil && gauge.Found() && !s.isTrickle(gauge) { // a mere guess must not slow the others down
+			left = max(left, needs[link])
+		}
+	}
+	for link, needed := range needs {
 		seat, _ := s.access(link)
 		trying := s.rehearsing() || (seat != nil && (seat.isUnproven() || seat.benched))
 		if !trying {

@@ -24,9 +24,13 @@ type rehearsal struct {
 	rehearsalBeganAt time.Time // zero while there is none
 	rehearsedPlan    uint64
 	rehearsedAt      time.Time
+	lastIdle         time.Duration // how long the stage waited for its last round to begin
 }
 
 func (s *stage) rehearsing() bool { return !s.rehearsalBeganAt.IsZero() }
+
+// isExploring reports whether the slices are cut to learn about the links. Between steps, a round may begin on them at any moment.
+func (s *stage) isExploring() bool { return s.rehearsing() && s.last == nil }
 
 func (s *stage) isRehearsed() bool {
 	return !s.rehearsing() && (s.last != nil || s.started() || s.rehearsedPlan == s.plan.Version)
@@ -60,7 +64,9 @@ func (s *stage) rehearse(now time.Time) {
 		return
 	}
 	unmeasured := slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isActive() && seat.hello != nil && !seat.measured })
-	if (unmeasured || !s.isRehearsed()) && now.Sub(s.openedAt) > rehearseAfter {
+	idle := now.Sub(s.openedAt)
+	hasTime := s.last == nil || max(idle, s.lastIdle) > rehearseAfter+steadyFor+drainFor // one that is cut short only delays the round
+	if (unmeasured || !s.isRehearsed()) && idle > rehearseAfter && hasTime {
 		s.share(func(all *shared) {
 			if all.rehearsals < max(rehearsalsAtOnce, len(s.stages)/rehearsalTurns) {
 				all.rehearsals, s.rehearsalBeganAt = all.rehearsals+1, now

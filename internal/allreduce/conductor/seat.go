@@ -120,8 +120,8 @@ func (s *seat) awaits(receipt *pb.Receipt) bool {
 
 // learnFrom carries what a step showed about a peer into the next.
 func (s *seat) learnFrom(receipt *pb.Receipt) {
-	if s.Known() {
-		s.weightless = s.Weight == 0
+	if s.Known() && s.stage.started() {
+		s.weightless, s.lateBy = s.Weight == 0, max(0, s.stage.elapsed(s.handedInAt))
 	}
 	// One that was too slow is not spared its slices, as only they can show that its link is back.
 	s.returning = !s.isActive() && receipt.Aborted == "" && s.drop.GetReason() != pb.Drop_REASON_TOO_SLOW

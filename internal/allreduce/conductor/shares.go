@@ -47,9 +47,9 @@ func (s *stage) shares(now time.Time, without ...*seat) (slicing.Solution, error
 		solve = slicing.Equal
 	}
 	solution, err := solve(problem)
-	if err == nil && !s.settings.EqualSlices && !s.rehearsing() {
-		problem, solution = spare(problem, solution, returners(problem, solution, seats))
-		_, solution = spare(problem, solution, weakOwners(problem, solution))
+	if err == nil && !s.settings.EqualSlices && !s.isExploring() {
+		problem, solution = withoutReturners(problem, solution, seats)
+		solution.Shares = strongShares(problem, solution, seats)
 	}
 	bySeat := make([][]float64, s.groups)
 	for group, shares := range solution.Shares {
@@ -64,64 +64,57 @@ func (s *stage) shares(now time.Time, without ...*seat) (slicing.Solution, error
 	return solution, err
 }
 
-// A sparing names the peers that had better own nothing, provided that the round then takes less than some time.
-type sparing struct {
-	peers         []int
-	withinSeconds float64
-}
-
-// spare solves again without some owners, and keeps that if it is fast enough.
-func spare(problem slicing.Problem, solution slicing.Solution, s sparing) (slicing.Problem, slicing.Solution) {
-	if len(s.peers) == 0 {
-		return problem, solution
-	}
-	spared := problem
+// withoutReturners spares the peers that missed the last result. They fetch it now, beside the round and unpaced, and as
+// owners they would make everybody wait for that. They keep their slices if doing without them would take longer still.
+func withoutReturners(problem slicing.Problem, solution slicing.Solution, seats []*seat) (slicing.Problem, slicing.Solution) {
+	spared, withinSeconds := problem, 0.0
 	spared.Peers = slices.Clone(problem.Peers)
-	for _, i := range s.peers {
-		spared.Peers[i].Aggregates = false
+	for i, peer := range problem.Peers {
+		if seats[i].returning && peer.Aggregates {
+			spared.Peers[i].Aggregates, withinSeconds = false, max(withinSeconds, solution.Seconds+problem.Bytes/peer.Down)
+		}
 	}
-	if without, err := slicing.Solve(spared); err == nil && without.Seconds < s.withinSeconds {
-		return spared, without
+	if withinSeconds > 0 {
+		if without, err := slicing.Solve(spared); err == nil && without.Seconds < withinSeconds {
+			return spared, without
+		}
 	}
 	return problem, solution
 }
 
-// returners are the peers that missed the last result. They fetch it now, beside the round and unpaced, and as owners
-// they would make everybody wait for that. They keep their slices if doing without them would take longer still.
-func returners(problem slicing.Problem, solution slicing.Solution, seats []*seat) (s sparing) {
-	for i, peer := range problem.Peers {
-		if seats[i].returning && peer.Aggregates {
-			s.peers, s.withinSeconds = append(s.peers, i), max(s.withinSeconds, solution.Seconds+problem.Bytes/peer.Down)
-		}
-	}
-	return s
-}
-
-// weakOwners are the peers that need much of the round for their own vector, if the others can do without them.
-// Such an owner has no time to keep a mirror, so its death would always cost a second download.
-func weakOwners(problem slicing.Problem, solution slicing.Solution) sparing {
-	const weakPart, mostLost, sameTime = 0.35, 0.3, 1.002
-	var weak []int
-	var lost, all float64
-	for i, peer := range problem.Peers {
-		if peer.Aggregates {
-			if all += peer.Up; problem.Bytes/peer.Up > weakPart*solution.Seconds {
-				weak, lost = append(weak, i), lost+peer.Up
+// strongShares spends the slack of a round that waits on slow links. An owner whose links are full to the end is unsafe
+// to the end, and can keep no mirror. So the vector goes to the owners that could do it in a part of the round.
+func strongShares(problem slicing.Problem, solution slicing.Solution, seats []*seat) [][]float64 {
+	for _, part := range [...]float64{1.0 / 3, 1.0 / 2, mostMirroredLoad} {
+		within, strong := part*solution.Seconds, problem
+		strong.Peers = slices.Clone(problem.Peers)
+		room := 0.0 // in vectors
+		for i := range strong.Peers {
+			peer := &strong.Peers[i]
+			own := (within-seats[i].lateBy.Seconds())*min(peer.Up, peer.Down)/problem.Bytes - 1
+			if peer.Aggregates = peer.Aggregates && own > 0; peer.Aggregates {
+				room += own
+			} else if peer.Down > 0 {
+				peer.Up, peer.Down = max(peer.Up, problem.Bytes/within), max(peer.Down, problem.Bytes/within)
 			}
 		}
+		if room < float64(len(strong.Peers)-2) {
+			continue
+		}
+		const sameTime = 1.002
+		if quick, err := slicing.Solve(strong); err == nil && quick.Seconds <= sameTime*within {
+			return quick.Shares
+		}
 	}
-	if lost >= mostLost*all {
-		return sparing{}
-	}
-	return sparing{weak, sameTime * solution.Seconds}
+	return solution.Shares
 }
 
-// planned is the rate at which slices count on a link. A rehearsal may be bold, as a mistake costs nothing.
+// planned is the rate at which slices count on a link. A mistake in the first rehearsal costs nothing, so it may be bold.
 func (s *stage) planned(g *bandwidth.Gauge) float64 {
 	switch {
 	case g == nil:
 		return math.Inf(1)
-	case s.rehearsing():
+	case s.isExploring():
 		return g.Rate()
 	}
 	return g.Sure()

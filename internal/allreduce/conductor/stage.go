@@ -217,7 +217,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 // start sets the round's clock going.
 func (s *stage) start(now, at time.Time) {
 	s.round.Start(at)
-	s.firstSlices = s.messages(s.slices)
+	s.firstSlices, s.lastIdle = s.messages(s.slices), at.Sub(s.openedAt)
 	s.endRehearsal(now)
 }
 

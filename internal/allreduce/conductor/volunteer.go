@@ -53,6 +53,7 @@ type volunteer struct {
 
 	overdue    bool          // it was dropped as slow, and has not finished a step since
 	missedStep uint64        // the last for which it handed in too late
+	lateBy     time.Duration // its last hand-in, after the stage's first
 	wasAwayFor time.Duration // the length of its last quiet spell
 	patient    bool          // it is one of many that the conductor has lost
 	returning  bool          // it was away when the last result was committed
