@@ -16,10 +16,12 @@ import (
 // owner that gets copies of their parts, and takes them over if the first one fails.
 
 const (
-	// An owner has mirrors only if its own bytes take no more than this part of the round.
+	// An owner has room for mirrors if its own bytes take no more than this part of the round.
 	mostMirroredLoad = 0.7
-	// A large slice has several mirrors, so that no heir has to serve all of it.
+	// A slice has several mirrors, so that no heir has to serve all of it: one for each such share of the vector.
 	mostMirrors, mirroredShare = 6, 0.04
+	// What an heir would have to carry may take this many times the round.
+	mostInheritedLoad = 1.25
 )
 
 var mirrorPolicy = os.Getenv("SW_MIRROR")
@@ -37,63 +39,89 @@ func (s *stage) hasLostMirror() bool {
 	return slices.ContainsFunc(s.mirrors, func(m allreduce.Slice) bool { return !s.mayOwn(s.seats[m.Owner]) })
 }
 
-// nameMirrors keeps the mirrors that are still good, and gives the other chunks the owner that could serve them soonest,
-// if possible at another site.
-func (s *stage) nameMirrors(cut, kept []allreduce.Slice, solution slicing.Solution) (mirrors []allreduce.Slice) {
-	members := make([]int, s.groups)
+// A mirroring is the naming of mirrors, as it goes on. Loads are in chunks that a seat's links must carry.
+type mirroring struct {
+	*stage
+	solution slicing.Solution
+	members  []int        // by group
+	owned    []int        // by seat: its load as an owner
+	copied   []int        // by seat: its load as a mirror
+	legacy   map[ends]int // from an owner to an heir: the load that would pass
+	named    []allreduce.Slice
+}
+
+// nameMirrors keeps the mirrors that are still good, and finds the other chunks one. An owner without room gets mirrors
+// only once the round has been retried. Its own parts are all that it then copies, so that the next death need not be another retry.
+func (s *stage) nameMirrors(cut, kept []allreduce.Slice, solution slicing.Solution) []allreduce.Slice {
+	m := mirroring{
+		stage: s, solution: solution, members: make([]int, s.groups),
+		owned: make([]int, len(s.seats)), copied: make([]int, len(s.seats)), legacy: map[ends]int{},
+	}
 	for _, seat := range s.seats {
 		if seat.isMember() {
-			members[seat.group]++
+			m.members[seat.group]++
 		}
 	}
-	// Loads are in chunks that a seat's links must carry each way.
-	load, pieces := make([]int, len(s.seats)), allreduce.Overlay(cut, kept)
-	takes := func(seat *seat, more int) float64 {
-		return s.bytes(s.layout.Chunks()+load[seat.index]+more) / min(seat.up.Sure(), seat.down.Sure())
-	}
-	copies, legacy := make([]int, len(s.seats)), map[ends]int{}
-	name := func(owner int, mirror allreduce.Slice) {
-		copies[mirror.Owner] += members[mirror.Group] * mirror.Chunks()
-		legacy[ends{owner, mirror.Owner}] += members[mirror.Group] * mirror.Chunks()
-		mirrors = append(mirrors, mirror)
-	}
+	pieces := allreduce.Overlay(cut, kept)
 	for _, piece := range pieces {
-		if load[piece.Owner] += members[piece.Group] * piece.Chunks(); s.mirrorOf(piece) != nil {
-			name(piece.Owner, allreduce.Slice{Group: piece.Group, Owner: piece.Mirror, From: piece.From, To: piece.To})
+		if m.owned[piece.Owner] += m.load(piece.Slice); s.mirrorOf(piece) != nil {
+			m.name(piece.Slice, piece.Mirror)
 		}
 	}
-	choose := func(slice allreduce.Slice) (mirror int) {
-		const sameSite = 2
-		mirror, best, more := allreduce.NoMirror, boundless, members[slice.Group]*slice.Chunks()
-		for i, share := range solution.Shares[slice.Group] {
-			cost := takes(s.seats[i], more+copies[i])
-			if share == 0 || i == slice.Owner || !s.mayOwn(s.seats[i]) || takes(s.seats[i], more+legacy[ends{slice.Owner, i}]) > solution.Seconds {
-				continue
-			}
-			if s.seats[i].site == s.seats[slice.Owner].site {
-				cost *= sameSite
-			}
-			if cost < best {
-				mirror, best = i, cost
-			}
-		}
-		return mirror
-	}
+	retried := s.started() && (s.round.Attempt > 1 || s.round.IsRetrying())
 	for _, piece := range pieces {
-		if s.mirrorOf(piece) != nil {
+		count := 1 + int(float64(piece.Chunks())/float64(s.layout.Chunks())/mirroredShare)
+		switch hasRoom := m.takes(piece.Owner, 0) <= mostMirroredLoad*solution.Seconds; {
+		case s.mirrorOf(piece) != nil || (!hasRoom && !retried):
 			continue
+		case !hasRoom:
+			count = 1 + mostMirrors*m.load(piece.Slice)/m.owned[piece.Owner]
 		}
-		count := min(mostMirrors, piece.Chunks(), 1+int(float64(piece.Chunks())/float64(s.layout.Chunks())/mirroredShare))
-		for i := 0; i < count && takes(s.seats[piece.Owner], 0) <= mostMirroredLoad*solution.Seconds; i++ {
+		count = min(count, mostMirrors, piece.Chunks())
+		for i := range count {
 			part := piece.Slice
 			part.From, part.To = piece.From+piece.Chunks()*i/count, piece.From+piece.Chunks()*(i+1)/count
-			if part.Owner = choose(part); part.Owner != allreduce.NoMirror {
-				name(piece.Owner, part)
+			if mirror := m.choose(part); mirror != allreduce.NoMirror {
+				m.name(part, mirror)
 			}
 		}
 	}
-	slices.SortFunc(mirrors, func(a, b allreduce.Slice) int { return cmp.Or(a.Group-b.Group, a.From-b.From) })
-	return mirrors
+	slices.SortFunc(m.named, func(a, b allreduce.Slice) int { return cmp.Or(a.Group-b.Group, a.From-b.From) })
+	return joined(m.named)
+}
+
+func (m *mirroring) load(slice allreduce.Slice) int { return m.members[slice.Group] * slice.Chunks() }
+
+// takes is how long a seat needs for its vector, its slices and some more load.
+func (m *mirroring) takes(seat, more int) float64 {
+	return m.bytes(m.layout.Chunks()+m.owned[seat]+more) / min(m.seats[seat].up.Sure(), m.seats[seat].down.Sure())
+}
+
+func (m *mirroring) name(slice allreduce.Slice, mirror int) {
+	m.copied[mirror] += m.load(slice)
+	m.legacy[ends{slice.Owner, mirror}] += m.load(slice)
+	slice.Owner = mirror
+	m.named = append(m.named, slice)
+}
+
+// choose picks the owner that could serve a slice soonest, if possible at another site.
+func (m *mirroring) choose(slice allreduce.Slice) (mirror int) {
+	const sameSite = 1.25
+	mirror, best := allreduce.NoMirror, boundless
+	for i, share := range m.solution.Shares[slice.Group] {
+		inherited := m.load(slice) + m.legacy[ends{slice.Owner, i}]
+		if share == 0 || i == slice.Owner || !m.mayOwn(m.seats[i]) || m.takes(i, inherited) > mostInheritedLoad*m.solution.Seconds {
+			continue
+		}
+		cost := m.takes(i, inherited+m.copied[i]/2)
+		if m.seats[i].site == m.seats[slice.Owner].site {
+			cost *= sameSite
+		}
+		if cost < best {
+			mirror, best = i, cost
+		}
+	}
+	return mirror
 }
 
 // inherit passes the chunks of the owners that cannot keep them to their mirrors.

@@ -83,7 +83,7 @@ func deal(group int, free []allreduce.Slice, bounds []int) (dealt []allreduce.Sl
 // joined makes one slice of neighbours with one owner, or each move would lengthen the schedule.
 func joined(cut []allreduce.Slice) (whole []allreduce.Slice) {
 	for _, slice := range cut {
-		if last := len(whole) - 1; last >= 0 && whole[last].Owner == slice.Owner {
+		if last := len(whole) - 1; last >= 0 && whole[last].Owner == slice.Owner && whole[last].Group == slice.Group && whole[last].To == slice.From {
 			whole[last].To = slice.To
 		} else {
 			whole = append(whole, slice)

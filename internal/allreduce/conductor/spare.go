@@ -15,9 +15,10 @@ type want struct {
 	bandwidth.Flow
 }
 
-// shareSpare adds to the flows' rates. It never takes from what they need.
+// shareSpare adds to the flows' rates.
 func (s *stage) shareSpare(now time.Time, links links, demand []bandwidth.Flow) {
-	const filled = 0.85
+	// The parts of the dead are few and cannot be sent again, so they are copied even on a full link.
+	const filled, forTheDead = 0.85, 0.03
 	for _, f := range s.flows {
 		f.filler, f.standsInFor = false, nil
 	}
@@ -36,6 +37,11 @@ func (s *stage) shareSpare(now time.Time, links links, demand []bandwidth.Flow) 
 	for i, f := range s.flows {
 		for _, link := range demand[i].Links {
 			spare[link] = max(0, spare[link]-s.usage(f, demand[i].Bytes))
+		}
+	}
+	if slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.gone != nil }) {
+		for link, capacity := range capacities {
+			spare[link] = max(spare[link], forTheDead*capacity)
 		}
 	}
 	flows := make([]bandwidth.Flow, len(wants))
