@@ -2,18 +2,21 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 type initCommand struct {
 	Dir          string        `required:"" type:"path" help:"The first coordinator's folder."`
 	Address      string        `required:"" placeholder:"HOST:PORT" help:"Where others reach that coordinator. It uses PORT to PORT+2."`
+	Weights      string        `type:"path" help:"A safetensors file of first weights, or a folder of them, such as an export. The default is: the first trainer's."`
 	Values       uint64        `help:"The length of a stage's vector, in float32 values, for trainers that give no recipe. The default is: the first trainer's."`
 	Coordinators uint32        `default:"1" help:"How many the run will have: 3 survive a failure. It serves once most have joined. With 1, no other can ever join."`
 	Name         string        `default:"swarmweave" help:"The run's name."`
@@ -36,7 +39,7 @@ type initCommand struct {
 }
 
 func (c *initCommand) Run() error {
-	err := ledger.Init(c.Dir, c.Address, &pb.Settings{
+	err := c.create(&pb.Settings{
 		Name: c.Name, Coordinators: c.Coordinators, Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
 		DeadlineMs: uint32(min(max(0, c.Deadline.Milliseconds()), math.MaxUint32)), EqualSlices: c.Slices == "equal",
 		Codec:  pb.Codec(c.Codec),
@@ -56,4 +59,26 @@ func (c *initCommand) Run() error {
 	}
 	fmt.Fprintln(os.Stderr, "Volunteers join with `swarmweave peer INVITE`, where INVITE is:")
 	return (&inviteCommand{Dir: c.Dir, inviteLimits: c.inviteLimits}).Run()
+}
+
+// create makes the coordinator's folder, with the ledger and any first weights.
+func (c *initCommand) create(settings *pb.Settings) error {
+	if c.Weights == "" {
+		return ledger.Init(c.Dir, c.Address, settings)
+	}
+	weights, err := firstweights.Open(c.Weights)
+	if err != nil {
+		return err
+	}
+	defer weights.Close()
+	if settings.Weights, err = weights.Describe(io.Discard); err != nil {
+		return err
+	}
+	if err := ledger.Init(c.Dir, c.Address, settings); err != nil {
+		return err
+	}
+	if err := weights.Save(c.Dir); err != nil {
+		return fmt.Errorf("cannot copy the first weights (%w): free some space, delete %s, and create the run again", err, c.Dir)
+	}
+	return nil
 }

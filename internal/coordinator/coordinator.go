@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/observe"
@@ -25,6 +26,8 @@ type Coordinator struct {
 	authority   *identity.Authority
 	credentials *identity.Credentials
 	log         *slog.Logger
+	dir         string
+	readers     readers
 	running     sync.WaitGroup
 	scribe      control.Scribe
 	relay       relay
@@ -68,6 +71,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	}
 	defer listener.Close()
 	c := &Coordinator{ledger: l, authority: l.Authority(), credentials: credentials, log: config.Log, sessions: map[*session]bool{}}
+	c.dir, c.readers.activeAt = config.Dir, map[uint32]time.Time{}
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err
 	}

@@ -36,8 +36,9 @@ func (c *call) catchUp() (trainer.Reply, error) {
 		case leg.Move == holder.Ask:
 			err = c.askAboutFirst(leg.Request)
 		case leg.Move == holder.Initialise:
-			c.noteLoad(leg)
-			return c.initialise(leg)
+			if reply, err := c.initialise(leg); err != nil || reply.State != nil {
+				return reply, err
+			}
 		case leg.Move == holder.Apply && leg.Result != nil:
 			reply := trainer.Reply{Receipt: view.Receipt(leg.Receipt), Save: checkpoint.WantsSave(leg.Receipt, c.credentials.ID)}
 			if reply.Result, err = c.deliver(leg.Receipt, leg.Result, reading); reply.Result != "" {

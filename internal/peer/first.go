@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"os"
 	"strconv"
 	"time"
 
@@ -26,13 +27,24 @@ func (c *call) askAboutFirst(request *pb.FirstWeightsRequest) error {
 	return nil
 }
 
-// initialise has the trainer make a stage's state of step 0.
+// initialise has the trainer make a stage's state of step 0. The reply has no state if the way must be sought again.
 func (c *call) initialise(leg holder.Leg) (trainer.Reply, error) {
-	return trainer.Reply{State: &trainer.State{Stage: int(leg.At.Stage)}, Save: leg.Save}, nil
+	state := &trainer.State{Stage: int(leg.At.Stage)}
+	if leg.FromOrganiser {
+		if read, err := c.readWeights(leg.At.Stage); err != nil {
+			return trainer.Reply{}, err
+		} else if !read {
+			return trainer.Reply{}, c.askAboutFirst(&pb.FirstWeightsRequest{Stage: leg.At.Stage})
+		}
+		state.Path = c.weightsPath()
+	}
+	c.noteLoad(leg)
+	return trainer.Reply{State: state, Save: leg.Save}, nil
 }
 
 // offerFirst proposes a state of step 0 that has just been saved, and reports whether the stage starts from it.
 func (c *call) offerFirst(made *pb.Snapshot) (taken bool, err error) {
+	_ = os.Remove(c.weightsPath()) // there is none unless the organiser gave them
 	c.mu.Lock()
 	request := c.state.Offer(made)
 	c.mu.Unlock()

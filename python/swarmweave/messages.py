@@ -31,6 +31,7 @@ class Status(Message):
     up_mbit: float
     down_mbit: float
     codec: str
+    handed_in: bool
 
 
 @dataclass(frozen=True)

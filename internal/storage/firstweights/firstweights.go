@@ -1,0 +1,175 @@
+// Package firstweights keeps the weights that an organiser starts a run from, as one safetensors file in a
+// coordinator's folder, and cuts each stage's tensors out of it.
+package firstweights
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+	"github.com/commonweal/swarmweave/internal/storage/safetensors"
+)
+
+// FileName is the file in a coordinator's folder, and a stage's part of it in a peer's.
+const FileName = "first-weights.safetensors"
+
+// An export has the optimizer's tensors as optimizer/WEIGHT/KEY, and its other values in JSON under a key of the
+// metadata that ends in the same word. Its settings are the old run's, and a new run has those of its own recipe.
+const (
+	optimizerKey   = "optimizer"
+	settingsFolder = "settings/"
+)
+
+// Weights are tensors that are read from open files.
+type Weights struct {
+	tensors []safetensors.Tensor
+	// state has what the optimizer keeps for a weight besides tensors.
+	state map[string]json.RawMessage
+	files []*os.File
+}
+
+// An optimizerState is the part of the optimizer's metadata that belongs to the weights.
+type optimizerState struct {
+	State map[string]json.RawMessage `json:"state"`
+}
+
+// Open reads a safetensors file, or joins all those in a folder: an export, or a model in shards.
+func Open(path string) (*Weights, error) {
+	paths, w := []string{path}, &Weights{state: map[string]json.RawMessage{}}
+	if entries, err := os.ReadDir(path); err == nil {
+		paths = nil
+		for _, entry := range entries {
+			if filepath.Ext(entry.Name()) == ".safetensors" {
+				paths = append(paths, filepath.Join(path, entry.Name()))
+			}
+		}
+	}
+	for _, path := range paths {
+		if err := w.add(path); err != nil {
+			w.Close()
+			return nil, fmt.Errorf("cannot take first weights from %s: %w", path, err)
+		}
+	}
+	if len(w.tensors) == 0 {
+		w.Close()
+		return nil, fmt.Errorf("%s has no tensors: give a safetensors file, or a folder of them", path)
+	}
+	return w, nil
+}
+
+func (w *Weights) add(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	w.files = append(w.files, file)
+	sizeBytes, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	contents, err := safetensors.Read(file, sizeBytes)
+	if err != nil {
+		return fmt.Errorf("it is no safetensors file, as %w", err)
+	}
+	for _, tensor := range contents.Tensors {
+		if slices.ContainsFunc(w.tensors, func(t safetensors.Tensor) bool { return t.Name == tensor.Name }) {
+			return fmt.Errorf("another file has a tensor %q too: give a folder with one model in it", tensor.Name)
+		}
+		if !strings.Contains(tensor.Name, settingsFolder) {
+			w.tensors = append(w.tensors, tensor)
+		}
+	}
+	for key, text := range contents.Metadata {
+		var optimizer optimizerState
+		if strings.HasSuffix(key, optimizerKey) && json.Unmarshal([]byte(text), &optimizer) == nil {
+			maps.Copy(w.state, optimizer.State)
+		}
+	}
+	return nil
+}
+
+// Close ends the use of the weights, and of any that were cut from them.
+func (w *Weights) Close() {
+	for _, file := range w.files {
+		file.Close()
+	}
+}
+
+// Encode returns the weights as one safetensors file.
+func (w *Weights) Encode() io.Reader {
+	state, _ := json.Marshal(optimizerState{w.state}) // it was read as JSON
+	return safetensors.File{Tensors: w.tensors, Metadata: map[string]string{optimizerKey: string(state)}}.Encode()
+}
+
+// Describe is what the ledger keeps of the weights. It reads them all, and shows them to progress.
+func (w *Weights) Describe(progress io.Writer) (*pb.WeightsFile, error) {
+	hash := sha256.New()
+	if _, err := io.Copy(io.MultiWriter(hash, progress), w.Encode()); err != nil {
+		return nil, fmt.Errorf("cannot read the first weights: %w", err)
+	}
+	described := &pb.WeightsFile{Sha256: hash.Sum(nil)}
+	for _, t := range w.tensors {
+		if weightOf(t) == t.Name {
+			described.Tensors = append(described.Tensors, &pb.Tensor{Name: t.Name, Shape: t.Shape})
+		}
+	}
+	return described, nil
+}
+
+// Save copies the weights into a coordinator's folder.
+func (w *Weights) Save(dir string) error {
+	return atomicfile.Write(filepath.Join(dir, FileName), w.Encode())
+}
+
+// Load opens the weights in a coordinator's folder, once it has checked that they are the ledger's.
+func Load(dir string, wanted *pb.WeightsFile, progress io.Writer) (*Weights, error) {
+	w, err := Open(filepath.Join(dir, FileName))
+	if err != nil {
+		return nil, err
+	}
+	found, err := w.Describe(progress)
+	if err == nil && !bytes.Equal(found.Sha256, wanted.GetSha256()) {
+		err = errors.New(FileName + " is damaged, or is another run's")
+	}
+	if err != nil {
+		w.Close()
+		return nil, err
+	}
+	return w, nil
+}
+
+// Cut returns one stage's tensors, with the optimizer's state of those that the stage trains.
+func (w *Weights) Cut(stage *pb.Recipe_Stage) *Weights {
+	frozen := map[string]bool{}
+	cut := &Weights{state: map[string]json.RawMessage{}}
+	for _, tensor := range stage.GetTensors() {
+		frozen[tensor.Name] = tensor.Frozen
+		if state, ok := w.state[tensor.Name]; ok && !tensor.Frozen {
+			cut.state[tensor.Name] = state
+		}
+	}
+	for _, t := range w.tensors {
+		if isFrozen, ours := frozen[weightOf(t)]; ours && (!isFrozen || weightOf(t) == t.Name) {
+			cut.tensors = append(cut.tensors, t)
+		}
+	}
+	return cut
+}
+
+// weightOf names the weight that a tensor is, or is the optimizer's state of.
+func weightOf(t safetensors.Tensor) string {
+	if rest, ok := strings.CutPrefix(t.Name, optimizerKey+"/"); ok {
+		return rest[:max(0, strings.LastIndex(rest, "/"))]
+	}
+	return t.Name
+}
