@@ -114,7 +114,16 @@ func compareTrust(a, b *pb.Source) int {
 		cmp.Compare(min(len(a.Holders), vouchers), min(len(b.Holders), vouchers)),
 		cmp.Compare(dialable(a.Holders[0].Address), dialable(b.Holders[0].Address)),
 		cmp.Compare(a.Snapshot.Step, b.Snapshot.Step),
+		cmp.Compare(closeness(a.Snapshot), closeness(b.Snapshot)),
 		cmp.Compare(len(a.Holders), len(b.Holders)))
+}
+
+// closeness ranks a snapshot that is close to the stage's reference above one that may have drifted.
+func closeness(s *pb.Snapshot) int {
+	if s.Close {
+		return 1
+	}
+	return 0
 }
 
 func (s *stock) add(snapshot *pb.Snapshot, holder Peer) {
@@ -141,6 +150,11 @@ func (c Census) stock(stage uint32) *stock {
 		return &c.stages[stage]
 	}
 	return &stock{}
+}
+
+// StateBytes is the size of a stage's state, or 0 if none has been saved.
+func (c Census) StateBytes(stage uint32) uint64 {
+	return c.stock(stage).newest.GetSnapshot().GetSizeBytes()
 }
 
 // LargestBytes is the size of the largest stage's state, or 0 if none has been saved.

@@ -148,3 +148,15 @@ func TestAStepWaitsOnlyForAPeerThatHasHadItsTimeAndCanMakeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestStepsWaitForAStateThatTakesLongerThanTheDeadline(t *testing.T) {
+	// A result takes 5 s, as a round does, so the joiner never gains by itself. The state takes 15 s.
+	for headStart, expected := range map[time.Duration]bool{20 * time.Second: false, 31 * time.Second: true} {
+		lag := checkpoint.Lag{
+			Bytes: stateBytes, StateBytes: stateBytes, WholeBytes: stateBytes, ResultBytes: resultBytes, Up: 20, Down: 20, Got: 20, HeadStart: headStart,
+		}
+		if lag.Expected(15*time.Second) != expected {
+			t.Errorf("after %v, expected is %v", headStart, !expected)
+		}
+	}
+}

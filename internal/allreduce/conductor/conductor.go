@@ -227,6 +227,7 @@ func (c *Conductor) Stored(now time.Time, receipts ...*pb.Receipt) {
 func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 	for _, seat := range s.seats {
 		seat.learnFrom(receipt)
+		s.noteGain(seat)
 		if seat.isHome() {
 			s.order(seat.volunteer, now, &pb.Order{Receipt: receipt})
 		}

@@ -25,6 +25,8 @@ type pursuit struct {
 	fetch  fetchTiming
 	behind bool      // by more than one result
 	since  time.Time // when it fell behind, or became able to do something about it
+	// lagBytes is what it lacked when its stage's last step ended.
+	lagBytes uint64
 }
 
 // takeCensus finds out who holds which snapshot. A run without state has no standings, and pays one loop.
@@ -124,6 +126,7 @@ func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 	}
 	way := checkpoint.Cheapest(v.last.Standing, c.census.Advise(v.last.Standing, goal, c.resultBytes()))
 	lag := checkpoint.Lag{Bytes: way.Bytes, ResultBytes: c.resultBytes(), Up: limit(v.up), Down: cmp.Or(v.pursuit.fetch.down(), limit(v.down))}
+	lag.WholeBytes = c.census.StateBytes(goal.Stage)
 	if v.measured {
 		lag.Down = max(lag.Down, v.down.Sure())
 	}
@@ -145,9 +148,19 @@ func (s *stage) isCatchingUp(seat *seat) bool {
 	return !lag.Expected(s.deadline)
 }
 
+// noteGain ends a step for a peer that may be catching up. One that gains is expected again, though it was late.
+func (s *stage) noteGain(seat *seat) {
+	if seat.last.GetStanding() == nil || !seat.isHome() {
+		return
+	}
+	lag := s.lag(seat.volunteer, s.position())
+	seat.absent = seat.absent && !lag.HasGained(seat.pursuit.lagBytes)
+	seat.pursuit.lagBytes = lag.Bytes
+}
+
 func (s *stage) catchingUp(seat *seat) *pb.Drop {
 	return seat.dropped(pb.Drop_REASON_CATCHING_UP,
-		"it must fetch %.1f MB to have the stage's state; it is expected once its link can do that within the deadline of %v",
+		"it must fetch %.1f MB to have the stage's state; steps will wait for it once it has had the time, if its link can keep up within the deadline of %v",
 		float64(s.lag(seat.volunteer, s.position()).Bytes)/1e6, s.deadline)
 }
 
