@@ -50,3 +50,30 @@ def test_a_peer_that_is_moved_takes_over_its_new_stages_state(swarm_of, together
     together(train, peers)
     assert any(len(set(stages)) > 1 for stages in stages_of.values())
     assert all(len(seen) == 1 for seen in digests.values())
+
+
+def test_a_peer_that_is_moved_after_the_last_step_finishes(swarm_of, together):
+    size = activation_bytes(torch.empty(2, 4, dtype=torch.bfloat16))
+    swarm, *_ = swarm_of(1000, stages=2, microbatches=4, activation_bytes=size, placement="random", deadline="8s")
+    peers = [swarm.add_peer(f"peer-{i}", up_limit_mbit=20, down_limit_mbit=20, timeout_s=30) for i in range(4)]
+    for peer in peers:
+        peer.wait_for(peers=2)
+    late = [peer for peer in peers if peer.status().stage == 0]
+    moved = threading.Event()
+
+    def await_a_move(*_):  # the other stage's volunteers have finished, and have left with its weights
+        while not moved.wait(0.05):
+            if any(peer.status().stage == 1 for peer in late):
+                moved.set()
+
+    def train(peer):
+        stage = Stage(peer, build, batch, torch.nn.functional.mse_loss)
+        while stage.steps < 3:
+            if peer in late and stage.steps == 2:
+                stage.part.optimizer.register_step_post_hook(await_a_move)
+            stage.step()
+        if peer not in late:
+            peer.close()
+
+    together(train, peers)
+    assert moved.is_set()

@@ -62,6 +62,7 @@ class Optimizer(torch.optim.Optimizer):
             with torch.enable_grad():
                 closure()
         receipt = self._replica.step(self.weight if weight is None else weight)
+        self._replica.catch_up()
         hand_ins = [member.hand_in for member in receipt.members if member.weight > 0] if receipt else []
         if len(set(hand_ins)) < len(hand_ins):
             warnings.warn("peers compute the same gradients: give each its own samples (torch.seed())", stacklevel=2)

@@ -13,6 +13,7 @@ from ..messages import Json, Receipt
 from ..peer import Peer
 from . import recipe, usage
 from .part import Part
+from .sketch import sketch
 
 log = logging.getLogger("swarmweave")
 
@@ -67,16 +68,18 @@ class Replica:
                 self._apply(reply)
 
     def step(self, weight: float) -> Receipt | None:
-        """Hands in the part's gradients, and catches up. Returns the receipt, if the step committed with them."""
-        receipt = None
+        """Hands in the part's gradients, and applies the average. Returns the receipt, if the step committed with them.
+
+        Catch up before the next gradient is computed.
+        """
         try:
             if self.state:
                 self.check_unchanged()
-                receipt = self._apply(self._average(self.state.step + 1, weight))
+                return self._apply(self._average(self.state.step + 1, weight))
         except (Aborted, Dropped, Stale, Unavailable) as error:
             self.tolerate(error)
         self.catch_up()
-        return receipt
+        return None
 
     def check_unchanged(self) -> None:
         """Refuses what was changed by hand since the last update, as the other replicas have not changed it."""
@@ -97,7 +100,7 @@ class Replica:
     def _average(self, step: int, weight: float) -> Json:
         with self.peer.packed(usage.to_average(self.part), weight) as hand_in:
             try:
-                return self.call("average", step=step, **hand_in)
+                return self.call("average", step=step, sketch=sketch(self.part.optimizer), **hand_in)
             except BadInput as error:
                 self.peer.client.call("result", step=step)  # or the trainer would compute it again
                 raise Dropped(f"this peer's gradient is left out: {error}") from error
@@ -130,7 +133,7 @@ class Replica:
         self._reach(State(receipt.stage, receipt.step, receipt.history))
         if reply.get("save"):
             try:
-                self._save()
+                self._save(sketch=sketch(self.part.optimizer))
             except NotSaved as error:
                 log.warning("%s", error)  # other peers save too, and results are kept until they have
         return receipt

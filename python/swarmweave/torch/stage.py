@@ -66,9 +66,18 @@ class Stage:
         return self._replica.current().step
 
     def step(self) -> Work:
-        """Works on the next step's microbatches, and updates the part with the mean gradient of all its stage's."""
-        replica, state = self._replica, self._replica.current()
-        work = Work(state.stage, state.step + 1)
+        """Works on the next step's microbatches, and updates the part with the mean gradient of all its stage's.
+
+        A move takes effect here, and not after the step before: that may have been the last, and the new stage's peers
+        gone. If catching up passes the step that was next, there is no work, so that the caller can count again.
+        """
+        replica, done = self._replica, self.steps
+        replica.check_unchanged()
+        replica.catch_up()
+        state = replica.current()
+        work = Work(state.stage, done + 1)
+        if state.step != done:
+            return work
         kept: dict[int, tuple[torch.Tensor, torch.Tensor]] = {}
 
         def do(event: str, task: Json, data: bytearray) -> bytes:
@@ -80,7 +89,6 @@ class Stage:
                 return b"" if last else _encode(y)
             return self._backward(work, microbatch, data, *kept.pop(microbatch))
 
-        replica.check_unchanged()
         self.part.optimizer.zero_grad()
         try:
             finished = replica.call("pipeline", do, step=work.step)["tally"]["finished"]

@@ -1,0 +1,88 @@
+"""Replicas that leave their stage's state, by a mishap or by rounding, come back to it."""
+
+import pytest
+import torch
+from torch.nn.utils import parameters_to_vector
+
+from swarmweave.torch import Optimizer
+from swarmweave.torch.sketch import project
+
+
+def wrap(peer, after_step=lambda step, inner: None):
+    """`after_step` may tamper with the wrapped optimizer after each of its steps."""
+    model = torch.nn.Linear(16, 4)
+    inner = torch.optim.AdamW(model.parameters(), lr=0.01)
+    inner.register_step_post_hook(lambda *_: after_step(int(inner.state[model.bias]["step"]), inner))
+    return Optimizer(peer, model, inner)
+
+
+def once_in_step(when, mishap):
+    due = [mishap]
+    return lambda step, inner: due.pop()(inner) if step == when and due else None
+
+
+@torch.no_grad()
+def spoil_a_weight(inner):
+    inner.param_groups[0]["params"][0][2, 3] += 0.01
+
+
+def forget_the_momentum(inner):
+    for state in inner.state.values():
+        state["exp_avg"].zero_()
+
+
+def train(optimizer, steps):
+    model = optimizer.part.module
+    while optimizer.steps < steps:
+        optimizer.zero_grad()
+        inputs = torch.randn(3, 16)
+        (model(inputs) - inputs[:, :4]).square().mean().backward()
+        optimizer.step()
+    return parameters_to_vector(model.parameters()).detach()
+
+
+def refusals(swarm):
+    return [(r.step, drop.name) for r in swarm.receipts() for drop in r.dropped if drop.reason == "diverged"]
+
+
+@pytest.mark.parametrize("mishap", [spoil_a_weight, forget_the_momentum])
+def test_a_replica_that_diverges_is_refused_and_reloads(swarm_of, together, mishap):
+    swarm, *peers = swarm_of(None, "eve", "ada", "ben")
+    optimizers = together(wrap, peers, [once_in_step(3, mishap)] + [lambda *_: None] * 2)
+    eve, ada, ben = together(train, optimizers, [8] * 3)
+    assert refusals(swarm) == [(4, "eve")]
+    assert torch.equal(eve, ada)
+    assert torch.equal(ada, ben)
+
+
+def test_two_replicas_that_differ_both_recompute_their_state(swarm_of, together):
+    swarm, *peers = swarm_of(None, "eve", "ada")
+    optimizers = together(wrap, peers, [once_in_step(3, spoil_a_weight), lambda *_: None])
+    eve, ada = together(train, optimizers, [8] * 2)
+    assert sorted(refusals(swarm)) == [(4, "ada"), (4, "eve")]
+    assert [receipt.step for receipt in swarm.receipts() if receipt.aborted] == [4]
+    assert torch.equal(eve, ada)
+
+
+def test_rounding_is_bounded_and_never_refused(swarm_of, together):
+    @torch.no_grad()
+    def round_up(_, inner):
+        for parameter in inner.param_groups[0]["params"]:
+            parameter.mul_(1 + 2**-21)
+
+    swarm, *peers = swarm_of(None, "eve", "ada", "ben")
+    optimizers = together(wrap, peers, [round_up] + [lambda *_: None] * 2)
+    eve, ada, _ = together(train, optimizers, [80] * 3)  # without reloads that makes 3e-5
+    assert refusals(swarm) == []
+    assert (eve - ada).norm() / ada.norm() < 1.5e-5
+
+
+def test_a_sketch_measures_distances_however_the_tensors_are_cut():
+    generator = torch.Generator().manual_seed(0)
+    tensors = [torch.randn(shape, generator=generator) for shape in [(300, 1000), (), (3, 5), (60_000,)] * 2]
+    whole = torch.from_numpy(project(tensors))
+    for tensor in tensors:
+        tensor.view(-1)[-1] += 1
+        apart = (torch.from_numpy(project(tensors)) - whole).norm() / whole.norm()
+        tensor.view(-1)[-1] -= 1
+        assert 1 / 4 < apart * torch.nn.utils.get_total_norm(tensors) < 4
