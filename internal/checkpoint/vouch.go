@@ -42,8 +42,11 @@ func vouchByVote(held []holding, placed int) {
 			votes = append(votes, drift.Vote{Sketch: h.Sketch})
 		}
 		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= min(vouchers, placed) && 2*len(camps[0]) > len(savers) {
+			reference := drift.Reference(votes, camps[0])
 			for _, i := range camps[0] {
-				voters[i].Snapshot = WithSketch(voters[i].Snapshot, nil)
+				if drift.Between(votes[i].Sketch, reference).Close() { // or a joiner would begin with another's drift
+					voters[i].Snapshot = WithSketch(voters[i].Snapshot, nil)
+				}
 			}
 		}
 	}

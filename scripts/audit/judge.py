@@ -40,6 +40,8 @@ LIES = {
 }
 OF_STATES = {
     training.true_state: lambda e, call, r: e["state"][-1].update(step=e["state"][-1]["step"] + 1),
+    training.counted_on_the_true_state: lambda e, call, r: call.update(weights="00"),
+    training.only_the_diverged_are_refused: lambda e, call, r: r.update(dropped=[{**call, "reason": "diverged"}]),
     training.counted_in_its_stage: lambda e, call, r: call["state"].update(stage=r["stage"] + 1),
     training.gives_up_only_what_is_lost: lambda e, call, r: r.update(rollbacks=[{"to_step": 0, "at_step": r["step"]}]),
     training.true_export: lambda e, call, r: e.update(export=[{"steps": [1], "digests": ["00"]}]),

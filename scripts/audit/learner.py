@@ -20,6 +20,7 @@ class Learner(Trainer):
     saves = True
     packs = False  # its saved states are safetensors files
     rests_after = None  # the last step that it computes
+    skips, astray = False, False  # it will leave out its next update; it has done so, and not loaded a state since
     goes_back_to = None  # a step whose state it takes from its own checkpoints at the next restart
     dies_with = None  # a life of its peer that its state must not outlast, even by the rest of a step
 
@@ -44,8 +45,12 @@ class Learner(Trainer):
             elif not self.apply(call):
                 time.sleep(COMPUTE_S)
 
-    def call(self, request, *rest):
-        call = super().call(request | {"history": self.history} if self.names_history else request, *rest)
+    def call(self, request, sent, *rest):
+        if request["op"] in ("average", "save") and request["state"]:
+            digest = arithmetic.digest(self.weights)
+            sketch = [{"name": "weights", "tolerance": 0, "values": list(bytes.fromhex(digest)[:8])}]
+            request, sent = request | {"sketch": sketch}, sent | {"weights": digest}
+        call = super().call(request | {"history": self.history} if self.names_history else request, sent, *rest)
         if call.get("reply", {}).get("error", {}).get("code") == "lost_history":
             self.refusals += 1
             self.state, self.weights, self.history = NO_CHECKPOINT
@@ -60,6 +65,7 @@ class Learner(Trainer):
             weights = pathlib.Path(path).read_bytes() if path else arithmetic.first_state(state["stage"])
             if path and self.packs:
                 weights = b"".join(arithmetic.unpack(weights)[1].values())
+            self.astray = False
             self.hold({"stage": state["stage"], "step": state["step"]}, weights, history, path)
         except FileNotFoundError:
             if self.peer.process and self.life == self.peer.life:
@@ -70,6 +76,8 @@ class Learner(Trainer):
         if "got" not in call and ("error" in reply or not reply.get("receipt", {}).get("aborted")):
             return False
         weights = arithmetic.next_state(self.weights, call.get("got"))
+        if self.skips and "got" in call:
+            weights, self.skips, self.astray = self.weights, False, True
         self.hold({**self.state, "step": reply["receipt"]["step"]}, weights, reply["receipt"]["history"])
         if reply.get("save") and self.saves:
             with self.input_file(arithmetic.pack(self.state["stage"], weights) if self.packs else weights) as path:
@@ -79,7 +87,9 @@ class Learner(Trainer):
     def hold(self, state, weights, history, path=None):
         self.state, self.weights, self.history = self.checkpoints[state["step"]] = state, weights, history
         self.checkpoints.pop(state["step"] - CHECKPOINTS, None)
-        self.note("state", {**state, "name": self.peer.name, "digest": arithmetic.digest(weights), "loaded": bool(path)})
+        if not self.astray:
+            digest = arithmetic.digest(weights)
+            self.note("state", {**state, "name": self.peer.name, "digest": digest, "loaded": bool(path)})
 
 
 class Stage(Learner):

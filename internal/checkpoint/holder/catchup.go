@@ -81,7 +81,7 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 			return leg, err
 		}
 	}
-	if way.Start != checkpoint.Holders && way.Bytes == 0 && h.advice.Fresh == nil {
+	if way.Start != checkpoint.Holders && way.Bytes == 0 && !h.isRefreshing() {
 		h.abandonFetch()
 	}
 	switch s := h.member.Schedule(); {

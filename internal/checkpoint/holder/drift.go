@@ -75,8 +75,9 @@ func (h *Holder) referenceFor(s *pb.Snapshot) *pb.Sketch {
 		return nil
 	}
 	for step := s.Step; ; step++ {
-		// An aborted step changes no state, so the next one's reference is as good.
-		if receipt := h.receiptAfter(s.Stage, step); receipt.GetSketch() != nil || receipt.GetAborted() == "" {
+		// An aborted step changes no state, unless it rolls back, so the next one's reference is as good.
+		receipt := h.receiptAfter(s.Stage, step)
+		if receipt.GetSketch() != nil || receipt.GetAborted() == "" || receipt.Rollback() != nil {
 			return receipt.GetSketch()
 		}
 	}
@@ -110,7 +111,7 @@ func (h *Holder) Tick(now time.Time) (asked []uint64) {
 	if !h.replica.drifted || source.GetSnapshot() == nil || h.find(h.replica.fresh) != nil {
 		return nil
 	}
-	if h.fetching != nil && !checkpoint.Same(h.fetching.Snapshot, h.replica.fresh) {
+	if h.fetching != nil && !h.isRefreshing() {
 		return nil // the trainer is behind, and needs that one more
 	}
 	h.replica.fresh = source.Snapshot
@@ -121,11 +122,16 @@ func (h *Holder) Tick(now time.Time) (asked []uint64) {
 	return leg.Asked
 }
 
+// isRefreshing reports whether the fetch under way is to end a drift.
+func (h *Holder) isRefreshing() bool {
+	return h.replica.drifted && h.fetching != nil && checkpoint.Same(h.fetching.Snapshot, h.replica.fresh)
+}
+
 // refresh returns the next leg of a reload that ends a drift, if the trainer has one to make.
 func (h *Holder) refresh(now time.Time, at *pb.Position) (leg Leg, due bool, err error) {
-	r := &h.replica
-	if at == nil || r.diverged || h.stuck || at.Stage != h.advice.Goal.Stage {
-		r.resumeAt = 0
+	r, rollbacks := &h.replica, checkpoint.Rollbacks(h.advice.Rollbacks)
+	if at == nil || r.diverged || h.stuck || at.Stage != h.advice.Goal.Stage || rollbacks.Undid(max(at.Step, r.resumeAt)) {
+		r.resumeAt, r.fresh = 0, nil
 		return Leg{}, false, nil
 	}
 	if fresh := h.find(r.fresh); fresh != nil && r.drifted && fresh.Stage == at.Stage {

@@ -62,6 +62,10 @@ func (r *run) follow(peer scenario.Peer) {
 			returns = append(returns, ableS...)
 			continue
 		}
+		if slices.ContainsFunc(p.handIns, isDiverged) { // it must be refused, and then needs its state like a joiner
+			returns = append(returns, round.decidedS)
+			continue
+		}
 		returning := slices.ContainsFunc(slices.Concat(returns, round.restartsOf(p)),
 			func(ableS float64) bool { return round.tooSoonFor(p, ableS) })
 		poisoned := len(p.handIns) > 0 && !slices.ContainsFunc(p.handIns, valid)

@@ -14,9 +14,10 @@ const (
 	WrongResult   Rule = "wrong-result"   // bytes or a digest that the receipt and inputs do not give
 	MissingResult Rule = "missing-result" // an eligible member never got the average
 	CountedTwice  Rule = "counted-twice"
-	FalseMember   Rule = "false-member" // a hand-in or weight that no trainer sent, or a poisoned one
-	WrongReply    Rule = "wrong-reply"  // a reply that its receipt contradicts
-	WrongState    Rule = "wrong-state"  // a gradient computed on, or a load of, other weights than the stage's
+	FalseMember   Rule = "false-member"  // a hand-in or weight that no trainer sent, or a poisoned one
+	WrongReply    Rule = "wrong-reply"   // a reply that its receipt contradicts
+	WrongState    Rule = "wrong-state"   // a gradient computed on, or a load of, other weights than the stage's
+	WrongRefusal  Rule = "wrong-refusal" // a sound replica is called diverged
 
 	BadCover Rule = "bad-cover" // a gap or an overlap among the slices
 	BadOwner Rule = "bad-owner" // a zero-throughput or unreachable peer owns a slice

@@ -55,3 +55,16 @@ func TestAMoveExcusesAPeerThatHandsInNothingWhileItFetches(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyADivergedReplicaIsRefusedAndExcused(t *testing.T) {
+	for _, diverged := range []bool{true, false} {
+		r := newRecord(t, map[uint64][]string{2: {"home-0"}}, func(s *scenario.Scenario) { s.Work.StateMB = 1 })
+		r.event(history.Reply, "uni-0", 2).Receipt.Dropped = []trainer.Drop{{ID: idOf("home-0"), Name: "home-0", Reason: "diverged"}}
+		r.add(history.Event{Kind: history.HandIn, AtS: startS(2), Name: "home-0", ID: idOf("home-0"), Step: 2, Weight: 3, Diverged: diverged})
+		report := r.judge(t)
+		blamed := slices.ContainsFunc(report.Violations, func(v check.Violation) bool { return v.Rule == check.WrongRefusal })
+		if omitted := slices.Contains(report.Rounds[1].Omitted, "home-0"); blamed == diverged || omitted == diverged {
+			t.Errorf("diverged is %v: the refusal is blamed: %v, and the peer omitted: %v", diverged, blamed, omitted)
+		}
+	}
+}

@@ -93,6 +93,8 @@ type Event struct {
 	Poisoned bool    `json:"poisoned,omitempty"`
 	// State, in a HandIn, is the one that the gradient was computed on.
 	State State `json:"state,omitempty,string"`
+	// Diverged says that the fault skip has made that another than the stage's.
+	Diverged bool `json:"diverged,omitempty"`
 	// Microbatches counts those that a HandIn's gradient comes from, if a pipeline ran.
 	Microbatches int     `json:"microbatches,omitempty"`
 	Passes       *Passes `json:"passes,omitempty"`

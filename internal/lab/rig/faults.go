@@ -41,6 +41,10 @@ func (r *Rig) strike(strike cast.Strike) (err error) {
 		}
 	case scenario.Reroute:
 		r.onUndo(strike, r.network.Reroute(strike.Hit, scenario.Seconds(strike.Fault.AddMs/1000)))
+	case scenario.Skip:
+		for _, p := range processes {
+			p.trainee.model.skipsNext.Store(true)
+		}
 	case scenario.Slow, scenario.Poison: // a trainer looks up its speed as it works, and a NaN comes with the round's opening
 	}
 	return err

@@ -16,11 +16,26 @@ type model struct {
 	at     *trainer.State // nil until it has one
 	state  history.State
 	saving atomic.Bool
+	// After the fault skip, it leaves out its next update, and is diverged until it loads a state.
+	skipsNext atomic.Bool
+	diverged  bool
 	// retakes counts the gradients that were computed for a stage which the peer had left.
 	retakes atomic.Int64
 }
 
 func (t *trainee) hasModel() bool { return t.rig.Scenario.Work.StateMB > 0 }
+
+// sketch spells the state out, with no tolerance: the lab's arithmetic is exact. It is nil without a state.
+func (t *trainee) sketch() []trainer.SketchPart {
+	if t.model.at == nil {
+		return nil
+	}
+	part := trainer.SketchPart{Name: "weights"}
+	for rest := t.model.state; len(part.Values) < 4; rest >>= 16 {
+		part.Values = append(part.Values, float32(uint16(rest)))
+	}
+	return []trainer.SketchPart{part}
+}
 
 // takePart trains in a round, but only on the state that the round's step needs.
 func (t *trainee) takePart(round round) {
@@ -74,6 +89,7 @@ func (t *trainee) load(given trainer.State) {
 		}
 	}
 	t.model.at, t.model.state = &trainer.State{Stage: given.Stage, Step: given.Step}, state
+	t.model.diverged = false
 	t.rig.tell(t.stateEvent(history.Loaded))
 }
 
@@ -104,10 +120,15 @@ func (t *trainee) apply(reply trainer.Reply) string {
 	if err != nil {
 		return ""
 	}
-	t.model.at, t.model.state = &trainer.State{Stage: t.model.at.Stage, Step: t.model.at.Step + 1}, t.model.state.After(hash)
+	t.model.at = &trainer.State{Stage: t.model.at.Stage, Step: t.model.at.Step + 1}
+	if t.model.skipsNext.Swap(false) {
+		t.model.diverged = true
+	} else {
+		t.model.state = t.model.state.After(hash)
+	}
 	if reply.Save && t.model.saving.CompareAndSwap(false, true) {
 		client, saved := t.client, t.stateEvent(history.Saved)
-		client.State = t.model.at
+		client.State, client.Sketch = t.model.at, t.sketch()
 		t.errands.Go(func() { t.save(client, saved) })
 	}
 	return hash

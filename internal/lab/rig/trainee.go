@@ -93,7 +93,7 @@ func (t *trainee) look(ctx context.Context) *trainer.Status {
 // train takes part in one round, unless the next opens first. It returns the code of its last reply.
 func (t *trainee) train(round round) string {
 	t.step.Store(round.step)
-	handIn := history.Event{Kind: history.HandIn, Step: round.step, Weight: t.peer.Weight, State: t.model.state}
+	handIn := history.Event{Kind: history.HandIn, Step: round.step, Weight: t.peer.Weight, State: t.model.state, Diverged: t.model.diverged}
 	handIn.Poisoned = t.peer.Weight > 0 && slices.Contains(round.poisoned, t.host)
 	in := t.input(round.step, handIn.Poisoned)
 	path := ""
@@ -107,7 +107,7 @@ func (t *trainee) train(round round) string {
 	for code != trainer.CodeStale && t.awake() && !round.isOver() {
 		tried = true
 		code = t.ask(handIn, trainer.OpAverage, func(client trainer.Client) (trainer.Reply, error) {
-			client.State = t.model.at
+			client.State, client.Sketch = t.model.at, t.sketch()
 			return client.Average(t.ctx, round.step, path, handIn.Weight)
 		})
 		if !undecided(code) {

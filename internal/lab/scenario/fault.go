@@ -60,6 +60,7 @@ const (
 	Throttle Action = "throttle"
 	Slow     Action = "slow"
 	Poison   Action = "poison"
+	Skip     Action = "skip"
 	Compete  Action = "compete"
 	Reroute  Action = "reroute"
 )

@@ -193,6 +193,7 @@ var keysOf = map[Action][]string{
 	Throttle: {"for_s", "up_mbit", "down_mbit"},
 	Slow:     {"for_s", "compute"},
 	Poison:   {},
+	Skip:     {},
 	Compete:  {"for_s", "direction", "congestion"},
 	Reroute:  {"for_s", "add_ms"},
 }
@@ -213,7 +214,8 @@ func (v *validator) fault(key string, f Fault) {
 	}
 	v.action(key, f)
 	hitsCoordinators := target.Kind == TargetCoordinator || target.Kind == TargetLeader || target.Kind == TargetAllCoordinators
-	v.require(!hitsCoordinators || f.Do != Slow && f.Do != Poison, key+"who", "a coordinator has no trainer to %s", f.Do)
+	v.require(!hitsCoordinators || f.Do != Slow && f.Do != Poison && f.Do != Skip, key+"who", "a coordinator has no trainer to %s", f.Do)
+	v.require(f.Do != Skip || v.Work.StateMB > 0, key+"do", "skip needs work.state_mb above 0")
 }
 
 // action holds a fault's optional keys against what it does.

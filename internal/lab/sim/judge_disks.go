@@ -73,14 +73,23 @@ func (j *judge) isWithinReach(p *peer, r *pb.Receipt) bool {
 // leadsToPresent reports whether the files that pass for sound have a stage's state: a snapshot, or none at all,
 // and every result since.
 func (j *judge) leadsToPresent(stage int, files []*file, holds func(f *file, data []byte) bool) bool {
-	has := func(step uint64, data []byte, snapshot bool) bool {
-		return slices.ContainsFunc(files, func(f *file) bool { return f.step == step && (f.snapshot != nil) == snapshot && holds(f, data) })
+	hasResult := func(step uint64, data []byte) bool {
+		return slices.ContainsFunc(files, func(f *file) bool { return f.step == step && f.snapshot == nil && holds(f, data) })
+	}
+	hasState := func(m model) bool {
+		return slices.ContainsFunc(files, func(f *file) bool {
+			if f.step != m.at.Step || f.snapshot == nil {
+				return false
+			}
+			m.rounded = f.data[0] // it is the state, however it was rounded
+			return holds(f, m.dump(j.w.stateBytes))
+		})
 	}
 	for step := j.w.ledger.openStep(stage) - 1; step > 0; step-- {
-		if has(step, j.modelAfter(uint32(stage), step).dump(j.w.stateBytes), true) {
+		if hasState(j.modelAfter(uint32(stage), step)) {
 			return true
 		}
-		if average := j.averages[stepKey{uint32(stage), step}]; average != nil && !has(step, average, false) {
+		if average := j.averages[stepKey{uint32(stage), step}]; average != nil && !hasResult(step, average) {
 			return false
 		}
 	}

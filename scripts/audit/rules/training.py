@@ -48,6 +48,24 @@ def gives_up_only_what_is_lost(record):
                 yield f"{key(r)} goes back to step {back['to_step']}, though later steps were safe"
 
 
+def counted_on_the_true_state(record):
+    digests = true_digests(record)
+    for r in record.commits:
+        for m in r["members"]:
+            shown = {c["weights"] for c in record.sent(r, m) if "weights" in c}
+            if shown and digests.get((r["stage"], r["step"] - 1)) not in shown:
+                yield f"{key(r)} counts a gradient that {m['name']} made on other weights than the stage's"
+
+
+def only_the_diverged_are_refused(record):
+    digests = true_digests(record)
+    for r in record.receipts.values():
+        for drop in r.get("dropped", []):
+            shown = {c.get("weights") for c in record.hand_ins[drop["name"], r["step"]]}
+            if drop["reason"] == "diverged" and shown <= {digests.get((r["stage"], r["step"] - 1))}:
+                yield f"{key(r)} refuses {drop['name']}, which had the stage's weights"
+
+
 def counted_in_its_stage(record):
     for r in record.commits:
         for m in r["members"]:

@@ -66,6 +66,7 @@ SWARMS = {
         [
             training.late_joiners,
             training.old_and_empty_disks,
+            training.a_trainer_skips_a_step,
             training.damaged_states,
             training.two_keepers_lose_their_disks,
             training.nobody_saves,

@@ -3,6 +3,8 @@
 import contextlib
 import time
 
+from programs import wait_for
+
 from trials.disks import keepers
 
 
@@ -24,6 +26,19 @@ def old_and_empty_disks(s):
         trainer.peer.swap_disk(disk)
     for _ in range(5):
         s.await_commit(s.others(*away))
+
+
+def a_trainer_skips_a_step(s):
+    """It keeps results, so it saves its wrong state at once. The second time, a peer joins and the leader dies."""
+    for crowded in (False, True):
+        name = s.random.choice(keepers(s.just_after_commit(s.trainers[0], lambda _: None)))
+        skipper = next(t for t in s.trainers if t.peer.name == name)
+        skipper.skips = True
+        wait_for("it to skip a step", lambda t=skipper: not t.skips)
+        if crowded:
+            s.leader().kill()
+            s.add_peer()
+        s.settle()
 
 
 def doom_trainers(s):
