@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -27,8 +28,8 @@ type initCommand struct {
 	Slices       string        `default:"weighted" enum:"weighted,equal" help:"Whether slices follow throughput (weighted) or not (equal)."`
 	Codec        vector.Codec  `default:"float32" help:"How values travel: float32, which loses nothing, bfloat16 in half the time, or int8 in about a quarter."`
 
-	MaxWeight float64 `group:"Bounds" help:"The largest weight that a member may give its vector. The default is: any."`
-	MaxNorm   float64 `group:"Bounds" help:"The largest Euclidean norm that a member's vector, and so an average, may have. The default is: any."`
+	MaxWeight float64 `group:"Bounds" help:"The largest weight that a member may give its vector. The default leaves out only what is absurd beside the stage's."`
+	MaxNorm   float64 `group:"Bounds" help:"The largest Euclidean norm that a member's vector, and so an average, may have. The default leaves out only what is absurd beside the stage's."`
 
 	Microbatches    uint32 `group:"Pipeline" help:"How many go through all stages in each step. With 0 the run only averages."`
 	ActivationBytes uint32 `group:"Pipeline" help:"The most that one microbatch sends from one stage to the next, and gets back."`
@@ -39,7 +40,7 @@ type initCommand struct {
 }
 
 func (c *initCommand) Run() error {
-	err := c.create(&pb.Settings{
+	settings := &pb.Settings{
 		Name: c.Name, Coordinators: c.Coordinators, Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
 		DeadlineMs: uint32(min(max(0, c.Deadline.Milliseconds()), math.MaxUint32)), EqualSlices: c.Slices == "equal",
 		Codec:  pb.Codec(c.Codec),
@@ -48,11 +49,11 @@ func (c *initCommand) Run() error {
 			Microbatches: c.Microbatches, ActivationBytes: c.ActivationBytes,
 			EqualMicrobatches: c.Sharing == "equal", RandomPlacement: c.Placement == "random",
 		},
-	})
-	if err != nil {
+	}
+	if err := c.create(settings); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Created the run. Start it with:\n  swarmweave coordinator --dir %s\n", c.Dir)
+	fmt.Fprintf(os.Stderr, "Created the run. %s\nStart it with:\n  swarmweave coordinator --dir %s\n", observe.Requirement(settings), c.Dir)
 	if c.Coordinators > 1 {
 		fmt.Fprintf(os.Stderr, "and each other coordinator with the TOKEN from `swarmweave invite --coordinator --dir %s`:\n"+
 			"  swarmweave coordinator --dir DIR --address HOST:PORT --join TOKEN\n", c.Dir)

@@ -63,6 +63,13 @@ func TestBadInvites(t *testing.T) {
 	wantAdvice(t, dir, "secret token, not an invite", "swarmweave invite", "peer", token)
 }
 
+func TestInitSaysWhatDeadlineWouldDo(t *testing.T) {
+	printed, err := swarmweave(t, t.TempDir(), "init", "--dir=run", "--values=12500000", "--deadline=5s", "--address="+testkit.CoordinatorAddress(t))
+	if err != nil || !strings.Contains(printed, "needs 100 Mbit/s") || !strings.Contains(printed, "--deadline 50s would do") {
+		t.Error(printed, err)
+	}
+}
+
 func TestACoordinatorsPortInUse(t *testing.T) {
 	dir, address := newRun(t)
 	host, port, _ := net.SplitHostPort(address)

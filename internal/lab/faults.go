@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -79,11 +80,14 @@ func (d *director) playFault(i int) {
 	}
 }
 
-// poison fires a round's poison faults before it opens, since the NaN must be in the hand-in. It returns who is hit.
-func (d *director) poison(round int) (poisoned []int) {
+// poison fires a round's poison faults before it opens, since the flaw must be in the hand-in. It returns who is hit.
+func (d *director) poison(round int) map[int]scenario.Flaw {
+	poisoned := map[int]scenario.Flaw{}
 	for i, fault := range d.Scenario.Faults {
 		if fault.Round == round && fault.Do == scenario.Poison {
-			poisoned = append(poisoned, d.fire(i).Hit...)
+			for _, host := range d.fire(i).Hit {
+				poisoned[host] = cmp.Or(fault.With, scenario.NaN)
+			}
 		}
 	}
 	return poisoned

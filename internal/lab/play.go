@@ -65,7 +65,7 @@ func (d *director) open(step int) {
 		d.faults.tasks.Go(func() { d.awaitPlan(r) })
 	}
 	d.mu.Unlock()
-	d.order(rig.Order{Verb: rig.Open, Step: uint64(step), Hosts: poisoned})
+	d.order(rig.Order{Verb: rig.Open, Step: uint64(step), Flaws: poisoned})
 }
 
 // awaitEnd waits for the outcome in every stage, and then, at the barrier, a deadline at most for the members' answers.

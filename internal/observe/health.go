@@ -15,6 +15,9 @@ const (
 	Stalled  = "stalled"  // steps do not commit
 )
 
+// manyOut is the part of the peers whose absence needs a look.
+const manyOut = 0.05
+
 // Health is a verdict and its reasons, the gravest first.
 type Health struct {
 	Verdict  string   `json:"verdict"`
@@ -37,7 +40,7 @@ func (r *Record) health(now time.Time, o Overview) Health {
 		return Health{Stalled, []string{"No conductor answers this coordinator. " +
 			"Rounds need a majority of the coordinators: check that they run, and reach each other."}}
 	}
-	stalls, idleness, strains := append(r.losses(), stallsOf(o)...), r.idleness(now, o), r.strains(o)
+	stalls, idleness, strains := append(r.losses(), stallsOf(o)...), r.idleness(now, o), append(r.missedDeadlines(), r.strains(o)...)
 	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains)...)}
 	if o.Archive != nil && o.Archive.Warning != "" { // no step suffers for it, so the verdict stands
 		health.Concerns = append(health.Concerns, o.Archive.Warning)
@@ -96,7 +99,7 @@ func (r *Record) longestPauseS() (longest float64) {
 
 func (r *Record) strains(o Overview) (strains []string) {
 	// A short round is mostly round trips, which the floor leaves out.
-	const farRatio, farS, manyOut = 1.5, 2, 0.05
+	const farRatio, farS = 1.5, 2
 	var missing []string
 	for _, c := range o.Coordinators {
 		if c.State == Missing {

@@ -1425,7 +1425,7 @@ type HandIn struct {
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Why the trainer's input was refused. The peer then sits the step out.
 	Refused string `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
-	// The Euclidean norm of the vector, as it is sent.
+	// The Euclidean norm of the trainer's vector.
 	Norm          float32 `protobuf:"fixed32,80,opt,name=norm,proto3" json:"norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -55,6 +55,11 @@ func (r *Recoder) Encode(input io.ReaderAt, chunk int, feedback []byte) (coded, 
 	return r.coded, r.rest, nil
 }
 
+// InputSquares sums the squares of the trainer's values in the chunk that was just encoded, without the feedback.
+func (r *Recoder) InputSquares(chunk int) float64 {
+	return Float32.Squares(r.plain[:r.layout.Plain().Size(chunk)])
+}
+
 // read sets values to a chunk of a trainer's vector, padded to whole blocks.
 func (r *Recoder) read(input io.ReaderAt, chunk int) error {
 	codec, plain := r.layout.Codec, r.layout.Plain()

@@ -6,7 +6,7 @@ import pathlib
 import sys
 
 from record import Record
-from rules import ledger, rounds, training
+from rules import admission, ledger, rounds, training
 
 ALWAYS = {"from": 0, "to": float("inf")}
 
@@ -22,6 +22,10 @@ def backward(entries, call):
     return next(t for t in entries["task"] if t["call"] == call["passes"] and t["event"] == "backward")
 
 
+def all_too_slow(receipt):
+    receipt.update(members=[], dropped=[m | {"reason": "too_slow"} for m in receipt["members"]])
+
+
 # Each lie gets the entries, a call that got a result, and that call's receipt.
 LIES = {
     rounds.one_outcome: lambda e, call, r: r.update(digest="00"),
@@ -34,6 +38,8 @@ LIES = {
     rounds.fewest_dropped: lambda e, call, r: e.update(may_drop=[ALWAYS | {"peers": ["x"], "suspects": [], "most": 1}]),
     rounds.one_plan: lambda e, call, r: r.update(plan=r["plan"] + 1),
     rounds.barred_never_count: lambda e, call, r: e.update(barred=[ALWAYS | {"name": call["name"]}]),
+    admission.enough_weight: lambda e, call, r: all_too_slow(r),
+    admission.short_steps_wait: lambda e, call, r: r.update(aborted="too little of the stage's weight", dropped=[]),
     ledger.nothing_lost: lambda e, call, r: e["listing"].append({"name": "", "asked_at": float("inf"), "steps": []}),
     ledger.minority_commits_nothing: lambda e, call, r: e.update(nothing_may_commit=[ALWAYS]),
     ledger.recovers: lambda e, call, r: e.update(stuck=["a lie"]),

@@ -84,7 +84,8 @@ func (i Inspector) encode(data io.ReaderAt, weight float64, squares []float64) (
 			if err != nil {
 				return err
 			}
-			squares[chunk] = i.layout.Codec.Squares(codes)
+			// A refusal leaves the feedback as it is, so one that was caused by the feedback would recur for ever.
+			squares[chunk] = recoder.InputSquares(chunk)
 			return cmp.Or(coded.write(chunk, codes), rest.write(chunk, lost))
 		})
 	}

@@ -70,6 +70,7 @@ func (r *round) check() {
 		r.checkPlacement()
 		r.checkSlices()
 		r.checkAverage()
+		r.checkQuorum()
 		r.checkMicrobatches()
 		r.checkDelivery()
 	}

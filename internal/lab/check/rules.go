@@ -8,7 +8,7 @@ import (
 // A Rule is one thing that the system must never do.
 type Rule string
 
-// The rules. All but the last two spell out the four promises.
+// The rules. All but the last three spell out the four promises.
 const (
 	TwoOutcomes   Rule = "two-outcomes"   // one stage and step has different receipts
 	WrongResult   Rule = "wrong-result"   // bytes or a digest that the receipt and inputs do not give
@@ -29,8 +29,9 @@ const (
 	MixedPlans      Rule = "mixed-plans"
 	WrongMicrobatch Rule = "wrong-microbatch" // a trainer was given what its neighbours did not make
 
-	LostReceipt Rule = "lost-receipt" // a coordinator lacks an outcome that was announced
-	Crash       Rule = "crash"        // a process ended, and no fault explains it
+	TooLittleWeight Rule = "too-little-weight" // a commit without most of the stage, which was only slow
+	LostReceipt     Rule = "lost-receipt"      // a coordinator lacks an outcome that was announced
+	Crash           Rule = "crash"             // a process ended, and no fault explains it
 )
 
 // A Violation is one broken rule. Round is 0 if it concerns the whole run.

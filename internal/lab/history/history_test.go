@@ -50,8 +50,9 @@ func TestEachReceiptIsStoredOnce(t *testing.T) {
 func TestInputsAndTheirHash(t *testing.T) {
 	const values = history.BlockBytes/4 + 3
 	path := filepath.Join(t.TempDir(), "input")
-	for _, poisoned := range []bool{true, false} {
-		if err := history.WriteInput(path, 7, values, poisoned); err != nil {
+	for _, poison := range []float32{float32(math.NaN()), 0} {
+		poisoned := poison != 0
+		if err := history.WriteInput(path, 7, values, poison); err != nil {
 			t.Fatal(err)
 		}
 		vector := make([]float32, values)

@@ -49,9 +49,9 @@ func twoValues(state uint64) uint64 {
 	return (high^low)&0x8fffffff_8fffffff | 0x30000000_30000000
 }
 
-// WriteInput puts a seed's vector in the file at path. If poisoned, one of its values is a NaN.
+// WriteInput puts a seed's vector in the file at path. A poison other than 0 replaces one of its values.
 // It writes over the file's old pages, which on a memory-backed disk is faster than new ones.
-func WriteInput(path string, seed, values uint64, poisoned bool) error {
+func WriteInput(path string, seed, values uint64, poison float32) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -66,9 +66,9 @@ func WriteInput(path string, seed, values uint64, poisoned bool) error {
 		FillInput(part, seed, offset)
 		_, err = file.Write(part)
 	}
-	if poisoned && err == nil {
-		nan := binary.LittleEndian.AppendUint32(nil, math.Float32bits(float32(math.NaN())))
-		_, err = file.WriteAt(nan, int64(4*(seed%values)))
+	if poison != 0 && err == nil {
+		value := binary.LittleEndian.AppendUint32(nil, math.Float32bits(poison))
+		_, err = file.WriteAt(value, int64(4*(seed%values)))
 	}
 	return errors.Join(err, file.Close())
 }

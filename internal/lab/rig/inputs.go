@@ -42,9 +42,9 @@ func (all *inputs) begin(seed uint64) *input {
 	return in
 }
 
-func (all *inputs) write(in *input, poisoned bool) {
+func (all *inputs) write(in *input, poison float32) {
 	defer close(in.written)
-	if err := history.WriteInput(in.path, in.seed, all.values, poisoned); err != nil {
+	if err := history.WriteInput(in.path, in.seed, all.values, poison); err != nil {
 		in.err = fmt.Errorf("write a trainer's input (each peer needs room for two vectors in %s): %w", all.folder, err)
 	}
 }
@@ -87,13 +87,13 @@ func (t *trainee) prepare(step uint64) *input {
 	}
 	in := t.rig.inputs.begin(t.seed(step))
 	t.prepared[step] = in
-	t.rig.tasks.Go(func() { t.rig.inputs.writers.do(func() { t.rig.inputs.write(in, false) }) })
+	t.rig.tasks.Go(func() { t.rig.inputs.writers.do(func() { t.rig.inputs.write(in, 0) }) })
 	return in
 }
 
 // input returns the step's vector, or nil at weight 0. A trainee that has just started must write it first.
 // If that fails the peer refuses the file, and the next Prepare says why.
-func (t *trainee) input(step uint64, poisoned bool) *input {
+func (t *trainee) input(step uint64, poison float32) *input {
 	if t.peer.Weight == 0 {
 		return nil
 	}
@@ -101,14 +101,14 @@ func (t *trainee) input(step uint64, poisoned bool) *input {
 	in := t.prepared[step]
 	delete(t.prepared, step)
 	t.mu.Unlock()
-	if in != nil && in.wait() == nil && !poisoned {
+	if in != nil && in.wait() == nil && poison == 0 {
 		return in
 	}
 	if in != nil {
 		t.rig.inputs.recycle(in)
 	}
 	in = t.rig.inputs.begin(t.seed(step))
-	t.rig.inputs.write(in, poisoned)
+	t.rig.inputs.write(in, poison)
 	return in
 }
 

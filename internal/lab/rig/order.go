@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/cast"
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -24,7 +25,7 @@ const (
 	CopyDisks
 	// Prepare makes the inputs of Step, and returns when they are ready.
 	Prepare
-	// Open has the trainers hand in Step. Those of Hosts hand in a NaN.
+	// Open has the trainers hand in Step. Some have Flaws.
 	Open
 	// Tally records what was sent during Step, and how busy the machine was.
 	Tally
@@ -41,6 +42,7 @@ type Order struct {
 	Verb   Verb
 	Step   uint64
 	Hosts  []int
+	Flaws  map[int]scenario.Flaw // by host
 	Invite string
 	Strike cast.Strike
 }
@@ -69,7 +71,7 @@ func (r *Rig) Obey(ctx context.Context, order Order) (Statuses, error) {
 		return nil, r.prepare(order.Step)
 	case Open:
 		r.meter.reset(order.Step)
-		r.rounds.open(order.Step, order.Hosts)
+		r.rounds.open(order.Step, order.Flaws)
 	case Tally:
 		r.meter.tally(order.Step)
 	case Strike:

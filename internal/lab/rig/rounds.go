@@ -4,13 +4,15 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
 
 // A round is what trainers know of the step that they should hand in.
 type round struct {
-	step     uint64
-	opened   time.Time
-	poisoned []int
+	step   uint64
+	opened time.Time
+	flaws  map[int]scenario.Flaw
 	// last is set when no round will follow, and over is closed when the round is replaced.
 	last bool
 	over chan struct{}
@@ -30,8 +32,8 @@ func (all *rounds) current() round {
 	return all.now
 }
 
-func (all *rounds) open(step uint64, poisoned []int) {
-	all.replace(round{step: step, opened: time.Now(), poisoned: poisoned})
+func (all *rounds) open(step uint64, flaws map[int]scenario.Flaw) {
+	all.replace(round{step: step, opened: time.Now(), flaws: flaws})
 }
 
 func (all *rounds) close() { all.replace(round{step: all.current().step, last: true}) }

@@ -3,9 +3,9 @@ package rig
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,18 +90,24 @@ func (t *trainee) look(ctx context.Context) *trainer.Status {
 	return &status
 }
 
+var flawedValues = map[scenario.Flaw]float32{scenario.NaN: float32(math.NaN()), scenario.AbsurdNorm: 1e12}
+
 // train takes part in one round, unless the next opens first. It returns the code of its last reply.
 func (t *trainee) train(round round) string {
 	t.step.Store(round.step)
 	handIn := history.Event{Kind: history.HandIn, Step: round.step, Weight: t.peer.Weight, State: t.model.state, Diverged: t.model.diverged}
-	handIn.Poisoned = t.peer.Weight > 0 && slices.Contains(round.poisoned, t.host)
-	in := t.input(round.step, handIn.Poisoned)
+	flaw := round.flaws[t.host]
+	handIn.Poisoned = t.peer.Weight > 0 && flaw != ""
+	in := t.input(round.step, flawedValues[flaw])
 	path := ""
 	if in != nil {
 		path, handIn.Seed = in.path, in.seed
 	}
 
 	computed, code := t.compute(round, &handIn)
+	if flaw == scenario.AbsurdWeight && handIn.Weight > 0 {
+		handIn.Weight = 1e15
+	}
 	round.sleep(t.ctx, scenario.Seconds(t.peer.ReadyAfterS)-time.Since(computed))
 	tried := false
 	for code != trainer.CodeStale && t.awake() && !round.isOver() {

@@ -26,6 +26,8 @@ type Fault struct {
 	// Direction and Congestion describe a competing flow.
 	Direction  Direction  `yaml:"direction,omitempty" json:"direction,omitempty"`
 	Congestion Congestion `yaml:"congestion,omitempty" json:"congestion,omitempty"`
+	// With is what a poisoned hand-in has.
+	With Flaw `yaml:"with,omitempty" json:"with,omitempty"`
 	// AddMs is what a reroute adds to each round trip.
 	AddMs float64 `yaml:"add_ms,omitempty" json:"add_ms,omitempty"`
 }
@@ -35,6 +37,16 @@ func (f Fault) Stops() bool { return f.Do == Kill || f.Do == Leave }
 
 // LosesDisk reports whether they come back on another disk than they had.
 func (f Fault) LosesDisk() bool { return f.Disk == DiskEmpty || f.Disk == DiskOld }
+
+// A Flaw is what is wrong with a poisoned hand-in.
+type Flaw string
+
+// The flaws. A poison fault that names none has the first.
+const (
+	NaN          Flaw = "nan"
+	AbsurdNorm   Flaw = "norm"
+	AbsurdWeight Flaw = "weight"
+)
 
 // A Moment is a point in a round. Validate turns an empty one into AtHandIn.
 type Moment string

@@ -192,7 +192,7 @@ var keysOf = map[Action][]string{
 	Cut:      {"for_s", "from", "one_way"},
 	Throttle: {"for_s", "up_mbit", "down_mbit"},
 	Slow:     {"for_s", "compute"},
-	Poison:   {},
+	Poison:   {"with"},
 	Skip:     {},
 	Compete:  {"for_s", "direction", "congestion"},
 	Reroute:  {"for_s", "add_ms"},
@@ -202,6 +202,7 @@ func (v *validator) fault(key string, f Fault) {
 	v.between(key+"round", float64(f.Round), 1, float64(v.Work.Rounds))
 	v.require(f.At == AtHandIn || f.At == AtPipeline || f.At == AtCommit || f.At == AtPlan, key+"at", "must be hand-in, pipeline, commit or plan")
 	v.require(f.At != AtPipeline || v.Work.Microbatches > 0, key+"at", "pipeline needs work.microbatches above 0")
+	v.require(slices.Contains([]Flaw{"", NaN, AbsurdNorm, AbsurdWeight}, f.With), key+"with", "must be nan, norm or weight")
 	v.notNegative(key+"after_s", f.AfterS)
 	v.notNegative(key+"for_s", f.ForS)
 	v.notNegative(key+"up_mbit", f.UpMbit)
@@ -225,7 +226,7 @@ func (v *validator) action(key string, f Fault) {
 	given := map[string]bool{
 		"for_s": f.ForS != 0, "disk": f.Disk != "", "from": f.From != "", "one_way": f.OneWay,
 		"up_mbit": f.UpMbit != 0, "down_mbit": f.DownMbit != 0, "compute": f.Compute != 0,
-		"direction": f.Direction != "", "congestion": f.Congestion != "", "add_ms": f.AddMs != 0,
+		"direction": f.Direction != "", "congestion": f.Congestion != "", "add_ms": f.AddMs != 0, "with": f.With != "",
 	}
 	for _, name := range slices.Sorted(maps.Keys(given)) {
 		v.require(!known || !given[name] || slices.Contains(allowed, name), key+name, "does not go with %s; remove it", f.Do)

@@ -34,6 +34,7 @@ var (
 		{"@ hands in NaNs", func(_ *world, m *machine, until time.Duration) { m.habits.badUntil = until }},
 		{"@ hands in twice", func(_ *world, m *machine, until time.Duration) { m.habits.twiceUntil = until }},
 		{"@ writes to its input", func(_ *world, m *machine, until time.Duration) { m.habits.scribblingUntil = until }},
+		absurdInput,
 		arrival,
 		{"messages are repeated", func(w *world, _ *machine, until time.Duration) { w.echo = w.newSpell(until) }},
 		{"a few chunks are corrupted", func(w *world, _ *machine, until time.Duration) { w.corruption = spell{until, 0.02} }},
@@ -51,6 +52,7 @@ var (
 		{"@ has bad memory", func(_ *world, m *machine, until time.Duration) { m.garblingUntil = until }},
 		{"every peer loses power", blackout},
 		{"@ runs ahead", func(w *world, m *machine, until time.Duration) { m.habits.eagerUntil = min(until, w.now+2*time.Second) }},
+		slowUplinks,
 		zombie,
 	})
 )
@@ -62,12 +64,17 @@ func (w *world) newSpell(until time.Duration) spell {
 // throttle makes a link take from a small part of the deadline to several deadlines for the vector.
 func throttle(w *world, m *machine, until time.Duration) {
 	m.pathsTroubled = true
-	const headBytes = 30
-	needed := float64(int(w.layout.Bytes())+headBytes*w.layout.Chunks()) / w.deadline().Seconds()
-	rate := max(needed*pick(w.dice, 0.2, 1, 3, 10), float64(w.layout.Size(0)+headBytes))
+	rate := w.trickle(pick(w.dice, 0.2, 1, 3, 10))
 	for _, l := range pick(w.dice, []*link{&m.up}, []*link{&m.down}, []*link{&m.up, &m.down}) {
 		l.slowRate, l.slowUntil = min(rate, l.rate), until
 	}
+}
+
+// trickle is some times the rate that the deadline needs, but at least a chunk a second.
+func (w *world) trickle(times float64) float64 {
+	const headBytes = 30
+	needed := float64(int(w.layout.Bytes())+headBytes*w.layout.Chunks()) / w.deadline().Seconds()
+	return max(needed*times, float64(w.layout.Size(0)+headBytes))
 }
 
 // cut parts a machine from everybody, from the coordinators or from some peers, both ways or one.

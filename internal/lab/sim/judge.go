@@ -56,6 +56,8 @@ type judge struct {
 	origins      map[handInKey]*call
 	finished     map[pass]bool
 
+	admissions
+
 	clocks          map[stepKey]*roundClock
 	disturbances    []span
 	outages         []span        // of the conductor or the ledger, when nothing can be decided
@@ -81,7 +83,8 @@ func newJudge(w *world) judge {
 	return judge{
 		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
-		feedbacks: map[uint64]feedback{}, origins: map[handInKey]*call{}, finished: map[pass]bool{},
+		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
+		feedbacks:  map[uint64]feedback{}, origins: map[handInKey]*call{}, finished: map[pass]bool{},
 	}
 }
 
@@ -95,6 +98,7 @@ func (j *judge) violate(promise Promise, format string, args ...any) {
 // announced checks a conductor's new schedule.
 func (j *judge) announced(t *term, s *pb.Schedule) {
 	j.w.say(t.name, "announces %s", j.w.describeSchedule(s))
+	j.schedules[[2]uint64{s.Epoch, uint64(s.Stage)}] = s
 	groups := map[uint64]uint32{}
 	for _, seat := range s.Seats {
 		if seat.Drop == nil {
@@ -180,6 +184,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	w.say("ledger", "stores %s", w.describeReceipt(r))
 	j.checkTime(r)
 	j.checkDrops(r)
+	j.checkAdmission(r)
 	if w.hasState() && !j.checkRefusals(r) {
 		return
 	}

@@ -58,6 +58,8 @@ func (t *Tally) add(other Tally) {
 	t.Commits += other.Commits
 	t.Retried += other.Retried
 	t.Aborts += other.Aborts
+	t.Absurd += other.Absurd
+	t.Shortfalls += other.Shortfalls
 	t.Plans += other.Plans
 	t.Takeovers += other.Takeovers
 	t.Results += other.Results

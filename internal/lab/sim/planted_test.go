@@ -90,6 +90,30 @@ var plantedBugs = []plantedBug{
 	{"a straggler is waited for", []edit{
 		{"conductor/deadline.go", "return s.startedAt.Add(s.deadline + seat.extra)", "return s.startedAt.Add(2*s.deadline + seat.extra)"},
 	}},
+	{"an absurd norm is averaged", []edit{
+		{"admission/absurd.go", "case seat.Norm > normFactor*norm:", "case false:"},
+	}},
+	{"an absurd weight is averaged", []edit{
+		{"admission/absurd.go", "case seat.Weight > weightFactor*weight:", "case false:"},
+	}},
+	{"a majority may overflow", []edit{
+		{"admission/absurd.go", "return !(s.Norm < largestNorm)", "return false"},
+	}},
+	{"an absurd half sets the scale", []edit{
+		{"admission/absurd.go", "values[(len(values)-1)/2]", "values[len(values)/2]"},
+	}},
+	{"a large batch counts as absurd", []edit{
+		{"admission/absurd.go", "weightFactor = 1e5", "weightFactor = 1e3"},
+	}},
+	{"a step commits with whoever is left", []edit{
+		{"admission/quorum.go", "if members.weight >= missing.weight ||", "if true ||"},
+	}},
+	{"a few heavy peers have a veto", []edit{
+		{"admission/quorum.go", " || members.peers >= missing.peers", ""},
+	}},
+	{"the dead are waited for in every step", []edit{
+		{"admission/quorum.go", "weight = lastWeights[seat.ID]", "weight = cmp.Or(lastWeights[seat.ID], usual)"},
+	}},
 	{"a hiccup counts as a death", []edit{
 		{"conductor/volunteer.go", "v.sparedAt)) > silentAfter:", "v.sparedAt)) > quietAfter:"},
 	}},

@@ -40,6 +40,7 @@ type Result struct {
 type Tally struct {
 	Faults, Commits, Retried, Aborts, Plans, Takeovers, Results, Fetched int
 	Simulated                                                            time.Duration
+	Absurd, Shortfalls                                                   int // hand-ins that were left out, and steps with too little of their stage
 	TrainingTally
 }
 

@@ -21,6 +21,8 @@ type habits struct {
 	twiceUntil        time.Duration // it restarts, and hands in another gradient for the same step
 	scribblingUntil   time.Duration // it writes to its input after handing it in
 	eagerUntil        time.Duration // it does not wait for the round, nor for its last result
+	absurdUntil       time.Duration
+	absurdity         absurdity
 	sluggishUntil     time.Duration // its microbatches take ten times as long
 	skipsUntil        time.Duration // it leaves out one step of its optimizer
 	roundsDifferently bool          // for good
@@ -197,6 +199,10 @@ func (t *trainer) handIn(c *call) {
 	} else if w.now < p.habits.weightlessUntil {
 		weight = 0
 	}
+	var absurd absurdity
+	if w.now < p.habits.absurdUntil {
+		weight, absurd = p.habits.absurdity.spoil(w, data, weight)
+	}
 	if w.now < p.habits.badUntil {
 		binary.LittleEndian.PutUint32(data[4*w.IntN(w.layout.Values):], math.Float32bits(float32(math.NaN())))
 	}
@@ -220,6 +226,7 @@ func (t *trainer) handIn(c *call) {
 	case bound && p.member.HandIn(p.clock(), step, input):
 		w.say(p.name, "hands in %016x for step %d, with weight %g", input.HandIn, step, weight)
 		w.judge.handedIn(p, step, input.Contribution, data)
+		w.judge.offered(p, step, input.Contribution, absurd)
 		w.judge.madeBy(p, c, input.Contribution)
 		w.strikeAt(handingIn)
 	}

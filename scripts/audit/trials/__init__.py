@@ -2,7 +2,7 @@
 
 from settings import Settings
 
-from trials import archive, coordinators, disks, door, lost, network, plans, rot, trainers, training
+from trials import admission, archive, coordinators, disks, door, lost, network, plans, rot, trainers, training
 
 RESTARTS = [
     trainers.bad_habits,
@@ -34,6 +34,10 @@ SWARMS = {
             disks.everything_dies,
             disks.leaders_disk_fills,
         ],
+    ),
+    "admission": (
+        Settings(coordinators=1),
+        [admission.absurd_hand_ins, admission.most_of_the_stage_dies, admission.every_uplink_is_too_slow],
     ),
     "network": (Settings(), [network.cuts_cost_the_fewest, network.hiccups_cost_nobody, network.cuts_between_peers]),
     "plans": (Settings(stages=2, peers=6), [plans.plans_change, plans.a_stage_empties, plans.mayhem]),

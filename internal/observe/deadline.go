@@ -1,0 +1,78 @@
+package observe
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+const (
+	mbit = 1e6 / 8 // in bytes a second
+	// homeUplink stands in for links that nobody has measured yet.
+	homeUplink = 10 * mbit
+	// slack is for headers, round trips and trainers that hand in a little late.
+	slack = 1.25
+)
+
+// Requirement tells an organiser, before any volunteer has joined, which links a run's deadline asks for.
+func Requirement(settings *pb.Settings) string {
+	codec, deadlineS := vector.Codec(settings.Codec), inSeconds(settings.DeadlineMs)
+	bytes := float64(codec.Bytes(int(settings.Values)))
+	if bytes == 0 {
+		return fmt.Sprintf("Within the deadline of %s, a home uplink of %s Mbit/s can send a stage of %s million parameters. "+
+			"A larger one needs faster links, a longer --deadline or a smaller --codec.",
+			Duration(deadlineS), Figure(homeUplink/mbit), Figure(float64(codec.Holds(int(homeUplink*deadlineS/slack)))/1e6))
+	}
+	needed := slack * bytes / deadlineS
+	text := fmt.Sprintf("To move %s MB within the deadline of %s, each volunteer needs %s Mbit/s each way.", Figure(bytes/1e6), Duration(deadlineS), Figure(needed/mbit))
+	if needed > homeUplink {
+		text += fmt.Sprintf(" A home uplink of %s Mbit/s cannot meet it; %s.", Figure(homeUplink/mbit), remedy(settings, bytes/homeUplink))
+	}
+	return text
+}
+
+// remedy names the settings with which transfers that take needS would be in time.
+func remedy(settings *pb.Settings, needS float64) string {
+	const anyValues = 1 << 20
+	text := fmt.Sprintf("--deadline %v would do", time.Duration(math.Ceil(slack*needS))*time.Second)
+	for _, codec := range vector.Codecs { // the finest first
+		ratio := float64(codec.Bytes(anyValues)) / float64(vector.Codec(settings.Codec).Bytes(anyValues))
+		if slack*ratio*needS <= inSeconds(settings.DeadlineMs) {
+			return fmt.Sprintf("%s, and so would --codec %v", text, codec)
+		}
+	}
+	return text
+}
+
+// missedDeadlines says so if the measured links of many of a stage's peers cannot meet the deadline.
+// It speaks only of the stage that needs longest, since one remedy must do for all.
+func (r *Record) missedDeadlines() (concerns []string) {
+	deadlineS, longestS := inSeconds(r.settings.DeadlineMs), 0.0
+	for index, stage := range r.glance.GetStages() {
+		unknown := func(seat *pb.Glance_Seat) bool { return seat.Silent || (!seat.Measured && !isTooSlow(seat)) }
+		l := links{slices.DeleteFunc(slices.Clone(stage.Seats), unknown), stage.Ports, float64(r.glance.VectorBytes)}
+		late, needS := 0, 0.0
+		for _, seat := range l.seats {
+			ownS := max(l.ownS(seat), l.vectorBytes/max(1, float64(seat.Down.GetRate())))
+			if needS = max(needS, ownS); isTooSlow(seat) || ownS > deadlineS {
+				late++
+			}
+		}
+		if len(stage.Seats) < 2 || float64(late) <= manyOut*float64(len(stage.Seats)) {
+			continue
+		}
+		// Owners carry more than their own vector. And if the links would do, something else was slow.
+		if needS = max(needS, l.floorS(nil)); slack*needS > deadlineS && needS > longestS {
+			longestS, concerns = needS, []string{fmt.Sprintf(
+				"The links of stage %d need %s, so at least %d of its %d peers cannot meet the deadline of %s. In a new run, %s.",
+				index, Duration(needS), late, len(stage.Seats), Duration(deadlineS), remedy(r.settings, needS))}
+		}
+	}
+	return concerns
+}
+
+func isTooSlow(seat *pb.Glance_Seat) bool { return seat.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW }
