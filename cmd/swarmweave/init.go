@@ -2,18 +2,22 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 type initCommand struct {
 	Dir          string        `required:"" type:"path" help:"The first coordinator's folder."`
 	Address      string        `required:"" placeholder:"HOST:PORT" help:"Where others reach that coordinator. It uses PORT to PORT+2."`
+	Weights      string        `type:"path" help:"A safetensors file of first weights, or a folder of them, such as an export. The default is: the first trainer's."`
 	Values       uint64        `help:"The length of a stage's vector, in float32 values, for trainers that give no recipe. The default is: the first trainer's."`
 	Coordinators uint32        `default:"1" help:"How many the run will have: 3 survive a failure. It serves once most have joined. With 1, no other can ever join."`
 	Name         string        `default:"swarmweave" help:"The run's name."`
@@ -24,8 +28,8 @@ type initCommand struct {
 	Slices       string        `default:"weighted" enum:"weighted,equal" help:"Whether slices follow throughput (weighted) or not (equal)."`
 	Codec        vector.Codec  `default:"float32" help:"How values travel: float32, which loses nothing, bfloat16 in half the time, or int8 in about a quarter."`
 
-	MaxWeight float64 `group:"Bounds" help:"The largest weight that a member may give its vector. The default is: any."`
-	MaxNorm   float64 `group:"Bounds" help:"The largest Euclidean norm that a member's vector, and so an average, may have. The default is: any."`
+	MaxWeight float64 `group:"Bounds" help:"The largest weight that a member may give its vector. The default leaves out only what is absurd beside the stage's."`
+	MaxNorm   float64 `group:"Bounds" help:"The largest Euclidean norm that a member's vector, and so an average, may have. The default leaves out only what is absurd beside the stage's."`
 
 	Microbatches    uint32 `group:"Pipeline" help:"How many go through all stages in each step. With 0 the run only averages."`
 	ActivationBytes uint32 `group:"Pipeline" help:"The most that one microbatch sends from one stage to the next, and gets back."`
@@ -36,7 +40,7 @@ type initCommand struct {
 }
 
 func (c *initCommand) Run() error {
-	err := ledger.Init(c.Dir, c.Address, &pb.Settings{
+	settings := &pb.Settings{
 		Name: c.Name, Coordinators: c.Coordinators, Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
 		DeadlineMs: uint32(min(max(0, c.Deadline.Milliseconds()), math.MaxUint32)), EqualSlices: c.Slices == "equal",
 		Codec:  pb.Codec(c.Codec),
@@ -45,15 +49,37 @@ func (c *initCommand) Run() error {
 			Microbatches: c.Microbatches, ActivationBytes: c.ActivationBytes,
 			EqualMicrobatches: c.Sharing == "equal", RandomPlacement: c.Placement == "random",
 		},
-	})
-	if err != nil {
+	}
+	if err := c.create(settings); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Created the run. Start it with:\n  swarmweave coordinator --dir %s\n", c.Dir)
+	fmt.Fprintf(os.Stderr, "Created the run. %s\nStart it with:\n  swarmweave coordinator --dir %s\n", observe.Requirement(settings), c.Dir)
 	if c.Coordinators > 1 {
 		fmt.Fprintf(os.Stderr, "and each other coordinator with the TOKEN from `swarmweave invite --coordinator --dir %s`:\n"+
 			"  swarmweave coordinator --dir DIR --address HOST:PORT --join TOKEN\n", c.Dir)
 	}
 	fmt.Fprintln(os.Stderr, "Volunteers join with `swarmweave peer INVITE`, where INVITE is:")
 	return (&inviteCommand{Dir: c.Dir, inviteLimits: c.inviteLimits}).Run()
+}
+
+// create makes the coordinator's folder, with the ledger and any first weights.
+func (c *initCommand) create(settings *pb.Settings) error {
+	if c.Weights == "" {
+		return ledger.Init(c.Dir, c.Address, settings)
+	}
+	weights, err := firstweights.Open(c.Weights)
+	if err != nil {
+		return err
+	}
+	defer weights.Close()
+	if settings.Weights, err = weights.Describe(io.Discard); err != nil {
+		return err
+	}
+	if err := ledger.Init(c.Dir, c.Address, settings); err != nil {
+		return err
+	}
+	if err := weights.Save(c.Dir); err != nil {
+		return fmt.Errorf("cannot copy the first weights (%w): free some space, delete %s, and create the run again", err, c.Dir)
+	}
+	return nil
 }

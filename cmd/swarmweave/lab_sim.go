@@ -38,10 +38,14 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	fmt.Printf("%d microbatches, %d loads of a state, %d steps replayed, %d moves, %d pauses across a plan, %d plans that lost their conductor, %d states destroyed by faults\n",
 		s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Ruined)
 	fmt.Printf("%d hand-ins refused as diverged, %d reloads for rounding, %d skipped steps that nobody was there to outvote\n", s.Refusals, s.Reloads, s.Unopposed)
+<<<<<<< HEAD
 	if s.Deaths > 0 {
 		fmt.Printf("%d deaths by attrition; wait / floor in their rounds: median %.2f, p99 %.2f, worst %.2f\n",
 			s.Deaths, s.WaitRatio(0.5), s.WaitRatio(0.99), s.WaitRatio(1))
 	}
+=======
+	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage\n", s.Absurd, s.Shortfalls)
+>>>>>>> next
 	if len(s.Failures) > 0 {
 		return fmt.Errorf("a promise was broken: see how with `swarmweave lab sim --seed %d --story %s -v`", s.Failures[0].Seed, s.Failures[0].Story)
 	}

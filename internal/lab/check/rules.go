@@ -8,15 +8,16 @@ import (
 // A Rule is one thing that the system must never do.
 type Rule string
 
-// The rules. All but the last two spell out the four promises.
+// The rules. All but the last three spell out the four promises.
 const (
 	TwoOutcomes   Rule = "two-outcomes"   // one stage and step has different receipts
 	WrongResult   Rule = "wrong-result"   // bytes or a digest that the receipt and inputs do not give
 	MissingResult Rule = "missing-result" // an eligible member never got the average
 	CountedTwice  Rule = "counted-twice"
-	FalseMember   Rule = "false-member" // a hand-in or weight that no trainer sent, or a poisoned one
-	WrongReply    Rule = "wrong-reply"  // a reply that its receipt contradicts
-	WrongState    Rule = "wrong-state"  // a gradient computed on, or a load of, other weights than the stage's
+	FalseMember   Rule = "false-member"  // a hand-in or weight that no trainer sent, or a poisoned one
+	WrongReply    Rule = "wrong-reply"   // a reply that its receipt contradicts
+	WrongState    Rule = "wrong-state"   // a gradient computed on, or a load of, other weights than the stage's
+	WrongRefusal  Rule = "wrong-refusal" // a sound replica is called diverged
 
 	BadCover Rule = "bad-cover" // a gap or an overlap among the slices
 	BadOwner Rule = "bad-owner" // a zero-throughput or unreachable peer owns a slice
@@ -28,8 +29,9 @@ const (
 	MixedPlans      Rule = "mixed-plans"
 	WrongMicrobatch Rule = "wrong-microbatch" // a trainer was given what its neighbours did not make
 
-	LostReceipt Rule = "lost-receipt" // a coordinator lacks an outcome that was announced
-	Crash       Rule = "crash"        // a process ended, and no fault explains it
+	TooLittleWeight Rule = "too-little-weight" // a commit without most of the stage, which was only slow
+	LostReceipt     Rule = "lost-receipt"      // a coordinator lacks an outcome that was announced
+	Crash           Rule = "crash"             // a process ended, and no fault explains it
 )
 
 // A Violation is one broken rule. Round is 0 if it concerns the whole run.

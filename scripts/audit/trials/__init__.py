@@ -2,7 +2,7 @@
 
 from settings import Settings
 
-from trials import archive, coordinators, deaths, disks, door, lost, network, plans, rot, trainers, training
+from trials import admission, archive, coordinators, deaths, disks, door, lost, network, plans, rot, trainers, training
 
 RESTARTS = [
     trainers.bad_habits,
@@ -34,6 +34,10 @@ SWARMS = {
             disks.everything_dies,
             disks.leaders_disk_fills,
         ],
+    ),
+    "admission": (
+        Settings(coordinators=1),
+        [admission.absurd_hand_ins, admission.most_of_the_stage_dies, admission.every_uplink_is_too_slow],
     ),
     "network": (Settings(), [network.cuts_cost_the_fewest, network.hiccups_cost_nobody, network.cuts_between_peers]),
     "deaths": (Settings(peers=12, group_max=8, link_share=0.15), [deaths.attrition]),
@@ -67,6 +71,7 @@ SWARMS = {
         [
             training.late_joiners,
             training.old_and_empty_disks,
+            training.a_trainer_skips_a_step,
             training.damaged_states,
             training.two_keepers_lose_their_disks,
             training.nobody_saves,
