@@ -715,6 +715,8 @@ type Pace struct {
 	Crowded bool `protobuf:"varint,8,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// For an owner: the set of seats whose parts it is to copy to its mirrors.
 	MirroredSeats []byte `protobuf:"bytes,9,opt,name=mirrored_seats,json=mirroredSeats,proto3" json:"mirrored_seats,omitempty"`
+	// And after those, everybody else's.
+	MirrorAll bool `protobuf:"varint,11,opt,name=mirror_all,json=mirrorAll,proto3" json:"mirror_all,omitempty"`
 	// Absent until the first hand-in.
 	Clock         *Clock `protobuf:"bytes,10,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -812,6 +814,13 @@ func (x *Pace) GetMirroredSeats() []byte {
 		return x.MirroredSeats
 	}
 	return nil
+}
+
+func (x *Pace) GetMirrorAll() bool {
+	if x != nil {
+		return x.MirrorAll
+	}
+	return false
 }
 
 func (x *Pace) GetClock() *Clock {
@@ -1882,12 +1891,10 @@ type Progress_Flow struct {
 	// The same of its means, as a co-owner, and of its results, as an owner. Sent is not yet arrived.
 	MeansMissing   uint32 `protobuf:"varint,5,opt,name=means_missing,json=meansMissing,proto3" json:"means_missing,omitempty"`
 	ResultsMissing uint32 `protobuf:"varint,6,opt,name=results_missing,json=resultsMissing,proto3" json:"results_missing,omitempty"`
-	// The means and results that could go out now.
-	ResultsReady uint32 `protobuf:"varint,7,opt,name=results_ready,json=resultsReady,proto3" json:"results_ready,omitempty"`
 	// Others' parts that wait to go to that seat, as this owner's mirror.
-	CopiesUnsent uint32 `protobuf:"varint,8,opt,name=copies_unsent,json=copiesUnsent,proto3" json:"copies_unsent,omitempty"`
+	CopiesUnsent uint32 `protobuf:"varint,7,opt,name=copies_unsent,json=copiesUnsent,proto3" json:"copies_unsent,omitempty"`
 	// Of that seat's contribution, what this mirror should have and has not.
-	CopiesMissing uint32 `protobuf:"varint,9,opt,name=copies_missing,json=copiesMissing,proto3" json:"copies_missing,omitempty"`
+	CopiesMissing uint32 `protobuf:"varint,8,opt,name=copies_missing,json=copiesMissing,proto3" json:"copies_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1960,13 +1967,6 @@ func (x *Progress_Flow) GetMeansMissing() uint32 {
 func (x *Progress_Flow) GetResultsMissing() uint32 {
 	if x != nil {
 		return x.ResultsMissing
-	}
-	return 0
-}
-
-func (x *Progress_Flow) GetResultsReady() uint32 {
-	if x != nil {
-		return x.ResultsReady
 	}
 	return 0
 }
@@ -2139,7 +2139,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"provenDown\x12\x1b\n" +
 	"\tup_filled\x18\x06 \x01(\bR\bupFilled\x12\x1f\n" +
 	"\vdown_filled\x18\a \x01(\bR\n" +
-	"downFilled\"\x98\x04\n" +
+	"downFilled\"\xb7\x04\n" +
 	"\x04Pace\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12.\n" +
 	"\x05flows\x18\x02 \x03(\v2\x18.swarmweave.v1.Pace.FlowR\x05flows\x123\n" +
@@ -2149,7 +2149,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05ready\x18\x06 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06budget\x18\a \x01(\x02R\x06budget\x12\x18\n" +
 	"\acrowded\x18\b \x01(\bR\acrowded\x12%\n" +
-	"\x0emirrored_seats\x18\t \x01(\fR\rmirroredSeats\x12*\n" +
+	"\x0emirrored_seats\x18\t \x01(\fR\rmirroredSeats\x12\x1d\n" +
+	"\n" +
+	"mirror_all\x18\v \x01(\bR\tmirrorAll\x12*\n" +
 	"\x05clock\x18\n" +
 	" \x01(\v2\x14.swarmweave.v1.ClockR\x05clock\x1a\xcb\x01\n" +
 	"\x04Flow\x12\x12\n" +
@@ -2196,7 +2198,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\bschedule\x18\x05 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12*\n" +
 	"\x05clock\x18\x06 \x01(\v2\x14.swarmweave.v1.ClockR\x05clock\x12,\n" +
 	"\x12stage_memory_bytes\x18\x1e \x01(\x04R\x10stageMemoryBytesB\v\n" +
-	"\t_declared\"\xfd\x04\n" +
+	"\t_declared\"\xd8\x04\n" +
 	"\bProgress\x122\n" +
 	"\x05flows\x18\x01 \x03(\v2\x1c.swarmweave.v1.Progress.FlowR\x05flows\x12'\n" +
 	"\x0fresults_missing\x18\x02 \x01(\rR\x0eresultsMissing\x12\x10\n" +
@@ -2208,7 +2210,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\bconflict\x18\a \x01(\bR\bconflict\x12\x1d\n" +
 	"\n" +
 	"parts_full\x18\b \x01(\bR\tpartsFull\x12*\n" +
-	"\x05norms\x18( \x01(\v2\x14.swarmweave.v1.NormsR\x05norms\x1a\xc8\x02\n" +
+	"\x05norms\x18( \x01(\v2\x14.swarmweave.v1.NormsR\x05norms\x1a\xa3\x02\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12!\n" +
 	"\fparts_unsent\x18\x02 \x01(\rR\vpartsUnsent\x12%\n" +
@@ -2216,9 +2218,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\rparts_missing\x18\x04 \x01(\rR\fpartsMissing\x12#\n" +
 	"\rmeans_missing\x18\x05 \x01(\rR\fmeansMissing\x12'\n" +
 	"\x0fresults_missing\x18\x06 \x01(\rR\x0eresultsMissing\x12#\n" +
-	"\rresults_ready\x18\a \x01(\rR\fresultsReady\x12#\n" +
-	"\rcopies_unsent\x18\b \x01(\rR\fcopiesUnsent\x12%\n" +
-	"\x0ecopies_missing\x18\t \x01(\rR\rcopiesMissing\"v\n" +
+	"\rcopies_unsent\x18\a \x01(\rR\fcopiesUnsent\x12%\n" +
+	"\x0ecopies_missing\x18\b \x01(\rR\rcopiesMissing\"v\n" +
 	"\x05Norms\x12!\n" +
 	"\fpart_squares\x18\x01 \x03(\x01R\vpartSquares\x12%\n" +
 	"\x0eresult_squares\x18\x02 \x01(\x01R\rresultSquares\x12#\n" +

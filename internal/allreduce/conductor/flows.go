@@ -20,7 +20,6 @@ type flow struct {
 	parts, partsSent     int
 	results, resultsSent int       // means for a co-owner count as results
 	means                int       // how many of the results are such
-	resultsReady         int       // how many of the unsent could go now
 	copies               int       // others' parts that wait to go to a mirror
 	missing              int       // what the receiver last said that it lacks
 	partsMissing         int       // the parts among that
@@ -28,7 +27,7 @@ type flow struct {
 	stalled              bool      // at some time in this step, nothing arrived for a while though both ends were awake
 	standsInFor          []uint32  // the seats whose results it carries too
 	filler               bool
-	rate                 float64
+	rate, ownRate        float64 // with and without what it is given of the spare room
 }
 
 func (f *flow) size() int   { return f.parts + f.results }
@@ -92,12 +91,11 @@ func (s *stage) flowsFor(cut []allreduce.Slice) []*flow {
 		if f := flows.find(old.from, old.to); f != nil {
 			// Chunks go out evenly over a slice, so a slice that shrinks loses sent and unsent ones alike.
 			f.partsSent = old.partsSent * min(f.parts, old.parts) / max(1, old.parts)
-			f.rate, f.stalled, f.copies = old.rate, old.stalled, old.copies
+			f.rate, f.ownRate, f.stalled, f.copies = old.rate, old.ownRate, old.stalled, old.copies
 			f.missing = old.missing * min(f.size(), old.size()) / max(1, old.size())
 			f.partsMissing = old.partsMissing * min(f.parts, old.parts) / max(1, old.parts)
 			if !s.round.IsRetrying() {
 				f.resultsSent = old.resultsSent * min(f.results, old.results) / max(1, old.results)
-				f.resultsReady = min(old.resultsReady, f.results-f.resultsSent)
 			}
 		}
 	}
@@ -114,7 +112,7 @@ func (s *stage) creditCopies(cut []allreduce.Slice, flows *pairs[flow]) {
 				continue
 			}
 			for _, seat := range s.seats {
-				if f, old := flows.find(seat.index, is.Owner), s.flowBetween(seat.index, was.Owner); f != nil && old != nil && seat.mirrored && seat.group == is.Group {
+				if f, old := flows.find(seat.index, is.Owner), s.flowBetween(seat.index, was.Owner); f != nil && old != nil && (seat.mirrored || s.mirroredAll) && seat.group == is.Group {
 					f.partsSent = min(f.parts, f.partsSent+chunks*max(0, old.parts-old.partsLeft())/max(1, old.parts))
 				}
 			}
@@ -178,7 +176,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 		sent := max(0, f.parts-int(reported[f.to].GetPartsUnsent()))
 		f.partsSent, again = sent, again+f.partsSent-sent
 		f.resultsSent = max(0, f.results-int(reported[f.to].GetResultsUnsent()))
-		f.resultsReady, f.copies = min(f.results-f.resultsSent, int(reported[f.to].GetResultsReady())), int(reported[f.to].GetCopiesUnsent())
+		f.copies = int(reported[f.to].GetCopiesUnsent())
 	}
 	if first && again > 0 && s.started() && seat.Known() {
 		s.extend(now, seat, again) // parts that a finished result had spared it, until the retry

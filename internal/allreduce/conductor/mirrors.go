@@ -2,11 +2,13 @@ package conductor
 
 import (
 	"cmp"
+	"math"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/slicing"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -144,15 +146,38 @@ func (s *stage) mirroredSeats(now time.Time) []byte {
 	var seats vector.Set
 	for _, seat := range s.seats {
 		slow := float64(s.layout.Bytes())/seat.up.Sure() > slowPart*s.seconds && seat.measured
-		switch mirrorPolicy {
-		case "none":
-			slow = false
-		case "all":
-			slow = true
-		}
+		slow = slow && mirrorPolicy != "none"
 		if seat.mirrored = s.started() && (seat.mirrored || slow || seat.gone != nil || seat.IsUnheard(now)); seat.mirrored && seat.isMember() {
 			seats.Add(seat.index)
 		}
 	}
 	return seats.Append(nil)
+}
+
+// A churn is a stage's recent deaths.
+type churn struct {
+	deaths float64 // each counts for less as it ages
+	at     time.Time
+}
+
+const churnMemory = time.Minute
+
+func (c churn) recent(now time.Time) float64 {
+	return c.deaths * math.Exp(-now.Sub(c.at).Seconds()/churnMemory.Seconds())
+}
+
+func (c *churn) noteDeath(now time.Time) { c.deaths, c.at = c.recent(now)+1, now }
+
+// mirrorsAll reports whether everybody's parts are worth copying. Otherwise a member's are copied only once it is missed,
+// which is too late if an owner dies within a repair of it.
+func (s *stage) mirrorsAll(now time.Time) bool {
+	const repair, likely = 2 * (commit.SilentAfter + commit.RoundTrips), 0.75 // deaths within a repair
+	switch mirrorPolicy {
+	case "none", "slow":
+		return false
+	case "all":
+		return true
+	}
+	s.mirroredAll = s.mirroredAll || (s.started() && s.churn.recent(now)*repair.Seconds()/churnMemory.Seconds() > likely)
+	return s.mirroredAll
 }

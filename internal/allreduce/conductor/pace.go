@@ -41,9 +41,8 @@ func (s *stage) setPace(now time.Time) {
 	links := s.links()
 	flows := slices.Concat(s.flows, s.auditions(now))
 	demand := s.demand(now, flows)
-	s.forecast(links, demand[:len(s.flows)])
+	s.forecast(now, links, demand[:len(s.flows)])
 	s.setRates(now, links, flows, demand)
-	s.shareSpare(now, links, demand)
 	s.trace(now, links, demand)
 	s.offer(links, flows)
 	s.writePaces(now, flows, demand)
@@ -55,11 +54,14 @@ func (s *stage) setPace(now time.Time) {
 }
 
 // forecast works out how long the uploads and the rest of the step take, the whole of it, and a second download.
-func (s *stage) forecast(links links, demand []bandwidth.Flow) {
+func (s *stage) forecast(now time.Time, links links, demand []bandwidth.Flow) {
 	flows, capacities := slices.Clone(demand), links.capacities()
 	for _, seat := range s.seats {
 		if s.isTrickle(seat.down) && !s.owns(seat) {
 			capacities[downlink(seat.index)] = boundless // nobody waits for it
+		}
+		if seat.gone != nil || seat.IsUnheard(now) {
+			capacities[uplink(seat.index)], capacities[downlink(seat.index)] = boundless, boundless // its gauges have fallen with it
 		}
 	}
 	takes := func(bytes func(i int) float64) float64 {
@@ -70,6 +72,10 @@ func (s *stage) forecast(links links, demand []bandwidth.Flow) {
 	}
 	s.uploadsTake = seconds(takes(func(i int) float64 { return min(demand[i].Bytes, s.bytes(s.flows[i].partsLeft())) }))
 	s.restTakes = seconds(takes(func(i int) float64 { return demand[i].Bytes }))
+	if s.round.Attempt > 1 {
+		s.nameSeeds()
+		s.urgentTakes = seconds(takes(func(i int) float64 { return min(demand[i].Bytes, s.urgentBytes(s.flows[i])) }))
+	}
 	s.seconds = takes(func(i int) float64 { return s.bytes(s.flows[i].size()) })
 	s.repairTakes = seconds(takes(func(i int) float64 { return s.bytes(s.flows[i].results) }))
 }
@@ -77,10 +83,10 @@ func (s *stage) forecast(links links, demand []bandwidth.Flow) {
 func (s *stage) writePaces(now time.Time, flows []*flow, demand []bandwidth.Flow) {
 	busy := s.started() || s.rehearsing() || len(flows) > len(s.flows)
 	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
-	clock, mirrored := s.clock(now), s.mirroredSeats(now)
+	clock, mirrored, all := s.clock(now), s.mirroredSeats(now), s.mirrorsAll(now)
 	for _, seat := range s.seats {
 		seat.pace = &pb.Pace{
-			Clock: clock, MirroredSeats: mirrored, Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,
+			Clock: clock, MirroredSeats: mirrored, MirrorAll: all, Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,
 			Budget: float32(seat.up.PaceAtLeast(max(s.leastPace(seat), at(s.hurried, uplink(seat.index))))),
 			Estimate: &pb.Estimate{
 				Up: float32(seat.up.Rate()), Down: float32(seat.down.Rate()), Measured: seat.measured,

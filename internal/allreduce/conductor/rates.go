@@ -18,39 +18,50 @@ const (
 	curiosity = 12
 	// A flow with room aims to finish within this part of the time that the slowest needs.
 	ahead = 0.7
-	// In a repair, parts and means get up to this much extra weight over results, which wait for them.
-	mostHaste = 2
-	// And the results for a few members get up to this much, so that they can soon serve the rest and keep it on disk.
-	mostSeedHaste = 8
+	// The round keeps this part of a link, whatever is given to copies, probes and stand-ins.
+	leastLeft = 0.1
+	// What is urgent goes at most this many times as fast as the rest.
+	mostHaste = 16
 )
 
 func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []bandwidth.Flow) {
-	rest := s.restTakes.Seconds()
-	capacities, haste := s.allowances(links, demand), s.haste(now, rest)
+	rest, extras := s.restTakes.Seconds(), s.shareSpare(now, links, demand)
+	capacities := s.allowances(links, demand)
 	s.hurry(now, links, demand, capacities)
-	slowest, safeWithin, seeds := s.slowestPace(now), s.safeWithin(now), s.seedHaste()
+	s.loads = make([]float64, len(capacities))
+	for _, extra := range extras {
+		for _, link := range extra.Links {
+			s.loads[link] += extra.given / capacities[link]
+		}
+	}
+	left := slices.Clone(capacities)
+	for link, needed := range links.seconds(demand) {
+		if s.loads[link] > 0 {
+			left[link] *= max(1-s.loads[link], min(1, needed/rest/bandwidth.Headroom), leastLeft)
+		}
+	}
+	slowest, safeWithin := s.slowestPace(now), s.safeWithin(now)
 	for i, f := range flows {
 		speed, d := float64(eagerness), &demand[i]
 		if (s.rehearsing() && !s.isPipelined()) || s.seats[f.from].isUnproven() || s.seats[f.to].isUnproven() {
 			speed = curiosity
 		}
-		if d.Bytes > 0 {
-			d.Bytes += haste[f.from] * s.bytes(f.parts-f.partsSent)
-		}
-		if d.Bytes > 0 && s.round.Attempt > 1 {
-			d.Bytes += mostHaste*s.bytes(min(f.means, f.results-f.resultsSent)) + seeds[f.to]*s.bytes(f.resultsReady)
+		if d.Bytes > 0 && s.started() {
+			d.Bytes += s.haste(now, f)
 		}
 		// Even a flow that seems done keeps a trickle: its last frames may have to be sent again.
 		d.Bytes = max(d.Bytes, s.bytes(f.size()+1)/100)
 		d.Most = max(d.Bytes/(ahead*min(rest, slowest)), speed*s.bytes(f.size()+1)/min(s.seconds, slowest))
 		d.Most = max(d.Most, min(s.bytes(f.parts-f.partsSent)/safeWithin, curiosity*s.bytes(f.size())/s.seconds))
 	}
-	s.loads = make([]float64, len(capacities))
-	for i, rate := range bandwidth.Share(capacities, demand) {
-		flows[i].rate = rate
+	for i, rate := range bandwidth.Share(left, demand) {
+		flows[i].rate, flows[i].ownRate = rate, rate
 		for _, link := range demand[i].Links {
 			s.loads[link] += rate / capacities[link]
 		}
+	}
+	for _, extra := range extras {
+		extra.rate += extra.given
 	}
 }
 
@@ -67,22 +78,26 @@ func (s *stage) safeWithin(now time.Time) float64 {
 	return within
 }
 
-// seedHaste is, by seat, the extra weight of the results that are ready for it in a repair. It goes to the keepers and to
-// each group's strongest owners, as far as their downlinks can take it without becoming the slowest.
-func (s *stage) seedHaste() []float64 {
-	const seedsPerGroup = 2
-	haste, seeds := make([]float64, len(s.seats)), make([]int, s.groups)
-	if s.round.Attempt == 1 || s.round.IsSettled() {
-		return haste
-	}
+// nameSeeds picks the members that get the result first in a retry, so that they can soon keep it on disk and serve
+// the rest: the keepers and each group's strongest owners, if their downlinks are much faster than the slowest.
+func (s *stage) nameSeeds() {
+	const seedsPerGroup, fasterBy = 2, 4
+	seeds := make([]int, s.groups)
 	for _, seat := range slices.SortedStableFunc(slices.Values(s.seats), func(a, b *seat) int { return cmp.Compare(b.up.Sure(), a.up.Sure()) }) {
-		if s.mayOwn(seat) && (seat.keeper || seeds[seat.group] < seedsPerGroup) {
+		fast := fasterBy*float64(s.layout.Bytes())/seat.down.Sure() < s.repairTakes.Seconds()
+		if seat.seed = fast && s.mayOwn(seat) && !s.round.IsSettled() && (seat.keeper || seeds[seat.group] < seedsPerGroup); seat.seed {
 			seeds[seat.group]++
-			room := ahead * s.restTakes.Seconds() * seat.down.Sure() / float64(s.layout.Bytes())
-			haste[seat.index] = max(0, min(mostSeedHaste, room-1-mostHaste))
 		}
 	}
-	return haste
+}
+
+// urgentBytes are those that others wait for in a retry: parts, means, and the results for seeds.
+func (s *stage) urgentBytes(f *flow) float64 {
+	results := f.results - f.resultsSent
+	if !s.seats[f.to].seed {
+		results = min(results, f.means)
+	}
+	return s.bytes(f.parts - f.partsSent + results)
 }
 
 // slowestPace bounds the time over which flows with room are spread. One link that has come to seem very slow
@@ -112,6 +127,9 @@ func (s *stage) allowances(links links, demand []bandwidth.Flow) []float64 {
 	for link, needed := range needs {
 		seat, _ := s.access(link)
 		trying := s.rehearsing() || (seat != nil && (seat.isUnproven() || seat.benched))
+		if s.round.Attempt > 1 && s.isUplink(link) && seat.State == commit.Uploading {
+			continue // until its parts are out, its death would cost another retry
+		}
 		if !trying {
 			capacities[link] *= min(1, max(leastPart, slack*needed/left))
 		}
@@ -140,21 +158,18 @@ func (s *stage) leastPace(seat *seat) float64 {
 	return 0
 }
 
-// haste is, by seat, the extra weight of its parts. In a repair, the few that are left should end as early as the slowest
-// upload, and not with the whole second download. And our own pace must never be what makes a member late.
-func (s *stage) haste(now time.Time, left float64) []float64 {
-	const partOfTimeLeft, mostUrgency = 0.5, 16
-	haste := make([]float64, len(s.seats))
-	for i, seat := range s.seats {
-		if s.round.Attempt > 1 {
-			haste[i] = max(0, min(mostHaste, left/s.uploadsTake.Seconds()-1))
-		}
-		if s.started() && seat.Known() {
-			within := max(s.uploadsTake.Seconds(), partOfTimeLeft*s.round.Due(i).Sub(now).Seconds())
-			haste[i] = max(haste[i], min(mostUrgency, left/within-1))
-		}
+// haste is a flow's extra weight, in bytes. What is urgent in a retry should end as early as it can, and not with the
+// whole second download. And our own pace must never be what makes a member late.
+func (s *stage) haste(now time.Time, f *flow) float64 {
+	const leeway, partOfTimeLeft = 1.25, 0.5
+	weight := func(bytes, withinSeconds float64) float64 {
+		return bytes * max(0, min(mostHaste, s.restTakes.Seconds()/withinSeconds)-1)
 	}
-	return haste
+	parts := s.bytes(f.parts - f.partsSent)
+	if s.round.Attempt > 1 {
+		return weight(parts, s.uploadsTake.Seconds()) + weight(s.urgentBytes(f)-parts, leeway*s.urgentTakes.Seconds())
+	}
+	return weight(parts, max(s.uploadsTake.Seconds(), partOfTimeLeft*s.round.Due(f.from).Sub(now).Seconds()))
 }
 
 // hurry stops trusting low estimates once a third of a step's time is gone, if it is far behind its plan or would

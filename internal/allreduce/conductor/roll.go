@@ -41,6 +41,9 @@ func (s *stage) callRoll(now time.Time) {
 		case seat.revoked || why.Reason == pb.Drop_REASON_BAD_INPUT || why == seat.rejected:
 			s.refuse(now, seat, why)
 		default:
+			if seat.gone == nil && s.started() {
+				s.churn.noteDeath(now)
+			}
 			// If others still hear it, its reports may be stuck behind chunks that nobody needs any more.
 			seat.gone, seat.flush = why, seat.flush || (seat.IsQuiet(now) && !seat.IsUnheard(now))
 		}

@@ -22,6 +22,7 @@ type seat struct {
 	presumedAt time.Time
 	presumed   bool // it is treated as gone, though it has not been silent for long enough to be sure
 	keeper     bool
+	seed       bool         // in a retry, it gets the result before the others
 	full       bool         // it has no room for parts
 	progress   *pb.Progress // under the current schedule
 	progressAt time.Time    // when it last reported any

@@ -37,8 +37,9 @@ func (s *stage) hasOrphans() bool {
 // reslice gives every chunk of every group a fit owner. Before the first hand-in the vector is cut afresh.
 // After it, only chunks that must or had better move do, since their parts have to be sent again.
 func (s *stage) reslice(now time.Time, due bool) {
-	if s.round.IsSettled() && len(s.slices) > 0 {
-		return // whoever lacks the result gets it from those that hold it
+	settled := s.round.IsSettled() && len(s.slices) > 0
+	if settled && !(s.hasOrphans() && s.restTakes > commit.RoundTrips && s.hasTimeToMove(now)) {
+		return // stand-ins will do for what is left
 	}
 	fresh := !s.started() && !s.inherited && (s.isStale() || (due && (s.rehearsing() || s.isCut())))
 	needy := s.round.IsRetrying() || (due && s.isCut()) || (due && !s.ownerlessAt.IsZero()) || s.hasOrphans() || s.hasLostMirror()
@@ -48,7 +49,7 @@ func (s *stage) reslice(now time.Time, due bool) {
 	}
 	solution, err := s.shares(now)
 	if err != nil {
-		if needy || len(s.slices) == 0 || fresh {
+		if !settled && (needy || len(s.slices) == 0 || fresh) {
 			s.setSlices(now, nil, nil)
 			s.ownerlessAt = cmp.Or(s.ownerlessAt, now)
 		}
@@ -73,7 +74,7 @@ func (s *stage) reslice(now time.Time, due bool) {
 		takers = toAll
 	}
 	next := s.move(s.inherit(keeps), solution.Shares, keeps, takers)
-	if s.balancedAt = now; s.mayMove(now) {
+	if s.balancedAt = now; s.mayMove(now) && !settled {
 		next = s.balance(now, next, solution.Shares)
 	}
 	mirrors := s.mirrors
@@ -98,9 +99,15 @@ func (s *stage) balance(now time.Time, current []allreduce.Slice, shares [][]flo
 	if slices.Equal(next, current) {
 		return current
 	}
-	after := slices.Max(links.seconds(s.demand(now, s.flowsFor(next))))
-	if slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.gone != nil && seat.Weight > 0 }) && !s.round.IsRetrying() {
-		after = max(after, s.repairTakes.Seconds()) // the dead cannot send again, and to drop them costs a second download
+	flows := s.flowsFor(next)
+	demand := s.demand(now, flows)
+	after := slices.Max(links.seconds(demand))
+	if slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.gone != nil && seat.Weight > 0 }) {
+		// The dead cannot send again, and until the living have, any death is another retry.
+		for i, f := range flows {
+			demand[i].Bytes = min(demand[i].Bytes, s.bytes(f.partsLeft()))
+		}
+		after = max(after, slices.Max(links.seconds(demand))+s.repairTakes.Seconds())
 	}
 	if s.settings.EqualSlices || after > before*(1-worthMovingShare)-worthMovingSeconds {
 		return current

@@ -28,6 +28,7 @@ type stage struct {
 	numbered     links     // as of the last call to links
 	loads        []float64 // by link: the part of its pace that flows were given
 	offered      []float64 // by link: the rate asked of it
+	churn        churn
 	rehearsal
 
 	attempt
@@ -60,6 +61,7 @@ type attempt struct {
 	changed                bool // a new schedule must be announced
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
 	inherited              bool // the slices are an earlier conductor's, and bytes may be moving along them
+	mirroredAll            bool // owners have been told to copy everybody's parts
 	cutsAreRipe            bool
 	ownerlessAt            time.Time
 	pacedAt                time.Time
@@ -68,6 +70,7 @@ type attempt struct {
 	hurried                []float64 // by link: the rate that it is given in spite of its gauge
 	balancedAt             time.Time
 	uploadsTake            time.Duration // how long the parts that are left take
+	urgentTakes            time.Duration // in a retry: how long those and the means and the seeds' results take
 	restTakes, repairTakes time.Duration // how long the rest takes, and how long sending the result again would
 	seconds                float64       // how long the whole step takes, by the estimates
 }
@@ -252,7 +255,7 @@ func (s *stage) beginRetry(now time.Time) {
 	s.retriedAt = now
 	s.urge(now)
 	for _, f := range s.flows {
-		f.resultsSent, f.resultsReady = 0, f.results
+		f.resultsSent = 0
 	}
 	for _, seat := range s.seats {
 		seat.download = download{}

@@ -17,7 +17,7 @@ func (s *stage) trace(now time.Time, links links, demand []bandwidth.Flow) {
 	if !tracing || !s.started() || s.elapsed(now)%time.Second >= paceEvery {
 		return
 	}
-	needed := links.seconds(demand[:len(s.flows)])
+	needed := links.seconds(s.demand(now, s.flows))
 	order := make([]int, len(needed))
 	for i := range order {
 		order[i] = i
@@ -32,7 +32,7 @@ func (s *stage) trace(now time.Time, links links, demand []bandwidth.Flow) {
 		}
 		g := links.gauges[link]
 		if g != nil {
-			text += fmt.Sprintf(" %s %.1fs %.1f/%.1f/%v", name, needed[link], used, g.Rate()*8e-6, g.Found())
+			text += fmt.Sprintf(" %s %.1fs %.0f/%.0f/%.0f%s", name, needed[link], used, s.loads[link]*g.Pace()*8e-6, g.Rate()*8e-6, map[bool]string{false: "?"}[g.Found()])
 		}
 	}
 	copies, stand, fill := 0, 0, 0

@@ -15,7 +15,8 @@ import (
 // A mirroring is what one neighbour and this peer mirror for each other.
 type mirroring struct {
 	given, taken []allreduce.Slice // this peer's chunks that the neighbour mirrors, and the reverse
-	copyQueue    []Key
+	firstCopies  []Key             // the parts that wait to be copied: those of the seats that the conductor named,
+	otherCopies  []Key             // and the rest
 	copied       map[int]vector.Set // by seat: what has been queued or sent
 }
 
@@ -43,25 +44,37 @@ func (s *step) routeMirrors() {
 	}
 }
 
-// mirror starts to copy the parts of more seats. They go first: the conductor adds a seat when it fears for it.
-func (s *step) mirror(seats vector.Set) {
-	if seats.CountWithout(s.mirrored) == 0 {
+// mirror takes the conductor's word for whose parts to copy. No seat is ever taken off.
+func (s *step) mirror(first vector.Set, all bool) {
+	if first.CountWithout(s.mirroredFirst) == 0 && (s.mirrorsAll || !all) {
 		return
 	}
-	s.mirrored.AddAll(seats)
+	s.mirroredFirst.AddAll(first)
+	s.mirrorsAll = s.mirrorsAll || all
 	for _, stream := range s.mirrorStreams {
-		waiting := stream.copyQueue
-		stream.copyQueue = nil
+		stream.unqueueCopies()
 		s.queueCopies(stream)
-		stream.copyQueue = append(stream.copyQueue, waiting...)
 	}
+}
+
+func (s *step) isMirrored(seat int) bool { return s.mirrorsAll || s.mirroredFirst.Has(seat) }
+
+func (m *mirroring) copiesWaiting() int { return len(m.firstCopies) + len(m.otherCopies) }
+
+func (m *mirroring) nextCopy() (part Key) {
+	queue := &m.firstCopies
+	if len(*queue) == 0 {
+		queue = &m.otherCopies
+	}
+	part, *queue = (*queue)[0], (*queue)[1:]
+	return part
 }
 
 // queueCopies queues the parts here that a mirror should have, and has not been given.
 func (s *step) queueCopies(stream *stream) {
 	for _, slice := range stream.given {
 		for _, seat := range s.Members[slice.Group] {
-			for chunk := slice.From; s.mirrored.Has(seat) && chunk < slice.To; chunk++ {
+			for chunk := slice.From; s.isMirrored(seat) && chunk < slice.To; chunk++ {
 				s.queueCopy(stream, Key{seat, chunk})
 			}
 		}
@@ -69,24 +82,29 @@ func (s *step) queueCopies(stream *stream) {
 }
 
 func (s *step) queueCopy(stream *stream, part Key) {
-	if part.Source != stream.seat && s.parts[part.Source].chunks.Has(part.Chunk) && !stream.copied[part.Source].Has(part.Chunk) {
-		addTo(&stream.copied, part.Source, part.Chunk)
-		stream.copyQueue, s.member.stirred = append(stream.copyQueue, part), true
+	if part.Source == stream.seat || !s.parts[part.Source].chunks.Has(part.Chunk) || stream.copied[part.Source].Has(part.Chunk) {
+		return
+	}
+	addTo(&stream.copied, part.Source, part.Chunk)
+	if s.member.stirred = true; s.mirroredFirst.Has(part.Source) {
+		stream.firstCopies = append(stream.firstCopies, part)
+	} else {
+		stream.otherCopies = append(stream.otherCopies, part)
 	}
 }
 
 // unqueueCopies forgets the copies that are still waiting, as they may now be due elsewhere.
 func (m *mirroring) unqueueCopies() {
-	for _, part := range m.copyQueue {
+	for m.copiesWaiting() > 0 {
+		part := m.nextCopy()
 		m.copied[part.Source].Remove(part.Chunk)
 	}
-	m.copyQueue = nil
 }
 
 // offerToMirror passes on a part that has just arrived.
 func (s *step) offerToMirror(part Key) {
 	for _, stream := range s.mirrorStreams {
-		if s.mirrored.Has(part.Source) && holds(stream.given, s.GroupOf(part.Source), part.Chunk) {
+		if s.isMirrored(part.Source) && holds(stream.given, s.GroupOf(part.Source), part.Chunk) {
 			s.queueCopy(stream, part)
 		}
 	}
@@ -123,7 +141,7 @@ func (s *step) receiveCopy(stream *stream, f wire.Frame) {
 // copiesMissing counts the chunks of a seat's that this mirror could not finish, if it had to take them over.
 func (s *step) copiesMissing(stream *stream) int {
 	wanted, held := stream.theirCopies, s.parts[stream.seat]
-	if s.mirrored.Has(stream.seat) {
+	if s.mirroredFirst.Has(stream.seat) {
 		wanted = s.mirrorDuty[s.GroupOf(stream.seat)]
 	}
 	if held.Known() && held.Weight == 0 {

@@ -23,11 +23,11 @@ func (s *step) progress() *pb.Progress {
 		parts, results := s.unsent(stream)
 		meansMissing, resultsMissing := s.awaited(stream)
 		partsMissing, copiesMissing := s.partsMissing(seat), s.copiesMissing(stream)
-		if parts+results+len(stream.copyQueue)+partsMissing+copiesMissing+meansMissing+resultsMissing > 0 {
+		if parts+results+stream.copiesWaiting()+partsMissing+copiesMissing+meansMissing+resultsMissing > 0 {
 			p.Flows = append(p.Flows, &pb.Progress_Flow{
 				Seat: uint32(seat), PartsUnsent: uint32(parts), PartsMissing: uint32(partsMissing), MeansMissing: uint32(meansMissing),
-				ResultsUnsent: uint32(results), ResultsReady: uint32(min(results, len(stream.replyQueue))), ResultsMissing: uint32(resultsMissing),
-				CopiesUnsent: uint32(len(stream.copyQueue)), CopiesMissing: uint32(copiesMissing),
+				ResultsUnsent: uint32(results), ResultsMissing: uint32(resultsMissing),
+				CopiesUnsent: uint32(stream.copiesWaiting()), CopiesMissing: uint32(copiesMissing),
 			})
 		}
 	}

@@ -37,7 +37,7 @@ func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
 		return
 	}
 	if f.Kind == wire.Lost {
-		stream.copyQueue, stream.copied = nil, nil
+		stream.firstCopies, stream.otherCopies, stream.copied = nil, nil, nil
 	}
 	if f.Kind == wire.Lost || (!stream.owesRound() && now.Sub(stream.sentAt) > lostAfter) {
 		stream.parts, stream.abstained = nil, false

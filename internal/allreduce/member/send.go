@@ -18,8 +18,7 @@ func (s *step) next(now time.Time, stream *stream, buffer []byte) (f wire.Frame,
 			f, ok = s.replyFrame(stream, stream.replyQueue[0], buffer)
 			stream.replyQueue = stream.replyQueue[1:]
 		case len(stream.standInQueue) == 0:
-			f, ok = s.copyFrame(stream.copyQueue[0], buffer)
-			stream.copyQueue = stream.copyQueue[1:]
+			f, ok = s.copyFrame(stream.nextCopy(), buffer)
 		default:
 			last := len(stream.standInQueue) - 1
 			if chunk := stream.standInQueue[last]; !stream.results.Has(chunk) {

@@ -19,7 +19,7 @@ func (m *Member) Heed(now time.Time, pace *pb.Pace) {
 		return
 	}
 	seats, _, _ := vector.ParseSet(pace.MirroredSeats)
-	s.mirror(seats)
+	s.mirror(seats, pace.MirrorAll)
 	for _, flow := range pace.Flows {
 		if int(flow.Seat) >= len(s.streams) || s.streams[flow.Seat] == nil {
 			continue

@@ -28,7 +28,8 @@ type step struct {
 	conflict      bool
 	resultSquares squares
 
-	mirrored      vector.Set   // the seats whose parts owners copy
+	mirroredFirst vector.Set   // the seats whose parts owners copy
+	mirrorsAll    bool         // and after those, the others'
 	mirrorDuty    []vector.Set // by group: the chunks that this peer mirrors
 	mirrorStreams []*stream    // to this peer's own mirrors
 

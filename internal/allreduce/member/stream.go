@@ -34,7 +34,7 @@ type stream struct {
 	reminders                   int
 }
 
-func (t *stream) owes() bool { return t.owesRound() || len(t.copyQueue) > 0 }
+func (t *stream) owes() bool { return t.owesRound() || t.copiesWaiting() > 0 }
 
 // owesRound leaves out the copies, for which nobody waits.
 func (t *stream) owesRound() bool { return len(t.partQueue)+len(t.replyQueue)+len(t.standInQueue) > 0 }
