@@ -163,11 +163,7 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 		}
 		h.replay = h.member.AddCopy(receipt.Step, vector.Digest(receipt.Digest), file, layout, vector.NewFingerprint(layout), nil)
 	}
-	holders := h.member.Holders
-	if h.askAround {
-		holders = h.member.PossibleHolders
-	}
-	leg, stalled := h.fetch(now, h.replay, append(h.archivesWith(receipt.Step), holders(receipt)...))
+	leg, stalled := h.fetch(now, h.replay, h.holdersOf(receipt))
 	// The step is passed over if there is a snapshot that contains it. Only a chunk ends that, not a pause in asking.
 	held := h.replay.HeldBytes()
 	h.stuck, h.heldBytes = stalled > member.StuckAfter || (h.stuck && held == h.heldBytes), held
@@ -177,11 +173,26 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	return leg, nil
 }
 
-// archivesWith lists the archives whose copies go as far as a step. They are asked first, which spares the volunteers.
-func (h *Holder) archivesWith(step uint64) (ids []uint64) {
+// holdersOf lists whom to ask for a result. The receipt's members may all be dead, and each that is asked holds some
+// chunks up. So beside an archive that has it, only those are asked whom the conductor now hears.
+func (h *Holder) holdersOf(receipt *pb.Receipt) (ids []uint64) {
 	for _, archive := range h.advice.Archives {
-		if archive.Step >= step {
+		if archive.Step >= receipt.Step {
 			ids = append(ids, archive.Holder.GetId())
+		}
+	}
+	if h.askAround {
+		return append(ids, h.member.PossibleHolders(receipt)...)
+	}
+	members := h.member.Holders(receipt)
+	if len(ids) == 0 {
+		return members
+	}
+	for _, source := range h.advice.Sources {
+		for _, heard := range source.Holders {
+			if slices.Contains(members, heard.Id) {
+				ids = append(ids, heard.Id)
+			}
 		}
 	}
 	return ids

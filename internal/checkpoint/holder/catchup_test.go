@@ -38,3 +38,19 @@ func TestAStuckReplayAsksTheWholeStage(t *testing.T) {
 		}
 	}
 }
+
+// Each dead holder that is asked keeps its chunks from the archive for a while, which made every result take 9 s.
+func TestAResultThatAnArchiveHasIsAskedOnlyOfTheLiving(t *testing.T) {
+	const me, dead, keeper, archive, values = 1, 2, 3, 4, 1000
+	now, m := time.Unix(1e9, 0), member.New(me, 1, unanswered{})
+	h := New(now, m, 1, unanswered{})
+	h.Use()
+	h.Heed(&pb.Order{Advice: &pb.Advice{
+		Goal: &pb.Position{Step: 2}, Archives: []*pb.ArchiveCopy{{Holder: &pb.Source_Holder{Id: archive}, Step: 2}},
+		Sources: []*pb.Source{{Snapshot: &pb.Snapshot{Step: 1, SizeBytes: 1}, Holders: []*pb.Source_Holder{{Id: keeper}}}},
+	}})
+	h.Learn(&pb.Receipt{Step: 2, Values: values, Digest: make([]byte, len(vector.Digest{})), Members: []*pb.Receipt_Member{{Id: dead}, {Id: keeper}}})
+	if asked := testkit.Must(h.Next(now, &pb.Position{Step: 1})).Asked; !slices.Equal(asked, []uint64{archive, keeper}) {
+		t.Errorf("it asks %v", asked)
+	}
+}

@@ -96,6 +96,7 @@ SWARMS = {
             archive.wiped_ahead_of_the_archive,
             plans.mayhem,
             archive.every_volunteer_is_wiped,
+            archive.the_archive_loses_its_files,
         ],
     ),
     "pipeline": (

@@ -111,7 +111,7 @@ def the_archive_loses_its_files(s):
     """While it is down no step waits, and status warns. Its files are then damaged, or gone."""
     for wipe in (False, True):
         s.archive.kill()
-        with s.may_drop([], 0):
+        with s.may_drop([], 0) if s.settings.stages == 1 else s.during("calm"):
             s.await_steps(3)
             wait_for("a warning", lambda: "warning" in summary(s))
         for path in (path for path in s.archive.dir.glob("*/*") if path.is_file()):
