@@ -13,7 +13,7 @@ type labSimCommand struct {
 	Seed     uint64      `default:"1" help:"The first seed."`
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
-	Story    []sim.Story `enum:"averaging,training,rough" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, and rough lines."`
+	Story    []sim.Story `enum:"averaging,training,rough,archive" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, and an archive with volunteers that are wiped."`
 	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
 }
 
@@ -35,7 +35,7 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	fmt.Printf("%d microbatches, %d loads of a state, %d steps replayed, %d moves, %d pauses across a plan, %d plans that lost their conductor, %d states destroyed by faults\n",
 		s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Ruined)
 	fmt.Printf("%d hand-ins refused as diverged, %d reloads for rounding, %d skipped steps that nobody was there to outvote\n", s.Refusals, s.Reloads, s.Unopposed)
-	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage\n", s.Absurd, s.Shortfalls)
+	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage, %d rollbacks\n", s.Absurd, s.Shortfalls, s.Rollbacks)
 	if len(s.Failures) > 0 {
 		return fmt.Errorf("a promise was broken: see how with `swarmweave lab sim --seed %d --story %s -v`", s.Failures[0].Seed, s.Failures[0].Story)
 	}

@@ -24,6 +24,7 @@ type file struct {
 	removed bool
 
 	snapshot  *pb.Snapshot
+	archived  *pb.Snapshot     // what an archive calls it, be it a snapshot or a result
 	checksums map[int64]uint32 // by offset, of a snapshot that is being fetched
 }
 
@@ -118,6 +119,10 @@ func (m *machine) rot(until time.Duration) {
 
 // restore offers a new peer the files of earlier lives.
 func (p *peer) restore(files []*file) {
+	if p.archivist != nil {
+		p.archivist.restore(files)
+		return
+	}
 	for _, f := range files {
 		if f.removed {
 			continue

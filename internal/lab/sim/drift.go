@@ -47,14 +47,14 @@ func (w *world) brewDrift(seed uint64) {
 
 // stepModel is the optimizer's step, as this trainer makes it. Only one trainer at a time goes astray: two that
 // skipped the same step would be as good a majority as any.
-func (t *trainer) stepModel(average []byte) {
+func (t *trainer) stepModel(step uint64, average []byte) {
 	p, w := t.peer, t.peer.w
 	isAstray := func(m *machine) bool { return m.peer != nil && m.peer.trainer.model.astray }
 	if average != nil && w.now < p.habits.skipsUntil && !slices.ContainsFunc(w.machines, isAstray) {
-		w.say("FAULT", "%s skips step %d", p.name, t.model.at.Step+1)
+		w.say("FAULT", "%s skips step %d", p.name, step)
 		p.habits.skipsUntil, t.model.astray, average = 0, true, nil
 	}
-	if t.model = t.model.after(average); average != nil && p.habits.roundsDifferently && t.model.rounded < 255 {
+	if t.model = t.model.after(step, average); average != nil && p.habits.roundsDifferently && t.model.rounded < 255 {
 		t.model.rounded++
 	}
 	if !t.model.astray {

@@ -149,7 +149,7 @@ func blackout(w *world, _ *machine, until time.Duration) {
 
 // leave takes a peer away for good, with or without a goodbye.
 func leave(w *world, m *machine, _ time.Duration) {
-	if m.isNeeded() {
+	if m.isNeeded() || m == w.archive {
 		return
 	}
 	m.gone = true

@@ -185,6 +185,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	j.checkTime(r)
 	j.checkDrops(r)
 	j.checkAdmission(r)
+	j.checkRollback(r)
 	if w.hasState() && !j.checkRefusals(r) {
 		return
 	}

@@ -85,7 +85,7 @@ func (j *judge) leadsToPresent(stage int, files []*file, holds func(f *file, dat
 			return holds(f, m.dump(j.w.stateBytes))
 		})
 	}
-	for step := j.w.ledger.openStep(stage) - 1; step > 0; step-- {
+	for step := j.w.ledger.openStep(stage) - 1; step > 0; step = j.stepBefore(uint32(stage), step) {
 		if hasState(j.modelAfter(uint32(stage), step)) {
 			return true
 		}

@@ -95,7 +95,7 @@ func (j *judge) opened() {
 func (j *judge) noteAnswer(step uint64) {
 	j.checkPace(step)
 	j.answered[step]++
-	peers := len(slices.DeleteFunc(slices.Clone(j.w.machines), func(m *machine) bool { return m.gone }))
+	peers := len(slices.DeleteFunc(slices.Clone(j.w.machines), func(m *machine) bool { return m.gone || m == j.w.archive }))
 	j.satisfied = step >= j.lastStormyRound+healthyRounds && j.w.now > j.w.calmAt
 	for i := range uint64(healthyRounds) {
 		j.satisfied = j.satisfied && j.answered[step-i] >= peers
@@ -103,7 +103,7 @@ func (j *judge) noteAnswer(step uint64) {
 }
 
 func (j *judge) stalled() {
-	if j.isRuined() {
+	if j.isRuined() && !j.isRescued() {
 		j.w.say("world", "the faults have destroyed a stage's state")
 		j.w.tally.Ruined++
 		j.satisfied = true
@@ -120,5 +120,5 @@ func (j *judge) stalled() {
 		}
 	}
 	j.violate(progress, "%v after the last fault, no %d rounds in a row have answered every peer; in round %d, %s",
-		recoverWithin, healthyRounds, j.w.round, strings.Join(states, ", "))
+		j.w.patience(), healthyRounds, j.w.round, strings.Join(states, ", "))
 }

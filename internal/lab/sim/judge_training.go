@@ -88,11 +88,10 @@ func (j *judge) isComplete(r *pb.Receipt) bool {
 
 // modelAfter works a stage's state out from the averages that the judge has worked out.
 func (j *judge) modelAfter(stage uint32, step uint64) model {
-	m := firstModel(stage)
-	for m.at.Step < step {
-		m = m.after(j.w.asFloats(j.averages[stepKey{stage, m.at.Step + 1}]))
+	if step == 0 {
+		return firstModel(stage)
 	}
-	return m
+	return j.modelAfter(stage, j.stepBefore(stage, step)).after(step, j.w.asFloats(j.averages[stepKey{stage, step}]))
 }
 
 func (j *judge) checkModel(name string, m model) {

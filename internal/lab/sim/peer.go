@@ -25,11 +25,12 @@ const (
 type peer struct {
 	*machine
 	process
-	id      uint64
-	member  *member.Member
-	station *station.Station
-	holder  *holder.Holder
-	trainer trainer
+	id        uint64
+	member    *member.Member
+	station   *station.Station
+	holder    *holder.Holder
+	trainer   trainer
+	archivist *archivist // nil for a volunteer
 
 	life, reports uint64
 	address       string
@@ -68,6 +69,9 @@ func (m *machine) boot() {
 	if w.isPipelined() && w.chance(0.8) {
 		p.station.Trial(m.computeTakes)
 	}
+	if m == w.archive {
+		p.archivist = p.newArchivist()
+	}
 	m.peer = p
 	w.say(m.name, "starts (can be dialled: %v, may own: %v)", m.open, m.mayOwn())
 	for i := range p.lanes {
@@ -79,7 +83,7 @@ func (m *machine) boot() {
 		}
 	}
 	files := slices.Clone(m.files)
-	if slices.ContainsFunc(files, func(f *file) bool { return f.snapshot != nil && !f.removed }) {
+	if m != w.archive && slices.ContainsFunc(files, func(f *file) bool { return f.snapshot != nil && !f.removed }) {
 		p.holder.Use()
 	}
 	p.soon(w.upTo(time.Second), func() { p.restore(files) })
@@ -128,6 +132,9 @@ func (p *peer) report(traffic *pb.Traffic) {
 	report := &pb.Report{Life: p.life, Number: p.reports, Address: p.address, Leaving: p.leaving, Traffic: traffic}
 	p.member.Report(p.clock(), report)
 	report.Standing, report.Shift = p.holder.Standing(p.clock()), p.station.Report(p.clock())
+	if p.archivist != nil {
+		report.Archive = p.archivist.summary()
+	}
 	if traffic != nil && p.station.IsBusy() {
 		traffic.DeliveredBytes, traffic.ReceivedBytes = 0, 0
 	}
@@ -159,6 +166,9 @@ func (p *peer) obey(from *term, order *pb.Order) {
 		p.ring()
 	}
 	p.term, p.orderedAt, p.introduce = from, p.w.now, order.Introduce
+	if p.archivist != nil {
+		p.archivist.heed(order)
+	}
 	p.holder.Heed(order)
 	if order.Receipt != nil {
 		p.member.Decide(order.Receipt)

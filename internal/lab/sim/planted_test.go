@@ -187,6 +187,32 @@ var plantedTrainingBugs = []plantedBug{
 	}},
 }
 
+var plantedArchiveBugs = []plantedBug{
+	{"a trainer keeps the steps that were given up", []edit{
+		{"../checkpoint/way.go", " && !rollbacks.Undid(step) {", " {"},
+	}},
+	{"a stage never rolls back", []edit{
+		{"../checkpoint/archives.go", "if len(s.archives) > 0 {", "if false {"},
+	}},
+	{"a stage rolls back while somebody has its state", []edit{
+		{"../checkpoint/reach.go", "r.lost = r.furthest < last.GetStep() && slices.Contains(stuckAt, r.furthest)",
+			"if r.lost = len(r.archives) > 0 && r.archives[0].Step < last.GetStep() && len(stuckAt) >= 0; r.lost {\n\t\tr.furthest = r.archives[0].Step\n\t}"},
+	}},
+	{"a receipt forgets the earlier rollbacks", []edit{
+		{"conductor/decide.go", "Rollbacks: s.last.GetRollbacks(),", ""},
+	}},
+	{"the archive takes a state that nobody vouches for", []edit{
+		{"../checkpoint/reach.go", " && IsVouched(source.Snapshot)", ""},
+		{"../checkpoint/archive/fetch.go", " && checkpoint.IsVouched(s)", ""},
+	}},
+	{"the archive drops results that it needs", []edit{
+		{"../checkpoint/archive/archive.go", "item.Step <= neededFrom }", "item.Step <= neededFrom+1 }"},
+	}},
+	{"the archive claims steps of a file that it has lost", []edit{
+		{"../checkpoint/archive/archive.go", "a.remove(s, doomed) < before {", "a.remove(s, doomed) > before {"},
+	}},
+}
+
 // TestPlantedBugs always sees that each bug can still be planted. With -plant it sees that each is caught.
 func TestPlantedBugs(t *testing.T) {
 	plantAll(t, plantedBugs, Averaging, "^TestSeeds$")
@@ -194,6 +220,10 @@ func TestPlantedBugs(t *testing.T) {
 
 func TestPlantedTrainingBugs(t *testing.T) {
 	plantAll(t, plantedTrainingBugs, Training, "^TestTrainingSeeds$")
+}
+
+func TestPlantedArchiveBugs(t *testing.T) {
+	plantAll(t, plantedArchiveBugs, Archiving, "^TestArchiveSeeds$")
 }
 
 func plantAll(t *testing.T, bugs []plantedBug, story Story, test string) {

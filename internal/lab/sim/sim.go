@@ -63,6 +63,7 @@ type world struct {
 	// chunkValues is in float32 values, unlike the layout's.
 	chunkValues int
 	machines    []*machine
+	archive     *machine // one of them, or nil
 	byID        map[uint64]*machine
 	ledger      ledger
 	terms       []*term // the conductors that run, oldest first
@@ -93,7 +94,7 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 }
 
 func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Rough: 3}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Rough: 3, Archiving: 4}
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, transcript: transcript, byID: map[uint64]*machine{}}
 	defer func() {
 		switch failure := recover().(type) {
@@ -110,8 +111,11 @@ func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
 	w.populate(seed)
 	w.brew()
 	w.brewDrift(seed)
+	if story == Archiving {
+		w.brewArchive()
+	}
 	for !w.judge.satisfied {
-		if w.advance(); w.now > w.calmAt+recoverWithin {
+		if w.advance(); w.now > w.calmAt+w.patience() {
 			w.judge.stalled()
 		}
 	}
@@ -154,7 +158,7 @@ func (w *world) chooseRun(seed uint64) int {
 	if w.chance(0.45) {
 		w.climate = pick(w.dice, casualties, casualties, casualties, casualties, hiccups, stragglers, elections)
 	}
-	if w.story == Training {
+	if w.isTraining() {
 		peers += w.IntN(3)
 		w.chooseTraining(peers, seed)
 	}

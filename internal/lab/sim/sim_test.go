@@ -34,6 +34,13 @@ func TestTrainingSeeds(t *testing.T) {
 	}
 }
 
+func TestArchiveSeeds(t *testing.T) {
+	summary := runSeeds(t, Archiving, *seeds/10)
+	if s := summary.TrainingTally; s.Rollbacks == 0 || s.Ruined > summary.Seeds/2 {
+		t.Errorf("the archive's stories are too tame, or too cruel: %+v", s)
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds/10); seed++ {
 		var first, second bytes.Buffer

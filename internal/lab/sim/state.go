@@ -27,9 +27,9 @@ func firstModel(stage uint32) model {
 }
 
 // after takes a step's average, or nil if it was aborted.
-func (m model) after(average []byte) model {
+func (m model) after(step uint64, average []byte) model {
 	next := m
-	next.at = &pb.Position{Stage: m.at.Stage, Step: m.at.Step + 1}
+	next.at = &pb.Position{Stage: m.at.Stage, Step: step}
 	if average != nil {
 		next.weights = xxhash.Sum64(append(binary.LittleEndian.AppendUint64(nil, m.weights), average...)) << 8
 	}
@@ -124,7 +124,7 @@ func (p *peer) seal(whole *holder.Snapshot) {
 // apply is the optimizer's step. The average is nil if the step was aborted.
 func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
 	p, w := t.peer, t.peer.w
-	t.stepModel(average)
+	t.stepModel(receipt.Step, average)
 	if saved := t.model; average != nil && checkpoint.WantsSave(receipt, p.id) && !w.befalls(w.saveless) {
 		p.soon(w.upTo(300*time.Millisecond), func() { p.save(saved) })
 	}

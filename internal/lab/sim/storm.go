@@ -57,7 +57,7 @@ func (w *world) brew() {
 		}
 	}
 	w.calmAt = begin + length
-	if w.story == Training {
+	if w.isTraining() {
 		kinds = append(kinds, trainerFaults[:w.IntN(len(trainerFaults)+1)]...)
 		w.brewReplans()
 	}
@@ -77,11 +77,14 @@ func (w *world) brew() {
 // chooseLength decides how long the faults go on.
 func (w *world) chooseLength() time.Duration {
 	length := pick[time.Duration](w.dice, 4, 6, 6, 10, 10, 16) * time.Second
-	if w.story == Training {
+	if w.isTraining() {
 		length *= 2 // its steps are longer
 	}
 	if w.settings.Stages > 1 && w.chance(0.1) {
 		length = 45 * time.Second // long enough for a plan to give up on the dead, and move the living
+	}
+	if w.story == Archiving && w.chance(0.5) {
+		length = 70 * time.Second // long enough for a stage to roll back while a sleeper has its lost steps
 	}
 	if w.isLong {
 		length = 2 * keptSteps * time.Second

@@ -62,6 +62,10 @@ func (t *trainer) resume() {
 // poll takes the trainer as far as it can go now.
 func (t *trainer) poll() {
 	p := t.peer
+	if p.archivist != nil {
+		p.archivist.poll()
+		return
+	}
 	s := p.member.Schedule()
 	if t.busy || (t.call != nil && (t.call.step > s.Step+1 || !t.advance())) {
 		return

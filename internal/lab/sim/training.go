@@ -30,6 +30,8 @@ type TrainingTally struct {
 	// Refusals are of hand-ins as diverged, and Reloads end a drift. Unopposed counts the stories that ended because
 	// a replica which had skipped a step was the only one to hand in.
 	Refusals, Reloads, Unopposed int
+	// Rollbacks give up steps that were lost before an archive had them.
+	Rollbacks int
 }
 
 func (t *TrainingTally) add(other TrainingTally) {
@@ -41,6 +43,7 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.Orphaned += other.Orphaned
 	t.Ruined += other.Ruined
 	t.Refusals += other.Refusals
+	t.Rollbacks += other.Rollbacks
 	t.Reloads += other.Reloads
 	t.Unopposed += other.Unopposed
 }
@@ -57,15 +60,20 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 		// With the largest chunks, an activation takes two frames.
 		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.chunkValues)}
 	}
-	if !w.isPipelined() || w.chance(0.6) {
+	if !w.isPipelined() || w.chance(0.6) || w.story == Archiving {
 		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.chunkValues))
 	}
 	w.climate = pick(w.dice, stormy, stormy, stormy, stormy, stormy, hiccups)
+	if w.story == Archiving {
+		w.climate = stormy
+	}
 	if w.isLong = seed%31 == 0 && !w.isPipelined() && w.climate == stormy; w.isLong {
 		w.saveless = spell{2 * keptSteps * time.Second, pick(w.dice, 0, 0.9, 1)}
 	}
 	w.say("world", "each step has %d microbatches, and each stage a state of %d bytes", w.settings.Pipeline.GetMicrobatches(), w.stateBytes)
 }
+
+func (w *world) isTraining() bool { return w.story == Training || w.story == Archiving }
 
 func (w *world) isPipelined() bool { return w.settings.Pipeline != nil }
 

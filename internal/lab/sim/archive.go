@@ -1,0 +1,232 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// The story of an archive, and the rules that say what it may hold and when a stage may roll back.
+
+// Archiving is a training story with a state and an archive, in which all the volunteers of a stage, or of the run, are wiped.
+const Archiving Story = "archive"
+
+var wipeOut = fault{"the volunteers lose their disks", func(w *world, struck *machine, until time.Duration) {
+	stageOf := func(m *machine) int { return w.ledger.stageOf(m.id, w.round, -1) }
+	stage, all := stageOf(struck), w.chance(0.5)
+	for _, m := range w.machines {
+		if m == w.archive || (!all && stageOf(m) != stage) {
+			continue
+		}
+		m.struck = true
+		if w.chance(0.15) { // it will wake with steps that may have been given up
+			sleeps := w.upTo(w.calmAt - w.now)
+			w.say("FAULT", "... but %s only sleeps, until %.3f", m.name, (w.now + sleeps).Seconds())
+			pause(w, m, w.now+sleeps)
+			continue
+		}
+		m.stop()
+		m.files = nil
+		m.enrol()
+		w.after(w.upTo(until-w.now), m.boot)
+	}
+}}
+
+// brewArchive adds the archive, which the storm's faults may strike like any machine, and plans the wipe-outs.
+func (w *world) brewArchive() {
+	w.archive = w.newMachine()
+	w.archive.open, w.archive.name = true, "archive"
+	w.after(w.upTo(2*time.Second), w.archive.boot)
+	for range 1 + w.IntN(2) {
+		w.after(w.calmAt/4+w.upTo(w.calmAt/2), func() { w.strike(wipeOut, w.upTo(5*time.Second)) })
+	}
+}
+
+// An archivist drives the real archive, as package peer does.
+type archivist struct {
+	*peer
+	copies  *archive.Archive
+	reading map[uint32]bool // by stage
+}
+
+func (p *peer) newArchivist() *archivist {
+	a := &archivist{peer: p, reading: map[uint32]bool{}}
+	a.copies = archive.New(p.member, p.w.chunkValues, a)
+	return a
+}
+
+func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, error) {
+	made, err := a.machine.NewFile(s.Step, int64(s.SizeBytes))
+	if f, ok := made.(*file); ok {
+		if f.archived = s; kind == archive.Snapshot {
+			f.snapshot = s
+		}
+		a.ring()
+	}
+	return made, err
+}
+
+func (a *archivist) restore(files []*file) {
+	for _, f := range files {
+		if f.removed {
+			continue
+		}
+		kind := archive.Result
+		if f.snapshot != nil {
+			kind = archive.Snapshot
+		}
+		fingerprint, chunks := f.inspect()
+		item := a.copies.Hold(kind, f.archived, f, fingerprint, chunks)
+		if digest := fingerprint.Digest(); bytes.Equal(digest[:], f.archived.Digest) {
+			a.seal(item)
+		} else {
+			a.copies.Drop(item)
+		}
+	}
+	a.restored = true
+}
+
+func (a *archivist) seal(item *archive.Item) {
+	f := item.File.(*file)
+	if !f.keep() {
+		a.copies.Drop(item)
+		return
+	}
+	a.w.judge.archived(f)
+	a.copies.Add(item)
+	a.ring()
+}
+
+func (a *archivist) summary() *pb.ArchiveReport {
+	if !a.restored {
+		return &pb.ArchiveReport{}
+	}
+	report := a.copies.Report()
+	a.w.judge.checkArchive(report)
+	return report
+}
+
+func (a *archivist) heed(order *pb.Order) {
+	if a.restored {
+		a.copies.Heed(a.clock(), order.ArchiveAdvice)
+	}
+}
+
+func (a *archivist) poll() {
+	for stage := range uint32(a.copies.Stages()) {
+		work, _ := a.copies.Next(a.clock(), stage) // a full disk is tried again
+		for _, item := range work.Seal {
+			a.seal(item)
+		}
+		if receipt := a.w.ledger.receipt(int(stage), work.Read); receipt != nil && !a.reading[stage] && a.reachesLedger() {
+			a.reading[stage] = true
+			a.soon(a.held()+2*a.delay, func() {
+				a.reading[stage] = false
+				a.copies.Learn(receipt)
+				a.poll()
+			})
+		}
+	}
+	a.settle()
+}
+
+// archived sees that the archive takes only a stage's true state: its copy vouches for whatever it holds.
+func (j *judge) archived(f *file) {
+	switch s := f.snapshot; {
+	case s == nil || j.rotted[f] || j.isState(s.Stage, s.Step, f.data):
+	case len(j.w.ledger.receipt(int(s.Stage), s.Step).GetMembers()) == 1:
+		j.giveUpOnState() // a lone replica vouches for itself
+	default:
+		j.violate(rightState, "the archive keeps weights that are not those of stage %d after step %d", s.Stage, s.Step)
+	}
+}
+
+// isState takes the first byte of a dump for how often it was rounded differently.
+func (j *judge) isState(stage uint32, step uint64, data []byte) bool {
+	m := j.modelAfter(stage, step)
+	m.rounded = data[0]
+	return bytes.Equal(data, m.dump(j.w.stateBytes))
+}
+
+// checkArchive holds what the archive claims against its disk, as it was synced.
+func (j *judge) checkArchive(report *pb.ArchiveReport) {
+	has := func(stage uint32, step uint64, snapshot bool) bool {
+		return slices.ContainsFunc(j.w.archive.files, func(f *file) bool {
+			return !f.removed && f.synced != nil && f.archived.Stage == stage && f.step == step && (f.snapshot != nil) == snapshot
+		})
+	}
+	for stage, standing := range report.Stages {
+		if step := report.ExportStep; step != nil && !has(uint32(stage), *step, true) {
+			j.violate(stateKept, "the archive offers an export of step %d, and lacks stage %d", *step, stage)
+		}
+		at := standing.Trainer
+		for step := at.GetStep(); at != nil && !has(at.Stage, step, true); step = j.stepBefore(at.Stage, step) {
+			if step == 0 || (j.averages[stepKey{at.Stage, step}] != nil && !has(at.Stage, step, false)) {
+				j.violate(stateKept, "the archive claims step %d of stage %d, and lacks step %d", at.Step, stage, step)
+			}
+		}
+	}
+}
+
+// stepBefore is the step to whose state a step's receipt is applied.
+func (j *judge) stepBefore(stage uint32, step uint64) uint64 {
+	if rollback := j.w.ledger.receipt(int(stage), step).Rollback(); rollback != nil {
+		return rollback.ToStep
+	}
+	return step - 1
+}
+
+// checkRollback holds that a stage gives up only what nobody has who is there, and who has been for a whole deadline.
+func (j *judge) checkRollback(r *pb.Receipt) {
+	w, rollback := j.w, r.Rollback()
+	if rollback == nil {
+		return
+	}
+	w.tally.Rollbacks++
+	before := checkpoint.Rollbacks(w.ledger.receipt(int(r.Stage), r.Step-1).GetRollbacks())
+	if w.archive == nil || r.Aborted == "" || before.Undid(rollback.ToStep) {
+		j.violate(stateKept, "stage %d rolls back to step %d with no archive, no abort, or to a step that was given up", r.Stage, rollback.ToStep)
+	}
+	if w.now < w.calmAt+w.deadline() {
+		return // anybody may be out of reach
+	}
+	for _, m := range w.machines {
+		if m.peer == nil || m.peer.trainer.model.astray {
+			continue
+		}
+		if at := m.peer.trainer.model.at; at != nil && at.Stage == r.Stage && at.Step > rollback.ToStep && !before.Undid(at.Step) {
+			j.violate(stateKept, "stage %d rolls back to step %d, though %s has step %d", r.Stage, rollback.ToStep, m.name, at.Step)
+		}
+	}
+	next := j.averages[stepKey{r.Stage, rollback.ToStep + 1}]
+	if slices.ContainsFunc(w.archive.files, func(f *file) bool { return !f.removed && f.synced != nil && bytes.Equal(f.data, next) }) {
+		j.violate(stateKept, "stage %d rolls back to step %d, though the archive has the next", r.Stage, rollback.ToStep)
+	}
+}
+
+// isRescued reports whether there is an archive with a sound state of every stage. Then no loss may stall the run.
+func (j *judge) isRescued() bool {
+	for stage := range j.w.settings.Stages {
+		sound := func(f *file) bool {
+			return !f.removed && f.synced != nil && f.snapshot != nil && f.snapshot.Stage == stage && j.isState(stage, f.step, f.data)
+		}
+		if j.w.archive == nil || !slices.ContainsFunc(j.w.archive.files, sound) {
+			return false
+		}
+	}
+	return true
+}
+
+// patience is how long after the last fault everybody must be averaging again. A stage waits a deadline for each
+// step that it has lost.
+func (w *world) patience() time.Duration {
+	if w.archive == nil {
+		return recoverWithin
+	}
+	return recoverWithin + w.deadline()*time.Duration(w.judge.lastStormyRound)
+}
