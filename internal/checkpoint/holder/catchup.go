@@ -131,7 +131,8 @@ func (h *Holder) fetch(now time.Time, wanted *member.Copy, holders []uint64) (Le
 }
 
 func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
-	at.Step = checkpoint.Rollbacks(h.advice.Rollbacks).Next(at.Step - 1)
+	from := at.Step - 1
+	at.Step = checkpoint.Rollbacks(h.advice.Rollbacks).Next(from)
 	receipt := h.receipt
 	if o := h.member.Outcome(at.Step); o != nil && o.Receipt.Stage == at.Stage {
 		receipt = o.Receipt
@@ -139,6 +140,8 @@ func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
 	switch {
 	case receipt.GetStep() != at.Step || receipt.Stage != at.Stage:
 		return Leg{Move: Read, At: at}, nil
+	case receipt.Rollback() != nil && receipt.Rollback().ToStep != from:
+		return Leg{}, nil // the advice is older than the receipt, and the next will say that this state leads nowhere
 	case receipt.Aborted != "":
 		return Leg{Move: Apply, Receipt: receipt}, nil
 	case len(receipt.Digest) != len(vector.Digest{}):

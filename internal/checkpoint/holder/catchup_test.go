@@ -54,3 +54,15 @@ func TestAResultThatAnArchiveHasIsAskedOnlyOfTheLiving(t *testing.T) {
 		t.Errorf("it asks %v", asked)
 	}
 }
+
+// The advice comes from a census, which may be older than the receipt that comes with it.
+func TestARollbackIsNotTakenForAPlainAbort(t *testing.T) {
+	now, m := time.Unix(1e9, 0), member.New(1, 1, unanswered{})
+	h := New(now, m, 1, unanswered{})
+	h.Use()
+	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 15}}})
+	h.Learn(&pb.Receipt{Step: 15, Aborted: "rolled back", Rollbacks: []*pb.Rollback{{ToStep: 13, AtStep: 15}}})
+	if leg := testkit.Must(h.Next(now, &pb.Position{Step: 14})); leg.Move != Wait {
+		t.Errorf("a trainer that has a lost step is given the move %d", leg.Move)
+	}
+}

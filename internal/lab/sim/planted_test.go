@@ -190,6 +190,7 @@ var plantedTrainingBugs = []plantedBug{
 var plantedArchiveBugs = []plantedBug{
 	{"a trainer keeps the steps that were given up", []edit{
 		{"../checkpoint/way.go", " && !rollbacks.Undid(step) {", " {"},
+		{"../checkpoint/holder/catchup.go", "receipt.Rollback().ToStep != from:", "receipt.Rollback().ToStep > from:"},
 	}},
 	{"a stage never rolls back", []edit{
 		{"../checkpoint/archives.go", "if len(s.archives) > 0 {", "if false {"},
