@@ -72,7 +72,7 @@ func (a *Archives) Watch(now time.Time, census Census, deadline time.Duration) {
 	before := a.losses
 	a.losses = map[int]loss{}
 	for stage, s := range census.stages {
-		if a.inUse = a.inUse || len(s.sources) > 0; !s.lost {
+		if a.inUse = a.inUse || len(s.sources) > 0; !s.isLost() {
 			continue
 		}
 		l := loss{step: s.furthest, since: now}

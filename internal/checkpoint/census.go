@@ -78,8 +78,8 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 			}
 		}
 	}
-	vouchByVote(held, placed)
-	newestOf := map[uint64]uint64{} // by holder
+	vouchByVote(held, max(placed, len(last.GetMembers()))) // a new conductor may not have heard from all of them
+	newestOf := map[uint64]uint64{}                        // by holder
 	for _, h := range held {
 		if s.add(h.Snapshot, h.holder); IsVouched(h.Snapshot) {
 			newestOf[h.holder.ID] = max(newestOf[h.holder.ID], h.Step)
@@ -90,6 +90,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 		s.safeStep = newest[len(newest)-copies]
 	}
 	s.choose()
+	s.furthest = max(s.furthest, s.newest.GetSnapshot().GetStep())
 	return s
 }
 
@@ -99,6 +100,9 @@ func (s *stock) choose() {
 		// An older one may need results that are gone.
 		if IsVouched(source.Snapshot) && source.Snapshot.Step >= s.safeStep && (s.offer == nil || compareTrust(source, s.offer) > 0) {
 			s.offer = source
+		}
+		if !IsVouched(source.Snapshot) && len(s.archives) > 0 {
+			continue // it may be a diverged replica's, and a rollback is a sure way on
 		}
 		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), compareTrust(source, s.newest)) > 0 {
 			s.newest = source

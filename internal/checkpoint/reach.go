@@ -12,10 +12,10 @@ const mostPeers = 32
 
 // A reach is how far those who can be heard have come in one stage.
 type reach struct {
-	// furthest is the last step that any trainer, snapshot or archive has.
+	// furthest is the last step that a trainer or an archive has, or a snapshot that a trainer would be given.
 	furthest uint64
-	// lost says that a trainer has come that far, and that nobody gives it the next result.
-	lost     bool
+	// stuckAt has the steps of the trainers to which nobody gives the next result.
+	stuckAt  []uint64
 	archives []*pb.ArchiveCopy
 	// peers have the newest snapshots. They are the keepers, so they have the newest results too.
 	peers []*pb.Source_Holder
@@ -25,7 +25,6 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 	stands := func(inStage uint32, step uint64) bool {
 		return int(inStage) == stage && step <= last.GetStep() && !Rollbacks(last.GetRollbacks()).Undid(step)
 	}
-	var stuckAt []uint64
 	savedAt := map[uint64]uint64{}
 	for _, p := range peers {
 		if p.Silent {
@@ -33,14 +32,14 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 		}
 		for _, saved := range p.Standing.Saved {
 			if stands(saved.Stage, saved.Step) {
-				r.furthest, savedAt[p.ID] = max(r.furthest, saved.Step), max(savedAt[p.ID], saved.Step)
+				savedAt[p.ID] = max(savedAt[p.ID], saved.Step)
 			}
 		}
 		if at := p.Standing.Trainer; at != nil && stands(at.Stage, at.Step) {
 			if r.furthest = max(r.furthest, at.Step); p.Archive {
 				r.archives = append(r.archives, &pb.ArchiveCopy{Holder: p.holder(), Step: at.Step})
 			} else if p.Standing.Stuck {
-				stuckAt = append(stuckAt, at.Step)
+				r.stuckAt = append(r.stuckAt, at.Step)
 			}
 		}
 		if !p.Archive && p.Address != "" && (p.Stage == stage || savedAt[p.ID] > 0) {
@@ -49,8 +48,12 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 	}
 	slices.SortStableFunc(r.peers, func(a, b *pb.Source_Holder) int { return cmp.Compare(savedAt[b.Id], savedAt[a.Id]) })
 	r.peers = r.peers[:min(len(r.peers), mostPeers)]
-	r.lost = r.furthest < last.GetStep() && slices.Contains(stuckAt, r.furthest)
 	return r
+}
+
+// isLost reports whether nobody can reach the stage's state: even the trainer that has come furthest is stuck.
+func (s *stock) isLost() bool {
+	return s.furthest < s.decided && slices.Contains(s.stuckAt, s.furthest)
 }
 
 func (p Peer) holder() *pb.Source_Holder { return &pb.Source_Holder{Id: p.ID, Address: p.Address} }

@@ -196,8 +196,8 @@ var plantedArchiveBugs = []plantedBug{
 		{"../checkpoint/archives.go", "if len(s.archives) > 0 {", "if false {"},
 	}},
 	{"a stage rolls back while somebody has its state", []edit{
-		{"../checkpoint/reach.go", "r.lost = r.furthest < last.GetStep() && slices.Contains(stuckAt, r.furthest)",
-			"if r.lost = len(r.archives) > 0 && r.archives[0].Step < last.GetStep() && len(stuckAt) >= 0; r.lost {\n\t\tr.furthest = r.archives[0].Step\n\t}"},
+		{"../checkpoint/reach.go", "s.furthest < s.decided && slices.Contains(s.stuckAt, s.furthest)", "len(s.archives) > 0"},
+		{"../checkpoint/archives.go", "loss{step: s.furthest,", "loss{step: s.archives[0].Step / 8 * 8,"},
 	}},
 	{"a receipt forgets the earlier rollbacks", []edit{
 		{"conductor/decide.go", "Rollbacks: s.last.GetRollbacks(),", ""},
