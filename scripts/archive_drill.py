@@ -119,6 +119,13 @@ def lose_everybody(swarm, archive, steps, ahead):
         swarm.add_archive()
 
 
+def restart(folder):
+    """The held-out loss with which a new run begins."""
+    with swarmweave.LocalSwarm(weights=folder, **SETTINGS) as swarm, Volunteers(swarm) as volunteers:
+        recruit(volunteers, "next", seed=2, steps=0)
+        return loss_of(volunteers.results())
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--steps", type=int, default=60)
@@ -142,9 +149,15 @@ def main():
         exported = lm.held_out_loss(lambda inputs: llama(inputs).logits)
         moments = safetensors.torch.load_file(folder / "optimizer.safetensors")
         lacking = [name for name, _ in llama.named_parameters() if f"optimizer/{name}/exp_avg_sq" not in moments]
-        replayed = replay(swarm.receipts())
+        replayed, restarted = replay(swarm.receipts()), restart(folder)
     print(f"Held-out loss: {swarms:.7f} in the swarm, {exported:.7f} in the export, {replayed} in one process.")
-    if any(loading.values()) or lacking or exported != swarms or abs(swarms - (replayed or swarms)) > 1e-3:
+    print(f"A new run from the export begins at {restarted:.7f}.")
+    if (
+        any(loading.values())
+        or lacking
+        or not exported == swarms == restarted
+        or abs(swarms - (replayed or swarms)) > 1e-3
+    ):
         raise SystemExit(f"The export is not the model that was trained: {loading}, {lacking}")
 
 

@@ -66,7 +66,7 @@ func (c *call) settleFeedback(stage uint32, earlier uint64) error {
 func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
 	defer quick.Hurry()()
 	layout := allreduce.LayoutOf(receipt, vector.ChunkValues)
-	file, err := c.shelf.NewScratch(layout.Plain().Bytes())
+	file, err := c.results.NewScratch(layout.Plain().Bytes())
 	if err != nil {
 		return "", c.cannotDecode(receipt, err)
 	}
@@ -88,5 +88,5 @@ func (c *call) cannotDecode(receipt *pb.Receipt, err error) error {
 	if err == nil {
 		return nil
 	}
-	return failure(trainer.CodeUnavailable, "cannot write the result of step %d (%v): free some space in %s, and ask again", receipt.Step, err, c.shelf.Dir())
+	return failure(trainer.CodeUnavailable, "cannot write the result of step %d (%v): free some space in %s, and ask again", receipt.Step, err, c.results.Dir())
 }

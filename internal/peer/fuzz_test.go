@@ -38,9 +38,9 @@ func isolatedPeer(t *testing.T) *Peer {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	p := newPeer(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}, fuzzedCredentials, new(resultstore.Store), 0)
-	p.member = member.New(p.credentials.ID, vector.ChunkValues, noFiles{storage{p.shelf, 1 << 20}})
+	p.member = member.New(p.credentials.ID, vector.ChunkValues, noFiles{storage{p.results, 1 << 20}})
 	p.mesh, p.lines = link.New(ended, p.credentials, p), control.NewLines(ended, &p.running, p.credentials, p.config.Invite.Coordinators, p.obey)
-	p.openVault()
+	p.openSnapshots()
 	t.Cleanup(p.running.Wait)
 	return p
 }

@@ -96,7 +96,7 @@ func isOffHistory(err error) bool {
 }
 
 func (p *Peer) setAside(file *checkpointstore.File, why error) {
-	path, err := file.SetAside(filepath.Join(filepath.Dir(p.state.vault.Dir), asideFolder))
+	path, err := file.SetAside(filepath.Join(filepath.Dir(p.state.store.Dir), asideFolder))
 	p.log.Warn("set a state aside; no trainer will be given it. Delete it once you are sure that nobody needs these weights",
 		"why", why, "stage", file.Snapshot.Stage, "step", file.Snapshot.Step, "path", path)
 	if err != nil {

@@ -55,7 +55,7 @@ type Peer struct {
 	credentials *identity.Credentials
 	port        int
 	life        uint64
-	shelf       *resultstore.Store
+	results     *resultstore.Store
 	mesh        *link.Mesh
 	lines       *control.Lines
 	archivist   *archivist // nil for a volunteer
@@ -117,7 +117,7 @@ func Run(ctx context.Context, config Config) error {
 func newPeer(config Config, credentials *identity.Credentials, results *resultstore.Store, port int) *Peer {
 	p := &Peer{
 		config: config, log: config.Log, credentials: credentials, port: port,
-		life: rand.Uint64() | 1, shelf: results,
+		life: rand.Uint64() | 1, results: results,
 		pumpBell: make(chan struct{}, 1), reportBell: make(chan struct{}, 1), movedBell: make(chan struct{}, 1),
 		changed: make(chan struct{}), unfit: make(chan error, 1),
 		addresses: map[uint64]string{}, fetching: map[uint64]time.Time{}, flushedIn: map[uint64]uint64{}, inputs: map[uint64]*os.File{},
@@ -134,7 +134,7 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 
 func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resultstore.File) (err error) {
 	p.log.Info("started", "id", identity.FormatID(p.credentials.ID), "name", p.credentials.Name, "port", p.port)
-	snapshots := p.openVault()
+	snapshots := p.openSnapshots()
 
 	// The work outlives ctx by a moment, to say goodbye.
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -144,7 +144,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.lines = control.NewLines(work, &p.running, p.credentials, p.knownCoordinators(), p.obey)
 	p.running.Go(func() { p.mesh.Serve(listener) })
 	p.running.Go(func() { p.restore(work, kept) })
-	p.running.Go(func() { p.checkVault(work, snapshots) })
+	p.running.Go(func() { p.checkSnapshots(work, snapshots) })
 	p.running.Go(func() { p.pump(work) })
 	p.running.Go(func() { p.tickStation(work) })
 	p.running.Go(func() { p.report(work) })

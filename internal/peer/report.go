@@ -76,7 +76,7 @@ func (p *Peer) tick(now time.Time) {
 	p.member.Tick(now)
 	p.connect(now, p.state.Tick(now))
 	if p.pace.GetKeeper() && p.busyAt.Equal(now) {
-		p.shelf.Flush()
+		p.results.Flush()
 	}
 	if !p.busyAt.IsZero() && now.Sub(p.busyAt) > releaseAfter {
 		p.busyAt, p.wake = time.Time{}, quick.Rest()

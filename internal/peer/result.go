@@ -138,8 +138,8 @@ func (c *call) fetch(now time.Time) (*member.Result, error) {
 // deliver returns the path of a result as float32 values, or "" if the result must be fetched again.
 func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
 	// A snapshot may have the same bytes as a result, but its file comes and goes by other rules, and may be longer.
-	file, shelved := result.File.(*resultstore.File)
-	if !shelved || allreduce.LayoutOf(receipt, vector.ChunkValues).Codec != vector.Float32 {
+	file, isResult := result.File.(*resultstore.File)
+	if !isResult || allreduce.LayoutOf(receipt, vector.ChunkValues).Codec != vector.Float32 {
 		return c.decode(receipt, result, reading)
 	}
 	if !c.passes(result, audit(reading)) {

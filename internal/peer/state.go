@@ -19,20 +19,20 @@ import (
 // holdings are what a peer has of the stages' states.
 type holdings struct {
 	*holder.Holder
-	vault checkpointstore.Store
+	store checkpointstore.Store
 	// The files of an earlier life are first traced in the ledger, and then checked against their digests.
 	traced  chan struct{}
 	checked bool
 }
 
-// openVault returns the snapshots of an earlier life.
-func (p *Peer) openVault() []*checkpointstore.File {
+// openSnapshots returns the snapshots of an earlier life.
+func (p *Peer) openSnapshots() []*checkpointstore.File {
 	dir, _ := filepath.Abs(filepath.Join(p.config.Dir, "state")) // it worked for the results
 	p.state = holdings{
 		Holder: holder.New(time.Now(), p.member, vector.ChunkValues, host{p}),
-		vault:  checkpointstore.Store{Dir: dir, Quota: p.shelf.Quota}, traced: make(chan struct{}),
+		store:  checkpointstore.Store{Dir: dir, Quota: p.results.Quota}, traced: make(chan struct{}),
 	}
-	files := p.state.vault.Files()
+	files := p.state.store.Files()
 	p.state.checked = len(files) == 0
 	if len(files) > 0 {
 		p.state.Use()
@@ -40,8 +40,8 @@ func (p *Peer) openVault() []*checkpointstore.File {
 	return files
 }
 
-// checkVault takes up those snapshots of an earlier life that are of the ledger's history.
-func (p *Peer) checkVault(ctx context.Context, files []*checkpointstore.File) {
+// checkSnapshots takes up those snapshots of an earlier life that are of the ledger's history.
+func (p *Peer) checkSnapshots(ctx context.Context, files []*checkpointstore.File) {
 	usable := make([]bool, len(files))
 	var tracing sync.WaitGroup
 	for i, file := range files {
@@ -77,7 +77,7 @@ func (p *Peer) restoreSnapshot(file *checkpointstore.File) {
 type host struct{ *Peer }
 
 func (h host) NewSnapshot(s *pb.Snapshot) (member.File, error) {
-	file, err := h.state.vault.Create(s)
+	file, err := h.state.store.Create(s)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (h host) NewSnapshot(s *pb.Snapshot) (member.File, error) {
 }
 
 func (h host) NewResult(step uint64, sizeBytes int64) (member.File, error) {
-	return storage{shelf: h.shelf}.NewFile(step, sizeBytes)
+	return storage{results: h.results}.NewFile(step, sizeBytes)
 }
 
 func (h host) CanReach(id uint64) bool { return h.addresses[id] != "" || h.mesh.CanSend(id) }
@@ -146,7 +146,7 @@ func (c *call) save() error {
 	if mark.Step == 0 {
 		c.Sketch = nil // the ledger vouches for first weights
 	}
-	file, contents, err := c.state.vault.Save(input, sizeBytes, mark, sketchOf(c.Sketch))
+	file, contents, err := c.state.store.Save(input, sizeBytes, mark, sketchOf(c.Sketch))
 	if err != nil {
 		return failure(trainer.CodeNotSaved, "the state was not saved (%v): check the file, and the free space in %s", err, c.config.Dir)
 	}

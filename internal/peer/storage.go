@@ -14,22 +14,22 @@ import (
 
 // storage puts the member's bytes in memory and in the peer's folder.
 type storage struct {
-	shelf       *resultstore.Store
+	results     *resultstore.Store
 	budgetBytes int64
 }
 
 func (s storage) NewStash() member.Stash {
-	chunks := partstore.New(s.shelf.Dir(), s.budgetBytes)
-	chunks.Quota = s.shelf.Quota
+	chunks := partstore.New(s.results.Dir(), s.budgetBytes)
+	chunks.Quota = s.results.Quota
 	return chunks
 }
 
 func (s storage) NewFile(step uint64, sizeBytes int64) (member.File, error) {
-	return asFile(s.shelf.New(step, sizeBytes))
+	return asFile(s.results.New(step, sizeBytes))
 }
 
 func (s storage) NewScratch(sizeBytes int64) (member.File, error) {
-	return asFile(s.shelf.NewScratch(sizeBytes))
+	return asFile(s.results.NewScratch(sizeBytes))
 }
 
 func asFile(file *resultstore.File, err error) (member.File, error) {
@@ -42,7 +42,7 @@ func asFile(file *resultstore.File, err error) (member.File, error) {
 // limitDisk gives old results a quarter of the volunteer's limit. The rest is for the round, and the stage's state.
 func (p *Peer) limitDisk() {
 	if limit := p.config.DiskBytes; limit > 0 {
-		p.shelf.Quota = &quota.Quota{Dir: p.config.Dir, LimitBytes: limit}
+		p.results.Quota = &quota.Quota{Dir: p.config.Dir, LimitBytes: limit}
 		p.member.KeepWithin(limit / 4)
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 // weightsPath is where the organiser's weights lie until the trainer has made a state of them.
 func (p *Peer) weightsPath() string {
-	return filepath.Join(filepath.Dir(p.state.vault.Dir), firstweights.FileName)
+	return filepath.Join(filepath.Dir(p.state.store.Dir), firstweights.FileName)
 }
 
 // readWeights downloads a stage's part of the organiser's weights from any coordinator that has them.

@@ -137,13 +137,23 @@ func (a *archivist) poll() {
 
 // archived sees that the archive takes only a stage's true state: its copy vouches for whatever it holds.
 func (j *judge) archived(f *file) {
-	switch s := f.snapshot; {
-	case s == nil || j.rotted[f] || j.isState(s.Stage, s.Step, f.data):
-	case len(j.w.ledger.receipt(int(s.Stage), s.Step).GetMembers()) == 1:
-		j.giveUpOnState() // a lone replica vouches for itself
-	default:
+	s := f.snapshot
+	if s != nil && !j.rotted[f] && !j.isState(s.Stage, s.Step, f.data) && !j.endsUnopposed(s.Stage, s.Step, f.data) {
 		j.violate(rightState, "the archive keeps weights that are not those of stage %d after step %d", s.Stage, s.Step)
 	}
+}
+
+// endsUnopposed ends an archive's story if a snapshot is that of a step's only member, which skipped that very step
+// and so vouched for itself.
+func (j *judge) endsUnopposed(stage uint32, step uint64, data []byte) bool {
+	skipped := j.modelAfter(stage, max(step, 1)-1)
+	skipped.rounded = data[0]
+	receipt := j.w.ledger.receipt(int(stage), step)
+	if j.w.archive == nil || len(receipt.GetMembers()) != 1 || !bytes.Equal(data, skipped.dump(j.w.stateBytes)) {
+		return false
+	}
+	j.giveUpOnState()
+	return true
 }
 
 // isState takes the first byte of a dump for how often it was rounded differently.

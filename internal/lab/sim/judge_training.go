@@ -102,7 +102,9 @@ func (j *judge) checkModel(name string, m model) {
 
 func (j *judge) loaded(p *peer, m model, data []byte) {
 	j.w.say(p.name, "loads the state of stage %d after step %d", m.at.Stage, m.at.Step)
-	j.w.tally.Loads++
+	if j.w.tally.Loads++; j.endsUnopposed(m.at.Stage, m.at.Step, data) {
+		return
+	}
 	if j.checkModel(p.name, m); !bytes.Equal(data, m.dump(j.w.stateBytes)) {
 		j.violate(rightState, "%s loads a damaged state", p.name)
 	}

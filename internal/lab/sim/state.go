@@ -143,7 +143,7 @@ func (p *peer) save(m model) {
 	}
 }
 
-// inspect reads a snapshot as package vault does: until it is sealed, checksums say which chunks reached the disk.
+// inspect reads a snapshot as package checkpointstore does: until it is sealed, checksums say which chunks reached the disk.
 func (f *file) inspect() (fingerprint vector.Fingerprint, chunks vector.Set) {
 	layout := vector.Layout{Values: len(f.data) / vector.ValueBytes, ChunkValues: f.machine.w.chunkValues}
 	fingerprint = vector.NewFingerprint(layout)

@@ -1,0 +1,43 @@
+package observe_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func TestWhatIsSaidOfTheArchive(t *testing.T) {
+	copyOf := func(step uint64, silent bool) *pb.ArchiveGlance {
+		return &pb.ArchiveGlance{Archives: []*pb.ArchiveGlance_Archive{
+			{Reachable: true, Silent: silent, Copies: []*pb.Position{{Step: step}}, ExportStep: new(uint64(1))},
+		}}
+	}
+	lost := copyOf(2, false)
+	lost.Losses = []*pb.ArchiveGlance_Loss{{At: &pb.Position{Step: 2}, RollbackInMs: new(uint64(30_000))}}
+	for _, c := range []struct {
+		glance        *pb.ArchiveGlance
+		text, concern string
+	}{
+		{&pb.ArchiveGlance{}, "No archive answers.", "start one with `swarmweave archive`"},
+		{copyOf(4, false), "The archive is up to date, at step 4. An export would be of step 1.", ""},
+		{copyOf(2, true), "The archive's copy is of step 2, which is 2 steps and 20 s old. An export would be of step 1.", "start it again"},
+		{lost, "2 steps and 20 s old", "it gives up the later steps in 30 s"},
+	} {
+		record, now := observe.New(&pb.Settings{Stages: 1}), time.Unix(1e9, 0)
+		for step := uint64(1); step <= 5; step++ {
+			now = now.Add(10 * time.Second)
+			seats := []*pb.Glance_Seat{{Id: 1}}
+			record.See(now, &pb.Glance{AgeMs: step, Archive: c.glance, Stages: []*pb.Glance_Stage{{Step: step, Seats: seats}}})
+			if step < 5 {
+				record.Decided(now, &pb.Receipt{Step: step})
+			}
+		}
+		o := record.Overview(now, nil)
+		if concerns := strings.Join(o.Health.Concerns, " "); !strings.Contains(o.Archive.Text, c.text) || !strings.Contains(concerns, c.concern) {
+			t.Errorf("it says %q and %q, want %q and %q", o.Archive.Text, concerns, c.text, c.concern)
+		}
+	}
+}

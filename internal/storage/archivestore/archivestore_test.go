@@ -1,0 +1,100 @@
+package archivestore_test
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/archivestore"
+	"github.com/commonweal/swarmweave/internal/storage/safetensors"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+type archive struct {
+	*testing.T
+	archivestore.Store
+}
+
+func newArchive(t *testing.T) archive {
+	a := archive{t, archivestore.Store{Dir: t.TempDir()}}
+	testkit.Check(t, a.SetStages(2))
+	return a
+}
+
+// save stores a state in which each tensor's bytes say where it comes from, and returns its path.
+func (a archive) save(stage uint32, step uint64, names ...string) string {
+	state := safetensors.File{Metadata: map[string]string{"optimizer": fmt.Sprint("of ", stage)}}
+	for _, name := range names {
+		data := fmt.Sprint(stage, "@", step)
+		state.Tensors = append(state.Tensors, safetensors.Tensor{
+			Name: name, Type: "U8", Shape: []uint64{uint64(len(data))}, Data: io.NewSectionReader(strings.NewReader(data), 0, int64(len(data))),
+		})
+	}
+	path := filepath.Join(a.TempDir(), "state")
+	data := testkit.Must(io.ReadAll(state.Encode()))
+	testkit.Check(a, os.WriteFile(path, data, 0o600))
+	input := testkit.Must(os.Open(path))
+	defer input.Close()
+	file, _, err := a.Snapshots().Save(input, int64(len(data)), &pb.Mark{Stage: stage, Step: step}, nil)
+	testkit.Check(a, err)
+	defer file.Close()
+	return file.Name()
+}
+
+// export describes the two files.
+func (a archive) export(dir string) (described string, err error) {
+	model, err := a.Model()
+	if err != nil {
+		return "", err
+	}
+	defer model.Close()
+	if err := model.Export(dir); err != nil {
+		return "", err
+	}
+	for _, name := range []string{archivestore.ModelFile, archivestore.OptimizerFile} {
+		data := string(testkit.Must(os.ReadFile(filepath.Join(dir, name))))
+		file := testkit.Must(safetensors.Read(strings.NewReader(data), int64(len(data))))
+		for _, tensor := range file.Tensors {
+			described += fmt.Sprintf("%s=%s ", tensor.Name, testkit.Must(io.ReadAll(tensor.Data)))
+		}
+		described += fmt.Sprintln(file.Metadata)
+	}
+	return described, nil
+}
+
+func (a archive) wantError(dir, wrong string) {
+	a.Helper()
+	if _, err := a.export(dir); err == nil || !strings.Contains(err.Error(), wrong) {
+		a.Errorf("got %v, want an error with %q", err, wrong)
+	}
+}
+
+func TestAnExportIsOfTheNewestStepThatEveryStageHasSound(t *testing.T) {
+	a, dir := newArchive(t), t.TempDir()
+	a.save(0, 16, "embed", "optimizer/embed/m", "settings/lr")
+	a.wantError(dir, "no step of which it holds every stage's state")
+	a.save(1, 16, "head", "settings/lr")
+	a.save(0, 32, "embed")
+	damaged := a.save(1, 32, "head")
+	testkit.Check(t, os.WriteFile(damaged, []byte(strings.Replace(string(testkit.Must(os.ReadFile(damaged))), "1@32", "1@33", 1)), 0o600))
+	a.save(0, 48, "embed")
+
+	const want = `embed=0@16 head=1@16 map[format:pt step:16]
+optimizer/embed/m=0@16 stage-0/settings/lr=0@16 stage-1/settings/lr=1@16 map[format:pt stage-0/optimizer:of 0 stage-1/optimizer:of 1 step:16]
+`
+	if got := testkit.Must(a.export(dir)); got != want {
+		t.Errorf("exported\n%swant\n%s", got, want)
+	}
+	a.wantError(dir, "name a new folder")
+}
+
+func TestStagesThatShareANameMakeNoModel(t *testing.T) {
+	a := newArchive(t)
+	a.save(0, 1, "0.weight")
+	a.save(1, 1, "0.weight")
+	a.wantError(t.TempDir(), `stages 0 and 1 both have a tensor "0.weight"`)
+}
