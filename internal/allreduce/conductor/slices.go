@@ -63,7 +63,8 @@ func (s *stage) reslice(now time.Time, due bool) {
 	}
 	// Once bytes are moving, an owner keeps what it has unless it cannot, or cannot keep up.
 	keeps := func(group int, owner *seat) float64 {
-		if !s.mayOwn(owner) || (s.cutsAreRipe && !owner.cutAt.IsZero() && solution.Shares[group][owner.index] == 0) {
+		shares := solution.Shares[group] // a group that has lost all its contributors has none
+		if !s.mayOwn(owner) || (s.cutsAreRipe && !owner.cutAt.IsZero() && (len(shares) == 0 || shares[owner.index] == 0)) {
 			return 0
 		}
 		return 1
