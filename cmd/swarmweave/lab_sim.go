@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/sim"
 )
@@ -13,12 +14,14 @@ type labSimCommand struct {
 	Seed     uint64      `default:"1" help:"The first seed."`
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
-	Story    []sim.Story `enum:"averaging,training,rough,archive" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, and an archive with volunteers that are wiped."`
+	Story    []sim.Story `enum:"averaging,training,rough,archive,attrition" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, an archive with volunteers that are wiped, and many deaths in long rounds."`
 	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
 }
 
 func (c labSimCommand) Run(ctx context.Context) error {
-	debug.SetGCPercent(2000) // the heap is tiny, and nearly all garbage
+	if !slices.Contains(c.Story, sim.Attrition) {
+		debug.SetGCPercent(2000) // the heap is tiny, and nearly all garbage
+	}
 	var s sim.Summary
 	if c.Verbose {
 		for s.Seeds < c.Seeds && len(s.Failures) < c.Failures && ctx.Err() == nil {
@@ -36,6 +39,10 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Ruined)
 	fmt.Printf("%d hand-ins refused as diverged, %d reloads for rounding, %d skipped steps that nobody was there to outvote\n", s.Refusals, s.Reloads, s.Unopposed)
 	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage, %d rollbacks\n", s.Absurd, s.Shortfalls, s.Rollbacks)
+	if s.Deaths > 0 {
+		fmt.Printf("%d deaths by attrition; wait / floor in their rounds: median %.2f, p99 %.2f, worst %.2f\n",
+			s.Deaths, s.WaitRatio(0.5), s.WaitRatio(0.99), s.WaitRatio(1))
+	}
 	if len(s.Failures) > 0 {
 		return fmt.Errorf("a promise was broken: see how with `swarmweave lab sim --seed %d --story %s -v`", s.Failures[0].Seed, s.Failures[0].Story)
 	}

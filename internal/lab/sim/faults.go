@@ -163,7 +163,7 @@ func leave(w *world, m *machine, _ time.Duration) {
 }
 
 func join(w *world, _ *machine, _ time.Duration) {
-	if len(w.machines) < mostMachines-mostStages {
+	if len(w.machines) < fewMachines-mostStages {
 		w.newMachine().boot()
 	}
 }

@@ -21,6 +21,8 @@ const (
 	oneOutcome   Promise = "one outcome a step"
 	slicesCover  Promise = "slices cover the vector"
 	deadlines    Promise = "no wait past the deadline"
+	hardEnds     Promise = "every round ends by its hard end"
+	commits      Promise = "deaths abort no round"
 	plansInOrder Promise = "plans never go back or mix"
 	durable      Promise = "a committed result is kept"
 	countedOnce  Promise = "a stage counts a microbatch once"
@@ -61,9 +63,12 @@ type judge struct {
 	clocks          map[stepKey]*roundClock
 	disturbances    []span
 	outages         []span        // of the conductor or the ledger, when nothing can be decided
+	leaderless      []span        // in which the conductor in office, if any, heard nobody
+	ledAt           time.Duration // when it last heard somebody
 	darkUntil       time.Duration // the end of the last time in which no peer had power
 	lastStormyRound uint64
-	answered        map[uint64]int // by step: the members that got its result
+	answered        map[uint64]int           // by step: the members that got its result
+	waitedUntil     map[uint64]time.Duration // by step
 	satisfied       bool
 }
 
@@ -85,6 +90,7 @@ func newJudge(w *world) judge {
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		feedbacks:  map[uint64]feedback{}, origins: map[handInKey]*call{}, finished: map[pass]bool{},
+		waitedUntil: map[uint64]time.Duration{},
 	}
 }
 

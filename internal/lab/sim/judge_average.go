@@ -119,6 +119,7 @@ func (j *judge) delivered(p *peer, r *pb.Receipt, data []byte, fetched bool) {
 	if j.w.tally.Results++; fetched {
 		j.w.tally.Fetched++
 	}
+	j.noteWait(p, r.Step)
 	if p.trainer.call.averaging && j.isComplete(r) {
 		j.noteAnswer(r.Step)
 	}

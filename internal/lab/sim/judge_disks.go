@@ -62,8 +62,9 @@ func (j *judge) removed(f *file) {
 }
 
 // isWithinReach reports whether the faults have left a sound copy that a peer could get, now or when they are over.
+// Deaths alone excuse no missing result.
 func (j *judge) isWithinReach(p *peer, r *pb.Receipt) bool {
-	return slices.ContainsFunc(r.Members, func(member *pb.Receipt_Member) bool {
+	return j.w.climate == deaths || slices.ContainsFunc(r.Members, func(member *pb.Receipt_Member) bool {
 		m := j.w.byID[member.Id]
 		return m.id == member.Id && member.OnDisk && !m.gone && (m == p.machine || m.open || p.open) &&
 			slices.ContainsFunc(m.files, func(f *file) bool { return !f.removed && bytes.Equal(f.data, j.averageOf(r)) })

@@ -20,6 +20,10 @@ func (j *judge) checkDrops(r *pb.Receipt) {
 			j.violate(progress, "%s is dropped from step %d, though it has been well since round %d: %s", p.name, r.Step, p.trainer.backIn, drop.Detail)
 		}
 	}
+	if w.climate == deaths {
+		j.checkSurvivors(r)
+		return
+	}
 	if w.climate == stormy || w.now < warmUp {
 		return
 	}

@@ -29,24 +29,44 @@ type span struct{ from, to time.Duration }
 type roundClock struct {
 	epoch     uint64
 	startedAt time.Duration
+	// firstHeardAt is when the first conductor heard of one, and oldestAt the oldest that this one has heard of.
+	firstHeardAt, oldestAt time.Duration
 }
 
 func (j *judge) heard(t *term, from *peer, report *pb.Report) {
-	l := &j.w.ledger
-	if t.epoch != l.epoch || report.Epoch != t.epoch || report.Step != l.openStep(int(report.Stage)) {
+	l, now := &j.w.ledger, j.w.now
+	if t.epoch != l.epoch {
+		return
+	}
+	j.noteLeader()
+	if report.Epoch != t.epoch || report.Step != l.openStep(int(report.Stage)) {
 		return
 	}
 	key := stepKey{report.Stage, report.Step}
-	clock := j.clocks[key]
-	if clock != nil && clock.epoch == t.epoch {
-		j.checkClock(key, clock)
-		return
-	}
-	if s := from.member.Schedule(); report.HandIn.GetId() != 0 && report.Serial == t.announced[report.Stage] && s.Serial == report.Serial {
-		if seat, _ := s.Seat(from.id); s.IsMember(seat) {
-			j.clocks[key] = &roundClock{t.epoch, j.w.now}
+	if j.showsHandIn(t, from, report) {
+		if j.clocks[key] == nil {
+			j.clocks[key] = &roundClock{firstHeardAt: now}
 		}
+		clock := j.clocks[key]
+		if clock.epoch != t.epoch {
+			clock.epoch, clock.startedAt, clock.oldestAt = t.epoch, now, now
+		}
+		j.noteHandIn(clock, from, report)
 	}
+	if clock := j.clocks[key]; clock != nil && clock.epoch == t.epoch {
+		j.checkHardEnd(key, clock)
+		j.checkClock(key, clock)
+	}
+}
+
+// showsHandIn reports whether a report has a member's hand-in, under the conductor's latest schedule.
+func (j *judge) showsHandIn(t *term, from *peer, report *pb.Report) bool {
+	s := from.member.Schedule()
+	if report.HandIn.GetId() == 0 || report.Serial != t.announced[report.Stage] || s.Serial != report.Serial {
+		return false
+	}
+	seat, _ := s.Seat(from.id)
+	return s.IsMember(seat)
 }
 
 // checkClock bounds the time for which one conductor leaves a step undecided.
@@ -72,9 +92,13 @@ func (j *judge) checkClock(key stepKey, clock *roundClock) {
 	}
 }
 
-// checkTime sees that no straggler is counted, where nothing else could have excused it.
+// checkTime sees that a receipt is in time, and counts no straggler where nothing else could have excused it.
 func (j *judge) checkTime(r *pb.Receipt) {
-	clock := j.clocks[stepKey{r.Stage, r.Step}]
+	key := stepKey{r.Stage, r.Step}
+	clock := j.clocks[key]
+	if clock != nil && clock.epoch == r.Epoch {
+		j.checkHardEnd(key, clock)
+	}
 	if clock == nil || j.w.climate != stragglers {
 		return
 	}

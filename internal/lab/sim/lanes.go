@@ -141,7 +141,7 @@ func (p *peer) traffic(interval time.Duration) *pb.Traffic {
 			}
 		}
 	}
-	for i := range p.lanes {
+	for i := range p.w.machines {
 		t.ReceivedBytes += uint64(p.lanes[i].receivedBytes)
 		t.DeliveredBytes += uint64(p.lanes[i].deliveredBytes)
 		p.lanes[i].receivedBytes, p.lanes[i].deliveredBytes = 0, 0

@@ -18,7 +18,8 @@ type machine struct {
 
 	pathsTroubled bool // by a cut from some peer, a slow link or a hiccup
 
-	open     bool // others can dial it
+	kind     volunteer // in the attrition story
+	open     bool      // others can dial it
 	declared *float32
 	up, down link
 	delay    time.Duration // to the middle of the network

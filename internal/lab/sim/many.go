@@ -66,4 +66,5 @@ func (t *Tally) add(other Tally) {
 	t.Fetched += other.Fetched
 	t.Simulated += other.Simulated
 	t.TrainingTally.add(other.TrainingTally)
+	t.AttritionTally.add(other.AttritionTally)
 }

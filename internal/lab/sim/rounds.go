@@ -12,6 +12,7 @@ func (w *world) openRound() {
 		w.round = max(w.round, w.ledger.openStep(stage)) // after a trainer that ran ahead
 	}
 	w.say("world", "round %d opens", w.round)
+	w.planDeaths()
 	w.judge.opened()
 	for _, m := range w.machines {
 		if p := m.peer; p != nil {
@@ -43,7 +44,7 @@ func (w *world) watchRound() {
 // No plan can mend that if the other stages need their owners, or to keep their weights on two sites.
 func (w *world) findOwner(stage int) {
 	owns := func(id uint64) bool { return w.byID[id].mayOwn() && !w.byID[id].gone }
-	if w.now < max(w.calmAt, w.recruitedAt+5*time.Second) || len(w.machines) == mostMachines ||
+	if w.now < max(w.calmAt, w.recruitedAt+5*time.Second) || len(w.machines) == fewMachines ||
 		slices.ContainsFunc(w.ledger.placed(stage, ^uint64(0)), owns) {
 		return
 	}

@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	mostMachines = 18
+	// The attrition story needs room for its dead. The others keep to a few machines.
+	mostMachines = 64
+	fewMachines  = 18
 	mostStages   = 3
 	// A dead peer keeps its place for 30 s, and the plan that mends a stage may take as long again.
 	recoverWithin = 90 * time.Second
@@ -42,6 +44,7 @@ type Tally struct {
 	Simulated                                                            time.Duration
 	Absurd, Shortfalls                                                   int // hand-ins that were left out, and steps with too little of their stage
 	TrainingTally
+	AttritionTally
 }
 
 // A world is everything that one seed makes up.
@@ -53,6 +56,7 @@ type world struct {
 	tally      Tally
 
 	story      Story
+	attrition  attrition
 	stateBytes int
 	isLong     bool   // enough for old results to go
 	saveless   spell  // trainers skip the saves that they are asked for
@@ -78,7 +82,7 @@ type world struct {
 	opening     bool          // the next round is on the agenda
 }
 
-// Run simulates a seed's stories until one fails: both, if none is named. It tells them to transcript, unless that is nil.
+// Run simulates a seed's stories until one fails: the first two, if none is named. It tells them to transcript, unless that is nil.
 func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 	if len(stories) == 0 {
 		stories = []Story{Averaging, Training}
@@ -94,7 +98,7 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 }
 
 func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Rough: 3, Archiving: 4}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4}
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, transcript: transcript, byID: map[uint64]*machine{}}
 	defer func() {
 		switch failure := recover().(type) {
@@ -129,11 +133,22 @@ func (w *world) populate(seed uint64) {
 	w.ledger, w.judge = ledger{world: w, receipts: make([][]*pb.Receipt, s.Stages)}, newJudge(w)
 	w.say("world", "%s: %d peers, %d stages, groups of up to %d, %d chunks of %d values in %v, a deadline of %v",
 		w.climate, peers, s.Stages, s.GroupMax, w.layout.Chunks(), w.layout.ChunkValues, w.layout.Codec, w.deadline())
-	for range peers {
-		w.after(w.upTo(200*time.Millisecond), w.newMachine().boot)
+	for i := range peers {
+		w.after(w.upTo(200*time.Millisecond), w.newStarter(i).boot)
 	}
 	w.elect()
-	w.after(pick(w.dice, time.Second/2, time.Second, time.Second, 4*time.Second), w.openRound)
+	if w.story == Attrition {
+		w.after(measuredAfter, w.openRound)
+	} else {
+		w.after(pick(w.dice, time.Second/2, time.Second, time.Second, 4*time.Second), w.openRound)
+	}
+}
+
+func (w *world) newStarter(i int) *machine {
+	if kinds := w.attrition.kinds; w.story == Attrition {
+		return w.newVolunteer(kinds[i%len(kinds)])
+	}
+	return w.newMachine()
 }
 
 // chooseRun decides the settings, the climate and the number of peers. Most runs are small, as most bugs need only a few.
@@ -141,6 +156,9 @@ func (w *world) chooseRun(seed uint64) int {
 	codec := codecs[seed%uint64(len(codecs))]
 	if w.story == Rough {
 		return w.chooseRough(codec)
+	}
+	if w.story == Attrition {
+		return w.chooseAttrition(codec)
 	}
 	peers, stages := pick(w.dice, 1, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 9, 12), 1
 	if peers > 1 && w.chance(0.25) {

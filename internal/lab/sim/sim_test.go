@@ -41,10 +41,21 @@ func TestArchiveSeeds(t *testing.T) {
 	}
 }
 
+func TestAttritionSeeds(t *testing.T) {
+	t.Parallel()
+	summary := runSeeds(t, Attrition, *seeds/25) // each takes some fifty times as long
+	if s := summary.Tally; s.Deaths < 3*summary.Seeds || s.Takeovers == 0 {
+		t.Errorf("the attrition stories are too tame: %d deaths and %d takeovers", s.Deaths, s.Takeovers)
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds/10); seed++ {
 		var first, second bytes.Buffer
 		story := []Story{Training, Averaging, Averaging, Averaging}[seed%4]
+		if seed%50 == 0 {
+			story = Attrition
+		}
 		told := Run(seed, &first, story)
 		Run(seed, &second, story)
 		if !bytes.Equal(first.Bytes(), second.Bytes()) {

@@ -14,6 +14,7 @@ const (
 	casualties climate = "casualties" // only those that a fault strikes may be dropped
 	elections  climate = "elections"  // nobody may be dropped, nor send a part again
 	stragglers climate = "stragglers" // only the late may be dropped, and no round may fail for them
+	deaths     climate = "deaths"     // only the dead may be dropped, and no round may fail for them
 )
 
 // The mild climates leave the swarm this long to come together.
@@ -38,6 +39,8 @@ func (w *world) brew() {
 	var kinds []fault
 	count := 1 + w.IntN(pick(w.dice, 6, 12, 30))
 	switch w.climate {
+	case deaths:
+		return // each round plans its own
 	case hiccups:
 		w.brewHiccups(length)
 		return

@@ -7,7 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// A Story is one of the two runs that a seed makes up.
+// A Story is one of the runs that a seed makes up.
 type Story string
 
 // The stories.
@@ -16,6 +16,8 @@ const (
 	Averaging Story = "averaging"
 	// Training has a pipeline, a state for each stage, or both, and faults that lie in wait for changes of plan.
 	Training Story = "training"
+	// Attrition has a larger stage and long rounds, in each of which 5 to 30% of the peers die.
+	Attrition Story = "attrition"
 )
 
 // A TrainingTally counts what only the training stories have.
