@@ -12,7 +12,7 @@ ALWAYS = {"from": 0, "to": float("inf")}
 
 
 def delay(entries, step):
-    entries["election"] = []
+    entries["election"] = entries["attrition"] = []
     for call in entries["call"]:
         if "reply" in call and call["reply"].get("receipt", {}).get("step", 0) >= step:
             call["replied_at"] += 99
@@ -35,6 +35,7 @@ LIES = {
     rounds.told_the_truth: lambda e, call, r: call["reply"].update(hand_in="00"),
     rounds.slices_cover: lambda e, call, r: r["slices"][0].update(to=r["slices"][0]["to"] + 1),
     rounds.within_deadline: lambda e, call, r: delay(e, r["step"]),
+    rounds.hard_end: lambda e, call, r: delay(e, r["step"]),
     rounds.fewest_dropped: lambda e, call, r: e.update(may_drop=[ALWAYS | {"peers": ["x"], "suspects": [], "most": 1}]),
     rounds.one_plan: lambda e, call, r: r.update(plan=r["plan"] + 1),
     rounds.barred_never_count: lambda e, call, r: e.update(barred=[ALWAYS | {"name": call["name"]}]),
@@ -96,6 +97,7 @@ def report(name, entries):
     print(
         f"{name}: {', '.join(f'{n} {what}' for what, n in counts.items() if n or what == 'violations')};"
         f" longest wait {max((w for _, w in rounds.waits(record)), default=0):.1f} s;"
+        f" slowest decision {max((t for _, t in rounds.decision_times(record)), default=0):.1f} s;"
         f" this machine stalled for at most {max(record.entries['stall_s'], default=0):.1f} s",
         *(f"{name}: BROKEN {line}" for line in found[:20]),
         sep="\n",

@@ -42,6 +42,11 @@ class Machine(Program):
         lines = (f"ip neigh replace {m.ip} lladdr {NOWHERE if cut else m.mac} dev eth0" for m in others if m != self)
         sh(*self.enter, "sh", "-ec", "\n".join(lines))
 
+    def unplug(self):
+        """Ends the program as a loss of power does: nobody is told."""
+        sh(*self.enter, "ip", "link", "set", "eth0", "down")
+        self.kill()
+
     def copy_disk(self):
         """Takes an image such as a backup tool would, for swap_disk."""
         image = self.disk.with_name(self.name + ".image")

@@ -56,6 +56,7 @@ def load(paths):
     for listing in entries["listing"]:
         listing["asked_at"] -= CLOCKS_AGREE_S
     entries["election"] = [judge.ALWAYS]  # nobody recorded when the faults were, so the deadline is not judged
+    entries["led"] = []  # nor is the hard end, as these times are from several clocks
     return entries
 
 

@@ -92,8 +92,14 @@ class Reader:
         self.coordinator, self.note, self.seen = coordinator, note, set()
 
     def watch(self):
+        """Also notes each second in which the coordinator had a quorum, led, and heard peers."""
+        led_at = 0
         while True:
-            self.read()
+            leads = self.read() and (self.coordinator.get("/status") or {}).get("peers")
+            now = time.time()
+            if leads and now - led_at < 1.5:
+                self.note("led", {"from": led_at, "to": now})
+            led_at = now if leads else 0
             time.sleep(1)
 
     def read(self):
@@ -101,7 +107,8 @@ class Reader:
         receipts, plans = self.coordinator.get("/receipts"), self.coordinator.get("/plans")
         if receipts is not None:
             steps = [(r["stage"], r["step"]) for r in receipts]
-            self.note("listing", {"name": self.coordinator.name, "asked_at": asked_at, "steps": steps})
+            times = {"asked_at": asked_at, "answered_at": time.time()}
+            self.note("listing", {"name": self.coordinator.name, "steps": steps, **times})
         for kind, entries in (("stored", receipts), ("plan", plans)):
             for entry in entries or []:
                 if (text := json.dumps(entry)) not in self.seen:

@@ -1,6 +1,7 @@
 """What clients sent and got, arranged for the rules, with every average computed anew from the gradients."""
 
 import collections
+import math
 
 import arithmetic
 from settings import Settings
@@ -26,6 +27,10 @@ class Record:
         self.known_at = {}  # when a trainer first heard of each outcome
         for call in sorted(self.told, key=lambda c: c["replied_at"]):
             self.known_at.setdefault(key(call["reply"]["receipt"]), call["replied_at"])
+        self.decided_at = dict(self.known_at)  # or when a coordinator first listed it, if that was sooner
+        for listing in self.entries["listing"]:
+            for outcome in map(tuple, listing["steps"]):
+                self.decided_at[outcome] = min(self.decided_at.get(outcome, math.inf), listing["answered_at"])
         self.coded, self.decoded = {}, {}  # the digests that each commit must have
         feedback = {}
         for receipt in self.commits:

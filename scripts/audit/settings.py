@@ -5,6 +5,7 @@ import dataclasses
 from arithmetic import VALUES
 
 DEADLINE_S = 6
+HARD_END_S = 1.5 * DEADLINE_S + 5
 ACTIVATION_BYTES = 20_000
 MAX_WEIGHT, MAX_NORM = 100, 120  # an honest gradient's norm is 112
 
@@ -14,16 +15,18 @@ class Settings:
     coordinators: int = 3
     stages: int = 1
     peers: int = 7
+    group_max: int = 4
     codec: str = "float32"
     microbatches: int = 0
     stateful: bool = False
     names_history: bool = False
     bounded: bool = False
     archive: bool = False
+    link_share: float = 1  # of the usual limits on the peers' links
 
     def init_flags(self):
         flags = {"coordinators": self.coordinators, "stages": self.stages, "codec": self.codec, "values": VALUES}
-        flags |= {"group-min": 2, "group-max": 4, "deadline": f"{DEADLINE_S}s"}
+        flags |= {"group-min": 2, "group-max": self.group_max, "deadline": f"{DEADLINE_S}s"}
         if self.microbatches:
             flags |= {"microbatches": self.microbatches, "activation-bytes": ACTIVATION_BYTES}
         if self.bounded:

@@ -84,7 +84,8 @@ class Swarm:
         i = next(self.peer_numbers)
         peer = self.add_machine(f"peer-{i}", 100)
         peer.command = [self.binary, "peer", invite or self.invite, "--dir", peer.dir, "--name", peer.name]
-        peer.command += [f"--up-limit-mbit={20 + 10 * (i % 4)}", "--down-limit-mbit=60"]
+        share = self.settings.link_share
+        peer.command += [f"--up-limit-mbit={share * (20 + 10 * (i % 4))}", f"--down-limit-mbit={share * 60}"]
         if i == 1:
             peer.command += ["--declared-mbit=0"]
             self.note("zero_throughput", peer.name)
@@ -93,6 +94,13 @@ class Swarm:
         self.trainers[-1].names_history = self.settings.names_history
         self.trainers[-1].packs = self.settings.archive
         return self.trainers[-1]
+
+    def lose_peer(self, trainer):
+        """It loses power for good."""
+        trainer.stopped = True
+        trainer.peer.unplug()
+        self.trainers.remove(trainer)
+        self.machines.remove(trainer.peer)
 
     @contextlib.contextmanager
     def new_history(self, known_step, known_plans):
@@ -103,7 +111,7 @@ class Swarm:
         restored = wait_for("the restored ledger", lambda: self.coordinators[0].get("/receipts"))
         last = max(known_step, *(r["step"] for r in restored))
         self.record["plan"] += known_plans
-        for kind in ("settings", "zero_throughput", "barred", "election"):
+        for kind in ("settings", "zero_throughput", "barred", "election", "led"):
             self.record[kind] += old[kind]
         for kind in ("call", "stored", "state"):
             self.record[kind] += [entry for entry in old[kind] if entry["step"] <= last]

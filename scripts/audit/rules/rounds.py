@@ -5,7 +5,7 @@ import itertools
 
 import arithmetic
 from record import key
-from settings import DEADLINE_S
+from settings import DEADLINE_S, HARD_END_S
 
 # Past the deadline: the time for news to travel, and for each retry to move its bytes.
 NEWS_S, RETRY_S = 2, 2
@@ -77,13 +77,14 @@ def slices_cover(record):
 
 
 def waits(record):
-    """Yields each commit that coordinators did not disturb, and its time from the first member's hand-in."""
+    """Yields each commit that no election or attrition disturbed, and its time from the first member's hand-in."""
+    disturbances = record.entries["election"] + record.entries["attrition"]
     for r in record.commits:
         accepted = [c["accepted_at"] for m in r["members"] for c in record.sent(r, m) if "accepted_at" in c]
         before = record.known_at.get((r["stage"], r["step"] - 1))
         if accepted and before and key(r) in record.known_at:
             start, end = max(min(accepted), before), record.known_at[key(r)]
-            if not any(e["from"] < end and start < e["to"] for e in record.entries["election"]):
+            if not any(e["from"] < end and start < e["to"] for e in disturbances):
                 yield r, end - start
 
 
@@ -91,6 +92,34 @@ def within_deadline(record):
     for r, wait_s in waits(record):
         if wait_s > DEADLINE_S + NEWS_S + RETRY_S * (r["attempt"] - 1):
             yield f"{key(r)} took {wait_s:.1f} s in {r['attempt']} attempts"
+
+
+def decision_times(record):
+    """Yields each commit or abort, and how long it took from the first hand-in, less the time without a leader."""
+    for (stage, step), r in record.receipts.items():
+        calls = [c for c in record.told if key(c["reply"]["receipt"]) == (stage, step)]
+        calls += [c for m in r["members"] or [] for c in record.sent(r, m)]
+        accepted = [c["accepted_at"] for c in calls if "accepted_at" in c]
+        if accepted:
+            start = max(min(accepted), record.decided_at.get((stage, step - 1), 0))
+            yield r, time_with_a_leader(record, start, record.decided_at.get((stage, step), start))
+
+
+def time_with_a_leader(record, start, end):
+    """Only a trial that strikes coordinators can excuse a moment, and only if none of them was seen to lead in it."""
+    elections, led = ([e for e in record.entries[k] if e["from"] < end and start < e["to"]] for k in ("election", "led"))
+    marks = {start, end} | {at for e in elections + led for at in (e["from"], e["to"]) if start < at < end}
+
+    def covers(spans, at):
+        return any(e["from"] <= at < e["to"] for e in spans)
+
+    return sum(b - a for a, b in itertools.pairwise(sorted(marks)) if covers(led, a) or not covers(elections, a))
+
+
+def hard_end(record):
+    for r, took_s in decision_times(record):
+        if took_s > HARD_END_S:
+            yield f"{key(r)} was decided after {took_s:.1f} s with a leader; its hard end is at {HARD_END_S:.0f} s"
 
 
 def fewest_dropped(record):
