@@ -140,6 +140,10 @@ var planted = map[string]struct {
 		r.fire(scenario.Fault{Round: 2, Do: scenario.Kill}, []string{"coordinator-1"})
 		r.replyAfter(2, 34)
 	}},
+	"one death excuses one repair": {check.MissedDeadline, func(r *record, _ *trainer.Receipt) {
+		r.fire(scenario.Fault{Round: 2, AfterS: 19, Do: scenario.Kill}, []string{"uni-0"})
+		r.replyAfter(2, 30)
+	}},
 	"a straggler counted": {check.MissedDeadline, func(r *record, _ *trainer.Receipt) {
 		r.event(history.HandIn, "home-0", 2).AtS += 21.5
 		r.replyAfter(2, 22)
@@ -209,6 +213,15 @@ func TestOddRecordsPass(t *testing.T) {
 			r.add(history.Event{Kind: history.Exited, AtS: 219.1, Name: "home-2"})
 			c.Attempt = 2
 			r.replyAfter(2, 28)
+		},
+		"a repair that changes no member": func(r *record, _ *trainer.Receipt) {
+			r.fire(scenario.Fault{Round: 2, AfterS: 19, Do: scenario.Kill}, []string{"uni-0"})
+			r.replyAfter(2, 28)
+		},
+		"a slow download after a late hand-in": func(r *record, _ *trainer.Receipt) {
+			r.Entries[3].DownMbit = mbit / 10
+			r.event(history.HandIn, "home-0", 2).AtS += 18
+			r.replyAfter(2, 29)
 		},
 		"no quorum": func(r *record, _ *trainer.Receipt) {
 			r.fire(scenario.Fault{Round: 2, AfterS: 1, Do: scenario.Pause, ForS: 50}, []string{"coordinator-0", "coordinator-1"})

@@ -36,7 +36,7 @@ func (r *round) checkDeadline() {
 			}
 		}
 	}
-	tookS, allowedS := whole.toS-whole.fromS, deadlineS+r.retriesS(whole)+commitS
+	tookS, allowedS := whole.toS-whole.fromS, max(deadlineS, r.lastDownloadS(whole))+r.retriesS(whole)+commitS
 	switch ledS := r.ledS(whole); {
 	case !r.someoneListened(whole):
 	case ledS > r.Work.HardEndS():
@@ -80,10 +80,24 @@ func (r *round) someoneListened(during span) bool {
 	})
 }
 
-// retriesS is the most that retries may add. The receipt's own count of attempts buys no time:
-// each retry needs a cause. And none moves more than a whole butterfly does.
+// lastDownloadS is when the slowest downlink can have a result that the last member's hand-in has made possible.
+// The deadline bounds uploads, so a round may wait for that.
+func (r *round) lastDownloadS(during span) float64 {
+	lateS, slowestS := 0.0, 0.0
+	for _, p := range r.parts {
+		if p.member && len(p.handIns) > 0 {
+			lateS = max(lateS, p.handIns[0].AtS-during.fromS)
+			slowestS = max(slowestS, r.downloadS(r.steadyLink(p.Peer, during, during)))
+		}
+	}
+	return lateS + slowestS
+}
+
+// retriesS is the most that retries may add. The receipt's own count of attempts buys no time: each retry needs
+// a cause. A fault on a peer may need a repair that changes no member, and so is no new attempt. And no repair
+// moves more than a whole butterfly does.
 func (r *round) retriesS(during span) float64 {
-	causes := 0
+	causes, struck := 0, 0
 	for _, f := range r.faults {
 		if f.overlaps(during) && f.Do == scenario.Cut {
 			causes++
@@ -95,6 +109,9 @@ func (r *round) retriesS(during span) float64 {
 			continue
 		}
 		hit := slices.ContainsFunc(r.faultsOn[p.Name], func(f *fault) bool { return f.overlaps(during) })
+		if hit {
+			struck++
+		}
 		if hit || r.committed() && !p.member {
 			causes++
 		}
@@ -109,7 +126,7 @@ func (r *round) retriesS(during span) float64 {
 	}
 	retries := causes
 	if r.receipt != nil {
-		retries = min(max(causes, len(r.receipt.Dropped)), r.receipt.Attempt-1)
+		retries = max(struck, min(max(causes, len(r.receipt.Dropped)), r.receipt.Attempt-1))
 	}
 	if retries <= 0 {
 		return 0
