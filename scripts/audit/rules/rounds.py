@@ -107,7 +107,9 @@ def decision_times(record):
 
 def time_with_a_leader(record, start, end):
     """Only a trial that strikes coordinators can excuse a moment, and only if none of them was seen to lead in it."""
-    elections, led = ([e for e in record.entries[k] if e["from"] < end and start < e["to"]] for k in ("election", "led"))
+    elections, led = (
+        [e for e in record.entries[kind] if e["from"] < end and start < e["to"]] for kind in ("election", "led")
+    )
     marks = {start, end} | {at for e in elections + led for at in (e["from"], e["to"]) if start < at < end}
 
     def covers(spans, at):
