@@ -2,7 +2,8 @@
 
 At its true size a stage sees about seven deaths in a round. Under that, rounds ran for minutes and dropped sound peers
 one after another. Three judges had a rule for the deadline, and none of them objected. This page says why, what they
-check now, and how often the new checks fail the protocol that had the collapse. All figures are of that protocol.
+check now, and how often the new checks fail the protocol that had the collapse. All figures are of that protocol,
+from before 25bb6c4.
 Those of real processes are from a busy machine, so read them as passes and failures, not as speeds.
 
 ## Why nobody saw it

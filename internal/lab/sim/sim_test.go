@@ -43,7 +43,7 @@ func TestArchiveSeeds(t *testing.T) {
 
 func TestAttritionSeeds(t *testing.T) {
 	t.Parallel()
-	summary := runSeeds(t, Attrition, *seeds/25) // each takes some fifty times as long
+	summary := runSeeds(t, Attrition, *seeds/50) // each takes some fifty times as long
 	if s := summary.Tally; s.Deaths < 3*summary.Seeds || s.Takeovers == 0 {
 		t.Errorf("the attrition stories are too tame: %d deaths and %d takeovers", s.Deaths, s.Takeovers)
 	}
