@@ -88,13 +88,9 @@ func newJudge(w *world) judge {
 	return judge{
 		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
-<<<<<<< HEAD
-		feedbacks: map[uint64]feedback{}, origins: map[handInKey]*call{}, finished: map[pass]bool{},
-		waitedUntil: map[uint64]time.Duration{},
-=======
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		feedbacks:  map[uint64]feedback{}, origins: map[handInKey]*call{}, finished: map[pass]bool{},
->>>>>>> next
+		waitedUntil: map[uint64]time.Duration{},
 	}
 }
 
@@ -195,6 +191,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	j.checkTime(r)
 	j.checkDrops(r)
 	j.checkAdmission(r)
+	j.checkRollback(r)
 	if w.hasState() && !j.checkRefusals(r) {
 		return
 	}

@@ -88,11 +88,10 @@ func (j *judge) isComplete(r *pb.Receipt) bool {
 
 // modelAfter works a stage's state out from the averages that the judge has worked out.
 func (j *judge) modelAfter(stage uint32, step uint64) model {
-	m := firstModel(stage)
-	for m.at.Step < step {
-		m = m.after(j.w.asFloats(j.averages[stepKey{stage, m.at.Step + 1}]))
+	if step == 0 {
+		return firstModel(stage)
 	}
-	return m
+	return j.modelAfter(stage, j.stepBefore(stage, step)).after(step, j.w.asFloats(j.averages[stepKey{stage, step}]))
 }
 
 func (j *judge) checkModel(name string, m model) {
@@ -103,7 +102,9 @@ func (j *judge) checkModel(name string, m model) {
 
 func (j *judge) loaded(p *peer, m model, data []byte) {
 	j.w.say(p.name, "loads the state of stage %d after step %d", m.at.Stage, m.at.Step)
-	j.w.tally.Loads++
+	if j.w.tally.Loads++; j.endsUnopposed(m.at.Stage, m.at.Step, data) {
+		return
+	}
 	if j.checkModel(p.name, m); !bytes.Equal(data, m.dump(j.w.stateBytes)) {
 		j.violate(rightState, "%s loads a damaged state", p.name)
 	}

@@ -67,6 +67,7 @@ type world struct {
 	// chunkValues is in float32 values, unlike the layout's.
 	chunkValues int
 	machines    []*machine
+	archive     *machine // one of them, or nil
 	byID        map[uint64]*machine
 	ledger      ledger
 	terms       []*term // the conductors that run, oldest first
@@ -97,7 +98,7 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 }
 
 func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4}
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, transcript: transcript, byID: map[uint64]*machine{}}
 	defer func() {
 		switch failure := recover().(type) {
@@ -114,8 +115,11 @@ func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
 	w.populate(seed)
 	w.brew()
 	w.brewDrift(seed)
+	if story == Archiving {
+		w.brewArchive()
+	}
 	for !w.judge.satisfied {
-		if w.advance(); w.now > w.calmAt+recoverWithin {
+		if w.advance(); w.now > w.calmAt+w.patience() {
 			w.judge.stalled()
 		}
 	}
@@ -150,10 +154,10 @@ func (w *world) newStarter(i int) *machine {
 // chooseRun decides the settings, the climate and the number of peers. Most runs are small, as most bugs need only a few.
 func (w *world) chooseRun(seed uint64) int {
 	codec := codecs[seed%uint64(len(codecs))]
-	switch w.story {
-	case Rough:
+	if w.story == Rough {
 		return w.chooseRough(codec)
-	case Attrition:
+	}
+	if w.story == Attrition {
 		return w.chooseAttrition(codec)
 	}
 	peers, stages := pick(w.dice, 1, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 9, 12), 1
@@ -172,7 +176,7 @@ func (w *world) chooseRun(seed uint64) int {
 	if w.chance(0.45) {
 		w.climate = pick(w.dice, casualties, casualties, casualties, casualties, hiccups, stragglers, elections)
 	}
-	if w.story == Training {
+	if w.isTraining() {
 		peers += w.IntN(3)
 		w.chooseTraining(peers, seed)
 	}

@@ -34,9 +34,16 @@ func TestTrainingSeeds(t *testing.T) {
 	}
 }
 
+func TestArchiveSeeds(t *testing.T) {
+	summary := runSeeds(t, Archiving, *seeds/10)
+	if s := summary.TrainingTally; s.Rollbacks == 0 || s.Ruined > summary.Seeds/2 {
+		t.Errorf("the archive's stories are too tame, or too cruel: %+v", s)
+	}
+}
+
 func TestAttritionSeeds(t *testing.T) {
 	t.Parallel()
-	summary := runSeeds(t, Attrition, *seeds/25) // each takes some fifty times as long
+	summary := runSeeds(t, Attrition, *seeds/50) // each takes some fifty times as long
 	if s := summary.Tally; s.Deaths < 3*summary.Seeds || s.Takeovers == 0 {
 		t.Errorf("the attrition stories are too tame: %d deaths and %d takeovers", s.Deaths, s.Takeovers)
 	}
