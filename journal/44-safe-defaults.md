@@ -75,6 +75,10 @@ are in time, and their steps would abort.
   conductor. A conductor now waits only for peers that it has heard, or whose hand-ins it has inherited.
 - The simulator's honest trainers were absurd: weights of 1e9 beside 0.1, and vectors of two values that were up to 2^32
   apart. Their largest weight is now 4,096, and their first value is always among the larger.
+- The simulator demanded that no round fail for stragglers, however many (seed 2774). Such an abort is now held to the new
+  rule instead: it must come at the deadline, with most contributors missing.
+- I expected every step to abort when all four uplinks of a test were too slow. But a retry may leave the last two the time
+  to finish, and half is enough. The next step aborts.
 
 ## Saying what would do
 

@@ -45,7 +45,7 @@ func (s Stage) Shortfall(overdue bool) error {
 		return nil
 	}
 	advice := "see why the others were dropped; the next step does not wait for peers that are gone"
-	if 2*slow >= missing.peers {
+	if 2*slow > missing.peers {
 		advice = "the others' links are too slow for it, and `swarmweave status` says what would do"
 	}
 	return fmt.Errorf("only %d of %d contributors, with %.0f%% of the stage's weight, made the deadline: %s",

@@ -13,7 +13,7 @@ const (
 	hiccups    climate = "hiccups"    // nobody may be dropped
 	casualties climate = "casualties" // only those that a fault strikes may be dropped
 	elections  climate = "elections"  // nobody may be dropped, nor send a part again
-	stragglers climate = "stragglers" // only the late may be dropped, and no round may fail for them
+	stragglers climate = "stragglers" // only the late may be dropped, and no round may fail unless most are
 )
 
 // The mild climates leave the swarm this long to come together.
