@@ -6,9 +6,10 @@ Run it from the repository's root with `PYTHONPATH=examples .venv/bin/python scr
 import statistics
 from collections.abc import Callable
 
-import language_model
 import torch
 from torch import Tensor, nn
+
+import language_model
 
 Loss = Callable[[int, int, int], Tensor]  # of a batch's size, a step and a peer
 BATCHES = (1, 1, 2, 4, 16, 32)

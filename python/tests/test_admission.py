@@ -5,7 +5,6 @@ import torch
 
 from swarmweave.torch import Optimizer
 
-
 pytestmark = pytest.mark.filterwarnings("ignore:peers compute the same")  # so that one process can check them
 
 

@@ -1,7 +1,6 @@
 """What no run should average, though it sets no bounds."""
 
 from programs import wait_for
-
 from trainer import Trainer
 
 
