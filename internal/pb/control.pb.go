@@ -1092,7 +1092,9 @@ type Hello struct {
 	DownLimit float32   `protobuf:"fixed32,3,opt,name=down_limit,json=downLimit,proto3" json:"down_limit,omitempty"`
 	Estimate  *Estimate `protobuf:"bytes,4,opt,name=estimate,proto3" json:"estimate,omitempty"`
 	Schedule  *Schedule `protobuf:"bytes,5,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	Clock     *Clock    `protobuf:"bytes,6,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The last that the peer was told, and how long ago.
+	Clock      *Clock `protobuf:"bytes,6,opt,name=clock,proto3" json:"clock,omitempty"`
+	ClockAgeMs uint32 `protobuf:"varint,7,opt,name=clock_age_ms,json=clockAgeMs,proto3" json:"clock_age_ms,omitempty"`
 	// What the machine has for a stage's weights and gradient. Zero if it has not said.
 	StageMemoryBytes uint64 `protobuf:"varint,30,opt,name=stage_memory_bytes,json=stageMemoryBytes,proto3" json:"stage_memory_bytes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1169,6 +1171,13 @@ func (x *Hello) GetClock() *Clock {
 		return x.Clock
 	}
 	return nil
+}
+
+func (x *Hello) GetClockAgeMs() uint32 {
+	if x != nil {
+		return x.ClockAgeMs
+	}
+	return 0
 }
 
 func (x *Hello) GetStageMemoryBytes() uint64 {
@@ -2188,7 +2197,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\rshort_receipt\x18\b \x01(\fR\fshortReceipt\x12%\n" +
 	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\x12\x1b\n" +
 	"\tsame_pace\x18\n" +
-	" \x01(\bR\bsamePace\"\xb3\x02\n" +
+	" \x01(\bR\bsamePace\"\xd5\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\bdeclared\x18\x01 \x01(\x02H\x00R\bdeclared\x88\x01\x01\x12\x19\n" +
 	"\bup_limit\x18\x02 \x01(\x02R\aupLimit\x12\x1d\n" +
@@ -2196,7 +2205,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"down_limit\x18\x03 \x01(\x02R\tdownLimit\x123\n" +
 	"\bestimate\x18\x04 \x01(\v2\x17.swarmweave.v1.EstimateR\bestimate\x123\n" +
 	"\bschedule\x18\x05 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12*\n" +
-	"\x05clock\x18\x06 \x01(\v2\x14.swarmweave.v1.ClockR\x05clock\x12,\n" +
+	"\x05clock\x18\x06 \x01(\v2\x14.swarmweave.v1.ClockR\x05clock\x12 \n" +
+	"\fclock_age_ms\x18\a \x01(\rR\n" +
+	"clockAgeMs\x12,\n" +
 	"\x12stage_memory_bytes\x18\x1e \x01(\x04R\x10stageMemoryBytesB\v\n" +
 	"\t_declared\"\xd8\x04\n" +
 	"\bProgress\x122\n" +

@@ -17,14 +17,34 @@ const (
 )
 
 // extend gives a member the time to upload some chunks again, and no more: churn must not shelter a straggler.
-func (s *stage) extend(now time.Time, seat *seat, chunks int) {
-	again := seconds(doomMargin * s.bytes(chunks) / max(seat.up.Rate(), s.neededRate()))
-	s.round.Extend(seat.index, again)
-	if seat.doomedAt.IsZero() {
-		// They set out only when the new schedule has come, and may share every link with a second download.
-		shared := s.repairTakes * time.Duration(min(chunks, 1))
-		s.round.Excuse(seat.index, now.Add(again+commit.RoundTrips+shared))
+func (s *stage) extend(now time.Time, seat *seat, chunks int, punctual bool) {
+	again := s.uploadTakes(seat, chunks) * doomMargin
+	s.round.Extend(seat.index, seconds(again))
+	if punctual {
+		// They set out only when the new schedule has come, and share every link with the others' parts.
+		shared := min(s.repairTakes, commit.RoundTrips) * time.Duration(min(chunks, 1))
+		s.round.Excuse(seat.index, now.Add(seconds(again)+commit.RoundTrips+shared))
 	}
+}
+
+// uploadTakes is in seconds. An uplink that is too slow for the deadline gets no time for that.
+func (s *stage) uploadTakes(seat *seat, chunks int) float64 {
+	return s.bytes(chunks) / max(seat.up.Rate(), s.neededRate())
+}
+
+// punctual says, by seat, whether a member is on time with the parts for the owners that can take them.
+func (s *stage) punctual(now time.Time) []bool {
+	owed, punctual := make([]int, len(s.seats)), make([]bool, len(s.seats))
+	for _, f := range s.flows {
+		if s.canReceive(now, s.seats[f.to]) {
+			owed[f.from] += f.parts - f.partsSent
+		}
+	}
+	for i, seat := range s.seats {
+		left := max(0, s.round.Due(i).Sub(now)) + commit.RoundTrips/2
+		punctual[i] = seat.doomedAt.IsZero() && s.uploadTakes(seat, owed[i]) <= left.Seconds()
+	}
+	return punctual
 }
 
 // mayMove reports whether parts that were sent to a new owner now could arrive within the deadline, or that of a retry.
@@ -94,11 +114,12 @@ func (s *stage) lateUploads(now time.Time) (late []ends) {
 	return late
 }
 
-// blameUpload returns the ends that may be to blame for overdue parts: not the owner, if they set out too late
-// or their sender is quiet, or has just been.
+// blameUpload returns the ends that may be to blame for overdue parts: not the owner, if they set out too late,
+// or their sender's uplink is too slow, or it is quiet or has just been.
 func (s *stage) blameUpload(now time.Time, from, owner *seat) ends {
 	needed := commit.RoundTrips + seconds(float64(s.layout.Bytes())/from.up.Rate())
-	if from.IsQuiet(now) || now.Sub(from.backAt) < commit.SilentAfter || s.elapsed(from.handedInAt) > max(s.deadline-needed, s.deadline/10) {
+	shaky := from.IsQuiet(now) || now.Sub(from.backAt) < commit.SilentAfter
+	if shaky || from.up.Rate() < s.neededRate() || s.elapsed(from.handedInAt) > max(s.deadline-needed, s.deadline/10) {
 		return ends{from.index, from.index}
 	}
 	return ends{from.index, owner.index}

@@ -179,7 +179,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 		f.copies = int(reported[f.to].GetCopiesUnsent())
 	}
 	if first && again > 0 && s.started() && seat.Known() {
-		s.extend(now, seat, again) // parts that a finished result had spared it, until the retry
+		s.extend(now, seat, again, seat.doomedAt.IsZero()) // parts that a finished result had spared it, until the retry
 	}
 }
 

@@ -128,7 +128,7 @@ func (s *stage) setSlices(now time.Time, next, mirrors []allreduce.Slice) {
 	if !moved && !s.round.IsRetrying() && slices.Equal(mirrors, s.mirrors) {
 		return
 	}
-	before, orphaned := s.unsentParts(), s.hasOrphans()
+	before, punctual, orphaned := s.unsentParts(), s.punctual(now), s.hasOrphans()
 	s.slices, s.mirrors, s.changed = next, mirrors, true
 	s.route()
 	if !s.started() {
@@ -143,7 +143,7 @@ func (s *stage) setSlices(now time.Time, next, mirrors []allreduce.Slice) {
 	})...)
 	for index, unsent := range s.unsentParts() {
 		if seat, again := s.seats[index], max(0, unsent-before[index]); seat.Known() && seat.isMember() && (again > 0 || orphaned) {
-			s.extend(now, seat, again)
+			s.extend(now, seat, again, punctual[index])
 		}
 	}
 }

@@ -48,12 +48,12 @@ func (s *stage) recover(now time.Time) bool {
 			v.ExcusedAt, v.ReportedAt = time.Time{}, now.Add(-2*commit.SilentAfter) // it was gone before, and is not waited for again
 		}
 	}
-	clock := s.lastClock()
+	clock, startedAt := s.lastClock()
 	if newest != nil {
 		s.adopt(now, newest, clock.ClosedAttempt == newest.Attempt)
 	}
 	if clock.Step == s.step {
-		s.start(now, s.bornAt.Add(-time.Duration(clock.ElapsedMs)*time.Millisecond))
+		s.start(now, startedAt)
 		s.reprieve(now)
 	}
 	for _, seat := range s.seats {
@@ -65,15 +65,17 @@ func (s *stage) recover(now time.Time) bool {
 	return true
 }
 
-// lastClock is the furthest that the peers have heard this round to have come.
-func (s *stage) lastClock() *pb.Clock {
-	last := &pb.Clock{}
+// lastClock is the furthest that the peers have heard this round to have come, and the start that goes on from there.
+// The clock stood still between the last conductor and this one, unless the two overlapped.
+func (s *stage) lastClock() (last *pb.Clock, startedAt time.Time) {
+	last = &pb.Clock{}
 	for _, seat := range s.seats {
 		if c := seat.hello.GetClock(); c.GetStep() == s.step && int(c.Stage) == s.index && c.ElapsedMs >= last.ElapsedMs {
-			last = c
+			toldAt := seat.volunteer.introducedAt.Add(-time.Duration(seat.hello.ClockAgeMs) * time.Millisecond)
+			last, startedAt = c, latest(toldAt, s.bornAt).Add(-time.Duration(c.ElapsedMs)*time.Millisecond)
 		}
 	}
-	return last
+	return last, startedAt
 }
 
 // clock is what the peers keep for the next conductor.

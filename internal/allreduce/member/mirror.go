@@ -14,9 +14,9 @@ import (
 
 // A mirroring is what one neighbour and this peer mirror for each other.
 type mirroring struct {
-	given, taken []allreduce.Slice // this peer's chunks that the neighbour mirrors, and the reverse
-	firstCopies  []Key             // the parts that wait to be copied: those of the seats that the conductor named,
-	otherCopies  []Key             // and the rest
+	given, taken []allreduce.Slice  // this peer's chunks that the neighbour mirrors, and the reverse
+	firstCopies  []Key              // the parts that wait to be copied: those of the seats that the conductor named,
+	otherCopies  []Key              // and the rest
 	copied       map[int]vector.Set // by seat: what has been queued or sent
 }
 

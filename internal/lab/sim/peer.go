@@ -44,6 +44,7 @@ type peer struct {
 	orderedAt time.Duration
 	introduce bool
 	pace      *pb.Pace
+	pacedAt   time.Duration
 
 	pacer     pacing.Pacer
 	pumpAt    time.Duration // of the earliest pump on the agenda, or never
@@ -143,6 +144,7 @@ func (p *peer) report(traffic *pb.Traffic) {
 	}
 	if p.introduce || p.term == nil {
 		report.Hello = &pb.Hello{Declared: p.declared, Estimate: p.pace.GetEstimate(), Clock: p.pace.GetClock()}
+		report.Hello.ClockAgeMs = uint32((p.w.now - p.pacedAt).Milliseconds())
 		report.LandmarksUs = map[string]uint32{"coordinator": uint32(2 * p.delay.Microseconds())}
 		if s := p.member.Schedule(); s != nil {
 			report.Hello.Schedule = s.Schedule
@@ -189,6 +191,7 @@ func (p *peer) obey(from *term, order *pb.Order) {
 
 func (p *peer) follow(pace *pb.Pace, s *pb.Schedule) {
 	p.pace, p.filler, p.fillUntil = pace, [mostMachines]float64{}, p.w.now+fillerLease
+	p.pacedAt = p.w.now
 	flows := make([]pacing.Flow, len(pace.Flows))
 	for i, flow := range pace.Flows {
 		p.w.judge.paced(flow)

@@ -73,9 +73,6 @@ func TestStepsAbortIfEveryUplinkMissesTheDeadline(t *testing.T) {
 			handIns = append(handIns, s.handIn(v, step, gradient(), 1))
 		}
 		for _, h := range handIns {
-			if <-h.answered; step == 1 && h.reply.Receipt != nil && len(h.reply.Receipt.Members) >= len(all)/2 {
-				continue
-			}
 			s.wantRefusal(h, trainer.CodeAborted, "of the stage's weight", "`swarmweave status` says what would do")
 		}
 	}
