@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
@@ -27,5 +28,12 @@ func (c coordinatorCommand) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	defer closePage()
-	return coordinator.Run(ctx, ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, Force: c.Force, Log: log})
+	return coordinator.Run(ctx, ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, Force: c.Force, Log: log, Restart: restart})
+}
+
+// restart runs this command again in the same process. It returns only if that fails, as it does on Windows.
+func restart() {
+	if program, err := os.Executable(); err == nil {
+		_ = syscall.Exec(program, append(os.Args, "--force=false"), os.Environ()) // --force is the operator's word for one outage
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -35,6 +36,7 @@ const readerVariable = "LEDGER_TEST_READER"
 // ledger again if that stops.
 func conductAndRead(config Config) {
 	keep := retention{Retention: records.Retention{ReceiptsPerStage: 300, ReceiptBytes: 1 << 30, NewestPlans: 1}, slackBytes: 1 << 20}
+	config.Restart = func() { panic(syscall.Exec(testkit.Must(os.Executable()), os.Args, os.Environ())) }
 	for {
 		l := testkit.Must(Open(context.Background(), config))
 		fmt.Println("open")
@@ -205,8 +207,8 @@ func (r *trial) restartCrashed() {
 }
 
 // TestRandomCorruption damages one coordinator's files, while it or all are down. None may crash, or show a changed
-// receipt or a gap, and all must serve again. With -live, all run meanwhile, and crashes are counted instead: etcd
-// does not survive a page that changes under it. scripts/corrupt-ledger runs both for longer.
+// receipt or a gap, and all must serve again. With -live, all run meanwhile, and crashes are counted instead, as
+// quarantine.go cannot rule them out. scripts/corrupt-ledger runs both for longer.
 func TestRandomCorruption(t *testing.T) {
 	t.Parallel()
 	r, random := newTrial(t), rand.New(rand.NewPCG(*faultSeed, 0))

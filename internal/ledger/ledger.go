@@ -33,6 +33,9 @@ type Config struct {
 	// Force trusts the disks of a bare majority after an outage. If one is out of date, receipts are lost.
 	Force bool
 	Log   *slog.Logger
+	// Restart, if there is one, starts the whole process afresh when the ledger's files are damaged under it. Without
+	// it, or if it returns, the ledger stops instead, unless etcd has met the damage first: that is a panic.
+	Restart func() `json:"-"`
 
 	// listenAt lets tests put a proxy on the port that the others dial.
 	listenAt string

@@ -161,7 +161,7 @@ func whileRunning(ctx context.Context, server *etcdserver.EtcdServer, use func(c
 	err, done := errMemberStopped, make(chan struct{})
 	server.GoAttach(func() { // It does nothing if the member is stopping.
 		defer close(done)
-		err = use(ctx)
+		guarded(server, func() { err = use(ctx) })
 	})
 	select {
 	case <-done:

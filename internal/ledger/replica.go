@@ -27,9 +27,10 @@ import (
 type replica struct {
 	caller
 	drainer
-	folder *folder
-	log    *slog.Logger
-	http   *http.Server
+	folder  *folder
+	log     *slog.Logger
+	http    *http.Server
+	restart func()
 	// electionTicks is a field so that tests can have members that never lose patience.
 	electionTicks int
 
@@ -87,7 +88,10 @@ func openReplica(f *folder, config Config) (*replica, error) {
 			"stop what uses it, which may be this coordinator, or choose another --address", err)
 	}
 
-	rep := &replica{caller: caller, folder: f, log: config.Log, electionTicks: electionTicks, known: f.coordinators}
+	rep := &replica{caller: caller, folder: f, log: config.Log, restart: config.Restart, electionTicks: electionTicks, known: f.coordinators}
+	if rep.restart == nil {
+		rep.restart = func() {}
+	}
 	undoInstall(f.dataDir())
 	rep.stopMember()
 	listener := limitedListener{tcp, backlog.New(mostStrangers)}
@@ -147,11 +151,13 @@ func (rep *replica) startMember() (*etcdserver.EtcdServer, error) {
 	}
 	config := memberConfig(rep.folder.dataDir(), rep.folder.address, rep.log)
 	config.PeerTLSInfo, config.ElectionTicks = rep.folder.tlsInfo(), rep.electionTicks
+	rep.hookPanics(&config)
 	server, err := etcdserver.NewServer(config)
 	if err != nil {
 		return nil, err
 	}
 	server.Start()
+	go commitRegularly(server)
 	rep.server, rep.raft = server, etcdhttp.NewPeerHandler(config.Logger, server)
 	return server, nil
 }
@@ -216,10 +222,10 @@ func (rep *replica) serveRaft(w http.ResponseWriter, request *http.Request) {
 	defer cancel()
 	for {
 		rep.mu.RLock()
-		raft := rep.raft
+		server, raft := rep.server, rep.raft
 		rep.mu.RUnlock()
 		if raft != nil {
-			raft.ServeHTTP(w, request)
+			guarded(server, func() { raft.ServeHTTP(w, request) })
 			return
 		}
 		if pause(ctx, tick) != nil {

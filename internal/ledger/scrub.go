@@ -87,22 +87,3 @@ func (p *firstPage) Write(page []byte) (int, error) {
 	*p = append(*p, page...)
 	return len(page), io.EOF
 }
-
-// quarantine stops a member whose copy is damaged. Its coordinator then opens the ledger again, as after a restart.
-func (rep *replica) quarantine(server *etcdserver.EtcdServer, damage error) {
-	if _, already := rep.quarantined.LoadOrStore(server, damage); already {
-		return
-	}
-	rep.log.Error("this coordinator answers nobody until it has a sound copy; check its disk", "error", damage)
-	go func() {
-		handOver(server)
-		server.HardStop()
-	}()
-}
-
-// damageOf returns why a member is in quarantine, or nil.
-func (rep *replica) damageOf(server *etcdserver.EtcdServer) error {
-	damage, _ := rep.quarantined.Load(server)
-	err, _ := damage.(error)
-	return err
-}

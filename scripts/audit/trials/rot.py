@@ -1,5 +1,6 @@
 """Coordinators whose files change behind their backs. The rule `one_outcome` catches a changed receipt."""
 
+import os
 import re
 
 from programs import Stuck, wait_for
@@ -95,4 +96,21 @@ def the_only_ledger_is_damaged(s):
         finally:
             only.kill()
             database(only).write_bytes(sound)
+        read_from_all(s)
+
+
+def first_stack(coordinator):
+    """Returns the stack of the goroutine that crashed it."""
+    return coordinator.log.read_text().partition("\ngoroutine ")[2].partition("\n\n")[0]
+
+
+def pages_vanish_under_the_leader(s):
+    """Its database is cut short while it runs. It must come back, and show nothing wrong."""
+    leader = s.leader()
+    digest = stored_digest(s, leader)
+    with s.during("election"):
+        os.truncate(database(leader), 3 * PAGE)
+        wait_for("a sound copy", lambda: leader.crashed() or has_on_disk(leader, digest))
+        if leader.crashed() and "monitorStorageVersion(" in first_stack(leader):  # the limit that promises.md states
+            leader.kill()
         read_from_all(s)
