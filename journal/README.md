@@ -42,6 +42,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [The founder that ran alone](23-the-lone-founder.md)
 - [Failover: agree on a successor, instead of drawing lots](37-failover.md)
 - [Lost history](38-lost-history.md)
+- [A ledger that rots](40-a-ledger-that-rots.md)
 - [Running it for months: the roster, retiring, and what trying the guide found](29-operating.md)
 
 ## For trainers, volunteers and organisers

@@ -21,7 +21,7 @@ def stored_digest(s, coordinator):
 
 def flip(coordinator, digest):
     """Flips one bit of it, in place. Free pages may hold old copies, so it changes them all."""
-    with open(database(coordinator), "r+b") as file:
+    with database(coordinator).open("r+b") as file:
         for found in re.finditer(re.escape(digest), file.read()):
             file.seek(found.start())
             file.write(bytes([digest[0] ^ 1]))
@@ -73,7 +73,7 @@ def damaged_pages_and_logs(s):
                 coordinator.kill()
             path = s.random.choice(sorted(leader.dir.glob("ledger/member/wal/*.wal"))) if i % 2 else database(leader)
             pages = len(path.read_bytes().rstrip(b"\0")) // PAGE
-            with open(path, "r+b") as file:
+            with path.open("r+b") as file:
                 for page in s.random.sample(range(pages), (pages + 3) // 4):
                     file.seek(page * PAGE)
                     file.write(s.random.randbytes(PAGE))
