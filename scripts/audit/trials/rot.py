@@ -1,5 +1,6 @@
 """Coordinators whose files change behind their backs. The rule `one_outcome` catches a changed receipt."""
 
+import os
 import re
 
 from programs import Stuck, wait_for
@@ -20,7 +21,7 @@ def stored_digest(s, coordinator):
 
 def flip(coordinator, digest):
     """Flips one bit of it, in place. Free pages may hold old copies, so it changes them all."""
-    with open(database(coordinator), "r+b") as file:
+    with database(coordinator).open("r+b") as file:
         for found in re.finditer(re.escape(digest), file.read()):
             file.seek(found.start())
             file.write(bytes([digest[0] ^ 1]))
@@ -72,7 +73,7 @@ def damaged_pages_and_logs(s):
                 coordinator.kill()
             path = s.random.choice(sorted(leader.dir.glob("ledger/member/wal/*.wal"))) if i % 2 else database(leader)
             pages = len(path.read_bytes().rstrip(b"\0")) // PAGE
-            with open(path, "r+b") as file:
+            with path.open("r+b") as file:
                 for page in s.random.sample(range(pages), (pages + 3) // 4):
                     file.seek(page * PAGE)
                     file.write(s.random.randbytes(PAGE))
@@ -95,4 +96,21 @@ def the_only_ledger_is_damaged(s):
         finally:
             only.kill()
             database(only).write_bytes(sound)
+        read_from_all(s)
+
+
+def first_stack(coordinator):
+    """Returns the stack of the goroutine that crashed it."""
+    return coordinator.log.read_text().partition("\ngoroutine ")[2].partition("\n\n")[0]
+
+
+def pages_vanish_under_the_leader(s):
+    """Its database is cut short while it runs. It must come back, and show nothing wrong."""
+    leader = s.leader()
+    digest = stored_digest(s, leader)
+    with s.during("election"):
+        os.truncate(database(leader), 3 * PAGE)
+        wait_for("a sound copy", lambda: leader.crashed() or has_on_disk(leader, digest))
+        if leader.crashed() and "monitorStorageVersion(" in first_stack(leader):  # the limit that promises.md states
+            leader.kill()
         read_from_all(s)
