@@ -128,7 +128,10 @@ func (s *stage) blameUpload(now time.Time, from, owner *seat) ends {
 // isDoomed reports whether it is clear by now that a member's uplink will miss the deadline.
 func (s *stage) isDoomed(now time.Time, seat *seat, owed int) bool {
 	left := max(0, (s.round.Due(seat.index).Sub(now) + time.Second).Seconds()) // or having nothing left would be too much
-	slow := seat.up.WasFull(now) && !s.canMeetDeadline(seat) && s.bytes(owed)/seat.up.Rate() > doomMargin*left
+	if !s.isTrickle(seat.up) {
+		left *= doomMargin
+	}
+	slow := seat.up.WasFull(now) && !s.canMeetDeadline(seat) && s.bytes(owed)/seat.up.Rate() > left
 	if slow {
 		seat.doomedAt = cmp.Or(seat.doomedAt, now)
 	} else if seat.progress != nil {

@@ -41,6 +41,10 @@ func (s *stage) assess(now time.Time) bool {
 func (s *stage) whyHopeless(now time.Time) string {
 	switch {
 	case s.count((*seat).isMember) == 0:
+		tooSlow := func(seat *seat) bool { return seat.drop.Reason == pb.Drop_REASON_TOO_SLOW }
+		if err := s.admission().Shortfall(true); err != nil && slices.ContainsFunc(s.seats, tooSlow) {
+			return err.Error()
+		}
 		return "every peer was dropped: see each one's reason"
 	case s.count(func(seat *seat) bool { return seat.isMember() && (!seat.Known() || seat.Weight > 0) }) == 0:
 		return "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0"

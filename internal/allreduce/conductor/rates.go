@@ -161,8 +161,11 @@ func (s *stage) leastPace(seat *seat) float64 {
 // haste is a flow's extra weight, in bytes. What is urgent in a retry should end as early as it can, and not with the
 // whole second download. And our own pace must never be what makes a member late.
 func (s *stage) haste(now time.Time, f *flow) float64 {
-	const leeway, partOfTimeLeft = 1.25, 0.5
+	const leeway, partOfTimeLeft, tail = 1.25, 0.5, 0.03
 	weight := func(bytes, withinSeconds float64) float64 {
+		if bytes > 0 {
+			bytes = max(bytes, tail*s.bytes(f.size())) // a rate that shrank with the bytes would never finish them
+		}
 		return bytes * max(0, min(mostHaste, s.restTakes.Seconds()/withinSeconds)-1)
 	}
 	parts := s.bytes(f.parts - f.partsSent)

@@ -66,7 +66,7 @@ var plantedBugs = []plantedBug{
 		{"member/archive.go", "\t\tif r.OnDisk {", "\t\tif false {"},
 	}},
 	{"a commit does not wait for the disks", []edit{
-		{"conductor/decide.go", " && onDisk >= copies", " && onDisk >= 1"},
+		{"commit/decide.go", "if onDisk < max(1, r.copies()) {", "if onDisk < 1 {"},
 	}},
 	{"a receipt is announced before it is stored", []edit{
 		{"conductor/decide.go", "\ts.decided = true\n", `	s.decided = true
@@ -88,7 +88,7 @@ var plantedBugs = []plantedBug{
 		{"conductor/move.go", "release(slice.To, end)", "release(slice.To+1, end)"},
 	}},
 	{"a straggler is waited for", []edit{
-		{"conductor/deadline.go", "return s.startedAt.Add(s.deadline + seat.extra)", "return s.startedAt.Add(2*s.deadline + seat.extra)"},
+		{"commit/clock.go", "r.startedAt.Add(r.deadline + r.Members[i].extra)", "r.startedAt.Add(2*r.deadline + r.Members[i].extra)"},
 	}},
 	{"an absurd norm is averaged", []edit{
 		{"admission/absurd.go", "case seat.Norm > normFactor*norm:", "case false:"},
@@ -115,7 +115,7 @@ var plantedBugs = []plantedBug{
 		{"admission/quorum.go", "weight = lastWeights[seat.ID]", "weight = cmp.Or(lastWeights[seat.ID], usual)"},
 	}},
 	{"a hiccup counts as a death", []edit{
-		{"conductor/volunteer.go", "v.sparedAt)) > silentAfter:", "v.sparedAt)) > quietAfter:"},
+		{"commit/detector.go", "now.Sub(d.SparedAt)) > SilentAfter", "now.Sub(d.SparedAt)) > QuietAfter"},
 	}},
 	{"a peer that was late once is never expected again", []edit{
 		{"conductor/stage.go", "\tseat.absent = false\n", ""},
