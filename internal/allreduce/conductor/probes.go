@@ -18,9 +18,21 @@ const (
 	probesAtOnce = 3
 )
 
+// A probe is when one began, and what its link had been proven to carry then.
+type probe struct {
+	at   time.Time
+	from float64
+}
+
+// isDue reports whether another may follow: soon, if this one taught something.
+func (p probe) isDue(now time.Time, proven float64) bool {
+	const gain = 1.25
+	return now.Sub(p.at) > probeEvery || (now.Sub(p.at) > probeFor+commit.RoundTrips && proven > gain*p.from)
+}
+
 // isProbed reports whether a link is being overfilled on purpose, or has just been.
 func (v *volunteer) isProbed(now time.Time, way way) bool {
-	return now.Sub(v.probedAt[way]) < probeFor+commit.RoundTrips
+	return now.Sub(v.probes[way].at) < probeFor+commit.RoundTrips
 }
 
 // probedLinks begins and ends probes, and returns the links that have one.
@@ -34,21 +46,25 @@ func (s *stage) probedLinks(now time.Time) (probed []int) {
 			slowestKnown = min(slowestKnown, seat.down.Rate())
 		}
 	}
+	usefulUp := fastest / 2
+	if s.repairTakes.Seconds() > s.seconds/4 {
+		usefulUp = boundless // a late death is dear, so every owner counts
+	}
 	var waiting []int
 	for link, gauge := range s.numbered.gauges[:2*len(s.seats)] {
 		seat, way := s.access(link)
 		wanted := slowestKnown
 		if seat.aggregates() {
-			wanted = [2]float64{outbound: fastest / 2, inbound: max(wanted, seat.up.Proven())}[way]
+			wanted = [2]float64{outbound: usefulUp, inbound: max(wanted, seat.up.Proven())}[way]
 		}
 		needed := seat.isActive() && !gauge.Found() && gauge.Proven() < wanted*bandwidth.Headroom &&
 			(way == inbound || (seat.aggregates() && seat.State > commit.Uploading))
-		switch since := now.Sub(seat.probedAt[way]); {
+		switch since := now.Sub(seat.probes[way].at); {
 		case since < probeFor && needed:
 			probed = append(probed, link)
 		case since < probeFor+2*paceEvery:
 			gauge.Relax()
-		case since > probeEvery && needed:
+		case needed && seat.probes[way].isDue(now, gauge.Proven()):
 			waiting = append(waiting, link)
 		}
 	}
@@ -57,7 +73,7 @@ func (s *stage) probedLinks(now time.Time) (probed []int) {
 	})
 	for _, link := range waiting[:max(0, min(len(waiting), probesAtOnce-len(probed)))] {
 		seat, way := s.access(link)
-		seat.probedAt[way], probed = now, append(probed, link)
+		seat.probes[way], probed = probe{now, s.numbered.gauges[link].Proven()}, append(probed, link)
 		s.numbered.gauges[link].Probe(now)
 	}
 	return probed

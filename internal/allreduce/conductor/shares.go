@@ -83,26 +83,26 @@ func withoutReturners(problem slicing.Problem, solution slicing.Solution, seats 
 }
 
 // strongShares spends the slack of a round that waits on slow links. An owner whose links are full to the end is unsafe
-// to the end, and can keep no mirror. So the vector goes to the owners that could do it in a part of the round.
+// to the end, and can keep no mirror. So the vector goes to the owners that could do it with a part of their links.
 func strongShares(problem slicing.Problem, solution slicing.Solution, seats []*seat) [][]float64 {
-	for _, part := range [...]float64{1.0 / 3, 1.0 / 2, mostMirroredLoad} {
-		within, strong := part*solution.Seconds, problem
+	const sameTime, leastOwned = 1.002, 1 // in vectors: a sliver is not worth the risk
+	slowest := problem.Bytes / solution.Seconds
+	for _, part := range [...]float64{1.0 / 4, 1.0 / 3, 1.0 / 2, mostMirroredLoad} {
+		strong, room := problem, 0.0
 		strong.Peers = slices.Clone(problem.Peers)
-		room := 0.0 // in vectors
 		for i := range strong.Peers {
-			peer := &strong.Peers[i]
-			own := (within-seats[i].lateBy.Seconds())*min(peer.Up, peer.Down)/problem.Bytes - 1
-			if peer.Aggregates = peer.Aggregates && own > 0; peer.Aggregates {
-				room += own
-			} else if peer.Down > 0 {
-				peer.Up, peer.Down = max(peer.Up, problem.Bytes/within), max(peer.Down, problem.Bytes/within)
+			peer, usable := &strong.Peers[i], part-seats[i].lateBy.Seconds()/solution.Seconds
+			owned := usable*min(peer.Up, peer.Down)/slowest - 1
+			if peer.Aggregates = peer.Aggregates && owned >= leastOwned; peer.Aggregates {
+				peer.Up, peer.Down, room = usable*peer.Up, usable*peer.Down, room+owned
+			} else {
+				peer.Down = max(part*peer.Down, min(peer.Down, slowest)) // so that owners must serve no faster than before
 			}
 		}
 		if room < float64(len(strong.Peers)-2) {
 			continue
 		}
-		const sameTime = 1.002
-		if quick, err := slicing.Solve(strong); err == nil && quick.Seconds <= sameTime*within {
+		if quick, err := slicing.Solve(strong); err == nil && quick.Seconds <= sameTime*solution.Seconds {
 			return quick.Shares
 		}
 	}

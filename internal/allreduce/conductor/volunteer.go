@@ -40,7 +40,7 @@ type volunteer struct {
 
 	up, down  *bandwidth.Gauge
 	measured  bool
-	probedAt  [2]time.Time // by way: when the link's last probe began
+	probes    [2]probe     // by way: the link's last
 	jammedAt  [2]time.Time // by way: when many flows were last held up in the link
 	traffic   *pb.Traffic  // its latest
 	trafficAt time.Time

@@ -42,6 +42,12 @@ func (r *Rig) swapDisk(host int, disk scenario.Disk) error {
 	return nil
 }
 
+// discardDisk frees the folder of a peer that will never start again. Under heavy churn those would fill the machine.
+func (r *Rig) discardDisk(p *process) {
+	<-p.exited
+	os.RemoveAll(r.folder(p.host))
+}
+
 // copyFolder keeps permissions and skips sockets, which os.CopyFS does not. What is missing is not copied.
 func copyFolder(from, to string) error {
 	return filepath.Walk(from, func(path string, info fs.FileInfo, err error) error {

@@ -21,6 +21,9 @@ func (r *Rig) strike(strike cast.Strike) (err error) {
 			p.cancel()
 			r.network.PowerOff(p.host)
 			p.signal(os.Kill)
+			if strike.Fault.ForS == 0 && p.trainee != nil {
+				go r.discardDisk(p)
+			}
 		}
 	case scenario.Leave:
 		for _, p := range processes {
