@@ -13,7 +13,7 @@ type labSimCommand struct {
 	Seed     uint64      `default:"1" help:"The first seed."`
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
-	Story    []sim.Story `enum:"averaging,training,rough,archive" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, and an archive with volunteers that are wiped."`
+	Story    []sim.Story `enum:"averaging,training,rough,archive,beginning" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, an archive with volunteers that are wiped, and a beginning from first weights."`
 	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
 }
 

@@ -64,7 +64,7 @@ func (c *call) clearState() error {
 			break
 		}
 		if clearance.Outdated {
-			return failure(trainer.CodeStale, "the stage starts from other weights than this trainer has: catch up, and compute the step again")
+			return failure(trainer.CodeStale, "this peer's stage starts from other weights than the trainer has: catch up, and compute the step again")
 		}
 		if err := c.askAboutFirst(clearance.Request); err != nil {
 			return err

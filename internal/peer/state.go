@@ -63,7 +63,8 @@ func (p *Peer) checkSnapshots(ctx context.Context, files []*checkpointstore.File
 
 func (p *Peer) restoreSnapshot(file *checkpointstore.File) {
 	contents := file.Inspect()
-	whole := contents.Fingerprint.Digest() == vector.Digest(file.Snapshot.Digest) && file.Seal() == nil
+	// One that was sealed before is kept even if the disk now refuses to sync: it may be the last copy.
+	whole := contents.Fingerprint.Digest() == vector.Digest(file.Snapshot.Digest) && (file.Seal() == nil || contents.Sealed)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if s := p.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks); whole {

@@ -253,9 +253,10 @@ def test_nothing_is_computed_on_first_weights_that_one_death_would_lose(swarm_of
             step(first, "ada")
 
     second, _ = together(lambda do: do(), [die_in_step_1, hand_in])
-    late = wrap(swarm.add_peer("cai"), new_model(3))
-    torch.testing.assert_close(late.part.module.state_dict(), new_model(1).state_dict(), rtol=0, atol=0)
-    assert late.part.digest() == second.part.digest()
+    torch.testing.assert_close(second.part.module.state_dict(), new_model(1).state_dict(), rtol=0, atol=0)
+    ben.daemon.kill()  # so that only his disk has them
+    again = wrap(swarm.add_peer("ben"), new_model(3))
+    torch.testing.assert_close(again.part.module.state_dict(), new_model(1).state_dict(), rtol=0, atol=0)
 
 
 def test_a_run_starts_from_the_organisers_weights_and_optimizer_state(swarm_of, together, tmp_path):

@@ -8,6 +8,7 @@ from blake3 import blake3
 VALUES = 150_001  # the last chunk is short, and so is the last block of each codec
 CHUNK_BYTES = 16_384
 STATE_BYTES = 400_003
+SEED_BYTES = 8
 NO_DATA = "0000000000000001"
 INT8_BLOCK = np.dtype([("scale", "<u2"), ("codes", "i1", 126)])
 OF_A_GROUP, OF_ALL_GROUPS = 2654435769, 1779033703
@@ -81,13 +82,15 @@ def average(codec, step, groups):
     return (means[0] if len(means) == 1 else mean(codec, step, OF_ALL_GROUPS, means))[1]
 
 
-def first_state(stage):
-    return blake3(b"stage %d" % stage).digest(STATE_BYTES)
+def first_state(stage, seed="00" * SEED_BYTES):
+    return bytes.fromhex(seed) + blake3(b"stage %d" % stage).digest(STATE_BYTES - SEED_BYTES)
 
 
 def next_state(state, result_digest):
-    """Stands in for an optimizer: every byte depends on all results so far, and on their order."""
-    return blake3(state + result_digest.encode()).digest(STATE_BYTES) if result_digest else state
+    """Stands in for an optimizer: every byte after the seed depends on all results so far, and on their order."""
+    if not result_digest:
+        return state
+    return state[:SEED_BYTES] + blake3(state + result_digest.encode()).digest(STATE_BYTES - SEED_BYTES)
 
 
 def pack(stage, state):

@@ -13,7 +13,7 @@ import judge
 from machines import sh
 from programs import Stuck
 from swarm import Swarm
-from trials import SWARMS
+from trials import SWARMS, recipe
 
 # Whatever a swarm starts or mounts ends with its namespaces.
 ISOLATED = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--mount-proc", "--fork", "--kill-child"]
@@ -47,6 +47,8 @@ def audit(args, name, trials):
     out.mkdir(parents=True)
     sh("mount", "-t", "tmpfs", "tmpfs", "/dev/shm")  # also takes what peers with full disks leave there
     swarm = Swarm(args.binary, pathlib.Path("/dev/shm"), out, args.seed, SWARMS[name][0])
+    if swarm.settings.recipe:
+        recipe.begin(swarm)
     for _ in range(4):
         swarm.settle()
     for trial in trials:

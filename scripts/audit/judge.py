@@ -6,7 +6,7 @@ import pathlib
 import sys
 
 from record import Record
-from rules import admission, ledger, rounds, training
+from rules import admission, ledger, recipe, rounds, training
 
 ALWAYS = {"from": 0, "to": float("inf")}
 
@@ -57,10 +57,15 @@ OF_MICROBATCHES = {
     training.microbatches_count_once: lambda e, call, r: e["task"].append(backward(e, call)),
     training.calm_loses_no_microbatch: lambda e, call, r: (e.update(calm=[ALWAYS]), r.update(members=[])),
 }
+OF_RECIPES = {
+    recipe.one_beginning: lambda e, call, r: call.update(first="00"),
+    recipe.refused_costs_nothing: lambda e, call, r: e.update(refused=[ALWAYS | {"names": [call["name"]]}]),
+}
 
 
 def lies_for(settings):
-    return LIES | (OF_STATES if settings.stateful else {}) | (OF_MICROBATCHES if settings.microbatches else {})
+    lies = LIES | (OF_STATES if settings.stateful else {}) | (OF_MICROBATCHES if settings.microbatches else {})
+    return lies | (OF_RECIPES if settings.recipe else {})
 
 
 def blind_rules(entries):

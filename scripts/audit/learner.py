@@ -2,6 +2,7 @@
 
 import json
 import pathlib
+import threading
 import time
 
 import arithmetic
@@ -33,6 +34,9 @@ class Learner(Trainer):
             if self.life != self.peer.life:
                 self.state, self.weights, self.history = self.checkpoints.get(self.goes_back_to, NO_CHECKPOINT)
                 self.life, self.goes_back_to = self.peer.life, None
+            if not self.prepare():
+                time.sleep(COMPUTE_S)
+                continue
             call = self.call({"op": "catch_up", "state": self.state}, {})
             reply = call.get("reply", {})
             if reply.get("current") and self.state["step"] == self.rests_after:
@@ -41,7 +45,7 @@ class Learner(Trainer):
                 time.sleep(COMPUTE_S)
                 self.apply(self.work(self.state["step"] + 1))
             elif "state" in reply:
-                self.load(reply["state"], reply.get("history"))
+                self.take_state(reply)
             elif not self.apply(call):
                 time.sleep(COMPUTE_S)
 
@@ -56,8 +60,14 @@ class Learner(Trainer):
             self.state, self.weights, self.history = NO_CHECKPOINT
         return call
 
+    def prepare(self):
+        return True
+
     def work(self, step):
         return self.average(step)
+
+    def take_state(self, reply):
+        self.load(reply["state"], reply.get("history"))
 
     def load(self, state, history):
         path = state.get("path")
@@ -118,5 +128,48 @@ class Stage(Learner):
         return json.dumps({"bytes": len(output)}).encode() + b"\n" + output
 
 
+class FollowsRecipe(Learner):
+    """Gives a recipe for every stage, and makes first weights of its own. A state begins with their seed."""
+
+    may_begin, goes_first = threading.Event(), False
+    stages, rate = 1, "0.001"
+    checked, refusal = None, None  # the life and the rate with which it last asked, and any refusal
+
+    def prepare(self):
+        if not (self.goes_first or self.may_begin.is_set()):
+            return False
+        if self.checked != (asking := (self.peer.life, self.rate)):
+            recipe = {"tensors": [{"name": "w", "shape": [arithmetic.VALUES]}], "settings": {"rate": asking[1]}}
+            self.state, self.weights, self.history = NO_CHECKPOINT
+            self.refusal, stages = None, [recipe | {"stage": stage} for stage in range(self.stages)]
+            reply = self.call({"op": "recipe", "recipe": stages}, {}).get("reply", {})
+            if reply.get("error", {}).get("code") == "wrong_recipe":
+                self.refusal = reply["error"]["message"]
+            self.checked = asking if self.refusal or "run" in reply else None
+        if self.refusal:
+            self.carry_on_regardless()
+        return self.checked and not self.refusal
+
+    def carry_on_regardless(self):
+        if step := self.status().get("step"):
+            self.average(step, refused=True)
+            with self.input_file(b"a state of another recipe") as path:
+                state = {"stage": self.status().get("stage", 0), "step": step - 1}
+                self.call({"op": "save", "state": state, "input": str(path)}, {"refused": True})
+
+    def average(self, step, **sent):
+        return super().average(step, first=self.weights[: arithmetic.SEED_BYTES].hex(), **sent)
+
+    def take_state(self, reply):
+        if not reply.get("save"):
+            return super().take_state(reply)
+        self.state, self.weights, self.history = NO_CHECKPOINT
+        first, state = self.random.randbytes(arithmetic.SEED_BYTES).hex(), reply["state"]
+        self.note("offer", {"stage": state["stage"], "first": first})
+        with self.input_file(arithmetic.first_state(state["stage"], first)) as path:
+            self.call({"op": "save", "state": state, "input": str(path)}, {})
+
+
 def kind_of_trainer(settings):
-    return Stage if settings.microbatches else Learner if settings.stateful else Trainer
+    kind = Stage if settings.microbatches else Learner if settings.stateful else Trainer
+    return type("Kind", (FollowsRecipe, kind), {"stages": settings.stages}) if settings.recipe else kind

@@ -20,10 +20,13 @@ class Settings:
     names_history: bool = False
     bounded: bool = False
     archive: bool = False
+    recipe: bool = False  # its trainers give one, and each makes other first weights
 
     def init_flags(self):
         flags = {"coordinators": self.coordinators, "stages": self.stages, "codec": self.codec, "values": VALUES}
         flags |= {"group-min": 2, "group-max": 4, "deadline": f"{DEADLINE_S}s"}
+        if self.recipe:
+            del flags["values"]
         if self.microbatches:
             flags |= {"microbatches": self.microbatches, "activation-bytes": ACTIVATION_BYTES}
         if self.bounded:

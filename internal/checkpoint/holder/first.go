@@ -111,13 +111,14 @@ func (h *Holder) begin(now time.Time, way checkpoint.Way, goal *pb.Position) (Le
 
 // A Clearance says whether a trainer may compute on its state.
 type Clearance struct {
-	// Outdated means that it may not: the stage starts from other weights.
+	// Outdated means that it may not: the peer's stage starts from other weights.
 	Outdated bool
 	// Request is to be put to the ledger first, if it is not nil. Call LearnFirst, and ask again.
 	Request *pb.FirstWeightsRequest
 }
 
-// Clear comes before anything is computed on a state, by a trainer that has waited so long.
+// Clear comes before anything is computed on a state, by a trainer that has waited so long. The peer must
+// have a schedule.
 //
 // That fixes first weights, which are irreplaceable from then on. So they are first given until the deadline to
 // reach as many disks as any safe state.
@@ -129,7 +130,7 @@ func (h *Holder) Clear(at *pb.Position, start uint64, waited time.Duration) Clea
 		return Clearance{}
 	case o.FirstWeightsReply == nil:
 		return Clearance{Request: request}
-	case h.isOutdated(at, start):
+	case h.isOutdated(at, start) || h.member.Schedule().Stage != at.Stage:
 		return Clearance{Outdated: true}
 	case o.First.Fixed:
 		return Clearance{}
@@ -141,11 +142,8 @@ func (h *Holder) Clear(at *pb.Position, start uint64, waited time.Duration) Clea
 
 // isSafe reports whether enough of the stage's members hold its first weights.
 func (h *Holder) isSafe(first *pb.Snapshot) bool {
-	s, members := h.member.Schedule(), 0
-	if s == nil || s.Stage != first.Stage {
-		return s != nil // a peer that has been moved will be told so
-	}
-	for _, seat := range s.Seats {
+	members := 0
+	for _, seat := range h.member.Schedule().Seats {
 		if seat.Drop == nil {
 			members++
 		}

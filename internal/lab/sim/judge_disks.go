@@ -70,8 +70,8 @@ func (j *judge) isWithinReach(p *peer, r *pb.Receipt) bool {
 	})
 }
 
-// leadsToPresent reports whether the files that pass for sound have a stage's state: a snapshot, or none at all,
-// and every result since.
+// leadsToPresent reports whether the files that pass for sound have a stage's state: a snapshot, or first weights
+// that anyone can make, and every result since.
 func (j *judge) leadsToPresent(stage int, files []*file, holds func(f *file, data []byte) bool) bool {
 	hasResult := func(step uint64, data []byte) bool {
 		return slices.ContainsFunc(files, func(f *file) bool { return f.step == step && f.snapshot == nil && holds(f, data) })
@@ -93,7 +93,7 @@ func (j *judge) leadsToPresent(stage int, files []*file, holds func(f *file, dat
 			return false
 		}
 	}
-	return true
+	return !j.w.firsts[stage].GetFixed() || hasState(j.w.firstModel(uint32(stage)))
 }
 
 // checkStates sees that what the peers have synced, and not removed themselves, still makes every stage's state.

@@ -89,7 +89,7 @@ func (j *judge) isComplete(r *pb.Receipt) bool {
 // modelAfter works a stage's state out from the averages that the judge has worked out.
 func (j *judge) modelAfter(stage uint32, step uint64) model {
 	if step == 0 {
-		return firstModel(stage)
+		return j.w.firstModel(stage)
 	}
 	return j.modelAfter(stage, j.stepBefore(stage, step)).after(step, j.w.asFloats(j.averages[stepKey{stage, step}]))
 }
@@ -105,7 +105,10 @@ func (j *judge) loaded(p *peer, m model, data []byte) {
 	if j.w.tally.Loads++; j.endsUnopposed(m.at.Stage, m.at.Step, data) {
 		return
 	}
-	if j.checkModel(p.name, m); !bytes.Equal(data, m.dump(j.w.stateBytes)) {
+	if m.at.Step > 0 { // first weights may since have given way, and then no gradient of them may count
+		j.checkModel(p.name, m)
+	}
+	if !bytes.Equal(data, m.dump(j.w.stateBytes)) {
 		j.violate(rightState, "%s loads a damaged state", p.name)
 	}
 }

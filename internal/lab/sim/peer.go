@@ -130,6 +130,9 @@ func (p *peer) ring() {
 func (p *peer) report(traffic *pb.Traffic) {
 	p.reports++
 	report := &pb.Report{Life: p.life, Number: p.reports, Address: p.address, Leaving: p.leaving, Traffic: traffic}
+	if p.w.now < p.habits.refusedUntil {
+		report.Leaving, report.Refusal = true, "it has another recipe"
+	}
 	p.member.Report(p.clock(), report)
 	report.Standing, report.Shift = p.holder.Standing(p.clock()), p.station.Report(p.clock())
 	if p.archivist != nil {

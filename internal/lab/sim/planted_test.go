@@ -214,6 +214,21 @@ var plantedArchiveBugs = []plantedBug{
 	}},
 }
 
+var plantedBeginningBugs = []plantedBug{
+	{"a trainer keeps first weights that have given way", []edit{
+		{"../checkpoint/holder/first.go", " || start != StartOf(o.First.Snapshot))", ")"},
+	}},
+	{"first weights give way after they were fixed", []edit{
+		{"../recipe/first.go", "case kept.GetFixed():", "case false:"},
+	}},
+	{"first weights never give way", []edit{
+		{"../recipe/first.go", " || checkpoint.Same(request.Lost, kept.Snapshot))", ")"},
+	}},
+	{"first weights are fixed while one disk has them", []edit{
+		{"../checkpoint/holder/first.go", ">= min(checkpoint.SafeCopies, members)", ">= min(1, members)"},
+	}},
+}
+
 // TestPlantedBugs always sees that each bug can still be planted. With -plant it sees that each is caught.
 func TestPlantedBugs(t *testing.T) {
 	plantAll(t, plantedBugs, Averaging, "^TestSeeds$")
@@ -225,6 +240,10 @@ func TestPlantedTrainingBugs(t *testing.T) {
 
 func TestPlantedArchiveBugs(t *testing.T) {
 	plantAll(t, plantedArchiveBugs, Archiving, "^TestArchiveSeeds$")
+}
+
+func TestPlantedBeginningBugs(t *testing.T) {
+	plantAll(t, plantedBeginningBugs, Beginning, "^TestBeginningSeeds$")
 }
 
 func plantAll(t *testing.T, bugs []plantedBug, story Story, test string) {

@@ -46,6 +46,7 @@ type Tally struct {
 
 // A world is everything that one seed makes up.
 type world struct {
+	beginning
 	agenda
 	dice
 	network
@@ -94,7 +95,7 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 }
 
 func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Rough: 3, Archiving: 4}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Rough: 3, Archiving: 4, Beginning: 5}
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, transcript: transcript, byID: map[uint64]*machine{}}
 	defer func() {
 		switch failure := recover().(type) {
@@ -108,6 +109,7 @@ func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
 		result.Seed, result.Story, result.Tally = seed, story, w.tally
 		w.say("world", "ends after %d events, with the fingerprint %016x", w.count, w.fingerprint)
 	}()
+	w.offered = map[string]uint64{}
 	w.populate(seed)
 	w.brew()
 	w.brewDrift(seed)

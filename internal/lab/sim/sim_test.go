@@ -41,6 +41,13 @@ func TestArchiveSeeds(t *testing.T) {
 	}
 }
 
+func TestBeginningSeeds(t *testing.T) {
+	summary := runSeeds(t, Beginning, *seeds/5)
+	if s := summary.TrainingTally; s.Replaced == 0 || s.Ruined > summary.Seeds/10 {
+		t.Errorf("the beginnings are too tame, or too cruel: %+v", s)
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds/10); seed++ {
 		var first, second bytes.Buffer

@@ -20,10 +20,7 @@ type model struct {
 	weights uint64       // the lowest byte is 0, and holds rounded in a dump
 	rounded uint8        // the steps that were rounded differently
 	astray  bool         // a step was skipped
-}
-
-func firstModel(stage uint32) model {
-	return model{at: &pb.Position{Stage: stage}, weights: uint64(stage) << 8}
+	start   uint64       // names the first weights, at step 0
 }
 
 // after takes a step's average, or nil if it was aborted.
@@ -50,11 +47,12 @@ func (t *trainer) catchUp() bool {
 	if !w.hasState() {
 		return true
 	}
-	if !p.restored {
+	if !p.restored || w.now < p.habits.refusedUntil {
 		return false
 	}
 	p.member.MeetTrainer()
 	p.holder.NoteTrainer(t.model.at)
+	p.holder.NoteStart(t.model.start)
 	leg, _ := p.holder.Next(p.clock(), t.model.at) // after an error it asks again
 	p.settle()
 	var data []byte
@@ -74,19 +72,25 @@ func (t *trainer) catchUp() bool {
 		t.readStep(leg.At)
 		return false
 	case holder.Ask:
+		if w.story == Beginning {
+			t.askAboutFirst(leg.Request, func() {})
+			return false
+		}
 		p.holder.LearnFirst(leg.Request, &pb.FirstWeightsReply{Unrecorded: true})
 		return t.catchUp()
 	case holder.Seal:
 		p.seal(leg.Snapshot)
 	case holder.Initialise:
-		p.holder.Loaded(nil)
-		t.model = firstModel(leg.At.Stage)
+		if t.initialise(leg); t.busy {
+			return false
+		}
 	case holder.Load:
 		was := t.model
 		t.model = model{at: &pb.Position{Stage: leg.Snapshot.Stage, Step: leg.Snapshot.Step}, weights: binary.LittleEndian.Uint64(data) &^ 0xff, rounded: data[0]}
 		if t.model.rounded < was.rounded && t.model.at.Step <= was.at.Step {
 			w.tally.Reloads++
 		}
+		t.model.start = holder.StartOf(leg.Snapshot.Snapshot)
 		w.judge.loaded(p, t.model, data)
 		p.holder.Loaded(leg.Snapshot)
 	case holder.Apply:
@@ -131,16 +135,27 @@ func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
 }
 
 func (p *peer) save(m model) {
+	if saved := p.write(m); saved != nil {
+		p.holder.Add(saved)
+		p.ring()
+	}
+}
+
+// write puts a state on disk, or returns nil.
+func (p *peer) write(m model) *holder.Snapshot {
 	f := &file{machine: p.machine, step: m.at.Step, data: m.dump(p.w.stateBytes), madeAt: p.w.now}
 	fingerprint, chunks := f.inspect()
 	digest := fingerprint.Digest()
-	f.snapshot = &pb.Snapshot{Stage: m.at.Stage, Step: m.at.Step, SizeBytes: uint64(len(f.data)), Digest: digest[:], Sketch: m.sketch()}
-	if f.keep() {
-		p.w.say(p.name, "saves the state of stage %d after step %d", m.at.Stage, m.at.Step)
-		p.files = append(p.files, f)
-		p.holder.Add(p.holder.Hold(f.snapshot, f, fingerprint, chunks))
-		p.ring()
+	f.snapshot = &pb.Snapshot{Stage: m.at.Stage, Step: m.at.Step, SizeBytes: uint64(len(f.data)), Digest: digest[:]}
+	if m.at.Step > 0 {
+		f.snapshot.Sketch = m.sketch()
 	}
+	if !f.keep() {
+		return nil
+	}
+	p.w.say(p.name, "saves the state of stage %d after step %d", m.at.Stage, m.at.Step)
+	p.files = append(p.files, f)
+	return p.holder.Hold(f.snapshot, f, fingerprint, chunks)
 }
 
 // inspect reads a snapshot as package checkpointstore does: until it is sealed, checksums say which chunks reached the disk.
@@ -161,7 +176,7 @@ func (f *file) inspect() (fingerprint vector.Fingerprint, chunks vector.Set) {
 func (p *peer) restoreSnapshot(f *file) {
 	fingerprint, chunks := f.inspect()
 	digest := fingerprint.Digest()
-	if s := p.holder.Hold(f.snapshot, f, fingerprint, chunks); bytes.Equal(digest[:], f.snapshot.Digest) && f.keep() {
+	if s := p.holder.Hold(f.snapshot, f, fingerprint, chunks); bytes.Equal(digest[:], f.snapshot.Digest) && (f.keep() || f.checksums == nil) {
 		p.holder.Add(s)
 	} else {
 		p.holder.Resume(s)

@@ -61,6 +61,9 @@ func (w *world) brew() {
 		kinds = append(kinds, trainerFaults[:w.IntN(len(trainerFaults)+1)]...)
 		w.brewReplans()
 	}
+	if w.story == Beginning && w.climate == stormy {
+		kinds = append(kinds, wrongRecipe)
+	}
 	for range count {
 		kind, lasts := pick(w.dice, kinds...), w.upTo(pick(w.dice, time.Second, 5*time.Second, length))
 		w.after(begin+w.upTo(length*3/4), func() {
@@ -109,7 +112,11 @@ func (w *world) strikeAt(at moment) {
 }
 
 func (w *world) strike(f fault, lasts time.Duration) {
-	m, until := pick(w.dice, w.machines...), min(w.now+lasts, w.calmAt)
+	w.strikeOne(pick(w.dice, w.machines...), f, lasts)
+}
+
+func (w *world) strikeOne(m *machine, f fault, lasts time.Duration) {
+	until := min(w.now+lasts, w.calmAt)
 	if until <= w.now {
 		return
 	}

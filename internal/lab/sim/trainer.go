@@ -25,6 +25,7 @@ type habits struct {
 	absurdity         absurdity
 	sluggishUntil     time.Duration // its microbatches take ten times as long
 	skipsUntil        time.Duration // it leaves out one step of its optimizer
+	refusedUntil      time.Duration // it has another recipe
 	roundsDifferently bool          // for good
 }
 
@@ -47,8 +48,10 @@ type call struct {
 	readingAt time.Duration // when the receipt was last asked of the ledger
 	fetching  bool
 
-	model model // on which its gradient is computed
-	idle  bool  // it takes no microbatches
+	model   model // on which its gradient is computed
+	beganAt time.Duration
+	cleared bool // to compute on that model
+	idle    bool // it takes no microbatches
 	sitting
 }
 
@@ -100,7 +103,7 @@ func (t *trainer) begin(step uint64) {
 	case w.now < p.habits.absentUntil || (step > w.round && w.now >= p.habits.eagerUntil):
 		return
 	default:
-		t.call, p.lastStep = &call{step: step, averaging: true, model: t.model, idle: w.now < p.habits.weightlessUntil}, step
+		t.call, p.lastStep = &call{step: step, averaging: true, model: t.model, beganAt: w.now, idle: w.now < p.habits.weightlessUntil}, step
 	}
 	t.recall = 0
 	thinking := 10*time.Millisecond + w.upTo(150*time.Millisecond)
@@ -114,6 +117,9 @@ func (t *trainer) begin(step uint64) {
 func (t *trainer) advance() bool {
 	p, c := t.peer, t.call
 	if c.averaging && !c.handedIn {
+		if cleared, void := t.clear(c); !cleared {
+			return void
+		}
 		if p.w.isPipelined() {
 			if over, void := t.pipe(); !over {
 				return void

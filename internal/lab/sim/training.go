@@ -27,6 +27,8 @@ type TrainingTally struct {
 	Moves, Overslept, Orphaned int
 	// Ruined counts the stories that ended because the faults had left a peer no copy of its stage's state.
 	Ruined int
+	// Replaced counts the first weights that gave way to others.
+	Replaced int
 	// Refusals are of hand-ins as diverged, and Reloads end a drift. Unopposed counts the stories that ended because
 	// a replica which had skipped a step was the only one to hand in.
 	Refusals, Reloads, Unopposed int
@@ -42,6 +44,7 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.Overslept += other.Overslept
 	t.Orphaned += other.Orphaned
 	t.Ruined += other.Ruined
+	t.Replaced += other.Replaced
 	t.Refusals += other.Refusals
 	t.Rollbacks += other.Rollbacks
 	t.Reloads += other.Reloads
@@ -60,7 +63,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 		// With the largest chunks, an activation takes two frames.
 		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.chunkValues)}
 	}
-	if !w.isPipelined() || w.chance(0.6) || w.story == Archiving {
+	if !w.isPipelined() || w.chance(0.6) || w.story != Training {
 		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.chunkValues))
 	}
 	w.climate = pick(w.dice, stormy, stormy, stormy, stormy, stormy, hiccups)
@@ -73,7 +76,9 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 	w.say("world", "each step has %d microbatches, and each stage a state of %d bytes", w.settings.Pipeline.GetMicrobatches(), w.stateBytes)
 }
 
-func (w *world) isTraining() bool { return w.story == Training || w.story == Archiving }
+func (w *world) isTraining() bool {
+	return w.story == Training || w.story == Archiving || w.story == Beginning
+}
 
 func (w *world) isPipelined() bool { return w.settings.Pipeline != nil }
 

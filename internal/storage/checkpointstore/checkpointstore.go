@@ -45,6 +45,7 @@ type File struct {
 type Contents struct {
 	Fingerprint vector.Fingerprint
 	Chunks      vector.Set
+	Sealed      bool
 }
 
 func newFile(file *os.File, snapshot *pb.Snapshot) *File {
@@ -176,7 +177,7 @@ func (f *File) Inspect() Contents {
 		}
 		return nil
 	})
-	return Contents{fingerprint, chunks}
+	return Contents{fingerprint, chunks, sealed}
 }
 
 // SetAside closes the file and moves it to a folder from which nothing is removed. It returns where the file now is.

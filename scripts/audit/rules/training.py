@@ -5,6 +5,8 @@ import collections
 import arithmetic
 from record import key
 
+from rules import recipe
+
 
 def rollback_of(receipt):
     return next((b for b in receipt.get("rollbacks", []) if b["at_step"] == receipt["step"]), None)
@@ -14,7 +16,8 @@ def true_digests(record):
     """Each state follows from the ledger's results, each once and in order, or is the one that a receipt goes back to."""
     digests = {}
     for stage in range(record.settings.stages):
-        states = [arithmetic.first_state(stage)]
+        seeds = sorted(recipe.first_weights(record, stage))[:1] if record.settings.recipe else []
+        states = [arithmetic.first_state(stage, *seeds)]
         while receipt := record.receipts.get((stage, len(states))):
             back = rollback_of(receipt)
             before = states[back["to_step"] if back else -1]
@@ -24,10 +27,11 @@ def true_digests(record):
 
 
 def true_state(record):
-    """Every state that a trainer loaded or made is the true one."""
+    """Every state that a trainer loaded or made is the true one, or first weights that have since given way."""
     digests = true_digests(record)
+    offered = {(o["stage"], 0, arithmetic.digest(arithmetic.first_state(o["stage"], o["first"]))) for o in record.entries["offer"]}
     for held in record.entries["state"]:
-        if held["digest"] != digests.get(key(held)):
+        if held["digest"] != digests.get(key(held)) and (*key(held), held["digest"]) not in offered:
             yield f"{held['name']} had a wrong state of {key(held)}"
 
 

@@ -2,7 +2,7 @@
 
 from settings import Settings
 
-from trials import admission, archive, coordinators, disks, door, lost, network, plans, rot, trainers, training
+from trials import admission, archive, coordinators, disks, door, lost, network, plans, recipe, rot, trainers, training
 
 RESTARTS = [
     trainers.bad_habits,
@@ -99,6 +99,14 @@ SWARMS = {
             archive.every_volunteer_is_wiped,
             archive.the_archive_loses_its_files,
         ],
+    ),
+    "recipe": (
+        Settings(stateful=True, names_history=True, recipe=True),
+        [recipe.another_learning_rate, training.late_joiners, disks.everything_dies],
+    ),
+    "recipe-pipeline": (
+        Settings(stateful=True, stages=2, peers=8, microbatches=24, names_history=True, recipe=True),
+        [recipe.another_learning_rate, plans.plans_change],
     ),
     "pipeline": (
         Settings(stateful=True, stages=3, peers=9, microbatches=24),

@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/recipe"
+)
+
+// Beginning is a training story in which every trainer makes other first weights. Faults lie in wait for those who
+// offer theirs, and trainers come with the wrong recipe.
+const Beginning Story = "beginning"
+
+var wrongRecipe = fault{"@ has a trainer with another recipe", func(w *world, m *machine, until time.Duration) {
+	m.habits.refusedUntil = until
+	restartTrainer(w, m, until)
+}}
+
+// A beginning is what the ledger and the judge know of the stages' first weights.
+type beginning struct {
+	firsts [mostStages]*pb.FirstWeights
+	// offered has the weights of each offer, by its digest.
+	offered map[string]uint64
+}
+
+// firstModel is the one that a stage starts from. It has no weights while the ledger names none.
+func (w *world) firstModel(stage uint32) model {
+	m := model{at: &pb.Position{Stage: stage}, weights: uint64(stage) << 8}
+	if w.story == Beginning {
+		m.weights = w.offered[string(w.firsts[stage].GetSnapshot().GetDigest())]
+	}
+	return m
+}
+
+// initialise makes a state of step 0. One that is to be saved counts only once it has been offered and loaded.
+func (t *trainer) initialise(leg holder.Leg) {
+	p, w := t.peer, t.peer.w
+	p.holder.Loaded(nil)
+	if !leg.Save {
+		t.model = w.firstModel(leg.At.Stage)
+		return
+	}
+	t.model = model{}
+	made := model{at: leg.At, weights: w.Uint64() << 8}
+	saved := p.write(made)
+	if saved == nil {
+		return
+	}
+	w.offered[string(saved.Digest)] = made.weights
+	request := p.holder.Offer(saved.Snapshot)
+	t.askAboutFirst(request, func() {
+		if !p.holder.Begins(saved.Snapshot) {
+			p.member.DropCopy(saved.Copy)
+			return
+		}
+		p.holder.Add(saved)
+		if kind := pick(w.dice, crash, crash, pause, cut, leave); w.climate == stormy && w.chance(0.5) {
+			w.after(w.upTo(pick(w.dice, time.Millisecond, time.Second)), func() {
+				w.strikeOne(p.machine, fault{"@, which has made first weights, fails", kind}, w.upTo(w.calmAt))
+			})
+		}
+	})
+}
+
+// askAboutFirst puts a request to the ledger, as package peer does, until it is answered.
+func (t *trainer) askAboutFirst(request *pb.FirstWeightsRequest, then func()) {
+	p, w := t.peer, t.peer.w
+	t.think(reportBusy+p.held()+p.delay, func() {
+		if !p.reachesLedger() {
+			t.askAboutFirst(request, then)
+			return
+		}
+		reply := &pb.FirstWeightsReply{First: w.agreeOnFirst(request, p.name), DeadlineMs: w.settings.DeadlineMs}
+		t.think(w.ledger.latency()+p.delay, func() {
+			p.holder.LearnFirst(request, reply)
+			then()
+			p.ring()
+		})
+	})
+}
+
+func (w *world) agreeOnFirst(request *pb.FirstWeightsRequest, author string) *pb.FirstWeights {
+	was := w.firsts[request.Stage]
+	first := recipe.FirstWeights(was, request, author)
+	if first != was {
+		w.say("ledger", "names the first weights of %s for stage %d (fixed: %v)", first.Author, request.Stage, first.Fixed)
+	}
+	if was != nil && !checkpoint.Same(was.Snapshot, first.Snapshot) {
+		if w.tally.Replaced++; was.Fixed {
+			w.judge.violate(rightState, "stage %d gets other first weights after they were fixed", request.Stage)
+		}
+	}
+	w.firsts[request.Stage] = first
+	return first
+}
+
+// clear reports whether a call may compute on its state yet, or whether it never may.
+func (t *trainer) clear(c *call) (cleared, void bool) {
+	p, w := t.peer, t.peer.w
+	if w.story != Beginning || c.cleared {
+		return true, false
+	}
+	clearance := p.holder.Clear(c.model.at, c.model.start, w.now-c.beganAt)
+	if request := clearance.Request; request != nil {
+		if request.Fix != nil && w.now-c.beganAt <= w.deadline() {
+			w.judge.checkFirstCopies(p, request.Fix)
+		}
+		t.askAboutFirst(request, func() {})
+	}
+	c.cleared = clearance == holder.Clearance{}
+	return c.cleared, clearance.Outdated
+}
+
+// checkFirstCopies holds that nobody makes first weights irreplaceable, within the deadline, before they are safe.
+func (j *judge) checkFirstCopies(p *peer, first *pb.Snapshot) {
+	s, data := p.member.Schedule(), model{weights: j.w.offered[string(first.Digest)]}.dump(j.w.stateBytes)
+	members := len(slices.DeleteFunc(slices.Clone(s.Seats), func(seat *pb.Seat) bool { return seat.Drop != nil }))
+	copies := len(slices.DeleteFunc(slices.Clone(j.synced), func(c copyOnDisk) bool { return !j.rotted[c.file] && !bytes.Equal(c.synced, data) }))
+	if copies < min(copiesOnDisk, members) {
+		j.violate(stateKept, "%s fixes first weights that are on %d disks, in a stage of %d members", p.name, copies, members)
+	}
+}
