@@ -48,6 +48,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 ## For trainers, volunteers and organisers
 
 - [The Python client](20-the-python-client.md)
+- [One recipe, and first weights that nobody has to reproduce](41-one-recipe.md)
 - [Strangers, hostile members and home routers](24-hostile-members.md)
 - [Absurd contributions, and steps with too little weight](44-safe-defaults.md)
 - [Seeing it](30-seeing-it.md)

@@ -127,3 +127,16 @@ func TestTheShellCompletesCommandsAndFlags(t *testing.T) {
 		}
 	}
 }
+
+func TestCoordinatorsComeTogetherBeforeTheRunHasARecipe(t *testing.T) {
+	dir, second := testkit.Must(os.MkdirTemp("", "status-")), testkit.CoordinatorAddress(t)
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	t.Parallel()
+	testkit.Must(swarmweave(t, dir, "init", "--dir=first", "--coordinators=3", "--address="+testkit.CoordinatorAddress(t)))
+	join := "--join=" + testkit.Must(swarmweave(t, dir, "invite", "--dir=first", "--coordinator"))
+	start(t, dir, "first", "coordinator")
+	start(t, dir, "second", "coordinator", "--address="+second, join)
+	if printed := eventuallyPrints(t, dir, "is standing by", "status", "--dir=second"); !strings.Contains(printed, "waits for its first trainer") {
+		t.Errorf("status does not say what the run waits for:\n%s", printed)
+	}
+}

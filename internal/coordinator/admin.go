@@ -58,7 +58,7 @@ func asJSON[T any](read func(context.Context) (T, error)) http.HandlerFunc {
 
 func (c *Coordinator) status(context.Context) (Status, error) {
 	status := Status{Address: c.ledger.Address(), Voters: c.ledger.Voters()}
-	status.Leading = c.ledger.Leads() && c.ledger.Settings().Values == 0 // it has nothing to conduct yet
+	status.Leading = c.awaitsRecipe()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t := c.term.Load(); t != nil {

@@ -92,9 +92,10 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	c.running.Go(func() { _ = l.WatchRevoked(ctx, c.applyRevocation) }) // it ends only with the ledger
 	c.running.Go(func() {
 		c.awaitValues(ctx)
-		c.running.Go(func() { c.leadWhenElected(ctx) })
-		w.run(ctx)
+		w.WithRecord(func(*observe.Record) { w.record = observe.New(l.Settings()) }) // which are whole only now
+		c.leadWhenElected(ctx)
 	})
+	c.running.Go(func() { w.run(ctx) })
 	c.log.Info("serving", "address", l.Address())
 	select {
 	case <-ctx.Done():

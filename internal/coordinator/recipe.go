@@ -62,6 +62,19 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 	return reply, nil
 }
 
+// awaitsRecipe reports whether this coordinator leads, and has nothing to conduct yet.
+func (c *Coordinator) awaitsRecipe() bool { return c.ledger.Leads() && c.ledger.Settings().Values == 0 }
+
+// emptyGlance shows a leader that awaits the recipe, so that the organiser can see the coordinators come together.
+// Its epoch is before any conductor's.
+func (c *Coordinator) emptyGlance() *pb.Glance {
+	glance := &pb.Glance{AgeMs: uint64(time.Now().UnixMilli())}
+	for range c.ledger.Settings().Stages {
+		glance.Stages = append(glance.Stages, &pb.Glance_Stage{})
+	}
+	return glance
+}
+
 // awaitValues waits until the length of the run's vectors is known, as nothing can be planned without it.
 func (c *Coordinator) awaitValues(ctx context.Context) {
 	for c.ledger.Settings().Values == 0 && ctx.Err() == nil {

@@ -29,7 +29,6 @@ type watcher struct {
 }
 
 func (w *watcher) run(ctx context.Context) {
-	w.WithRecord(func(*observe.Record) { w.record = observe.New(w.ledger.Settings()) }) // which are whole only now
 	// Each read of the ledger takes round trips between continents, and no glance should wait for them.
 	seen := make(chan struct{}, 1)
 	defer close(seen)
@@ -60,6 +59,8 @@ func (w *watcher) glance(ctx context.Context, every time.Duration) (glance *pb.G
 	w.mu.Lock()
 	if t := w.term.Load(); t != nil {
 		glance = t.conductor.Glance(time.Now())
+	} else if w.awaitsRecipe() {
+		glance = w.emptyGlance()
 	}
 	w.mu.Unlock()
 	if glance != nil {
@@ -150,7 +151,7 @@ func (w *watcher) WithRecord(use func(*observe.Record)) {
 func (w *watcher) Overview() (overview observe.Overview) {
 	coordinators := w.ledger.Coordinators()
 	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
-	if w.ledger.Settings().Values == 0 {
+	if overview.InTouch && w.ledger.Settings().Values == 0 {
 		overview.Health = observe.AwaitingRecipe()
 	}
 	return overview

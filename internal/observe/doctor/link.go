@@ -52,6 +52,9 @@ func judgeLink(up, down, ceiling float64, needs *pb.NeedsReply) Finding {
 		}
 		return observe.Figure(rate / mbit)
 	}
+	if needs.Values == 0 {
+		return Finding{Check: "link", Grade: Good, Found: fmt.Sprintf("%s Mbit/s up and %s down; the run's first trainer will show what it needs", words(up), words(down))}
+	}
 	bytes, deadlineS, slower := float64(cmp.Or(needs.VectorBytes, 4*needs.Values)), float64(needs.DeadlineMs)/1000, max(1, min(up, down))
 	finding := Finding{Check: "link", Grade: Good, Found: fmt.Sprintf("%s Mbit/s up and %s down move the run's %s in %s; its deadline is %s",
 		words(up), words(down), megabytes(bytes), observe.Duration(bytes/slower), observe.Duration(deadlineS))}
