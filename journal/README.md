@@ -34,6 +34,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Microbatches](13-the-pipeline.md)
 - [Measuring the pipeline](14-measuring-the-pipeline.md)
 - [A stage's state](16-stage-state.md)
+- [Drift: each hand-in shows its weights](42-drift.md)
 - [The archive, and the steps that it lacks](43-the-archive.md)
 
 ## Coordinators

@@ -78,8 +78,9 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 			}
 		}
 	}
-	vouchByVote(held, max(placed, len(last.GetMembers()))) // a new conductor may not have heard from all of them
-	newestOf := map[uint64]uint64{}                        // by holder
+	// A plan may just have moved some peers away, and a new conductor may not have heard them yet.
+	vouchByVote(held, max(placed, len(last.GetMembers())+len(last.GetDropped())))
+	newestOf := map[uint64]uint64{} // by holder
 	for _, h := range held {
 		if s.add(h.Snapshot, h.holder); IsVouched(h.Snapshot) {
 			newestOf[h.holder.ID] = max(newestOf[h.holder.ID], h.Step)

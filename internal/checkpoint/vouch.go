@@ -30,7 +30,7 @@ type holding struct {
 }
 
 // vouchByVote lets the snapshots of one step vouch for each other, as the last step of a run has no next receipt.
-func vouchByVote(held []holding, placed int) {
+func vouchByVote(held []holding, replicas int) {
 	byStep := map[uint64][]*holding{}
 	for i := range held {
 		byStep[held[i].Step] = append(byStep[held[i].Step], &held[i])
@@ -41,7 +41,7 @@ func vouchByVote(held []holding, placed int) {
 		for _, h := range voters {
 			votes = append(votes, drift.Vote{Sketch: h.Sketch})
 		}
-		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= min(vouchers, placed) && 2*len(camps[0]) > len(savers) {
+		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= min(vouchers, replicas) && 2*len(camps[0]) > len(savers) {
 			reference := drift.Reference(votes, camps[0])
 			for _, i := range camps[0] {
 				if drift.Between(votes[i].Sketch, reference).Close() { // or a joiner would begin with another's drift

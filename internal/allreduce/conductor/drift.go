@@ -12,12 +12,13 @@ import (
 // A ballot is the sketches that came with a step's hand-ins. A new conductor learns them again from the reports.
 type ballot struct {
 	sketches map[*seat]*pb.Sketch
+	lives    map[*seat]uint64 // in which each was shown: all hand-ins of weight 0 have one name, even after a restart
 	// The count is repeated only when there is another sketch, or one fewer to wait for.
-	counted, toCome int
-	voters          []*seat
-	votes           []drift.Vote
-	winner          drift.Camp
-	settled         bool
+	toCome  int
+	voters  []*seat
+	votes   []drift.Vote
+	winner  drift.Camp
+	settled bool
 }
 
 // refuseDiverged drops the members whose hand-ins were computed on another state than the stage's, and reports
@@ -42,22 +43,23 @@ func (s *stage) refuseDiverged(now time.Time) (dropped bool) {
 
 // countVotes hears the peers that are no members too: a late hand-in is as good a witness as any.
 func (s *stage) countVotes() {
-	b, toCome := &s.ballot, 0
+	b, toCome, news := &s.ballot, 0, false
 	if b.sketches == nil {
-		b.sketches = map[*seat]*pb.Sketch{}
+		b.sketches, b.lives = map[*seat]*pb.Sketch{}, map[*seat]uint64{}
 	}
 	for _, seat := range s.seats {
-		if h := seat.handIn(); b.sketches[seat] == nil && h.GetSketch() != nil && seat.hasNamed(h) && drift.Check(h.Sketch) == nil {
-			b.sketches[seat] = h.Sketch
+		h := seat.handIn()
+		if h.GetSketch() != nil && (b.sketches[seat] == nil || b.lives[seat] != seat.last.Life) && seat.hasNamed(h) && drift.Check(h.Sketch) == nil {
+			b.sketches[seat], b.lives[seat], news = h.Sketch, seat.last.Life, true
 		}
-		if seat.isActive() && b.sketches[seat] == nil && !seat.hasNamed(seat.handIn()) {
+		if seat.isActive() && b.sketches[seat] == nil && !seat.hasNamed(h) {
 			toCome++
 		}
 	}
-	if len(b.sketches) == b.counted && toCome == b.toCome {
+	if !news && toCome == b.toCome {
 		return
 	}
-	b.counted, b.toCome, b.voters, b.votes = len(b.sketches), toCome, nil, nil
+	b.toCome, b.voters, b.votes = toCome, nil, nil
 	for _, seat := range s.seats {
 		if sketch := b.sketches[seat]; sketch != nil {
 			b.voters, b.votes = append(b.voters, seat), append(b.votes, drift.Vote{Sketch: sketch, Suspect: drift.WasRefused(s.last, seat.id)})

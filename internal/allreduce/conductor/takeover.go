@@ -120,6 +120,9 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule, closed bool) 
 		}
 		// The last conductor may only have presumed it gone.
 		seat.presumed, seat.presumedAt = was.Drop.GetReason() == pb.Drop_REASON_SILENT, s.bornAt
+		if was.Drop.GetReason() == pb.Drop_REASON_DIVERGED { // the sketches that showed it may not be heard again
+			seat.rejected = was.Drop
+		}
 		seat.absent = was.Drop.GetReason() == pb.Drop_REASON_NO_HAND_IN
 		seat.benched = was.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW
 		if seat.last == nil {

@@ -45,13 +45,15 @@ func (w *world) brewDrift(seed uint64) {
 	}
 }
 
-// stepModel is the optimizer's step, as this trainer makes it. Only one trainer at a time goes astray: two that
-// skipped the same step would be as good a majority as any.
+// stepModel is the optimizer's step, as this trainer makes it. Only one trainer at a time goes astray, and each step
+// is skipped once at most: two that skipped the same step would be as good a majority as any.
 func (t *trainer) stepModel(step uint64, average []byte) {
 	p, w := t.peer, t.peer.w
 	isAstray := func(m *machine) bool { return m.peer != nil && m.peer.trainer.model.astray }
-	if average != nil && w.now < p.habits.skipsUntil && !slices.ContainsFunc(w.machines, isAstray) {
+	at := stepKey{t.model.at.Stage, step}
+	if average != nil && w.now < p.habits.skipsUntil && !slices.ContainsFunc(w.machines, isAstray) && !slices.Contains(w.skipped, at) {
 		w.say("FAULT", "%s skips step %d", p.name, step)
+		w.skipped = append(w.skipped, at)
 		p.habits.skipsUntil, t.model.astray, average = 0, true, nil
 	}
 	if t.model = t.model.after(step, average); average != nil && p.habits.roundsDifferently && t.model.rounded < 255 {
@@ -66,16 +68,19 @@ func (t *trainer) stepModel(step uint64, average []byte) {
 // never is. It reports false if a replica that went astray had nobody to outvote it, which ends the story.
 func (j *judge) checkRefusals(r *pb.Receipt) bool {
 	var refusedSound []string
-	wasSuspect := false
+	wasSuspect, bothRefused := false, false
 	for _, d := range r.Dropped {
 		if d.Reason != pb.Drop_REASON_DIVERGED {
 			continue
 		}
-		if j.w.tally.Refusals++; !j.handedInAstray(r, func(id uint64) bool { return id == d.Id }) {
+		j.w.tally.Refusals++
+		if j.handedInAstray(r, func(id uint64) bool { return id == d.Id }) {
+			bothRefused = true
+		} else {
 			refusedSound, wasSuspect = append(refusedSound, d.Name), drift.WasRefused(j.w.ledger.receipt(int(r.Stage), r.Step-1), d.Id)
 		}
 	}
-	tied := len(refusedSound) == 1 && (r.Aborted != "" || wasSuspect) && j.handedInAstray(r, func(uint64) bool { return true })
+	tied := len(refusedSound) == 1 && (bothRefused || wasSuspect) && j.handedInAstray(r, func(uint64) bool { return true })
 	if len(refusedSound) > 0 && !tied {
 		j.violate(rightState, "step %d refuses %v, whose weights are the stage's", r.Step, refusedSound)
 	}
@@ -89,9 +94,11 @@ func (j *judge) checkRefusals(r *pb.Receipt) bool {
 }
 
 // handedInAstray reports whether one of some peers computed the receipt's step on weights that had missed a step.
+// Rounding amounts to as much in the end, in a story whose trainers save nothing to reload.
 func (j *judge) handedInAstray(r *pb.Receipt, among func(id uint64) bool) bool {
 	for key, c := range j.origins {
-		if key.step == r.Step && c.model.astray && c.model.at.Stage == r.Stage && among(key.id) {
+		astray := c.model.astray || (c.model.rounded >= roundingSteps && j.w.saveless.share > 0)
+		if key.step == r.Step && astray && c.model.at.Stage == r.Stage && among(key.id) {
 			return true
 		}
 	}
@@ -103,6 +110,11 @@ func (j *judge) isReloading(r *pb.Receipt, drop *pb.Drop) bool {
 	refusedIn := func(step uint64) bool { return drift.WasRefused(j.w.ledger.receipt(int(r.Stage), step), drop.Id) }
 	return drop.Reason == pb.Drop_REASON_DIVERGED ||
 		(drop.Reason == pb.Drop_REASON_CATCHING_UP && r.Step > 2 && (refusedIn(r.Step-1) || refusedIn(r.Step-2)))
+}
+
+// wasSkippedAlone reports whether a state may lack a step whose only member had nobody to be compared with.
+func (j *judge) wasSkippedAlone(at *pb.Position) bool {
+	return slices.Contains(j.w.skipped, stepKey{at.Stage, at.Step}) && len(j.w.ledger.placed(int(at.Stage), at.Step)) == 1
 }
 
 // giveUpOnState ends a story in which a replica that went astray was its stage's only witness.

@@ -1,0 +1,116 @@
+# Drift: each hand-in shows its weights
+
+## The problem
+
+Every replica gets the same average, and applies it with its own optimizer. Nothing checked what came of that. A
+replica with another learning rate trained on to a loss of 3.54 against 3.16 while `status` said healthy, and joiners
+loaded its state in two runs of four. A hash cannot settle it, because two honest processors differ in the last bit.
+
+## How far apart rounding and divergence are
+
+The example's transformer (234,368 values) was stepped with the same gradients in two ways. The figures are relative
+distances, as the sketch below measures them. "Other kernels" is `ATEN_CPU_CAPABILITY=default`.
+
+| | Other kernels, 400 steps | `fused=True`, 400 steps | One skipped step: weights | its `exp_avg` |
+| --- | --- | --- | --- | --- |
+| float32, AdamW at 3e-3 | 1.1e-7 | 6.3e-8 | 2.4e-3 | 0.23 |
+| float32, AdamW at 1e-5 | 1.1e-7 | 3.5e-9 | **8.0e-6** | 0.23 |
+| float32, plain SGD at 1e-2 | 5.2e-9 | 0 | 2.8e-5 | |
+| bfloat16, AdamW at 3e-3 | 7.1e-5 | **8.0e-2** | 2.5e-3 | 0.23 |
+| bfloat16, plain SGD at 1e-2 | 0 | 1.4e-4 | 2.1e-5 | |
+
+The first two columns give the worst part of the state. Three things follow.
+
+- **The weights alone are not enough.** At a low learning rate a skipped step hardly moves them, but the first moment
+  shows it at any rate. So each kind of tensor has a sketch of its own, and the worst decides. That also catches a
+  wrong optimizer state before it has spoilt a weight.
+- **No one tolerance will do.** Rounding in bfloat16 is far more than a skipped step in float32. So the trainer states
+  the tolerance: 3e-5 for float32, and 0.1 for coarser types. Sketches with different tolerances never agree, so nobody
+  can widen their own. float16 and GPUs were not measured.
+- **Some mishaps are no larger than rounding.** A skipped step of plain SGD in float32 is about at the tolerance, and
+  then ends in a reload, if not a refusal. In bfloat16 it is not seen at all.
+
+## The sketch
+
+| For 50 million float32 values, on one core of a busy machine | CPU ms | |
+| --- | --- | --- |
+| SHA-256 | 143 | It takes rounding for divergence. |
+| The norm | 12 | A skipped step at 1e-5 changes it by 6e-8, which is rounding. |
+| Every 1,021st value | 0.7 | It misses one wrong weight, and most wrong rows of an embedding. |
+| 16 dense Gaussian projections, drawn anew | 7,000 | Stored, they would be 16 times the model. |
+| A sign for each value, and 16 buckets | 31 | The signs are another copy of the model. |
+| **Rows of 1,024 added with random factors, and then 16 projections of that sum** | 21 to 30 | It keeps one factor a row. |
+
+For noise, one wrong value and one wrong row, 1,000 trials each, it gave 0.39 to 2.1 times the true distance.
+
+The first version went tensor by tensor, and took 3.2 ms on the small model, nearly all of it in calls into torch.
+Joining small tensors made that 1.4 ms. The sketch is made anew for each hand-in, even if a save has just made one:
+a training loop that changes weights between steps is just what it is there to catch.
+
+## Who is right
+
+Sketches within the tolerance form a camp, and the largest wins as soon as the hand-ins still to come cannot change
+that. Nothing waits for this: bytes leave at the hand-in as before, and a refusal costs the round one retry.
+
+- **Not the first hand-in.** A replica that skips its update is the first to be ready. The simulator has this as a planted bug.
+- **Not the last receipt.** Its sketch is of the state before, and the optimizer is opaque, so it predicts nothing.
+- **In a tie, everybody recomputes.** Seniority would pick the wrong one of two half the time. But a mishap does not
+  recur: both load the last vouched state, replay one or two steps, and agree. That costs one aborted step. A fault that does
+  recur ties again, and then the first seat wins, since a stage must have one model.
+- **A saved state is in doubt until something vouches for it**: the next receipt's sketch, or most of those who saved the
+  same step. Until then it is not offered, and no result is thrown away on its account. The archive takes only vouched
+  states. It has no optimizer, so it cannot vote on a newer one.
+
+## Bounding the rounding
+
+Reloading every so many steps would cost identical machines a fetch for nothing, and no one number suits both 1e-7 in
+400 steps and 9e-3 in 16 (fused bfloat16). So a replica reloads when its distance from the receipt's sketch passes an
+eighth of the tolerance. Its peer fetches a close state beside the training, and the trainer then loads it and replays
+the few steps since from its own disk. It misses no step.
+
+`python examples/drift.py` runs 200 steps on five processes. On a machine with a load of 24 to 38 on 32 cores:
+
+| Replica | Counted in | Refused in | Reloads | Distance at the end | Sketches, of a step of 0.47 s |
+| --- | --- | --- | --- | --- | --- |
+| sound | 200 | | 0 | | 1.1% |
+| other kernels | 200 | | 0 | 3.4e-8 | 1.5% |
+| skips step 50 | 199 | step 51 | from its own disk | 0 | 1.6% |
+| joins late | 70 | | 0 | 0 | 0.8% |
+| rounds every weight up, each step | 200 | | 4 | 3.8e-6 | 1.6% |
+
+A step here is 2,048 tokens and a round. With 512 tokens the compute alone is 38 ms and one sketch 3.6% of it, so a
+tiny batch on a fast network can pay more than 2%.
+
+## What failed
+
+The first item showed in that example, and the others in the simulator.
+
+1. **The joiner ended 3.6e-6 away.** It had been given the state of the replica that rounds up, which was within the
+   tolerance. States that are close to the reference now come first.
+2. **Refusing at the top of `decide`** announced slices that a refused owner still had: 9 seeds of 800.
+3. **"A stage of one vouches for itself" counted the peers that had reported.** After a move, or under a new conductor,
+   that made a stage of two look like one, and its wrong state was offered. The last receipt's seats count now.
+4. **A new conductor readmitted one side of a tie** before it had heard the other, and committed it. A refusal now stands.
+5. **All hand-ins of weight 0 have one name**, so a restarted peer was judged by the sketch of its earlier life.
+
+The simulator's judge was wrong too, at first. It knew a saved state only if it was not rounded, called a tie a false
+refusal if the other replica had been dropped for something else, and expected reloads where no trainer ever saves.
+
+## What it does not do
+
+A replica that is the only one to hand in is believed, and a wrong state can then become the stage's. The simulator ends
+such a story and counts it: about one in twenty, as many of its stages have one peer. Checking that the state has moved would catch
+a skipped step there, but would also refuse a warm-up's step at a learning rate of 0. In a pipeline, the other stages have
+used a diverged replica's microbatches in the step that refuses it. And a peer that lies can make the right sketch.
+
+## Two traps
+
+**A joiner that never got in.** A step waited for a joiner only if it could finish within that one deadline. If the state
+takes longer, and results come as fast as the joiner's link brings them, that is never so. No step may wait longer, so
+several must. They begin once the joiner has had twice the time for the state, and go on while each brings it nearer by half a
+result. In `state-deadline` (13 s for the state, a deadline of 5 s, steps of 0.7 s) the joiner was in 0 of 58 steps. In two
+runs it is now a member after 36 and 43 steps, of which 4 and 5 waited out the deadline. The judge still counts it as omitted
+in 20 and 28 of them: the scenario format expects it two steps after the state could have arrived, and allows for no results.
+
+**A pipeline peer that was moved after the last step** caught up with its new stage at the end of `step`, when that
+stage's peers had finished and left. It now catches up as the next `step` begins, and after the last there is none.
