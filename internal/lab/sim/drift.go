@@ -80,7 +80,7 @@ func (j *judge) checkRefusals(r *pb.Receipt) bool {
 			refusedSound, wasSuspect = append(refusedSound, d.Name), drift.WasRefused(j.w.ledger.receipt(int(r.Stage), r.Step-1), d.Id)
 		}
 	}
-	tied := len(refusedSound) == 1 && (bothRefused || wasSuspect) && j.handedInAstray(r, func(uint64) bool { return true })
+	tied := len(refusedSound) == 1 && (r.Aborted != "" || bothRefused || wasSuspect) && j.handedInAstray(r, func(uint64) bool { return true })
 	if len(refusedSound) > 0 && !tied {
 		j.violate(rightState, "step %d refuses %v, whose weights are the stage's", r.Step, refusedSound)
 	}
@@ -114,7 +114,8 @@ func (j *judge) isReloading(r *pb.Receipt, drop *pb.Drop) bool {
 
 // wasSkippedAlone reports whether a state may lack a step whose only member had nobody to be compared with.
 func (j *judge) wasSkippedAlone(at *pb.Position) bool {
-	return slices.Contains(j.w.skipped, stepKey{at.Stage, at.Step}) && len(j.w.ledger.placed(int(at.Stage), at.Step)) == 1
+	members := j.w.ledger.receipt(int(at.Stage), at.Step).GetMembers()
+	return slices.Contains(j.w.skipped, stepKey{at.Stage, at.Step}) && len(members) == 1
 }
 
 // giveUpOnState ends a story in which a replica that went astray was its stage's only witness.
