@@ -143,19 +143,6 @@ func (j *judge) archived(f *file) {
 	}
 }
 
-// endsUnopposed ends an archive's story if a snapshot is that of a step's only member, which skipped that very step
-// and so vouched for itself.
-func (j *judge) endsUnopposed(stage uint32, step uint64, data []byte) bool {
-	skipped := j.modelAfter(stage, max(step, 1)-1)
-	skipped.rounded = data[0]
-	receipt := j.w.ledger.receipt(int(stage), step)
-	if j.w.archive == nil || len(receipt.GetMembers()) != 1 || !bytes.Equal(data, skipped.dump(j.w.stateBytes)) {
-		return false
-	}
-	j.giveUpOnState()
-	return true
-}
-
 // isState takes the first byte of a dump for how often it was rounded differently.
 func (j *judge) isState(stage uint32, step uint64, data []byte) bool {
 	m := j.modelAfter(stage, step)

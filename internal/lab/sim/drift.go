@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -112,10 +113,17 @@ func (j *judge) isReloading(r *pb.Receipt, drop *pb.Drop) bool {
 		(drop.Reason == pb.Drop_REASON_CATCHING_UP && r.Step > 2 && (refusedIn(r.Step-1) || refusedIn(r.Step-2)))
 }
 
-// wasSkippedAlone reports whether a state may lack a step whose only member had nobody to be compared with.
-func (j *judge) wasSkippedAlone(at *pb.Position) bool {
-	members := j.w.ledger.receipt(int(at.Stage), at.Step).GetMembers()
-	return slices.Contains(j.w.skipped, stepKey{at.Stage, at.Step}) && len(members) == 1
+// endsUnopposed ends a story if a snapshot is that of a step's only member, which skipped that very step
+// and so vouched for itself.
+func (j *judge) endsUnopposed(stage uint32, step uint64, data []byte) bool {
+	skipped := j.modelAfter(stage, max(step, 1)-1)
+	skipped.rounded = data[0]
+	receipt := j.w.ledger.receipt(int(stage), step)
+	if len(receipt.GetMembers()) != 1 || !bytes.Equal(data, skipped.dump(j.w.stateBytes)) {
+		return false
+	}
+	j.giveUpOnState()
+	return true
 }
 
 // giveUpOnState ends a story in which a replica that went astray was its stage's only witness.
