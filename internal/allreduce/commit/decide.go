@@ -29,7 +29,7 @@ type Result struct {
 // Report takes what a member says of its result under the current schedule.
 func (r *Round) Report(i int, result Result) {
 	if m := &r.Members[i]; !r.retrying {
-		m.result, m.holds = result, result.Whole
+		m.result, m.holds, m.unheard = result, result.Whole, false
 	}
 }
 
@@ -67,7 +67,7 @@ func (r *Round) Decide(now time.Time, veto bool) Decision {
 		return Decision{}
 	}
 	over := !now.Before(r.HardEnd())
-	if !r.retrying && r.count(func(m *Member) bool { return m.State == Expected }) == 0 {
+	if !r.retrying && r.knowsHandIns() {
 		decision, ripe := r.agree(), over || !r.awaitsDownloads()
 		if decision.Abort != "" || (decision.Tag != 0 && ripe && !veto) {
 			return decision

@@ -67,7 +67,7 @@ func (r *Round) Review(now time.Time, unsure bool) (drops []Drop) {
 		r.Refuse(drop.Member)
 	}
 	safe := r.count(func(m *Member) bool { return m.State == Safe })
-	if r.IsStarted() && !r.retrying && !unsure && ((safe > 0 && safe == r.count(anyMember)) || r.holders() >= 2) {
+	if r.IsStarted() && !r.retrying && !unsure && r.knowsHandIns() && ((safe > 0 && safe == r.count(anyMember)) || r.holders() >= 2) {
 		r.closed = true
 	}
 	return drops
@@ -85,10 +85,12 @@ func (r *Round) mustGo(now time.Time, i int) (Cause, bool) {
 		return 0, false
 	case m.Presence == Gone:
 		// Whoever holds the result can give an owner that, in place of the parts.
-		return Lost, late || r.holders() == 0
+		return Lost, late || r.count(mayHold) == 0
 	}
 	return Late, late
 }
+
+func mayHold(m *Member) bool { return (m.holds || m.unheard) && m.Presence != Gone }
 
 // withoutCopies is the last resort of a stage in which too few can keep the result. Without those, fewer are needed.
 func (r *Round) withoutCopies() (drops []Drop) {

@@ -55,6 +55,7 @@ type Member struct {
 	lacking bool          // the owners' latest reports say that it is Uploading; it is not just assumed
 	lagging bool          // its download is not worth waiting for
 	holds   bool          // it has had the whole result of this attempt
+	unheard bool          // it may hold the result that an earlier leader closed on, and has yet to say
 	result  Result        // as reported under the current schedule
 	extra   time.Duration // on top of the deadline
 }
@@ -128,7 +129,7 @@ func (r *Round) retry() {
 	r.retrying, r.closed = true, false
 	for i := range r.Members {
 		m := &r.Members[i]
-		if m.holds, m.result = false, (Result{}); m.State == Safe {
+		if m.holds, m.unheard, m.result = false, false, (Result{}); m.State == Safe {
 			m.State = Delivered // it may have been safe only as part of those results
 		}
 	}
@@ -168,6 +169,11 @@ func (r *Round) count(counts func(*Member) bool) (count int) {
 	return count
 }
 
+// knowsHandIns reports whether every member has named its contribution. Its parts can outrun that news.
+func (r *Round) knowsHandIns() bool {
+	return r.count(func(m *Member) bool { return m.State == Expected }) == 0
+}
+
 func anyMember(*Member) bool { return true }
 
 // A Handover is what a leader leaves with the peers, so that its successor can go on with the round.
@@ -188,5 +194,6 @@ func (r *Round) Resume(h Handover) {
 		} else if m.Known() {
 			m.State = Delivered
 		}
+		m.unheard = h.Closed
 	}
 }

@@ -1,0 +1,176 @@
+package commit_test
+
+import "testing"
+
+func TestACommitWaitsForThreeDisksAndEveryBriskDownload(t *testing.T) {
+	replay(t, 4, `
+		hand-in ABCD
+		safe ABCD
+		tick 10s => closes
+		stored AB
+		holds CD
+		tick 11s
+		stored C
+		holds-nothing D
+		tick 12s
+		holds D
+		tick 13s => commits ABCD`)
+}
+
+func TestNobodyIsWaitedForPastItsDueTime(t *testing.T) {
+	replay(t, 5, `
+		hand-in ABCD
+		safe AB
+		uploading CD
+		extend D 5s
+		tick 40s
+		tick 40.1s => drops C (late), drops E (no hand-in), attempt 2
+		admit C    => refuses C
+		uploading D
+		tick 45s
+		tick 45.1s => drops D (late), attempt 3
+		stored AB
+		tick 46s   => closes, commits AB`)
+}
+
+func TestStragglersCannotKeepARoundOpenPastItsHardEnd(t *testing.T) {
+	replay(t, 5, `
+		hand-in ABCDE
+		extend BCDE 10s
+		extend CDE 1h
+		uploading BCDE
+		tick 51s   => drops B (late), attempt 2
+		uploading DE
+		tick 58.3s => drops D (late), drops E (late), attempt 3
+		stored A
+		tick 63.1s
+		tick 63.2s => aborts`)
+}
+
+func TestDeathsCannotKeepARoundOpenPastItsHardEnd(t *testing.T) {
+	replay(t, 6, `
+		hand-in ABCDEF
+		extend ABCDEF 1h
+		uploading F
+		gone F
+		tick 39s   => drops F (lost), attempt 2
+		uploading E
+		gone E
+		tick 55s   => drops E (lost), attempt 3
+		uploading D
+		gone D
+		tick 63s   => drops D (lost), attempt 4
+		tick 63.2s => aborts`)
+}
+
+func TestTheHardEndCommitsWithoutASlowDownload(t *testing.T) {
+	replay(t, 4, `
+		hand-in ABCD
+		stored ABC
+		tick 63.1s => closes
+		tick 63.2s => commits ABCD`)
+}
+
+func TestTimeWithoutALeaderDoesNotCount(t *testing.T) {
+	replay(t, 2, `
+		hand-in A
+		asleep 30s
+		tick 70s
+		tick 70.1s => drops B (no hand-in), attempt 2`)
+}
+
+func TestAMemberWhosePartsArrivedStaysWhateverElseGoesWrong(t *testing.T) {
+	replay(t, 6, `
+		hand-in ABCDEF
+		delivered ABCDEF
+		gone D
+		lagging E
+		tick 50s
+		drop DEF => refuses D, refuses E, refuses F
+		stored ABC
+		disk-full F
+		tick 51s => closes, commits ABCDEF`)
+}
+
+func TestProposalsEndWithTheClose(t *testing.T) {
+	replay(t, 4, `
+		hand-in ABCD
+		drop CD
+		admit C
+		tick 1s => attempt 2
+		safe ABC
+		tick 2s => closes
+		admit D => refuses D
+		uploading C
+		tick 3s
+		drop C  => refuses C`)
+}
+
+func TestOnlyALossOfBytesReopensTheMembership(t *testing.T) {
+	replay(t, 4, `
+		hand-in ABCD
+		safe ABCD
+		tick 1s => closes
+		gone A
+		tick 2s
+		uploading A
+		tick 3s => drops A (lost), attempt 2`)
+}
+
+func TestAStageThatNeedsEveryDiskGoesOnWithoutAFullOne(t *testing.T) {
+	replay(t, 3, `
+		hand-in ABC
+		stored AB
+		disk-full C
+		tick 1s => drops C (no copy), attempt 2
+		stored AB
+		tick 2s => closes, commits AB`)
+}
+
+func TestMembersThatDisagreeReduceAgain(t *testing.T) {
+	replay(t, 4, `
+		hand-in ABCD
+		stored ABC
+		differs D
+		tick 1s => closes, attempt 2
+		stored ABCD
+		tick 2s => closes, commits ABCD`)
+}
+
+// The search found this: parts and results can outrun the news of a hand-in, and D's death then undid the close.
+func TestTheMembershipStaysOpenUntilEveryHandInIsKnown(t *testing.T) {
+	replay(t, 4, `
+		hand-in ABC
+		holds AB
+		tick 1s
+		hand-in D
+		holds AB
+		tick 2s => closes`)
+}
+
+// And this: the second leader took A's parts for lost, only because those that held the result had yet to say so.
+func TestASuccessorHearsTheHoldersBeforeItReopensTheMembership(t *testing.T) {
+	replay(t, 4, `
+		hand-in ABCD
+		holds CD
+		tick 1s => closes
+		takeover
+		gone A
+		uploading A
+		holds-nothing B
+		tick 2s
+		stored BCD
+		tick 3s => commits ABCD`)
+}
+
+func TestASuccessorDropsWhatNobodyHolds(t *testing.T) {
+	replay(t, 4, `
+		hand-in ABCD
+		safe ABCD
+		tick 1s => closes
+		takeover
+		gone A
+		uploading A
+		holds-nothing BCD
+		tick 2s => drops A (lost), attempt 2`)
+}
