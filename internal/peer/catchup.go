@@ -40,7 +40,7 @@ func (c *call) catchUp() (trainer.Reply, error) {
 				return reply, err
 			}
 		case leg.Move == holder.Apply && leg.Result != nil:
-			reply := trainer.Reply{Receipt: view.Receipt(leg.Receipt), Save: checkpoint.WantsSave(leg.Receipt, c.credentials.ID)}
+			reply := trainer.Reply{Receipt: view.Receipt(leg.Receipt), Save: leg.Save || checkpoint.WantsSave(leg.Receipt, c.credentials.ID)}
 			if reply.Result, err = c.deliver(leg.Receipt, leg.Result, reading); reply.Result != "" {
 				return reply, nil
 			}

@@ -5,6 +5,7 @@ import safetensors.torch
 import torch
 
 import swarmweave
+from swarmweave.local_swarm import OVERVIEW
 from swarmweave.torch import Optimizer
 
 
@@ -48,3 +49,21 @@ def test_the_weights_outlast_every_volunteer_and_start_a_new_run(tmp_path):
     with swarmweave.LocalSwarm(weights=folder) as swarm:
         again = wrap(swarm.add_peer("cai", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120), seed=2)
         assert (again.steps, state(again)) == (0, state(first))
+
+
+def test_newcomers_make_the_last_step_of_a_deserted_run_exportable(tmp_path, monkeypatch):
+    with swarmweave.LocalSwarm() as swarm:
+        swarm.add_archive()
+        ada = swarm.add_peer("ada", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120)
+        first = wrap(ada, seed=0)
+        train(first, 1)
+        swarm.export(tmp_path / "early")
+        monkeypatch.setattr(first._replica, "_save", lambda **_: None)  # as if it left before its saves were copied
+        train(first, 3)
+        swarm._find(lambda run: run["archive"]["step"] == 3, "the last result", OVERVIEW)
+        ada.close()
+
+        for name in ("ben", "cai"):
+            wrap(swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120), seed=1)
+        exported = safetensors.torch.load_file(swarm.export(tmp_path, step=3) / "model.safetensors")
+        assert all(weight.equal(exported[name]) for name, weight in first.part.weights().items())

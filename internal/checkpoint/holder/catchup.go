@@ -53,7 +53,7 @@ type Leg struct {
 	Result   *member.Result
 	Asked    []uint64
 	Request  *pb.FirstWeightsRequest
-	// Save and FromOrganiser go with Initialise.
+	// Save asks for the state that an Initialise or an Apply makes. FromOrganiser goes with Initialise.
 	Save, FromOrganiser bool
 }
 
@@ -148,7 +148,7 @@ func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
 		return Leg{}, lost(at.Step)
 	}
 	if result := h.member.Find(at.Step, receipt.Digest); result != nil {
-		return Leg{Move: Apply, Receipt: receipt, Result: result}, nil
+		return Leg{Move: Apply, Receipt: receipt, Result: result, Save: h.isUnexported(at.Step)}, nil
 	}
 	return h.fetchResult(now, receipt)
 }
@@ -174,6 +174,14 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 		return leg, lost(receipt.Step)
 	}
 	return leg, nil
+}
+
+// isUnexported reports whether a step is the stage's last, and an archive has its result but nobody offers its state.
+// That is how a run is left whose volunteers all quit, and only a trainer can make the state that an export needs.
+func (h *Holder) isUnexported(step uint64) bool {
+	return step == h.advice.Goal.Step &&
+		slices.ContainsFunc(h.advice.Archives, func(archive *pb.ArchiveCopy) bool { return archive.Step == step }) &&
+		!slices.ContainsFunc(h.advice.Sources, func(source *pb.Source) bool { return source.Snapshot.GetStep() == step })
 }
 
 // holdersOf lists whom to ask for a result. The receipt's members may all be dead, and each that is asked holds some
