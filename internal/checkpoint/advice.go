@@ -27,6 +27,7 @@ func WantsSave(receipt *pb.Receipt, id uint64) bool {
 func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uint64) *pb.Advice {
 	own := c.stock(goal.Stage)
 	advice := &pb.Advice{Goal: goal, ResultBytes: resultBytes, SafeStep: own.safeStep, Rollbacks: own.rollbacks, Archives: own.archives}
+	advice.SaveWanted = len(own.stuckAt) > 0 && slices.Max(own.stuckAt) >= own.newest.GetSnapshot().GetStep()
 	offer := own.offer
 	if standing.Stuck && offer.GetSnapshot().GetStep() <= standing.Trainer.GetStep() {
 		offer = own.newest // one peer's word is better than no way at all

@@ -32,7 +32,7 @@ func (h heardArchive) isSilent(now time.Time) bool {
 type loss struct {
 	step       uint64
 	since      time.Time
-	rollBackAt time.Time // zero while no archive has a copy of the stage
+	rollBackAt time.Time // zero while no archive answers
 }
 
 // Hear takes an archive's report, and answers it for each stage.
@@ -79,7 +79,7 @@ func (a *Archives) Watch(now time.Time, census Census, deadline time.Duration) {
 		if was, ok := before[stage]; ok && was.step == l.step {
 			l.since = was.since
 		}
-		if len(s.archives) > 0 {
+		if s.hasArchive {
 			l.rollBackAt = l.since.Add(deadline * time.Duration(max(1, s.rollbacks.Results(l.step, s.decided))))
 		}
 		a.losses[stage] = l

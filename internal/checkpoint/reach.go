@@ -15,8 +15,10 @@ type reach struct {
 	// furthest is the last step that a trainer or an archive has, or a snapshot that a trainer would be given.
 	furthest uint64
 	// stuckAt has the steps of the trainers to which nobody gives the next result.
-	stuckAt  []uint64
-	archives []*pb.ArchiveCopy
+	stuckAt []uint64
+	// hasArchive says that one answers. Those in archives have a copy of the stage.
+	hasArchive bool
+	archives   []*pb.ArchiveCopy
 	// peers have the newest snapshots. They are the keepers, so they have the newest results too.
 	peers []*pb.Source_Holder
 }
@@ -30,6 +32,7 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 		if p.Silent {
 			continue
 		}
+		r.hasArchive = r.hasArchive || p.Archive
 		for _, saved := range p.Standing.Saved {
 			if stands(saved.Stage, saved.Step) {
 				savedAt[p.ID] = max(savedAt[p.ID], saved.Step)

@@ -96,7 +96,7 @@ func (r *Record) secondsSinceNext(now time.Time, stage int, step uint64) float64
 // losses names the stages whose trainers cannot catch up, and says what will come of it.
 func (r *Record) losses() (stalls []string) {
 	for _, loss := range r.glance.GetArchive().GetLosses() {
-		outlook := "No archive has a copy of the stage, so it waits for them."
+		outlook := "With no archive, it waits for them."
 		if loss.RollbackInMs != nil {
 			outlook = fmt.Sprintf("Otherwise it gives up the later steps in %s, and goes on from there.", Duration(float64(*loss.RollbackInMs)/1000))
 		}

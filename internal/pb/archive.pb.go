@@ -274,7 +274,7 @@ func (x *ArchiveGlance_Archive) GetExportStep() uint64 {
 type ArchiveGlance_Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	At    *Position              `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	// Absent if no archive has a copy of the stage, so that it can only wait.
+	// Absent if no archive answers, so that it can only wait.
 	RollbackInMs  *uint64 `protobuf:"varint,2,opt,name=rollback_in_ms,json=rollbackInMs,proto3,oneof" json:"rollback_in_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

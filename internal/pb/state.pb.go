@@ -516,8 +516,10 @@ type Advice struct {
 	// As in the receipt of the goal's step.
 	Rollbacks []*Rollback `protobuf:"bytes,70,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// The archives that have a copy of the stage.
-	Archives    []*ArchiveCopy `protobuf:"bytes,71,rep,name=archives,proto3" json:"archives,omitempty"`
-	ResultBytes uint64         `protobuf:"varint,2,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	Archives []*ArchiveCopy `protobuf:"bytes,71,rep,name=archives,proto3" json:"archives,omitempty"`
+	// Some trainer is stuck, and no snapshot would take it further. So one that is current should save.
+	SaveWanted  bool   `protobuf:"varint,72,opt,name=save_wanted,json=saveWanted,proto3" json:"save_wanted,omitempty"`
+	ResultBytes uint64 `protobuf:"varint,2,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	// What the peer may fetch: the snapshot that it has begun, if anyone still holds it, and the stage's best.
 	Sources []*Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
 	// Results of later steps must be kept: no safe snapshot contains them yet.
@@ -579,6 +581,13 @@ func (x *Advice) GetArchives() []*ArchiveCopy {
 		return x.Archives
 	}
 	return nil
+}
+
+func (x *Advice) GetSaveWanted() bool {
+	if x != nil {
+		return x.SaveWanted
+	}
+	return false
 }
 
 func (x *Advice) GetResultBytes() uint64 {
@@ -711,11 +720,13 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"W\n" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\x04R\x04step\"\xf1\x02\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\"\x92\x03\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
-	"\barchives\x18G \x03(\v2\x1a.swarmweave.v1.ArchiveCopyR\barchives\x12!\n" +
+	"\barchives\x18G \x03(\v2\x1a.swarmweave.v1.ArchiveCopyR\barchives\x12\x1f\n" +
+	"\vsave_wanted\x18H \x01(\bR\n" +
+	"saveWanted\x12!\n" +
 	"\fresult_bytes\x18\x02 \x01(\x04R\vresultBytes\x12/\n" +
 	"\asources\x18\x03 \x03(\v2\x15.swarmweave.v1.SourceR\asources\x12\x1b\n" +
 	"\tsafe_step\x18\x04 \x01(\x04R\bsafeStep\x12-\n" +

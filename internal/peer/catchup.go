@@ -100,7 +100,7 @@ func replyWith(leg holder.Leg) trainer.Reply {
 	case holder.Apply:
 		return trainer.Reply{Receipt: view.Receipt(leg.Receipt)} // of an aborted step
 	default:
-		return trainer.Reply{Current: true}
+		return trainer.Reply{Current: true, Save: leg.Save}
 	}
 }
 

@@ -53,7 +53,7 @@ type Leg struct {
 	Result   *member.Result
 	Asked    []uint64
 	Request  *pb.FirstWeightsRequest
-	// Save asks for the state that an Initialise or an Apply makes. FromOrganiser goes with Initialise.
+	// Save asks for the state that the trainer has after an Initialise, an Apply or a Train. FromOrganiser goes with Initialise.
 	Save, FromOrganiser bool
 }
 
@@ -93,7 +93,8 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	case way.Step < goal.Step:
 		return h.replayStep(now, &pb.Position{Stage: goal.Stage, Step: way.Step + 1})
 	case s != nil && s.Stage == goal.Stage && s.Step == way.Step+1 && !h.member.IsPast(s.Step):
-		return Leg{Move: Train}, nil
+		isSaved := slices.ContainsFunc(h.saved, func(s *Snapshot) bool { return s.Stage == goal.Stage && s.Step == way.Step })
+		return Leg{Move: Train, Save: h.advice.SaveWanted && !isSaved && way.Step > 0}, nil
 	}
 	return Leg{}, nil
 }

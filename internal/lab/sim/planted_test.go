@@ -193,7 +193,7 @@ var plantedArchiveBugs = []plantedBug{
 		{"../checkpoint/holder/catchup.go", "receipt.Rollback().ToStep != from:", "receipt.Rollback().ToStep > from:"},
 	}},
 	{"a stage never rolls back", []edit{
-		{"../checkpoint/archives.go", "if len(s.archives) > 0 {", "if false {"},
+		{"../checkpoint/archives.go", "if s.hasArchive {", "if false {"},
 	}},
 	{"a stage rolls back while somebody has its state", []edit{
 		{"../checkpoint/reach.go", "s.furthest < s.decided && slices.Contains(s.stuckAt, s.furthest)", "len(s.archives) > 0"},

@@ -67,6 +67,9 @@ func (t *trainer) catchUp() bool {
 	}
 	switch leg.Move {
 	case holder.Wait, holder.Fetch, holder.Train:
+		if leg.Save && !w.befalls(w.saveless) {
+			p.save(t.model)
+		}
 		return leg.Move == holder.Train
 	case holder.Read:
 		t.readStep(leg.At)

@@ -61,6 +61,7 @@ class Replica:
                 self.tolerate(error)
                 continue
             if reply.get("current"):
+                self._save_if_asked(reply)
                 return
             if "state" in reply:
                 self._load(reply)
@@ -131,12 +132,15 @@ class Replica:
             if self.part.scheduler:
                 self.part.scheduler.step()
         self._reach(State(receipt.stage, receipt.step, receipt.history))
+        self._save_if_asked(reply)
+        return receipt
+
+    def _save_if_asked(self, reply: Json) -> None:
         if reply.get("save"):
             try:
                 self._save(sketch=sketch(self.part.optimizer))
             except NotSaved as error:
                 log.warning("%s", error)  # other peers save too, and results are kept until they have
-        return receipt
 
     def _reach(self, state: State) -> None:
         self.state, self._settled = state, recipe.dials(self.part)
