@@ -34,6 +34,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Microbatches](13-the-pipeline.md)
 - [Measuring the pipeline](14-measuring-the-pipeline.md)
 - [A stage's state](16-stage-state.md)
+- [Drift: each hand-in shows its weights](42-drift.md)
 - [The archive, and the steps that it lacks](43-the-archive.md)
 
 ## Coordinators
@@ -48,6 +49,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 ## For trainers, volunteers and organisers
 
 - [The Python client](20-the-python-client.md)
+- [One recipe, and first weights that nobody has to reproduce](41-one-recipe.md)
 - [Strangers, hostile members and home routers](24-hostile-members.md)
 - [Absurd contributions, and steps with too little weight](44-safe-defaults.md)
 - [Seeing it](30-seeing-it.md)

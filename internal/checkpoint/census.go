@@ -78,8 +78,9 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 			}
 		}
 	}
-	vouchByVote(held, max(placed, len(last.GetMembers()))) // a new conductor may not have heard from all of them
-	newestOf := map[uint64]uint64{}                        // by holder
+	// A plan may just have moved some peers away, and a new conductor may not have heard them yet.
+	vouchByVote(held, max(placed, len(last.GetMembers())+len(last.GetDropped())))
+	newestOf := map[uint64]uint64{} // by holder
 	for _, h := range held {
 		if s.add(h.Snapshot, h.holder); IsVouched(h.Snapshot) {
 			newestOf[h.holder.ID] = max(newestOf[h.holder.ID], h.Step)
@@ -101,7 +102,7 @@ func (s *stock) choose() {
 		if IsVouched(source.Snapshot) && source.Snapshot.Step >= s.safeStep && (s.offer == nil || compareTrust(source, s.offer) > 0) {
 			s.offer = source
 		}
-		if !IsVouched(source.Snapshot) && len(s.archives) > 0 {
+		if !IsVouched(source.Snapshot) && s.hasArchive {
 			continue // it may be a diverged replica's, and a rollback is a sure way on
 		}
 		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), compareTrust(source, s.newest)) > 0 {

@@ -40,7 +40,7 @@ func (c *call) catchUp() (trainer.Reply, error) {
 				return reply, err
 			}
 		case leg.Move == holder.Apply && leg.Result != nil:
-			reply := trainer.Reply{Receipt: view.Receipt(leg.Receipt), Save: checkpoint.WantsSave(leg.Receipt, c.credentials.ID)}
+			reply := trainer.Reply{Receipt: view.Receipt(leg.Receipt), Save: leg.Save || checkpoint.WantsSave(leg.Receipt, c.credentials.ID)}
 			if reply.Result, err = c.deliver(leg.Receipt, leg.Result, reading); reply.Result != "" {
 				return reply, nil
 			}
@@ -100,7 +100,7 @@ func replyWith(leg holder.Leg) trainer.Reply {
 	case holder.Apply:
 		return trainer.Reply{Receipt: view.Receipt(leg.Receipt)} // of an aborted step
 	default:
-		return trainer.Reply{Current: true}
+		return trainer.Reply{Current: true, Save: leg.Save}
 	}
 }
 

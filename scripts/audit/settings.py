@@ -22,11 +22,14 @@ class Settings:
     names_history: bool = False
     bounded: bool = False
     archive: bool = False
+    recipe: bool = False  # its trainers give one, and each makes other first weights
     link_share: float = 1  # of the usual limits on the peers' links
 
     def init_flags(self):
         flags = {"coordinators": self.coordinators, "stages": self.stages, "codec": self.codec, "values": VALUES}
         flags |= {"group-min": 2, "group-max": self.group_max, "deadline": f"{DEADLINE_S}s"}
+        if self.recipe:
+            del flags["values"]
         if self.microbatches:
             flags |= {"microbatches": self.microbatches, "activation-bytes": ACTIVATION_BYTES}
         if self.bounded:

@@ -91,7 +91,9 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 // is decided on a presumption: a peer that only had a hiccup is back in before the step can end.
 func (s *stage) presumesGone(now time.Time, seat *seat) bool {
 	silent := seat.Unheard(now) > presumeAfter
-	pressing := s.started() && seat.isMember() && s.repairTakes <= max(cheapRepair, seconds(s.seconds/2)) && s.restTakes <= commit.SilentAfter-presumeAfter+s.repairTakes
+	// A wrong guess costs a second download. That is worth it if one is short, or if deaths are the usual cause of silence.
+	worthIt := s.repairTakes <= max(cheapRepair, seconds(s.seconds/2)) || s.mirroredAll
+	pressing := s.started() && seat.isMember() && worthIt && s.restTakes <= commit.SilentAfter-presumeAfter+s.repairTakes
 	switch {
 	case !seat.presumed && silent && pressing:
 		seat.presumed, seat.presumedAt = true, now

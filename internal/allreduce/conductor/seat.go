@@ -125,7 +125,7 @@ func (s *seat) learnFrom(receipt *pb.Receipt) {
 		s.weightless, s.lateBy = s.Weight == 0, max(0, s.stage.elapsed(s.handedInAt))
 	}
 	// One that was too slow is not spared its slices, as only they can show that its link is back.
-	s.returning = !s.isActive() && receipt.Aborted == "" && s.drop.GetReason() != pb.Drop_REASON_TOO_SLOW
+	s.returning = (!s.isActive() || s.download.lagging) && receipt.Aborted == "" && s.drop.GetReason() != pb.Drop_REASON_TOO_SLOW
 	if s.isActive() && receipt.Aborted == "" {
 		s.measured, s.overdue = true, false
 	}

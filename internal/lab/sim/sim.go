@@ -49,6 +49,7 @@ type Tally struct {
 
 // A world is everything that one seed makes up.
 type world struct {
+	beginning
 	agenda
 	dice
 	network
@@ -58,9 +59,10 @@ type world struct {
 	story      Story
 	attrition  attrition
 	stateBytes int
-	isLong     bool   // enough for old results to go
-	saveless   spell  // trainers skip the saves that they are asked for
-	activePlan uint64 // the newest that has been announced
+	isLong     bool      // enough for old results to go
+	skipped    []stepKey // the steps that some trainer has left out
+	saveless   spell     // trainers skip the saves that they are asked for
+	activePlan uint64    // the newest that has been announced
 
 	settings *pb.Settings
 	layout   vector.Layout
@@ -98,7 +100,7 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 }
 
 func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5}
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, transcript: transcript, byID: map[uint64]*machine{}}
 	defer func() {
 		switch failure := recover().(type) {
@@ -112,6 +114,7 @@ func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
 		result.Seed, result.Story, result.Tally = seed, story, w.tally
 		w.say("world", "ends after %d events, with the fingerprint %016x", w.count, w.fingerprint)
 	}()
+	w.offered = map[string]uint64{}
 	w.populate(seed)
 	w.brew()
 	w.brewDrift(seed)
