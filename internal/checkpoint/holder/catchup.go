@@ -76,6 +76,9 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 		standing.Trainer = nil
 	}
 	way, goal := checkpoint.Cheapest(standing, h.advice), h.advice.Goal
+	if way.Start == checkpoint.Trainer {
+		h.goalOrigin().found()
+	}
 	if way.Step == 0 {
 		if leg, due, err := h.begin(now, way, goal); due {
 			return leg, err

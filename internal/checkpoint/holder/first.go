@@ -19,8 +19,11 @@ type origin struct {
 	*pb.FirstWeightsReply // nil until the ledger has been asked
 	stage                 uint32
 	missedSince           time.Time // since when nobody has offered them
+	lost                  bool      // for long enough, and the trainer has found no other way since
 	tried                 bool      // the trainer has made weights in their absence, which were others
 }
+
+func (o *origin) found() { o.missedSince, o.lost, o.tried = time.Time{}, false, false }
 
 // StartOf is the history by which a trainer names first weights.
 func StartOf(first *pb.Snapshot) uint64 {
@@ -41,7 +44,7 @@ func (h *Holder) LearnFirst(request *pb.FirstWeightsRequest, reply *pb.FirstWeig
 	if checkpoint.Same(o.GetFirst().GetSnapshot(), reply.First.GetSnapshot()) {
 		o.tried = o.tried || request.Offer != nil
 	} else {
-		o.missedSince, o.tried = time.Time{}, false
+		o.found()
 	}
 	o.FirstWeightsReply = reply
 }
@@ -53,10 +56,8 @@ func (h *Holder) originOf(stage uint32) *origin {
 	return h.origins[stage]
 }
 
-// first is the snapshot that the ledger was last known to name for the stage that the peer is heading for, or nil.
-func (h *Holder) first() *pb.Snapshot {
-	return h.originOf(h.advice.GetGoal().GetStage()).GetFirst().GetSnapshot()
-}
+// goalOrigin is that of the stage that the peer is heading for.
+func (h *Holder) goalOrigin() *origin { return h.originOf(h.advice.GetGoal().GetStage()) }
 
 // Offer is the request that proposes a snapshot of step 0, once it is on disk. Add it only if Begins says so then.
 func (h *Holder) Offer(made *pb.Snapshot) *pb.FirstWeightsRequest {
@@ -95,7 +96,8 @@ func (h *Holder) begin(now time.Time, way checkpoint.Way, goal *pb.Position) (Le
 	case o.First == nil:
 		return initialise, true, nil
 	case way.Start != checkpoint.Scratch:
-		o.missedSince, o.tried, ask.Request.Fix = time.Time{}, false, o.First.Snapshot
+		o.found()
+		ask.Request.Fix = o.First.Snapshot
 		return ask, way.Start == checkpoint.Trainer && goal.Step > 0 && !o.First.Fixed, nil // before a result is applied to them
 	case o.missedSince.IsZero():
 		o.missedSince = now
@@ -103,6 +105,7 @@ func (h *Holder) begin(now time.Time, way checkpoint.Way, goal *pb.Position) (Le
 	case now.Sub(o.missedSince) < lostAfter:
 		return ask, true, nil
 	case !o.tried:
+		o.lost = o.First.Fixed
 		return initialise, true, nil // even if they are fixed: the same file or seed may give the same bytes
 	}
 	return Leg{}, true, fmt.Errorf("no peer that answers has the first weights of stage %d, which %s made, or a later state; "+

@@ -122,8 +122,8 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 	h.drop(func(s *Snapshot) bool { return s.Result() == nil }) // the disk has damaged it
 	h.review()
 	standing := &pb.Standing{
-		Trainer: h.replica.position(h.trainer), Drifted: h.replica.drifted, First: h.first(),
-		Stuck: h.stuck, MovedAfter: h.movedAfter, AgeMs: uint64(now.Sub(h.bornAt).Milliseconds()),
+		Trainer: h.replica.position(h.trainer), Drifted: h.replica.drifted, First: h.goalOrigin().GetFirst().GetSnapshot(),
+		Stuck: h.stuck || h.goalOrigin().lost, MovedAfter: h.movedAfter, AgeMs: uint64(now.Sub(h.bornAt).Milliseconds()),
 	}
 	for _, s := range h.saved {
 		standing.Saved = append(standing.Saved, s.shown)

@@ -56,6 +56,9 @@ func (t *trainer) stepModel(step uint64, average []byte) {
 		w.say("FAULT", "%s skips step %d", p.name, step)
 		w.skipped = append(w.skipped, at)
 		p.habits.skipsUntil, t.model.astray, average = 0, true, nil
+		if alone := len(w.ledger.receipt(int(t.model.at.Stage), t.model.at.Step+1).GetMembers()) == 1; alone && w.story == Beginning {
+			w.judge.giveUpOnState() // it will vouch for itself, and no trainer can make the first weights again
+		}
 	}
 	if t.model = t.model.after(step, average); average != nil && p.habits.roundsDifferently && t.model.rounded < 255 {
 		t.model.rounded++
