@@ -93,7 +93,8 @@ Its first 347 seeds failed 31 times, although the tests with real processes pass
 - A lone replica that skips a step vouches for itself, and with step 0 gone nobody can undo that. The story ends there,
   as `training` does when such a replica is next counted. That is a limit, and is not mended.
 
-Now 1,998 of 2,000 seeds pass (`swarmweave lab sim --story beginning --seeds 2000`). In the other two nobody saves for 40
-steps, so a replica that rounds differently has nothing to reload, and is refused. `training` fails in the same way, as
-in its seed 1829. All four planted bugs were caught within 55 seeds. The audit's swarms `recipe` and `recipe-pipeline`
+Now all of 2,000 seeds pass (`swarmweave lab sim --story beginning --seeds 2000`); 158 of them end early with a replica
+that nobody could outvote, and 34 with a state that the faults destroyed. The last two failures were not of this story:
+a replica that rounds differently was refused after 40 steps in which nobody saved, in `training` too, and that was
+mended there. All four planted bugs were caught within 55 seeds. The audit's swarms `recipe` and `recipe-pipeline`
 put their first trainer to sleep with the only copy, and later restart two trainers with another rate.
