@@ -206,19 +206,6 @@ func (j *judge) checkRollback(r *pb.Receipt) {
 	}
 }
 
-// isRescued reports whether there is an archive with a sound state of every stage. Then no loss may stall the run.
-func (j *judge) isRescued() bool {
-	for stage := range j.w.settings.Stages {
-		sound := func(f *file) bool {
-			return !f.removed && f.synced != nil && f.snapshot != nil && f.snapshot.Stage == stage && j.isState(stage, f.step, f.data)
-		}
-		if j.w.archive == nil || !slices.ContainsFunc(j.w.archive.files, sound) {
-			return false
-		}
-	}
-	return true
-}
-
 // patience is how long after the last fault everybody must be averaging again. A stage waits a deadline for each
 // step that it has lost.
 func (w *world) patience() time.Duration {

@@ -127,7 +127,7 @@ func (j *judge) noteAnswer(step uint64) {
 }
 
 func (j *judge) stalled() {
-	if j.isRuined() && !j.isRescued() {
+	if j.w.archive == nil && j.isRuined() { // with an archive, no loss may stall a run
 		j.w.say("world", "the faults have destroyed a stage's state")
 		j.w.tally.Ruined++
 		j.satisfied = true

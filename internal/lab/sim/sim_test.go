@@ -36,8 +36,8 @@ func TestTrainingSeeds(t *testing.T) {
 
 func TestArchiveSeeds(t *testing.T) {
 	summary := runSeeds(t, Archiving, *seeds/10)
-	if s := summary.TrainingTally; s.Rollbacks == 0 || s.Ruined > summary.Seeds/2 {
-		t.Errorf("the archive's stories are too tame, or too cruel: %+v", s)
+	if s := summary.TrainingTally; s.Rollbacks == 0 {
+		t.Errorf("the archive's stories are too tame: %+v", s)
 	}
 }
 
