@@ -95,6 +95,7 @@ Its first 347 seeds failed 31 times, although the tests with real processes pass
 
 Now all of 2,000 seeds pass (`swarmweave lab sim --story beginning --seeds 2000`); 158 of them end early with a replica
 that nobody could outvote, and 34 with a state that the faults destroyed. The last two failures were not of this story:
-a replica that rounds differently was refused after 40 steps in which nobody saved, in `training` too, and that was
-mended there. All four planted bugs were caught within 55 seeds. The audit's swarms `recipe` and `recipe-pipeline`
+a replica that rounds differently was refused after 40 steps in which nobody saved, in `training` too. The product
+still does that; the judge now allows it in stories whose trainers do not save.
+All four planted bugs were caught within 55 seeds. The audit's swarms `recipe` and `recipe-pipeline`
 put their first trainer to sleep with the only copy, and later restart two trainers with another rate.
