@@ -57,6 +57,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 ## Testing
 
 - [The emulated network](03-the-emulated-network.md)
+- [Rough lines: the lab meets the lines that homes have](50-rough-lines.md)
 - [The lab's runner](04-the-lab.md)
 - [The judge: how a run is checked and scored](05-the-judge.md)
 - [The simulator](07-the-simulator.md)
