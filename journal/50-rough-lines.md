@@ -113,7 +113,7 @@ It costs no throughput, yet it shrinks when the sender slows down. An estimator 
 take it for its own, unless it also asks whether more bytes arrive when it speeds up.
 
 Four rounds each, to see that they run: `thin-paths-40` took 1.43 to 1.75, and the random swarm 1002, in which two of
-seven peers have fast LTE lines, took 6.7 to 7.4. Those two were on later code, with the same estimator.
+seven peers have fast LTE lines, took 6.7 to 7.4. Those two were on later code, after other work on the conductor.
 
 ## The soak and the simulator
 
@@ -133,7 +133,7 @@ none may take more than 1.75 floors and a second. **23 of the first 100 seeds fa
 | only rough lines | 15 | 3 |
 | both | 47 | 16 |
 
-Seeds 14, 35 and 90 are examples. A seed takes about 2 s. Both belong among the tests once the system passes them.
+On `9801fb6`, seeds 14, 35 and 90 are examples. A seed takes about 2 s. Both belong among the tests once the system passes them.
 
 ## Random swarms
 
