@@ -61,6 +61,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [The lab's runner](04-the-lab.md)
 - [The judge: how a run is checked and scored](05-the-judge.md)
 - [The simulator](07-the-simulator.md)
+- [An exhaustive search of the commit core](46-the-search.md)
 - [Simulating the pipeline and the state](27-simulating-training.md)
 - [The audit: a second opinion on the judge, and on the promises](09-the-audit.md)
 - [Judging the hard end, and many deaths in a round](45-judging-the-hard-end.md)

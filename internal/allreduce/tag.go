@@ -29,7 +29,7 @@ type Tag struct{ words []byte }
 
 // NewTag starts the tag of a group or of a whole stage.
 func NewTag(plan, step uint64, attempt uint32) *Tag {
-	return new(Tag).add(plan, step, uint64(attempt))
+	return (&Tag{words: make([]byte, 0, 128)}).add(plan, step, uint64(attempt))
 }
 
 // Member adds a member to a group's tag.

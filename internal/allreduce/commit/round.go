@@ -3,12 +3,13 @@
 // The conductor tells a Round what it sees, and proposes drops and admissions. The Round refuses whatever would break
 // a promise, so no policy can:
 //
-//   - A member leaves the average only for want of its own parts. Trouble with owning or downloading never costs it that.
+//   - A member leaves the average only for want of its own parts. Trouble with owning or downloading never costs it that,
+//     unless the stage is so small that a commit needs its disk.
 //   - Once every contribution is on two machines the membership closes, and only a real loss of bytes reopens it.
 //   - Nobody is waited for past its deadline, and the round is decided by its hard end.
 //   - A commit names one membership and one digest, which enough disks hold.
 //
-// Package search_test tries every order of events on a small round.
+// TestSearch, in search_test.go, tries every order of events on a round of four members: see journal/46-the-search.md.
 package commit
 
 import (

@@ -1,0 +1,82 @@
+package commit_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("plant", false, "search once with each planted bug, which takes some minutes")
+
+// Each bug replaces a piece of a file, in a copy that the compiler is given instead. The search must say what it breaks.
+var plantedBugs = []struct{ name, file, sound, buggy, breaks string }{
+	{"two disks are enough", "decide.go", "Copies = 3", "Copies = 2", "on only 2 disks"},
+	{"a result in memory counts as on disk", "decide.go", "holds && m.result.OnDisk", "holds", "on only"},
+	{"digests are not compared", "decide.go", " || otherDigest {", " || (false && otherDigest) {", "its digest is of"},
+	{"tags are not compared", "decide.go", " || otherTag ||", " || (false && otherTag) ||", "its digest is of"},
+	{"the hard end waits for a vetoed commit", "decide.go", "if over {", "if over && !veto {", "still open at its hard end"},
+	{"a lagging download is waited for", "decide.go", "!m.holds && !m.lagging }", "!m.holds }", "until the hard end"},
+	{"the hard end is too late", "clock.go", "r.deadline*3/2", "r.deadline*2", "past its due time|still open"},
+	{"extensions have no limit", "clock.go", "-max(time.Second, r.deadline/8)", "time.Hour", "past its due time"},
+	{"time to send again is not given", "clock.go", "until.Sub(r.startedAt)-r.deadline", "0", "not known to be late"},
+	{"a missing hand-in is waited for", "membership.go", "return NoHandIn, late", "return NoHandIn, false", "past its due time"},
+	{"a member is late before the owners say so", "membership.go", " || !m.lacking ||", " ||", "not known to be late"},
+	{"the planner may drop a member whose parts have arrived", "membership.go", "(state != Expected && state != Uploading)", "state == Dropped", "had all arrived"},
+	{"the planner may admit after the close", "membership.go", "m.State != Dropped || r.closed ||", "m.State != Dropped ||", "into a closed membership"},
+	{"one holder is enough to close", "membership.go", "r.holders() >= 2", "r.holders() >= 1", "a single failure"},
+	{"the membership closes before all hand-ins are known", "membership.go", " && r.knowsHandIns()", "", "a single failure"},
+	{"a dead member is dropped though the result is held", "membership.go", "late || r.count(mayHold) == 0", "true", "a single failure"},
+	{"one full disk costs its member the round", "membership.go", "r.count(able) >= r.copies()", "r.count(able) >= r.count(anyMember)", "not known to be late"},
+	{"a small stage waits for a full disk", "membership.go", " && !m.result.DiskFailed", "", "aborted"},
+	{"a retry keeps its attempt's number", "round.go", "r.Attempt++", "", "aborted"},
+	{"a successor forgets the close", "round.go", "h.Attempt, h.Closed", "h.Attempt, false", "closed membership"},
+	{"a successor takes unheard holders for none", "round.go", "m.unheard = h.Closed", "", "a single failure"},
+	{"the ledger does not fence", "takeover_test.go", "if epoch == l.epoch {", "if true {", "second outcome"},
+}
+
+// TestPlantedBugs always sees that each bug can still be planted. With -plant it sees that each is found, and logs the trace.
+func TestPlantedBugs(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			overlay := writeOverlay(t, bug.file, bug.sound, bug.buggy)
+			if !*plant {
+				return
+			}
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-failfast", "-timeout", "1h", "-run", "^TestSearch$", ".", "-full")
+			output, err := run.CombinedOutput()
+			if !regexp.MustCompile("broken promise: .*(" + bug.breaks + ")").Match(output) {
+				t.Fatalf("the search does not find %q (%v):\n%s", bug.breaks, err, output)
+			}
+			t.Logf("%s", regexp.MustCompile(`TestSearch/(?s:.*)\d\. .*`).Find(output))
+		})
+	}
+}
+
+// writeOverlay makes an edit in a copy, and returns the file that tells the compiler of it.
+func writeOverlay(t *testing.T, file, sound, buggy string) string {
+	t.Helper()
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	path, err := filepath.Abs(file)
+	must(err)
+	source, err := os.ReadFile(path)
+	must(err)
+	if n := strings.Count(string(source), sound); n != 1 {
+		t.Fatalf("%s has %q %d times, not once: plant this bug anew in the code as it is now", file, sound, n)
+	}
+	dir := t.TempDir()
+	edited, overlay := filepath.Join(dir, file), filepath.Join(dir, "overlay.json")
+	must(os.WriteFile(edited, []byte(strings.Replace(string(source), sound, buggy, 1)), 0o600))
+	encoded, err := json.Marshal(map[string]any{"Replace": map[string]string{path: edited}})
+	must(err)
+	must(os.WriteFile(overlay, encoded, 0o600))
+	return overlay
+}

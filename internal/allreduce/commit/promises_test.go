@@ -1,0 +1,159 @@
+package commit_test
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+)
+
+// This file has what the search checks. It goes by what the peers really hold and what the leader has been told, and
+// asks the core only who is a member, with which hand-in, and whether the membership is closed.
+
+func (w *world) breaks(format string, args ...any) {
+	w.broken = cmp.Or(w.broken, fmt.Sprintf(format, args...))
+}
+
+func (w *world) copiesNeeded() int { return min(3, w.count(func(name) bool { return true })) }
+
+func (w *world) checkDecision(d commit.Decision) {
+	if w.ledger.outcomes > 0 {
+		w.breaks("the step has a second outcome")
+	}
+	if d.Abort != "" {
+		if w.say("the core aborts"); !w.hostile {
+			w.breaks("the round aborted, though the planner was honest and an owner was left")
+		}
+		return
+	}
+	if w.say("the core commits"); !w.hostile && w.now >= hardEnd {
+		w.breaks("the round idled until the hard end, though the planner was honest")
+	}
+	named := average{attempt: uint8(w.round.Attempt)}
+	for _, i := range everybody {
+		if w.isMember(i) {
+			if named.of[i] = w.known(i); named.of[i] == none {
+				w.breaks("the commit names %v, which has not handed in", i)
+			}
+		}
+	}
+	if got := averageOf(d.Digest); got != named || d.Tag != named.tag() {
+		w.breaks("the commit names %v, but its digest is of %v", named, got)
+	}
+	if disks := w.count(func(i name) bool { return w.peers[i].disk == named }); disks < max(1, w.copiesNeeded()) {
+		w.breaks("the committed result is on only %d disks", disks)
+	}
+}
+
+func (w *world) checkEnd() {
+	if w.now >= hardEnd && !w.decided {
+		w.breaks("the round is still open at its hard end")
+	}
+}
+
+// checkRetry rules out a livelock: drops, admissions and disagreements are bounded in a fair world, and all else is progress.
+func (w *world) checkRetry() {
+	if w.round.IsRetrying() != w.mustRetry {
+		w.breaks("a retry does not go with a change of membership or a disagreement")
+	}
+}
+
+// A verdict says what a review may do with a member.
+type verdict struct {
+	member bool
+	mustGo bool // the round is waiting for it past its due time
+	mayGo  bool // its own hand-in or part is wanted, and it is gone or late
+	// In a stage so small that a commit needs its disk, it cannot keep the result. That is the one exception to the promises.
+	cannotKeep bool
+}
+
+func (w *world) judge(i name, upload commit.State) verdict {
+	if !w.isMember(i) {
+		return verdict{}
+	}
+	holds := func(j name) bool { return w.seats[j].holds && !w.isGone(j) }
+	keeps := func(j name) bool {
+		return !w.isGone(j) && !w.peers[j].has(diskFull) && (w.seats[j].holds || !w.seats[j].lagging)
+	}
+	wanted := w.known(i) == none || (upload == commit.Uploading && w.count(holds) < w.copiesNeeded())
+	return verdict{
+		member: true, mustGo: wanted && w.isLate(i), mayGo: wanted && (w.isLate(i) || w.isGone(i)),
+		cannotKeep: !keeps(i) && w.count(keeps) < w.copiesNeeded(),
+	}
+}
+
+func (w *world) checkReview(verdicts [size]verdict) {
+	for _, i := range everybody {
+		switch v := verdicts[i]; {
+		case v.mustGo && w.isMember(i):
+			w.breaks("%v is waited for past its due time", i)
+		case !v.member || w.isMember(i) || v.cannotKeep:
+		case !v.mayGo:
+			w.breaks("%v is dropped, though it is not known to be late or lost with a part of its own", i)
+		case w.hostile: // it may have left no time to send again
+		case !w.peers[i].has(silent | returned | restarted | stalledUp):
+			w.breaks("%v is dropped, though nothing was ever wrong with its own upload", i)
+		default:
+			w.checkClosure()
+		}
+	}
+	for _, i := range everybody {
+		if verdicts[i].member && !w.isMember(i) {
+			w.dropped(i)
+		}
+	}
+	if w.round.IsClosed() && !w.closure.closed {
+		w.say("the core closes the membership")
+		w.noteClosure()
+	}
+}
+
+func (w *world) checkProposedDrop(i name, wasClosed bool) {
+	if wasClosed || w.closure.closed {
+		w.breaks("a proposal took %v out of a closed membership", i)
+	}
+	if w.seats[i].arrived {
+		w.breaks("a proposal dropped %v, whose parts had all arrived", i)
+	}
+}
+
+func (w *world) checkAdmission(i name, wasClosed bool) {
+	if wasClosed || w.closure.closed {
+		w.breaks("a proposal put %v into a closed membership", i)
+	}
+	if w.isLate(i) {
+		w.breaks("%v is admitted past its due time", i)
+	}
+}
+
+// A closure remembers the close, until a drop or a disagreement ends it.
+type closure struct {
+	closed bool
+	// absorbed counts the faults that the close has made good. One that the leader had yet to notice is not among them.
+	absorbed int
+}
+
+func (w *world) noteClosure() {
+	w.closure.closed = true
+	if w.hostile {
+		return
+	}
+	w.closure.absorbed = w.faults
+	for _, i := range everybody {
+		switch p := &w.peers[i]; {
+		case !w.isMember(i):
+		case p.has(restarted):
+			w.closure.absorbed -= 2 // reports do not say of which hand-in the parts are, so the close may rest on a mixture
+		case p.has(stalledUp | stalledDown | badMemory), p.has(silent) && !w.isGone(i):
+			w.closure.absorbed--
+		case p.has(silent) && w.schedule.named[i] == none:
+			w.closure.absorbed-- // only this leader knows its hand-in
+		}
+	}
+}
+
+func (w *world) checkClosure() {
+	if w.closure.closed && w.faults-w.closure.absorbed < 2 {
+		w.breaks("a single failure changed a closed membership")
+	}
+}

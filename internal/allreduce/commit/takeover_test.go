@@ -1,0 +1,63 @@
+package commit_test
+
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+)
+
+// The ledger takes a receipt only from the leader that claimed it last.
+type ledger struct{ epoch, outcomes int }
+
+func (l *ledger) store(epoch int) bool {
+	if epoch == l.epoch {
+		l.outcomes++
+	}
+	return epoch == l.epoch
+}
+
+// A takeover is what the second leader will hear from the peers. The first may go on with other peers in the meantime.
+type takeover struct {
+	pending         bool
+	schedule        schedule
+	started, closed bool
+	elapsed         time.Duration
+	closure         closure
+}
+
+func (w *world) canTakeOver(i name) bool {
+	return i == 0 && (w.takeover.pending || (w.ledger.epoch == 1 && w.faults < w.mostFaults))
+}
+
+func (w *world) takeOver(name) {
+	if w.takeover.pending {
+		w.succeed()
+		return
+	}
+	w.say("FAULT: a second leader claims the ledger")
+	w.takeover = takeover{true, w.schedule, w.round.IsStarted(), w.round.IsClosed(), w.now, w.closure}
+	w.ledger.epoch, w.faults, w.optional = 2, w.faults+1, true
+	if w.hostile {
+		w.succeed() // whatever else the first could do to the peers, a hostile world allows anyway
+	}
+}
+
+func (w *world) succeed() {
+	was := w.takeover
+	w.say("the second leader resumes attempt %d at %v", was.schedule.attempt, was.elapsed)
+	w.elect(was.schedule.owner, was.schedule.mirror)
+	w.takeover, w.schedule, w.now, w.closure = takeover{}, was.schedule, was.elapsed, was.closure
+	handover := commit.Handover{Attempt: uint32(was.schedule.attempt), Members: make([]commit.Member, size), Closed: was.closed}
+	for i := range handover.Members {
+		if handover.Members[i].Contribution = was.schedule.named[i].contribution(); was.schedule.dropped[i] {
+			handover.Members[i].State = commit.Dropped
+		}
+	}
+	if w.round.Resume(handover); was.started {
+		w.round.Start(origin)
+	}
+	for _, i := range everybody {
+		w.excuse(i)
+	}
+	w.announce()
+}

@@ -1,0 +1,398 @@
+package commit_test
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+)
+
+// This file is the world that the search explores: four peers, one slice with an owner and perhaps a mirror, and their
+// faults. journal/46-the-search.md says why so little state can stand for every order of messages. In short:
+//
+//   - Bytes move at the last moment, when a report tells of them. That is the worst case for every promise.
+//   - A fault never forbids a step, since the bytes may have been on their way. It only ends the duty to take it.
+
+const size = 4
+
+// A name is a peer's index.
+type name int8
+
+const nobody name = -1
+
+var everybody = [size]name{0, 1, 2, 3}
+
+func (n name) String() string {
+	if n == nobody {
+		return "nobody"
+	}
+	return string(rune('A' + n))
+}
+
+// A handIn is a peer's first contribution, or the one that it makes after a restart.
+type handIn uint8
+
+const (
+	none handIn = iota
+	first
+	second
+)
+
+// An average is a result, named by what went into it. The zero value is no result.
+type average struct {
+	attempt uint8
+	of      [size]handIn
+	garbled bool
+}
+
+func (a average) exists() bool { return a.attempt > 0 }
+
+func (a average) String() string {
+	text := fmt.Sprintf("attempt %d with", a.attempt)
+	for i, h := range a.of {
+		if h != none {
+			text += fmt.Sprintf(" %v%d", name(i), h)
+		}
+	}
+	if a.garbled {
+		text += ", garbled"
+	}
+	return text
+}
+
+type faults uint8
+
+const (
+	silent faults = 1 << iota // dead, paused or cut off from the leader: which it was shows only if it returns
+	returned
+	restarted
+	stalledUp // its bytes do not leave, or its trainer is slow to hand in
+	stalledDown
+	diskFull
+	badMemory
+)
+
+type peer struct {
+	faults       faults
+	parts        [size]handIn // by sender, as an owner or a mirror
+	result, disk average
+}
+
+func (p *peer) has(f faults) bool { return p.faults&f != 0 }
+
+func (p *peer) handIn() handIn { return first + handIn(bit(p.has(restarted))) }
+
+// A schedule is what a leader tells the peers.
+type schedule struct {
+	attempt       uint8
+	owner, mirror name
+	dropped       [size]bool
+	named         [size]handIn
+}
+
+// fits reports whether a peer that follows the schedule keeps a result.
+func (s *schedule) fits(a average) bool {
+	for i, h := range a.of {
+		if s.dropped[i] != (h == none) {
+			return false
+		}
+	}
+	return a.attempt == s.attempt
+}
+
+func (s *schedule) employs(i name) bool { return i == s.owner || i == s.mirror }
+
+// A world is one state of the search. It is copied by value.
+type world struct {
+	*scope
+	peers    [size]peer
+	schedule schedule // the acting leader's latest
+	leader
+	takeover          takeover
+	ledger            ledger
+	faults, proposals int // so far
+
+	// These are about the latest move, and no part of the state.
+	coins
+	optional bool   // nothing obliged it to happen
+	broken   string // the promise that it broke
+	story    *[]string
+}
+
+func newWorld(s *scope) *world {
+	w := &world{scope: s, ledger: ledger{epoch: 1}}
+	w.elect(0, nobody)
+	if s.mirrors {
+		w.mirror = 1
+	}
+	w.announce()
+	return w
+}
+
+func (w *world) copyFrom(other *world) {
+	*w = *other
+	w.round.Members = w.members[:]
+}
+
+func (w *world) say(format string, args ...any) {
+	if w.story != nil {
+		*w.story = append(*w.story, fmt.Sprintf(format, args...))
+	}
+}
+
+// An event is something that can happen next. Whatever else is open about it is settled by tossing coins.
+type event struct {
+	// possible is asked for each peer. An event that concerns no peer is possible for the first alone.
+	possible func(*world, name) bool
+	happen   func(*world, name)
+}
+
+// The passing of time is the last, since it may have to wait for all the others.
+var events = []event{
+	{(*world).canReport, (*world).report},
+	{(*world).canFail, (*world).fail},
+	{(*world).canReturn, (*world).comeBack},
+	{(*world).canSuspect, (*world).suspect},
+	{(*world).canPropose, (*world).propose},
+	{(*world).canTakeOver, (*world).takeOver},
+	{func(_ *world, i name) bool { return i == 0 }, func(*world, name) {}}, // only the leader's tick
+	{(*world).canWait, (*world).wait},
+}
+
+// play makes a move. The leader then ticks, unless the scope lets news pile up and it does.
+func (w *world) play(m move) {
+	w.coins, w.optional = coins{sides: m.sides}, false
+	events[m.event].happen(w, m.peer)
+	if !w.decided && (!w.batches || !w.toss()) {
+		w.tick()
+	}
+	if w.decided && w.takeover.pending {
+		w.succeed() // the first leader has had its last word
+	}
+	w.forget()
+}
+
+func (w *world) canReport(i name) bool { return !w.peers[i].has(silent) && !w.schedule.dropped[i] }
+
+// report has a peer follow the latest schedule, make any progress that it can, and be heard by the leader.
+func (w *world) report(i name) {
+	p := &w.peers[i]
+	w.follow(i)
+	for _, from := range everybody {
+		if w.wants(i, from) && w.toss() {
+			w.receivePart(i, from)
+		}
+	}
+	if !p.result.exists() && w.toss() {
+		w.download(i)
+	}
+	if p.result.exists() && p.disk != p.result && !p.has(diskFull) && w.toss() {
+		w.write(i)
+	}
+	w.hear(i)
+}
+
+func (w *world) follow(i name) {
+	p := &w.peers[i]
+	if !w.schedule.fits(p.result) {
+		p.result = average{}
+	}
+	if !w.schedule.fits(p.disk) {
+		p.disk = average{}
+	}
+	for from, named := range w.schedule.named {
+		if named != none && p.parts[from] != named {
+			p.parts[from] = none
+		}
+	}
+}
+
+// wants reports whether a peer waits for another's part.
+func (w *world) wants(i, from name) bool {
+	s, p := &w.schedule, &w.peers[i]
+	return i != from && !s.dropped[from] && p.parts[from] == none && !p.result.exists() &&
+		(i == s.owner || (i == s.mirror && w.isCopied(from)))
+}
+
+// carry notes that bytes go from one peer to another, which is optional if either is in trouble.
+func (w *world) carry(from, to name) {
+	w.optional = w.optional || w.peers[from].has(silent|stalledUp) || w.peers[to].has(silent|stalledDown)
+}
+
+// receivePart brings a part to the owner, or by way of the owner to the mirror.
+func (w *world) receivePart(i, from name) {
+	owner := w.schedule.owner
+	if i != owner && from != owner {
+		if w.follow(owner); w.peers[owner].parts[from] == none {
+			w.receivePart(owner, from)
+		}
+		w.carry(owner, i)
+		w.peers[i].parts[from] = w.peers[owner].parts[from]
+		w.say("%v gets a copy of %v's part", i, from)
+		return
+	}
+	w.carry(from, i)
+	w.peers[i].parts[from] = w.partOf(from)
+	w.say("%v gets %v's part", i, from)
+}
+
+// partOf is of a peer's latest hand-in, unless the earlier one was still on its way.
+func (w *world) partOf(i name) handIn {
+	if named := w.schedule.named[i]; w.peers[i].has(restarted) && named != first && (named == second || w.toss()) {
+		w.say("%v uses its second hand-in", i)
+		return second
+	}
+	w.optional = w.optional || w.peers[i].has(restarted)
+	return first
+}
+
+// download brings the result from any peer that holds it, or from the owner, which makes it first.
+func (w *world) download(i name) {
+	source, owner := nobody, w.schedule.owner
+	for _, from := range everybody {
+		if w.schedule.fits(w.peers[from].result) && (source == nobody || w.prefers(from, source)) {
+			source = from
+		}
+	}
+	if source != nobody && (!w.peers[source].has(silent|stalledUp) || !w.canReduce(owner) || w.toss()) {
+		w.receiveResult(i, source)
+	} else if w.canReduce(owner) {
+		if w.reduce(owner); i != owner {
+			w.receiveResult(i, owner)
+		}
+	}
+}
+
+// prefers chooses between two holders. If they hold the same, one that is bound to send it stands for both.
+func (w *world) prefers(holder, other name) bool {
+	if w.peers[holder].result.of != w.peers[other].result.of {
+		return w.toss()
+	}
+	return !w.peers[holder].has(silent | stalledUp)
+}
+
+func (w *world) canReduce(owner name) bool {
+	return owner != nobody && !w.schedule.fits(w.peers[owner].result)
+}
+
+func (w *world) reduce(owner name) {
+	p, result := &w.peers[owner], average{attempt: w.schedule.attempt}
+	w.follow(owner)
+	for _, from := range everybody {
+		if w.wants(owner, from) {
+			w.receivePart(owner, from)
+		}
+		if !w.schedule.dropped[from] {
+			result.of[from] = p.parts[from]
+		}
+	}
+	result.of[owner] = w.partOf(owner)
+	p.result = result
+	w.say("%v reduces", owner)
+}
+
+func (w *world) receiveResult(i, from name) {
+	w.carry(from, i)
+	w.peers[i].result = w.peers[from].result
+	w.say("%v gets the result from %v", i, from)
+	if w.peers[i].result.garbled = w.strikes(i, badMemory); w.peers[i].result.garbled {
+		w.say("FAULT: %v gets its digest wrong", i)
+	}
+}
+
+func (w *world) write(i name) {
+	if w.strikes(i, diskFull) {
+		w.say("FAULT: %v's disk is full", i)
+		return
+	}
+	w.peers[i].disk = w.peers[i].result
+	w.say("%v writes the result to disk", i)
+}
+
+// strikes tosses for a fault, if the scope has one left.
+func (w *world) strikes(i name, f faults) bool {
+	if w.faults == w.mostFaults || w.peers[i].faults&f == f || !w.toss() {
+		return false
+	}
+	w.faults, w.optional = w.faults+1, true
+	w.peers[i].faults |= f
+	return true
+}
+
+func (w *world) canFail(i name) bool { return w.faults < w.mostFaults && w.canReport(i) }
+
+// fail has the leader notice at once what it is bound to notice, since until then a peer is only slow. For the same
+// reason a hostile world needs no stalled uploads: any transfer may take for ever in it.
+func (w *world) fail(i name) {
+	switch p := &w.peers[i]; {
+	case w.strikes(i, silent):
+		w.say("FAULT: %v falls silent", i)
+		w.suspect(i)
+	case w.strikes(i, restarted):
+		w.say("FAULT: %v restarts, and hands in again", i)
+		p.parts, p.result = [size]handIn{}, average{}
+	case w.strikes(i, stalledDown):
+		w.say("FAULT: %v's downloads stall", i)
+		if w.suspect(i); !w.hostile && w.toss() {
+			w.say("its uploads stall too: it is cut off from the other peers")
+			p.faults |= stalledUp
+		}
+	case !w.hostile && w.strikes(i, stalledUp):
+		w.say("FAULT: %v's uploads stall", i)
+	}
+}
+
+func (w *world) canReturn(i name) bool { return w.peers[i].has(silent) }
+
+func (w *world) comeBack(i name) {
+	w.say("%v is back", i)
+	w.peers[i].faults, w.optional = w.peers[i].faults&^silent|returned, true
+	w.seats[i].presence = commit.Present
+	if w.notice(i); !w.hostile && !w.isMember(i) && !w.isGone(i) && w.toss() {
+		w.admit(i)
+	}
+}
+
+func (w *world) canWait(i name) bool { return i == 0 && w.round.IsStarted() && w.now < hardEnd }
+
+// wait jumps to just after the next due time, or to the hard end. Nothing tells the times in between apart.
+func (w *world) wait(name) {
+	next := hardEnd
+	for _, i := range everybody {
+		if due := w.seats[i].due; due >= w.now {
+			next = min(next, due+time.Millisecond)
+		}
+	}
+	if w.now <= deadline {
+		next = deadline + time.Millisecond
+	}
+	w.now = next
+	w.say("the time is %v", next)
+}
+
+// forget clears what can no longer matter, so that more states are the same.
+func (w *world) forget() {
+	if w.mostProposals == unbounded {
+		w.proposals = 0
+	}
+	old, pending := &w.takeover.schedule, w.takeover.pending
+	for _, i := range everybody {
+		p := &w.peers[i]
+		for _, a := range [...]*average{&p.result, &p.disk} {
+			if !w.schedule.fits(*a) && (!pending || !old.fits(*a)) {
+				*a = average{}
+			}
+		}
+		for from := range p.parts {
+			if (!w.schedule.employs(i) || w.schedule.dropped[from]) && (!pending || !old.employs(i)) {
+				p.parts[from] = none
+			}
+		}
+		if w.hostile {
+			p.faults &^= returned | badMemory // they only excuse what a fair world must not do
+		}
+		if w.faults == w.mostFaults && !p.has(restarted) {
+			w.schedule.named[i] = none
+		}
+	}
+}
