@@ -93,7 +93,8 @@ func (s *stage) blameUploads(now time.Time) {
 	blamed := s.cover(late)
 	for _, f := range late {
 		// One that has been in trouble as an owner, and is now late as a sender, gets no more benefit of the doubt.
-		if from := s.seats[f.from]; f.from != f.to && slices.Contains(blamed, f.to) && !(from.relieved && slices.Contains(blamed, f.from)) {
+		twice := s.seats[f.from].relieved && slices.Contains(blamed, f.from)
+		if f.from != f.to && slices.Contains(blamed, f.to) && !twice {
 			s.relieve(s.seats[f.to])
 		}
 	}

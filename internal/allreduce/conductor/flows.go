@@ -43,10 +43,10 @@ func (s *stage) left(f *flow) float64 {
 	return max(s.bytes(f.unsent()), s.bytes(min(f.missing, f.size()))-underWay*f.rate)
 }
 
-func (s *stage) route() { s.flows = s.flowsFor(s.slices) }
+func (s *stage) route() { s.flows = s.flowsFor(s.slices, s.mirrors) }
 
 // flowsFor works out the flows that some slices call for, and how much of each has been sent already.
-func (s *stage) flowsFor(cut []allreduce.Slice) []*flow {
+func (s *stage) flowsFor(cut, mirrors []allreduce.Slice) []*flow {
 	flows := newPairs[flow](len(s.seats))
 	between := func(from, to int) *flow {
 		f := flows.find(from, to)
@@ -79,7 +79,7 @@ func (s *stage) flowsFor(cut []allreduce.Slice) []*flow {
 			}
 		}
 	}
-	for _, piece := range allreduce.Overlay(cut, s.mirrors) {
+	for _, piece := range allreduce.Overlay(cut, mirrors) {
 		if owner, mirror := s.seats[piece.Owner], s.mirrorOf(piece); mirror != nil {
 			between(mirror.index, owner.index) // flows come in pairs
 			if f := between(owner.index, mirror.index); owner.group == piece.Group && owner.contributes() {

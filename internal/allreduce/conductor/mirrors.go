@@ -154,30 +154,33 @@ func (s *stage) mirroredSeats(now time.Time) []byte {
 	return seats.Append(nil)
 }
 
-// A churn is a stage's recent deaths.
+// A churn is a stage's recent deaths, and the time in rounds over which they were seen. Both count for less as they age.
 type churn struct {
-	deaths float64 // each counts for less as it ages
-	at     time.Time
+	deaths, seconds float64
 }
 
-const churnMemory = time.Minute
-
-func (c churn) recent(now time.Time) float64 {
-	return c.deaths * math.Exp(-now.Sub(c.at).Seconds()/churnMemory.Seconds())
+func (c *churn) pass(elapsed time.Duration) {
+	const memory = 2 * time.Minute
+	kept := math.Exp(-elapsed.Seconds() / memory.Seconds())
+	c.deaths, c.seconds = c.deaths*kept, c.seconds*kept+elapsed.Seconds()
 }
 
-func (c *churn) noteDeath(now time.Time) { c.deaths, c.at = c.recent(now)+1, now }
+// within is how many deaths to expect in some time. A stage is taken to have begun with a calm spell.
+func (c *churn) within(span time.Duration) float64 {
+	const calm = 20 * time.Second
+	return c.deaths * span.Seconds() / (c.seconds + calm.Seconds())
+}
 
 // mirrorsAll reports whether everybody's parts are worth copying. Otherwise a member's are copied only once it is missed,
 // which is too late if an owner dies within a repair of it.
-func (s *stage) mirrorsAll(now time.Time) bool {
-	const repair, likely = 2 * (commit.SilentAfter + commit.RoundTrips), 0.75 // deaths within a repair
+func (s *stage) mirrorsAll() bool {
+	const repair, likely = 2 * (commit.SilentAfter + commit.RoundTrips), 0.6 // deaths within a repair
 	switch mirrorPolicy {
 	case "none", "slow":
 		return false
 	case "all":
 		return true
 	}
-	s.mirroredAll = s.mirroredAll || (s.started() && s.churn.recent(now)*repair.Seconds()/churnMemory.Seconds() > likely)
+	s.mirroredAll = s.mirroredAll || (s.started() && s.churn.within(repair) > likely)
 	return s.mirroredAll
 }

@@ -36,6 +36,9 @@ func (s *stage) demand(now time.Time, flows []*flow) []bandwidth.Flow {
 
 // setPace shares the links among the flows, and tells every peer its rates.
 func (s *stage) setPace(now time.Time) {
+	if s.started() {
+		s.churn.pass(min(now.Sub(s.pacedAt), time.Second))
+	}
 	s.pacedAt = now
 	s.appointKeepers(now)
 	links := s.links()
@@ -83,7 +86,7 @@ func (s *stage) forecast(now time.Time, links links, demand []bandwidth.Flow) {
 func (s *stage) writePaces(now time.Time, flows []*flow, demand []bandwidth.Flow) {
 	busy := s.started() || s.rehearsing() || len(flows) > len(s.flows)
 	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
-	clock, mirrored, all := s.clock(now), s.mirroredSeats(now), s.mirrorsAll(now)
+	clock, mirrored, all := s.clock(now), s.mirroredSeats(now), s.mirrorsAll()
 	for _, seat := range s.seats {
 		seat.pace = &pb.Pace{
 			Clock: clock, MirroredSeats: mirrored, MirrorAll: all, Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,

@@ -40,19 +40,20 @@ func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []ban
 			left[link] *= max(1-s.loads[link], min(1, needed/rest/bandwidth.Headroom), leastLeft)
 		}
 	}
-	slowest, safeWithin := s.slowestPace(now), s.safeWithin(now)
+	slowest, safeWithin, critical := s.slowestPace(now), s.safeWithin(now), s.criticalLinks(links, demand)
 	for i, f := range flows {
 		speed, d := float64(eagerness), &demand[i]
 		if (s.rehearsing() && !s.isPipelined()) || s.seats[f.from].isUnproven() || s.seats[f.to].isUnproven() {
 			speed = curiosity
 		}
-		if d.Bytes > 0 && s.started() {
-			d.Bytes += s.haste(now, f)
+		if critical[uplink(f.from)] || critical[downlink(f.to)] {
+			d.Bytes *= mostHaste
+		} else if d.Bytes > 0 && s.started() {
+			d.Bytes += s.haste(now, f, safeWithin)
 		}
 		// Even a flow that seems done keeps a trickle: its last frames may have to be sent again.
 		d.Bytes = max(d.Bytes, s.bytes(f.size()+1)/100)
 		d.Most = max(d.Bytes/(ahead*min(rest, slowest)), speed*s.bytes(f.size()+1)/min(s.seconds, slowest))
-		d.Most = max(d.Most, min(s.bytes(f.parts-f.partsSent)/safeWithin, curiosity*s.bytes(f.size())/s.seconds))
 	}
 	for i, rate := range bandwidth.Share(left, demand) {
 		flows[i].rate, flows[i].ownRate = rate, rate
@@ -68,14 +69,28 @@ func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []ban
 // safeWithin is the time, in seconds, within which the members with room should upload the rest. One that dies before
 // then is noticed, and everybody downloads the result again, before the slowest upload is over.
 func (s *stage) safeWithin(now time.Time) float64 {
-	within := s.seconds - (s.repairTakes + commit.SilentAfter).Seconds()
-	switch {
-	case within < s.seconds/3:
-		return math.Inf(1) // the round is too short for that
-	case s.started():
-		return max(within-s.elapsed(now).Seconds(), time.Second.Seconds())
+	if !s.hasSlack {
+		return math.Inf(1)
 	}
-	return within
+	within := max(s.seconds-(s.repairTakes+commit.SilentAfter).Seconds(), s.seconds/3)
+	if s.started() {
+		within -= s.elapsed(now).Seconds()
+	}
+	return max(within, commit.RoundTrips.Seconds())
+}
+
+// criticalLinks are the slow members' links for which a round with slack waits. No haste elsewhere may take from them.
+func (s *stage) criticalLinks(links links, demand []bandwidth.Flow) []bool {
+	const nearly = 0.85
+	critical, owns := make([]bool, len(links.gauges)), make([]bool, len(s.seats))
+	for _, slice := range s.slices {
+		owns[slice.Owner] = true
+	}
+	for link, needed := range links.seconds(demand)[:2*len(s.seats)] {
+		seat, way := s.access(link)
+		critical[link] = s.hasSlack && !owns[seat.index] && needed > nearly*[2]time.Duration{outbound: s.uploadsTake, inbound: s.restTakes}[way].Seconds()
+	}
+	return critical
 }
 
 // nameSeeds picks the members that get the result first in a retry, so that they can soon keep it on disk and serve
@@ -127,7 +142,7 @@ func (s *stage) allowances(links links, demand []bandwidth.Flow) []float64 {
 	for link, needed := range needs {
 		seat, _ := s.access(link)
 		trying := s.rehearsing() || (seat != nil && (seat.isUnproven() || seat.benched))
-		if s.round.Attempt > 1 && s.isUplink(link) && seat.State == commit.Uploading {
+		if (s.round.Attempt > 1 || s.mirroredAll) && s.isUplink(link) && seat.State == commit.Uploading {
 			continue // until its parts are out, its death would cost another retry
 		}
 		if !trying {
@@ -160,7 +175,7 @@ func (s *stage) leastPace(seat *seat) float64 {
 
 // haste is a flow's extra weight, in bytes. What is urgent in a retry should end as early as it can, and not with the
 // whole second download. And our own pace must never be what makes a member late.
-func (s *stage) haste(now time.Time, f *flow) float64 {
+func (s *stage) haste(now time.Time, f *flow, safeWithin float64) float64 {
 	const leeway, partOfTimeLeft, tail = 1.25, 0.5, 0.03
 	weight := func(bytes, withinSeconds float64) float64 {
 		if bytes > 0 {
@@ -170,9 +185,9 @@ func (s *stage) haste(now time.Time, f *flow) float64 {
 	}
 	parts := s.bytes(f.parts - f.partsSent)
 	if s.round.Attempt > 1 {
-		return weight(parts, s.uploadsTake.Seconds()) + weight(s.urgentBytes(f)-parts, leeway*s.urgentTakes.Seconds())
+		return weight(parts, min(safeWithin, s.uploadsTake.Seconds())) + weight(s.urgentBytes(f)-parts, leeway*s.urgentTakes.Seconds())
 	}
-	return weight(parts, max(s.uploadsTake.Seconds(), partOfTimeLeft*s.round.Due(f.from).Sub(now).Seconds()))
+	return weight(parts, min(safeWithin, max(s.uploadsTake.Seconds(), partOfTimeLeft*s.round.Due(f.from).Sub(now).Seconds())))
 }
 
 // hurry stops trusting low estimates once a third of a step's time is gone, if it is far behind its plan or would
@@ -183,7 +198,7 @@ func (s *stage) hurry(now time.Time, links links, demand []bandwidth.Flow, capac
 	within, elapsed := s.slowestPace(now), s.elapsed(now)
 	behind := elapsed.Seconds() > 1.5*s.plannedSeconds+1 && now.Sub(s.retriedAt) > s.repairTakes*3/2
 	pressed := (s.uploadsTake > paceEvery && elapsed+s.uploadsTake > s.deadline*9/10) || now.Add(s.restTakes).After(s.round.HardEnd())
-	if !s.started() || elapsed < s.deadline/3 || !(behind || pressed) {
+	if !s.started() || elapsed < s.deadline/3 || (!behind && !pressed) {
 		return
 	}
 	s.hurried = make([]float64, len(capacities))

@@ -42,7 +42,7 @@ func (s *stage) callRoll(now time.Time) {
 			s.refuse(now, seat, why)
 		default:
 			if seat.gone == nil && s.started() {
-				s.churn.noteDeath(now)
+				s.churn.deaths++
 			}
 			// If others still hear it, its reports may be stuck behind chunks that nobody needs any more.
 			seat.gone, seat.flush = why, seat.flush || (seat.IsQuiet(now) && !seat.IsUnheard(now))

@@ -49,7 +49,9 @@ func (s *stage) shares(now time.Time, without ...*seat) (slicing.Solution, error
 	solution, err := solve(problem)
 	if err == nil && !s.settings.EqualSlices && !s.isExploring() {
 		problem, solution = withoutReturners(problem, solution, seats)
-		solution.Shares = strongShares(problem, solution, seats)
+		if strong := strongShares(problem, solution, seats); strong != nil {
+			solution.Shares, s.hasSlack = strong, true
+		}
 	}
 	bySeat := make([][]float64, s.groups)
 	for group, shares := range solution.Shares {
@@ -84,10 +86,11 @@ func withoutReturners(problem slicing.Problem, solution slicing.Solution, seats 
 
 // strongShares spends the slack of a round that waits on slow links. An owner whose links are full to the end is unsafe
 // to the end, and can keep no mirror. So the vector goes to the owners that could do it with a part of their links.
+// It returns nil if there are too few.
 func strongShares(problem slicing.Problem, solution slicing.Solution, seats []*seat) [][]float64 {
 	const sameTime, leastOwned = 1.002, 1 // in vectors: a sliver is not worth the risk
 	slowest := problem.Bytes / solution.Seconds
-	for _, part := range [...]float64{1.0 / 4, 1.0 / 3, 1.0 / 2, mostMirroredLoad} {
+	for _, part := range [...]float64{1.0 / 3, 1.0 / 2, mostMirroredLoad} {
 		strong, room := problem, 0.0
 		strong.Peers = slices.Clone(problem.Peers)
 		for i := range strong.Peers {
@@ -106,7 +109,7 @@ func strongShares(problem slicing.Problem, solution slicing.Solution, seats []*s
 			return quick.Shares
 		}
 	}
-	return solution.Shares
+	return nil
 }
 
 // planned is the rate at which slices count on a link. A mistake in the first rehearsal costs nothing, so it may be bold.

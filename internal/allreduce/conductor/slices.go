@@ -38,7 +38,7 @@ func (s *stage) hasOrphans() bool {
 // After it, only chunks that must or had better move do, since their parts have to be sent again.
 func (s *stage) reslice(now time.Time, due bool) {
 	settled := s.round.IsSettled() && len(s.slices) > 0
-	if settled && !(s.hasOrphans() && s.restTakes > commit.RoundTrips && s.hasTimeToMove(now)) {
+	if settled && (!s.hasOrphans() || s.restTakes <= commit.RoundTrips || !s.hasTimeToMove(now)) {
 		return // stand-ins will do for what is left
 	}
 	fresh := !s.started() && !s.inherited && (s.isStale() || (due && (s.rehearsing() || s.isCut())))
@@ -88,7 +88,7 @@ func (s *stage) reslice(now time.Time, due bool) {
 // balance moves chunks off the owners that hold the round up, if that pays for the parts sent again.
 func (s *stage) balance(now time.Time, current []allreduce.Slice, shares [][]float64) []allreduce.Slice {
 	links := s.links()
-	needed := links.seconds(s.demand(now, s.flowsFor(current)))
+	needed := links.seconds(s.demand(now, s.flowsFor(current, s.mirrors)))
 	before := slices.Max(needed)
 	next := s.move(current, shares, func(group int, owner *seat) float64 {
 		own := max(needed[uplink(owner.index)], needed[downlink(owner.index)])
@@ -100,10 +100,10 @@ func (s *stage) balance(now time.Time, current []allreduce.Slice, shares [][]flo
 	if slices.Equal(next, current) {
 		return current
 	}
-	flows := s.flowsFor(next)
+	flows := s.flowsFor(next, s.mirrors)
 	demand := s.demand(now, flows)
 	after := slices.Max(links.seconds(demand))
-	if slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.gone != nil && seat.Weight > 0 }) {
+	if s.mirroredAll || slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.gone != nil && seat.Weight > 0 }) {
 		// The dead cannot send again, and until the living have, any death is another retry.
 		for i, f := range flows {
 			demand[i].Bytes = min(demand[i].Bytes, s.bytes(f.partsLeft()))
@@ -129,8 +129,7 @@ func (s *stage) setSlices(now time.Time, next, mirrors []allreduce.Slice) {
 		return
 	}
 	before, punctual, orphaned := s.unsentParts(), s.punctual(now), s.hasOrphans()
-	s.slices, s.mirrors, s.changed = next, mirrors, true
-	s.route()
+	s.slices, s.mirrors, s.flows, s.changed = next, mirrors, s.flowsFor(next, mirrors), true
 	if !s.started() {
 		return
 	}

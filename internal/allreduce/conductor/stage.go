@@ -62,6 +62,7 @@ type attempt struct {
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
 	inherited              bool // the slices are an earlier conductor's, and bytes may be moving along them
 	mirroredAll            bool // owners have been told to copy everybody's parts
+	hasSlack               bool // the round waits on slow links, and its owners have room
 	cutsAreRipe            bool
 	ownerlessAt            time.Time
 	pacedAt                time.Time

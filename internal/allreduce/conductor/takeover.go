@@ -71,7 +71,7 @@ func (s *stage) lastClock() (last *pb.Clock, startedAt time.Time) {
 	last = &pb.Clock{}
 	for _, seat := range s.seats {
 		if c := seat.hello.GetClock(); c.GetStep() == s.step && int(c.Stage) == s.index && c.ElapsedMs >= last.ElapsedMs {
-			toldAt := seat.volunteer.introducedAt.Add(-time.Duration(seat.hello.ClockAgeMs) * time.Millisecond)
+			toldAt := seat.introducedAt.Add(-time.Duration(seat.hello.ClockAgeMs) * time.Millisecond)
 			last, startedAt = c, latest(toldAt, s.bornAt).Add(-time.Duration(c.ElapsedMs)*time.Millisecond)
 		}
 	}

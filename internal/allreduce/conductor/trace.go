@@ -46,6 +46,6 @@ func (s *stage) trace(now time.Time, links links, demand []bandwidth.Flow) {
 		}
 	}
 	st := func(x commit.State) int { return s.count(func(seat *seat) bool { return seat.State == x }) }
-	s.log.Info(fmt.Sprintf("T s%d st%d t=%.0f a%d up=%.1f rep=%.1f U%d D%d S%d hold%d cp%d si%d fl%d h%v |%s", s.step, s.index, s.elapsed(now).Seconds(), s.round.Attempt, s.uploadsTake.Seconds(), s.repairTakes.Seconds(),
-		st(commit.Uploading), st(commit.Delivered), st(commit.Safe), s.count((*seat).holds), copies, stand, fill, s.hurried != nil, text))
+	s.log.Info(fmt.Sprintf("T s%d st%d t=%.0f a%d up=%.1f rep=%.1f U%d D%d S%d hold%d cp%d si%d fl%d h%v sl%v ma%v |%s", s.step, s.index, s.elapsed(now).Seconds(), s.round.Attempt, s.uploadsTake.Seconds(), s.repairTakes.Seconds(),
+		st(commit.Uploading), st(commit.Delivered), st(commit.Safe), s.count((*seat).holds), copies, stand, fill, s.hurried != nil, s.hasSlack, s.mirroredAll, text))
 }
