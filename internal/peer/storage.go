@@ -18,7 +18,7 @@ type storage struct {
 	budgetBytes int64
 }
 
-func (s storage) NewStash() member.Stash {
+func (s storage) NewPartStore() member.PartStore {
 	chunks := partstore.New(s.results.Dir(), s.budgetBytes)
 	chunks.Quota = s.results.Quota
 	return chunks

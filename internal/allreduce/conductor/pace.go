@@ -42,7 +42,7 @@ func (s *stage) setPace(now time.Time) {
 	s.pacedAt = now
 	s.appointKeepers(now)
 	links := s.links()
-	flows := slices.Concat(s.flows, s.auditions(now))
+	flows := slices.Concat(s.flows, s.retests(now))
 	demand := s.demand(now, flows)
 	s.forecast(now, links, demand[:len(s.flows)])
 	s.setRates(now, links, flows, demand)

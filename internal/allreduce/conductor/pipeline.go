@@ -70,7 +70,7 @@ func (c *Conductor) runPipeline(now time.Time) {
 func (c *Conductor) describe(now time.Time, v *volunteer) dealer.Peer {
 	return dealer.Peer{
 		ID: v.id, Life: v.last.GetLife(), Address: v.address(), Site: v.site, Link: min(v.up.Sure(), v.down.Sure()),
-		Present: v.silence(now) == nil, Quiet: v.IsQuiet(now), Excused: v.benched || !c.hasMemory(v), Shift: v.last.GetShift(),
+		Present: v.silence(now) == nil, Quiet: v.IsQuiet(now), Excused: v.quarantined || !c.hasMemory(v), Shift: v.last.GetShift(),
 	}
 }
 

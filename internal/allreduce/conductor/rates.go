@@ -141,7 +141,7 @@ func (s *stage) allowances(links links, demand []bandwidth.Flow) []float64 {
 	}
 	for link, needed := range needs {
 		seat, _ := s.access(link)
-		trying := s.rehearsing() || (seat != nil && (seat.isUnproven() || seat.benched))
+		trying := s.rehearsing() || (seat != nil && (seat.isUnproven() || seat.quarantined))
 		if (s.round.Attempt > 1 || s.mirroredAll) && s.isUplink(link) && seat.State == commit.Uploading {
 			continue // until its parts are out, its death would cost another retry
 		}
@@ -165,8 +165,8 @@ func (s *stage) allowances(links links, demand []bandwidth.Flow) []float64 {
 func (s *stage) leastPace(seat *seat) float64 {
 	const margin = 1.15
 	switch {
-	case seat.benched && !seat.isMember():
-		return auditionMargin * s.neededRate()
+	case seat.quarantined && !seat.isMember():
+		return retestMargin * s.neededRate()
 	case s.started() && seat.isActive():
 		return margin * s.neededRate()
 	}

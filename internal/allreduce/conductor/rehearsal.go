@@ -111,7 +111,7 @@ func (s *stage) finishRehearsal(now time.Time) {
 	for _, seat := range s.seats {
 		if seat.isActive() && seat.hello != nil {
 			seat.measured = true
-			seat.benched = seat.contributes() && s.isTrickle(seat.up)
+			seat.quarantined = seat.contributes() && s.isTrickle(seat.up)
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (s *stage) callRoll(now time.Time) {
 	s.spareTheMute(now)
 	s.hearAppeals(now)
 	running := s.isRunning(now)
-	s.emptyBench(now)
+	s.liftQuarantines(now)
 	for _, seat := range s.seats {
 		if s.schedule != nil && s.schedule.Seats[seat.index].Address != seat.address() {
 			s.changed = true
@@ -75,7 +75,7 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 		return seat.dropped(pb.Drop_REASON_SILENT, "it restarted during the round")
 	case seat.cutOff != nil:
 		return seat.cutOff
-	case seat.benched && (!s.started() || !seat.isMember()):
+	case seat.quarantined && (!s.started() || !seat.isMember()):
 		return s.tooSlow(seat)
 	case s.isCatchingUp(seat):
 		return s.catchingUp(seat)

@@ -41,7 +41,7 @@ type seat struct {
 	download    download
 	cutOff      *pb.Drop // why it can do no more while its cuts last
 	appealUntil time.Time
-	triedAt     time.Time // when its last audition began
+	triedAt     time.Time // when its last retest began
 	doomedAt    time.Time // since when it has looked unable to make the deadline
 	cuts        int       // from how many
 	cutAt       time.Time // since when it has been cut from others

@@ -126,7 +126,7 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule, closed bool) 
 			seat.rejected = was.Drop
 		}
 		seat.absent = was.Drop.GetReason() == pb.Drop_REASON_NO_HAND_IN
-		seat.benched = was.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW
+		seat.quarantined = was.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW
 		if seat.last == nil {
 			seat.name = was.Name
 			seat.last = &pb.Report{Address: was.Address}

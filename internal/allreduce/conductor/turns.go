@@ -47,7 +47,7 @@ func (s *stage) mostFlows() int { return len(s.seats) * min(len(s.seats), int(s.
 
 func (s *stage) isDue(now time.Time) bool {
 	every := paceEvery
-	if s.crowded && !s.started() && !s.rehearsing() && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.benched }) {
+	if s.crowded && !s.started() && !s.rehearsing() && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.quarantined }) {
 		every = idlePaceEvery
 	}
 	return !s.postponed && !s.decided && now.Sub(s.pacedAt) >= every-TickEvery/2

@@ -52,16 +52,16 @@ type volunteer struct {
 
 	surveyedLandmarks int // how many landmarks its site was inferred from
 
-	overdue    bool          // it was dropped as slow, and has not finished a step since
-	missedStep uint64        // the last for which it handed in too late
-	lateBy     time.Duration // its last hand-in, after the stage's first
-	wasAwayFor time.Duration // the length of its last quiet spell
-	patient    bool          // it is one of many that the conductor has lost
-	returning  bool          // it was away when the last result was committed
-	weightless bool          // its last weight was 0
-	absent     bool          // it let a deadline pass, and has not handed in on time since
-	revoked    bool
-	benched    bool // its link cannot meet the deadline
+	overdue     bool          // it was dropped as slow, and has not finished a step since
+	missedStep  uint64        // the last for which it handed in too late
+	lateBy      time.Duration // its last hand-in, after the stage's first
+	wasAwayFor  time.Duration // the length of its last quiet spell
+	patient     bool          // it is one of many that the conductor has lost
+	returning   bool          // it was away when the last result was committed
+	weightless  bool          // its last weight was 0
+	absent      bool          // it let a deadline pass, and has not handed in on time since
+	revoked     bool
+	quarantined bool // its link cannot meet the deadline
 }
 
 func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {

@@ -22,14 +22,14 @@ func (m *Member) AddCopy(step uint64, digest vector.Digest, file File, layout ve
 		have: have, missing: layout.Chunks() - have.CountWithout(), digest: fingerprint.Digest(),
 	}
 	c := &Copy{Outcome: Outcome{Receipt: &pb.Receipt{Step: step, Digest: digest[:], Values: uint64(layout.Values)}, result: r}}
-	m.archive.copies = append(m.archive.copies, c)
+	m.cache.copies = append(m.cache.copies, c)
 	return c
 }
 
 // DropCopy removes a copy, and its file unless Fetch has made that a step's result.
 func (m *Member) DropCopy(c *Copy) {
-	m.archive.copies = slices.DeleteFunc(m.archive.copies, func(other *Copy) bool { return other == c })
-	if !slices.Contains(m.archive.results, c.result) {
+	m.cache.copies = slices.DeleteFunc(m.cache.copies, func(other *Copy) bool { return other == c })
+	if !slices.Contains(m.cache.results, c.result) {
 		c.result.discard()
 	}
 }
@@ -52,15 +52,15 @@ func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []ui
 	f.holders = slices.DeleteFunc(f.holders, func(h *holder) bool { return !slices.Contains(holders, h.id) })
 	f.add(slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return id == m.id }))
 	if c.result.whole() {
-		m.archive.prepare(&c.Outcome) // it came out wrong, so the fetch turns wary
+		m.cache.prepare(&c.Outcome) // it came out wrong, so the fetch turns wary
 		c.result.clear()
 	}
 	if c.inflow.copy == nil {
-		c.inflow = m.archive.inflow // each is timed on its own, as several may be under way, but begins as the last one went
+		c.inflow = m.cache.inflow // each is timed on its own, as several may be under way, but begins as the last one went
 	}
 	f.batch = c.inflow.batch(now, c, min(len(f.holders), holdersAtOnce))
-	m.archive.inflow.chunksPerS = c.inflow.chunksPerS
-	m.archive.ask(now, &c.Outcome)
+	m.cache.inflow.chunksPerS = c.inflow.chunksPerS
+	m.cache.ask(now, &c.Outcome)
 	return f.busy(), now.Sub(f.gainedAt)
 }
 

@@ -45,13 +45,13 @@ type holder struct {
 // Fetch asks for a decided step's result; call it again for as long as the result is wanted.
 // It returns the peers that may hold it, and how long it has been since any of them gave a chunk.
 func (m *Member) Fetch(now time.Time, step uint64) (holders []uint64, stalled time.Duration) {
-	o := m.archive.outcomes[step]
+	o := m.cache.outcomes[step]
 	if o == nil || len(o.Receipt.Digest) != len(vector.Digest{}) || o.Result() != nil {
 		return nil, 0
 	}
 	if here := m.Find(step, o.Receipt.Digest); here != nil { // the step was replayed, or had a second file
-		if o.result = here; !slices.Contains(m.archive.results, here) {
-			m.archive.results = append(m.archive.results, here)
+		if o.result = here; !slices.Contains(m.cache.results, here) {
+			m.cache.results = append(m.cache.results, here)
 		}
 		return nil, 0
 	}
@@ -65,7 +65,7 @@ func (m *Member) Fetch(now time.Time, step uint64) (holders []uint64, stalled ti
 	if now.Sub(o.fetch.gainedAt) > StuckAfter {
 		o.fetch.add(m.PossibleHolders(o.Receipt))
 	}
-	m.archive.ask(now, o)
+	m.cache.ask(now, o)
 	return o.fetch.busy(), now.Sub(o.fetch.gainedAt)
 }
 
@@ -133,7 +133,7 @@ func (m *Member) PossibleHolders(receipt *pb.Receipt) []uint64 {
 }
 
 // ask keeps a few holders busy.
-func (a *archive) ask(now time.Time, o *Outcome) {
+func (a *cache) ask(now time.Time, o *Outcome) {
 	f := o.fetch
 	if now.After(f.wantedUntil) || !a.prepare(o) {
 		return
@@ -192,7 +192,7 @@ func (h *holder) assign(from, to int, taken vector.Set) (batch vector.Set) {
 }
 
 // prepare gives the fetch a result to fill, and starts over if the last one came out wrong.
-func (a *archive) prepare(o *Outcome) bool {
+func (a *cache) prepare(o *Outcome) bool {
 	if wrong := o.result; wrong != nil && wrong.whole() {
 		a.remove(func(r *Result) bool { return r == wrong })
 		o.fetch.wary = true
@@ -232,7 +232,7 @@ func (f *fetch) requeue(now time.Time, h *holder, place int) {
 }
 
 // fetching lists the outcome and the copies that wait for an answer with this step and name.
-func (a *archive) fetching(step, name uint64) []*Outcome {
+func (a *cache) fetching(step, name uint64) []*Outcome {
 	all := []*Outcome{a.outcomes[step]}
 	for _, c := range a.copies {
 		all = append(all, &c.Outcome)
@@ -242,7 +242,7 @@ func (a *archive) fetching(step, name uint64) []*Outcome {
 	})
 }
 
-func (a *archive) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Frame) {
+func (a *cache) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Frame) {
 	i := slices.IndexFunc(o.fetch.holders, func(h *holder) bool { return h.id == from })
 	r, chunk := o.result, int(f.Chunk)
 	if i < 0 || r == nil || r.whole() {

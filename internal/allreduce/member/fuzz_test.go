@@ -20,10 +20,10 @@ import (
 
 const fuzzedChunkValues = 4
 
-// smallStorage has the real stash, and room for small results.
+// smallStorage has the real part store, and room for small results.
 type smallStorage struct{}
 
-func (smallStorage) NewStash() member.Stash { return partstore.New("", math.MaxInt64) }
+func (smallStorage) NewPartStore() member.PartStore { return partstore.New("", math.MaxInt64) }
 
 func (smallStorage) NewFile(_ uint64, sizeBytes int64) (member.File, error) {
 	if sizeBytes > 1<<20 {
@@ -186,7 +186,7 @@ func TestTheFuzzedStageAgreesWhenNothingIsGarbled(t *testing.T) {
 	}
 }
 
-// Each of these pairs once left a chunk of the wrong size in the stash, and crashed the owner that read it.
+// Each of these pairs once left a chunk of the wrong size in the part store, and crashed the owner that read it.
 func TestAWeightlessFrameCannotSmuggleInAChunk(t *testing.T) {
 	for _, kind := range []wire.Kind{wire.Part, wire.Mean} {
 		for _, payload := range [][]byte{nil, make([]byte, 20000)} {

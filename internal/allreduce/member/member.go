@@ -35,7 +35,7 @@ type Member struct {
 	earlyBytes int
 	lostFrom   map[uint64]bool // peers whose frames went missing before there was a step to tell
 
-	archive archive
+	cache   cache
 	letters []Letter
 	stirred bool
 }
@@ -43,7 +43,7 @@ type Member struct {
 // New returns a member that has heard nothing yet.
 func New(id uint64, chunkValues int, storage Storage) *Member {
 	m := &Member{id: id, chunkValues: chunkValues, storage: storage, handIns: map[uint64]*handIn{}, lostFrom: map[uint64]bool{}}
-	m.archive = archive{
+	m.cache = cache{
 		member: m, outcomes: map[uint64]*Outcome{}, wanted: map[uint64][]*request{},
 		keepAfter: math.MaxUint64, budgetBytes: keptBudgetBytes,
 	}
@@ -79,7 +79,7 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 		m.leaveStep()
 		m.step = newStep(now, m, schedule, me)
 		m.forgetHandIns()
-		m.archive.prune()
+		m.cache.prune()
 	}
 	m.step.follow(schedule)
 	for _, seat := range schedule.Seats {
@@ -163,7 +163,7 @@ func (m *Member) Tick(now time.Time) {
 	if s := m.open(); s != nil {
 		s.remind(now)
 	}
-	m.archive.tick(now)
+	m.cache.tick(now)
 }
 
 // Letters returns, once, the frames that are to be posted.

@@ -119,7 +119,7 @@ func (s *step) copyFrame(part Key, buffer []byte) (wire.Frame, bool) {
 	if !held.chunks.Has(part.Chunk) {
 		return wire.Frame{}, false // the schedule has since named another hand-in
 	}
-	data, ok := s.stash.Get(part)
+	data, ok := s.store.Get(part)
 	return wire.Frame{
 		Kind: wire.Copy, Group: uint32(part.Source), Chunk: uint32(part.Chunk), Name: held.HandIn, Weight: held.Weight,
 		Payload: append(buffer, data...)[len(buffer):], Checksum: vector.Checksum(data),

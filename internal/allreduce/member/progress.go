@@ -8,7 +8,7 @@ import (
 
 // progress is what the conductor is told of the open attempt.
 func (s *step) progress() *pb.Progress {
-	p := &pb.Progress{ResultsMissing: uint32(s.Layout.Chunks()), Conflict: s.conflict, PartsFull: s.stashFull}
+	p := &pb.Progress{ResultsMissing: uint32(s.Layout.Chunks()), Conflict: s.conflict, PartsFull: s.partsFull}
 	if r := s.result; r != nil {
 		p.Tag, p.ResultsMissing = r.tag, uint32(r.missing)
 		if r.whole() {

@@ -25,7 +25,7 @@ func (m *Member) Receive(now time.Time, from uint64, f wire.Frame) {
 	switch f.Kind {
 	case wire.Filler:
 	case wire.Want, wire.Kept, wire.Lack:
-		m.archive.receive(now, from, f)
+		m.cache.receive(now, from, f)
 	default:
 		switch s := m.step; {
 		case s == nil || s.isBefore(f):
@@ -125,7 +125,7 @@ func (s *step) receivePart(seat, chunk int, f wire.Frame) {
 	if held.has(chunk) {
 		return
 	}
-	if s.failed(s.stash.Put(Key{seat, chunk}, f.Payload, f.Checksum)) {
+	if s.failed(s.store.Put(Key{seat, chunk}, f.Payload, f.Checksum)) {
 		return
 	}
 	held.chunks.Add(chunk)

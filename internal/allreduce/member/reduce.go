@@ -64,7 +64,7 @@ func (s *step) part(seat, chunk int) ([]byte, bool) {
 	if seat == s.me {
 		return s.ownPart(chunk, s.scratch[:0])
 	}
-	part, ok := s.stash.Get(Key{seat, chunk})
+	part, ok := s.store.Get(Key{seat, chunk})
 	if !ok {
 		s.parts[seat].chunks.Remove(chunk)
 		s.tell(seat, wire.Lost)
@@ -91,16 +91,16 @@ func (s *step) keepMean(group, chunk int, named allreduce.Contribution, data []b
 		s.conflict = true
 		return false
 	}
-	if held.chunks.Has(chunk) || s.failed(s.stash.Put(s.meanKey(group, chunk), data, vector.Checksum(data))) {
+	if held.chunks.Has(chunk) || s.failed(s.store.Put(s.meanKey(group, chunk), data, vector.Checksum(data))) {
 		return false
 	}
 	held.chunks.Add(chunk)
 	return true
 }
 
-// groupMean reads a chunk of a group's mean. If the stash has lost it, it is made or sent again.
+// groupMean reads a chunk of a group's mean. If the part store has lost it, it is made or sent again.
 func (s *step) groupMean(group, chunk int) ([]byte, bool) {
-	mean, ok := s.stash.Get(s.meanKey(group, chunk))
+	mean, ok := s.store.Get(s.meanKey(group, chunk))
 	if ok {
 		return mean, true
 	}

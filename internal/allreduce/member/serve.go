@@ -23,7 +23,7 @@ type request struct {
 	madeAt time.Time
 }
 
-func (a *archive) takeRequest(now time.Time, from uint64, f wire.Frame) {
+func (a *cache) takeRequest(now time.Time, from uint64, f wire.Frame) {
 	named := func(r *Result) bool { return r != nil && r.step == f.Step && r.whole() && r.digest.Short() == f.Name }
 	result := a.member.Holding() // the receipt may reach the fetcher first
 	if kept := a.find(named); kept != nil {
@@ -47,15 +47,15 @@ func (a *archive) takeRequest(now time.Time, from uint64, f wire.Frame) {
 
 // Fetchers lists the peers that wait for kept chunks.
 func (m *Member) Fetchers() []uint64 {
-	if len(m.archive.wanted) == 0 {
+	if len(m.cache.wanted) == 0 {
 		return nil
 	}
-	return slices.Sorted(maps.Keys(m.archive.wanted))
+	return slices.Sorted(maps.Keys(m.cache.wanted))
 }
 
 // NextKept returns the next chunk that a peer has asked for. Its payload is appended to buffer.
 func (m *Member) NextKept(to uint64, buffer []byte) (wire.Frame, bool) {
-	a := &m.archive
+	a := &m.cache
 	for ; len(a.wanted[to]) > 0; a.wanted[to] = a.wanted[to][1:] {
 		for r := a.wanted[to][0]; len(r.chunks) > 0; {
 			chunk := r.chunks[0]

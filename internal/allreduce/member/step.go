@@ -17,8 +17,8 @@ type step struct {
 	begun  time.Time // when the wait for neighbours began
 	over   bool
 
-	stash     Stash
-	stashFull bool
+	store     PartStore
+	partsFull bool
 	input     *handIn   // nil unless this peer's own hand-in is the one that counts
 	parts     []pile    // by seat
 	streams   []*stream // by seat; nil where nothing was ever exchanged
@@ -36,13 +36,13 @@ type step struct {
 	duty      []vector.Set // by group: the chunks that this peer owns
 	dutyOrder []task
 	tasks     []task // chunks that may have become ready
-	lostTasks []task // whose mean the stash lost; they wait for a tick, as it may lose them again
+	lostTasks []task // whose mean the part store lost; they wait for a tick, as it may lose them again
 	sweptAt   time.Time
 	mean      vector.Mean
 	scratch   []byte
 }
 
-// A pile is the chunks in the stash that came from one member, or from one group.
+// A pile is the chunks in the part store that came from one member, or from one group.
 type pile struct {
 	allreduce.Contribution // for a group: its tag and its total weight
 	chunks                 vector.Set
@@ -56,7 +56,7 @@ type task struct{ group, chunk int }
 
 func newStep(now time.Time, m *Member, schedule *allreduce.Schedule, me int) *step {
 	return &step{
-		member: m, me: me, begun: now, stash: m.storage.NewStash(),
+		member: m, me: me, begun: now, store: m.storage.NewPartStore(),
 		parts: make([]pile, len(schedule.Seats)), streams: make([]*stream, len(schedule.Seats)),
 		Schedule: schedule, mean: vector.Mean{Codec: schedule.Layout.Codec},
 	}
@@ -102,7 +102,7 @@ func (s *step) ownsAnyOf(chunks []vector.Set) bool {
 }
 
 func (s *step) beginAttempt() {
-	s.member.archive.shelve(s.result, false)
+	s.member.cache.retire(s.result, false)
 	s.means, s.result, s.resultSquares, s.conflict = make([]pile, len(s.Members)), nil, nil, false
 	for _, stream := range s.streams {
 		if stream != nil {
@@ -113,8 +113,8 @@ func (s *step) beginAttempt() {
 
 func (s *step) end() {
 	s.over = true
-	s.stash.Close()
-	s.member.archive.shelve(s.result, true)
+	s.store.Close()
+	s.member.cache.retire(s.result, true)
 }
 
 // ownedBy lists the chunks that a seat owns for a group.
@@ -162,7 +162,7 @@ func (s *step) contribute() {
 
 // failed reports whether storage refused a chunk, and has the conductor told that this peer had better own nothing.
 func (s *step) failed(err error) bool {
-	s.stashFull = s.stashFull || err != nil
+	s.partsFull = s.partsFull || err != nil
 	return err != nil
 }
 

@@ -9,19 +9,19 @@ import (
 
 // Storage is where a member puts bytes. It may fail or return garbage: that costs time, never a right answer.
 type Storage interface {
-	// NewStash returns an empty place for one step's parts.
-	NewStash() Stash
+	// NewPartStore returns an empty place for one step's parts.
+	NewPartStore() PartStore
 	// NewFile returns an empty place for one result of a step.
 	NewFile(step uint64, sizeBytes int64) (File, error)
 	// NewScratch returns an empty place that need not outlast the process. It is called without a lock.
 	NewScratch(sizeBytes int64) (File, error)
 }
 
-// A Key names a chunk in a stash. Sources are numbered: first the seats, then the groups.
+// A Key names a chunk in a part store. Sources are numbered: first the seats, then the groups.
 type Key struct{ Source, Chunk int }
 
-// A Stash keeps chunks until the round ends, so that a repair need not move them again.
-type Stash interface {
+// A PartStore keeps chunks until the round ends, so that a repair need not move them again.
+type PartStore interface {
 	Put(key Key, data []byte, checksum uint32) error
 	// Get returns a chunk, good until the next call, or false if it is missing or damaged.
 	Get(key Key) ([]byte, bool)

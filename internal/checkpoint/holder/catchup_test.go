@@ -17,7 +17,7 @@ type unanswered struct {
 	Host
 }
 
-func (unanswered) NewStash() member.Stash                       { return nil }
+func (unanswered) NewPartStore() member.PartStore               { return nil }
 func (unanswered) NewResult(uint64, int64) (member.File, error) { return nil, nil }
 func (unanswered) CanReach(uint64) bool                         { return true }
 

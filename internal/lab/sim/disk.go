@@ -65,7 +65,7 @@ func (m *machine) isFull() bool { return m.w.now < m.fullUntil }
 // refusesBytes is true of some writes to a full disk; memory takes the others.
 func (m *machine) refusesBytes() bool { return m.isFull() && m.w.chance(0.3) }
 
-// NewFile and NewStash make a machine the member's storage.
+// NewFile and NewPartStore make a machine the member's storage.
 func (m *machine) NewFile(step uint64, sizeBytes int64) (member.File, error) {
 	if m.refusesBytes() {
 		return nil, errDiskFull
@@ -83,7 +83,7 @@ func (m *machine) NewScratch(sizeBytes int64) (member.File, error) {
 	return &file{machine: m, data: make([]byte, sizeBytes)}, nil
 }
 
-func (m *machine) NewStash() member.Stash { return stash{m, map[member.Key][]byte{}} }
+func (m *machine) NewPartStore() member.PartStore { return partStore{m, map[member.Key][]byte{}} }
 
 // losePower leaves of each unsynced file all, nothing, or a part.
 func (m *machine) losePower() {
@@ -107,7 +107,7 @@ func (m *machine) rollBack(to time.Duration) {
 	}
 }
 
-// rot changes a byte of one of the newest files, and has stashes lose chunks for a time.
+// rot changes a byte of one of the newest files, and has part stores lose chunks for a time.
 func (m *machine) rot(until time.Duration) {
 	if m.rottingUntil = until; len(m.files) == 0 {
 		return
@@ -136,13 +136,13 @@ func (p *peer) restore(files []*file) {
 	p.restored = true
 }
 
-// A stash loses chunks while the machine's disk is bad. The real one finds that out by their checksums.
-type stash struct {
+// A partStore loses chunks while the machine's disk is bad. The real one finds that out by their checksums.
+type partStore struct {
 	machine *machine
 	chunks  map[member.Key][]byte
 }
 
-func (s stash) Put(key member.Key, data []byte, _ uint32) error {
+func (s partStore) Put(key member.Key, data []byte, _ uint32) error {
 	if s.machine.refusesBytes() {
 		return errDiskFull
 	}
@@ -150,7 +150,7 @@ func (s stash) Put(key member.Key, data []byte, _ uint32) error {
 	return nil
 }
 
-func (s stash) Get(key member.Key) ([]byte, bool) {
+func (s partStore) Get(key member.Key) ([]byte, bool) {
 	if m := s.machine; m.w.now < m.rottingUntil && m.w.chance(0.1) {
 		delete(s.chunks, key)
 	}
@@ -158,4 +158,4 @@ func (s stash) Get(key member.Key) ([]byte, bool) {
 	return data, ok
 }
 
-func (s stash) Close() { clear(s.chunks) }
+func (s partStore) Close() { clear(s.chunks) }

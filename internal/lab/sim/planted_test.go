@@ -63,7 +63,7 @@ var plantedBugs = []plantedBug{
 		{"member/member.go", "if old != nil && (!allreduce.Newer(", "if old != nil && old.Serial == message.Serial && (!allreduce.Newer("},
 	}},
 	{"keepers keep no more than others", []edit{
-		{"member/archive.go", "\t\tif r.OnDisk {", "\t\tif false {"},
+		{"member/cache.go", "\t\tif r.OnDisk {", "\t\tif false {"},
 	}},
 	{"a commit does not wait for the disks", []edit{
 		{"commit/decide.go", "if onDisk < max(1, r.copies()) {", "if onDisk < 1 {"},
@@ -161,7 +161,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"../checkpoint/holder/catchup.go", "o.Receipt.Stage == at.Stage {\n\t\treceipt = o.Receipt", "true {\n\t\treceipt, at.Stage = o.Receipt, o.Receipt.Stage"},
 	}},
 	{"results go before any snapshot contains them", []edit{
-		{"member/archive.go", " || step > a.keepAfter", ""},
+		{"member/cache.go", " || step > a.keepAfter", ""},
 	}},
 	{"a hand-in on other weights is counted", []edit{
 		{"../checkpoint/drift/election.go", "return !Between(votes[camp[0]].Sketch, vote.Sketch).Diverged()", "return vote.Sketch != nil"},

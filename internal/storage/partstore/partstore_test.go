@@ -24,7 +24,7 @@ func put(s *partstore.Store, i int) error {
 	return s.Put(member.Key{Chunk: i}, content(i), vector.Checksum(content(i)))
 }
 
-func newStash(t *testing.T, dir string, budgetBytes int64, chunks int) *partstore.Store {
+func newStore(t *testing.T, dir string, budgetBytes int64, chunks int) *partstore.Store {
 	s := partstore.New(dir, budgetBytes)
 	t.Cleanup(func() {
 		s.Close()
@@ -50,7 +50,7 @@ func wantHeld(t *testing.T, s *partstore.Store, held ...bool) {
 
 func TestOnlyWhatExceedsTheBudgetSpills(t *testing.T) {
 	dir := t.TempDir()
-	s := newStash(t, dir, 2*chunkBytes+100, 2)
+	s := newStore(t, dir, 2*chunkBytes+100, 2)
 	if len(spills(dir)) > 0 {
 		t.Error("spilled within the budget")
 	}
@@ -64,7 +64,7 @@ func TestOnlyWhatExceedsTheBudgetSpills(t *testing.T) {
 }
 
 func TestPutKeepsACopy(t *testing.T) {
-	s, data := newStash(t, t.TempDir(), chunkBytes, 0), content(0)
+	s, data := newStore(t, t.TempDir(), chunkBytes, 0), content(0)
 	testkit.Check(t, s.Put(member.Key{}, data, vector.Checksum(data)))
 	clear(data)
 	wantHeld(t, s, true)
@@ -72,7 +72,7 @@ func TestPutKeepsACopy(t *testing.T) {
 
 func TestDamageIsNoticedAndCanBeMended(t *testing.T) {
 	dir := t.TempDir()
-	s := newStash(t, dir, 0, 3)
+	s := newStore(t, dir, 0, 3)
 	spill := testkit.Must(os.OpenFile(spills(dir)[0], os.O_WRONLY, 0))
 	defer spill.Close()
 	testkit.Must(spill.WriteAt([]byte{0xff}, 77))
@@ -86,7 +86,7 @@ func TestDamageIsNoticedAndCanBeMended(t *testing.T) {
 
 func TestAFullDiskCostsOnlyTheChunksThatDoNotFit(t *testing.T) {
 	dir := smalldisk.New(t, 1<<20)
-	s := newStash(t, dir, chunkBytes, 3)
+	s := newStore(t, dir, chunkBytes, 3)
 	free := smalldisk.Fill(t, dir)
 	if put(s, 3) == nil {
 		t.Error("a full disk took a chunk")
@@ -100,7 +100,7 @@ func TestAFullDiskCostsOnlyTheChunksThatDoNotFit(t *testing.T) {
 
 func TestSpillsTakeAQuarterOfAQuota(t *testing.T) {
 	dir := t.TempDir()
-	s := newStash(t, dir, 0, 0)
+	s := newStore(t, dir, 0, 0)
 	s.Quota = &quota.Quota{Dir: dir, LimitBytes: 8 * chunkBytes}
 	for i := range 3 {
 		if err := put(s, i); errors.Is(err, quota.ErrExceeded) != (i == 2) {

@@ -20,8 +20,8 @@ const (
 	keptBudgetBytes = 2 << 30
 )
 
-// An archive is the results of past attempts and steps: the ones held, served and fetched.
-type archive struct {
+// A cache is the results of past attempts and steps: the ones held, served and fetched.
+type cache struct {
 	member   *Member
 	results  []*Result
 	outcomes map[uint64]*Outcome
@@ -49,9 +49,9 @@ func (o *Outcome) Result() *Result {
 	return nil
 }
 
-// shelve takes a result that no attempt works on any more. A whole one may have been reported, and so
+// retire takes a result that no attempt works on any more. A whole one may have been reported, and so
 // may be committed yet; a partial one is worth keeping only if its attempt was the step's last.
-func (a *archive) shelve(r *Result, last bool) {
+func (a *cache) retire(r *Result, last bool) {
 	switch {
 	case r == nil:
 	case r.whole() || last:
@@ -67,15 +67,15 @@ func (m *Member) Restore(step uint64, file File, layout vector.Layout, fingerpri
 	for chunk := range layout.Chunks() {
 		r.have.Add(chunk)
 	}
-	m.archive.results = append(m.archive.results, r)
-	if o := m.archive.outcomes[step]; o != nil && o.Result() == nil && r.matches(o.Receipt) {
+	m.cache.results = append(m.cache.results, r)
+	if o := m.cache.outcomes[step]; o != nil && o.Result() == nil && r.matches(o.Receipt) {
 		o.result = r
 	}
 }
 
 // Decide tells the member a step's stored receipt.
 func (m *Member) Decide(receipt *pb.Receipt) {
-	a := &m.archive
+	a := &m.cache
 	if a.outcomes[receipt.Step] != nil {
 		return
 	}
@@ -95,19 +95,19 @@ func (m *Member) Decide(receipt *pb.Receipt) {
 }
 
 // Outcome returns what the member knows of a decided step, or nil.
-func (m *Member) Outcome(step uint64) *Outcome { return m.archive.outcomes[step] }
+func (m *Member) Outcome(step uint64) *Outcome { return m.cache.outcomes[step] }
 
 // Find returns the whole result or copy that has a step and a digest, or nil.
 func (m *Member) Find(step uint64, digest []byte) *Result {
-	return m.archive.find(func(r *Result) bool { return r.step == step && r.whole() && bytes.Equal(r.digest[:], digest) })
+	return m.cache.find(func(r *Result) bool { return r.step == step && r.whole() && bytes.Equal(r.digest[:], digest) })
 }
 
 // Has is Find for the name that a vector has on the wire.
 func (m *Member) Has(step, name uint64) bool {
-	return m.archive.find(func(r *Result) bool { return r.step == step && r.whole() && r.digest.Short() == name }) != nil
+	return m.cache.find(func(r *Result) bool { return r.step == step && r.whole() && r.digest.Short() == name }) != nil
 }
 
-func (a *archive) find(wanted func(*Result) bool) *Result {
+func (a *cache) find(wanted func(*Result) bool) *Result {
 	if i := slices.IndexFunc(a.results, wanted); i >= 0 {
 		return a.results[i]
 	}
@@ -120,16 +120,16 @@ func (a *archive) find(wanted func(*Result) bool) *Result {
 }
 
 // KeepAfter has the member keep the results of all later steps, however old: a stage's state depends on them.
-func (m *Member) KeepAfter(step uint64) { m.archive.keepAfter = step }
+func (m *Member) KeepAfter(step uint64) { m.cache.keepAfter = step }
 
 // KeepWithin has the member keep fewer old results for others, if they would take more than this.
 func (m *Member) KeepWithin(budgetBytes int64) {
-	m.archive.budgetBytes = min(budgetBytes, keptBudgetBytes)
+	m.cache.budgetBytes = min(budgetBytes, keptBudgetBytes)
 }
 
-// prune bounds the archive. A result that is being fetched, or was lately, stays. So do those of the member's
+// prune bounds the cache. A result that is being fetched, or was lately, stays. So do those of the member's
 // own last steps: after a move to a stage that is ahead they look old, but its trainer has yet to read them.
-func (a *archive) prune() {
+func (a *cache) prune() {
 	now := a.member.step.Step
 	if !slices.Contains(a.followed, now) {
 		a.followed = append(a.followed[max(0, len(a.followed)-recentSteps):], now)
@@ -148,7 +148,7 @@ func (a *archive) prune() {
 	maps.DeleteFunc(a.outcomes, func(step uint64, o *Outcome) bool { return o.result == nil && !keep(step, recentSteps) })
 }
 
-func (a *archive) remove(doomed func(*Result) bool) {
+func (a *cache) remove(doomed func(*Result) bool) {
 	a.results = slices.DeleteFunc(a.results, func(r *Result) bool {
 		if !doomed(r) {
 			return false
@@ -163,7 +163,7 @@ func (a *archive) remove(doomed func(*Result) bool) {
 	})
 }
 
-func (a *archive) receive(now time.Time, from uint64, f wire.Frame) {
+func (a *cache) receive(now time.Time, from uint64, f wire.Frame) {
 	if vector.Checksum(f.Payload) != f.Checksum {
 		return
 	}
@@ -176,7 +176,7 @@ func (a *archive) receive(now time.Time, from uint64, f wire.Frame) {
 	}
 }
 
-func (a *archive) tick(now time.Time) {
+func (a *cache) tick(now time.Time) {
 	maps.DeleteFunc(a.wanted, func(_ uint64, requests []*request) bool {
 		return now.Sub(requests[len(requests)-1].madeAt) > requestLease
 	})
