@@ -92,9 +92,12 @@ The first item showed in that example, and the others in the simulator.
    that made a stage of two look like one, and its wrong state was offered. The last receipt's seats count now.
 4. **A new conductor readmitted one side of a tie** before it had heard the other, and committed it. A refusal now stands.
 5. **All hand-ins of weight 0 have one name**, so a restarted peer was judged by the sketch of its earlier life.
+6. **A joiner that could not get a result was given the newest state, vouched for or not**, though it was only cut off
+   for a moment. That last resort now waits until no trainer is left whose next step could vouch.
 
 The simulator's judge was wrong too, at first. It knew a saved state only if it was not rounded, called a tie a false
 refusal if the other replica had been dropped for something else, and expected reloads where no trainer ever saves.
+It also let two replicas skip the same step, and then blamed the system for believing them.
 
 ## What it does not do
 

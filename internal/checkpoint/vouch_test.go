@@ -50,3 +50,13 @@ func TestAReplicaThatHasDriftedIsOfferedACloseAndRecentState(t *testing.T) {
 		}
 	}
 }
+
+func TestAStuckPeerWaitsWhileATrainerCanStillVouch(t *testing.T) {
+	for want, trainer := range map[int]*pb.Position{0: {Step: 10}, 1: nil} {
+		ada := holder(1, unvouched("a", 1))
+		ada.Standing.Trainer = trainer
+		if sources := advise(&pb.Standing{Trainer: &pb.Position{}, Stuck: true}, 0, ada, holder(2)).Sources; len(sources) != want {
+			t.Errorf("with a trainer at %v, it is offered %v", trainer, sources)
+		}
+	}
+}
