@@ -2,8 +2,8 @@
 
 ## The problem
 
-The simulator samples. It ran 100,000 seeds and never found the round without an end that `attrition-80` showed in every
-run. The commit core is now 500 lines with no I/O, so on a small round every order of events can be tried.
+The simulator samples. It never found the round without an end that `attrition-80` showed in every run.
+The commit core is now 500 lines with no I/O, so on a small round every order of events can be tried.
 
 `TestSearch` in `internal/allreduce/commit` does that, breadth first. It drives the real `commit.Round` as the conductor's
 tick does. `scripts/search` runs it in full, and `scripts/search --plant` runs it once with each planted bug.
@@ -63,8 +63,14 @@ No scope breaks a promise. The counts vary a little from run to run, since ties 
 | fair | 1 | | at any time | 1.3 million | 32 million |
 | fair | 2 | | after each event | 5.8 million | 93 million |
 | fair, with mirrors | 1 | | after each event | 487,000 | 7.5 million |
+| fair, with mirrors | 2 | | after each event | 43.0 million | 702 million |
 | hostile | 0 | any number | after each event | 78,000 | 2.6 million |
 | hostile | 1 | 0 | at any time | 1.2 million | 110 million |
+| hostile | 1 | any number | after each event | 3.6 million | 150 million |
+| hostile | 2 | 1 | after each event | 6.1 million | 257 million |
+
+That is 62 million states and 1.36 billion transitions. They took 67 minutes of processor time on a loaded machine, and
+5.3 GB, so 8 cores should need about 9 minutes.
 
 The first row and two smaller scopes run with the ordinary tests, in 4 s of processor time, or a minute of it under the race
 detector. In a hostile world every proposal is tried and checked in every state, even where the search follows no more.
@@ -103,7 +109,8 @@ It also showed four limits of the promises. The checks allow them by name.
 
 `planted_test.go` has 21 in the core, and one in the model's ledger. Among them are two disks for three, tags or digests
 that are not compared, a hard end that waits for a veto, extensions without a limit, a close on one holder, and the two
-flaws above. Each must be reported as the right broken promise, with a shortest trace. This is the close on one holder:
+flaws above. Each must be reported as the right broken promise, with a shortest trace. All 22 are, in a minute
+and a half, and 19 already in the scopes of the ordinary tests. This is the close on one holder:
 
     broken promise: a single failure changed a closed membership. At first A owns, and nobody mirrors.
      1. A gets D's part; A reports
