@@ -208,7 +208,7 @@ func (g *Gauge) Urge(now time.Time) {
 	}
 }
 
-// Probe has a link that was never full tried in the largest leaps, until Relax.
+// Probe has a link tried in the largest leaps, until Relax.
 func (g *Gauge) Probe(now time.Time) {
 	g.step, g.mostStep, g.calmUntil, g.urged = largestStep, largestStep, now, true
 }

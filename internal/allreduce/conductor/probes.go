@@ -6,11 +6,10 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
 // A round that waits on slow uplinks never fills its other links, yet a second download needs all that they can carry.
-// So a link that would hold that download up, and was never found full, is probed with filler while the uploads go on.
+// So a link that may be faster than is known, and would hold that download up, is probed with filler while the uploads go on.
 
 const (
 	probeFor     = 4 * time.Second
@@ -40,25 +39,11 @@ func (s *stage) probedLinks(now time.Time) (probed []int) {
 	if !s.started() || s.uploadsTake < 2*probeFor {
 		return nil
 	}
-	slowestKnown, fastest := boundless, 0.0
-	for _, seat := range s.seats {
-		if fastest = max(fastest, seat.up.Proven()); seat.isActive() && seat.down.Found() && !s.isTrickle(seat.down) {
-			slowestKnown = min(slowestKnown, seat.down.Rate())
-		}
-	}
-	usefulUp := fastest / 2
-	if s.repairTakes.Seconds() > s.seconds/4 {
-		usefulUp = boundless // a late death is dear, so every owner counts
-	}
+	usefulUp, usefulDown := s.usefulRates()
 	var waiting []int
 	for link, gauge := range s.numbered.gauges[:2*len(s.seats)] {
 		seat, way := s.access(link)
-		wanted := slowestKnown
-		if seat.aggregates() {
-			wanted = [2]float64{outbound: usefulUp, inbound: max(wanted, seat.up.Proven())}[way]
-		}
-		needed := seat.isActive() && !gauge.Found() && gauge.Proven() < wanted*bandwidth.Headroom &&
-			(way == inbound || (seat.aggregates() && seat.State > commit.Uploading))
+		needed := seat.isActive() && s.needsProbe(now, seat, way, [2]float64{outbound: usefulUp, inbound: usefulDown}[way])
 		switch since := now.Sub(seat.probes[way].at); {
 		case since < probeFor && needed:
 			probed = append(probed, link)
@@ -77,6 +62,37 @@ func (s *stage) probedLinks(now time.Time) (probed []int) {
 		s.numbered.gauges[link].Probe(now)
 	}
 	return probed
+}
+
+// usefulRates are those beyond which it is not worth knowing more of an owner's uplink, or of any downlink.
+func (s *stage) usefulRates() (up, down float64) {
+	var limits []float64
+	for _, seat := range s.seats {
+		if up = max(up, seat.up.Proven()/2); seat.isActive() && seat.down.Found() {
+			limits = append(limits, seat.down.Rate())
+		}
+	}
+	if s.repairTakes.Seconds() > s.seconds/4 {
+		up = boundless // a late death is dear, so every owner counts
+	}
+	if len(limits) == 0 {
+		return up, boundless
+	}
+	slices.Sort(limits)
+	return up, limits[len(limits)/2] // not the lowest, which may have been found in a bad moment
+}
+
+func (s *stage) needsProbe(now time.Time, seat *seat, way way, useful float64) bool {
+	const clearly = 0.8
+	switch {
+	case way == outbound:
+		return seat.aggregates() && seat.State > commit.Uploading && !seat.up.Found() && seat.up.Proven() < useful
+	case seat.down.Found():
+		return seat.down.Rate() < clearly*useful && !seat.down.WasFull(now)
+	case seat.aggregates():
+		useful = max(useful, seat.up.Proven())
+	}
+	return seat.down.Proven() < useful
 }
 
 // probes fill a link through the flows that it shares with owners, the stronger the more.
