@@ -83,7 +83,7 @@ tiny batch on a fast network can pay more than 2%.
 
 ## What failed
 
-The first item showed in that example, and the others in the simulator.
+The first item showed in that example, the last in a test, and the others in the simulator.
 
 1. **The joiner ended 3.6e-6 away.** It had been given the state of the replica that rounds up, which was within the
    tolerance. States that are close to the reference now come first.
@@ -94,6 +94,8 @@ The first item showed in that example, and the others in the simulator.
 5. **All hand-ins of weight 0 have one name**, so a restarted peer was judged by the sketch of its earlier life.
 6. **A joiner that could not get a result was given the newest state, vouched for or not**, though it was only cut off
    for a moment. That last resort now waits until no trainer is left whose next step could vouch.
+7. **The state that ends a drift is older than the replica's own two**, so the peer was told to delete it, sometimes before
+   the trainer had opened it. It now stays until the trainer speaks again, and the test's trainer is slow to open it.
 
 The simulator's judge was wrong too, at first. It knew a saved state only if it was not rounded, called a tie a false
 refusal if the other replica had been dropped for something else, and expected reloads where no trainer ever saves.

@@ -1,10 +1,12 @@
 """Replicas that leave their stage's state, by a mishap or by rounding, come back to it."""
 
+import time
+
 import pytest
 import torch
 from torch.nn.utils import parameters_to_vector
 
-from swarmweave.torch import Optimizer
+from swarmweave.torch import Optimizer, Part
 from swarmweave.torch.sketch import project
 
 
@@ -64,7 +66,13 @@ def test_two_replicas_that_differ_both_recompute_their_state(swarm_of, together)
     assert torch.equal(eve, ada)
 
 
-def test_rounding_is_bounded_and_never_refused(swarm_of, together):
+def test_rounding_is_bounded_and_never_refused(swarm_of, together, monkeypatch):
+    def load_late(part, path, load=Part.load):
+        time.sleep(0.7)  # by then the peer has been told that it has newer states, and can spare this one
+        load(part, path)
+
+    monkeypatch.setattr(Part, "load", load_late)
+
     @torch.no_grad()
     def round_up(_, inner):
         for parameter in inner.param_groups[0]["params"]:

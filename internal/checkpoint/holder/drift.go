@@ -18,6 +18,8 @@ type replica struct {
 	diverged, drifted bool
 	// loaded is the snapshot that the state came from, until a receipt has borne it out.
 	loaded *Snapshot
+	// opening is the same until the trainer speaks again. It must stay on disk meanwhile, though there are newer ones.
+	opening *Snapshot
 	// fresh is the snapshot that is fetched to end a drift, and resumeAt the step that the trainer gave up for it.
 	fresh    *pb.Snapshot
 	resumeAt uint64
@@ -26,7 +28,7 @@ type replica struct {
 // Loaded says that the trainer is given a snapshot, or nil for the first state, in place of its own.
 func (h *Holder) Loaded(s *Snapshot) {
 	was := h.replica
-	h.replica = replica{loaded: s}
+	h.replica = replica{loaded: s, opening: s}
 	if s != nil && checkpoint.Same(s.Snapshot, was.fresh) && !was.diverged {
 		h.replica.resumeAt = h.trainer.GetStep()
 	}
@@ -103,6 +105,19 @@ func (r *replica) position(named *pb.Position) *pb.Position {
 		return &pb.Position{Stage: named.Stage, Step: r.resumeAt}
 	}
 	return named
+}
+
+// keepAfter returns the step after which results must be kept: the safe one, or that from which a reload replays.
+func (h *Holder) keepAfter(safeStep uint64) uint64 {
+	switch r := &h.replica; {
+	case r.fresh != nil && r.drifted:
+		return min(safeStep, r.fresh.Step)
+	case r.opening != nil && r.resumeAt > 0:
+		return min(safeStep, r.opening.Step)
+	case h.trainer.GetStep() < r.resumeAt:
+		return min(safeStep, h.trainer.GetStep())
+	}
+	return safeStep
 }
 
 // Tick goes on with the fetch that ends a drift, beside the trainer's work. It returns the peers to connect to.

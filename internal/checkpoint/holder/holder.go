@@ -150,15 +150,9 @@ func (h *Holder) Heed(order *pb.Order) bool {
 		return false
 	}
 	h.advice = advice
-	keepAfter := advice.SafeStep
-	if fresh := h.replica.fresh; fresh != nil && h.replica.drifted {
-		keepAfter = min(keepAfter, fresh.Step)
-	} else if h.trainer.GetStep() < h.replica.resumeAt {
-		keepAfter = min(keepAfter, h.trainer.GetStep())
-	}
-	h.member.KeepAfter(keepAfter)
+	h.member.KeepAfter(h.keepAfter(advice.SafeStep))
 	h.drop(func(s *Snapshot) bool {
-		return slices.ContainsFunc(advice.Spare, func(spare *pb.Snapshot) bool { return checkpoint.Same(spare, s.Snapshot) })
+		return s != h.replica.opening && slices.ContainsFunc(advice.Spare, func(spare *pb.Snapshot) bool { return checkpoint.Same(spare, s.Snapshot) })
 	})
 	return true
 }
@@ -166,6 +160,7 @@ func (h *Holder) Heed(order *pb.Order) bool {
 // NoteTrainer takes a trainer's word for the state that it has, which is nil if it has none.
 func (h *Holder) NoteTrainer(at *pb.Position) {
 	h.Use()
+	h.replica.opening = nil
 	if h.trainer == nil || at == nil || h.trainer.Step != at.Step {
 		h.stuck = false
 	}
