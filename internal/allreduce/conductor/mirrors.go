@@ -145,7 +145,7 @@ func (s *stage) mirroredSeats(now time.Time) []byte {
 	const slowPart = 0.6
 	var seats vector.Set
 	for _, seat := range s.seats {
-		slow := float64(s.layout.Bytes())/seat.up.Sure() > slowPart*s.seconds && seat.measured
+		slow := float64(s.layout.Bytes())/seat.up.Sure() > slowPart*s.seconds && (seat.measured || seat.up.Found())
 		slow = slow && mirrorPolicy != "none"
 		if seat.mirrored = s.started() && (seat.mirrored || slow || seat.gone != nil || seat.IsUnheard(now)); seat.mirrored && seat.isMember() {
 			seats.Add(seat.index)

@@ -88,15 +88,16 @@ func withoutReturners(problem slicing.Problem, solution slicing.Solution, seats 
 // to the end, and can keep no mirror. So the vector goes to the owners that could do it with a part of their links.
 // It returns nil if there are too few.
 func strongShares(problem slicing.Problem, solution slicing.Solution, seats []*seat) [][]float64 {
-	const sameTime, leastOwned = 1.002, 1 // in vectors: a sliver is not worth the risk
+	const sameTime = 1.002
 	slowest := problem.Bytes / solution.Seconds
-	for _, part := range [...]float64{1.0 / 3, 1.0 / 2, mostMirroredLoad} {
-		strong, room := problem, 0.0
+	// An owner must have room to serve so many vectors: a sliver is not worth the risk, unless it is needed.
+	for _, try := range [...]struct{ part, leastOwned float64 }{{1.0 / 3, 2}, {1.0 / 2, 2}, {mostMirroredLoad, 2}, {mostMirroredLoad, 1}} {
+		strong, room, part := problem, 0.0, try.part
 		strong.Peers = slices.Clone(problem.Peers)
 		for i := range strong.Peers {
 			peer, usable := &strong.Peers[i], part-seats[i].lateBy.Seconds()/solution.Seconds
 			owned := usable*min(peer.Up, peer.Down)/slowest - 1
-			if peer.Aggregates = peer.Aggregates && owned >= leastOwned; peer.Aggregates {
+			if peer.Aggregates = peer.Aggregates && owned >= try.leastOwned; peer.Aggregates {
 				peer.Up, peer.Down, room = usable*peer.Up, usable*peer.Down, room+owned
 			} else {
 				peer.Down = max(part*peer.Down, min(peer.Down, slowest)) // so that owners must serve no faster than before
