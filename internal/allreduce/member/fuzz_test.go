@@ -57,8 +57,9 @@ func newGarbledStage(t *testing.T, dice *garble.Dice) *garbledStage {
 	layout.Values = layout.ChunkValues*11/2 - 1
 	s := &garbledStage{layout: layout, T: t, dice: dice, now: time.Unix(1e9, 0), schedule: &pb.Schedule{
 		Epoch: 1, Serial: 1, Plan: 1, Step: 1, Attempt: 1, Values: uint64(layout.Values), Codec: pb.Codec(layout.Codec),
-		Seats:  []*pb.Seat{{Id: 1}, {Id: 2}, {Id: 3, Group: 1}, {Id: 4, Group: 1}},
-		Slices: []*pb.Slice{{Owner: 1, To: 2}, {Owner: 2, From: 2, To: 6}, {Group: 1, Owner: 3, To: 6}},
+		Seats:   []*pb.Seat{{Id: 1}, {Id: 2}, {Id: 3, Group: 1}, {Id: 4, Group: 1}},
+		Slices:  []*pb.Slice{{Owner: 1, To: 2}, {Owner: 2, From: 2, To: 6}, {Group: 1, Owner: 3, To: 6}},
+		Mirrors: []*pb.Slice{{Owner: 2, To: 1}, {Owner: 3, From: 1, To: 5}, {Group: 1, Owner: 1, From: 3, To: 6}},
 	}}
 	for _, seat := range s.schedule.Seats {
 		s.members = append(s.members, member.New(seat.Id, fuzzedChunkValues, smallStorage{}))
@@ -85,6 +86,19 @@ func (s *garbledStage) follow(m *member.Member, schedule *pb.Schedule) {
 	if m.Follow(s.now, schedule) && before != nil && (!allreduce.Newer(schedule, before.Schedule) || schedule.Plan < before.Plan) {
 		s.Fatalf("went back from %v to %v", before, schedule)
 	}
+}
+
+// pace has a member copy parts and stand in, in a way that may make no sense.
+func (s *garbledStage) pace(m *member.Member) {
+	var mirrored vector.Set
+	mirrored.Add(s.dice.Roll(len(s.members)))
+	pace := &pb.Pace{MirroredSeats: mirrored.Append(nil), MirrorAll: s.dice.Rarely(2), Flows: []*pb.Pace_Flow{
+		{Seat: uint32(s.dice.Roll(len(s.members))), StandInFor: []uint32{uint32(s.dice.Roll(len(s.members)))}, StandsIn: s.dice.Rarely(2)},
+	}}
+	for s.dice.Rarely(2) {
+		s.dice.Message(pace)
+	}
+	m.Heed(s.now, pace)
 }
 
 // exchange lets each member work and send a little, and reports whether any had something to do.
@@ -142,7 +156,7 @@ func (s *garbledStage) decide(holder *member.Member) {
 	s.announce()
 }
 
-// FuzzMember garbles frames, schedules and receipts. Members may come to disagree, but none may crash or go back.
+// FuzzMember garbles frames, schedules, paces and receipts. Members may come to disagree, but none may crash or go back.
 func FuzzMember(f *testing.F) {
 	garble.Fuzz(f, func(t *testing.T, dice *garble.Dice) {
 		s := newGarbledStage(t, dice)
@@ -162,6 +176,11 @@ func FuzzMember(f *testing.F) {
 				m.Lost(dice.Uint(1))
 			case 4:
 				s.decide(m)
+			case 5, 6:
+				s.pace(m)
+			case 7: // one slice passes to another peer, which may have been its mirror
+				garble.Pick(dice, s.schedule.Slices...).Owner = m.ID()
+				s.announce()
 			}
 			s.exchange()
 		}

@@ -101,6 +101,15 @@ func (m *mirroring) unqueueCopies() {
 	}
 }
 
+// forgetCopies has a seat's parts copied anew, as the mirrors throw away those of a hand-in that does not count.
+func (s *step) forgetCopies(seat int) {
+	for _, stream := range s.streams {
+		if stream != nil {
+			delete(stream.copied, seat)
+		}
+	}
+}
+
 // offerToMirror passes on a part that has just arrived.
 func (s *step) offerToMirror(part Key) {
 	for _, stream := range s.mirrorStreams {

@@ -80,6 +80,7 @@ func (s *step) follow(schedule *allreduce.Schedule) {
 			if held.Known() {
 				s.conflict = s.conflict || sameAttempt
 				s.tell(seat, wire.Lost)
+				s.forgetCopies(seat)
 			}
 		}
 	}
