@@ -24,3 +24,13 @@ func TestAFallIsRememberedHoweverItComes(t *testing.T) {
 		}
 	}
 }
+
+func TestRecallKeepsALowerBoundALowerBound(t *testing.T) {
+	const believed, proven = 8e6, 2e6
+	for _, filled := range []bool{false, true} {
+		g := Recall(believed, proven, 0, filled)
+		if g.Found() != filled || g.Rate() > proven/Headroom || g.Proven() < proven {
+			t.Errorf("filled is %v, but found is %v, at %v Mbit/s", filled, g.Found(), g.LogValue())
+		}
+	}
+}
