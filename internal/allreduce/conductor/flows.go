@@ -6,7 +6,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -139,7 +138,6 @@ func (s *stage) flowBetween(from, to int) *flow {
 // noteProgress takes in a report made under the current schedule.
 func (s *stage) noteProgress(now time.Time, seat *seat) {
 	p, first := seat.last.Progress, seat.progress == nil
-	p.Flows = slices.DeleteFunc(p.Flows, func(f *pb.Progress_Flow) bool { return f == nil || int(f.Seat) >= len(s.seats) })
 	if p.ResultsMissing < seat.progress.GetResultsMissing() {
 		seat.download.advancedAt = now
 	}
@@ -147,10 +145,14 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 	s.reported = slices.Grow(s.reported[:0], len(s.seats))[:len(s.seats)]
 	reported := s.reported
 	clear(reported)
+	sound := p.Flows[:0] // one for each seat: the list is passed on to stand-ins
 	for _, f := range p.Flows {
-		reported[f.Seat] = f
-		seat.owing = seat.owing || f.PartsMissing > 0
+		if f != nil && int(f.Seat) < len(s.seats) && reported[f.Seat] == nil {
+			reported[f.Seat], sound = f, append(sound, f)
+			seat.owing = seat.owing || f.PartsMissing > 0
+		}
 	}
+	p.Flows = sound
 	if !seat.isMember() {
 		return
 	}

@@ -1,6 +1,7 @@
 package conductor_test
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"testing"
@@ -21,6 +22,7 @@ import (
 type puppet struct {
 	id, life, number uint64
 	schedule         *pb.Schedule
+	pace             *pb.Pace
 	introduce        bool
 	quarrelsome      bool
 	beats            int // reports in this step
@@ -37,7 +39,7 @@ func (p *puppet) report() *pb.Report {
 	r := &pb.Report{
 		Life: p.life, Number: p.number, Address: "puppet", HasTrainer: true, LandmarksUs: map[string]uint32{"coordinator": 9000},
 		Epoch: s.GetEpoch(), Serial: s.GetSerial(), Plan: s.GetPlan(), Stage: s.GetStage(), Step: s.GetStep(),
-		Traffic: &pb.Traffic{IntervalUs: 250_000, DeliveredBytes: 250_000, ReceivedBytes: 250_000}, Progress: &pb.Progress{},
+		Traffic: &pb.Traffic{IntervalUs: 250_000, DeliveredBytes: 250_000, ReceivedBytes: 250_000}, Progress: &pb.Progress{ResultsMissing: 4},
 	}
 	r.Shift = &pb.Shift{
 		Plan: s.GetPlan(), Step: s.GetStep(), Asked: true, ComputeS: 0.1,
@@ -48,16 +50,18 @@ func (p *puppet) report() *pb.Report {
 		r.Standing = &pb.Standing{Trainer: &pb.Position{Step: at}, Saved: []*pb.Snapshot{snapshot}}
 	}
 	if p.introduce {
-		r.Hello = &pb.Hello{Schedule: s}
+		r.Hello = &pb.Hello{Schedule: s, Clock: p.pace.GetClock(), ClockAgeMs: 250, Estimate: p.pace.GetEstimate()}
 	}
 	for seat := range uint32(len(s.GetSeats())) {
 		r.Traffic.Neighbours = append(r.Traffic.Neighbours, &pb.Traffic_Neighbour{Seat: seat, ReceivedBytes: 50_000, LagMs: new(uint32(1)), RoundTripUs: 9000})
-		r.Progress.Flows = append(r.Progress.Flows, &pb.Progress_Flow{Seat: seat, PartsUnsent: 1, ResultsUnsent: 1, PartsMissing: 1})
+		r.Progress.Flows = append(r.Progress.Flows, &pb.Progress_Flow{
+			Seat: seat, PartsUnsent: 1, ResultsUnsent: 1, PartsMissing: 1, ResultsMissing: 1, CopiesUnsent: 1, CopiesMissing: 1,
+		})
 	}
 	if p.beats >= handInAt {
 		r.HandIn = &pb.HandIn{Id: p.contribution().HandIn, Weight: p.contribution().Weight}
 	}
-	if p.beats >= holdAt && s != nil {
+	if p.beats >= holdAt+int(p.id) && s != nil { // one after another, so that some stand in
 		r.Progress = &pb.Progress{Tag: puppetsTag(s), Digest: make([]byte, len(vector.Digest{})), OnDisk: true, Conflict: p.quarrelsome}
 	}
 	return proto.CloneOf(r)
@@ -167,8 +171,9 @@ func (s *puppetShow) obey(dispatch conductor.Dispatch) {
 		}
 		p.schedule = order.Schedule
 	}
+	p.pace = cmp.Or(order.Pace, p.pace)
 	for _, flow := range order.Pace.GetFlows() {
-		if sound := flow.Rate >= 0 && flow.Ceiling >= flow.Rate && flow.Ceiling <= math.MaxFloat32; !sound {
+		if sound := flow.Rate >= 0 && flow.Ceiling >= flow.Rate && flow.Ceiling <= math.MaxFloat32; !sound || len(flow.StandInFor) > len(s.puppets) {
 			s.Fatalf("the pace %v", order.Pace)
 		}
 	}
