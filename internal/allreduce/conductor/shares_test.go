@@ -1,7 +1,9 @@
 package conductor
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -26,6 +28,34 @@ func TestAPeerThatFetchesAMissedResultOwnsNothingUnlessItIsNeeded(t *testing.T) 
 		s.admit(s.bornAt, away)
 		if share := testkit.Must(s.shares(s.bornAt)).Shares[0][away.index]; (share > 0) != c.owns {
 			t.Errorf("%s gets a share of %v", name, share)
+		}
+	}
+}
+
+func TestSlackGoesToTheOwnersThatAreStrongAndPunctual(t *testing.T) {
+	const middling = 1.5 * slowLink
+	for name, c := range map[string]struct {
+		links  []float32
+		lateBy time.Duration // the first peer's last hand-in
+		owners []int
+		slack  bool
+	}{
+		"equal links have none": {[]float32{slowLink, slowLink, slowLink, slowLink}, 0, []int{0, 1, 2, 3}, false},
+		"a sliver is not owned": {[]float32{fastLink, fastLink, middling, slowLink}, 0, []int{0, 1}, true},
+		"one hands in late":     {[]float32{fastLink, fastLink, fastLink, slowLink}, 5 * time.Second, []int{1, 2}, true},
+	} {
+		s := newScript(t, c.links...)
+		s.seats[0].lateBy = c.lateBy
+		s.play(time.Second, waiting)
+		s.hasSlack = false
+		var owners []int
+		for seat, share := range testkit.Must(s.shares(s.now)).Shares[0] {
+			if share > 0 {
+				owners = append(owners, seat)
+			}
+		}
+		if !slices.Equal(owners, c.owners) || s.hasSlack != c.slack {
+			t.Errorf("%s: the owners are %v, and slack is %v", name, owners, s.hasSlack)
 		}
 	}
 }

@@ -172,9 +172,9 @@ func (s *stage) relieveStuck(now time.Time) {
 	}
 }
 
-// relieve is all that trouble as an owner costs a member: its slices.
+// relieve is all that trouble as an owner costs a member: its slices. The last owner keeps them, or the step would abort.
 func (s *stage) relieve(seat *seat) {
-	if !seat.relieved {
+	if !seat.relieved && (!s.mayOwn(seat) || s.count(s.mayOwn) > 1) {
 		s.log.Info("relieved of its slices", "stage", s.index, "step", s.step, "peer", seat.name)
 		seat.relieved, seat.flush = true, true
 	}

@@ -1,0 +1,100 @@
+package conductor
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Four fast peers own the vector, and have room for mirrors.
+var mixedLinks = []float32{fastLink, fastLink, fastLink, fastLink, slowLink, slowLink}
+
+func TestADeadOwnersChunksGoToItsMirrorsAndItStaysInTheAverage(t *testing.T) {
+	s := newScript(t, mixedLinks...)
+	s.play(2*time.Second, waiting)
+	before, dead := allreduce.Overlay(s.slices, s.mirrors), s.slices[0].Owner
+	s.peers[dead].dead = true
+	s.play(commit.SilentAfter+time.Second, waiting)
+	for _, piece := range before {
+		if owner := s.ownerOf(piece.From); piece.Owner == dead && owner != piece.Mirror {
+			t.Errorf("%v went to seat %d", piece, owner)
+		}
+	}
+	s.play(time.Second, s.holding)
+	s.checkAllCount()
+}
+
+func (s *script) ownerOf(chunk int) int {
+	return s.slices[slices.IndexFunc(s.slices, func(slice allreduce.Slice) bool { return chunk < slice.To })].Owner
+}
+
+func TestASlowDownloadCostsNoMembership(t *testing.T) {
+	const slow = 5
+	s := newScript(t, mixedLinks...)
+	s.play(time.Second, waiting)
+	s.play(scriptedDeadline/2, func(seat int) *pb.Progress {
+		if seat == slow {
+			return waiting(seat)
+		}
+		return s.holding(seat)
+	})
+	if s.checkAllCount(); !s.outcome.Members[slow].Unconfirmed {
+		t.Error("the receipt says that the slow peer has the result")
+	}
+}
+
+func TestASlowOwnerLosesItsSlicesAndNotItsPlace(t *testing.T) {
+	const slow = 0
+	for name, progress := range map[string]func(seat int) *pb.Progress{
+		"its results do not arrive": func(int) *pb.Progress { return waitingFor(slow) },
+		"parts do not reach it": func(seat int) *pb.Progress {
+			p := waitingFor(slow)
+			if seat == slow {
+				p.Flows = []*pb.Progress_Flow{{Seat: 1, PartsMissing: 1}, {Seat: 2, PartsMissing: 1}, {Seat: 3, PartsMissing: 1}}
+			}
+			return p
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+			s.play(scriptedDeadline+2*time.Second, progress)
+			if owners := s.owners(); len(owners) == 0 || slices.Contains(owners, slow) {
+				t.Errorf("the owners are %v", owners)
+			}
+			s.play(time.Second, s.holding)
+			s.checkAllCount()
+		})
+	}
+}
+
+func TestTheOnlyOwnerKeepsItsSlicesHoweverSlow(t *testing.T) {
+	const only = 0
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	for _, p := range s.peers[only+1:] {
+		p.address = ""
+	}
+	s.play(time.Second, waiting)
+	s.play(scriptedDeadline+5*time.Second, func(seat int) *pb.Progress {
+		if seat == only {
+			return s.holding(seat)
+		}
+		return waitingFor(only)
+	})
+	s.play(time.Second, s.holding)
+	s.checkAllCount()
+}
+
+// A stand-in lists the chunks of each seat that it is given, so a long list would exhaust an honest peer's memory.
+func TestAReportThatRepeatsASeatIsNotPassedOn(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(time.Second, func(int) *pb.Progress {
+		return &pb.Progress{ResultsMissing: 1, Flows: slices.Repeat(waitingFor(1).Flows, 1000)}
+	})
+	if seats := s.standIn(s.flowBetween(0, 2), fastLink).standsInFor; len(seats) != 1 {
+		t.Errorf("it stands in for %d seats", len(seats))
+	}
+}

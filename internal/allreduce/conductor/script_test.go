@@ -1,0 +1,128 @@
+package conductor
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+const (
+	scriptedChunks   = 100
+	scriptedDeadline = 20 * time.Second
+	// With these rates, a vector takes about 8 s and 0.1 s.
+	slowLink, fastLink = 2e5, 2e7
+)
+
+// A script is one round in which the peers move no bytes, and report what a test tells them to.
+type script struct {
+	*testing.T
+	*stage
+	now     time.Time
+	config  Config
+	peers   []*scriptedPeer // by seat
+	outcome *pb.Receipt
+}
+
+type scriptedPeer struct {
+	hello      *pb.Hello
+	address    string
+	dead       bool
+	schedule   *pb.Schedule
+	reports    uint64
+	handedInAt time.Time
+}
+
+// newScript has a peer for each link, and nothing is reported yet.
+func newScript(t *testing.T, links ...float32) *script {
+	s, group := &script{T: t, now: time.Unix(1e9, 0)}, &pb.Plan_Group{}
+	for i, rate := range links {
+		group.Peers = append(group.Peers, uint64(i+1))
+		s.peers = append(s.peers, &scriptedPeer{address: "open:7400", hello: &pb.Hello{Estimate: &pb.Estimate{
+			Measured: true, Up: rate, Down: rate, ProvenUp: rate, ProvenDown: rate, UpFilled: true, DownFilled: true,
+		}}})
+	}
+	s.config = Config{
+		Settings:    &pb.Settings{Values: scriptedChunks * vector.ChunkValues, Stages: 1, DeadlineMs: uint32(scriptedDeadline.Milliseconds())},
+		ChunkValues: vector.ChunkValues, Log: slog.New(slog.DiscardHandler),
+		Plans: []*pb.Plan{{Version: 1, FirstStep: 1, Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{group}}}}},
+	}
+	s.takeOver()
+	return s
+}
+
+func (s *script) takeOver() {
+	s.config.Epoch++
+	s.stage = New(s.now, s.config).stages[0]
+}
+
+// play has each seat report its progress, until the time is over or the round is decided.
+func (s *script) play(span time.Duration, progress func(seat int) *pb.Progress) {
+	for end := s.now.Add(span); s.now.Before(end) && s.outcome == nil; s.now = s.now.Add(paceEvery) {
+		for seat, p := range s.peers {
+			if !p.dead {
+				s.Hear(s.now, Arrival{ID: uint64(seat + 1), Report: p.report(s.now, progress(seat))})
+			}
+		}
+		s.Tick(s.now)
+		out := s.Drain()
+		for _, dispatch := range out.Orders {
+			s.peers[dispatch.To-1].obey(dispatch.Order)
+		}
+		if len(out.Receipts) > 0 {
+			s.outcome = out.Receipts[0]
+		}
+	}
+}
+
+func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
+	p.reports++
+	r := &pb.Report{Life: 1, Number: p.reports, Address: p.address, HasTrainer: true, Hello: p.hello}
+	if s := p.schedule; s != nil {
+		p.handedInAt = cmp.Or(p.handedInAt, now)
+		r.Epoch, r.Serial, r.Plan, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Step, progress
+		r.HandIn = &pb.HandIn{Id: 7, Weight: 1, AgeMs: uint32(now.Sub(p.handedInAt).Milliseconds())}
+	}
+	return r
+}
+
+func (p *scriptedPeer) obey(order *pb.Order) {
+	if order.Schedule != nil {
+		p.schedule = testkit.Must(allreduce.Read(order.Schedule, vector.ChunkValues)).Schedule
+	}
+	p.hello.Schedule, p.hello.Clock = p.schedule, order.Pace.GetClock()
+}
+
+// holding is the progress of a peer that has the result on disk.
+func (s *script) holding(int) *pb.Progress {
+	return &pb.Progress{Tag: s.round.Tag(), Digest: make([]byte, len(vector.Digest{})), OnDisk: true}
+}
+
+// waiting is the progress of a peer that lacks no parts, and has no results.
+func waiting(int) *pb.Progress { return &pb.Progress{ResultsMissing: scriptedChunks} }
+
+// waitingFor is that of one that lacks only an owner's results.
+func waitingFor(owner int) *pb.Progress {
+	return &pb.Progress{ResultsMissing: 1, Flows: []*pb.Progress_Flow{{Seat: uint32(owner), ResultsMissing: 1}}}
+}
+
+// checkAllCount fails unless the first attempt has committed, with everybody in it.
+func (s *script) checkAllCount() {
+	s.Helper()
+	if r := s.outcome; len(r.GetMembers()) != len(s.peers) || r.Attempt != 1 {
+		s.Fatalf("the outcome is %v", r)
+	}
+}
+
+func (s *script) owners() (seats []int) {
+	for _, slice := range s.slices {
+		seats = append(seats, slice.Owner)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(seats)))
+}

@@ -1,0 +1,30 @@
+package conductor
+
+import (
+	"testing"
+	"time"
+)
+
+func TestASuccessorGoesOnWithTheClockTheCloseAndAPlannedTime(t *testing.T) {
+	s := newScript(t, mixedLinks...)
+	s.play(5*time.Second, waiting)
+	left := s.round.HardEnd().Sub(s.now)
+	if !s.round.IsClosed() {
+		t.Fatal("all are safe, but the membership is open")
+	}
+
+	s.now = s.now.Add(time.Minute)
+	s.takeOver()
+	s.play(paceEvery, waiting)
+	if now := s.round.HardEnd().Sub(s.now); (now - left).Abs() > paceEvery {
+		t.Errorf("%v were left before the takeover, and %v after it", left, now)
+	}
+	if !s.round.IsClosed() {
+		t.Error("the membership is open again")
+	}
+	if s.plannedSeconds == 0 {
+		t.Error("the round has no planned time, so it counts as behind")
+	}
+	s.play(time.Second, s.holding)
+	s.checkAllCount()
+}
