@@ -36,14 +36,14 @@ func (v *volunteer) isProbed(now time.Time, way way) bool {
 
 // probedLinks begins and ends probes, and returns the links that have one.
 func (s *stage) probedLinks(now time.Time) (probed []int) {
-	if !s.started() || s.uploadsTake < 2*probeFor {
+	if !s.started() {
 		return nil
 	}
 	usefulUp, usefulDown := s.usefulRates()
 	var waiting []int
 	for link, gauge := range s.numbered.gauges[:2*len(s.seats)] {
 		seat, way := s.access(link)
-		needed := seat.isActive() && s.needsProbe(now, seat, way, [2]float64{outbound: usefulUp, inbound: usefulDown}[way])
+		needed := s.uploadsTake >= 2*probeFor && seat.isActive() && s.needsProbe(now, seat, way, [2]float64{outbound: usefulUp, inbound: usefulDown}[way])
 		switch since := now.Sub(seat.probes[way].at); {
 		case since < probeFor && needed:
 			probed = append(probed, link)
