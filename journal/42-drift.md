@@ -93,7 +93,8 @@ The first item showed in that example, the last in a test, and the others in the
 4. **A new conductor readmitted one side of a tie** before it had heard the other, and committed it. A refusal now stands.
 5. **All hand-ins of weight 0 have one name**, so a restarted peer was judged by the sketch of its earlier life.
 6. **A joiner that could not get a result was given the newest state, vouched for or not**, though it was only cut off
-   for a moment. That last resort now waits until no trainer is left whose next step could vouch.
+   for a moment. That last resort now waits until no trainer is left whose next step could vouch. The first mend
+   looked only for a trainer at the very last step, and missed the moment after each receipt.
 7. **The state that ends a drift is older than the replica's own two**, so the peer was told to delete it, sometimes before
    the trainer had opened it. It now stays until the trainer speaks again, and the test's trainer is slow to open it.
 

@@ -102,8 +102,8 @@ func (s *stock) choose() {
 		if IsVouched(source.Snapshot) && source.Snapshot.Step >= s.safeStep && (s.offer == nil || compareTrust(source, s.offer) > 0) {
 			s.offer = source
 		}
-		if !IsVouched(source.Snapshot) && (s.hasArchive || s.furthest == s.decided) {
-			continue // it may be a diverged replica's, and a rollback, or a current trainer's next step, is a sure way on
+		if !IsVouched(source.Snapshot) && (s.hasArchive || s.furthest >= source.Snapshot.Step) {
+			continue // it may be a diverged replica's, and a rollback, or a trainer that has come as far, is a sure way on
 		}
 		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), compareTrust(source, s.newest)) > 0 {
 			s.newest = source
