@@ -100,14 +100,16 @@ The first item showed in that example, the last in a test, and the others in the
 
 The simulator's judge was wrong too, at first. It knew a saved state only if it was not rounded, called a tie a false
 refusal if the other replica had been dropped for something else, and expected reloads where no trainer ever saves.
-It also let two replicas skip the same step, and then blamed the system for believing them.
+It also let two replicas skip the same step, and then blamed the system for believing them. And it confused
+hand-ins of weight 0, as the conductor had.
 
-7,000 seeds of the training story now pass, with 4,852 refusals and 2,461 reloads for rounding. Six planted bugs are caught.
+These rules now hold in 7,000 seeds of the training story, with some 4,800 refusals and 2,400 reloads for rounding.
+Six planted bugs are caught.
 
 ## What it does not do
 
 A replica that is the only one to hand in is believed, and a wrong state can then become the stage's. The simulator ends
-such a story and counts it: 318 of the 7,000, as many of its stages have one peer. Checking that the state has moved would catch
+such a story and counts it: 317 of the 7,000, as many of its stages have one peer. Checking that the state has moved would catch
 a skipped step there, but would also refuse a warm-up's step at a learning rate of 0. In a pipeline, the other stages have
 used a diverged replica's microbatches in the step that refuses it. And a peer that lies can make the right sketch.
 

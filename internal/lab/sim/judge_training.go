@@ -41,7 +41,11 @@ func (j *judge) tasked(p *peer, at pass, task station.Task) []byte {
 
 // madeBy notes the call in which a hand-in was computed.
 func (j *judge) madeBy(p *peer, c *call, named allreduce.Contribution) {
-	j.origins[handInKey{p.id, c.step, named}] = c
+	key := handInKey{p.id, c.step, named}
+	// All hand-ins of weight 0 have one name. One on wrong weights is rightly refused, whatever a later life hands in.
+	if earlier := j.origins[key]; earlier == nil || named.Weight > 0 || !earlier.model.astray {
+		j.origins[key] = c
+	}
 }
 
 // checkOrigins holds each member's gradient against the receipt that counts it.
