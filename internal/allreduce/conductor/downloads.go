@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -20,8 +19,6 @@ type download struct {
 	standIn    *seat
 	standInAt  time.Time
 }
-
-var commitOnThree = os.Getenv("SW_COMMIT") == "three"
 
 func (d *download) restart() { d.waitUntil = time.Time{} }
 
@@ -46,8 +43,6 @@ func (s *stage) blameDownloads(now time.Time) {
 		switch d := &seat.download; {
 		case !watching || !seat.isActive() || seat.IsQuiet(now) || seat.holds():
 			d.restart()
-		case settled && commitOnThree:
-			d.lagging = true
 		case seat.progress == nil && now.Sub(s.announcedAt) < commit.RoundTrips: // it has yet to say what it holds
 		case d.isOverdue(now, s.awaitedBy(seat), s.deadline/time.Duration(s.layout.Chunks())):
 			overdue = append(overdue, seat)

@@ -3,7 +3,6 @@ package conductor
 import (
 	"cmp"
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -25,8 +24,6 @@ const (
 	// What an heir would have to carry may take this many times the round.
 	mostInheritedLoad = 1.25
 )
-
-var mirrorPolicy = os.Getenv("SW_MIRROR")
 
 // mirrorOf is nil if a piece has no mirror that could take it over.
 func (s *stage) mirrorOf(piece allreduce.Piece) *seat {
@@ -146,7 +143,6 @@ func (s *stage) mirroredSeats(now time.Time) []byte {
 	var seats vector.Set
 	for _, seat := range s.seats {
 		slow := float64(s.layout.Bytes())/seat.up.Sure() > slowPart*s.seconds && (seat.measured || seat.up.Found())
-		slow = slow && mirrorPolicy != "none"
 		if seat.mirrored = s.started() && (seat.mirrored || slow || seat.gone != nil || seat.IsUnheard(now)); seat.mirrored && seat.isMember() {
 			seats.Add(seat.index)
 		}
@@ -175,12 +171,6 @@ func (c *churn) within(span time.Duration) float64 {
 // which is too late if an owner dies within a repair of it.
 func (s *stage) mirrorsAll() bool {
 	const repair, likely = 2 * (commit.SilentAfter + commit.RoundTrips), 0.6 // deaths within a repair
-	switch mirrorPolicy {
-	case "none", "slow":
-		return false
-	case "all":
-		return true
-	}
 	s.mirroredAll = s.mirroredAll || (s.started() && s.churn.within(repair) > likely)
 	return s.mirroredAll
 }

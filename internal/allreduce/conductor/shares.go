@@ -12,8 +12,14 @@ import (
 // A member that is gone moves no more bytes, so its link never counts.
 const boundless = 1e15
 
+// A division is each group's shares by seat, and whether they leave the owners room.
+type division struct {
+	slicing.Solution
+	hasSlack bool
+}
+
 // shares solves for each group's shares among the members. The seats left out are taken as dropped.
-func (s *stage) shares(now time.Time, without ...*seat) (slicing.Solution, error) {
+func (s *stage) shares(now time.Time, without ...*seat) (division, error) {
 	problem := slicing.Problem{Bytes: float64(s.layout.Bytes())}
 	place, portOf := map[uint64]int{}, map[int]int{}
 	var seats []*seat
@@ -47,10 +53,11 @@ func (s *stage) shares(now time.Time, without ...*seat) (slicing.Solution, error
 		solve = slicing.Equal
 	}
 	solution, err := solve(problem)
+	hasSlack := false
 	if err == nil && !s.settings.EqualSlices && !s.isExploring() {
 		problem, solution = withoutReturners(problem, solution, seats)
 		if strong := strongShares(problem, solution, seats); strong != nil {
-			solution.Shares, s.hasSlack = strong, true
+			solution.Shares, hasSlack = strong, true
 		}
 	}
 	bySeat := make([][]float64, s.groups)
@@ -63,7 +70,7 @@ func (s *stage) shares(now time.Time, without ...*seat) (slicing.Solution, error
 		}
 	}
 	solution.Shares = bySeat
-	return solution, err
+	return division{solution, hasSlack}, err
 }
 
 // withoutReturners spares the peers that missed the last result. They fetch it now, beside the round and unpaced, and as

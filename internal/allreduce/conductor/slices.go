@@ -55,10 +55,10 @@ func (s *stage) reslice(now time.Time, due bool) {
 		}
 		return
 	}
-	s.ownerlessAt = time.Time{}
+	s.ownerlessAt, s.hasSlack = time.Time{}, solution.hasSlack || (s.hasSlack && s.started())
 	if fresh {
 		cut := s.move(nil, solution.Shares, nil, toTheShort)
-		s.setSlices(now, cut, s.nameMirrors(cut, nil, solution))
+		s.setSlices(now, cut, s.nameMirrors(cut, nil, solution.Solution))
 		s.route()
 		return
 	}
@@ -80,7 +80,7 @@ func (s *stage) reslice(now time.Time, due bool) {
 	}
 	mirrors := s.mirrors
 	if needy || !slices.Equal(next, s.slices) {
-		mirrors = s.nameMirrors(next, s.mirrors, solution)
+		mirrors = s.nameMirrors(next, s.mirrors, solution.Solution)
 	}
 	s.setSlices(now, next, mirrors)
 }

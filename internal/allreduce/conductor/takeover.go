@@ -48,11 +48,11 @@ func (s *stage) recover(now time.Time) bool {
 			v.ExcusedAt, v.ReportedAt = time.Time{}, now.Add(-2*commit.SilentAfter) // it was gone before, and is not waited for again
 		}
 	}
-	clock, startedAt := s.lastClock()
+	startedAt, closedAttempt := s.inheritedClock()
 	if newest != nil {
-		s.adopt(now, newest, clock.ClosedAttempt == newest.Attempt)
+		s.adopt(now, newest, closedAttempt == newest.Attempt)
 	}
-	if clock.Step == s.step {
+	if !startedAt.IsZero() {
 		s.start(now, startedAt)
 		s.reprieve(now)
 	}
@@ -65,17 +65,23 @@ func (s *stage) recover(now time.Time) bool {
 	return true
 }
 
-// lastClock is the furthest that the peers have heard this round to have come, and the start that goes on from there.
-// The clock stood still between the last conductor and this one, unless the two overlapped.
-func (s *stage) lastClock() (last *pb.Clock, startedAt time.Time) {
-	last = &pb.Clock{}
+// inheritedClock is how far the peers have heard this round to have come: the start that goes on from there, if any,
+// and the attempt that has closed. The clock stood still between the last conductor and this one, unless the two
+// overlapped. A third of the peers must bear a start out, so that no liar can bring the hard end forward.
+func (s *stage) inheritedClock() (startedAt time.Time, closedAttempt uint32) {
+	var starts []time.Time
 	for _, seat := range s.seats {
-		if c := seat.hello.GetClock(); c.GetStep() == s.step && int(c.Stage) == s.index && c.ElapsedMs >= last.ElapsedMs {
+		if c := seat.hello.GetClock(); c.GetStep() == s.step && int(c.Stage) == s.index {
 			toldAt := seat.introducedAt.Add(-time.Duration(seat.hello.ClockAgeMs) * time.Millisecond)
-			last, startedAt = c, latest(toldAt, s.bornAt).Add(-time.Duration(c.ElapsedMs)*time.Millisecond)
+			starts = append(starts, latest(toldAt, s.bornAt).Add(-time.Duration(c.ElapsedMs)*time.Millisecond))
+			closedAttempt = max(closedAttempt, c.ClosedAttempt)
 		}
 	}
-	return last, startedAt
+	slices.SortFunc(starts, time.Time.Compare)
+	if doubted := s.count(func(seat *seat) bool { return seat.hello != nil }) / 3; doubted < len(starts) {
+		startedAt = starts[doubted]
+	}
+	return startedAt, closedAttempt
 }
 
 // clock is what the peers keep for the next conductor.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -139,11 +140,47 @@ func (s *step) copyFrame(part Key, buffer []byte) (wire.Frame, bool) {
 func (s *step) receiveCopy(stream *stream, f wire.Frame) {
 	source, chunk := int(f.Group), int(f.Chunk)
 	switch {
-	case source >= len(s.Seats) || source == s.me || f.Weight == 0:
+	case source >= len(s.Seats) || source == s.me || f.Weight == 0 || s.refusesCopies:
 	case !holds(stream.taken, s.GroupOf(source), chunk):
 		s.member.keepEarly(s.Seats[stream.seat].Id, f) // the next schedule may bear it out
 	default:
 		s.receivePart(source, chunk, f)
+	}
+}
+
+// put stores a part or a mean. If there is no room, the copies make way for it, and no more are taken.
+func (s *step) put(key Key, data []byte, checksum uint32) (stored bool) {
+	err := s.store.Put(key, data, checksum)
+	if err != nil && !s.refusesCopies && slices.ContainsFunc(s.mirrorDuty, func(duty vector.Set) bool { return len(duty) > 0 }) {
+		s.refusesCopies = true
+		for _, stream := range s.streams {
+			if stream != nil {
+				s.discardCopies(stream)
+			}
+		}
+		err = s.store.Put(key, data, checksum)
+	}
+	return !s.failed(err)
+}
+
+// discardCopies deletes what this peer has as one owner's mirror.
+func (s *step) discardCopies(owner *stream) {
+	for _, slice := range owner.taken {
+		for seat := range s.parts {
+			for chunk := slice.From; s.GroupOf(seat) == slice.Group && chunk < slice.To; chunk++ {
+				s.parts[seat].chunks.Remove(chunk)
+				s.store.Delete(Key{seat, chunk})
+			}
+		}
+	}
+}
+
+// distrustRefused forgets the copies from owners that were put out as broken or hostile.
+func (s *step) distrustRefused() {
+	for seat, stream := range s.streams {
+		if why := s.Seats[seat].Drop.GetReason(); stream != nil && (why == pb.Drop_REASON_REVOKED || why == pb.Drop_REASON_BAD_INPUT) {
+			s.discardCopies(stream)
+		}
 	}
 }
 

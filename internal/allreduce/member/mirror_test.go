@@ -128,3 +128,28 @@ func TestAChangedHandInIsCopiedAnew(t *testing.T) {
 		t.Errorf("%d chunks of the hand-in that counts were copied", copies)
 	}
 }
+
+func TestCopiesFromARevokedOwnerDoNotCount(t *testing.T) {
+	s := newMirroredStage(t)
+	s.settle(func(from, to int, f wire.Frame) bool {
+		if f.Kind == wire.Copy {
+			f.Payload = make([]byte, len(f.Payload))
+			f.Checksum = vector.Checksum(f.Payload)
+			s.members[to].Receive(s.now, uint64(from+1), f)
+		}
+		return f.Kind != wire.Copy && f.Kind != wire.Result
+	})
+	s.schedule.Seats[owner].Drop = &pb.Drop{Reason: pb.Drop_REASON_REVOKED}
+	s.schedule.Attempt++
+	s.inherit()
+	resent := 0
+	s.settle(func(from, _ int, f wire.Frame) bool {
+		if from == sender && f.Kind == wire.Part {
+			resent++
+		}
+		return from != owner
+	})
+	if resent != s.layout.Chunks() {
+		t.Errorf("the sender sent %d chunks again, so the mirror kept forged ones", resent)
+	}
+}

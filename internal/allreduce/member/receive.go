@@ -125,7 +125,7 @@ func (s *step) receivePart(seat, chunk int, f wire.Frame) {
 	if held.has(chunk) {
 		return
 	}
-	if s.failed(s.store.Put(Key{seat, chunk}, f.Payload, f.Checksum)) {
+	if !s.put(Key{seat, chunk}, f.Payload, f.Checksum) {
 		return
 	}
 	held.chunks.Add(chunk)

@@ -91,7 +91,7 @@ func (s *step) keepMean(group, chunk int, named allreduce.Contribution, data []b
 		s.conflict = true
 		return false
 	}
-	if held.chunks.Has(chunk) || s.failed(s.store.Put(s.meanKey(group, chunk), data, vector.Checksum(data))) {
+	if held.chunks.Has(chunk) || !s.put(s.meanKey(group, chunk), data, vector.Checksum(data)) {
 		return false
 	}
 	held.chunks.Add(chunk)

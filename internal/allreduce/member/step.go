@@ -29,6 +29,7 @@ type step struct {
 	resultSquares squares
 
 	mirroredFirst vector.Set   // the seats whose parts owners copy
+	refusesCopies bool         // the part store has no room for them
 	mirrorsAll    bool         // and after those, the others'
 	mirrorDuty    []vector.Set // by group: the chunks that this peer mirrors
 	mirrorStreams []*stream    // to this peer's own mirrors
@@ -84,6 +85,7 @@ func (s *step) follow(schedule *allreduce.Schedule) {
 			}
 		}
 	}
+	s.distrustRefused()
 	mirrored := s.mirrorDuty
 	s.takeDuty()
 	s.contribute()

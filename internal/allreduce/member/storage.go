@@ -25,6 +25,8 @@ type PartStore interface {
 	Put(key Key, data []byte, checksum uint32) error
 	// Get returns a chunk, good until the next call, or false if it is missing or damaged.
 	Get(key Key) ([]byte, bool)
+	// Delete makes room for another chunk.
+	Delete(key Key)
 	Close()
 }
 

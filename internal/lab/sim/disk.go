@@ -158,4 +158,6 @@ func (s partStore) Get(key member.Key) ([]byte, bool) {
 	return data, ok
 }
 
+func (s partStore) Delete(key member.Key) { delete(s.chunks, key) }
+
 func (s partStore) Close() { clear(s.chunks) }

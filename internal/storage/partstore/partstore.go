@@ -36,6 +36,7 @@ type Store struct {
 	entries   map[member.Key]entry
 	spill     quick.File
 	spillEnd  int64
+	freed     []int64 // offsets in the spill file
 	scratch   slot
 }
 
@@ -51,6 +52,8 @@ func (s *Store) Put(key member.Key, data []byte, checksum uint32) error {
 	case known:
 	case s.roomBytes >= slotBytes:
 		e.memory, s.roomBytes = slots.Get().(*slot), s.roomBytes-slotBytes
+	case len(s.freed) > 0:
+		e.offset, s.freed = s.freed[0], s.freed[1:]
 	default:
 		e.offset, s.spillEnd = s.spillEnd, s.spillEnd+slotBytes
 	}
@@ -105,6 +108,19 @@ func (s *Store) Get(key member.Key) ([]byte, bool) {
 		ok = err == nil
 	}
 	return data, ok && vector.Checksum(data) == e.checksum
+}
+
+// Delete forgets a chunk, so that another can have its place.
+func (s *Store) Delete(key member.Key) {
+	switch e, known := s.entries[key]; {
+	case !known:
+	case e.memory != nil:
+		slots.Put(e.memory)
+		s.roomBytes += slotBytes
+	default:
+		s.freed = append(s.freed, e.offset)
+	}
+	delete(s.entries, key)
 }
 
 // Close forgets everything.
