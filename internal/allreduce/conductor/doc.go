@@ -4,15 +4,18 @@
 // Nothing that it says is final until the ledger has stored it, and the ledger refuses an old epoch.
 // So a conductor that has been replaced without knowing can waste time, but never decide a step.
 //
+// The conductor is policy. Who counts, and whether the step commits, is up to package commit, which checks what it proposes.
+//
 // Start with Conductor, and then with stage.tick, which does these things in order:
 //
 //  1. Measure: turn the peers' reports into gauges (measure, suspects, links, ports, paths, rehearsal).
-//  2. Call the roll: say who is a member (roll, returns, bench, state, bounds).
-//  3. Keep the deadline: drop the fewest peers that explain the cuts and late flows (cuts, deadline, overdue, blame).
-//  4. Slice: give every chunk an owner (slices, shares, move, heirs).
-//  5. Decide: commit or abort (decide, keepers).
-//  6. Pace: give every flow its rate (flows, pace, rates, standins).
+//  2. Call the roll: find who is gone and who is back (roll, returns, quarantine, state, cuts).
+//  3. Place the blame for what is late: a sender is dropped, an owner loses its slices, and a downloader is not
+//     waited for (deadline, downloads, blame). Then the round reviews its members (membership).
+//  4. Slice: give every chunk an owner and a mirror (slices, shares, move, mirrors).
+//  5. Decide: check the hand-ins, and commit or abort (admission, drift, bounds, decide, keepers).
+//  6. Pace: give every flow its rate (flows, pace, rates), and use what is left (spare, standins, probes).
 //
-// Around the rounds are the plans (plans, survey), the microbatches (pipeline), the start of an epoch (takeover),
-// and the sharing of the conductor's own time among stages (turns, abreast).
+// Around the rounds are the plans (plans, survey), the microbatches (pipeline), the archives, the start of an epoch
+// (takeover), and the sharing of the conductor's own time among stages (turns, abreast).
 package conductor

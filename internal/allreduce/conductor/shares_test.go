@@ -47,15 +47,15 @@ func TestSlackGoesToTheOwnersThatAreStrongAndPunctual(t *testing.T) {
 		s := newScript(t, c.links...)
 		s.seats[0].lateBy = c.lateBy
 		s.play(time.Second, waiting)
-		s.hasSlack = false
+		division := testkit.Must(s.shares(s.now))
 		var owners []int
-		for seat, share := range testkit.Must(s.shares(s.now)).Shares[0] {
+		for seat, share := range division.Shares[0] {
 			if share > 0 {
 				owners = append(owners, seat)
 			}
 		}
-		if !slices.Equal(owners, c.owners) || s.hasSlack != c.slack {
-			t.Errorf("%s: the owners are %v, and slack is %v", name, owners, s.hasSlack)
+		if !slices.Equal(owners, c.owners) || division.hasSlack != c.slack {
+			t.Errorf("%s: the owners are %v, and slack is %v", name, owners, division.hasSlack)
 		}
 	}
 }
