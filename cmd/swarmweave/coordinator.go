@@ -2,12 +2,15 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"runtime/debug"
-	"syscall"
+	"slices"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/coordinator/supervisor"
 	"github.com/commonweal/swarmweave/internal/ledger"
 )
 
@@ -17,23 +20,56 @@ type coordinatorCommand struct {
 	Join    string `placeholder:"TOKEN" help:"Join a run, with the token from 'invite --coordinator'. Ignored once it has joined."`
 	Force   bool   `help:"After an outage, start from a bare majority's disks without waiting for the rest. May lose receipts."`
 	Page    string `placeholder:"HOST:PORT" help:"Where to serve the read-only page, /metrics, /healthz and /readyz, or 'off'. The default is PORT+2, on 127.0.0.1."`
+	Worker  bool   `hidden:"" env:"-" help:"Do the work in this process. The coordinator starts its child so."`
 }
 
 func (c coordinatorCommand) Run(ctx context.Context, log *slog.Logger) error {
+	if c.Worker {
+		return c.work(ctx, log)
+	}
+	return c.supervise(ctx, log)
+}
+
+// supervise runs this command again as a child, because etcd crashes the process in which it reads a damaged page.
+func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger) error {
+	program, err := os.Executable()
+	if err != nil {
+		return fmt.Errorf("cannot find this program's file (%w): start it by its full path", err)
+	}
+	code, err := supervisor.Job{
+		Command: func(restarted bool) *exec.Cmd {
+			force := fmt.Sprint("--force=", c.Force && !restarted) // it is the operator's word for one outage
+			return exec.Command(program, slices.Concat(os.Args[1:], []string{"--worker", "--tethered", force})...) //nolint:gosec,noctx // ourselves
+		},
+		Recoverable: func(report string) bool { return ledger.ExplainCrash(c.Dir, report, log) },
+		Stderr:      os.Stderr,
+	}.Run(ctx)
+	if err != nil {
+		return fmt.Errorf("cannot start the coordinator's worker (%w): check that %s is still there", err, program)
+	}
+	if code > supervisor.Signalled && ctx.Err() == nil {
+		log.Error("the coordinator's worker was killed; check the machine's memory", "signal", code-supervisor.Signalled)
+	}
+	if code != 0 {
+		os.Exit(code)
+	}
+	return nil
+}
+
+func (c coordinatorCommand) work(ctx context.Context, log *slog.Logger) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(300) // a collection scans five stacks a volunteer, and commits wait meanwhile
 	}
+	config := ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, Force: c.Force, Log: log}
+	unlock, err := ledger.LockFolder(config)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	closePage, err := c.openPage(log)
 	if err != nil {
 		return err
 	}
 	defer closePage()
-	return coordinator.Run(ctx, ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, Force: c.Force, Log: log, Restart: restart})
-}
-
-// restart runs this command again in the same process. It returns only if that fails, as it does on Windows.
-func restart() {
-	if program, err := os.Executable(); err == nil {
-		_ = syscall.Exec(program, append(os.Args, "--force=false"), os.Environ()) // --force is the operator's word for one outage
-	}
+	return coordinator.Run(ctx, config)
 }

@@ -62,8 +62,12 @@ func (c caller) call(ctx context.Context, address, path string) (*http.Response,
 
 // callAll calls the others at once. The channel has the answers of those that gave one, and closes when all are in.
 func (c caller) callAll(ctx context.Context, addresses []string, path string) <-chan []byte {
+	return c.callAllWithin(ctx, callTimeout, addresses, path)
+}
+
+func (c caller) callAllWithin(ctx context.Context, limit time.Duration, addresses []string, path string) <-chan []byte {
 	answers := make(chan []byte, len(addresses))
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	var calls sync.WaitGroup
 	for _, address := range addresses {
 		if address == c.from {

@@ -11,16 +11,17 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/coordinator/supervisor"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
@@ -30,13 +31,33 @@ var (
 	live        = flag.Bool("live", false, "whether it does so while all run")
 )
 
-const readerVariable = "LEDGER_TEST_READER"
+const (
+	readerVariable = "LEDGER_TEST_READER"
+	workerVariable = "LEDGER_TEST_WORKER"
+	restartLine    = "restarting the worker"
+)
+
+// superviseReader runs conductAndRead in a worker, as the real coordinator does its work.
+func superviseReader(config Config) {
+	os.Exit(testkit.Must(supervisor.Job{
+		Command: func(restarted bool) *exec.Cmd {
+			if restarted {
+				config.Log.Info(restartLine)
+			}
+			worker := exec.Command(testkit.Must(os.Executable()))
+			worker.Env, worker.Stdout = append(os.Environ(), workerVariable+"="+os.Getenv(readerVariable)), os.Stdout
+			return worker
+		},
+		Recoverable: func(report string) bool { return ExplainCrash(config.Dir, report, config.Log) },
+		Stderr:      os.Stderr,
+	}.Run(context.Background())))
+}
 
 // conductAndRead is a coordinator that also prunes and shows its receipts all the time. Like the real one, it opens its
 // ledger again if that stops.
 func conductAndRead(config Config) {
 	keep := retention{Retention: records.Retention{ReceiptsPerStage: 300, ReceiptBytes: 1 << 30, NewestPlans: 1}, slackBytes: 1 << 20}
-	config.Restart = func() { panic(syscall.Exec(testkit.Must(os.Executable()), os.Args, os.Environ())) }
+	defer testkit.Must(LockFolder(config))()
 	for {
 		l := testkit.Must(Open(context.Background(), config))
 		fmt.Println("open")
@@ -143,15 +164,16 @@ func corrupt(t *testing.T, random *rand.Rand, dir string, kind corruption) strin
 	return kind.name + " in " + pattern
 }
 
-// A logWatcher counts the lines in which coordinators say that they have found damage.
-type logWatcher struct {
-	io.Writer
-	found *atomic.Int64
-}
+// A logWatcher counts the lines in which coordinators say that they have found damage, and fails at a stack trace.
+type logWatcher struct{ *trial }
 
 func (w logWatcher) Write(text []byte) (int, error) {
-	w.found.Add(int64(strings.Count(string(text), "is damaged")))
-	return w.Writer.Write(text)
+	w.findings.Add(int64(strings.Count(string(text), "is damaged")))
+	w.restarts.Add(int64(strings.Count(string(text), restartLine)))
+	if strings.Contains(string(text), "goroutine ") {
+		w.Fail()
+	}
+	return w.Output().Write(text)
 }
 
 // A trial is three coordinators, of which one at a time is damaged.
@@ -160,14 +182,14 @@ type trial struct {
 	observer  observer
 	processes []*process
 	findings  atomic.Int64
-	crashes   int
+	restarts  atomic.Int64
 }
 
 func newTrial(t *testing.T) *trial {
 	r := &trial{T: t, observer: observer{epochs: map[uint64]uint64{}, open: map[*process]bool{}}}
 	for _, n := range newRun(t, 3) {
 		n.kill()
-		p := &process{node: n, observer: &r.observer, role: readerVariable, stderr: logWatcher{t.Output(), &r.findings}}
+		p := &process{node: n, observer: &r.observer, role: readerVariable, stderr: logWatcher{r}}
 		r.processes = append(r.processes, p)
 		t.Cleanup(p.sigkill)
 	}
@@ -181,8 +203,10 @@ func newTrial(t *testing.T) *trial {
 func (r *trial) awaitServing(after time.Time) (leader *process) {
 	w, target := &r.observer, uint64(0)
 	eventually(r, "all serving", func() bool {
-		if *live {
-			r.restartCrashed()
+		for _, p := range r.processes {
+			if p.ended.Load() {
+				r.Errorf("%s crashed", p.config.Address)
+			}
 		}
 		w.Lock()
 		defer w.Unlock()
@@ -195,20 +219,8 @@ func (r *trial) awaitServing(after time.Time) (leader *process) {
 	return leader
 }
 
-// restartCrashed does what the systemd unit does.
-func (r *trial) restartCrashed() {
-	for _, p := range r.processes {
-		if p.ended.Load() {
-			r.Logf("%s crashed: %v", p.config.Address, p.command.Wait())
-			r.crashes++
-			p.start()
-		}
-	}
-}
-
 // TestRandomCorruption damages one coordinator's files, while it or all are down. None may crash, or show a changed
-// receipt or a gap, and all must serve again. With -live, all run meanwhile, and crashes are counted instead, as
-// quarantine.go cannot rule them out. scripts/corrupt-ledger runs both for longer.
+// receipt or a gap, and all must serve again. With -live, all run meanwhile. scripts/corrupt-ledger runs both for longer.
 func TestRandomCorruption(t *testing.T) {
 	t.Parallel()
 	r, random := newTrial(t), rand.New(rand.NewPCG(*faultSeed, 0))
@@ -235,6 +247,6 @@ func TestRandomCorruption(t *testing.T) {
 	}
 	r.observer.Lock()
 	defer r.observer.Unlock()
-	t.Logf("%d corruptions, %d of the leader, %d with all down: %d were reported as damage, %d crashed a process; %d steps confirmed",
-		*corruptions, ofLeaders, withAllDown, found, r.crashes, len(r.observer.epochs))
+	t.Logf("%d corruptions, %d of the leader, %d with all down: %d were reported as damage, %d times a worker was restarted; %d steps confirmed",
+		*corruptions, ofLeaders, withAllDown, found, r.restarts.Load(), len(r.observer.epochs))
 }

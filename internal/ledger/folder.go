@@ -19,6 +19,7 @@ import (
 //	coordinator.json   its address, and the token: the run's authority and the coordinators it knows
 //	ledger.crt, .key   what it shows other members; etcd wants them in files
 //	ledger/            etcd's log and database
+//	lock               held by the coordinator that runs in it
 type folder struct {
 	dir          string
 	address      string
@@ -38,6 +39,11 @@ func (f *folder) savedPath() string       { return filepath.Join(f.dir, "coordin
 func (f *folder) certificatePath() string { return filepath.Join(f.dir, "ledger.crt") }
 func (f *folder) keyPath() string         { return filepath.Join(f.dir, "ledger.key") }
 func (f *folder) dataDir() string         { return filepath.Join(f.dir, "ledger") }
+
+func (f *folder) hasLedger() bool {
+	_, err := os.Stat(f.dataDir())
+	return err == nil
+}
 
 var errNotInitialised = errors.New("is not a coordinator's folder: " +
 	"create a run with `swarmweave init`, or join one with `swarmweave coordinator --address HOST:PORT --join TOKEN`")
@@ -96,7 +102,7 @@ func openFolder(config Config) (f *folder, err error) {
 	if config.Address == "" || config.Address == f.address {
 		return f, nil
 	}
-	if _, err := os.Stat(f.dataDir()); err == nil {
+	if f.hasLedger() {
 		return nil, fmt.Errorf("%s belongs to the coordinator at %s: give that --address, or join with an empty --dir",
 			f.dir, f.address)
 	}
@@ -141,9 +147,13 @@ func (f *folder) save() error {
 		err = atomicfile.Write(f.savedPath(), bytes.NewReader(saved))
 	}
 	if err != nil {
-		return fmt.Errorf("cannot write to the coordinator's folder (%w): check --dir and its free space", err)
+		return cannotWrite(err)
 	}
 	return nil
+}
+
+func cannotWrite(err error) error {
+	return fmt.Errorf("cannot write to the coordinator's folder (%w): check --dir and its free space", err)
 }
 
 // remember saves the coordinators' addresses if they have changed.

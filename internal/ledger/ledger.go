@@ -3,7 +3,8 @@
 // Each coordinator embeds one etcd member. This package sees to what etcd does not:
 //   - that a member on an old or empty disk catches up before it votes (compare.go decides, rejoin.go acts);
 //   - that a dead leader is replaced at once (detector.go decides, monitor.go acts);
-//   - that a damaged copy is never used (verify.go checks it before each start and each copy, scrub.go while it runs);
+//   - that a damaged copy is never used (verify.go checks it before each start and each copy, scrub.go while it runs),
+//     and that the coordinator outlives it (quarantine.go, crash.go);
 //   - the port at which coordinators ask each other for these (replica.go answers, caller.go asks);
 //   - founding a run, backing it up, and retiring a coordinator.
 package ledger
@@ -33,9 +34,6 @@ type Config struct {
 	// Force trusts the disks of a bare majority after an outage. If one is out of date, receipts are lost.
 	Force bool
 	Log   *slog.Logger
-	// Restart, if there is one, starts the whole process afresh when the ledger's files are damaged under it. Without
-	// it, or if it returns, the ledger stops instead, unless etcd has met the damage first: that is a panic.
-	Restart func() `json:"-"`
 
 	// listenAt lets tests put a proxy on the port that the others dial.
 	listenAt string

@@ -60,7 +60,7 @@ func memberConfig(dataDir, address string, log *slog.Logger) config.ServerConfig
 		MaxWALFiles:            2,
 		QuotaBackendBytes:      maxStoreBytes,
 		MaxRequestBytes:        records.MaxBytes,
-		MaxTxnOps:              2*records.MaxOperations + 2, // Package integrity adds a read for each condition, and a marker.
+		MaxTxnOps:              4*records.MaxOperations + 2, // Package integrity adds reads, and a marker.
 		BackendFreelistType:    bolt.FreelistMapType,
 
 		Logger:                      logger,
@@ -161,7 +161,7 @@ func whileRunning(ctx context.Context, server *etcdserver.EtcdServer, use func(c
 	err, done := errMemberStopped, make(chan struct{})
 	server.GoAttach(func() { // It does nothing if the member is stopping.
 		defer close(done)
-		guarded(server, func() { err = use(ctx) })
+		err = use(ctx)
 	})
 	select {
 	case <-done:

@@ -38,8 +38,11 @@ func TestMain(m *testing.M) {
 	if config := os.Getenv(childVariable); config != "" {
 		conduct(childConfig(config))
 	}
-	if config := os.Getenv(readerVariable); config != "" {
+	if config := os.Getenv(workerVariable); config != "" {
 		conductAndRead(childConfig(config))
+	}
+	if config := os.Getenv(readerVariable); config != "" {
+		superviseReader(childConfig(config))
 	}
 	// Go would run a test on every core, though other packages use them too. Each test has up to five members, and
 	// those of 32 tests can starve each other until none keeps a leader. The command line still has the last word.

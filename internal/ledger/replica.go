@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,10 +26,9 @@ import (
 type replica struct {
 	caller
 	drainer
-	folder  *folder
-	log     *slog.Logger
-	http    *http.Server
-	restart func()
+	folder *folder
+	log    *slog.Logger
+	http   *http.Server
 	// electionTicks is a field so that tests can have members that never lose patience.
 	electionTicks int
 
@@ -58,6 +56,7 @@ const (
 	fencePath     = "/ledger/fence"
 	announcePath  = "/ledger/announce"
 	admitPath     = "/ledger/admit"
+	vouchPath     = "/ledger/vouch"
 	heartbeatPath = "/ledger/heartbeat"
 	promotePath   = "/ledger/promote"
 	retirePath    = "/ledger/retire"
@@ -88,10 +87,7 @@ func openReplica(f *folder, config Config) (*replica, error) {
 			"stop what uses it, which may be this coordinator, or choose another --address", err)
 	}
 
-	rep := &replica{caller: caller, folder: f, log: config.Log, restart: config.Restart, electionTicks: electionTicks, known: f.coordinators}
-	if rep.restart == nil {
-		rep.restart = func() {}
-	}
+	rep := &replica{caller: caller, folder: f, log: config.Log, electionTicks: electionTicks, known: f.coordinators}
 	undoInstall(f.dataDir())
 	rep.stopMember()
 	listener := limitedListener{tcp, backlog.New(mostStrangers)}
@@ -118,6 +114,7 @@ func (rep *replica) routes() http.Handler {
 	mux.Handle("POST "+reportPath, rep.handle(rep.serveReport))
 	mux.Handle("POST "+fencePath, rep.handle(rep.serveFence))
 	mux.Handle("POST "+admitPath, rep.handle(rep.serveAdmit))
+	mux.Handle("POST "+vouchPath, rep.handle(rep.serveVouch))
 	mux.Handle("POST "+heartbeatPath, rep.handle(rep.serveHeartbeats))
 	mux.Handle("POST "+promotePath, rep.handle(rep.servePromote))
 	mux.Handle("POST "+retirePath, rep.handle(rep.serveRetire))
@@ -151,13 +148,11 @@ func (rep *replica) startMember() (*etcdserver.EtcdServer, error) {
 	}
 	config := memberConfig(rep.folder.dataDir(), rep.folder.address, rep.log)
 	config.PeerTLSInfo, config.ElectionTicks = rep.folder.tlsInfo(), rep.electionTicks
-	rep.hookPanics(&config)
 	server, err := etcdserver.NewServer(config)
 	if err != nil {
 		return nil, err
 	}
 	server.Start()
-	go commitRegularly(server)
 	rep.server, rep.raft = server, etcdhttp.NewPeerHandler(config.Logger, server)
 	return server, nil
 }
@@ -171,7 +166,7 @@ func (rep *replica) stopMember() {
 		rep.server, rep.raft = nil, nil
 	}
 	if rep.stopped, rep.unfit = reportStopped(rep.folder.dataDir(), rep.folder.address); rep.unfit != nil {
-		if _, err := os.Stat(rep.folder.dataDir()); err == nil && !rep.folder.alone {
+		if rep.folder.hasLedger() && !rep.folder.alone {
 			rep.log.Warn("this folder's ledger will be replaced by another coordinator's; check the disk", "error", rep.unfit)
 		}
 		rep.stopped = report{Address: rep.folder.address}
@@ -222,10 +217,10 @@ func (rep *replica) serveRaft(w http.ResponseWriter, request *http.Request) {
 	defer cancel()
 	for {
 		rep.mu.RLock()
-		server, raft := rep.server, rep.raft
+		raft := rep.raft
 		rep.mu.RUnlock()
 		if raft != nil {
-			guarded(server, func() { raft.ServeHTTP(w, request) })
+			raft.ServeHTTP(w, request)
 			return
 		}
 		if pause(ctx, tick) != nil {

@@ -26,8 +26,24 @@ const (
 func (rep *replica) scrub(ctx context.Context, server *etcdserver.EtcdServer) {
 	for rest := leastScrubRest; pause(ctx, rest) == nil; {
 		began := time.Now()
+		scrubbing, done := context.WithCancel(ctx)
+		go rep.watchStalled(scrubbing, server)
 		_ = rep.withVerified(ctx, server, func(backend.Snapshot, *contents) {}) // It deals with damage, and the rest passes.
+		done()
 		rest = max(leastScrubRest, scrubRestFactor*time.Since(began))
+	}
+}
+
+// watchStalled verifies the database without etcd's help for as long as a scrub is overdue. A scrub needs etcd's locks,
+// and a damaged page may have left those held.
+func (rep *replica) watchStalled(ctx context.Context, server *etcdserver.EtcdServer) {
+	for found := 0; pause(ctx, callTimeout) == nil; {
+		if _, err := verifyFile(datadir.ToBackendFileName(rep.folder.dataDir())); !errors.Is(err, ErrDamaged) {
+			found = 0
+		} else if found++; found == looks {
+			rep.quarantine(server, err)
+			return
+		}
 	}
 }
 
@@ -35,10 +51,13 @@ func (rep *replica) scrub(ctx context.Context, server *etcdserver.EtcdServer) {
 func (rep *replica) withVerified(ctx context.Context, server *etcdserver.EtcdServer, use func(backend.Snapshot, *contents)) (err error) {
 	for range looks {
 		err = whileRunning(ctx, server, func(context.Context) error {
-			applied := server.AppliedIndex()
+			applied, revision := server.AppliedIndex(), server.KV().Rev()
 			snapshot := server.Backend().Snapshot()
 			defer snapshot.Close()
 			c, err := verifySnapshot(rep.folder.dataDir(), snapshot, applied)
+			if err == nil && c.manifest.Revision < revision { // The log may hold no transaction that would show it.
+				err = damaged("the database", errors.New("its last transactions are missing"))
+			}
 			if err == nil {
 				use(snapshot, c)
 			}

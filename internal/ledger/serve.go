@@ -52,6 +52,9 @@ func reportRunning(server *etcdserver.EtcdServer, address string) report {
 
 // serveAdmit gives the caller a new identity, without a vote, in place of any that it had, and sends it the database.
 func (rep *replica) serveAdmit(w http.ResponseWriter, request *http.Request) error {
+	if err := rep.gatherVouchers(request.Context(), request.Header.Get(fromHeader)); err != nil {
+		return err
+	}
 	learner := newMember(request.Header.Get(fromHeader))
 	learner.IsLearner = true
 	// The caller's member is stopped, so the majority that changeMembers finds is one without it.
@@ -103,13 +106,7 @@ func (rep *replica) changeMembers(request *http.Request, change memberChange) (*
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), callTimeout)
 	defer cancel()
-	go func() { // A leader without a majority soon steps down. Then the caller had better compare logs.
-		for pause(ctx, tick) == nil {
-			if leaderOf(server) != rep.from {
-				cancel()
-			}
-		}
-	}()
+	go rep.cancelIfDeposed(ctx, server, cancel)
 	// Go on only if a majority follows, and the caller still waits. From then on, finish even if it dies.
 	if err := errors.Join(rep.confirm(ctx, server), request.Context().Err()); err != nil {
 		return nil, err
@@ -120,6 +117,15 @@ func (rep *replica) changeMembers(request *http.Request, change memberChange) (*
 		}
 	}
 	return server, change(ctx, server, nil)
+}
+
+// A leader without a majority soon steps down. Then the one who waits for it had better compare logs.
+func (rep *replica) cancelIfDeposed(ctx context.Context, server *etcdserver.EtcdServer, cancel func()) {
+	for pause(ctx, tick) == nil {
+		if leaderOf(server) != rep.from {
+			cancel()
+		}
+	}
 }
 
 // serveDatabase and serveLog let a coordinator copy this one's disk when nobody leads.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/lease"
@@ -26,6 +28,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/ledger/integrity"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
@@ -240,12 +243,7 @@ func TestAReplicaThatDiffersIsReplaced(t *testing.T) {
 	leader, others, term := lead(nodes)
 	commit(t, term, 0, 3)
 	wantSteps(t, 3, nodes...)
-	const key = "revoked/0000000000000007"
-	marker := testkit.Must(others[0].client.Get(t.Context(), integrity.MarkerKey)).Kvs[0].Value
-	transaction := others[0].server.KV().Write(traceutil.TODO())
-	transaction.Put([]byte(key), integrity.Seal([]byte(key), []byte(key)), lease.NoLease)
-	transaction.Put([]byte(integrity.MarkerKey), marker, lease.NoLease)
-	transaction.End()
+	others[0].diverge()
 	commit(t, term, 3, 4)
 
 	testkit.Check(t, settle(t, func(ctx context.Context) error { return leader.prune(ctx, defaultRetention) }))
@@ -302,5 +300,78 @@ func BenchmarkVerify(b *testing.B) {
 	b.SetBytes(n.server.Backend().SizeInUse())
 	for b.Loop() {
 		testkit.Check(b, n.replica.withVerified(b.Context(), n.server, func(backend.Snapshot, *contents) {}))
+	}
+}
+
+// diverge gives a member's copy a record that the others lack, and leaves it consistent in itself.
+func (n *node) diverge() {
+	const key = "revoked/0000000000000007"
+	marker := testkit.Must(n.client.Get(n.t.Context(), integrity.MarkerKey)).Kvs[0].Value
+	transaction := n.server.KV().Write(traceutil.TODO())
+	transaction.Put([]byte(key), integrity.Seal([]byte(key), []byte(key)), lease.NoLease)
+	transaction.Put([]byte(integrity.MarkerKey), marker, lease.NoLease)
+	transaction.End()
+}
+
+func TestALeaderThatDiffersReplacesNoSoundCopy(t *testing.T) {
+	t.Parallel()
+	leader, others, term := lead(newRun(t, 3))
+	commit(t, term, 0, 3)
+	others[0].kill()
+	leader.diverge()
+	commit(t, term, 3, 4)
+	if _, err := testkit.Must(newCaller(testkit.Must(readFolder(others[0].config.Dir)))).call(t.Context(), leader.Address(), admitPath); err == nil {
+		t.Error("it sent its copy")
+	}
+}
+
+// Its checksum holds for a record that is in the place of another, or whose version has changed.
+func TestARecordThatIsNotTheOneAskedForIsNotServed(t *testing.T) {
+	t.Parallel()
+	n := newRun(t, 1)[0]
+	_, _, term := lead([]*node{n})
+	commit(t, term, 0, 3)
+	receipts := testkit.Must(n.client.Get(t.Context(), "receipt/", clientv3.WithPrefix())).Kvs
+	commit(t, term, 3, 4) // Until the next write, etcd answers from what it cached for that read.
+	n.replace(string(testkit.Must(proto.Marshal(receipts[2]))), string(testkit.Must(proto.Marshal(receipts[1]))))
+	if got, err := n.ReceiptAtHand(t.Context(), 0, 2); err == nil {
+		t.Errorf("it served %v for step 2", got)
+	}
+}
+
+// A member that has just taken a copy has no transaction in its log to hold that against.
+func TestARunningMemberMissesItsLastTransaction(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	_, others, term := lead(nodes)
+	commit(t, term, 0, 3)
+	n := others[0]
+	n.kill()
+	open(n)
+	database, last := n.server.Backend().BatchTx(), n.server.KV().Rev()
+	database.LockOutsideApply()
+	for ordinal := range int64(records.MaxOperations) {
+		database.UnsafeDelete(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: last, Sub: ordinal}, mvcc.NewRevBytes()))
+	}
+	database.Unlock()
+	if n.replica.withVerified(t.Context(), n.server, func(backend.Snapshot, *contents) {}) == nil {
+		t.Fatal("it passes for sound")
+	}
+	n.reopen()
+	wantSteps(t, 3, nodes...)
+}
+
+func TestOnlyTheLedgersFilesExplainACrash(t *testing.T) {
+	t.Parallel()
+	n, log := stoppedLedger(t), slog.New(slog.DiscardHandler)
+	const inStorage, elsewhere = "\ngoroutine 7 [running]:\ngo.etcd.io/bbolt.(*Tx).page()\n", "\ngoroutine 8 [running]:\nmain.f()\n"
+	if bug := "panic: a bug\n" + elsewhere + inStorage; ExplainCrash(n.config.Dir, bug, log) {
+		t.Error("a bug was hidden")
+	}
+	if !ExplainCrash(n.config.Dir, "fatal error: fault\n"+inStorage+elsewhere, log) {
+		t.Error("a read that failed once was taken for a bug")
+	}
+	if n.replace("digest of 9", "digest of 8"); !ExplainCrash(n.config.Dir, "", log) {
+		t.Error("damage was taken for a bug")
 	}
 }

@@ -3,6 +3,9 @@
 import contextlib
 import http.client
 import json
+import os
+import pathlib
+import select
 import signal
 import socket
 import subprocess
@@ -37,9 +40,34 @@ class Program:
             self.process = subprocess.Popen([*self.enter, *self.command], stdout=log, stderr=log)
 
     def kill(self):
-        process, self.process, self.paused = self.process, None, False
-        process.kill()
-        process.wait()
+        """Kills the process that was started. Its workers must end by themselves."""
+        with self.workers() as workers:
+            process, self.process, self.paused = self.process, None, False
+            process.kill()
+            process.wait()
+            for worker in workers:
+                if not select.select([worker], [], [], PATIENCE_S)[0]:
+                    raise Stuck(f"a worker of {self.name} outlived it")
+
+    @contextlib.contextmanager
+    def workers(self):
+        """Yields descriptors of the process's children. A coordinator has one."""
+        found = []
+        for thread in pathlib.Path(f"/proc/{self.process.pid}/task").glob("*"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # the thread or the child has ended
+                found += [os.pidfd_open(int(pid)) for pid in (thread / "children").read_text().split()]
+        try:
+            yield found
+        finally:
+            for worker in found:
+                os.close(worker)
+
+    def signal_all(self, number):
+        self.process.send_signal(number)
+        with self.workers() as workers:
+            for worker in workers:
+                with contextlib.suppress(ProcessLookupError):
+                    signal.pidfd_send_signal(worker, number)
 
     def stop(self):
         self.process.terminate()
@@ -54,10 +82,10 @@ class Program:
 
     def pause(self):
         self.paused = True
-        self.process.send_signal(signal.SIGSTOP)
+        self.signal_all(signal.SIGSTOP)
 
     def wake(self):
-        self.process.send_signal(signal.SIGCONT)
+        self.signal_all(signal.SIGCONT)
         self.paused = False
 
     def crashed(self):

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/coordinator/supervisor"
 	"github.com/commonweal/swarmweave/internal/lab/wait"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 )
@@ -29,7 +30,11 @@ type Usage struct {
 // Watch measures the coordinator that has this process ID and folder. If it leads in the fatal round, Watch kills it
 // at the worst moment: just as every stage's digests set out.
 func Watch(ctx context.Context, script Script, pid int, dir string, fatalRound uint64) (record Record, err error) {
-	process, err := procfs.NewProc(pid)
+	var process procfs.Proc
+	worker, err := supervisor.WorkerOf(pid)
+	if err == nil {
+		process, err = procfs.NewProc(worker)
+	}
 	if err != nil {
 		return record, fmt.Errorf("cannot watch process %d (%w): give a running coordinator's --pid, on Linux", pid, err)
 	}

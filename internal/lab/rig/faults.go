@@ -2,7 +2,6 @@ package rig
 
 import (
 	"errors"
-	"os"
 	"syscall"
 
 	"github.com/commonweal/swarmweave/internal/lab/cast"
@@ -20,7 +19,7 @@ func (r *Rig) strike(strike cast.Strike) (err error) {
 		for _, p := range processes {
 			p.cancel()
 			r.network.PowerOff(p.host)
-			p.signal(os.Kill)
+			p.signal(syscall.SIGKILL)
 			if strike.Fault.ForS == 0 && p.trainee != nil {
 				go r.discardDisk(p)
 			}

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/commonweal/swarmweave/internal/lab/cast"
 	"github.com/commonweal/swarmweave/internal/lab/history"
@@ -27,8 +28,8 @@ type process struct {
 	trainee *trainee // nil for a coordinator
 }
 
-// signal ignores errors: the process may have exited, which the history then shows.
-func (p *process) signal(signal os.Signal) { _ = p.cmd.Process.Signal(signal) }
+// signal reaches a coordinator's worker too. It ignores errors: the process may have exited, which the history then shows.
+func (p *process) signal(signal syscall.Signal) { _ = signalGroup(p.cmd.Process, signal) }
 
 // processes lists the latest life of each host that has started, in order.
 func (r *Rig) processes() []*process {
@@ -98,7 +99,7 @@ func (r *Rig) launch(host int) (*exec.Cmd, error) {
 // awaitExit records the end of a process, unless that comes because the rig closes.
 func (r *Rig) awaitExit(p *process, forget func()) {
 	defer close(p.exited)
-	defer context.AfterFunc(r.ctx, func() { p.signal(os.Kill) })()
+	defer context.AfterFunc(r.ctx, func() { p.signal(syscall.SIGKILL) })()
 	_ = p.cmd.Wait() // the state says the same
 	forget()
 	p.cancel()

@@ -2,7 +2,10 @@
 
 package rig
 
-import "syscall"
+import (
+	"os"
+	"syscall"
+)
 
 const (
 	pauseSignal  = syscall.SIGSTOP
@@ -10,6 +13,13 @@ const (
 )
 
 func ownGroup() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+func signalGroup(leader *os.Process, signal syscall.Signal) error {
+	if err := leader.Signal(syscall.Signal(0)); err != nil { // once it is gone, its ID may be another's
+		return err
+	}
+	return syscall.Kill(-leader.Pid, signal)
+}
 
 // favour lets a process group run ahead of the peers, where that is allowed. A real coordinator has a machine
 // of its own, and does not queue behind 640 volunteers for a core.

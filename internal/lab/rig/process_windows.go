@@ -1,6 +1,9 @@
 package rig
 
-import "syscall"
+import (
+	"os"
+	"syscall"
+)
 
 // Windows has no such signals. It runs only the demo, which has no faults.
 const (
@@ -11,5 +14,7 @@ const (
 func ownGroup() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{CreationFlags: syscall.CREATE_NEW_PROCESS_GROUP}
 }
+
+func signalGroup(leader *os.Process, signal syscall.Signal) error { return leader.Signal(signal) }
 
 func favour(int) {}

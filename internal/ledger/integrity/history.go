@@ -96,14 +96,9 @@ func (h *History) Add(name, encoded []byte) (err error) {
 // Verify checks that the records as of the agreed manifest are those that it describes, and that every transaction since
 // is whole. It returns the manifest of the end of the history.
 func (h *History) Verify() (Manifest, error) {
-	s, changes := state{records: map[string]change{}}, h.changes
-	for ; len(changes) > 0 && changes[0].revision <= h.Agreed.Revision; changes = changes[1:] {
-		if err := s.apply(changes[0]); err != nil {
-			return Manifest{}, err
-		}
-	}
-	if s.digest != h.Agreed.Digest {
-		return Manifest{}, fmt.Errorf("its records differ from those that the leader had at revision %d", h.Agreed.Revision)
+	s, changes, err := h.replay(h.Agreed)
+	if err != nil {
+		return Manifest{}, err
 	}
 	revision, ordinal := h.Agreed.Revision+1, int64(0)
 	for _, c := range changes {
@@ -122,6 +117,29 @@ func (h *History) Verify() (Manifest, error) {
 		return Manifest{}, errors.New("its last records are missing")
 	}
 	return Manifest{revision - 1, s.digest}, nil
+}
+
+// Matches checks a verified history against another replica's manifest.
+func (h *History) Matches(theirs Manifest) error {
+	if theirs.Revision < h.Agreed.Revision {
+		return fmt.Errorf("revision %d is too old to compare", theirs.Revision)
+	}
+	_, _, err := h.replay(theirs)
+	return err
+}
+
+// replay returns the records as of a manifest, if they are those that it describes, and the changes since.
+func (h *History) replay(m Manifest) (state, []change, error) {
+	s, changes := state{records: map[string]change{}}, h.changes
+	for ; len(changes) > 0 && changes[0].revision <= m.Revision; changes = changes[1:] {
+		if err := s.apply(changes[0]); err != nil {
+			return state{}, nil, err
+		}
+	}
+	if s.digest != m.Digest {
+		return state{}, nil, fmt.Errorf("its records differ from those that the leader had at revision %d", m.Revision)
+	}
+	return s, changes, nil
 }
 
 // A state is the records that exist at some point of a history. Its digest is a sum, so their order does not matter.

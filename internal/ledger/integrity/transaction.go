@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -36,16 +37,22 @@ func (t Transaction) onlyReads() bool {
 
 // Sealed returns the operations that etcd is to run as one. They also read what the conditions look at, because a
 // verdict that rests on a damaged record is not the one that the other replicas reach.
-func (t Transaction) Sealed() (operations []clientv3.Op) {
+func (t Transaction) Sealed() []clientv3.Op {
 	if t.onlyReads() {
-		return t.Then
+		return seal(t.Then)
 	}
 	var conditions []clientv3.Cmp
 	for _, condition := range t.Conditions {
-		operations = append(operations, clientv3.OpGet(string(condition.KeyBytes()), clientv3.WithRange(string(condition.GetCompare().RangeEnd))))
 		conditions = append(conditions, sealCondition(condition.Clone()))
 	}
-	return append(operations, clientv3.OpTxn(conditions, sealPuts(t.Then), sealPuts(t.Otherwise)), clientv3.OpPut(MarkerKey, string(NewMarker())))
+	return append(seal(t.operands()), clientv3.OpTxn(conditions, seal(t.Then), seal(t.Otherwise)), clientv3.OpPut(MarkerKey, string(NewMarker())))
+}
+
+func (t Transaction) operands() (gets []clientv3.Op) {
+	for _, condition := range t.Conditions {
+		gets = append(gets, clientv3.OpGet(string(condition.KeyBytes()), clientv3.WithRange(string(condition.GetCompare().RangeEnd))))
+	}
+	return gets
 }
 
 // sealCondition makes a comparison blind to the checksum. Values that are ordered must be equally long.
@@ -60,43 +67,69 @@ func sealCondition(condition clientv3.Cmp) clientv3.Cmp {
 	return condition
 }
 
-func sealPuts(operations []clientv3.Op) []clientv3.Op {
-	operations = slices.Clone(operations)
-	for i, op := range operations {
+// readsTheFile is false for a read of keys alone, which etcd answers from its index, in memory.
+func readsTheFile(op clientv3.Op) bool { return op.IsGet() && !op.IsKeysOnly() }
+
+// seal gives each value its checksum, and follows each read of the file with the same read of the index. A checksum
+// shows neither that a record is the one that was asked for, nor its version.
+func seal(operations []clientv3.Op) (sealed []clientv3.Op) {
+	for _, op := range operations {
 		if op.IsPut() {
-			operations[i].WithValueBytes(Seal(op.KeyBytes(), op.ValueBytes()))
+			op.WithValueBytes(Seal(op.KeyBytes(), op.ValueBytes()))
+		}
+		sealed = append(sealed, op)
+		if readsTheFile(op) {
+			clientv3.WithKeysOnly()(&op)
+			sealed = append(sealed, op)
 		}
 	}
-	return operations
+	return sealed
 }
 
 // Unsealed turns the response to Sealed into that to the transaction itself, unless a record in it has changed.
-func (t Transaction) Unsealed(response *clientv3.TxnResponse) (*clientv3.TxnResponse, error) {
-	var err error
+func (t Transaction) Unsealed(response *clientv3.TxnResponse) (_ *clientv3.TxnResponse, err error) {
 	if !t.onlyReads() {
-		for _, operand := range response.Responses[:len(t.Conditions)] {
-			err = errors.Join(err, unsealRange(operand))
+		if _, err := unseal(t.operands(), response.Responses); err != nil {
+			return nil, err
 		}
-		inner := response.Responses[len(t.Conditions)].GetResponseTxn()
+		inner := response.Responses[2*len(t.Conditions)].GetResponseTxn()
 		response = &clientv3.TxnResponse{Header: response.Header, Succeeded: inner.Succeeded, Responses: inner.Responses}
 	}
 	done := t.Otherwise
 	if response.Succeeded {
 		done = t.Then
 	}
-	for i, op := range done {
-		if !op.IsKeysOnly() { // etcd has those in memory.
-			err = errors.Join(err, unsealRange(response.Responses[i]))
-		}
-	}
+	response.Responses, err = unseal(done, response.Responses)
 	return response, err
 }
 
-func unsealRange(response *etcdserverpb.ResponseOp) (err error) {
-	for _, record := range response.GetResponseRange().GetKvs() {
+// unseal turns the responses to seal(operations) into those to the operations.
+func unseal(operations []clientv3.Op, responses []*etcdserverpb.ResponseOp) (unsealed []*etcdserverpb.ResponseOp, err error) {
+	for _, op := range operations {
+		response := responses[0]
+		unsealed, responses = append(unsealed, response), responses[1:]
+		if readsTheFile(op) {
+			if err := unsealRange(response.GetResponseRange().GetKvs(), responses[0].GetResponseRange().GetKvs()); err != nil {
+				return nil, err
+			}
+			responses = responses[1:]
+		}
+	}
+	return unsealed, nil
+}
+
+func unsealRange(records, indexed []*mvccpb.KeyValue) (err error) {
+	for _, record := range records {
 		if record.Value, err = Unseal(record); err != nil {
 			return err
 		}
 	}
+	if !slices.EqualFunc(records, indexed, sameVersion) {
+		return errors.New("a record is not the one that was written in its place")
+	}
 	return nil
+}
+
+func sameVersion(a, b *mvccpb.KeyValue) bool {
+	return bytes.Equal(a.Key, b.Key) && a.Version == b.Version && a.ModRevision == b.ModRevision && a.CreateRevision == b.CreateRevision
 }

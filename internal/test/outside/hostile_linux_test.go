@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/commonweal/swarmweave/internal/coordinator/supervisor"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/transport/control"
@@ -194,7 +195,7 @@ func (s *siege) flood(address string, count int, begin func(net.Conn) net.Conn) 
 }
 
 func descriptors(p *process) int {
-	return len(testkit.Must(os.ReadDir(fmt.Sprint("/proc/", p.Process.Pid, "/fd"))))
+	return len(testkit.Must(os.ReadDir(fmt.Sprint("/proc/", testkit.Must(supervisor.WorkerOf(p.Process.Pid)), "/fd"))))
 }
 
 func TestAFloodOfConnections(t *testing.T) {

@@ -51,6 +51,7 @@ SWARMS = {
             rot.flipped_digest_under_a_running_coordinator,
             rot.damaged_pages_and_logs,
             rot.pages_vanish_under_the_leader,
+            rot.pages_vanish_under_a_paused_leader,
         ],
     ),
     "lone-rot": (Settings(peers=5, coordinators=1), [rot.the_only_ledger_is_damaged]),

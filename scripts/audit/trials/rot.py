@@ -2,6 +2,7 @@
 
 import os
 import re
+import time
 
 from programs import Stuck, wait_for
 
@@ -99,18 +100,28 @@ def the_only_ledger_is_damaged(s):
         read_from_all(s)
 
 
-def first_stack(coordinator):
-    """Returns the stack of the goroutine that crashed it."""
-    return coordinator.log.read_text().partition("\ngoroutine ")[2].partition("\n\n")[0]
-
-
 def pages_vanish_under_the_leader(s):
-    """Its database is cut short while it runs. It must come back, and show nothing wrong."""
+    """Its database is cut short while it runs. It must come back unaided, without a panic, and show nothing wrong."""
     leader = s.leader()
     digest = stored_digest(s, leader)
     with s.during("election"):
         os.truncate(database(leader), 3 * PAGE)
-        wait_for("a sound copy", lambda: leader.crashed() or has_on_disk(leader, digest))
-        if leader.crashed() and "monitorStorageVersion(" in first_stack(leader):  # the limit that promises.md states
-            leader.kill()
-        read_from_all(s)
+        await_healing(s, leader, digest)
+
+
+def pages_vanish_under_a_paused_leader(s):
+    """All of etcd's timers are due when it wakes, so that any goroutine may be the first to miss the pages."""
+    leader = s.leader()
+    digest = stored_digest(s, leader)
+    with s.during("election"):
+        with leader.asleep():
+            time.sleep(5)
+            os.truncate(database(leader), 3 * PAGE)
+        await_healing(s, leader, digest)
+
+
+def await_healing(s, coordinator, digest):
+    wait_for("a sound copy", lambda: coordinator.crashed() or has_on_disk(coordinator, digest))
+    if coordinator.crashed() or "\ngoroutine " in coordinator.log.read_text():
+        raise Stuck(f"{coordinator.name} crashed")
+    read_from_all(s)
