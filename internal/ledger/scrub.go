@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// A scrub reads the whole database and log. So it rests fifty times as long as it took, and at least a second.
-	scrubRestFactor = 50
-	leastScrubRest  = time.Second
+	// A scrub reads the whole database and log. So it rests by the size, and at least a second. How long it took says
+	// more about the machine's load, and while damage goes unseen, a second disk may fail.
+	scrubBytesPerSecond = 10 << 20
+	leastScrubRest      = time.Second
 	// A running member may change its files under a look at them. But damage stays, so it is believed the third time.
 	looks = 3
 )
@@ -25,12 +26,11 @@ const (
 // scrub verifies the running member's files again and again, until ctx ends. It finds damage that no read has met.
 func (rep *replica) scrub(ctx context.Context, server *etcdserver.EtcdServer) {
 	for rest := leastScrubRest; pause(ctx, rest) == nil; {
-		began := time.Now()
 		scrubbing, done := context.WithCancel(ctx)
 		go rep.watchStalled(scrubbing, server)
 		_ = rep.withVerified(ctx, server, func(backend.Snapshot, *contents) {}) // It deals with damage, and the rest passes.
 		done()
-		rest = max(leastScrubRest, scrubRestFactor*time.Since(began))
+		rest = max(leastScrubRest, time.Duration(server.Backend().SizeInUse()/scrubBytesPerSecond)*time.Second)
 	}
 }
 

@@ -320,7 +320,9 @@ func TestALeaderThatDiffersReplacesNoSoundCopy(t *testing.T) {
 	others[0].kill()
 	leader.diverge()
 	commit(t, term, 3, 4)
-	if _, err := testkit.Must(newCaller(testkit.Must(readFolder(others[0].config.Dir)))).call(t.Context(), leader.Address(), admitPath); err == nil {
+	rejoining := testkit.Must(newCaller(testkit.Must(readFolder(others[0].config.Dir))))
+	if response, err := rejoining.call(t.Context(), leader.Address(), admitPath); err == nil {
+		response.Body.Close()
 		t.Error("it sent its copy")
 	}
 }
