@@ -57,6 +57,7 @@ database or the log in seven ways, from one bit to a file cut short. The machine
 | while it, or all, are down | 200 | 136 | 172 | 0 | 0 |
 | while all run, with checks alone | 200 | 132 | 150 | 0 | **57** |
 | while all run, restarting in place | 500 | 337 | 393 | 0 | 0 |
+@@ROWS@@
 
 All three served again after each. Damage to a free page changes nothing, and is not reported. Nor is damage to a file
 that is replaced before anybody reads it, or a log that has only lost its last entries, which passes for an old disk.
@@ -64,7 +65,7 @@ that is replaced before anybody reads it, or a log that has only lost its last e
 Every seventh bit of a small database was flipped in turn (`go test ./internal/ledger -run Flipped -bit-stride 7`).
 7,883 flips were found. After each of the other 29,026, etcd read the same records and members as before.
 
-Verifying 300 MB takes 0.6 s (`BenchmarkVerify`). The scrub rests fifty times as long as it took, so it looks at a small
+Verifying 300 MB takes 0.6 s (`BenchmarkVerify`). The scrub rests a second for each 10 MB, so it looks at a small
 ledger every second, and at a full one every half minute. At a round trip of 100 ms a commit took 109 ms before and
 after. The machine was too busy to see less than a few milliseconds.
 
@@ -74,15 +75,58 @@ I expected the scrub to be first. It often is not: etcd maps the file into memor
 page within milliseconds. It then panics with its locks held, so it cannot even be stopped. Of those 57 crashes, 41 were
 on goroutines that etcd lends out, such as for our reads, 14 in its jobs, and 2 in its commits.
 
-A parent process that restarts the coordinator would cover everything, but then pausing or measuring "the coordinator"
-would hit the wrong process. Instead all three kinds now end in one hook of etcd's logger. If the files are indeed
-damaged, the process replaces itself, with the same ID. Any other panic takes its course.
+The first answer hooked all three kinds through etcd's logger, and replaced the process in place. It passed 500
+corruptions. Then the audit cut a quiet leader's database short, and it crashed in one run of eight, in a goroutine of
+etcd's that looks up the storage version every four seconds. The trial was changed to allow that stack, which was wrong.
+The false assumption was that we could list the readers. Nor would a list do: a page that points to itself overflows the
+stack, and Go lets nobody recover from that.
 
-**That is not complete.** After 300 corruptions without a crash, the audit's first try at cutting the leader's database
-short did crash it. In a quiet run, the first to touch the page can be a goroutine of etcd's that looks up the storage
-version every four seconds, and nothing of ours runs on it. I found no way to reach it. The trial now allows that one
-stack, and still fails on any other. It did not recur in the next seven runs. systemd restarts such a coordinator, and it
-then replaces its copy.
+Made strict again, the trial passed 72 times on the old build, as it strikes at much the same moment of those four
+seconds. So a second trial pauses the leader first, and all timers are due at once. That crashed it in 4 runs of 8.
+
+Only the last of these was built.
+
+| Option | Why not |
+| --- | --- |
+| Keep etcd from reading a shared mapping | bbolt has no other way to read, and a private mapping follows the file too. A copy in memory is the scratch database above. |
+| Go's crash monitor (`SetCrashOutput`) | It hears of the crash, but the process that the organiser started is dead, and its successor would be an orphan. |
+| Hold the crash up at a full pipe, and `exec` from a thread outside Go's scheduler | It keeps one process ID, so that even SIGSTOP works. But it needs the runtime's private functions, and Linux. |
+| Only etcd in a child | Every read and commit would cross a socket, and the ledger uses etcd's server directly throughout. |
+| **The coordinator supervises a worker** | |
+
+The parent passes the worker's log on, and holds Go's report of a crash back. If the files are damaged, or the goroutine
+was in etcd's storage, it logs one plain line and starts a new worker, without `--force`. The second test is for a read
+that fails only once. Any other crash is shown and ends both, because restarting after every one would hide bugs from
+the tests. The hooks, our own commit loop and the restart in place are deleted.
+
+What that costs:
+
+- **SIGSTOP cannot be passed on.** The lab pauses the process group, and the audit the child too. Whatever measures a
+  coordinator looks for the worker. SIGTERM closes the worker's input, and Linux kills it with its parent.
+- A killed coordinator's worker holds the ports for a moment after the parent is gone. So a worker first waits for a
+  lock in the folder.
+- A stuck process does not crash. So an overdue scrub reads the file without etcd, and a member in quarantine that does
+  not stop within eight seconds panics on purpose. No test has produced either case.
+
+The first strict run of `scripts/corrupt-ledger -live` failed at the 14th corruption, with two damaged disks at once.
+The scrub rested fifty times as long as it had taken, and the machine's load was in the hundreds. So a damaged log went
+unseen for over four seconds, and the next disk was struck. The rest now depends on the size alone.
+
+`TestTheStoreStaysBounded` failed once under that load too: the file was not shrunk. bbolt counts no freed page as free
+while an older reader is open, and I believe that a slow scrub was one. Shrinking now goes by the bytes of the records.
+
+## What a review found
+
+Each was a failing test first.
+
+- **A sound record in the wrong place was served**: step 1's receipt, for step 2. A checksum covers a record's own key,
+  but nobody compared that with the key that was asked for. Nor does it cover the versions, on which some conditions rest.
+  Now each read of the file is paired with the same read of etcd's index, which is in memory, and the two must agree.
+- **A wrong leader could overwrite both sound copies.** This journal said that both followers would stop. But they
+  scrub at different moments, so each in turn would have taken the leader's copy while the other made the majority. Now
+  a majority must have the leader's digest before it admits anybody (`vouch.go`). A rejoin costs two more verifications.
+- **A running member could lose its last transaction unnoticed**, just after it had taken a copy, when its log has no
+  marker to compare. It could then have led, and been copied. Its file must now reach the revision that it has in memory.
 
 ## What the tests found in my first version
 
@@ -95,9 +139,11 @@ then replaces its copy.
 ## What is still assumed
 
 - A damaged disk is the one bad disk that the ledger allows for. With two of three, it waits and says so.
-- The leader's manifest is believed. A leader whose records differ, yet pass every check, would put both followers in
-  quarantine. The run would stop, and nothing would be overwritten without `--force`.
-- If the log holds no transaction since its snapshot, a database that has lost its last transactions whole passes for
-  sound until the next manifest.
+- The leader's manifest is believed. A leader whose records differ, yet pass every check, puts both followers in
+  quarantine. The run stops, although two copies are sound, and `--force` would keep the wrong one.
+- Two kinds of copy are verified, but need no majority's word: etcd's own, to a follower that is 1,000 entries behind,
+  and that of the best log after an outage.
+- If the log holds no transaction since its snapshot, a database that lost its last transactions whole while its
+  coordinator was down passes for sound until the next manifest.
 - A lone coordinator cannot tell a log that has lost its last 100 ms from one that never had them.
 - The checksums are against accidents. Whoever can write the files has the run's key anyway.

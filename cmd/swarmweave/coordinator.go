@@ -38,7 +38,8 @@ func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger) err
 	}
 	code, err := supervisor.Job{
 		Command: func(restarted bool) *exec.Cmd {
-			force := fmt.Sprint("--force=", c.Force && !restarted)                                                 // it is the operator's word for one outage
+			// --force is the operator's word for one outage.
+			force := fmt.Sprint("--force=", c.Force && !restarted)
 			return exec.Command(program, slices.Concat(os.Args[1:], []string{"--worker", "--tethered", force})...) //nolint:gosec,noctx // ourselves
 		},
 		Recoverable: func(report string) bool { return ledger.ExplainCrash(c.Dir, report, log) },

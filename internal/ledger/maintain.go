@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/backend"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"github.com/commonweal/swarmweave/internal/ledger/integrity"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
@@ -35,7 +34,7 @@ func (l *Ledger) maintain(ctx context.Context, keep retention) error {
 			return err
 		}
 	}
-	return whileRunning(ctx, l.server, func(context.Context) error { return l.shrink(keep.slackBytes) })
+	return l.shrink(ctx, keep.slackBytes)
 }
 
 // prune drops old records, writes a manifest of the rest, and drops the history that etcd keeps of every key up to that.
@@ -61,14 +60,14 @@ func (l *Ledger) prune(ctx context.Context, keep retention) error {
 }
 
 // shrink wins back the database's free space, if that keeps nobody waiting long.
-func (l *Ledger) shrink(slackBytes int64) error {
-	database := l.server.Backend()
-	for range 2 { // It counts a page as free only two commits after it was freed. These change nothing.
-		schema.CreateMetaBucket(database.BatchTx())
-		database.ForceCommit()
-	}
-	if database.Size() <= 2*database.SizeInUse()+slackBytes {
-		return nil
+func (l *Ledger) shrink(ctx context.Context, slackBytes int64) error {
+	// etcd's own count will not do: while a scrub reads, it counts no page as free that has been freed since.
+	var worthwhile bool
+	err := l.replica.withVerified(ctx, l.server, func(snapshot backend.Snapshot, c *contents) {
+		worthwhile = snapshot.Size() > 2*c.recordBytes+slackBytes
+	})
+	if !worthwhile {
+		return err
 	}
 	// Shrinking holds up this member's commits, and first waits for every copy that is being sent, however slowly.
 	// A leader of others is spared, as etcd sends them copies of its own. Its free pages are used again anyway.
@@ -76,5 +75,5 @@ func (l *Ledger) shrink(slackBytes int64) error {
 		return nil
 	}
 	defer l.replica.sending.Unlock()
-	return l.server.Defragment()
+	return whileRunning(ctx, l.server, func(context.Context) error { return l.server.Defragment() })
 }

@@ -46,6 +46,7 @@ type contents struct {
 	// The last entry of the log that has been applied to it.
 	applied, appliedTerm uint64
 	compacted            int64
+	recordBytes          int64
 }
 
 // verifyFile is for a database that nobody writes to.
@@ -79,7 +80,10 @@ func (c *contents) visit(name []byte) (func(key, value []byte) error, error) {
 		return nil, fmt.Errorf("%.32q is not one of etcd's buckets", name)
 	}
 	if bytes.Equal(name, schema.Key.Name()) {
-		return c.history.Add, nil
+		return func(key, value []byte) error {
+			c.recordBytes += int64(len(key) + len(value))
+			return c.history.Add(key, value)
+		}, nil
 	}
 	return func(key, value []byte) error {
 		if !c.note(string(name), string(key), value) {
