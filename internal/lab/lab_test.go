@@ -152,8 +152,8 @@ func TestAKilledLabLeavesNothingBehind(t *testing.T) {
 	_ = cmd.Process.Kill()
 	_ = cmd.Wait() // it was killed, or has said why it ended
 	mustHavePassed(t, problems.Bytes(), nil)
-	if len(before) != 1+7 {
-		t.Fatalf("want one folder and 7 processes, got %v\n%s", before, &problems)
+	if len(before) != 1+8 { // the coordinator is two
+		t.Fatalf("want one folder and 8 processes, got %v\n%s", before, &problems)
 	}
 	if !wait.Until(t.Context(), time.Minute, func() bool { return len(remains(scratch)) == 0 }) {
 		t.Errorf("left behind: %v", remains(scratch))
