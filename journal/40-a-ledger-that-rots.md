@@ -50,14 +50,16 @@ and its verdict is believed only if those records are sound.
 ## Measured
 
 `scripts/corrupt-ledger` runs three real processes that commit, prune and list receipts all the time. It damages the
-database or the log in seven ways, from one bit to a file cut short. The machine's load was 25 to 35 on 32 cores.
+database or the log in seven ways, from one bit to a file cut short. The machine's load was 25 to 35 on 32 cores,
+and far higher for the last two rows.
 
 | | Corruptions | Of the leader | Reported as damage | Changed receipts served | Crashes |
 | --- | --- | --- | --- | --- | --- |
 | while it, or all, are down | 200 | 136 | 172 | 0 | 0 |
 | while all run, with checks alone | 200 | 132 | 150 | 0 | **57** |
 | while all run, restarting in place | 500 | 337 | 393 | 0 | 0 |
-@@ROWS@@
+| while it, or all, are down, with the supervisor | 200 | 135 | 167 | 0 | 0 |
+| while all run, with the supervisor | 200 | 135 | 146 | 0 | 0 |
 
 All three served again after each. Damage to a free page changes nothing, and is not reported. Nor is damage to a file
 that is replaced before anybody reads it, or a log that has only lost its last entries, which passes for an old disk.
@@ -98,6 +100,11 @@ The parent passes the worker's log on, and holds Go's report of a crash back. If
 was in etcd's storage, it logs one plain line and starts a new worker, without `--force`. The second test is for a read
 that fails only once. Any other crash is shown and ends both, because restarting after every one would hide bugs from
 the tests. The hooks, our own commit loop and the restart in place are deleted.
+
+Both trials then passed in 24 runs of 24, with a new worker after each of the 48 cuts. In `-live`, which now fails at
+any crash or stack trace, a worker was restarted 49 times. In an earlier batch, one paused coordinator died without a
+word. The shell that had started the audit in the background had ended just then, and paused processes were sent SIGHUP.
+A paused `sleep` dies in the same way.
 
 What that costs:
 
