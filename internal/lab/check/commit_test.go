@@ -45,6 +45,12 @@ func TestAMemberMayGetTheResultAfterTheCommit(t *testing.T) {
 			r.remove(history.Reply, "nat-0", 2)
 		}
 	}
+	strangle := func(afterS float64) func(*record) {
+		return func(r *record) {
+			r.fire(scenario.Fault{Round: 2, AfterS: afterS, Do: scenario.Throttle, DownMbit: mbit / 999}, []string{"nat-0"})
+			r.remove(history.Reply, "nat-0", 2)
+		}
+	}
 	for name, c := range map[string]struct {
 		change func(*record)
 		waitS  float64
@@ -53,6 +59,12 @@ func TestAMemberMayGetTheResultAfterTheCommit(t *testing.T) {
 		"the wait lasts until it has": {func(*record) {}, 17, false},
 		"it dies while it downloads":  {kill(16), 5, false},
 		"it dies long after that":     {kill(26), math.Inf(1), true},
+		"it dies long after a dip at the commit": {func(r *record) {
+			r.fire(scenario.Fault{Round: 2, AfterS: 4, Do: scenario.Throttle, DownMbit: mbit / 999, ForS: 2}, []string{"nat-0"})
+			kill(45)(r)
+		}, math.Inf(1), true},
+		"its link fails for good while it downloads": {strangle(16), math.Inf(1), false},
+		"its link fails for good long after that":    {strangle(26), math.Inf(1), true},
 		"its link fails it after the commit": {func(r *record) {
 			r.fire(scenario.Fault{Round: 2, AfterS: 6, Do: scenario.Throttle, DownMbit: mbit / 999, ForS: 4.5}, []string{"nat-0"})
 			r.event(history.Reply, "nat-0", 2).AtS += 4

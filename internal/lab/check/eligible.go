@@ -102,7 +102,9 @@ func (r *round) window(p *part) span {
 	case r.decidedS == never:
 		return span{r.startS, min(r.startS+r.Work.DeadlineS, r.endS)}
 	case p.member:
-		return span{r.startS, min(p.heldS, r.decidedS+lingerS+r.downloadS(r.linkAt(p.Peer, r.decidedS)))}
+		// No eligible link needs more than the deadline, though it may trickle at the moment of the decision.
+		downloadS := min(r.downloadS(r.linkAt(p.Peer, r.decidedS)), r.Work.DeadlineS)
+		return span{r.startS, min(p.heldS, r.decidedS+lingerS+downloadS)}
 	}
 	return span{r.startS, r.decidedS}
 }

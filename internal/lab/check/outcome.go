@@ -167,10 +167,16 @@ func valid(handIn history.Event) bool {
 
 func (r *round) checkDelivery() {
 	for _, p := range r.eligible {
-		// A link that fails for good after the decision leaves its peer eligible, but no way to the result.
-		hopeless := r.downloadS(r.linkAt(p.Peer, r.endS)) > r.Work.DeadlineS
-		if p.member && p.heldS == never && !hopeless {
+		if p.member && p.heldS == never && !r.losesItsLink(p) {
 			r.violate(MissingResult, "%s is an eligible member, but never got the average", p.Name)
 		}
 	}
+}
+
+// losesItsLink reports whether a member's link fails for good while it may still be downloading. That leaves it
+// eligible, but with no way to the result.
+func (r *round) losesItsLink(p *part) bool {
+	works := func(from span) bool { return r.downloadS(r.linkAt(p.Peer, from.fromS)) <= r.Work.DeadlineS }
+	rest := span{min(r.window(p).toS, r.endS), r.endS}
+	return !works(rest) && !slices.ContainsFunc(pieces(rest, spansOf(r.faultsOn[p.Name])), works)
 }
