@@ -25,6 +25,8 @@ type beginning struct {
 	firsts [mostStages]*pb.FirstWeights
 	// offered has the weights of each offer, by its digest.
 	offered map[string]uint64
+	// named has all the weights that have been a stage's first.
+	named [mostStages][]uint64
 }
 
 // firstModel is the one that a stage starts from. It has no weights while the ledger names none.
@@ -94,7 +96,9 @@ func (w *world) agreeOnFirst(request *pb.FirstWeightsRequest, author string) *pb
 			w.judge.violate(rightState, "stage %d gets other first weights after they were fixed", request.Stage)
 		}
 	}
-	w.firsts[request.Stage] = first
+	if w.firsts[request.Stage] = first; first != was {
+		w.named[request.Stage] = append(w.named[request.Stage], w.firstModel(request.Stage).weights)
+	}
 	return first
 }
 

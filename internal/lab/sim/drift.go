@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -17,6 +20,12 @@ const (
 	// A replica that rounds differently would be refused after this many steps without a reload.
 	roundingSteps = 40
 )
+
+// A skip is a step that one peer's trainer has left out.
+type skip struct {
+	stepKey
+	by uint64
+}
 
 // sketch follows from the weights, and moves a little with each step that was rounded differently.
 func (m model) sketch() *pb.Sketch {
@@ -52,11 +61,12 @@ func (t *trainer) stepModel(step uint64, average []byte) {
 	p, w := t.peer, t.peer.w
 	isAstray := func(m *machine) bool { return m.peer != nil && m.peer.trainer.model.astray }
 	at := stepKey{t.model.at.Stage, step}
-	if average != nil && w.now < p.habits.skipsUntil && !slices.ContainsFunc(w.machines, isAstray) && !slices.Contains(w.skipped, at) {
+	isHere := func(s skip) bool { return s.stepKey == at }
+	if average != nil && w.now < p.habits.skipsUntil && !slices.ContainsFunc(w.machines, isAstray) && !slices.ContainsFunc(w.skipped, isHere) {
 		w.say("FAULT", "%s skips step %d", p.name, step)
-		w.skipped = append(w.skipped, at)
+		w.skipped = append(w.skipped, skip{at, p.id})
 		p.habits.skipsUntil, t.model.astray, average = 0, true, nil
-		if alone := len(w.ledger.receipt(int(t.model.at.Stage), t.model.at.Step+1).GetMembers()) == 1; alone && w.story == Beginning {
+		if w.story == Beginning && w.judge.wasSkippedAlone(t.model.at.Stage, step) {
 			w.judge.giveUpOnState() // it will vouch for itself, and no trainer can make the first weights again
 		}
 	}
@@ -88,20 +98,53 @@ func (j *judge) checkRefusals(r *pb.Receipt) bool {
 	if len(refusedSound) > 0 && !tied {
 		j.violate(rightState, "step %d refuses %v, whose weights are the stage's", r.Step, refusedSound)
 	}
-	alone := len(r.Members) == 1 && j.handedInAstray(r, func(id uint64) bool { return id == r.Members[0].Id })
-	elected := r.Sketch != nil && drift.Between(r.Sketch, j.modelAfter(r.Stage, r.Step-1).sketch()).Diverged()
-	if alone || (elected && r.Aborted != "") {
-		j.giveUpOnState()
-		return false
+	if !j.hasAdoptedASkip(r) {
+		return true
 	}
-	return true
+	// One witness is outvoted only if it was itself refused in the step before.
+	witnesses := j.witnesses[ballotKey{stepKey{r.Stage, r.Step}, r.Epoch}]
+	if len(witnesses) > 1 || (len(witnesses) == 1 && !drift.WasRefused(j.w.ledger.receipt(int(r.Stage), r.Step-1), witnesses[0])) {
+		j.violate(rightState, "step %d goes by weights that missed a step, though %s showed the true ones", r.Step, j.w.nameOf(witnesses[0]))
+	}
+	j.giveUpOnState()
+	return false
+}
+
+// hasAdoptedASkip reports whether a receipt counts only a replica that skipped a step, or aborts and elects one.
+func (j *judge) hasAdoptedASkip(r *pb.Receipt) bool {
+	if len(r.Members) == 1 {
+		m := r.Members[0]
+		c := j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Weight}}]
+		return c != nil && c.model.astray
+	}
+	for key, c := range j.origins {
+		if r.Aborted != "" && key.step == r.Step && c.model.astray && proto.Equal(r.Sketch, c.model.sketch()) {
+			return true
+		}
+	}
+	return false
+}
+
+// A ballotKey names one conductor's count of a step's sketches.
+type ballotKey struct {
+	stepKey
+	epoch uint64
+}
+
+// noteWitness records that a conductor has been shown a hand-in on the stage's true weights.
+func (j *judge) noteWitness(from *peer, report *pb.Report) {
+	key := ballotKey{stepKey{report.Stage, report.Step}, report.Epoch}
+	c := j.origins[handInKey{from.id, report.Step, allreduce.Contribution{HandIn: report.HandIn.Id, Weight: report.HandIn.Weight}}]
+	if c != nil && report.HandIn.Sketch != nil && !c.model.astray && !slices.Contains(j.witnesses[key], from.id) {
+		j.witnesses[key] = append(j.witnesses[key], from.id)
+	}
 }
 
 // handedInAstray reports whether one of some peers computed the receipt's step on weights that had missed a step.
 // Rounding amounts to as much in the end, in a story whose trainers save nothing to reload.
 func (j *judge) handedInAstray(r *pb.Receipt, among func(id uint64) bool) bool {
 	for key, c := range j.origins {
-		astray := c.model.astray || (c.model.rounded >= roundingSteps && j.w.saveless.share > 0)
+		astray := c.model.astray || (c.model.rounded >= roundingSteps && j.w.saveless.share == 1)
 		if key.step == r.Step && astray && c.model.at.Stage == r.Stage && among(key.id) {
 			return true
 		}
@@ -116,13 +159,19 @@ func (j *judge) isReloading(r *pb.Receipt, drop *pb.Drop) bool {
 		(drop.Reason == pb.Drop_REASON_CATCHING_UP && r.Step > 2 && (refusedIn(r.Step-1) || refusedIn(r.Step-2)))
 }
 
-// endsUnopposed ends a story if a snapshot is that of a step's only member, which skipped that very step
-// and so vouched for itself.
+// wasSkippedAlone reports whether a step was skipped by its stage's only peer, which then vouches for itself.
+func (j *judge) wasSkippedAlone(stage uint32, step uint64) bool {
+	r := j.w.ledger.receipt(int(stage), step)
+	return len(r.GetMembers()) == 1 && len(r.Dropped) == 0 && slices.Contains(j.w.skipped, skip{stepKey{stage, step}, r.Members[0].Id})
+}
+
+// endsUnopposed ends a story if a snapshot is the very one that such a peer saved.
 func (j *judge) endsUnopposed(stage uint32, step uint64, data []byte) bool {
-	skipped := j.modelAfter(stage, max(step, 1)-1)
-	skipped.rounded = data[0]
-	receipt := j.w.ledger.receipt(int(stage), step)
-	if len(receipt.GetMembers()) != 1 || !bytes.Equal(data, skipped.dump(j.w.stateBytes)) {
+	if !j.wasSkippedAlone(stage, step) {
+		return false
+	}
+	skipped := j.modelAfter(stage, step-1)
+	if skipped.rounded = data[0]; !bytes.Equal(data, skipped.dump(j.w.stateBytes)) {
 		return false
 	}
 	j.giveUpOnState()

@@ -57,6 +57,7 @@ type judge struct {
 	rotted       map[*file]bool
 	origins      map[handInKey]*call
 	finished     map[pass]bool
+	witnesses    map[ballotKey][]uint64
 
 	admissions
 
@@ -90,7 +91,7 @@ func newJudge(w *world) judge {
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		feedbacks:  map[uint64]feedback{}, origins: map[handInKey]*call{}, finished: map[pass]bool{},
-		waitedUntil: map[uint64]time.Duration{},
+		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{},
 	}
 }
 

@@ -75,8 +75,6 @@ func (j *judge) offersOf(id uint64, r *pb.Receipt) []offer { return j.offers[[2]
 
 func isAbsurd(o offer) bool { return o.absurdity != absurdity{} }
 
-func hasWeight(o offer) bool { return o.Weight > 0 }
-
 func (j *judge) checkAdmission(r *pb.Receipt) {
 	for _, drop := range r.Dropped {
 		if strings.Contains(drop.Detail, "absurd") && !slices.ContainsFunc(j.offersOf(drop.Id, r), isAbsurd) {
@@ -155,26 +153,45 @@ func (j *judge) checkQuorum(r *pb.Receipt) {
 	*most = max(*most, weight)
 }
 
-// checkShortfall sees that such an abort waited for its deadline, and that most of the contributors were missing.
+// checkShortfall sees that such an abort waited for its deadline, and that most of the contributors, with most of the
+// weight, were missing.
 // Those who have neither handed in nor been in the last average are no excuse, so the dead cannot stop a run.
 func (j *judge) checkShortfall(r *pb.Receipt) {
 	last := j.w.ledger.receipt(int(r.Stage), r.Step-1)
 	members, missing, firstAt := 0, 0, j.w.now
+	var weight, missingWeight float64 // at least, and at most
 	for _, id := range j.w.ledger.placed(int(r.Stage), r.Step) {
 		offers := j.offersOf(id, r)
 		if len(offers) > 0 {
 			firstAt = min(firstAt, offers[0].at)
 		}
+		least, most := weightsOf(offers)
+		for _, m := range last.GetMembers() {
+			if m.Id == id {
+				most = max(most, m.Weight)
+			}
+		}
 		switch {
 		case !slices.ContainsFunc(r.Dropped, func(d *pb.Drop) bool { return d.Id == id }):
 			if !slices.ContainsFunc(offers, func(o offer) bool { return o.Weight == 0 }) {
-				members++
+				members, weight = members+1, weight+least
 			}
-		case slices.ContainsFunc(offers, hasWeight), slices.ContainsFunc(last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id }):
-			missing++
+		case most > 0:
+			missing, missingWeight = missing+1, missingWeight+most
 		}
 	}
-	if members >= missing || j.w.now-firstAt < j.w.deadline() {
-		j.violate(enoughWeight, "step %d is aborted after %v, with %d members and %d missing: %s", r.Step, j.w.now-firstAt, members, missing, r.Aborted)
+	if members >= missing || weight > missingWeight || j.w.now-firstAt < j.w.deadline() {
+		j.violate(enoughWeight, "step %d is aborted after %v, with %d members of weight %g and %d missing of weight %g: %s",
+			r.Step, j.w.now-firstAt, members, weight, missing, missingWeight, r.Aborted)
 	}
+}
+
+func weightsOf(offers []offer) (least, most float64) {
+	for i, o := range offers {
+		if i == 0 || o.Weight < least {
+			least = o.Weight
+		}
+		most = max(most, o.Weight)
+	}
+	return least, most
 }

@@ -52,6 +52,7 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 			clock.epoch, clock.startedAt, clock.oldestAt = t.epoch, now, now
 		}
 		j.noteHandIn(clock, from, report)
+		j.noteWitness(from, report)
 	}
 	if clock := j.clocks[key]; clock != nil && clock.epoch == t.epoch {
 		j.checkHardEnd(key, clock)

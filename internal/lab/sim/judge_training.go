@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -109,7 +110,8 @@ func (j *judge) loaded(p *peer, m model, data []byte) {
 	if j.w.tally.Loads++; j.endsUnopposed(m.at.Stage, m.at.Step, data) {
 		return
 	}
-	if m.at.Step > 0 { // first weights may since have given way, and then no gradient of them may count
+	// First weights that the ledger once named may since have given way. Then no gradient of them may count.
+	if m.at.Step > 0 || !slices.Contains(j.w.named[m.at.Stage], m.weights) {
 		j.checkModel(p.name, m)
 	}
 	if !bytes.Equal(data, m.dump(j.w.stateBytes)) {

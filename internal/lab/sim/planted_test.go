@@ -111,6 +111,9 @@ var plantedBugs = []plantedBug{
 	{"a few heavy peers have a veto", []edit{
 		{"admission/quorum.go", " || members.peers >= missing.peers", ""},
 	}},
+	{"many light peers have a veto", []edit{
+		{"admission/quorum.go", "members.weight >= missing.weight || ", ""},
+	}},
 	{"the dead are waited for in every step", []edit{
 		{"admission/quorum.go", "weight = lastWeights[seat.ID]", "weight = cmp.Or(lastWeights[seat.ID], usual)"},
 	}},
@@ -169,6 +172,12 @@ var plantedTrainingBugs = []plantedBug{
 	{"the first hand-in says which weights are right", []edit{
 		{"../checkpoint/drift/election.go", "return len(b) - len(a)", "return 0"},
 		{"../checkpoint/drift/election.go", "case largest > second+toCome:", "case largest+second > 0:"},
+	}},
+	{"a step's only member vouches for itself in a stage of several", []edit{
+		{"../checkpoint/census.go", "max(placed, len(last.GetMembers())+len(last.GetDropped()))", "max(1, len(last.GetMembers()))"},
+	}},
+	{"a replica that was dropped has no vote", []edit{
+		{"conductor/drift.go", "sketch := b.sketches[seat]; sketch != nil {", "sketch := b.sketches[seat]; sketch != nil && (seat.isMember() || seat.rejected != nil) {"},
 	}},
 	{"rounding counts as divergence", []edit{
 		{"../checkpoint/drift/sketch.go", "return g.Tolerances > 1 }", "return g.Tolerances > 0 }"},

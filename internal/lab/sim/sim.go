@@ -59,10 +59,10 @@ type world struct {
 	story      Story
 	attrition  attrition
 	stateBytes int
-	isLong     bool      // enough for old results to go
-	skipped    []stepKey // the steps that some trainer has left out
-	saveless   spell     // trainers skip the saves that they are asked for
-	activePlan uint64    // the newest that has been announced
+	isLong     bool // enough for old results to go
+	skipped    []skip
+	saveless   spell  // trainers skip the saves that they are asked for
+	activePlan uint64 // the newest that has been announced
 
 	settings *pb.Settings
 	layout   vector.Layout

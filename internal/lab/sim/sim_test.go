@@ -29,15 +29,15 @@ func TestSeeds(t *testing.T) {
 
 func TestTrainingSeeds(t *testing.T) {
 	summary := runSeeds(t, Training, *seeds/5) // each takes five times as long
-	if s := summary.TrainingTally; min(s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Refusals, s.Reloads) == 0 || s.Ruined > summary.Seeds/10 {
+	if s := summary.TrainingTally; min(s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Refusals, s.Reloads) == 0 || s.Ruined > summary.Seeds/10 || s.Unopposed > summary.Seeds/5 {
 		t.Errorf("the training stories are too tame, or too cruel: %+v", s)
 	}
 }
 
 func TestArchiveSeeds(t *testing.T) {
 	summary := runSeeds(t, Archiving, *seeds/10)
-	if s := summary.TrainingTally; s.Rollbacks == 0 {
-		t.Errorf("the archive's stories are too tame: %+v", s)
+	if s := summary.TrainingTally; s.Rollbacks == 0 || s.Unopposed > summary.Seeds/5 {
+		t.Errorf("the archive's stories are too tame, or too cruel: %+v", s)
 	}
 }
 
@@ -51,7 +51,7 @@ func TestAttritionSeeds(t *testing.T) {
 
 func TestBeginningSeeds(t *testing.T) {
 	summary := runSeeds(t, Beginning, *seeds/5)
-	if s := summary.TrainingTally; s.Replaced == 0 || s.Ruined > summary.Seeds/10 {
+	if s := summary.TrainingTally; s.Replaced == 0 || s.Ruined > summary.Seeds/10 || s.Unopposed > summary.Seeds/5 {
 		t.Errorf("the beginnings are too tame, or too cruel: %+v", s)
 	}
 }
