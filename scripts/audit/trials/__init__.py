@@ -41,6 +41,7 @@ SWARMS = {
     ),
     "network": (Settings(), [network.cuts_cost_the_fewest, network.hiccups_cost_nobody, network.cuts_between_peers]),
     "deaths": (Settings(peers=12, group_max=8, link_share=0.125), [deaths.attrition]),
+    "slow-deaths": (Settings(peers=12, group_max=4, link_share=0.1), [deaths.attrition]),
     "plans": (Settings(stages=2, peers=6), [plans.plans_change, plans.a_stage_empties, plans.mayhem]),
     "three": (Settings(peers=5), [coordinators.leader_sleeps, *BAD_DISKS]),
     "five": (Settings(peers=5, coordinators=5), BAD_DISKS),
