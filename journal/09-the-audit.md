@@ -309,3 +309,45 @@ and their `nobody_saves` failed on the planted one.
 
 `two_keepers_lose_their_disks` still says little about old results: two trainers replayed one each, and the rest loaded the
 newest state. No planted bug has tested whether keepers wait for three disks rather than one.
+
+## The changes for one model and the hard end, reviewed
+
+Somebody who wrote none of them read the changes to judges and tests that pages 41 to 45 describe.
+
+| Change | Old rule wrong? | Verdict |
+| --- | --- | --- |
+| A slow link excuses its peer at 80% of the deadline. | yes | Stands. The format says so, and there is a case on each side of the limit. |
+| A member has 5 s and one download to get its result. | yes | **Too loose.** The download was timed at the rate of that instant, so a dip of 2 s let a death many rounds later excuse a missing result. It is now one deadline at most. |
+| A link that fails for good excuses a missing result. | yes | **Too loose.** It looked at the link at the run's end, so one late throttle excused all earlier rounds. The link must now fail during the download, and stay so. |
+| The deadline allows the last download, and a repair for each struck peer. | yes | Stands. It is generous, as a hiccup counts as struck, but the hard end caps it, and the old rule had no cap. |
+| "Never decided" misses the hard end, and a follower's death gets 34 s, not 40. | yes | Stands. Both old records now break the new rule, and 34 s is stricter. |
+| The audit's `within_deadline` skips `attrition`. | yes | Stands. A repair makes no new attempt, and `hard_end` and `fewest_dropped` judge that trial. |
+| That trial's links were eased. | **no** | A death that takes a step past its deadline is just what the hard end is for. The first links are back, as the swarm `slow-deaths`. |
+| The archive's pipeline uses `calm_loses_no_microbatch`; states carry a seed; rollbacks are followed. | yes | Stands. The swarm of one stage keeps `fewest_dropped`, and a rollback must be one that the trial caused. |
+| The simulator's honest weights and norms are closer together. | yes | Stands. The old ones are absurd by the new rule, and the planted bugs in the arithmetic are still caught. |
+| A round may abort when most of it is late. | yes | **Too loose.** The judge counted heads only. A planted abort with 99% of the weight present was missed for 11,000 seeds; it is now caught at seed 5378. |
+| A story ends if nobody can outvote a skipped step. | yes | **Too loose**, see below. |
+| A load of step 0 is not judged. | in `beginning` only | **Too loose.** The check was off in every story. The weights must now be the stage's first, or have once been named so by the ledger. |
+| A replica that rounds differently may be refused when nobody saves. | yes | **Too loose.** It also held when one save in ten is made, and it ended the long stories, which test the keepers. Neither is so now. |
+| A rounded snapshot counts as the state, and copies of fixed first weights are not counted. | yes | Stands. Fixing them again changes nothing. Rounding is bounded only through refusals and reloads. |
+| Three bugs were planted anew in the commit core. | | They are the same bugs, and are caught. |
+| `TestStragglersCannotKeepAStepOpenButDeathsCan` is gone. | yes | Stands. It demanded what the hard end forbids, and two transcripts hold both halves to the hard end. The other tests of the conductor had set longer deadlines by hand, and assert what they did. |
+| `test_optimizer` accepts another seed. | yes | Stands. First weights no longer come from seeds, and its two peers now begin with different ones. |
+
+**The early end of a story could hide a wrong model.** It asked only whether a step had one member. It did not ask whether
+the step had been skipped at all, by whom, or who else was there. Now a wrong snapshot is excused only if the stage's only
+peer skipped that very step. A wrong hand-in is excused only if the conductor was shown no sound one, or just one from a replica
+that it had refused in the step before. Two new planted bugs are caught by seed 87, and a test fails if more than a fifth of
+its stories end so. In 2,000 seeds each, 86 of `training` and 106 of `beginning` still do; the latter were 158. Nothing that
+follows is judged in those, and in real runs such a replica's error does become the model.
+
+**What failed.** Of the 61 bugs that were planted before this review, 60 were caught. The search for "results go before any
+snapshot contains them" first met a seed that fails without it. `slow-deaths` held with the seeds 2 and 3. With seed 1, on a
+machine with a load of about 300, five steps in a row aborted at the hard end. These seeds of the simulator fail under the judge
+as it was, too, and were not mended here:
+
+| Story and seed | |
+| --- | --- |
+| `training` 2597, `archive` 254 | A step is open for 16 s across changes of leader. In the second, the leader heard nobody of that stage for most of the time. |
+| `averaging` 11810 | A peer is dropped as restarted, a round after it was well again. |
+| `beginning` 1500 | A moved peer does not get its new stage's first weights within the deadline. |

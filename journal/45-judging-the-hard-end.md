@@ -83,6 +83,7 @@ How slow should the links be, against its deadline of 6 s?
 | **2.5 to 6.25 (kept)** | 8 | 1 of 3 | It drops sound peers, but stays within the hard end. |
 | 3 to 7.5 | 8 | 0 of 3 | |
 
+The slowest links have since [come back](09-the-audit.md#the-changes-for-one-model-and-the-hard-end-reviewed), as a second swarm.
 So the trial is a second opinion, and a much weaker detector than the simulator. One run of the 14 older swarms kept
 the hard end of 14 s throughout; the slowest decision took 7.5 s.
 
