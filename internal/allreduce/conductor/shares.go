@@ -24,13 +24,14 @@ func (s *stage) shares(now time.Time, without ...*seat) (division, error) {
 	place, portOf := map[uint64]int{}, map[int]int{}
 	var seats []*seat
 	hasOwner := slices.ContainsFunc(s.seats, func(seat *seat) bool { return s.mayOwn(seat) && !s.isTrickle(seat.down) })
+	slowest := s.slowestFound()
 	for _, seat := range s.seats {
 		if !seat.isMember() || slices.Contains(without, seat) {
 			continue
 		}
 		peer := slicing.Peer{Up: boundless, Down: boundless, Group: seat.group}
 		if seat.isActive() {
-			peer.Up, peer.Down = s.planned(seat.up), s.planned(seat.down)
+			peer.Up, peer.Down = max(s.planned(seat.up), presumed(seat.up, slowest)), max(s.planned(seat.down), presumed(seat.down, slowest))
 			peer.Contributes, peer.Aggregates = seat.contributes(), seat.aggregates() && !seat.full && !seat.relieved && !seat.IsUnheard(now)
 			if s.isTrickle(seat.down) && hasOwner {
 				peer.Down = 0 // nobody will wait for it, so it must not set the pace
@@ -60,6 +61,7 @@ func (s *stage) shares(now time.Time, without ...*seat) (division, error) {
 			solution.Shares, hasSlack = strong, true
 		}
 	}
+	s.traceShares(seats, solution.Seconds, solution.Shares, hasSlack)
 	bySeat := make([][]float64, s.groups)
 	for group, shares := range solution.Shares {
 		if shares != nil {
@@ -129,4 +131,30 @@ func (s *stage) planned(g *bandwidth.Gauge) float64 {
 		return g.Rate()
 	}
 	return g.Sure()
+}
+
+// presumed is the least that a link is taken to carry.
+// A link that has never been full has shown only a lower bound, and a newcomer's is next to nothing. That must not pass
+// for the round's pace, or every weak owner would seem to have time for a large slice.
+func presumed(g *bandwidth.Gauge, slowestFound float64) float64 {
+	if g.Found() {
+		return 0
+	}
+	return min(g.Rate(), slowestFound)
+}
+
+// slowestFound is the least limit that any member's link has been found to have, but no less than the deadline needs.
+func (s *stage) slowestFound() float64 {
+	slowest := boundless
+	for _, seat := range s.seats {
+		for _, g := range [...]*bandwidth.Gauge{seat.up, seat.down} {
+			if seat.isActive() && g.Found() {
+				slowest = min(slowest, g.Sure())
+			}
+		}
+	}
+	if slowest == boundless {
+		return s.neededRate()
+	}
+	return max(slowest, s.neededRate())
 }

@@ -49,3 +49,21 @@ func (s *stage) trace(now time.Time, links links, demand []bandwidth.Flow) {
 	s.log.Info(fmt.Sprintf("T s%d st%d t=%.0f a%d up=%.1f rep=%.1f U%d D%d S%d hold%d cp%d si%d fl%d h%v sl%v ma%v |%s", s.step, s.index, s.elapsed(now).Seconds(), s.round.Attempt, s.uploadsTake.Seconds(), s.repairTakes.Seconds(),
 		st(commit.Uploading), st(commit.Delivered), st(commit.Safe), s.count((*seat).holds), copies, stand, fill, s.hurried != nil, s.hasSlack, s.mirroredAll, text))
 }
+
+func (s *stage) traceShares(seats []*seat, sec float64, shares [][]float64, slack bool) {
+	if !tracing {
+		return
+	}
+	text := ""
+	for i, seat := range seats {
+		own := 0.0
+		for _, g := range shares {
+			if g != nil {
+				own += g[i]
+			}
+		}
+		q := map[bool]string{false: "?"}
+		text += fmt.Sprintf(" %s(%.2f%s/%.2f%s)%.2f", seat.name, seat.up.Sure()*8e-6, q[seat.up.Found()], seat.down.Sure()*8e-6, q[seat.down.Found()], own)
+	}
+	s.log.Info(fmt.Sprintf("SH s%d %.1fs sl%v%s", s.step, sec, slack, text))
+}
