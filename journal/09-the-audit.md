@@ -342,12 +342,13 @@ its stories end so. In 2,000 seeds each, 86 of `training` and 106 of `beginning`
 follows is judged in those, and in real runs such a replica's error does become the model.
 
 **What failed.** Of the 61 bugs that were planted before this review, 60 were caught. The search for "results go before any
-snapshot contains them" first met a seed that fails without it. `slow-deaths` held with the seeds 2 and 3. With seed 1, on a
-machine with a load of about 300, five steps in a row aborted at the hard end. These seeds of the simulator fail under the judge
-as it was, too, and were not mended here:
+snapshot contains them" first met a seed that fails without it. Run alone, 2 of the first 240 long stories catch that bug,
+against 6 on `40b19d6`, and we do not know why they are fewer. `slow-deaths` held with the seeds 2 and 3. With seed 1, on a
+machine with a load of about 300, five steps in a row aborted at the hard end. These seeds of the simulator break rules that
+this review did not touch, and were not mended here:
 
 | Story and seed | |
 | --- | --- |
-| `training` 2597, `archive` 254 | A step is open for 16 s across changes of leader. In the second, the leader heard nobody of that stage for most of the time. |
+| `training` 1902 and 2597, `archive` 254 | A step is open past its hard end, across changes of leader. In the last, the leader heard nobody of that stage for most of the time. |
 | `averaging` 11810 | A peer is dropped as restarted, a round after it was well again. |
 | `beginning` 1500 | A moved peer does not get its new stage's first weights within the deadline. |
