@@ -65,7 +65,7 @@ func (s *stage) pathLimits(place map[uint64]int) map[slicing.Path]float64 {
 func (s *stage) findSlowPaths(now time.Time, seen []*sighting, delays []bandwidth.Delay) {
 	for i, sight := range seen {
 		ids := pair{sight.from.id, sight.to.id}
-		if delays[i].Lag < pathLag || sight.from.isShaken(now) || sight.to.isShaken(now) || sight.from.isProbed(now, outbound) || sight.to.isProbed(now, inbound) {
+		if delays[i].Lag < pathLag || sight.from.isShaken(now) || sight.to.isShaken(now) || s.isOverfilled(now, sight) {
 			if p := s.paths[ids]; p != nil {
 				p.laggingAt = time.Time{}
 			}
@@ -84,4 +84,10 @@ func (s *stage) findSlowPaths(now time.Time, seen []*sighting, delays []bandwidt
 		}
 	}
 	maps.DeleteFunc(s.paths, func(_ pair, p *path) bool { return now.Sub(p.troubledAt) > forgetPathAfter })
+}
+
+// isOverfilled reports whether a flow may lag for what the round does not need: a probe, or its share of the spare room.
+func (s *stage) isOverfilled(now time.Time, sight *sighting) bool {
+	f := s.flowBetween(sight.from.index, sight.to.index)
+	return sight.from.isProbed(now, outbound) || sight.to.isProbed(now, inbound) || (f != nil && f.copies > 0)
 }

@@ -20,8 +20,8 @@ const (
 	ahead = 0.7
 	// The round keeps this part of a link, whatever is given to copies, probes and stand-ins.
 	leastLeft = 0.1
-	// What is urgent goes at most this many times as fast as the rest.
-	mostHaste = 16
+	// The flows of a link that the round waits for weigh this many times as much as the rest.
+	criticalWeight = 16
 )
 
 func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []bandwidth.Flow) {
@@ -47,7 +47,7 @@ func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []ban
 			speed = curiosity
 		}
 		if critical[uplink(f.from)] || critical[downlink(f.to)] {
-			d.Bytes *= mostHaste
+			d.Bytes *= criticalWeight
 		} else if d.Bytes > 0 && s.started() {
 			d.Bytes += s.haste(now, f, safeWithin)
 		}
@@ -181,7 +181,7 @@ func (s *stage) haste(now time.Time, f *flow, safeWithin float64) float64 {
 		if bytes > 0 {
 			bytes = max(bytes, tail*s.bytes(f.size())) // a rate that shrank with the bytes would never finish them
 		}
-		return bytes * max(0, min(mostHaste, s.restTakes.Seconds()/withinSeconds)-1)
+		return bytes * max(0, s.restTakes.Seconds()/max(withinSeconds, paceEvery.Seconds())-1)
 	}
 	parts := s.bytes(f.parts - f.partsSent)
 	if s.round.Attempt > 1 {
