@@ -105,10 +105,13 @@ func (s *stage) balance(now time.Time, current []allreduce.Slice, shares [][]flo
 	after := slices.Max(links.seconds(demand))
 	if s.mirroredAll || slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.gone != nil && seat.Weight > 0 }) {
 		// The dead cannot send again, and until the living have, any death is another retry.
+		again := slices.Clone(demand)
 		for i, f := range flows {
-			demand[i].Bytes = min(demand[i].Bytes, s.bytes(f.partsLeft()))
+			if demand[i].Bytes = min(demand[i].Bytes, s.bytes(f.partsLeft())); s.seats[f.to].isActive() && !s.seats[f.to].IsUnheard(now) {
+				again[i].Bytes = s.bytes(f.results)
+			}
 		}
-		after = max(after, slices.Max(links.seconds(demand))+s.repairTakes.Seconds())
+		after = max(after, slices.Max(links.seconds(demand))+slices.Max(links.seconds(again)))
 	}
 	if s.settings.EqualSlices || after > before*(1-worthMovingShare)-worthMovingSeconds {
 		return current
