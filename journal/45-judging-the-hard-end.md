@@ -119,3 +119,20 @@ We read the format's definitions of eligibility, floor and wait against the code
 The format leaves two things open. Of equal sides of a cut, the one with more members stays eligible. A throttle lowers
 the floor only if it begins before its peer has the result. Idled peers, early hand-ins and `target_s` are not judged,
 as the system does not have them yet.
+
+## Chains of takeovers
+
+Training seeds 1902, 2642 and 7145 passed the hard end, each after five or more takeovers in one round. A successor took
+all the time since a peer was last told the clock for time without a leader. That is false if the peer has missed a
+conductor, under which the clock ran on. Each takeover also lost the time since the last pace.
+
+- **Believing the peer that has heard most**, as far as the others allow, mended two of the three. In 7145 a conductor
+  heard only peers that the one before it had not. It would also have given one liar more say.
+- **Kept:** the clock stands still only for a gap of over 1 s that a follower of the very last conductor shows. The price
+  is that a long outage with two elections at its end can abort the open round. Aborts went from 896 to 895 in 1,500
+  training seeds, and from 896 to 898 in 5,000 averaging seeds.
+
+Three seeds still fail, and we think that the judge is wrong in them. In averaging seed 19703 and training seed 7696 the
+new conductor is cut off from a whole stage from its first moment, so it cannot know that a round is open; the judge
+counts it as that stage's leader because it hears another. In training seed 2597 a restarted peer hands in weight 0 again,
+which has the same name in every life, and the judge dates it from the first.

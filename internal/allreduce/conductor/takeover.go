@@ -66,14 +66,14 @@ func (s *stage) recover(now time.Time) bool {
 }
 
 // inheritedClock is how far the peers have heard this round to have come: the start that goes on from there, if any,
-// and the attempt that has closed. The clock stood still between the last conductor and this one, unless the two
-// overlapped. A third of the peers must bear a start out, so that no liar can bring the hard end forward.
+// and the attempt that has closed. A third of the peers must bear a start out, so that no liar can bring the
+// hard end forward.
 func (s *stage) inheritedClock() (startedAt time.Time, closedAttempt uint32) {
 	var starts []time.Time
 	for _, seat := range s.seats {
 		if c := seat.hello.GetClock(); c.GetStep() == s.step && int(c.Stage) == s.index {
 			toldAt := seat.introducedAt.Add(-time.Duration(seat.hello.ClockAgeMs) * time.Millisecond)
-			starts = append(starts, latest(toldAt, s.bornAt).Add(-time.Duration(c.ElapsedMs)*time.Millisecond))
+			starts = append(starts, toldAt.Add(s.leaderless(seat.hello, toldAt)-time.Duration(c.ElapsedMs)*time.Millisecond))
 			closedAttempt = max(closedAttempt, c.ClosedAttempt)
 		}
 	}
@@ -82,6 +82,15 @@ func (s *stage) inheritedClock() (startedAt time.Time, closedAttempt uint32) {
 		startedAt = starts[doubted]
 	}
 	return startedAt, closedAttempt
+}
+
+// leaderless is how long the clock is known to have stood still since a peer was told it. Only the last conductor's
+// word shows that: under one that the peer has missed, the clock ran on. As in wake, a short gap is no outage.
+func (c *Conductor) leaderless(hello *pb.Hello, toldAt time.Time) time.Duration {
+	if gap := c.bornAt.Sub(toldAt); gap > commit.QuietAfter && hello.Schedule.GetEpoch()+1 == c.epoch {
+		return gap
+	}
+	return 0
 }
 
 // clock is what the peers keep for the next conductor.

@@ -28,3 +28,21 @@ func TestASuccessorGoesOnWithTheClockTheCloseAndAPlannedTime(t *testing.T) {
 	s.play(time.Second, s.holding)
 	s.checkAllCount()
 }
+
+func TestTheClockRunsOnUnderAConductorThatThePeersMissed(t *testing.T) {
+	const missedFor = 3 * time.Second
+	s := newScript(t, mixedLinks...)
+	s.play(5*time.Second, waiting)
+	hardEnd := s.round.HardEnd()
+
+	s.takeOver()
+	s.now = s.now.Add(missedFor)
+	for _, p := range s.peers {
+		p.hello.ClockAgeMs = uint32(missedFor.Milliseconds())
+	}
+	s.takeOver()
+	s.play(paceEvery, waiting)
+	if moved := s.round.HardEnd().Sub(hardEnd); moved.Abs() > 2*paceEvery {
+		t.Errorf("the hard end has moved by %v", moved)
+	}
+}

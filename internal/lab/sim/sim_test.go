@@ -56,6 +56,15 @@ func TestBeginningSeeds(t *testing.T) {
 	}
 }
 
+// In these, the round's clock lost time over a chain of takeovers.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{1902, 2642, 7145} {
+		if result := Run(seed, nil, Training); result.Violation != nil {
+			t.Errorf("training seed %d fails %v", seed, result.Violation)
+		}
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds/10); seed++ {
 		var first, second bytes.Buffer

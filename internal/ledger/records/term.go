@@ -22,7 +22,7 @@ var (
 // A Term is the right to store plans and commit receipts. It ends when anyone claims a newer one.
 type Term struct {
 	Book *Book
-	// Epoch is higher than that of every earlier Term.
+	// Epoch is one more than that of the Term before, so a gap shows that a peer has missed a conductor.
 	Epoch uint64
 }
 
