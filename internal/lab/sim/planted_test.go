@@ -228,10 +228,10 @@ var plantedBeginningBugs = []plantedBug{
 		{"../checkpoint/holder/first.go", " || start != StartOf(o.First.Snapshot))", ")"},
 	}},
 	{"first weights give way after they were fixed", []edit{
-		{"../recipe/first.go", "case kept.GetFixed():", "case false:"},
+		{"../checkpoint/recipe/first.go", "case kept.GetFixed():", "case false:"},
 	}},
 	{"first weights never give way", []edit{
-		{"../recipe/first.go", " || checkpoint.Same(request.Lost, kept.Snapshot))", ")"},
+		{"../checkpoint/recipe/first.go", " || checkpoint.Same(request.Lost, kept.Snapshot))", ")"},
 	}},
 	{"first weights are fixed while one disk has them", []edit{
 		{"../checkpoint/holder/first.go", ">= min(checkpoint.SafeCopies, members)", ">= min(1, members)"},
