@@ -22,8 +22,11 @@ func (s *stage) extend(now time.Time, seat *seat, chunks int, punctual bool) {
 	s.round.Extend(seat.index, seconds(again))
 	if punctual {
 		// They set out only when the new schedule has come, and share every link with the others' parts.
-		shared := min(s.repairTakes, commit.RoundTrips) * time.Duration(min(chunks, 1))
-		s.round.Excuse(seat.index, now.Add(seconds(again)+commit.RoundTrips+shared))
+		shared := min(s.repairTakes, commit.RoundTrips)
+		if s.owns(seat) {
+			shared = s.repairTakes // and its uplink with all that it serves
+		}
+		s.round.Excuse(seat.index, now.Add(seconds(again)+commit.RoundTrips+shared*time.Duration(min(chunks, 1))))
 	}
 }
 
