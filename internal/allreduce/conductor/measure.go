@@ -111,7 +111,7 @@ func (s *stage) measure(now time.Time) {
 		}
 	}
 	s.findPorts(links, m.queues, m.carried)
-	s.findSlowPaths(now, timed, delays)
+	s.findSlowPaths(now, timed, delays, m.carried)
 }
 
 // A measurement is what the sightings of one moment say about each link.

@@ -62,10 +62,10 @@ func (s *stage) pathLimits(place map[uint64]int) map[slicing.Path]float64 {
 }
 
 // findSlowPaths looks after the flows that lag on their own: first with more connections, then with a gauge.
-func (s *stage) findSlowPaths(now time.Time, seen []*sighting, delays []bandwidth.Delay) {
+func (s *stage) findSlowPaths(now time.Time, seen []*sighting, delays []bandwidth.Delay, carried []float64) {
 	for i, sight := range seen {
 		ids := pair{sight.from.id, sight.to.id}
-		if delays[i].Lag < pathLag || sight.from.isShaken(now) || sight.to.isShaken(now) || s.isOverfilled(now, sight) {
+		if delays[i].Lag < pathLag || sight.from.isShaken(now) || sight.to.isShaken(now) || s.isOverfilled(now, sight, carried) {
 			if p := s.paths[ids]; p != nil {
 				p.laggingAt = time.Time{}
 			}
@@ -86,8 +86,14 @@ func (s *stage) findSlowPaths(now time.Time, seen []*sighting, delays []bandwidt
 	maps.DeleteFunc(s.paths, func(_ pair, p *path) bool { return now.Sub(p.troubledAt) > forgetPathAfter })
 }
 
-// isOverfilled reports whether a flow may lag for what the round does not need: a probe, or its share of the spare room.
-func (s *stage) isOverfilled(now time.Time, sight *sighting) bool {
-	f := s.flowBetween(sight.from.index, sight.to.index)
-	return sight.from.isProbed(now, outbound) || sight.to.isProbed(now, inbound) || (f != nil && f.copies > 0)
+// isOverfilled reports whether a flow's lag says nothing of its path: one of its ends is at its limit or is being probed,
+// or the flow carries copies, which take whatever room there seems to be.
+func (s *stage) isOverfilled(now time.Time, sight *sighting, carried []float64) bool {
+	from, to := sight.from, sight.to
+	atLimit := func(g *bandwidth.Gauge, link int) bool { return g.Found() && carried[link] > nearlyFull*g.Rate() }
+	if atLimit(from.up, uplink(from.index)) || atLimit(to.down, downlink(to.index)) {
+		return true
+	}
+	f := s.flowBetween(from.index, to.index)
+	return from.isProbed(now, outbound) || to.isProbed(now, inbound) || (f != nil && f.copies > 0)
 }
