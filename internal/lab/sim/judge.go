@@ -63,10 +63,11 @@ type judge struct {
 
 	clocks          map[stepKey]*roundClock
 	disturbances    []span
-	outages         []span        // of the conductor or the ledger, when nothing can be decided
-	leaderless      []span        // in which the conductor in office, if any, heard nobody
-	ledAt           time.Duration // when it last heard somebody
-	darkUntil       time.Duration // the end of the last time in which no peer had power
+	outages         []span            // of the conductor or the ledger, when nothing can be decided
+	leaderless      []span            // in which the conductor in office, if any, heard nobody
+	unreached       map[uint32][]span // by stage: in which a new conductor had yet to hear any of its peers
+	ledAt           time.Duration     // when it last heard somebody
+	darkUntil       time.Duration     // the end of the last time in which no peer had power
 	lastStormyRound uint64
 	answered        map[uint64]int           // by step: the members that got its result
 	waitedUntil     map[uint64]time.Duration // by step
@@ -91,6 +92,7 @@ func newJudge(w *world) judge {
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		feedbacks:  map[uint64]feedback{}, origins: map[handInKey]*call{}, finished: map[pass]bool{},
+		unreached:   map[uint32][]span{},
 		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{},
 	}
 }

@@ -27,7 +27,7 @@ func (j *judge) noteLeader() {
 func (j *judge) noteHandIn(clock *roundClock, from *peer, report *pb.Report) {
 	named := allreduce.Contribution{HandIn: report.HandIn.Id, Weight: report.HandIn.Weight}
 	if h, known := j.handIns[handInKey{from.id, report.Step, named}]; known {
-		clock.oldestAt = min(clock.oldestAt, h.at)
+		clock.oldestAt = min(clock.oldestAt, max(h.at, from.startedAt))
 	}
 }
 
@@ -38,7 +38,7 @@ func (j *judge) checkHardEnd(key stepKey, clock *roundClock) {
 	if open.to-open.from <= hardEnd {
 		return
 	}
-	excuses := slices.Concat(j.leaderless, j.outages)
+	excuses := slices.Concat(j.leaderless, j.outages, j.unreached[key.stage])
 	if j.w.now-j.ledAt > deafAfter {
 		excuses = append(excuses, span{j.ledAt, j.w.now})
 	}

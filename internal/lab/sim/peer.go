@@ -45,6 +45,7 @@ type peer struct {
 	introduce bool
 	pace      *pb.Pace
 	pacedAt   time.Duration
+	startedAt time.Duration
 
 	pacer     pacing.Pacer
 	pumpAt    time.Duration // of the earliest pump on the agenda, or never
@@ -64,7 +65,7 @@ func (m *machine) boot() {
 	if m.peer != nil || m.gone {
 		return
 	}
-	p := &peer{machine: m, process: w.newProcess(), id: m.id, life: w.Uint64() | 1, pumpAt: never, readAt: w.now}
+	p := &peer{machine: m, process: w.newProcess(), id: m.id, life: w.Uint64() | 1, pumpAt: never, readAt: w.now, startedAt: w.now}
 	p.member, p.trainer = member.New(m.id, w.chunkValues, m), trainer{peer: p}
 	p.station, p.holder = station.New(m.id, p.life), holder.New(p.clock(), p.member, w.chunkValues, p)
 	if w.isPipelined() && w.chance(0.8) {

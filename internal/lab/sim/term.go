@@ -25,7 +25,9 @@ type term struct {
 	// hiddenUntil is, by machine, when it can first reach this coordinator.
 	hiddenUntil [mostMachines]time.Duration
 	announced   map[uint32]uint64 // by stage: the serial of the last schedule
-	proposed    uint64            // the version of its last plan
+	electedAt   time.Duration
+	reached     map[uint32]time.Duration // by stage: when it first heard one of its peers
+	proposed    uint64                   // the version of its last plan
 }
 
 // elect claims a new epoch and starts a conductor from what the ledger then holds.
@@ -33,6 +35,7 @@ func (w *world) elect() *term {
 	l := &w.ledger
 	l.epoch++
 	t := &term{process: w.newProcess(), w: w, epoch: l.epoch, name: fmt.Sprintf("epoch%d", l.epoch), announced: map[uint32]uint64{}}
+	t.electedAt, t.reached = w.now, map[uint32]time.Duration{}
 	config := conductor.Config{Settings: w.settings, ChunkValues: w.chunkValues, Epoch: t.epoch, Log: t.log()}
 	for _, plan := range l.plans {
 		config.Plans = append(config.Plans, proto.CloneOf(plan))
