@@ -124,3 +124,15 @@ in 20 and 28 of them: the scenario format expects it two steps after the state c
 
 **A pipeline peer that was moved after the last step** caught up with its new stage at the end of `step`, when that
 stage's peers had finished and left. It now catches up as the next `step` begins, and after the last there is none.
+
+## Two more from the simulator
+
+**A refused replica was offered the same snapshot for ever** (`training` 5332). Two peers held the state of step 32, and two
+holders beat any newer snapshot with one. One of the two rounded differently, so that its replay of 60 steps and more ended
+past the tolerance each time. It doubted its copy, as it should, but the other copy vouched for both. We had assumed that an old snapshot
+is only further from the goal. Now a snapshot that any holder doubts is offered only if there is no other.
+
+**A step waited for a peer that had no way to the state** (`beginning` 1500). A moved peer began to fetch its new stage's first weights, which then
+ceased to be offered, and the only later snapshot waited for that very step's receipt to vouch for it. The conductor priced the
+peer's way as if its trainer could make the first state itself, which has been untrue since the ledger names first weights.
+Such a peer is now catching up until a state is offered. The step takes 0.1 s instead of the deadline of 6 s, and the peer is in the next.

@@ -37,6 +37,7 @@ type Census struct {
 // A stock is the snapshots of one stage.
 type stock struct {
 	sources   []*pb.Source // each with all its holders, the best first
+	doubted   []*pb.Source // somebody was refused after loading them
 	offer     *pb.Source
 	newest    *pb.Source
 	safeStep  uint64 // enough disks have a snapshot that contains it
@@ -99,7 +100,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 func (s *stock) choose() {
 	for _, source := range s.sources {
 		// An older one may need results that are gone.
-		if IsVouched(source.Snapshot) && source.Snapshot.Step >= s.safeStep && (s.offer == nil || compareTrust(source, s.offer) > 0) {
+		if IsVouched(source.Snapshot) && source.Snapshot.Step >= s.safeStep && (s.offer == nil || s.isBetterOffer(source)) {
 			s.offer = source
 		}
 		if !IsVouched(source.Snapshot) && (s.hasArchive || s.furthest >= source.Snapshot.Step) {
@@ -109,6 +110,14 @@ func (s *stock) choose() {
 			s.newest = source
 		}
 	}
+}
+
+// isBetterOffer puts a doubted snapshot last, however many hold it, or the refused would load it again and again.
+func (s *stock) isBetterOffer(source *pb.Source) bool {
+	if doubted := slices.Contains(s.doubted, s.offer); doubted != slices.Contains(s.doubted, source) {
+		return doubted
+	}
+	return compareTrust(source, s.offer) > 0
 }
 
 // dialable ranks a peer that has an address above one that has none.
@@ -140,6 +149,9 @@ func (s *stock) add(snapshot *pb.Snapshot, holder Peer) {
 	if IsVouched(snapshot) && !source.Snapshot.Close { // what vouches for one copy vouches for all
 		source.Snapshot = snapshot
 	}
+	if isDoubted(snapshot) {
+		s.doubted = append(s.doubted, source)
+	}
 	source.Holders = append(source.Holders, holder.holder())
 }
 
@@ -155,6 +167,12 @@ func (c Census) stock(stage uint32) *stock {
 		return &c.stages[stage]
 	}
 	return &stock{}
+}
+
+// HasOutgrown reports whether a stage began with first weights that the ledger names, and somebody has a later state.
+// A trainer's own first weights are then no way in.
+func (c Census) HasOutgrown(first *pb.Snapshot, stage uint32) bool {
+	return first != nil && first.Stage == stage && c.stock(stage).furthest > 0
 }
 
 // StateBytes is the size of a stage's state, or 0 if none has been saved.

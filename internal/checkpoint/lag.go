@@ -32,6 +32,8 @@ type Lag struct {
 	Got float64
 	// HeadStart is how long it had been able to fetch when the stage's last step began. It may be negative.
 	HeadStart time.Duration
+	// Sourceless means that it has no state, can make none, and is offered none. Then no link is fast enough.
+	Sourceless bool
 }
 
 // Expected reports whether the step should count on the peer, and so wait for it as for any late hand-in.
@@ -42,6 +44,9 @@ type Lag struct {
 // several steps must wait. They do so only for a peer that could keep up afterwards, and that has had twice the
 // time for the state, which is enough for any link that would have gained on the steps at a useful rate.
 func (l Lag) Expected(deadline time.Duration) bool {
+	if l.Sourceless {
+		return false
+	}
 	if l.Bytes <= l.ResultBytes {
 		return true // as is any member that has just been given the last result
 	}

@@ -16,6 +16,9 @@ const freshSteps = 2
 // until its holder has compared that with the next receipt's, or most of those who saved the same step agree with it.
 func IsVouched(s *pb.Snapshot) bool { return s.Sketch == nil }
 
+// isDoubted reports whether a snapshot's holder was refused after loading it, and so has given it an empty sketch.
+func isDoubted(s *pb.Snapshot) bool { return s.Sketch != nil && len(s.Sketch.Parts) == 0 }
+
 // WithSketch returns a copy of a snapshot that has another sketch. With none, it is vouched for.
 func WithSketch(s *pb.Snapshot, sketch *pb.Sketch) *pb.Snapshot {
 	copied := proto.CloneOf(s)

@@ -127,6 +127,7 @@ func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 	way := checkpoint.Cheapest(v.last.Standing, c.census.Advise(v.last.Standing, goal, c.resultBytes()))
 	lag := checkpoint.Lag{Bytes: way.Bytes, ResultBytes: c.resultBytes(), Up: limit(v.up), Down: cmp.Or(v.pursuit.fetch.down(), limit(v.down))}
 	lag.WholeBytes = c.census.StateBytes(goal.Stage)
+	lag.Sourceless = way.Start == checkpoint.Scratch && c.census.HasOutgrown(v.last.Standing.First, goal.Stage)
 	if v.measured {
 		lag.Down = max(lag.Down, v.down.Sure())
 	}

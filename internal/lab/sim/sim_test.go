@@ -65,6 +65,18 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
+func TestStateSeedsThatOnceFailed(t *testing.T) {
+	for seed, story := range map[uint64]Story{
+		5332: Training,  // a refused replica was offered the same old snapshot for ever
+		1500: Beginning, // a step waited for a peer to which nobody offered a state
+		254:  Archiving, // the round's clock stood still under a leader
+	} {
+		if result := Run(seed, nil, story); result.Violation != nil {
+			t.Errorf("%s seed %d fails %v", story, seed, result.Violation)
+		}
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds/10); seed++ {
 		var first, second bytes.Buffer
