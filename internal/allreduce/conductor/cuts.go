@@ -28,8 +28,8 @@ func (s *stage) settleCuts(now time.Time) {
 	}
 	if s.isCut() {
 		s.log.Info("cut", "stage", s.index, "step", s.step, "pairs", s.describe(cuts))
-	} else if s.started() {
-		return // no flow of this round crosses a cut, and a drop would cost everybody a second download
+	} else if s.started() && s.ownerlessAt.IsZero() {
+		return // the round has its owners and no flow crosses a cut, so a drop would cost everybody a second download
 	}
 	var suspects []*seat
 	for _, index := range s.cover(cuts) {
