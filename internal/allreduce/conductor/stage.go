@@ -251,7 +251,8 @@ func (s *stage) announce(now time.Time) {
 	}
 }
 
-// beginRetry forgets the last attempt's results.
+// beginRetry forgets the last attempt's results. Those may have stood in for some parts, so a member that owed
+// nothing gets the time to hear that it does now.
 func (s *stage) beginRetry(now time.Time) {
 	s.retriedAt = now
 	s.urge(now)
@@ -260,6 +261,9 @@ func (s *stage) beginRetry(now time.Time) {
 	}
 	for _, seat := range s.seats {
 		seat.download = download{}
+		if seat.State == commit.Delivered {
+			s.round.Excuse(seat.index, now.Add(commit.RoundTrips))
+		}
 	}
 }
 
