@@ -26,8 +26,8 @@ type volunteer struct {
 	hello *pb.Hello  // nil until it has introduced itself in this life
 	last  *pb.Report // nil until it has reported
 	seat  *seat      // nil until a plan in force places it
-	// lastWords is the last report of its life before this one. One of those that comes late is no second restart.
-	lastWords *pb.Report
+	// lastWords has the last report of each of its latest lives before this one. One that comes late is no new restart.
+	lastWords []*pb.Report
 	// seatedIn is one of the stages in which it has a seat, even one that it has left behind.
 	seatedIn *stage
 
@@ -78,11 +78,15 @@ func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {
 
 // hear takes a report, unless a later one has overtaken it.
 func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
-	if overtakes(v.last, report) || overtakes(v.lastWords, report) {
+	overtakes := func(heard *pb.Report) bool {
+		return heard != nil && heard.Life == report.Life && heard.Number >= report.Number
+	}
+	if overtakes(v.last) || slices.ContainsFunc(v.lastWords, overtakes) {
 		return false
 	}
 	if v.last.GetLife() != report.Life {
-		v.hello, v.lastWords = nil, v.last
+		const livesKept = 8
+		v.hello, v.lastWords = nil, append(v.lastWords[max(0, len(v.lastWords)+1-livesKept):], v.last)
 	}
 	if v.hello == nil && report.Hello != nil {
 		v.introduce(report.Hello)
@@ -109,10 +113,6 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 		v.unseen.ReceivedBytes += t.ReceivedBytes
 	}
 	return true
-}
-
-func overtakes(heard, report *pb.Report) bool {
-	return heard != nil && heard.Life == report.Life && heard.Number >= report.Number
 }
 
 // overhear notes that somebody had bytes from the peer at that time.
