@@ -89,7 +89,7 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 		v.hello, v.lastWords = nil, append(v.lastWords[max(0, len(v.lastWords)+1-livesKept):], v.last)
 	}
 	if v.hello == nil && report.Hello != nil {
-		v.introduce(report.Hello)
+		v.introduce(now, report.Hello)
 		v.introducedAt = now
 	}
 	if now.Sub(v.ReportedAt) > commit.QuietAfter {
@@ -123,18 +123,27 @@ func (v *volunteer) overhear(at time.Time) {
 	v.OverheardAt = latest(v.OverheardAt, at)
 }
 
-func (v *volunteer) introduce(hello *pb.Hello) {
+func (v *volunteer) introduce(now time.Time, hello *pb.Hello) {
 	v.hello = hello
 	upLimit, downLimit := float64(hello.UpLimit), float64(hello.DownLimit)
 	switch e, declared := hello.Estimate, float64(hello.GetDeclared()); {
 	case e.GetMeasured():
-		v.up, v.down = bandwidth.Recall(float64(e.Up), float64(e.ProvenUp), upLimit, e.UpFilled), bandwidth.Recall(float64(e.Down), float64(e.ProvenDown), downLimit, e.DownFilled)
+		v.up, v.down = recall(now, float64(e.Up), float64(e.ProvenUp), upLimit, e.UpFilled), recall(now, float64(e.Down), float64(e.ProvenDown), downLimit, e.DownFilled)
 		v.measured = true
 	case v.measured:
-		v.up, v.down = bandwidth.Recall(v.up.Rate(), v.up.Proven(), upLimit, v.up.Found()), bandwidth.Recall(v.down.Rate(), v.down.Proven(), downLimit, v.down.Found())
+		v.up, v.down = recall(now, v.up.Rate(), v.up.Proven(), upLimit, v.up.Found()), recall(now, v.down.Rate(), v.down.Proven(), downLimit, v.down.Found())
 	default:
 		v.up, v.down = bandwidth.Guess(max(declared, firstGuess), upLimit), bandwidth.Guess(max(declared, firstGuess), downLimit)
 	}
+}
+
+// recall restores a gauge. The little that a link was asked to carry is no reason to think less of it than of an unknown one.
+func recall(now time.Time, rate, proven, limit float64, filled bool) *bandwidth.Gauge {
+	g := bandwidth.Recall(rate, proven, limit, filled)
+	if !filled {
+		g.Try(now, min(rate, firstGuess))
+	}
+	return g
 }
 
 func (v *volunteer) address() string { return v.last.GetAddress() }
