@@ -16,6 +16,8 @@ type replica struct {
 	sketchedAt *pb.Position
 	// A replica that has diverged counts as having no state. One that has drifted works on while it fetches another.
 	diverged, drifted bool
+	// loadedAt is the step from which the trainer has computed the state.
+	loadedAt uint64
 	// loaded is the snapshot that the state came from, until a receipt has borne it out.
 	loaded *Snapshot
 	// opening is the same until the trainer speaks again. It must stay on disk meanwhile, though there are newer ones.
@@ -25,11 +27,24 @@ type replica struct {
 	resumeAt uint64
 }
 
+// A detour is the states that a trainer has computed from one that proved wrong. It may be saving some of them still.
+type detour struct {
+	stage       uint32
+	after, upTo uint64
+}
+
+func (d detour) has(s *pb.Snapshot) bool {
+	return s.Stage == d.stage && d.after < s.Step && s.Step <= d.upTo
+}
+
 // Loaded says that the trainer is given a snapshot, or nil for the first state, in place of its own.
 func (h *Holder) Loaded(s *Snapshot) {
 	was := h.replica
 	h.replica = replica{loaded: s, opening: s}
-	if s != nil && checkpoint.Same(s.Snapshot, was.fresh) && !was.diverged {
+	if s == nil {
+		return
+	}
+	if h.replica.loadedAt = s.Step; checkpoint.Same(s.Snapshot, was.fresh) && !was.diverged {
 		h.replica.resumeAt = h.trainer.GetStep()
 	}
 }
@@ -51,9 +66,23 @@ func (h *Holder) review() {
 			s.shown = checkpoint.WithSketch(s.shown, nil)
 			s.shown.Close = gap.Close()
 			h.host.Vouch(s.File)
+		} else if at := h.trainer; at != nil && at.Stage == s.Stage && h.replica.loadedAt < s.Step && s.Step <= at.Step {
+			// A trainer that replays steps hands nothing in, and a lone one's next hand-in would be believed.
+			h.replica.diverged, h.detour = true, detour{s.Stage, s.Step, at.Step}
 		}
 		return gap.Diverged()
 	})
+	for _, s := range h.saved {
+		if h.detour.has(s.shown) && !checkpoint.IsVouched(s.shown) {
+			s.distrust()
+		}
+	}
+}
+
+// distrust keeps a snapshot from being vouched for: an empty sketch agrees with nothing.
+func (s *Snapshot) distrust() {
+	s.shown = checkpoint.WithSketch(s.shown, &pb.Sketch{})
+	s.shown.Close = false
 }
 
 func (r *replica) judge(receipt *pb.Receipt, id uint64) {
@@ -64,9 +93,7 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 	gap := drift.Between(r.sketch, receipt.Sketch)
 	r.diverged, r.drifted = gap.Diverged() || drift.WasRefused(receipt, id), gap.Drifted()
 	if r.diverged && r.loaded != nil {
-		// The snapshot may be at fault, as when a lone replica vouched for it. An empty sketch agrees with nothing.
-		r.loaded.shown = checkpoint.WithSketch(r.loaded.shown, &pb.Sketch{})
-		r.loaded.shown.Close = false
+		r.loaded.distrust() // it may be at fault, as when a lone replica vouched for it
 	}
 	r.sketch, r.loaded = nil, nil
 }

@@ -50,6 +50,7 @@ type Holder struct {
 
 	trainer    *pb.Position
 	replica    replica
+	detour     detour
 	stuck      bool
 	movedAfter uint64
 	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
