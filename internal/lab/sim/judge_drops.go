@@ -11,6 +11,13 @@ import (
 // A peer that hands in again after the faults is a member within this many rounds.
 const backWithinRounds = 1
 
+// ranOutOnStormyClock reports whether a step's deadline is over because some trainer ran ahead into it during the faults.
+// A hand-in for it is as late as any straggler's, so it cannot show that its peer is back.
+func (j *judge) ranOutOnStormyClock(p *peer, step uint64) bool {
+	clock := j.clocks[stepKey{p.member.Schedule().Stage, step}]
+	return clock != nil && clock.firstHeardAt < j.w.calmAt && j.w.now-clock.firstHeardAt > j.w.deadline()
+}
+
 // checkDrops holds the mild climates to more than the promises, once the swarm has come together.
 func (j *judge) checkDrops(r *pb.Receipt) {
 	w := j.w

@@ -216,7 +216,7 @@ func (t *trainer) handIn(c *call) {
 	if w.now < p.habits.badUntil {
 		binary.LittleEndian.PutUint32(data[4*w.IntN(w.layout.Values):], math.Float32bits(float32(math.NaN())))
 	}
-	if w.now > w.calmAt && step > w.judge.lastStormyRound && t.backIn == 0 {
+	if w.now > w.calmAt && step > w.judge.lastStormyRound && t.backIn == 0 && !w.judge.ranOutOnStormyClock(p, step) {
 		t.backIn = max(step, w.round)
 	}
 	p.member.MeetTrainer()
