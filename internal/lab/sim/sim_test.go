@@ -56,6 +56,20 @@ func TestBeginningSeeds(t *testing.T) {
 	}
 }
 
+// Each of these seeds once broke a promise in a way that few others do.
+func TestRareSeeds(t *testing.T) {
+	for story, seeds := range map[Story][]uint64{
+		Averaging: {627, 3707, 11810, 28910, 51760, 53225, 85221},
+		Training:  {7156},
+	} {
+		for _, seed := range seeds {
+			for _, failure := range RunMany(t.Context(), seed, 1, 1, story).Failures {
+				t.Errorf("seed %d of %s fails %v", seed, story, failure.Violation)
+			}
+		}
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds/10); seed++ {
 		var first, second bytes.Buffer
