@@ -57,14 +57,14 @@ func TestBeginningSeeds(t *testing.T) {
 }
 
 // Each of these seeds once broke a promise in a way that few others do.
-func TestRareSeeds(t *testing.T) {
+func TestSeedsThatOnceFailed(t *testing.T) {
 	for story, seeds := range map[Story][]uint64{
 		Averaging: {627, 3707, 11810, 28910, 51760, 53225, 85221},
-		Training:  {7156},
+		Training:  {1902, 2642, 7145, 7156},
 	} {
 		for _, seed := range seeds {
-			for _, failure := range RunMany(t.Context(), seed, 1, 1, story).Failures {
-				t.Errorf("seed %d of %s fails %v", seed, story, failure.Violation)
+			if result := Run(seed, nil, story); result.Violation != nil {
+				t.Errorf("%s seed %d fails %v", story, seed, result.Violation)
 			}
 		}
 	}
