@@ -67,10 +67,12 @@ func Take(peers []Peer, last []*pb.Receipt) Census {
 func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 	var held []holding
 	s.decided, s.rollbacks, s.reach = last.GetStep(), last.GetRollbacks(), takeReach(peers, stage, last)
-	placed := 0
+	placed, movedAway := 0, 0
 	for _, p := range peers {
 		if p.Stage == stage {
 			placed++
+		} else if int(p.Standing.Trainer.GetStage()) == stage && p.Standing.Trainer != nil {
+			movedAway++
 		}
 		for _, saved := range p.Standing.Saved {
 			if !p.Silent && int(saved.Stage) == stage && saved.Step <= s.decided && !s.rollbacks.Undid(saved.Step) {
@@ -79,7 +81,11 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 		}
 	}
 	// A plan may just have moved some peers away, and a new conductor may not have heard them yet.
-	vouchByVote(held, max(placed, len(last.GetMembers())+len(last.GetDropped())))
+	replicas := max(placed, len(last.GetMembers())+len(last.GetDropped()))
+	if last.GetAborted() != "" { // which lists no members
+		replicas = max(replicas, placed+movedAway)
+	}
+	vouchByVote(held, replicas)
 	newestOf := map[uint64]uint64{} // by holder
 	for _, h := range held {
 		if s.add(h.Snapshot, h.holder); IsVouched(h.Snapshot) {
