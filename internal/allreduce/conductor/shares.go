@@ -129,8 +129,6 @@ func (s *stage) planned(g *bandwidth.Gauge) float64 {
 		return math.Inf(1)
 	case s.isExploring():
 		return g.Rate()
-	case !g.Found(): // having carried a little must not rank it below a link that has carried nothing
-		return max(g.Sure(), min(g.Rate(), firstGuess))
 	}
 	return g.Sure()
 }
