@@ -124,3 +124,13 @@ in 20 and 28 of them: the scenario format expects it two steps after the state c
 
 **A pipeline peer that was moved after the last step** caught up with its new stage at the end of `step`, when that
 stage's peers had finished and left. It now catches up as the next `step` begins, and after the last there is none.
+
+## Two later finds
+
+**A skipped step during a replay** (training seed 7156). A lone replica restarted, skipped a step as it replayed, and saved
+that state and the next. A receipt refuted the first snapshot, but nothing drew the conclusion for the trainer that had made
+it. Now that trainer reloads, and what it saved since cannot be vouched for. A replayed step that is not saved shows no sketch,
+so a lone replica that skips one of those is still believed.
+
+**An aborted receipt lists no members** (beginning seed 557). So a new conductor took a stage of two for a stage of one, and
+the first replica that it heard vouched for itself. After an abort, the peers that a plan has just moved away count too.
