@@ -89,7 +89,7 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 		v.hello, v.lastWords = nil, append(v.lastWords[max(0, len(v.lastWords)+1-livesKept):], v.last)
 	}
 	if v.hello == nil && report.Hello != nil {
-		v.introduce(now, report.Hello)
+		v.introduce(report.Hello)
 		v.introducedAt = now
 	}
 	if now.Sub(v.ReportedAt) > commit.QuietAfter {
@@ -123,27 +123,26 @@ func (v *volunteer) overhear(at time.Time) {
 	v.OverheardAt = latest(v.OverheardAt, at)
 }
 
-func (v *volunteer) introduce(now time.Time, hello *pb.Hello) {
+func (v *volunteer) introduce(hello *pb.Hello) {
 	v.hello = hello
 	upLimit, downLimit := float64(hello.UpLimit), float64(hello.DownLimit)
 	switch e, declared := hello.Estimate, float64(hello.GetDeclared()); {
 	case e.GetMeasured():
-		v.up, v.down = recall(now, float64(e.Up), float64(e.ProvenUp), upLimit, e.UpFilled), recall(now, float64(e.Down), float64(e.ProvenDown), downLimit, e.DownFilled)
+		v.up, v.down = recall(float64(e.Up), float64(e.ProvenUp), upLimit, e.UpFilled), recall(float64(e.Down), float64(e.ProvenDown), downLimit, e.DownFilled)
 		v.measured = true
 	case v.measured:
-		v.up, v.down = recall(now, v.up.Rate(), v.up.Proven(), upLimit, v.up.Found()), recall(now, v.down.Rate(), v.down.Proven(), downLimit, v.down.Found())
+		v.up, v.down = recall(v.up.Rate(), v.up.Proven(), upLimit, v.up.Found()), recall(v.down.Rate(), v.down.Proven(), downLimit, v.down.Found())
 	default:
 		v.up, v.down = bandwidth.Guess(max(declared, firstGuess), upLimit), bandwidth.Guess(max(declared, firstGuess), downLimit)
 	}
 }
 
 // recall restores a gauge. The little that a link was asked to carry is no reason to think less of it than of an unknown one.
-func recall(now time.Time, rate, proven, limit float64, filled bool) *bandwidth.Gauge {
-	g := bandwidth.Recall(rate, proven, limit, filled)
-	if !filled {
-		g.Try(now, min(rate, firstGuess))
+func recall(rate, proven, limit float64, filled bool) *bandwidth.Gauge {
+	if guess := min(rate, firstGuess); !filled && proven < guess/2 {
+		return bandwidth.Guess(guess, limit)
 	}
-	return g
+	return bandwidth.Recall(rate, proven, limit, filled)
 }
 
 func (v *volunteer) address() string { return v.last.GetAddress() }

@@ -59,7 +59,7 @@ func TestBeginningSeeds(t *testing.T) {
 // Each of these seeds once broke a promise in a way that few others do.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for story, seeds := range map[Story][]uint64{
-		Averaging: {3707, 11810, 28910, 51760, 53225, 85221},
+		Averaging: {627, 3707, 11810, 28910, 51760, 53225, 85221},
 		Beginning: {557},
 		Training:  {1902, 2642, 7145, 7156},
 	} {
