@@ -125,12 +125,21 @@ in 20 and 28 of them: the scenario format expects it two steps after the state c
 **A pipeline peer that was moved after the last step** caught up with its new stage at the end of `step`, when that
 stage's peers had finished and left. It now catches up as the next `step` begins, and after the last there is none.
 
-## Two more from the simulator
+## Later finds
+
+**A skipped step during a replay** (training seed 7156). A lone replica restarted, skipped a step as it replayed, and saved
+that state and the next. A receipt refuted the first snapshot, but nothing drew the conclusion for the trainer that had made
+it. Now that trainer reloads, and what it saved since cannot be vouched for. A replayed step that is not saved shows no sketch,
+so a lone replica that skips one of those is still believed.
+
+**An aborted receipt lists no members** (beginning seed 557). So a new conductor took a stage of two for a stage of one, and
+the first replica that it heard vouched for itself. After an abort, the peers that a plan has just moved away count too.
 
 **A refused replica was offered the same snapshot for ever** (`training` 5332). Two peers held the state of step 32, and two
 holders beat any newer snapshot with one. One of the two rounded differently, so that its replay of 60 steps and more ended
 past the tolerance each time. It doubted its copy, as it should, but the other copy vouched for both. We had assumed that an old snapshot
-is only further from the goal. Now a snapshot that any holder doubts is offered only if there is no other.
+is only further from the goal. Now a snapshot that any holder doubts is offered only if there is no other,
+and a replay that is refuted on the way casts the same doubt as a refusal.
 
 **A step waited for a peer that had no way to the state** (`beginning` 1500). A moved peer began to fetch its new stage's first weights, which then
 ceased to be offered, and the only later snapshot waited for that very step's receipt to vouch for it. The conductor priced the

@@ -26,8 +26,8 @@ type volunteer struct {
 	hello *pb.Hello  // nil until it has introduced itself in this life
 	last  *pb.Report // nil until it has reported
 	seat  *seat      // nil until a plan in force places it
-	// lastWords is the last report of its life before this one. One of those that comes late is no second restart.
-	lastWords *pb.Report
+	// lastWords has the last report of each of its latest lives before this one. One that comes late is no new restart.
+	lastWords []*pb.Report
 	// seatedIn is one of the stages in which it has a seat, even one that it has left behind.
 	seatedIn *stage
 
@@ -78,11 +78,15 @@ func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {
 
 // hear takes a report, unless a later one has overtaken it.
 func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
-	if overtakes(v.last, report) || overtakes(v.lastWords, report) {
+	overtakes := func(heard *pb.Report) bool {
+		return heard != nil && heard.Life == report.Life && heard.Number >= report.Number
+	}
+	if overtakes(v.last) || slices.ContainsFunc(v.lastWords, overtakes) {
 		return false
 	}
 	if v.last.GetLife() != report.Life {
-		v.hello, v.lastWords = nil, v.last
+		const livesKept = 8
+		v.hello, v.lastWords = nil, append(v.lastWords[max(0, len(v.lastWords)+1-livesKept):], v.last)
 	}
 	if v.hello == nil && report.Hello != nil {
 		v.introduce(report.Hello)
@@ -111,10 +115,6 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 	return true
 }
 
-func overtakes(heard, report *pb.Report) bool {
-	return heard != nil && heard.Life == report.Life && heard.Number >= report.Number
-}
-
 // overhear notes that somebody had bytes from the peer at that time.
 func (v *volunteer) overhear(at time.Time) {
 	if at.Sub(v.OverheardAt) > commit.QuietAfter {
@@ -128,13 +128,21 @@ func (v *volunteer) introduce(hello *pb.Hello) {
 	upLimit, downLimit := float64(hello.UpLimit), float64(hello.DownLimit)
 	switch e, declared := hello.Estimate, float64(hello.GetDeclared()); {
 	case e.GetMeasured():
-		v.up, v.down = bandwidth.Recall(float64(e.Up), float64(e.ProvenUp), upLimit, e.UpFilled), bandwidth.Recall(float64(e.Down), float64(e.ProvenDown), downLimit, e.DownFilled)
+		v.up, v.down = recall(float64(e.Up), float64(e.ProvenUp), upLimit, e.UpFilled), recall(float64(e.Down), float64(e.ProvenDown), downLimit, e.DownFilled)
 		v.measured = true
 	case v.measured:
-		v.up, v.down = bandwidth.Recall(v.up.Rate(), v.up.Proven(), upLimit, v.up.Found()), bandwidth.Recall(v.down.Rate(), v.down.Proven(), downLimit, v.down.Found())
+		v.up, v.down = recall(v.up.Rate(), v.up.Proven(), upLimit, v.up.Found()), recall(v.down.Rate(), v.down.Proven(), downLimit, v.down.Found())
 	default:
 		v.up, v.down = bandwidth.Guess(max(declared, firstGuess), upLimit), bandwidth.Guess(max(declared, firstGuess), downLimit)
 	}
+}
+
+// recall restores a gauge. The little that a link was asked to carry is no reason to think less of it than of an unknown one.
+func recall(rate, proven, limit float64, filled bool) *bandwidth.Gauge {
+	if guess := min(rate, firstGuess); !filled && proven < guess/2 {
+		return bandwidth.Guess(guess, limit)
+	}
+	return bandwidth.Recall(rate, proven, limit, filled)
 }
 
 func (v *volunteer) address() string { return v.last.GetAddress() }

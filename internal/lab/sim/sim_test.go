@@ -56,11 +56,17 @@ func TestBeginningSeeds(t *testing.T) {
 	}
 }
 
-// In these, the round's clock lost time over a chain of takeovers.
+// Each of these seeds once broke a promise in a way that few others do.
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{1902, 2642, 7145} {
-		if result := Run(seed, nil, Training); result.Violation != nil {
-			t.Errorf("training seed %d fails %v", seed, result.Violation)
+	for story, seeds := range map[Story][]uint64{
+		Averaging: {627, 3707, 11810, 28910, 51760, 53225, 85221},
+		Beginning: {557},
+		Training:  {1902, 2642, 7145, 7156},
+	} {
+		for _, seed := range seeds {
+			if result := Run(seed, nil, story); result.Violation != nil {
+				t.Errorf("%s seed %d fails %v", story, seed, result.Violation)
+			}
 		}
 	}
 }
