@@ -60,25 +60,14 @@ func TestBeginningSeeds(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for story, seeds := range map[Story][]uint64{
 		Averaging: {627, 3707, 11810, 28910, 51760, 53225, 85221},
-		Beginning: {557},
-		Training:  {1902, 2642, 7145, 7156},
+		Archiving: {254},
+		Beginning: {557, 1500},
+		Training:  {1902, 2642, 5332, 7145, 7156},
 	} {
 		for _, seed := range seeds {
 			if result := Run(seed, nil, story); result.Violation != nil {
 				t.Errorf("%s seed %d fails %v", story, seed, result.Violation)
 			}
-		}
-	}
-}
-
-func TestStateSeedsThatOnceFailed(t *testing.T) {
-	for seed, story := range map[uint64]Story{
-		5332: Training,  // a refused replica was offered the same old snapshot for ever
-		1500: Beginning, // a step waited for a peer to which nobody offered a state
-		254:  Archiving, // the round's clock stood still under a leader
-	} {
-		if result := Run(seed, nil, story); result.Violation != nil {
-			t.Errorf("%s seed %d fails %v", story, seed, result.Violation)
 		}
 	}
 }
