@@ -88,6 +88,7 @@ func (s *stage) blameUploads(now time.Time) {
 			seat.appealUntil = seat.doomedAt.Add(appealFor)
 		}
 	}
+	s.excuseLastParts(now, owed)
 	late := s.lateUploads(now)
 	if len(late) == 0 || !s.hasTimeToMove(now) {
 		return
@@ -99,6 +100,21 @@ func (s *stage) blameUploads(now time.Time) {
 		twice := s.seats[f.from].relieved && slices.Contains(blamed, f.from)
 		if f.from != f.to && slices.Contains(blamed, f.to) && !twice {
 			s.relieve(s.seats[f.to])
+		}
+	}
+}
+
+// excuseLastParts corrects the forecasts by which a retried round has extended deadlines. A member whose uplink is fit
+// for the deadline, and whose last parts are arriving, is done sooner than a round without it would be.
+func (s *stage) excuseLastParts(now time.Time, owed []int) {
+	if s.round.Attempt == 1 {
+		return
+	}
+	stalls := func(f *flow) bool { return f.partsLeft() > 0 && now.Sub(f.arrivedAt) > stalledAfter }
+	for i, seat := range s.seats {
+		nearly := owed[i] > 0 && s.uploadTakes(seat, owed[i]) < commit.RoundTrips.Seconds()
+		if nearly && seat.isActive() && seat.Known() && s.canMeetDeadline(seat) && !slices.ContainsFunc(s.flowsFrom(i), stalls) {
+			s.round.Excuse(i, now.Add(2*paceEvery))
 		}
 	}
 }
