@@ -86,12 +86,12 @@ func (s *stage) findSlowPaths(now time.Time, seen []*sighting, delays []bandwidt
 	maps.DeleteFunc(s.paths, func(_ pair, p *path) bool { return now.Sub(p.troubledAt) > forgetPathAfter })
 }
 
-// isOverfilled reports whether a flow's lag says nothing of its path: one of its ends is at its limit or is being probed,
-// or the flow carries copies, which take whatever room there seems to be.
+// isOverfilled reports whether a flow's lag says nothing of its path: a hurried round has pushed one of its ends to
+// the limit, or a probe has, or the flow carries copies, which take whatever room there seems to be.
 func (s *stage) isOverfilled(now time.Time, sight *sighting, carried []float64) bool {
 	from, to := sight.from, sight.to
 	atLimit := func(g *bandwidth.Gauge, link int) bool { return g.Found() && carried[link] > nearlyFull*g.Rate() }
-	if atLimit(from.up, uplink(from.index)) || atLimit(to.down, downlink(to.index)) {
+	if s.hurried != nil && (atLimit(from.up, uplink(from.index)) || atLimit(to.down, downlink(to.index))) {
 		return true
 	}
 	f := s.flowBetween(from.index, to.index)
