@@ -46,7 +46,6 @@ func (s *stage) setPace(now time.Time) {
 	demand := s.demand(now, flows)
 	s.forecast(now, links, demand[:len(s.flows)])
 	s.setRates(now, links, flows, demand)
-	s.trace(now, links, demand)
 	s.offer(links, flows)
 	s.writePaces(now, flows, demand)
 	for _, seat := range s.seats {

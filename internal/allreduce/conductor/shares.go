@@ -61,7 +61,6 @@ func (s *stage) shares(now time.Time, without ...*seat) (division, error) {
 			solution.Shares, hasSlack = strong, true
 		}
 	}
-	s.traceShares(seats, solution.Seconds, solution.Shares, hasSlack)
 	bySeat := make([][]float64, s.groups)
 	for group, shares := range solution.Shares {
 		if shares != nil {
