@@ -48,7 +48,7 @@ On one machine the same download takes 6.5 s, and **we have not explained the re
 - Downlinks that are believed too slow. A few lines of 200 and 300 Mbit/s stood at 26, which would make the download 15 s.
   On one slow machine, downlinks believed at 55 Mbit/s did double a repair, and `Gauge.Urge` did not lift them in time.
 
-Filler on idle downlinks during plain rounds would measure them. That is the next thing to try.
+Filler on idle downlinks during plain rounds would measure them. That was tried, and [the second suspect was the one](49-the-last-download.md).
 
 ## Sizing the run
 

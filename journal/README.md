@@ -10,6 +10,9 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Pacing and measuring](08-pacing-and-measuring.md)
 - [Repair: what a death costs](17-repair.md)
 - [The last flow](36-the-last-flow.md)
+- [Membership closes once](47-membership-closes-once.md)
+- [Mirrors, or sending again](48-mirrors.md)
+- [The last download](49-the-last-download.md)
 - [Paced from the plan, or driven by credits](31-plan-or-credits.md)
 - [One flat butterfly, or linked groups](32-flat-or-linked.md)
 - [All capable owners, or few](33-all-owners-or-few.md)
