@@ -109,3 +109,19 @@ func TestSpillsTakeAQuarterOfAQuota(t *testing.T) {
 	}
 	wantHeld(t, s, true, true, false)
 }
+
+func TestADeletedChunkMakesRoomInMemoryAndOnDisk(t *testing.T) {
+	dir := t.TempDir()
+	s := newStore(t, dir, 2*chunkBytes, 4)
+	size := func() int64 { return testkit.Must(os.Stat(spills(dir)[0])).Size() }
+	before := size()
+	for _, i := range []int{0, 2, 9} {
+		s.Delete(member.Key{Chunk: i})
+	}
+	testkit.Check(t, put(s, 4))
+	testkit.Check(t, put(s, 5))
+	wantHeld(t, s, false, true, false, true, true, true)
+	if after := size(); after > before {
+		t.Errorf("the spill file grew from %d to %d bytes", before, after)
+	}
+}
