@@ -69,6 +69,8 @@ redo: one deadline each. That needs no setting.
 - **Each result took 9 s to fetch after a wipe-out**, and the audit ran out of patience. The archive was asked first, but the
   dead members of the receipt were asked too, and each held its chunks for 1.5 s, again and again. Beside an archive only
   the living are asked now. That trial went from over 60 s to 8.
+- **The same wait came back for results that no archive has** (`archive` 1508). An old result took 5 s to fetch, as dead members
+  were asked first, and its peer missed a deadline of 4 s. Every fetch now begins with the members that the stage still hears.
 - **A run stuck for good, in 1 of 2,000.** The stage rolled back to a step that one trainer had, in memory alone. Nobody could dial
   it, so it could not commit, and only a commit asks for a save. Now a stuck trainer makes the current ones save.
 - **Stuck trainers were given states that nobody vouched for**, as the only way on. After a wipe-out that was now and then

@@ -94,6 +94,7 @@ func (f *fetch) add(ids []uint64) {
 }
 
 // Holders lists whom to ask for a result: first the keepers, then the owners, whose links are good and open.
+// An old receipt's members may be dead, and each would hold some chunks up, so those that the stage now hears go before all.
 func (m *Member) Holders(receipt *pb.Receipt) (ids []uint64) {
 	owned := map[uint64]int{}
 	for _, slice := range receipt.Slices {
@@ -108,8 +109,18 @@ func (m *Member) Holders(receipt *pb.Receipt) (ids []uint64) {
 		}
 		return owned[member.Id]
 	}
+	heard := map[uint64]int{}
+	if s := m.Schedule(); s != nil {
+		for _, seat := range s.Seats {
+			if seat.Drop.GetReason() != pb.Drop_REASON_SILENT {
+				heard[seat.Id] = 1
+			}
+		}
+	}
 	members := slices.Clone(receipt.Members)
-	slices.SortStableFunc(members, func(a, b *pb.Receipt_Member) int { return cmp.Compare(rank(b), rank(a)) })
+	slices.SortStableFunc(members, func(a, b *pb.Receipt_Member) int {
+		return cmp.Or(cmp.Compare(heard[b.Id], heard[a.Id]), cmp.Compare(rank(b), rank(a)))
+	})
 	for _, member := range members {
 		if member.Id != m.id {
 			ids = append(ids, member.Id)
