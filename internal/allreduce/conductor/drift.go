@@ -102,11 +102,12 @@ func (s *stage) awaitsSketch() bool {
 
 // reference is the sketch that the receipt records, by which snapshots are vouched for or thrown away. There is
 // none on one replica's word while another, which lately had the state too, has not been heard.
+// A stuck trainer is no such witness: it can show nothing until a snapshot is vouched for.
 func (s *stage) reference() *pb.Sketch {
 	b := &s.ballot
 	unheard := func(seat *seat) bool {
-		at := seat.last.GetStanding().GetTrainer()
-		return b.sketches[seat] == nil && at != nil && int(at.Stage) == s.index && at.Step+checkpoint.SaveEvery >= s.step
+		at, stuck := seat.last.GetStanding().GetTrainer(), seat.last.GetStanding().GetStuck()
+		return b.sketches[seat] == nil && !stuck && at != nil && int(at.Stage) == s.index && at.Step+checkpoint.SaveEvery >= s.step
 	}
 	if b.winner == nil || (len(b.winner) == 1 && slices.ContainsFunc(s.seats, unheard)) {
 		return nil
