@@ -145,3 +145,12 @@ and a replay that is refuted on the way casts the same doubt as a refusal.
 ceased to be offered, and the only later snapshot waited for that very step's receipt to vouch for it. The conductor priced the
 peer's way as if its trainer could make the first state itself, which has been untrue since the ledger names first weights.
 Such a peer is now catching up until a state is offered. The step takes 0.1 s instead of the deadline of 6 s, and the peer is in the next.
+
+**A sound replica was refused after 46 steps without a hand-in** (`archive` 434). Its trainer was away but went on applying results,
+each rounded in its own way, and it saved nothing. We had assumed that every step shows a sketch. Now a replica that has drifted
+before reloads after 16 steps that no receipt has judged. Doing so for all would cost each slow joiner a second state. So one
+that has never drifted is still refused once after so long an absence, and then reloads.
+
+**Stuck trainers and a lone replica waited for each other** (`archive` 1234). After a rollback one peer had the state. Its
+receipts carried no sketch, since another trainer was within 16 steps and had not been heard. But that one lacked a lost result, and could go on
+only from a snapshot that such a sketch would vouch for. A stuck trainer no longer counts as a witness to wait for.

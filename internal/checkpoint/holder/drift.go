@@ -16,8 +16,10 @@ type replica struct {
 	sketchedAt *pb.Position
 	// A replica that has diverged counts as having no state. One that has drifted works on while it fetches another.
 	diverged, drifted bool
-	// loadedAt is the step from which the trainer has computed the state.
-	loadedAt uint64
+	// hasDrifted outlasts a reload, as the machine goes on rounding in its own way.
+	hasDrifted bool
+	// loadedAt is the step from which the trainer has computed the state, and judgedAt the last that a receipt has judged.
+	loadedAt, judgedAt uint64
 	// loaded is the snapshot that the state came from, until a receipt has borne it out.
 	loaded *Snapshot
 	// opening is the same until the trainer speaks again. It must stay on disk meanwhile, though there are newer ones.
@@ -40,7 +42,7 @@ func (d detour) has(s *pb.Snapshot) bool {
 // Loaded says that the trainer is given a snapshot, or nil for the first state, in place of its own.
 func (h *Holder) Loaded(s *Snapshot) {
 	was := h.replica
-	h.replica = replica{loaded: s, opening: s}
+	h.replica = replica{loaded: s, opening: s, hasDrifted: was.hasDrifted}
 	if s == nil {
 		return
 	}
@@ -104,7 +106,14 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 	if r.diverged {
 		r.doubtSource()
 	}
+	r.hasDrifted, r.judgedAt = r.hasDrifted || (r.drifted && !r.diverged), r.sketchedAt.Step
 	r.sketch, r.loaded = nil, nil
+}
+
+// presumeDrift covers a trainer that follows the steps but hands nothing in, and so shows no sketch.
+// If it has drifted before, it must not go on unchecked until its rounding amounts to divergence.
+func (r *replica) presumeDrift(at *pb.Position) {
+	r.drifted = r.drifted || (r.hasDrifted && at.GetStep() > max(r.loadedAt, r.judgedAt)+checkpoint.SaveEvery)
 }
 
 // referenceFor returns the sketch that the stage elected for a snapshot's state, if the snapshot waits for one.

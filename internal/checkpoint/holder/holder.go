@@ -169,6 +169,7 @@ func (h *Holder) NoteTrainer(at *pb.Position) {
 		h.movedAfter = at.Step
 	}
 	h.trainer = at
+	h.replica.presumeDrift(at)
 }
 
 // Bind comes before the hand-in of a gradient that was computed on a state, and sees that no other stage can count it.

@@ -60,7 +60,7 @@ func TestBeginningSeeds(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for story, seeds := range map[Story][]uint64{
 		Averaging: {627, 3707, 11810, 28910, 51760, 53225, 85221},
-		Archiving: {254},
+		Archiving: {254, 434, 1234, 1508},
 		Beginning: {557, 1500},
 		Training:  {1902, 2642, 5332, 7145, 7156},
 	} {
