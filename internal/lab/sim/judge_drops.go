@@ -12,10 +12,17 @@ import (
 const backWithinRounds = 1
 
 // ranOutOnStormyClock reports whether a step's deadline is over because some trainer ran ahead into it during the faults.
-// A hand-in for it is as late as any straggler's, so it cannot show that its peer is back.
 func (j *judge) ranOutOnStormyClock(p *peer, step uint64) bool {
 	clock := j.clocks[stepKey{p.member.Schedule().Stage, step}]
 	return clock != nil && clock.firstHeardAt < j.w.calmAt && j.w.now-clock.firstHeardAt > j.w.deadline()
+}
+
+// isStillAbsent reports whether a step did not wait for a peer that such a deadline had cost the step before.
+// Its hand-in for that one was as late as any straggler's, so it could not show that the peer was back.
+func (j *judge) isStillAbsent(r *pb.Receipt, drop *pb.Drop, t *trainer) bool {
+	isAbsence := func(d *pb.Drop) bool { return d.Id == drop.Id && d.Reason == pb.Drop_REASON_NO_HAND_IN }
+	return t.backLate && r.Step == t.backIn+backWithinRounds && isAbsence(drop) &&
+		slices.ContainsFunc(j.w.ledger.receipt(int(r.Stage), r.Step-1).GetDropped(), isAbsence)
 }
 
 // checkDrops holds the mild climates to more than the promises, once the swarm has come together.
@@ -23,7 +30,8 @@ func (j *judge) checkDrops(r *pb.Receipt) {
 	w := j.w
 	drops := slices.DeleteFunc(slices.Clone(r.Dropped), func(drop *pb.Drop) bool { return j.isMoving(r, drop) || j.isReloading(r, drop) })
 	for _, drop := range drops {
-		if p := w.running(drop.Id); p != nil && p.trainer.backIn != 0 && r.Step >= p.trainer.backIn+backWithinRounds {
+		p := w.running(drop.Id)
+		if p != nil && p.trainer.backIn != 0 && r.Step >= p.trainer.backIn+backWithinRounds && !j.isStillAbsent(r, drop, &p.trainer) {
 			j.violate(progress, "%s is dropped from step %d, though it has been well since round %d: %s", p.name, r.Step, p.trainer.backIn, drop.Detail)
 		}
 	}

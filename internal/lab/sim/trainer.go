@@ -31,13 +31,14 @@ type habits struct {
 
 // A trainer makes one call after another to its peer.
 type trainer struct {
-	peer   *peer
-	call   *call
-	recall uint64 // a past step whose result it will ask for next
-	backIn uint64 // the round in which it first handed in after the faults
-	busy   bool   // computing
-	life   int    // counts its restarts
-	model  model
+	peer     *peer
+	call     *call
+	recall   uint64 // a past step whose result it will ask for next
+	backIn   uint64 // the round in which it first handed in after the faults
+	backLate bool   // and whether that step's deadline had begun during the faults, and was over
+	busy     bool   // computing
+	life     int    // counts its restarts
+	model    model
 }
 
 // A call is one wait for one step, as package peer serves it.
@@ -216,8 +217,8 @@ func (t *trainer) handIn(c *call) {
 	if w.now < p.habits.badUntil {
 		binary.LittleEndian.PutUint32(data[4*w.IntN(w.layout.Values):], math.Float32bits(float32(math.NaN())))
 	}
-	if w.now > w.calmAt && step > w.judge.lastStormyRound && t.backIn == 0 && !w.judge.ranOutOnStormyClock(p, step) {
-		t.backIn = max(step, w.round)
+	if w.now > w.calmAt && step > w.judge.lastStormyRound && t.backIn == 0 {
+		t.backIn, t.backLate = max(step, w.round), w.judge.ranOutOnStormyClock(p, step)
 	}
 	p.member.MeetTrainer()
 	stage := p.member.Schedule().Stage
