@@ -352,3 +352,33 @@ this review did not touch, and were not mended here:
 | `training` 1902 and 2597, `archive` 254 | A step is open past its hard end, across changes of leader. In the last, the leader heard nobody of that stage for most of the time. |
 | `averaging` 11810 | A peer is dropped as restarted, a round after it was well again. |
 | `beginning` 1500 | A moved peer does not get its new stage's first weights within the deadline. |
+
+## Later changes to the judges, reviewed
+
+Somebody who wrote none of them read these changes, and ran the seeds that had led to them under the old rules.
+
+- **A conductor that has never heard a stage is not its leader** (`b7edd86`). This stands. In averaging seed 19703 the
+  faults hide both peers of a stage from the new conductor for 15 s, so it cannot know that a round is open. The excuse ends
+  with the first report from that stage. A planted successor that restarts the clock is caught by the same one of 1,500
+  training seeds with and without the change.
+- **A hand-in is no older than its peer's process** (`b7edd86`). This stands. Weight 0 has the same name in every life, so
+  the judge had dated a new hand-in from a dead peer's.
+- **A hand-in that misses a deadline begun in the faults is no return** (`f519d41`). The old rule was wrong in averaging seed
+  53225: the simulator held a sound trainer back until another's early hand-in had run the deadline out, and the next step
+  does not wait for a peer that was late. But the new rule was **too loose**. It excused any drop from the next step, even if
+  the peer had counted in the first. Now both drops must be for a missing hand-in.
+- **The five rules that were tightened above** are right, and none excuses more than it did.
+- **The tests that changed for the coordinator's supervisor** are as strict or stricter. A crash under live damage was once
+  counted or excused, and now fails. Pauses reach the worker too, and the audit demands that it dies with its supervisor.
+
+## The fourth audit
+
+A first run, on `00ae044` with seed 80233, broke two rules. The simulator broke a third.
+
+- **`every_uplink_is_too_slow`: 230 steps aborted with "every weight was 0"**, which was false: six trainers had weight, and
+  were dropped as too slow. The one member left had weight 0, and `whyHopeless` looks at that before it asks whether too
+  little of the stage is there. So after the first two, the steps did not wait for their deadline, and five went by each second.
+- **`slow-deaths`: step 12 aborted at its hard end**, after three of twelve peers had died in it. The last repair began 3.1 s into
+  the round, and in the 9.8 s that followed three members never had the result. One of the dead had owned slices in four groups.
+- **Averaging seed 200874** aborts a finished round after 20 s without a leader. A conductor had lived for 5 ms in that time,
+  so its successor counts all of it. That is [the known price](45-judging-the-hard-end.md#chains-of-takeovers) of not trusting the gap.
