@@ -40,6 +40,7 @@ SWARMS = {
         [admission.absurd_hand_ins, admission.most_of_the_stage_dies, admission.every_uplink_is_too_slow],
     ),
     "network": (Settings(), [network.cuts_cost_the_fewest, network.hiccups_cost_nobody, network.cuts_between_peers]),
+    "downlink": (Settings(coordinators=1), [network.a_slow_download_costs_nobody]),
     "deaths": (Settings(peers=12, group_max=8, link_share=0.125), [deaths.attrition]),
     "slow-deaths": (Settings(peers=12, group_max=4, link_share=0.1), [deaths.attrition]),
     "plans": (Settings(stages=2, peers=6), [plans.plans_change, plans.a_stage_empties, plans.mayhem]),
