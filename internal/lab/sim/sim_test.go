@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"testing"
 )
 
@@ -21,6 +22,7 @@ func runSeeds(t *testing.T, story Story, count int) Summary {
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	summary := runSeeds(t, Averaging, *seeds)
 	if s := summary.Tally; s.Retried == 0 || s.Aborts == 0 || s.Takeovers == 0 || s.Fetched == 0 || s.Plans <= summary.Seeds {
 		t.Errorf("the seeds are too tame: %+v", s)
@@ -28,6 +30,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestTrainingSeeds(t *testing.T) {
+	t.Parallel()
 	summary := runSeeds(t, Training, *seeds/5) // each takes five times as long
 	if s := summary.TrainingTally; min(s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Refusals, s.Reloads) == 0 || s.Ruined > summary.Seeds/10 || s.Unopposed > summary.Seeds/5 {
 		t.Errorf("the training stories are too tame, or too cruel: %+v", s)
@@ -35,6 +38,7 @@ func TestTrainingSeeds(t *testing.T) {
 }
 
 func TestArchiveSeeds(t *testing.T) {
+	t.Parallel()
 	summary := runSeeds(t, Archiving, *seeds/10)
 	if s := summary.TrainingTally; s.Rollbacks == 0 || s.Unopposed > summary.Seeds/5 {
 		t.Errorf("the archive's stories are too tame, or too cruel: %+v", s)
@@ -50,6 +54,7 @@ func TestAttritionSeeds(t *testing.T) {
 }
 
 func TestBeginningSeeds(t *testing.T) {
+	t.Parallel()
 	summary := runSeeds(t, Beginning, *seeds/5)
 	if s := summary.TrainingTally; s.Replaced == 0 || s.Ruined > summary.Seeds/10 || s.Unopposed > summary.Seeds/5 {
 		t.Errorf("the beginnings are too tame, or too cruel: %+v", s)
@@ -58,6 +63,7 @@ func TestBeginningSeeds(t *testing.T) {
 
 // Each of these seeds once broke a promise in a way that few others do.
 func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	for story, seeds := range map[Story][]uint64{
 		Averaging: {627, 3707, 11810, 28910, 51760, 53225, 85221},
 		Archiving: {254, 434, 1234, 1508},
@@ -66,28 +72,35 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		Training:  {1902, 2642, 5332, 7145, 7156},
 	} {
 		for _, seed := range seeds {
-			if result := Run(seed, nil, story); result.Violation != nil {
-				t.Errorf("%s seed %d fails %v", story, seed, result.Violation)
-			}
+			t.Run(fmt.Sprint(story, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				if result := Run(seed, nil, story); result.Violation != nil {
+					t.Errorf("it fails %v", result.Violation)
+				}
+			})
 		}
 	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds/10); seed++ {
-		var first, second bytes.Buffer
-		story := []Story{Training, Averaging, Averaging, Averaging}[seed%4]
-		if seed%50 == 0 {
-			story = Attrition
-		}
-		told := Run(seed, &first, story)
-		Run(seed, &second, story)
-		if !bytes.Equal(first.Bytes(), second.Bytes()) {
-			t.Fatalf("seed %d tells two stories: look for a map whose order matters", seed)
-		}
-		if silent := Run(seed, nil, story); silent.Tally != told.Tally {
-			t.Fatalf("seed %d goes otherwise when nobody listens: %+v, not %+v", seed, silent.Tally, told.Tally)
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var first, second bytes.Buffer
+			story := []Story{Training, Averaging, Averaging, Averaging}[seed%4]
+			if seed%50 == 0 {
+				story = Attrition
+			}
+			told := Run(seed, &first, story)
+			Run(seed, &second, story)
+			if !bytes.Equal(first.Bytes(), second.Bytes()) {
+				t.Fatalf("seed %d tells two stories: look for a map whose order matters", seed)
+			}
+			if silent := Run(seed, nil, story); silent.Tally != told.Tally {
+				t.Fatalf("seed %d goes otherwise when nobody listens: %+v, not %+v", seed, silent.Tally, told.Tally)
+			}
+		})
 	}
 }
 
