@@ -35,7 +35,8 @@ func (s *stage) callRoll(now time.Time) {
 			seat.gone = nil
 		case !seat.isMember():
 			seat.presumed = seat.presumed && !seat.ReportedAt.After(seat.presumedAt) // it is back, and out for another reason
-			if !s.started() && why.Reason != seat.drop.Reason {
+			// The receipt should name what its owner can mend, also if a hiccup came first.
+			if (!s.started() || why.Reason == pb.Drop_REASON_BAD_INPUT) && why.Reason != seat.drop.Reason {
 				seat.drop = why
 			}
 		case seat.revoked || why.Reason == pb.Drop_REASON_BAD_INPUT || why == seat.rejected:
