@@ -378,6 +378,7 @@ A first run, on `00ae044` with seed 80233, broke two rules. The simulator broke 
 - **`every_uplink_is_too_slow`: 230 steps aborted with "every weight was 0"**, which was false: six trainers had weight, and
   were dropped as too slow. The one member left had weight 0, and `whyHopeless` looks at that before it asks whether too
   little of the stage is there. So after the first two, the steps did not wait for their deadline, and five went by each second.
+  It failed with all seven seeds that we tried. A trial build in which that case also needs `Shortfall` to be nil passed.
 - **`slow-deaths`: step 12 aborted at its hard end**, after three of twelve peers had died in it. The last repair began 3.1 s into
   the round, and in the 9.8 s that followed three members never had the result. One of the dead had owned slices in four groups.
 - **Averaging seed 200874** aborts a finished round after 20 s without a leader. A conductor had lived for 5 ms in that time,
