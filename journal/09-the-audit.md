@@ -366,7 +366,8 @@ Somebody who wrote none of them read these changes, and ran the seeds that had l
 - **A hand-in that misses a deadline begun in the faults is no return** (`f519d41`). The old rule was wrong in averaging seed
   53225: the simulator held a sound trainer back until another's early hand-in had run the deadline out, and the next step
   does not wait for a peer that was late. But the new rule was **too loose**. It excused any drop from the next step, even if
-  the peer had counted in the first. Now both drops must be for a missing hand-in.
+  the peer had counted in the first. Now both drops must be for a missing hand-in. Our first version also allowed
+  only one such step. That was wrong in seed 303977, whose peer first hands in on time a round later.
 - **The five rules that were tightened above** are right, and none excuses more than it did.
 - **The tests that changed for the coordinator's supervisor** are as strict or stricter. A crash under live damage was once
   counted or excused, and now fails. Pauses reach the worker too, and the audit demands that it dies with its supervisor.

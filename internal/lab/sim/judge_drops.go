@@ -17,11 +17,11 @@ func (j *judge) ranOutOnStormyClock(p *peer, step uint64) bool {
 	return clock != nil && clock.firstHeardAt < j.w.calmAt && j.w.now-clock.firstHeardAt > j.w.deadline()
 }
 
-// isStillAbsent reports whether a step did not wait for a peer that such a deadline had cost the step before.
-// Its hand-in for that one was as late as any straggler's, so it could not show that the peer was back.
+// isStillAbsent reports whether a step did not wait for a peer that has been absent since such a deadline.
+// Its hand-in for that one was as late as any straggler's, so only a later one can show that the peer is back.
 func (j *judge) isStillAbsent(r *pb.Receipt, drop *pb.Drop, t *trainer) bool {
 	isAbsence := func(d *pb.Drop) bool { return d.Id == drop.Id && d.Reason == pb.Drop_REASON_NO_HAND_IN }
-	return t.backLate && r.Step == t.backIn+backWithinRounds && isAbsence(drop) &&
+	return (t.onTimeIn == 0 || r.Step < t.onTimeIn+backWithinRounds) && isAbsence(drop) &&
 		slices.ContainsFunc(j.w.ledger.receipt(int(r.Stage), r.Step-1).GetDropped(), isAbsence)
 }
 

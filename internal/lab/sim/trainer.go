@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -35,7 +36,7 @@ type trainer struct {
 	call     *call
 	recall   uint64 // a past step whose result it will ask for next
 	backIn   uint64 // the round in which it first handed in after the faults
-	backLate bool   // and whether that step's deadline had begun during the faults, and was over
+	onTimeIn uint64 // the same, but for hand-ins that missed a deadline begun in the faults
 	busy     bool   // computing
 	life     int    // counts its restarts
 	model    model
@@ -217,8 +218,11 @@ func (t *trainer) handIn(c *call) {
 	if w.now < p.habits.badUntil {
 		binary.LittleEndian.PutUint32(data[4*w.IntN(w.layout.Values):], math.Float32bits(float32(math.NaN())))
 	}
-	if w.now > w.calmAt && step > w.judge.lastStormyRound && t.backIn == 0 {
-		t.backIn, t.backLate = max(step, w.round), w.judge.ranOutOnStormyClock(p, step)
+	if w.now > w.calmAt && step > w.judge.lastStormyRound {
+		t.backIn = cmp.Or(t.backIn, max(step, w.round))
+		if t.onTimeIn == 0 && !w.judge.ranOutOnStormyClock(p, step) {
+			t.onTimeIn = max(step, w.round)
+		}
 	}
 	p.member.MeetTrainer()
 	stage := p.member.Schedule().Stage
