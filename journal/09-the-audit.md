@@ -366,7 +366,8 @@ Somebody who wrote none of them read these changes, and ran the seeds that had l
 - **A hand-in that misses a deadline begun in the faults is no return** (`f519d41`). The old rule was wrong in averaging seed
   53225: the simulator held a sound trainer back until another's early hand-in had run the deadline out, and the next step
   does not wait for a peer that was late. But the new rule was **too loose**. It excused any drop from the next step, even if
-  the peer had counted in the first. Now both drops must be for a missing hand-in.
+  the peer had counted in the first. Now both drops must be for a missing hand-in. Our first version also allowed
+  only one such step. That was wrong in seed 303977, whose peer first hands in on time a round later.
 - **The five rules that were tightened above** are right, and none excuses more than it did.
 - **The tests that changed for the coordinator's supervisor** are as strict or stricter. A crash under live damage was once
   counted or excused, and now fails. Pauses reach the worker too, and the audit demands that it dies with its supervisor.
@@ -378,6 +379,7 @@ A first run, on `00ae044` with seed 80233, broke two rules. The simulator broke 
 - **`every_uplink_is_too_slow`: 230 steps aborted with "every weight was 0"**, which was false: six trainers had weight, and
   were dropped as too slow. The one member left had weight 0, and `whyHopeless` looks at that before it asks whether too
   little of the stage is there. So after the first two, the steps did not wait for their deadline, and five went by each second.
+  It failed with all seven seeds that we tried. A trial build in which that case also needs `Shortfall` to be nil passed.
 - **`slow-deaths`: step 12 aborted at its hard end**, after three of twelve peers had died in it. The last repair began 3.1 s into
   the round, and in the 9.8 s that followed three members never had the result. One of the dead had owned slices in four groups.
 - **Averaging seed 200874** aborts a finished round after 20 s without a leader. A conductor had lived for 5 ms in that time,
