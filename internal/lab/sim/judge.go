@@ -50,6 +50,7 @@ type judge struct {
 	w            *world
 	handIns      map[handInKey]handIn
 	averages     map[stepKey][]byte
+	updated      map[update]model
 	feedbacks    map[uint64]feedback // by life
 	acknowledged map[acknowledgement]bool
 	sentParts    map[sentPart]bool
@@ -88,7 +89,7 @@ type acknowledgement struct{ id, plan, step uint64 }
 
 func newJudge(w *world) judge {
 	return judge{
-		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, acknowledged: map[acknowledgement]bool{},
+		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, updated: map[update]model{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		feedbacks:  map[uint64]feedback{}, origins: map[handInKey]*call{}, finished: map[pass]bool{},

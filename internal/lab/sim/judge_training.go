@@ -96,7 +96,21 @@ func (j *judge) modelAfter(stage uint32, step uint64) model {
 	if step == 0 {
 		return j.w.firstModel(stage)
 	}
-	return j.modelAfter(stage, j.stepBefore(stage, step)).after(step, j.w.asFloats(j.averages[stepKey{stage, step}]))
+	before, average := j.modelAfter(stage, j.stepBefore(stage, step)), j.averages[stepKey{stage, step}]
+	if average == nil {
+		return before.after(step, nil)
+	}
+	key := update{before.weights, &average[0]}
+	if _, known := j.updated[key]; !known {
+		j.updated[key] = before.after(step, j.w.asFloats(average))
+	}
+	return j.updated[key]
+}
+
+// An update is an average that is applied to some weights. Each is worked out once, as every check goes back to step 0.
+type update struct {
+	weights uint64
+	average *byte
 }
 
 func (j *judge) checkModel(name string, m model) {
