@@ -135,6 +135,10 @@ so a lone replica that skips one of those is still believed.
 **An aborted receipt lists no members** (beginning seed 557). So a new conductor took a stage of two for a stage of one, and
 the first replica that it heard vouched for itself. After an abort, the peers that a plan has just moved away count too.
 
+**A replica that had left its stage vouched for itself** (`beginning` 20513). It had skipped the one step that it committed, and was
+then moved. Its successor seemed to be the stage's only replica, so one vote was enough, and the first weights were removed as spare.
+Now one vote is not enough while a peer that has left still has an older, vouched state from which its successor can redo the step.
+
 **A refused replica was offered the same snapshot for ever** (`training` 5332). Two peers held the state of step 32, and two
 holders beat any newer snapshot with one. One of the two rounded differently, so that its replay of 60 steps and more ended
 past the tolerance each time. It doubted its copy, as it should, but the other copy vouched for both. We had assumed that an old snapshot

@@ -68,13 +68,14 @@ func Take(peers []Peer, last []*pb.Receipt) Census {
 func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 	var held []holding
 	s.decided, s.rollbacks, s.reach = last.GetStep(), last.GetRollbacks(), takeReach(peers, stage, last)
-	placed, movedAway := 0, 0
+	placed, movedAway, leftUnchecked := 0, 0, false
 	for _, p := range peers {
 		if p.Stage == stage {
 			placed++
 		} else if int(p.Standing.Trainer.GetStage()) == stage && p.Standing.Trainer != nil {
 			movedAway++
 		}
+		leftUnchecked = leftUnchecked || (p.Stage != stage && !p.Archive && canBeChecked(p.Standing.Saved, stage))
 		for _, saved := range p.Standing.Saved {
 			if !p.Silent && int(saved.Stage) == stage && saved.Step <= s.decided && !s.rollbacks.Undid(saved.Step) {
 				held = append(held, holding{saved, p})
@@ -85,6 +86,9 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 	replicas := max(placed, len(last.GetMembers())+len(last.GetDropped()))
 	if last.GetAborted() != "" { // which lists no members
 		replicas = max(replicas, placed+movedAway)
+	}
+	if leftUnchecked { // whoever takes over from a peer that has left is a second replica
+		replicas = max(replicas, vouchers)
 	}
 	vouchByVote(held, replicas)
 	newestOf := map[uint64]uint64{} // by holder

@@ -26,6 +26,17 @@ func WithSketch(s *pb.Snapshot, sketch *pb.Sketch) *pb.Snapshot {
 	return copied
 }
 
+// canBeChecked reports whether a peer's snapshots of a stage include one that nobody has vouched for, and an older
+// one that is vouched for, from which another replica could compute the same step.
+func canBeChecked(saved []*pb.Snapshot, stage int) bool {
+	return slices.ContainsFunc(saved, func(s *pb.Snapshot) bool {
+		return int(s.Stage) == stage && !IsVouched(s) &&
+			slices.ContainsFunc(saved, func(older *pb.Snapshot) bool {
+				return older.Stage == s.Stage && older.Step < s.Step && IsVouched(older)
+			})
+	})
+}
+
 // A holding is one peer's copy of a snapshot.
 type holding struct {
 	*pb.Snapshot
