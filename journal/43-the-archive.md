@@ -77,6 +77,8 @@ redo: one deadline each. That needs no setting.
   the state of a replica that had skipped a step. With an archive a rollback is a way on, so they no longer are.
 - **The archive made a passing error permanent.** After a takeover, the first peer to report seemed alone in its stage,
   and so vouched for itself.
+- **An abort blamed a deadline that had not passed** (`archive` 22103). One peer was out as too slow when all the others died.
+  Before the deadline, the receipt now says only that every peer was dropped.
 - At first an archive with no state allowed no rollback, and 139 of 2,000 stories ended with a state destroyed. Now none does,
   and the judge no longer excuses it.
 - Two errors were the tests'. The audit's `fewest_dropped` knows only runs of one stage, so the pipeline's trial uses
