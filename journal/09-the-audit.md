@@ -368,6 +368,7 @@ Somebody who wrote none of them read these changes, and ran the seeds that had l
   does not wait for a peer that was late. But the new rule was **too loose**. It excused any drop from the next step, even if
   the peer had counted in the first. Now both drops must be for a missing hand-in. Our first version also allowed
   only one such step. That was wrong in seed 303977, whose peer first hands in on time a round later.
+  Nor is it a return if the simulated trainer spent that deadline waiting for a result that the faults had destroyed (`archive` 22582).
 - **The five rules that were tightened above** are right, and none excuses more than it did.
 - **The tests that changed for the coordinator's supervisor** are as strict or stricter. A crash under live damage was once
   counted or excused, and now fails. Pauses reach the worker too, and the audit demands that it dies with its supervisor.

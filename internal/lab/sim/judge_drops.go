@@ -11,10 +11,11 @@ import (
 // A peer that hands in again after the faults is a member within this many rounds.
 const backWithinRounds = 1
 
-// ranOutOnStormyClock reports whether a step's deadline is over because some trainer ran ahead into it during the faults.
+// ranOutOnStormyClock reports whether a step's deadline is over because some trainer ran ahead into it during the faults,
+// or because this one spent it waiting for a result that they had destroyed.
 func (j *judge) ranOutOnStormyClock(p *peer, step uint64) bool {
 	clock := j.clocks[stepKey{p.member.Schedule().Stage, step}]
-	return clock != nil && clock.firstHeardAt < j.w.calmAt && j.w.now-clock.firstHeardAt > j.w.deadline()
+	return clock != nil && clock.firstHeardAt < max(j.w.calmAt, p.trainer.gaveUpAt) && j.w.now-clock.firstHeardAt > j.w.deadline()
 }
 
 // isStillAbsent reports whether a step did not wait for a peer that has been absent since such a deadline.

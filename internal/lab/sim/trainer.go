@@ -34,11 +34,12 @@ type habits struct {
 type trainer struct {
 	peer     *peer
 	call     *call
-	recall   uint64 // a past step whose result it will ask for next
-	backIn   uint64 // the round in which it first handed in after the faults
-	onTimeIn uint64 // the same, but for hand-ins that missed a deadline begun in the faults
-	busy     bool   // computing
-	life     int    // counts its restarts
+	recall   uint64        // a past step whose result it will ask for next
+	backIn   uint64        // the round in which it first handed in after the faults
+	onTimeIn uint64        // the same, but for hand-ins that the faults made late
+	gaveUpAt time.Duration // when it last stopped waiting for a result that faults had destroyed
+	busy     bool          // computing
+	life     int           // counts its restarts
 	model    model
 }
 
@@ -183,6 +184,7 @@ func (t *trainer) collect(outcome *member.Outcome) bool {
 	p.settle()
 	if stalled > 2*time.Second && !p.w.judge.isWithinReach(p, outcome.Receipt) {
 		p.w.say(p.name, "gives up on the result of step %d, of which faults have left it no copy", c.step)
+		t.gaveUpAt = p.w.now
 		return true
 	}
 	return false
