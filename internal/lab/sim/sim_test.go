@@ -66,9 +66,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for story, seeds := range map[Story][]uint64{
 		Averaging: {627, 3707, 11810, 28910, 51760, 53225, 85221},
-		Archiving: {254, 434, 1234, 1508},
+		Archiving: {254, 434, 1234, 1508, 22103, 22582},
 		Attrition: {357, 544, 582, 629, 867},
-		Beginning: {557, 1500},
+		Beginning: {557, 1500, 20513},
 		Training:  {1902, 2642, 5332, 7145, 7156},
 	} {
 		for _, seed := range seeds {
