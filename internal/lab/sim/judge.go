@@ -66,8 +66,9 @@ type judge struct {
 	outages         []span            // of the conductor or the ledger, when nothing can be decided
 	leaderless      []span            // in which the conductor in office, if any, heard nobody
 	unreached       map[uint32][]span // by stage: in which a new conductor had yet to hear any of its peers
-	ledAt           time.Duration     // when it last heard somebody
-	darkUntil       time.Duration     // the end of the last time in which no peer had power
+	inOffice        *term
+	ledAt           time.Duration // when it last heard somebody
+	darkUntil       time.Duration // the end of the last time in which no peer had power
 	lastStormyRound uint64
 	answered        map[uint64]int           // by step: the members that got its result
 	waitedUntil     map[uint64]time.Duration // by step

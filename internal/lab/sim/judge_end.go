@@ -23,6 +23,26 @@ func (j *judge) noteLeader() {
 	j.ledAt = j.w.now
 }
 
+// noteElection begins a term. The last one led no stage that it never reached.
+func (j *judge) noteElection(t *term) {
+	if j.inOffice != nil {
+		for stage := range j.w.settings.Stages {
+			j.endUnreached(j.inOffice, stage)
+		}
+	}
+	j.inOffice = t
+}
+
+// endUnreached ends the time for which a new conductor had yet to hear any of a stage's peers, unless it has ended.
+func (j *judge) endUnreached(t *term, stage uint32) {
+	if _, reached := t.reached[stage]; reached {
+		return
+	}
+	if t.reached[stage] = j.w.now; j.w.now-t.electedAt > deafAfter {
+		j.unreached[stage] = append(j.unreached[stage], span{t.electedAt, j.w.now})
+	}
+}
+
 // noteHandIn tells a clock of a hand-in that the conductor in office has heard of.
 func (j *judge) noteHandIn(clock *roundClock, from *peer, report *pb.Report) {
 	named := allreduce.Contribution{HandIn: report.HandIn.Id, Weight: report.HandIn.Weight}

@@ -39,10 +39,8 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 		return
 	}
 	j.noteLeader()
-	if _, reached := t.reached[report.Stage]; !reached && report.Plan != 0 {
-		if t.reached[report.Stage] = now; now-t.electedAt > deafAfter {
-			j.unreached[report.Stage] = append(j.unreached[report.Stage], span{t.electedAt, now})
-		}
+	if report.Plan != 0 {
+		j.endUnreached(t, report.Stage)
 	}
 	if report.Epoch != t.epoch || report.Step != l.openStep(int(report.Stage)) {
 		return

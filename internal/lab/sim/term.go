@@ -36,6 +36,7 @@ func (w *world) elect() *term {
 	l.epoch++
 	t := &term{process: w.newProcess(), w: w, epoch: l.epoch, name: fmt.Sprintf("epoch%d", l.epoch), announced: map[uint32]uint64{}}
 	t.electedAt, t.reached = w.now, map[uint32]time.Duration{}
+	w.judge.noteElection(t)
 	config := conductor.Config{Settings: w.settings, ChunkValues: w.chunkValues, Epoch: t.epoch, Log: t.log()}
 	for _, plan := range l.plans {
 		config.Plans = append(config.Plans, proto.CloneOf(plan))
