@@ -132,6 +132,15 @@ conductor, under which the clock ran on. Each takeover also lost the time since 
   is that a long outage with two elections at its end can abort the open round. Aborts went from 896 to 895 in 1,500
   training seeds, and from 896 to 898 in 5,000 averaging seeds.
 
+A later sweep of training seeds found three more causes.
+
+- In 48687 an election of 0.85 s passed for an outage, as the gap included the time since the last pace. That much is now allowed for.
+- In 41344 only three of ten peers had been in the round, and they reached the successor after it had started a clock of its own.
+  Late hellos now move the start back, without shortening anybody's time to upload, and the third that must bear a start out is
+  counted among those who were in the round. The price is that a liar who is nearly alone in it can abort that one round of a takeover.
+- In 22416 the judge was wrong. It excused the time before a new conductor first heard a stage, but forgot to if that
+  conductor was replaced without ever hearing it.
+
 Three seeds still fail, and we think that the judge is wrong in them. In averaging seed 19703 and training seed 7696 the
 new conductor is cut off from a whole stage from its first moment, so it cannot know that a round is open; the judge
 counts it as that stage's leader because it hears another. In training seed 2597 a restarted peer hands in weight 0 again,

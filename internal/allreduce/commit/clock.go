@@ -25,6 +25,16 @@ func (r *Round) Skip(gap time.Duration) {
 	}
 }
 
+// Backdate moves the start back to a time that the leader has heard of only now. No member loses time that it was given.
+func (r *Round) Backdate(at time.Time) {
+	if by := r.startedAt.Sub(at); r.IsStarted() && by > 0 {
+		r.startedAt = at
+		for i := range r.Members {
+			r.Extend(i, by)
+		}
+	}
+}
+
 // HardEnd is when the round is decided, whatever has happened. The promise is 1.5 deadlines + 5 s. A margin is kept
 // for hashing the first hand-in, hearing of it, and storing the receipt.
 func (r *Round) HardEnd() time.Time {

@@ -56,7 +56,8 @@ type attempt struct {
 
 	firstHeldAt time.Time // since when some member has held the whole result
 	retriedAt   time.Time
-	decided     bool // a receipt is on its way into the ledger; nothing may change any more
+	slept       time.Duration // how long this conductor was paused during the step
+	decided     bool          // a receipt is on its way into the ledger; nothing may change any more
 
 	changed                bool // a new schedule must be announced
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
@@ -127,6 +128,7 @@ func (s *stage) tick(now time.Time) {
 	}
 	due := s.isDue(now)
 	if due {
+		s.correctClock()
 		s.measure(now)
 		s.rehearse(now)
 	}

@@ -66,28 +66,45 @@ func (s *stage) recover(now time.Time) bool {
 }
 
 // inheritedClock is how far the peers have heard this round to have come: the start that goes on from there, if any,
-// and the attempt that has closed. A third of the peers must bear a start out, so that no liar can bring the
-// hard end forward.
+// and the attempt that has closed. A third of the peers that were in the round must bear a start out, so that a few
+// liars among them cannot bring the hard end forward. Those that never heard of the round have no say.
 func (s *stage) inheritedClock() (startedAt time.Time, closedAttempt uint32) {
 	var starts []time.Time
+	witnesses := 0
 	for _, seat := range s.seats {
-		if c := seat.hello.GetClock(); c.GetStep() == s.step && int(c.Stage) == s.index {
+		c := seat.hello.GetClock()
+		told := c.GetStep() == s.step && int(c.Stage) == s.index
+		if told || seat.hello.GetSchedule().GetStep() >= s.step {
+			witnesses++
+		}
+		if told {
 			toldAt := seat.introducedAt.Add(-time.Duration(seat.hello.ClockAgeMs) * time.Millisecond)
 			starts = append(starts, toldAt.Add(s.leaderless(seat.hello, toldAt)-time.Duration(c.ElapsedMs)*time.Millisecond))
 			closedAttempt = max(closedAttempt, c.ClosedAttempt)
 		}
 	}
 	slices.SortFunc(starts, time.Time.Compare)
-	if doubted := s.count(func(seat *seat) bool { return seat.hello != nil }) / 3; doubted < len(starts) {
+	if doubted := witnesses / 3; doubted < len(starts) {
 		startedAt = starts[doubted]
 	}
 	return startedAt, closedAttempt
 }
 
+// correctClock heeds the peers that said hello after the recovery. They may be the only ones who saw the round start.
+func (s *stage) correctClock() {
+	if !s.openedAt.Equal(s.bornAt) {
+		return // no other conductor had this round
+	}
+	if startedAt, _ := s.inheritedClock(); !startedAt.IsZero() {
+		s.round.Backdate(startedAt.Add(s.slept))
+	}
+}
+
 // leaderless is how long the clock is known to have stood still since a peer was told it. Only the last conductor's
 // word shows that: under one that the peer has missed, the clock ran on. As in wake, a short gap is no outage.
+// The last conductor may have lived until its next pace was due.
 func (c *Conductor) leaderless(hello *pb.Hello, toldAt time.Time) time.Duration {
-	if gap := c.bornAt.Sub(toldAt); gap > commit.QuietAfter && hello.Schedule.GetEpoch()+1 == c.epoch {
+	if gap := c.bornAt.Sub(toldAt); gap > paceEvery+commit.QuietAfter && hello.Schedule.GetEpoch()+1 == c.epoch {
 		return gap
 	}
 	return 0
