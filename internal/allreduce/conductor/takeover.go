@@ -73,7 +73,7 @@ func (s *stage) inheritedClock() (startedAt time.Time, closedAttempt uint32) {
 	witnesses := 0
 	for _, seat := range s.seats {
 		c := seat.hello.GetClock()
-		told := c.GetStep() == s.step && int(c.Stage) == s.index
+		told := c.GetStep() == s.step && int(c.Stage) == s.index && seat.hello.Schedule.GetEpoch() != s.epoch // its own clock is no news
 		if told || seat.hello.GetSchedule().GetStep() >= s.step {
 			witnesses++
 		}
