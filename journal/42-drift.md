@@ -154,3 +154,7 @@ that has never drifted is still refused once after so long an absence, and then 
 **Stuck trainers and a lone replica waited for each other** (`archive` 1234). After a rollback one peer had the state. Its
 receipts carried no sketch, since another trainer was within 16 steps and had not been heard. But that one lacked a lost result, and could go on
 only from a snapshot that such a sketch would vouch for. A stuck trainer no longer counts as a witness to wait for.
+
+**A witness was forgotten** (`training` 30120, 58747 and 22212). A peer showed the true weights and lost power, and a replica that had
+skipped a step was then believed. The conductor read sketches only when it counted them, by when a restart had replaced the report, and a
+new plan for the same step emptied the ballot. Now a sketch is noted on arrival, and each peer's first counts for the whole step.

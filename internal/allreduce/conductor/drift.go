@@ -13,12 +13,34 @@ import (
 type ballot struct {
 	sketches map[*seat]*pb.Sketch
 	lives    map[*seat]uint64 // in which each was shown: all hand-ins of weight 0 have one name, even after a restart
+	// earliest is the first sketch that each peer showed. It outlasts the peer's restart and a change of plans.
+	earliest []testimony
 	// The count is repeated only when there is another sketch, or one fewer to wait for.
+	news    bool
 	toCome  int
-	voters  []*seat
+	voters  []*seat // of the first votes: the rest are earlier testimony
 	votes   []drift.Vote
 	winner  drift.Camp
 	settled bool
+}
+
+type testimony struct {
+	id     uint64
+	sketch *pb.Sketch
+}
+
+// note takes a sketch from a report at once, as the peer may have restarted by the next count.
+func (b *ballot) note(from *seat, h *pb.HandIn) {
+	if h.Sketch == nil || (b.sketches[from] != nil && b.lives[from] == from.last.Life) || !from.hasNamed(h) || drift.Check(h.Sketch) != nil {
+		return
+	}
+	if b.sketches == nil {
+		b.sketches, b.lives = map[*seat]*pb.Sketch{}, map[*seat]uint64{}
+	}
+	b.sketches[from], b.lives[from], b.news = h.Sketch, from.last.Life, true
+	if !slices.ContainsFunc(b.earliest, func(t testimony) bool { return t.id == from.id }) {
+		b.earliest = append(b.earliest, testimony{from.id, h.Sketch})
+	}
 }
 
 // refuseDiverged drops the members whose hand-ins were computed on another state than the stage's, and reports
@@ -43,26 +65,24 @@ func (s *stage) refuseDiverged(now time.Time) (dropped bool) {
 
 // countVotes hears the peers that are no members too: a late hand-in is as good a witness as any.
 func (s *stage) countVotes() {
-	b, toCome, news := &s.ballot, 0, false
-	if b.sketches == nil {
-		b.sketches, b.lives = map[*seat]*pb.Sketch{}, map[*seat]uint64{}
-	}
-	for _, seat := range s.seats {
-		h := seat.handIn()
-		if h.GetSketch() != nil && (b.sketches[seat] == nil || b.lives[seat] != seat.last.Life) && seat.hasNamed(h) && drift.Check(h.Sketch) == nil {
-			b.sketches[seat], b.lives[seat], news = h.Sketch, seat.last.Life, true
-		}
-		if seat.isActive() && b.sketches[seat] == nil && !seat.hasNamed(h) {
-			toCome++
-		}
-	}
-	if !news && toCome == b.toCome {
+	b := &s.ballot
+	toCome := s.count(func(seat *seat) bool {
+		return seat.isActive() && b.sketches[seat] == nil && !seat.hasNamed(seat.handIn())
+	})
+	if !b.news && toCome == b.toCome {
 		return
 	}
-	b.toCome, b.voters, b.votes = toCome, nil, nil
+	b.news, b.toCome, b.voters, b.votes = false, toCome, nil, nil
+	latest := map[uint64]*pb.Sketch{}
 	for _, seat := range s.seats {
 		if sketch := b.sketches[seat]; sketch != nil {
 			b.voters, b.votes = append(b.voters, seat), append(b.votes, drift.Vote{Sketch: sketch, Suspect: drift.WasRefused(s.last, seat.id)})
+			latest[seat.id] = sketch
+		}
+	}
+	for _, t := range b.earliest {
+		if again := latest[t.id]; again == nil || (again != t.sketch && drift.Between(again, t.sketch).Diverged()) {
+			b.votes = append(b.votes, drift.Vote{Sketch: t.sketch, Suspect: drift.WasRefused(s.last, t.id)})
 		}
 	}
 	b.winner, b.settled = drift.Elect(b.votes, toCome)
@@ -86,12 +106,15 @@ func (b *ballot) verdict(seat *seat) *pb.Drop {
 	case b.winner == nil:
 		return seat.dropped(pb.Drop_REASON_DIVERGED, "the stage's replicas differ and no state has a majority, so each recomputes its own from a checkpoint")
 	}
-	if _, won := slices.BinarySearchFunc(b.winner, seat.index, func(vote, index int) int { return b.voters[vote].index - index }); won {
+	vote, _ := slices.BinarySearchFunc(b.voters, seat, bySeat)
+	if _, won := slices.BinarySearch(b.winner, vote); won {
 		return nil
 	}
 	return seat.dropped(pb.Drop_REASON_DIVERGED, "its state is not the stage's (%v), so it reloads; if that recurs, check its training loop and its hardware",
 		drift.Between(sketch, b.votes[b.winner[0]].Sketch))
 }
+
+func bySeat(a, b *seat) int { return a.index - b.index }
 
 // awaitsSketch reports whether a member's hand-in is known only from an earlier conductor's schedule, and so unjudged.
 func (s *stage) awaitsSketch() bool {

@@ -96,7 +96,11 @@ func (s *stage) count(counts func(*seat) bool) (count int) {
 // open begins the step after the last receipt, under the plan in force for it.
 func (s *stage) open(now time.Time) {
 	step := s.last.GetStep() + 1
-	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true}
+	var shown ballot
+	if step == s.step { // a new plan changes the seats, but not the state that the step is computed on
+		shown = ballot{earliest: s.ballot.earliest, news: true}
+	}
+	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true, ballot: shown}
 	s.round = commit.New(s.plan.GetVersion(), step, s.deadline, nil)
 	if s.plan == nil || s.index >= len(s.plan.Stages) {
 		return
@@ -211,6 +215,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 			s.route()
 		}
 	}
+	s.ballot.note(seat, h)
 	at := now.Add(-time.Duration(h.AgeMs) * time.Millisecond)
 	seat.handedInAt = latest(at, s.openedAt) // neither a trainer that runs ahead nor a time without a conductor counts
 	if seat.isMember() && !s.started() {
