@@ -158,3 +158,7 @@ only from a snapshot that such a sketch would vouch for. A stuck trainer no long
 **A witness was forgotten** (`training` 30120, 58747 and 22212). A peer showed the true weights and lost power, and a replica that had
 skipped a step was then believed. The conductor read sketches only when it counted them, by when a restart had replaced the report, and a
 new plan for the same step emptied the ballot. Now a sketch is noted on arrival, and each peer's first counts for the whole step.
+
+**Two sound replicas were refused in two ties with the same wrong one** (`training` 67221), by two conductors. The second called the tie
+0.1 s before the third voter reached it. A new conductor now gives a peer that has handed in its second to say hello before it calls a tie.
+If that peer is really cut off, both are still refused, which costs a step and two reloads.

@@ -44,11 +44,16 @@ func (b *ballot) note(from *seat, h *pb.HandIn) {
 }
 
 // refuseDiverged drops the members whose hand-ins were computed on another state than the stage's, and reports
-// whether there were any. It must come before each attempt to commit.
-func (s *stage) refuseDiverged(now time.Time) (dropped bool) {
+// whether the step must wait: because there were any, or for a vote that breaks a tie. It must come before each attempt to commit.
+func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 	b := &s.ballot
 	if s.countVotes(); !b.settled || len(b.votes) == 0 {
 		return false
+	}
+	// After a takeover, a peer that handed in and was dropped may be a moment away.
+	isDue := func(seat *seat) bool { return seat.Known() && seat.hello == nil }
+	if b.winner == nil && s.awaitsHellos(now) && slices.ContainsFunc(s.seats, isDue) {
+		return true
 	}
 	for _, seat := range s.seats {
 		if !seat.isMember() || !seat.Known() {
@@ -57,10 +62,10 @@ func (s *stage) refuseDiverged(now time.Time) (dropped bool) {
 		if why := b.verdict(seat); why != nil {
 			seat.rejected = why
 			s.refuse(now, seat, why)
-			dropped = true
+			wait = true
 		}
 	}
-	return dropped
+	return wait
 }
 
 // countVotes hears the peers that are no members too: a late hand-in is as good a witness as any.
