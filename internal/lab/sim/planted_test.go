@@ -178,6 +178,7 @@ var plantedTrainingBugs = []plantedBug{
 	}},
 	{"a replica that was dropped has no vote", []edit{
 		{"conductor/drift.go", "sketch := b.sketches[seat]; sketch != nil {", "sketch := b.sketches[seat]; sketch != nil && (seat.isMember() || seat.rejected != nil) {"},
+		{"conductor/drift.go", "again == nil || (", "again != nil && ("},
 	}},
 	{"rounding counts as divergence", []edit{
 		{"../checkpoint/drift/sketch.go", "return g.Tolerances > 1 }", "return g.Tolerances > 0 }"},
