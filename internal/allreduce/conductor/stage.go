@@ -56,7 +56,8 @@ type attempt struct {
 
 	firstHeldAt time.Time // since when some member has held the whole result
 	retriedAt   time.Time
-	decided     bool // a receipt is on its way into the ledger; nothing may change any more
+	slept       time.Duration // how long this conductor was paused during the step
+	decided     bool          // a receipt is on its way into the ledger; nothing may change any more
 
 	changed                bool // a new schedule must be announced
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
@@ -96,7 +97,11 @@ func (s *stage) count(counts func(*seat) bool) (count int) {
 // open begins the step after the last receipt, under the plan in force for it.
 func (s *stage) open(now time.Time) {
 	step := s.last.GetStep() + 1
-	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true}
+	var shown ballot
+	if step == s.step { // a new plan changes the seats, but not the state that the step is computed on
+		shown = ballot{earliest: s.ballot.earliest, news: true}
+	}
+	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true, ballot: shown}
 	s.round = commit.New(s.plan.GetVersion(), step, s.deadline, nil)
 	if s.plan == nil || s.index >= len(s.plan.Stages) {
 		return
@@ -127,6 +132,7 @@ func (s *stage) tick(now time.Time) {
 	}
 	due := s.isDue(now)
 	if due {
+		s.correctClock()
 		s.measure(now)
 		s.rehearse(now)
 	}
@@ -211,6 +217,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 			s.route()
 		}
 	}
+	s.ballot.note(seat, h)
 	at := now.Add(-time.Duration(h.AgeMs) * time.Millisecond)
 	seat.handedInAt = latest(at, s.openedAt) // neither a trainer that runs ahead nor a time without a conductor counts
 	if seat.isMember() && !s.started() {
