@@ -162,3 +162,13 @@ new plan for the same step emptied the ballot. Now a sketch is noted on arrival,
 **Two sound replicas were refused in two ties with the same wrong one** (`training` 67221), by two conductors. The second called the tie
 0.1 s before the third voter reached it. A new conductor now gives a peer that has handed in its second to say hello before it calls a tie.
 If that peer is really cut off, both are still refused, which costs a step and two reloads.
+
+**Three ways in which a state that missed a step was loaded** (`training` 42251, 60680 and 23490). A stuck trainer took any snapshot on
+its own disk, even that of the state for which it had just been refused. Now it takes an unvouched one only if that is offered.
+That last resort was also taken the moment its holder came back, though the holder had the missing result too. Now the fetch of
+the result must stall for 3 s more after the offer. And a new conductor counted only the replicas that it had heard, so that one of
+three vouched for itself. Now all that the plan places count.
+
+**The last resort can still be wrong**, and three seeds of 100,000 fail by it. In `training` 10276 and 69848 two replicas tie, and both
+disks are damaged, so that neither can replay the result. Nothing says which of their two snapshots is right. In 75016 the faults leave
+only the wrong one. Without an archive the choice is between one peer's word and a run that stops for good, and we take the word.

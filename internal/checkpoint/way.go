@@ -61,7 +61,7 @@ func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
 	}
 	for _, saved := range standing.Saved {
 		offered := slices.ContainsFunc(advice.Sources, func(source *pb.Source) bool { return Same(source.Snapshot, saved) })
-		if (IsVouched(saved) || offered || standing.Stuck) && !isFalseStart(saved) {
+		if (IsVouched(saved) || offered) && !isFalseStart(saved) {
 			add(Disk, &pb.Source{Snapshot: saved}, saved.Stage, saved.Step, 0)
 		}
 	}

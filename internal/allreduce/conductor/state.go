@@ -54,13 +54,24 @@ func (c *Conductor) takeCensus(now time.Time) {
 		last[i] = s.last
 	}
 	peers = append(peers, c.archives.Peers(now)...)
-	c.census = checkpoint.Take(peers, last)
+	c.census = checkpoint.Take(append(c.unheardReplicas(), peers...), last)
 	c.archives.Watch(now, c.census, c.deadline)
 	for _, peer := range peers {
 		if !peer.Archive {
 			c.pursue(now, c.volunteers[peer.ID])
 		}
 	}
+}
+
+// unheardReplicas lists the placed peers whose standing is unknown, as it is to a new conductor.
+// Without them, a stage of several would pass for a stage of one, whose replica vouches for itself.
+func (c *Conductor) unheardReplicas() (peers []checkpoint.Peer) {
+	for id, stage := range c.stageByID {
+		if v := c.volunteers[id]; v == nil || v.last == nil {
+			peers = append(peers, checkpoint.Peer{ID: id, Stage: stage, Silent: true, Standing: &pb.Standing{}})
+		}
+	}
+	return peers
 }
 
 // pursue keeps the time from which a volunteer has been catching up, and tells it as soon as it must.

@@ -75,7 +75,7 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	if h.isOutdated(at, h.trainerStart) {
 		standing.Trainer = nil
 	}
-	way, goal := checkpoint.Cheapest(standing, h.advice), h.advice.Goal
+	way, goal := checkpoint.Cheapest(standing, h.lastResort.withhold(now, h.advice)), h.advice.Goal
 	if way.Start == checkpoint.Trainer {
 		h.goalOrigin().found()
 	}

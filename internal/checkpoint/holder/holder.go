@@ -52,6 +52,7 @@ type Holder struct {
 	replica    replica
 	detour     detour
 	stuck      bool
+	lastResort lastResort
 	movedAfter uint64
 	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
 	madeIn map[uint64]uint32
