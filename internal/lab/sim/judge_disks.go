@@ -128,7 +128,27 @@ func (j *judge) isRuined() bool {
 				}
 			}
 		}
+		files = j.withoutDisputed(int(s.Stage), files)
 		current := at != nil && at.Stage == s.Stage && at.Step+1 >= s.Step
 		return !current && !j.leadsToPresent(int(s.Stage), files, func(f *file, data []byte) bool { return !f.removed && bytes.Equal(f.data, data) })
+	})
+}
+
+// withoutDisputed leaves out the snapshots that were one side of a tie, unless a receipt or a second disk bears them out.
+// Such a one may be right, but nobody can know, so the state must be recomputed.
+func (j *judge) withoutDisputed(stage int, files []*file) []*file {
+	tie := j.w.ledger.openStep(stage) - 1
+	for ; tie > 0; tie-- {
+		r := j.w.ledger.receipt(stage, tie)
+		if r.GetSketch() == nil && slices.ContainsFunc(r.GetDropped(), func(d *pb.Drop) bool { return d.Reason == pb.Drop_REASON_DIVERGED }) {
+			break
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool {
+		isSecond := func(o *file) bool {
+			return o.machine != f.machine && !o.removed && o.snapshot != nil && o.step == f.step &&
+				len(o.data) >= 8 && len(f.data) >= 8 && bytes.Equal(o.data[1:8], f.data[1:8]) // the weights, however they were rounded
+		}
+		return tie > 0 && f.step <= tie && f.snapshot.GetSketch() != nil && !slices.ContainsFunc(files, isSecond)
 	})
 }
