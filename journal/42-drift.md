@@ -173,6 +173,14 @@ That last resort was also taken the moment its holder came back, though the hold
 the result must stall for 3 s more after the offer. And a new conductor counted only the replicas that it had heard, so that one of
 three vouched for itself. Now all that the plan places count.
 
-**The last resort can still be wrong**, and three seeds of 100,000 fail by it. In `training` 10276 and 69848 two replicas tie, and both
+**The last resort loaded the wrong side of a tie**, in three seeds of 100,000. In `training` 10276 and 69848 two replicas tie, and both
 disks are damaged, so that neither can replay the result. Nothing says which of their two snapshots is right. In 75016 the faults leave
-only the wrong one. Without an archive the choice is between one peer's word and a run that stops for good, and we take the word.
+only the wrong one. We had preferred one peer's word to a run that stops, but here the ledger knew that this word was disputed, and a fault
+may never cost a right answer. Now every receipt names the stage's last tie (`disputed_step`). A snapshot up to that step is offered only
+once a receipt or a second replica vouches for it, even if its holder is the only peer left. Until then the stage waits, and `status` and the
+trainer's error say why. The organiser ends the wait by starting an archive, which lets the stage roll back. We did not make it roll back by itself: the
+conductor cannot tell a lost result from one whose holder is away, so a run with no archive would give up steps that were confirmed as saved.
+The judge counts such a story as a state destroyed only if no disk within reach has what is needed to recompute it.
+
+**The last resort can still be wrong where nobody disputed it**: a replica skips a step and saves, and the result and every other
+replica's state are lost before any two sketches are compared. No seed that we know of fails by that.

@@ -30,13 +30,17 @@ func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 	advice.SaveWanted = len(own.stuckAt) > 0 && slices.Max(own.stuckAt) >= own.newest.GetSnapshot().GetStep()
 	offer := own.offer
 	if standing.Stuck && offer.GetSnapshot().GetStep() <= standing.Trainer.GetStep() {
-		offer = own.newest // one peer's word is better than no way at all
+		offer = own.newest // one peer's word is better than no way at all, unless another has disputed it
 	}
 	var first *pb.Source
 	if own.safeStep == 0 {
 		first = own.find(standing.First) // the ledger vouches for it, however few hold it
 	}
-	for _, source := range slices.Compact([]*pb.Source{own.find(standing.Fetching), offer, first}) {
+	begun := own.find(standing.Fetching)
+	if own.isDisputed(begun.GetSnapshot()) {
+		begun = nil
+	}
+	for _, source := range slices.Compact([]*pb.Source{begun, offer, first}) {
 		if source != nil {
 			advice.Sources = append(advice.Sources, shortlist(source))
 		}

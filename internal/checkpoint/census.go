@@ -42,6 +42,7 @@ type stock struct {
 	newest    *pb.Source
 	safeStep  uint64 // enough disks have a snapshot that contains it
 	decided   uint64
+	disputed  uint64 // the last step in which replicas differed and none won
 	rollbacks Rollbacks
 	common    *pb.Source // of a step that all stages have
 	reach
@@ -68,6 +69,7 @@ func Take(peers []Peer, last []*pb.Receipt) Census {
 func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 	var held []holding
 	s.decided, s.rollbacks, s.reach = last.GetStep(), last.GetRollbacks(), takeReach(peers, stage, last)
+	s.disputed = last.GetDisputedStep()
 	placed, movedAway, leftUnchecked := 0, 0, false
 	for _, p := range peers {
 		if p.Stage == stage {
@@ -90,7 +92,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 	if leftUnchecked { // whoever takes over from a peer that has left is a second replica
 		replicas = max(replicas, vouchers)
 	}
-	vouchByVote(held, replicas)
+	s.vouchByVote(held, replicas)
 	newestOf := map[uint64]uint64{} // by holder
 	for _, h := range held {
 		if s.add(h.Snapshot, h.holder); IsVouched(h.Snapshot) {
@@ -112,6 +114,9 @@ func (s *stock) choose() {
 		// An older one may need results that are gone.
 		if IsVouched(source.Snapshot) && source.Snapshot.Step >= s.safeStep && (s.offer == nil || s.isBetterOffer(source)) {
 			s.offer = source
+		}
+		if s.isDisputed(source.Snapshot) {
+			continue
 		}
 		if !IsVouched(source.Snapshot) && (s.hasArchive || s.furthest >= source.Snapshot.Step) {
 			continue // it may be a diverged replica's, and a rollback, or a trainer that has come as far, is a sure way on

@@ -19,6 +19,12 @@ func IsVouched(s *pb.Snapshot) bool { return s.Sketch == nil }
 // isDoubted reports whether a snapshot's holder came to a wrong state from it, and so has given it an empty sketch.
 func isDoubted(s *pb.Snapshot) bool { return s.Sketch != nil && len(s.Sketch.Parts) == 0 }
 
+// isDisputed reports whether a snapshot may be the wrong side of a tie. No single peer's word is taken for such a one,
+// even if the stage must then wait for good.
+func (s *stock) isDisputed(snapshot *pb.Snapshot) bool {
+	return snapshot != nil && !IsVouched(snapshot) && s.disputed > 0 && snapshot.Step <= s.disputed
+}
+
 // WithSketch returns a copy of a snapshot that has another sketch. With none, it is vouched for.
 func WithSketch(s *pb.Snapshot, sketch *pb.Sketch) *pb.Snapshot {
 	copied := proto.CloneOf(s)
@@ -44,7 +50,7 @@ type holding struct {
 }
 
 // vouchByVote lets the snapshots of one step vouch for each other, as the last step of a run has no next receipt.
-func vouchByVote(held []holding, replicas int) {
+func (s *stock) vouchByVote(held []holding, replicas int) {
 	byStep := map[uint64][]*holding{}
 	for i := range held {
 		byStep[held[i].Step] = append(byStep[held[i].Step], &held[i])
@@ -55,7 +61,11 @@ func vouchByVote(held []holding, replicas int) {
 		for _, h := range voters {
 			votes = append(votes, drift.Vote{Sketch: h.Sketch})
 		}
-		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= min(vouchers, replicas) && 2*len(camps[0]) > len(savers) {
+		needed := min(vouchers, replicas)
+		if slices.ContainsFunc(voters, func(h *holding) bool { return s.isDisputed(h.Snapshot) }) {
+			needed = vouchers // outlasting the other side does not win a tie
+		}
+		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= needed && 2*len(camps[0]) > len(savers) {
 			reference := drift.Reference(votes, camps[0])
 			for _, i := range camps[0] {
 				if drift.Between(votes[i].Sketch, reference).Close() { // or a joiner would begin with another's drift

@@ -60,3 +60,14 @@ func TestAStuckPeerWaitsWhileATrainerCanStillVouch(t *testing.T) {
 		}
 	}
 }
+
+func TestAStateFromATieIsNoLastResort(t *testing.T) {
+	ada, ben := holder(1, unvouched("a", 1)), holder(2, unvouched("b", 2))
+	for _, peers := range [][]checkpoint.Peer{{ada, ben}, {ada}} {
+		census := checkpoint.Take(peers, []*pb.Receipt{{Step: 12, DisputedStep: 11}})
+		stuck := &pb.Standing{Trainer: &pb.Position{}, Stuck: true, Fetching: unvouched("a", 1)}
+		if sources := census.Advise(stuck, &pb.Position{Step: 12}, resultBytes).Sources; len(sources) > 0 {
+			t.Errorf("with %d of the two sides left, it is offered %v", len(peers), sources)
+		}
+	}
+}

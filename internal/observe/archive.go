@@ -96,9 +96,13 @@ func (r *Record) secondsSinceNext(now time.Time, stage int, step uint64) float64
 // losses names the stages whose trainers cannot catch up, and says what will come of it.
 func (r *Record) losses() (stalls []string) {
 	for _, loss := range r.glance.GetArchive().GetLosses() {
-		outlook := "With no archive, it waits for them."
+		outlook := "With no archive, it waits for them. If they are gone for good, start one with `swarmweave archive`, " +
+			"and the stage gives up the later steps."
 		if loss.RollbackInMs != nil {
 			outlook = fmt.Sprintf("Otherwise it gives up the later steps in %s, and goes on from there.", Duration(float64(*loss.RollbackInMs)/1000))
+		}
+		if loss.Disputed {
+			outlook += " A later state is saved, but the replicas differed and nothing shows that it is the right one, so it is not used."
 		}
 		stalls = append(stalls, fmt.Sprintf("Nobody who answers can take stage %d beyond step %d: bring back its peers with their disks. %s",
 			loss.At.GetStage(), loss.At.GetStep(), outlook))

@@ -275,7 +275,9 @@ type ArchiveGlance_Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	At    *Position              `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	// Absent if no archive answers, so that it can only wait.
-	RollbackInMs  *uint64 `protobuf:"varint,2,opt,name=rollback_in_ms,json=rollbackInMs,proto3,oneof" json:"rollback_in_ms,omitempty"`
+	RollbackInMs *uint64 `protobuf:"varint,2,opt,name=rollback_in_ms,json=rollbackInMs,proto3,oneof" json:"rollback_in_ms,omitempty"`
+	// A later state exists, but it is from a dispute that nothing has resolved.
+	Disputed      bool `protobuf:"varint,3,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +326,13 @@ func (x *ArchiveGlance_Loss) GetRollbackInMs() uint64 {
 	return 0
 }
 
+func (x *ArchiveGlance_Loss) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
+}
+
 var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
@@ -337,7 +346,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
-	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\"\xb4\x03\n" +
+	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\"\xd1\x03\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x1a\xb6\x01\n" +
@@ -348,10 +357,11 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x06copies\x18\x04 \x03(\v2\x17.swarmweave.v1.PositionR\x06copies\x12$\n" +
 	"\vexport_step\x18\x05 \x01(\x04H\x00R\n" +
 	"exportStep\x88\x01\x01B\x0e\n" +
-	"\f_export_step\x1am\n" +
+	"\f_export_step\x1a\x89\x01\n" +
 	"\x04Loss\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12)\n" +
-	"\x0erollback_in_ms\x18\x02 \x01(\x04H\x00R\frollbackInMs\x88\x01\x01B\x11\n" +
+	"\x0erollback_in_ms\x18\x02 \x01(\x04H\x00R\frollbackInMs\x88\x01\x01\x12\x1a\n" +
+	"\bdisputed\x18\x03 \x01(\bR\bdisputedB\x11\n" +
 	"\x0f_rollback_in_msB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (

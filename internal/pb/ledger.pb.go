@@ -699,8 +699,10 @@ type Receipt struct {
 	// Names the stage's results up to this one: see package history.
 	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
 	// Of the state on which the step was computed, as its hand-ins elected it: see package drift.
-	Sketch        *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
-	Scale         *Scale  `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
+	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// The stage's last step so far in which replicas differed and no state was elected, or 0.
+	DisputedStep  uint64 `protobuf:"varint,61,opt,name=disputed_step,json=disputedStep,proto3" json:"disputed_step,omitempty"`
+	Scale         *Scale `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +861,13 @@ func (x *Receipt) GetSketch() *Sketch {
 		return x.Sketch
 	}
 	return nil
+}
+
+func (x *Receipt) GetDisputedStep() uint64 {
+	if x != nil {
+		return x.DisputedStep
+	}
+	return 0
 }
 
 func (x *Receipt) GetScale() *Scale {
@@ -1113,7 +1122,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xca\x06\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xef\x06\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1134,7 +1143,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12-\n" +
-	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12*\n" +
+	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12#\n" +
+	"\rdisputed_step\x18= \x01(\x04R\fdisputedStep\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x1a\xae\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -103,5 +104,6 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 			Unconfirmed: !holds, OnDisk: onDisk,
 		})
 	}
+	receipt.DisputedStep = drift.DisputedStep(s.last, receipt)
 	return receipt
 }

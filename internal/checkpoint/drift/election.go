@@ -98,3 +98,11 @@ func median(votes []Vote, camp Camp) *pb.Sketch {
 func WasRefused(receipt *pb.Receipt, id uint64) bool {
 	return slices.ContainsFunc(receipt.GetDropped(), func(d *pb.Drop) bool { return d.Id == id && d.Reason == pb.Drop_REASON_DIVERGED })
 }
+
+// DisputedStep is the last step, up to a new receipt's, that refused a replica and elected no state. Last may be nil.
+func DisputedStep(last, receipt *pb.Receipt) uint64 {
+	if receipt.Sketch == nil && slices.ContainsFunc(receipt.Dropped, func(d *pb.Drop) bool { return d.GetReason() == pb.Drop_REASON_DIVERGED }) {
+		return receipt.Step
+	}
+	return last.GetDisputedStep()
+}

@@ -226,6 +226,6 @@ func (h *Holder) Miss(step uint64) error {
 }
 
 func lost(step uint64) error {
-	return fmt.Errorf("no peer that answers has the result of step %d, or a state that contains it; "+
-		"bring back the stage's peers with their disks, or wait for a run with an archive to roll back, and ask again", step)
+	return fmt.Errorf("no peer that answers has the result of step %d, or a state that contains it and that no other replica has disputed; "+
+		"bring back the stage's peers with their disks, or have the organiser run `swarmweave archive` so that the stage rolls back, and ask again", step)
 }

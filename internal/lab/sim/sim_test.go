@@ -69,7 +69,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		Archiving: {254, 434, 1234, 1508, 22103, 22582},
 		Attrition: {357, 544, 582, 629, 867},
 		Beginning: {557, 1500, 20513},
-		Training:  {1902, 2642, 5332, 7145, 7156, 22212, 58747, 67221, 22416, 41344, 48687, 23490, 42251, 60680},
+		Training:  {1902, 10276, 69848, 75016, 2642, 5332, 7145, 7156, 22212, 58747, 67221, 22416, 41344, 48687, 23490, 42251, 60680},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(story, "/", seed), func(t *testing.T) {
