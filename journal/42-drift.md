@@ -154,3 +154,12 @@ that has never drifted is still refused once after so long an absence, and then 
 **Stuck trainers and a lone replica waited for each other** (`archive` 1234). After a rollback one peer had the state. Its
 receipts carried no sketch, since another trainer was within 16 steps and had not been heard. But that one lacked a lost result, and could go on
 only from a snapshot that such a sketch would vouch for. A stuck trainer no longer counts as a witness to wait for.
+
+**Rounding added up to a refusal, as no reload came** (six seeds of a sweep of 100,000, all in stories whose trainers skip most saves).
+We had assumed that a close snapshot is always at hand. In `training` 21235 nobody saved one in time, so now the replicas that have not drifted are asked to save
+while another waits. That makes it rarer, but a trainer that never saves still leaves nothing to reload. In 94054 the drifted peer kept for ever to a fetch that had never
+begun, from a holder that nobody could dial. Now it moves on. In 54219 joiners loaded a state at the edge of the tolerance, and with its maker outvoted
+the two replicas that had never drifted. Now a receipt vouches only for a snapshot that has not drifted.
+
+**A lone replica reloaded for ever** (`training` 43710). It rounded differently, and had to replay more than 40 steps, so an old receipt refuted it each time.
+But a mishap does not recur. If a reload leads to the very same refuted state, the trainer now goes on, and the next election decides.

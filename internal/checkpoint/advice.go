@@ -28,6 +28,9 @@ func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 	own := c.stock(goal.Stage)
 	advice := &pb.Advice{Goal: goal, ResultBytes: resultBytes, SafeStep: own.safeStep, Rollbacks: own.rollbacks, Archives: own.archives}
 	advice.SaveWanted = len(own.stuckAt) > 0 && slices.Max(own.stuckAt) >= own.newest.GetSnapshot().GetStep()
+	if own.drifting && !standing.Drifted && own.fresh(nil) == nil { // the keepers may all have drifted, or failed to save
+		advice.SaveWanted = true
+	}
 	offer := own.offer
 	if standing.Stuck && offer.GetSnapshot().GetStep() <= standing.Trainer.GetStep() {
 		offer = own.newest // one peer's word is better than no way at all

@@ -42,6 +42,7 @@ type stock struct {
 	newest    *pb.Source
 	safeStep  uint64 // enough disks have a snapshot that contains it
 	decided   uint64
+	drifting  bool // a replica waits for a fresh snapshot
 	rollbacks Rollbacks
 	common    *pb.Source // of a step that all stages have
 	reach
@@ -72,6 +73,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 	for _, p := range peers {
 		if p.Stage == stage {
 			placed++
+			s.drifting = s.drifting || (p.Standing.Drifted && !p.Silent)
 		} else if int(p.Standing.Trainer.GetStage()) == stage && p.Standing.Trainer != nil {
 			movedAway++
 		}

@@ -57,8 +57,10 @@ func vouchByVote(held []holding, replicas int) {
 
 // fresh returns what a replica that has drifted should load: the snapshot that it has begun to fetch, or else the
 // newest that is close to the stage's reference. It is nil until there is one.
+// A fetch that has brought nothing, from holders that nobody can dial, may never begin, and so binds nobody.
 func (s *stock) fresh(standing *pb.Standing) (best *pb.Source) {
-	if begun := s.find(standing.Fetching); begun != nil && begun.Snapshot.Close {
+	begun := s.find(standing.GetFetching())
+	if begun != nil && begun.Snapshot.Close && (begun.Holders[0].Address != "" || standing.FetchedBytes > 0) {
 		return begun
 	}
 	for _, source := range s.sources {

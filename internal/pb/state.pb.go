@@ -517,7 +517,7 @@ type Advice struct {
 	Rollbacks []*Rollback `protobuf:"bytes,70,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// The archives that have a copy of the stage.
 	Archives []*ArchiveCopy `protobuf:"bytes,71,rep,name=archives,proto3" json:"archives,omitempty"`
-	// Some trainer is stuck, and no snapshot would take it further. So one that is current should save.
+	// Some trainer is stuck or has drifted, and no snapshot would help it. So one that is current should save.
 	SaveWanted  bool   `protobuf:"varint,72,opt,name=save_wanted,json=saveWanted,proto3" json:"save_wanted,omitempty"`
 	ResultBytes uint64 `protobuf:"varint,2,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	// What the peer may fetch: the snapshot that it has begun, if anyone still holds it, and the stage's best.

@@ -18,6 +18,8 @@ type replica struct {
 	diverged, drifted bool
 	// hasDrifted outlasts a reload, as the machine goes on rounding in its own way.
 	hasDrifted bool
+	// recomputed says that a reload has led to the same refuted state again.
+	recomputed bool
 	// loadedAt is the step from which the trainer has computed the state, and judgedAt the last that a receipt has judged.
 	loadedAt, judgedAt uint64
 	// loaded is the snapshot that the state came from, until a receipt has borne it out.
@@ -64,14 +66,12 @@ func (h *Holder) review() {
 			return false
 		}
 		gap := drift.Between(s.shown.Sketch, reference)
-		if !gap.Diverged() {
+		if !gap.Drifted() { // or those who load it could outvote the replicas that it has drifted from
 			s.shown = checkpoint.WithSketch(s.shown, nil)
 			s.shown.Close = gap.Close()
 			h.host.Vouch(s.File)
-		} else if at := h.trainer; at != nil && at.Stage == s.Stage && h.replica.loadedAt < s.Step && s.Step <= at.Step {
-			// A trainer that replays steps hands nothing in, and a lone one's next hand-in would be believed.
-			h.replica.diverged, h.detour = true, detour{s.Stage, s.Step, at.Step}
-			h.replica.doubtSource()
+		} else if at := h.trainer; gap.Diverged() && at != nil && at.Stage == s.Stage && h.replica.loadedAt < s.Step && s.Step <= at.Step {
+			h.refute(s.Snapshot)
 		}
 		return gap.Diverged()
 	})
@@ -79,6 +79,17 @@ func (h *Holder) review() {
 		if h.detour.has(s.shown) && !checkpoint.IsVouched(s.shown) {
 			s.distrust()
 		}
+	}
+}
+
+// refute has the trainer reload, as a receipt has refuted a state on its way. One that replays steps hands nothing in,
+// and a lone one's next hand-in would be believed. But a mishap does not recur: if the reload leads to the very same
+// state, another would too, so the trainer goes on and the next election decides.
+func (h *Holder) refute(s *pb.Snapshot) {
+	r := &h.replica
+	r.doubtSource()
+	if r.recomputed = r.recomputed || checkpoint.Same(s, h.refuted); !r.recomputed {
+		r.diverged, h.refuted, h.detour = true, s, detour{s.Stage, s.Step, h.trainer.Step}
 	}
 }
 

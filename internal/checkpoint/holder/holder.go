@@ -51,6 +51,7 @@ type Holder struct {
 	trainer    *pb.Position
 	replica    replica
 	detour     detour
+	refuted    *pb.Snapshot // the state that began the detour
 	stuck      bool
 	movedAfter uint64
 	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
