@@ -135,6 +135,10 @@ so a lone replica that skips one of those is still believed.
 **An aborted receipt lists no members** (beginning seed 557). So a new conductor took a stage of two for a stage of one, and
 the first replica that it heard vouched for itself. After an abort, the peers that a plan has just moved away count too.
 
+**A replica that had left its stage vouched for itself** (`beginning` 20513). It had skipped the one step that it committed, and was
+then moved. Its successor seemed to be the stage's only replica, so one vote was enough, and the first weights were removed as spare.
+Now one vote is not enough while a peer that has left still has an older, vouched state from which its successor can redo the step.
+
 **A refused replica was offered the same snapshot for ever** (`training` 5332). Two peers held the state of step 32, and two
 holders beat any newer snapshot with one. One of the two rounded differently, so that its replay of 60 steps and more ended
 past the tolerance each time. It doubted its copy, as it should, but the other copy vouched for both. We had assumed that an old snapshot
@@ -161,8 +165,9 @@ while another waits. That makes it rarer, but a trainer that never saves still l
 begun, from a holder that nobody could dial. Now it moves on. In 54219 joiners loaded a state at the edge of the tolerance, and with its maker outvoted
 the two replicas that had never drifted. Now a receipt vouches only for a snapshot that has not drifted.
 
-**A lone replica reloaded for ever** (`training` 43710). It rounded differently, and had to replay more than 40 steps, so an old receipt refuted it each time.
-But a mishap does not recur. If a reload leads to the very same refuted state, the trainer now goes on, and the next election decides.
+**A replica reloaded for ever** (`training` 43710). It rounded differently, and had to replay more than 40 steps, so an old receipt refuted it each time.
+The seed passes now that the sound replica is asked to save. Letting the trainer go on when a reload led to the same refuted state was tried and
+taken out: it was then refused in every step instead. So a replica that rounds differently, with only a very old snapshot in reach, still stays out.
 
 **A witness was forgotten** (`training` 30120, 58747 and 22212). A peer showed the true weights and lost power, and a replica that had
 skipped a step was then believed. The conductor read sketches only when it counted them, by when a restart had replaced the report, and a
@@ -171,3 +176,13 @@ new plan for the same step emptied the ballot. Now a sketch is noted on arrival,
 **Two sound replicas were refused in two ties with the same wrong one** (`training` 67221), by two conductors. The second called the tie
 0.1 s before the third voter reached it. A new conductor now gives a peer that has handed in its second to say hello before it calls a tie.
 If that peer is really cut off, both are still refused, which costs a step and two reloads.
+
+**Three ways in which a state that missed a step was loaded** (`training` 42251, 60680 and 23490). A stuck trainer took any snapshot on
+its own disk, even that of the state for which it had just been refused. Now it takes an unvouched one only if that is offered.
+That last resort was also taken the moment its holder came back, though the holder had the missing result too. Now the fetch of
+the result must stall for 3 s more after the offer. And a new conductor counted only the replicas that it had heard, so that one of
+three vouched for itself. Now all that the plan places count.
+
+**The last resort can still be wrong**, and three seeds of 100,000 fail by it. In `training` 10276 and 69848 two replicas tie, and both
+disks are damaged, so that neither can replay the result. Nothing says which of their two snapshots is right. In 75016 the faults leave
+only the wrong one. Without an archive the choice is between one peer's word and a run that stops for good, and we take the word.

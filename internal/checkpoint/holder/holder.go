@@ -51,8 +51,8 @@ type Holder struct {
 	trainer    *pb.Position
 	replica    replica
 	detour     detour
-	refuted    *pb.Snapshot // the state that began the detour
 	stuck      bool
+	lastResort lastResort
 	movedAfter uint64
 	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
 	madeIn map[uint64]uint32

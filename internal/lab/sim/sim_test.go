@@ -66,10 +66,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for story, seeds := range map[Story][]uint64{
 		Averaging: {627, 3707, 11810, 28910, 51760, 53225, 85221},
-		Archiving: {254, 434, 1234, 1508},
+		Archiving: {254, 434, 1234, 1508, 22103, 22582},
 		Attrition: {357, 544, 582, 629, 867},
-		Beginning: {557, 1500},
-		Training:  {1902, 2642, 5332, 7145, 7156, 22212, 58747, 67221, 22416, 41344, 48687, 21235, 43710, 54219, 94054},
+		Beginning: {557, 1500, 20513},
+		Training:  {1902, 2642, 5332, 7145, 7156, 22212, 58747, 67221, 22416, 41344, 48687, 23490, 42251, 60680, 21235, 43710, 54219, 94054},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(story, "/", seed), func(t *testing.T) {
