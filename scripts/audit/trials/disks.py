@@ -25,9 +25,11 @@ def missed_commit(s):
     step = s.just_after_commit(s.trainers[0], lambda _: None)["step"]
     s.await_commit(s.others(*away))
     s.settle()
+    # So many are away that one step aborts, and that may be the very next.
+    later = min(r["step"] for r in s.leader().get("/receipts") if r["step"] > step and not r.get("aborted"))
     for trainer in (sleeper, dead, wiped, old):
         s.demand_result(trainer, step)
-        s.demand_result(trainer, step + 1)
+        s.demand_result(trainer, later)
 
 
 def damaged_results(s):
