@@ -385,3 +385,19 @@ A first run, on `00ae044` with seed 80233, broke two rules. The simulator broke 
   the round, and in the 9.8 s that followed three members never had the result. One of the dead had owned slices in four groups.
 - **Averaging seed 200874** aborts a finished round after 20 s without a leader. A conductor had lived for 5 ms in that time,
   so its successor counts all of it. That is [the known price](45-judging-the-hard-end.md#chains-of-takeovers) of not trusting the gap.
+
+More runs on that build and on two later ones found these. [The table of claims](../docs/audit.md) has the records' sizes.
+
+- **`slow-deaths` failed with 3 of 15 seeds** on `00ae044`. Seed 101 aborted like 80233. Most seeds have a step of 10 to 12 s, so we
+  take the aborts for the tail of slow repairs, not for a hang. In seed 118, after the deaths, a sound peer on 2 Mbit/s was the last of
+  its group, owned 55% and then 38% of its slices, and was dropped as too slow in both steps. Seven runs on later builds passed, which is too
+  few to show a change. Seed 1, which had aborted five steps at a load of 300, passed on `00ae044` and on `cc81007` at loads under 60.
+- **`every_uplink_is_too_slow`** failed again on `cc81007` and on `5298231`.
+- **`missed_commit` was wrong** in seed 91457. It takes four of seven peers away, so one step aborts by design, and it demanded that
+  step's result. It now demands the next commit's instead: still two results from each of the four. That change awaits a review.
+- **Training seed 301712 gave a trainer a wrong state.** It had skipped a step and saved, was moved to another stage and back, and
+  loaded its own snapshot, for which nobody had vouched. The seed passes on `5298231`, where such a snapshot is only a last resort.
+- **Averaging seed 321224** still fails, as does 200874. In a stage of two, the sound peer is dropped for the other's slow link, must fetch the
+  result over that link, and misses the next deadline too. These three were all that failed in about 38,000 fresh seeds, apart from our own mistake above.
+
+One trial is new: `a_slow_download_costs_nobody` gives a peer a downlink that needs 10 s against the deadline of 6 s. It was counted each time.
