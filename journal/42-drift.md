@@ -159,6 +159,16 @@ that has never drifted is still refused once after so long an absence, and then 
 receipts carried no sketch, since another trainer was within 16 steps and had not been heard. But that one lacked a lost result, and could go on
 only from a snapshot that such a sketch would vouch for. A stuck trainer no longer counts as a witness to wait for.
 
+**Rounding added up to a refusal, as no reload came** (six seeds of a sweep of 100,000, all in stories whose trainers skip most saves).
+We had assumed that a close snapshot is always at hand. In `training` 21235 nobody saved one in time, so now the replicas that have not drifted are asked to save
+while another waits. That makes it rarer, but a trainer that never saves still leaves nothing to reload. In 94054 the drifted peer kept for ever to a fetch that had never
+begun, from a holder that nobody could dial. Now it moves on. In 54219 joiners loaded a state at the edge of the tolerance, and with its maker outvoted
+the two replicas that had never drifted. Now a receipt vouches only for a snapshot that has not drifted.
+
+**A replica reloaded for ever** (`training` 43710). It rounded differently, and had to replay more than 40 steps, so an old receipt refuted it each time.
+The seed passes now that the sound replica is asked to save. Letting the trainer go on when a reload led to the same refuted state was tried and
+taken out: it was then refused in every step instead. So a replica that rounds differently, with only a very old snapshot in reach, still stays out.
+
 **A witness was forgotten** (`training` 30120, 58747 and 22212). A peer showed the true weights and lost power, and a replica that had
 skipped a step was then believed. The conductor read sketches only when it counted them, by when a restart had replaced the report, and a
 new plan for the same step emptied the ballot. Now a sketch is noted on arrival, and each peer's first counts for the whole step.

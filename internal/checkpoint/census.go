@@ -43,6 +43,7 @@ type stock struct {
 	safeStep  uint64 // enough disks have a snapshot that contains it
 	decided   uint64
 	disputed  uint64 // the last step in which replicas differed and none won
+	drifting  bool   // a replica waits for a fresh snapshot
 	rollbacks Rollbacks
 	common    *pb.Source // of a step that all stages have
 	reach
@@ -74,6 +75,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 	for _, p := range peers {
 		if p.Stage == stage {
 			placed++
+			s.drifting = s.drifting || (p.Standing.Drifted && !p.Silent)
 		} else if int(p.Standing.Trainer.GetStage()) == stage && p.Standing.Trainer != nil {
 			movedAway++
 		}
