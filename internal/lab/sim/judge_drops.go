@@ -12,10 +12,13 @@ import (
 const backWithinRounds = 1
 
 // ranOutOnStormyClock reports whether a step's deadline is over because some trainer ran ahead into it during the faults,
-// or because this one spent it waiting for a result that they had destroyed.
+// or only because this one waited for a result that they had destroyed.
 func (j *judge) ranOutOnStormyClock(p *peer, step uint64) bool {
 	clock := j.clocks[stepKey{p.member.Schedule().Stage, step}]
-	return clock != nil && clock.firstHeardAt < max(j.w.calmAt, p.trainer.gaveUpAt) && j.w.now-clock.firstHeardAt > j.w.deadline()
+	if clock == nil || j.w.now-clock.firstHeardAt <= j.w.deadline() {
+		return false
+	}
+	return clock.firstHeardAt < j.w.calmAt || span{clock.firstHeardAt, j.w.now}.outside(p.trainer.inVain) <= j.w.deadline()
 }
 
 // isStillAbsent reports whether a step did not wait for a peer that has been absent since such a deadline.

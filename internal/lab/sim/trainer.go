@@ -34,12 +34,12 @@ type habits struct {
 type trainer struct {
 	peer     *peer
 	call     *call
-	recall   uint64        // a past step whose result it will ask for next
-	backIn   uint64        // the round in which it first handed in after the faults
-	onTimeIn uint64        // the same, but for hand-ins that the faults made late
-	gaveUpAt time.Duration // when it last stopped waiting for a result that faults had destroyed
-	busy     bool          // computing
-	life     int           // counts its restarts
+	recall   uint64 // a past step whose result it will ask for next
+	backIn   uint64 // the round in which it first handed in after the faults
+	onTimeIn uint64 // the same, but for hand-ins that the faults made late
+	inVain   []span // its waits for results that faults had destroyed
+	busy     bool   // computing
+	life     int    // counts its restarts
 	model    model
 }
 
@@ -50,6 +50,7 @@ type call struct {
 	handedIn  bool
 	readingAt time.Duration // when the receipt was last asked of the ledger
 	fetching  bool
+	fetchedAt time.Duration // when that began
 
 	model   model // on which its gradient is computed
 	beganAt time.Duration
@@ -177,14 +178,14 @@ func (t *trainer) collect(outcome *member.Outcome) bool {
 		}
 	}
 	if !c.fetching {
-		c.fetching = true
+		c.fetching, c.fetchedAt = true, p.w.now
 		p.w.say(p.name, "fetches the result of step %d", c.step)
 	}
 	_, stalled := p.member.Fetch(p.clock(), c.step)
 	p.settle()
 	if stalled > 2*time.Second && !p.w.judge.isWithinReach(p, outcome.Receipt) {
 		p.w.say(p.name, "gives up on the result of step %d, of which faults have left it no copy", c.step)
-		t.gaveUpAt = p.w.now
+		t.inVain = append(t.inVain, span{c.fetchedAt, p.w.now})
 		return true
 	}
 	return false
