@@ -368,7 +368,18 @@ Somebody who wrote none of them read these changes, and ran the seeds that had l
   does not wait for a peer that was late. But the new rule was **too loose**. It excused any drop from the next step, even if
   the peer had counted in the first. Now both drops must be for a missing hand-in. Our first version also allowed
   only one such step. That was wrong in seed 303977, whose peer first hands in on time a round later.
-  Nor is it a return if the simulated trainer spent that deadline waiting for a result that the faults had destroyed (`archive` 22582).
+  That correction (`ecf2a53`) stands: the excuse ends with the first hand-in that is on time.
+- **Nor is it a return if the trainer was waiting for a lost result** (`3a89902`). The old rule was wrong in `archive` 22582. The
+  simulated trainer spends 2 s on a result whose three keepers have lost their disks, and misses a deadline by 0.08 s. No
+  promise gives it that result, and the third demands that it is dropped. But the new rule was **too loose**: one such
+  wait excused any lateness. Now the hand-in must have been on time but for the wait. Nor was the result destroyed, as we had
+  thought: the archive and another peer had it. A fetch asks the receipt's members for 3 s before it turns to the rest of the stage,
+  even if all are known to be silent. That breaks no promise, but it wastes time, and is not mended.
+- **A conductor that is replaced before it hears a stage never led it** (`a053039`). This stands. In `training` 22416 the faults
+  hide a stage's only peer for the whole of a term of 15 s. The old rule would have excused that time had the peer got through in its
+  last instant. The excuse ends with the term, and covers no stage that the conductor has heard once.
+- **The judge's cache of models** (`8de13f6`) changes no verdict. Its key is the weights before a step and that step's own
+  average, so a rollback or other first weights miss it. In 100 seeds each of `archive` and `beginning`, every answer equalled a fresh one.
 - **The five rules that were tightened above** are right, and none excuses more than it did.
 - **The tests that changed for the coordinator's supervisor** are as strict or stricter. A crash under live damage was once
   counted or excused, and now fails. Pauses reach the worker too, and the audit demands that it dies with its supervisor.

@@ -12,7 +12,7 @@ import (
 const backWithinRounds = 1
 
 // ranOutOnStormyClock reports whether a step's deadline is over because some trainer ran ahead into it during the faults,
-// or only because this one waited for a result that they had destroyed.
+// or only because this one waited for a result whose keepers they had taken.
 func (j *judge) ranOutOnStormyClock(p *peer, step uint64) bool {
 	clock := j.clocks[stepKey{p.member.Schedule().Stage, step}]
 	if clock == nil || j.w.now-clock.firstHeardAt <= j.w.deadline() {

@@ -37,7 +37,7 @@ type trainer struct {
 	recall   uint64 // a past step whose result it will ask for next
 	backIn   uint64 // the round in which it first handed in after the faults
 	onTimeIn uint64 // the same, but for hand-ins that the faults made late
-	inVain   []span // its waits for results that faults had destroyed
+	inVain   []span // its waits for results whose keepers the faults had taken
 	busy     bool   // computing
 	life     int    // counts its restarts
 	model    model
