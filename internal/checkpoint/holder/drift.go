@@ -64,11 +64,11 @@ func (h *Holder) review() {
 			return false
 		}
 		gap := drift.Between(s.shown.Sketch, reference)
-		if !gap.Diverged() {
+		if !gap.Drifted() { // or those who load it could outvote the replicas that it has drifted from
 			s.shown = checkpoint.WithSketch(s.shown, nil)
 			s.shown.Close = gap.Close()
 			h.host.Vouch(s.File)
-		} else if at := h.trainer; at != nil && at.Stage == s.Stage && h.replica.loadedAt < s.Step && s.Step <= at.Step {
+		} else if at := h.trainer; gap.Diverged() && at != nil && at.Stage == s.Stage && h.replica.loadedAt < s.Step && s.Step <= at.Step {
 			// A trainer that replays steps hands nothing in, and a lone one's next hand-in would be believed.
 			h.replica.diverged, h.detour = true, detour{s.Stage, s.Step, at.Step}
 			h.replica.doubtSource()
