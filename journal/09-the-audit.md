@@ -378,6 +378,9 @@ Somebody who wrote none of them read these changes, and ran the seeds that had l
 - **A conductor that is replaced before it hears a stage never led it** (`a053039`). This stands. In `training` 22416 the faults
   hide a stage's only peer for the whole of a term of 15 s. The old rule would have excused that time had the peer got through in its
   last instant. The excuse ends with the term, and covers no stage that the conductor has heard once.
+- **One side of a tie is no way to a stage's state** (`e37e15c`). The old rule was wrong once the promises forbade loading such a
+  snapshot, as it demanded progress from it. But the new rule was **too loose**: it took the holder's word that no receipt had vouched
+  for a snapshot, so a holder that failed to compare them would have been excused for a stall. Now the judge reads the next receipt itself.
 - **The judge's cache of models** (`8de13f6`) changes no verdict. Its key is the weights before a step and that step's own
   average, so a rollback or other first weights miss it. In 100 seeds each of `archive` and `beginning`, every answer equalled a fresh one.
 - **The five rules that were tightened above** are right, and none excuses more than it did.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -149,6 +150,12 @@ func (j *judge) withoutDisputed(stage int, files []*file) []*file {
 			return o.machine != f.machine && !o.removed && o.snapshot != nil && o.step == f.step &&
 				len(o.data) >= 8 && len(f.data) >= 8 && bytes.Equal(o.data[1:8], f.data[1:8]) // the weights, however they were rounded
 		}
-		return tie > 0 && f.step <= tie && f.snapshot.GetSketch() != nil && !slices.ContainsFunc(files, isSecond)
+		if tie == 0 || f.step > tie || f.snapshot.GetSketch() == nil {
+			return false
+		}
+		// The judge reads the receipt itself, or a holder that failed to would be excused.
+		elected := j.w.ledger.receipt(stage, f.step+1).GetSketch()
+		isBorneOut := elected != nil && !drift.Between(f.snapshot.Sketch, elected).Drifted()
+		return !isBorneOut && !slices.ContainsFunc(files, isSecond)
 	})
 }
