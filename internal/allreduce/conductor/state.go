@@ -53,12 +53,12 @@ func (c *Conductor) takeCensus(now time.Time) {
 	for i, s := range c.stages {
 		last[i] = s.last
 	}
-	peers = append(peers, c.archives.Peers(now)...)
-	c.census = checkpoint.Take(append(c.unheardReplicas(), peers...), last)
+	peers = slices.Concat(peers, c.archives.Peers(now), c.unheardReplicas())
+	c.census = checkpoint.Take(peers, last) // which sorts them, so that the orders below go out in the same sequence each time
 	c.archives.Watch(now, c.census, c.deadline)
 	for _, peer := range peers {
-		if !peer.Archive {
-			c.pursue(now, c.volunteers[peer.ID])
+		if v := c.volunteers[peer.ID]; !peer.Archive && v != nil && v.last.GetStanding() != nil {
+			c.pursue(now, v)
 		}
 	}
 }
