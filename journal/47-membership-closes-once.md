@@ -66,4 +66,35 @@ A member whose download lags is not waited for, and three disks are always neede
 
 ## Results
 
-RESULTS
+These are wait / floor on `9dad242`, with seeds that had not been used before, except `real-stage-80`'s own.
+The attrition runs have eight rounds each, on one machine of 8 cores. On `40b19d6` every run of both had a round of over two minutes.
+
+| Run | Median | Worst, by seed | Bars | |
+| --- | --- | --- | --- | --- |
+| `attrition-80`, seeds 201 to 205 | 1.20 | 1.47, **1.67**, 1.56, **1.74**, 1.46 | 1.3 and 1.65 | two rounds of 40 miss |
+| `attrition-56`, seeds 206 to 210 | 1.31 | 1.61†, 1.56, 1.61, 1.58, 1.66 | 1.45 and 1.85 | met |
+| `attrition-80 --churn 39`, seeds 211 and 212 | 1.81, 1.90 | **2.17, two aborts** | 2.0 | missed |
+| `attrition-56 --churn 45`, seeds 213 and 214 | 1.75, 1.60† | **2.02, 2.59†** | 2.0 | missed |
+| `real-stage-80`, 20 machines | 1.15† | 1.17† | 1.6 | met |
+| `commonweal-640`, seeds 7101 and 7102, 41 machines each | **1.10†, 1.09†** (44.12 and 44.08 s) | p99 1.17†, 1.19† | 1.09 (43.9 s) and 1.27 | the median misses by 0.2 s |
+
+† The lab marked the run as overloaded: on some machine too many packets were late. That should only lengthen waits, but the figures need a run on larger machines.
+Seed 203 first ran twice on one machine that was overloaded both times, with worst rounds of 2.00 and 2.03. The table has its third run, on another.
+One more seed of `attrition-80`, 216, had 1.30 and 1.70 on a slightly later build.
+
+`commonweal-640-small` did not gain. Its p99 was 1.78, 1.63 and 1.68, against 2.02, 1.66 and 2.14 on `40b19d6` in turn, and the
+high figures on both sides came with a busy host. The bar is 1.5. Its floor is 5.3 s, so noticing a death takes a quarter of it.
+
+## What still fails
+
+- **With three times the churn, a round may abort.** Some 30 peers die in the first minute. When the strong owners are among them, the rest
+  have no room for copies, each further owner's death makes slow peers send again, and the round meets its last call. Sound peers are then
+  dropped together. In seed 212 that, and the deaths alone in the next round, left less than half of the stage.
+- **The attrition story fails 14 of 1,000 fresh seeds** (from 20001). Six abort near the hard end, and three overrun a calm round.
+  Five leave out a newcomer whose first hand-in comes late in a round, as nobody knew that it had a trainer.
+- The audit's `slow-deaths` failed in [3 of 22 runs](../docs/audit.md), by the same aborts and by dropping an overloaded owner.
+- `lab sim --seeds 100000` passes 99,998 on `fe7d6ed`. In `training` 32493 a step commits with 49.8% of its stage's weight, and in 38543
+  a moved peer misses a deadline. Beyond those, `averaging` 200874 aborts after a long outage and two elections, and 321224 drops a sound peer.
+
+None of these gives a wrong average. The next things to try are a cap on an owner's share that tightens with the churn,
+and faster measuring of newcomers' uplinks, since under heavy churn the strong peers are mostly new ones.
