@@ -408,10 +408,27 @@ More runs on that build and on two later ones found these. [The table of claims]
   few to show a change. Seed 1, which had aborted five steps at a load of 300, passed on `00ae044` and on `cc81007` at loads under 60.
 - **`every_uplink_is_too_slow`** failed again on `cc81007` and on `5298231`.
 - **`missed_commit` was wrong** in seed 91457. It takes four of seven peers away, so one step aborts by design, and it demanded that
-  step's result. It now demands the next commit's instead: still two results from each of the four. That change awaits a review.
+  step's result. It now demands the next commit's instead: still two results from each of the four. That change [stands](#the-run-on-fe7d6ed).
 - **Training seed 301712 gave a trainer a wrong state.** It had skipped a step and saved, was moved to another stage and back, and
   loaded its own snapshot, for which nobody had vouched. The seed passes on `5298231`, where such a snapshot is only a last resort.
 - **Averaging seed 321224** still fails, as does 200874. In a stage of two, the sound peer is dropped for the other's slow link, must fetch the
   result over that link, and misses the next deadline too. These three were all that failed in about 38,000 fresh seeds, apart from our own mistake above.
 
 One trial is new: `a_slow_download_costs_nobody` gives a peer a downlink that needs 10 s against the deadline of 6 s. It was counted each time.
+
+### The run on fe7d6ed
+
+The conductor now waits for the slow when only peers without weight are left (`7a7e187`). We ran the whole audit once, with the fresh
+seed 43602, at a load of about 35. **All 95 trials passed**, `every_uplink_is_too_slow` among them, and the aborts fell from 265 to 26.
+The slowest decision of `slow-deaths` took 11.8 s of 14, and one more pass does not show that its rare failures are gone. Averaging
+seeds 200874 and 321224 still fail.
+
+Somebody who wrote none of them read three more changes to tests. No bug was planted to try them.
+
+- **`missed_commit` demands the next commit** (`3321d58`). This stands, and is as strict about results. The trial waits for a commit
+  before the four return, so each must still fetch two results that it missed. It only stops demanding that the very next step commits.
+- **A lost result excuses only the time spent waiting for it** (`65d9f54`). This is right, and stricter: whatever it excuses, the
+  rule before it excused too. `archive` 22582 still passes.
+- **The judge reads the receipt after a disputed snapshot** (`9ff9058`). This is right, and stricter, and uses the holder's own bound
+  on drift. But **it leaves a gap**. A holder looks past aborted steps for a receipt with a sketch, and the judge reads only the very
+  next one. A holder that failed to look further would still be excused for a stall.
