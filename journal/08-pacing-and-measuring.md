@@ -64,7 +64,7 @@ system call after a sleep wakes Go's monitor thread, which then polls. One stage
 | | CPU s a round | Switches a round |
 | --- | --- | --- |
 | ordinary calls, 2 threads a peer | 18.8 | 789,000 |
-| `internal/peer/quick`: reads and writes that the scheduler is not told of | 15.1 | 397,000 |
+| `internal/quick`: reads and writes that the scheduler is not told of | 15.1 | 397,000 |
 | and 1 thread a peer, which the lab sets when crowded | 12.9 | 266,000 |
 
 Go's timers and the reports' system calls woke that thread too. With a timer that is a file, and quick calls for those,

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/conductor"
+	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
-	"github.com/commonweal/swarmweave/internal/peer/quick"
+	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/transport/link"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"

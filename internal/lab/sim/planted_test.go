@@ -69,23 +69,23 @@ var plantedBugs = []plantedBug{
 		{"commit/decide.go", "if onDisk < max(1, r.copies()) {", "if onDisk < 1 {"},
 	}},
 	{"a receipt is announced before it is stored", []edit{
-		{"conductor/decide.go", "\ts.decided = true\n", `	s.decided = true
+		{"../coordinator/conductor/decide.go", "\ts.decided = true\n", `	s.decided = true
 	for _, seat := range s.seats {
 		s.order(seat.volunteer, s.tickedAt, &pb.Order{Receipt: receipt})
 	}
 `},
 	}},
 	{"a step is decided while its plan may be changing", []edit{
-		{"conductor/decide.go", "if s.proposal != nil && s.step >= s.proposal.FirstStep {", "if false {"},
+		{"../coordinator/conductor/decide.go", "if s.proposal != nil && s.step >= s.proposal.FirstStep {", "if false {"},
 	}},
 	{"a new conductor forgets what the peers were doing", []edit{
-		{"conductor/takeover.go", "if newest != nil {\n\t\ts.adopt(", "if false {\n\t\ts.adopt("},
+		{"../coordinator/conductor/takeover.go", "if newest != nil {\n\t\ts.adopt(", "if false {\n\t\ts.adopt("},
 	}},
 	{"a peer of zero throughput owns slices", []edit{
-		{"conductor/volunteer.go", "*v.hello.Declared > 0", "*v.hello.Declared >= 0"},
+		{"../coordinator/conductor/volunteer.go", "*v.hello.Declared > 0", "*v.hello.Declared >= 0"},
 	}},
 	{"a moved slice leaves a gap", []edit{
-		{"conductor/move.go", "release(slice.To, end)", "release(slice.To+1, end)"},
+		{"../coordinator/conductor/move.go", "release(slice.To, end)", "release(slice.To+1, end)"},
 	}},
 	{"a straggler is waited for", []edit{
 		{"commit/clock.go", "r.startedAt.Add(r.deadline + r.Members[i].extra)", "r.startedAt.Add(2*r.deadline + r.Members[i].extra)"},
@@ -121,8 +121,8 @@ var plantedBugs = []plantedBug{
 		{"commit/detector.go", "now.Sub(d.SparedAt)) > SilentAfter", "now.Sub(d.SparedAt)) > QuietAfter"},
 	}},
 	{"a peer that was late once is never expected again", []edit{
-		{"conductor/stage.go", "\tseat.absent = false\n", ""},
-		{"conductor/returns.go", "\t\tseat.absent = false\n", ""},
+		{"../coordinator/conductor/stage.go", "\tseat.absent = false\n", ""},
+		{"../coordinator/conductor/returns.go", "\t\tseat.absent = false\n", ""},
 	}},
 }
 
@@ -134,16 +134,16 @@ var plantedTrainingBugs = []plantedBug{
 		{"../pipeline/station/station.go", " && s.offered.Plan == schedule.Plan && s.offered.Step == schedule.Step {", " {"},
 	}},
 	{"a plan takes over a step whose microbatches have begun", []edit{
-		{"conductor/plans.go", " || s.decided || s.isPiping() {", " || s.decided {"},
+		{"../coordinator/conductor/plans.go", " || s.decided || s.isPiping() {", " || s.decided {"},
 	}},
 	{"a new conductor gives a plan the step that the old one had dealt", []edit{
-		{"conductor/pipeline.go", "return s.isPipelined() && s.step == s.inheritedStep &&", "return false &&"},
+		{"../coordinator/conductor/pipeline.go", "return s.isPipelined() && s.step == s.inheritedStep &&", "return false &&"},
 	}},
 	{"microbatches are dealt while a plan for their step is being stored", []edit{
-		{"conductor/pipeline.go", "c.proposal == nil || c.proposal.FirstStep > step", "true"},
+		{"../coordinator/conductor/pipeline.go", "c.proposal == nil || c.proposal.FirstStep > step", "true"},
 	}},
 	{"a new conductor deals the old one's numbers again", []edit{
-		{"conductor/pipeline.go", "config.Epoch = c.epoch", "config.Epoch = 0"},
+		{"../coordinator/conductor/pipeline.go", "config.Epoch = c.epoch", "config.Epoch = 0"},
 	}},
 	{"a microbatch that a silent peer may have is sent to another", []edit{
 		{"../pipeline/station/microbatch.go", "case !m.parcel.exposed:", "case !m.parcel.exposed || (gone && m.data != nil):"},
@@ -177,8 +177,8 @@ var plantedTrainingBugs = []plantedBug{
 		{"../checkpoint/census.go", "max(placed, len(last.GetMembers())+len(last.GetDropped()))", "max(1, len(last.GetMembers()))"},
 	}},
 	{"a replica that was dropped has no vote", []edit{
-		{"conductor/drift.go", "sketch := b.sketches[seat]; sketch != nil {", "sketch := b.sketches[seat]; sketch != nil && (seat.isMember() || seat.rejected != nil) {"},
-		{"conductor/drift.go", "again == nil || (", "again != nil && ("},
+		{"../coordinator/conductor/drift.go", "sketch := b.sketches[seat]; sketch != nil {", "sketch := b.sketches[seat]; sketch != nil && (seat.isMember() || seat.rejected != nil) {"},
+		{"../coordinator/conductor/drift.go", "again == nil || (", "again != nil && ("},
 	}},
 	{"rounding counts as divergence", []edit{
 		{"../checkpoint/drift/sketch.go", "return g.Tolerances > 1 }", "return g.Tolerances > 0 }"},
@@ -210,7 +210,7 @@ var plantedArchiveBugs = []plantedBug{
 		{"../checkpoint/archives.go", "loss{step: s.furthest,", "loss{step: s.archives[0].Step / 8 * 8,"},
 	}},
 	{"a receipt forgets the earlier rollbacks", []edit{
-		{"conductor/decide.go", "Rollbacks: s.last.GetRollbacks(),", ""},
+		{"../coordinator/conductor/decide.go", "Rollbacks: s.last.GetRollbacks(),", ""},
 	}},
 	{"the archive takes a state that nobody vouches for", []edit{
 		{"../checkpoint/reach.go", " && IsVouched(source.Snapshot)", ""},

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/peer/quick"
+	"github.com/commonweal/swarmweave/internal/quick"
 )
 
 // A socket is the connection under TLS. It counts bytes, and can gather many records into one write.

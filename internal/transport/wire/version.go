@@ -8,8 +8,8 @@ import "fmt"
 // release later, so that a run can be upgraded one machine at a time.
 type Versions struct{ Oldest, Newest int }
 
-// Spoken are the versions of this program. An older peer knows neither mirrors nor the checks on its weights.
-var Spoken = Versions{Oldest: 3, Newest: 3}
+// Spoken are the versions of this program. Nobody ran an older one.
+var Spoken = Versions{Oldest: 4, Newest: 4}
 
 const versionsFormat = "swarmweave/%d-%d"
 

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/commonweal/swarmweave/internal/peer/quick"
+	"github.com/commonweal/swarmweave/internal/quick"
 )
 
 func TestCoresAreLentUntilTheLastHurryIsDone(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/conductor"
+	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
