@@ -14,7 +14,7 @@ type labSimCommand struct {
 	Seed     uint64      `default:"1" help:"The first seed."`
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
-	Story    []sim.Story `enum:"averaging,training,rough,archive,beginning,attrition" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, an archive with volunteers that are wiped, a beginning from first weights, and many deaths in long rounds."`
+	Story    []sim.Story `enum:"averaging,training,rough,archive,beginning,ties,attrition" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, an archive with volunteers that are wiped, a beginning from first weights, ties between two replicas, and many deaths in long rounds."`
 	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
 }
 
@@ -38,6 +38,7 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	fmt.Printf("%d microbatches, %d loads of a state, %d steps replayed, %d moves, %d pauses across a plan, %d plans that lost their conductor, %d states destroyed by faults\n",
 		s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Ruined)
 	fmt.Printf("%d hand-ins refused as diverged, %d reloads for rounding, %d skipped steps that nobody was there to outvote\n", s.Refusals, s.Reloads, s.Unopposed)
+	fmt.Printf("%d steps aborted by a tie, %d peers revoked to end one\n", s.Tied, s.Revoked)
 	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage, %d rollbacks\n", s.Absurd, s.Shortfalls, s.Rollbacks)
 	if s.Deaths > 0 {
 		fmt.Printf("%d deaths by attrition; wait / floor in their rounds: median %.2f, p99 %.2f, worst %.2f\n",

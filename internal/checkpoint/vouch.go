@@ -57,9 +57,9 @@ func (s *stock) vouchByVote(held []holding, replicas int) {
 	}
 	for _, savers := range byStep {
 		voters := slices.DeleteFunc(slices.Clone(savers), func(h *holding) bool { return drift.Check(h.Sketch) != nil })
-		var votes []drift.Vote
+		var votes []*pb.Sketch
 		for _, h := range voters {
-			votes = append(votes, drift.Vote{Sketch: h.Sketch})
+			votes = append(votes, h.Sketch)
 		}
 		needed := min(vouchers, replicas)
 		if slices.ContainsFunc(voters, func(h *holding) bool { return s.isDisputed(h.Snapshot) }) {
@@ -68,7 +68,7 @@ func (s *stock) vouchByVote(held []holding, replicas int) {
 		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= needed && 2*len(camps[0]) > len(savers) {
 			reference := drift.Reference(votes, camps[0])
 			for _, i := range camps[0] {
-				if drift.Between(votes[i].Sketch, reference).Close() { // or a joiner would begin with another's drift
+				if drift.Between(votes[i], reference).Close() { // or a joiner would begin with another's drift
 					voters[i].Snapshot = WithSketch(voters[i].Snapshot, nil)
 				}
 			}

@@ -34,6 +34,9 @@ func newRound(receipt *pb.Receipt) *Round {
 }
 
 func divergedIn(receipt *pb.Receipt) (names []string) {
+	if len(receipt.Tie) > 0 {
+		return nil // nobody knows yet whose weights are the stage's
+	}
 	for _, drop := range receipt.Dropped {
 		if drop.Reason == pb.Drop_REASON_DIVERGED {
 			names = append(names, Printable(drop.Name))

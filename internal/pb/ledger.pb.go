@@ -701,8 +701,10 @@ type Receipt struct {
 	// Of the state on which the step was computed, as its hand-ins elected it: see package drift.
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// The stage's last step so far in which replicas differed and no state was elected, or 0.
-	DisputedStep  uint64 `protobuf:"varint,61,opt,name=disputed_step,json=disputedStep,proto3" json:"disputed_step,omitempty"`
-	Scale         *Scale `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
+	DisputedStep uint64 `protobuf:"varint,61,opt,name=disputed_step,json=disputedStep,proto3" json:"disputed_step,omitempty"`
+	// The IDs and names of the replicas that have differed, for as long as no state has been elected since.
+	Tie           []*Volunteer `protobuf:"bytes,62,rep,name=tie,proto3" json:"tie,omitempty"`
+	Scale         *Scale       `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +870,13 @@ func (x *Receipt) GetDisputedStep() uint64 {
 		return x.DisputedStep
 	}
 	return 0
+}
+
+func (x *Receipt) GetTie() []*Volunteer {
+	if x != nil {
+		return x.Tie
+	}
+	return nil
 }
 
 func (x *Receipt) GetScale() *Scale {
@@ -1122,7 +1131,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xef\x06\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x9b\a\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1145,6 +1154,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12#\n" +
 	"\rdisputed_step\x18= \x01(\x04R\fdisputedStep\x12*\n" +
+	"\x03tie\x18> \x03(\v2\x18.swarmweave.v1.VolunteerR\x03tie\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x1a\xae\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1207,13 +1217,14 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	7,  // 10: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
 	15, // 11: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
 	16, // 12: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	8,  // 13: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	10, // 14: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 13: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	8,  // 14: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	10, // 15: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

@@ -527,7 +527,9 @@ type Advice struct {
 	// The peer's snapshots that nobody needs any more.
 	Spare []*Snapshot `protobuf:"bytes,5,rep,name=spare,proto3" json:"spare,omitempty"`
 	// What a peer that has drifted should fetch, beside its work.
-	Fresh         *Source `protobuf:"bytes,60,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Fresh *Source `protobuf:"bytes,60,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// The stage's replicas are tied, so only a state that comes from an agreed one may be shown.
+	Tied          bool `protobuf:"varint,61,opt,name=tied,proto3" json:"tied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +627,13 @@ func (x *Advice) GetFresh() *Source {
 	return nil
 }
 
+func (x *Advice) GetTied() bool {
+	if x != nil {
+		return x.Tied
+	}
+	return false
+}
+
 type Source_Holder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -720,7 +729,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"W\n" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\x04R\x04step\"\x92\x03\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\"\xa6\x03\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
@@ -731,7 +740,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\asources\x18\x03 \x03(\v2\x15.swarmweave.v1.SourceR\asources\x12\x1b\n" +
 	"\tsafe_step\x18\x04 \x01(\x04R\bsafeStep\x12-\n" +
 	"\x05spare\x18\x05 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05spare\x12+\n" +
-	"\x05fresh\x18< \x01(\v2\x15.swarmweave.v1.SourceR\x05freshB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x05fresh\x18< \x01(\v2\x15.swarmweave.v1.SourceR\x05fresh\x12\x12\n" +
+	"\x04tied\x18= \x01(\bR\x04tiedB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_state_proto_rawDescOnce sync.Once

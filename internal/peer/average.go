@@ -129,6 +129,9 @@ func (c *call) stale() error {
 	if c.Op != trainer.OpAverage || c.State == nil || !c.state.IsStale(position(c.State)) {
 		return nil
 	}
+	if c.member.Schedule().Stage == uint32(c.State.Stage) {
+		return failure(trainer.CodeStale, "the stage's replicas are tied, so this one must recompute its state: catch up, and compute the step again")
+	}
 	return failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and compute the step again", c.member.Schedule().Stage)
 }
 

@@ -20,7 +20,7 @@ type Peer struct {
 	Reachable   bool    // others can dial it
 	Aggregates  bool    // it may own slices, if it is also reachable
 	Contributes bool    // it has a trainer
-	JustMoved   bool    // little but a flaw is worth moving it again
+	JustMoved   bool    // or its stage needs its vote: little but a flaw is worth moving it
 	Site        int     // peers of one site are near each other, and may fail together
 	Port        int     // peers with the same non-zero Port share one link
 }

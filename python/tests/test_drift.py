@@ -6,6 +6,7 @@ import pytest
 import torch
 from torch.nn.utils import parameters_to_vector
 
+from swarmweave import daemon
 from swarmweave.torch import Optimizer, Part
 from swarmweave.torch.sketch import project
 
@@ -64,6 +65,49 @@ def test_two_replicas_that_differ_both_recompute_their_state(swarm_of, together)
     assert sorted(refusals(swarm)) == [(4, "ada"), (4, "eve")]
     assert [receipt.step for receipt in swarm.receipts() if receipt.aborted] == [4]
     assert torch.equal(eve, ada)
+
+
+def spoil_from_step_3(step, inner):
+    if step >= 3:
+        spoil_a_weight(inner)
+
+
+def tie(swarm_of, together, faulty):
+    """One of two seats spoils every update from the third on. Returns the swarm and both optimizers, after step 6."""
+    swarm, *peers = swarm_of(None, "ada", "ben", deadline="3s")
+    optimizers = together(wrap, peers, [spoil_from_step_3 if seat == faulty else lambda *_: None for seat in (0, 1)])
+    together(train, optimizers, [6] * 2)
+    receipts = swarm.receipts()
+    assert [receipt.step for receipt in receipts if receipt.aborted] == [4, 5, 6]
+    assert all(receipt.elapsed_s < 1.5 * 3 + 5 for receipt in receipts)
+    return swarm, optimizers.pop(faulty), optimizers.pop()
+
+
+@pytest.mark.parametrize("seat", [0, 1])
+def test_a_tie_that_recurs_waits_for_a_third_replica(swarm_of, together, seat):
+    swarm, faulty, sound = tie(swarm_of, together, seat)
+    agreed = train(sound, 6)
+    third = wrap(swarm.add_peer("cy"))
+    assert torch.equal(train(third, 6), agreed)
+    _, second, third = together(train, [faulty, sound, third], [11] * 3)
+    assert torch.equal(second, third)
+    assert not torch.equal(second, agreed)
+    assert ("ada", "ben")[seat] not in [member.name for receipt in swarm.receipts()[3:] for member in receipt.members]
+
+
+def test_only_the_organiser_ends_a_tie_that_one_side_has_left(swarm_of, together, caplog):
+    swarm, _, sound = tie(swarm_of, together, 0)
+    folder = swarm.dir / "coordinator-0"
+    train(sound, 7)
+    assert swarm.receipts()[-1].aborted
+    status = daemon.run("status", dir=folder)
+    for told in caplog.text, status:
+        assert "third replica" in told
+        assert "swarmweave revoke" in told
+    assert "hardware is at fault" not in status
+    daemon.run("revoke", "ada", dir=folder)
+    train(sound, 9)
+    assert [member.name for member in swarm.receipts()[-1].members] == ["ben"]
 
 
 def test_rounding_is_bounded_and_never_refused(swarm_of, together, monkeypatch):

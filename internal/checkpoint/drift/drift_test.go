@@ -17,10 +17,9 @@ func sketch(size float32) *pb.Sketch {
 	}}
 }
 
-// votesOf makes a suspect of each negative size.
-func votesOf(sizes ...float32) (votes []drift.Vote) {
+func votesOf(sizes ...float32) (votes []*pb.Sketch) {
 	for _, size := range sizes {
-		votes = append(votes, drift.Vote{Sketch: sketch(max(size, -size)), Suspect: size < 0})
+		votes = append(votes, sketch(size))
 	}
 	return votes
 }
@@ -63,7 +62,7 @@ func TestOnlySoundSketchesPass(t *testing.T) {
 
 func TestElections(t *testing.T) {
 	for name, c := range map[string]struct {
-		votes   []drift.Vote
+		votes   []*pb.Sketch
 		toCome  int
 		winner  drift.Camp
 		settled bool
@@ -75,9 +74,7 @@ func TestElections(t *testing.T) {
 		"the rest cannot change it":       {votesOf(2, 1, 1, 1), 1, drift.Camp{1, 2, 3}, true},
 		"a plurality is enough":           {votesOf(2, 3, 4, 1, 1), 0, drift.Camp{3, 4}, true},
 		"a tie has no winner":             {votesOf(2, 1), 0, nil, true},
-		"a suspect loses a tie":           {votesOf(-2, 1), 0, drift.Camp{1}, true},
-		"but not a majority":              {votesOf(2, -1, -1), 0, drift.Camp{1, 2}, true},
-		"a second tie goes to the first":  {votesOf(-2, -1), 0, drift.Camp{0}, true},
+		"nor has one of two pairs":        {votesOf(2, 1, 2, 1), 0, nil, true},
 	} {
 		if winner, settled := drift.Elect(c.votes, c.toCome); !slices.Equal(winner, c.winner) || settled != c.settled {
 			t.Errorf("%s: %v wins, and settled is %v", name, winner, settled)
@@ -86,7 +83,7 @@ func TestElections(t *testing.T) {
 }
 
 func TestTheReferenceIsTheMostTypicalReplica(t *testing.T) {
-	for want, votes := range map[float32][]drift.Vote{1000: votesOf(1003, 1000, 1000), 1001: votesOf(1000, 1003, 1001), 1003: votesOf(1003, 1000)} {
+	for want, votes := range map[float32][]*pb.Sketch{1000: votesOf(1003, 1000, 1000), 1001: votesOf(1000, 1003, 1001), 1003: votesOf(1003, 1000)} {
 		if got := drift.Reference(votes, drift.Camps(votes)[0]).Parts[0].Values[0]; got != want {
 			t.Errorf("got %v, want %v", got, want)
 		}

@@ -6,20 +6,13 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// A Vote is the sketch of one replica, which passes Check.
-type Vote struct {
-	Sketch *pb.Sketch
-	// Suspect says that the replica was refused in the step before.
-	Suspect bool
-}
-
-// A Camp is the votes that agree within rounding, as indices in order.
+// A Camp is the votes that agree within rounding, as indices in order. A vote is one replica's sketch, which passes Check.
 type Camp []int
 
 // Camps sorts votes into those that agree, the largest camp first.
-func Camps(votes []Vote) (camps []Camp) {
+func Camps(votes []*pb.Sketch) (camps []Camp) {
 	for i, vote := range votes {
-		agrees := func(camp Camp) bool { return !Between(votes[camp[0]].Sketch, vote.Sketch).Diverged() }
+		agrees := func(camp Camp) bool { return !Between(votes[camp[0]], vote).Diverged() }
 		if at := slices.IndexFunc(camps, agrees); at >= 0 {
 			camps[at] = append(camps[at], i)
 		} else {
@@ -32,10 +25,9 @@ func Camps(votes []Vote) (camps []Camp) {
 
 // Elect returns the camp whose state is the stage's, as soon as the votes still to come cannot change that.
 //
-// The largest camp wins. Among equals, those with a suspect yield. If that leaves several, nothing says which is right,
-// so the election is settled without a winner: all must recompute their states from a checkpoint, which undoes any
-// mishap. If all are suspects they have just done so, and the first wins, for a stage must have one model.
-func Elect(votes []Vote, toCome int) (winner Camp, settled bool) {
+// The largest camp wins. If several are as large, nothing says which is right, so the election is settled without
+// a winner: see Tie.
+func Elect(votes []*pb.Sketch, toCome int) (winner Camp, settled bool) {
 	camps := Camps(votes)
 	if len(camps) == 0 {
 		return nil, toCome == 0
@@ -44,47 +36,35 @@ func Elect(votes []Vote, toCome int) (winner Camp, settled bool) {
 	if len(camps) > 1 {
 		second = len(camps[1])
 	}
-	switch {
-	case largest > second+toCome:
+	if largest > second+toCome {
 		return camps[0], true
-	case toCome > 0:
-		return nil, false
 	}
-	clean := slices.DeleteFunc(slices.Clone(camps), func(camp Camp) bool {
-		return len(camp) < largest || slices.ContainsFunc(camp, func(i int) bool { return votes[i].Suspect })
-	})
-	switch len(clean) {
-	case 0:
-		return camps[0], true
-	case 1:
-		return clean[0], true
-	}
-	return nil, true
+	return nil, toCome == 0
 }
 
 // Reference returns the sketch of a camp that is nearest to its median. Being one replica's own, it is a state that
 // the others can load. An earlier vote keeps its place against one that is hardly nearer, or two replicas would
 // take turns, and each reload from the other.
-func Reference(votes []Vote, camp Camp) *pb.Sketch {
+func Reference(votes []*pb.Sketch, camp Camp) *pb.Sketch {
 	const clearly = 0.9
-	middle, best := median(votes, camp), votes[camp[0]].Sketch
+	middle, best := median(votes, camp), votes[camp[0]]
 	least := Between(best, middle).Tolerances
 	for _, i := range camp[1:] {
-		if gap := Between(votes[i].Sketch, middle).Tolerances; gap < clearly*least {
-			best, least = votes[i].Sketch, gap
+		if gap := Between(votes[i], middle).Tolerances; gap < clearly*least {
+			best, least = votes[i], gap
 		}
 	}
 	return best
 }
 
 // median takes the median of each value. Of an even number, it is as near to the first vote as a median can be.
-func median(votes []Vote, camp Camp) *pb.Sketch {
+func median(votes []*pb.Sketch, camp Camp) *pb.Sketch {
 	middle, column := &pb.Sketch{}, make([]float32, len(camp))
-	for p, first := range votes[camp[0]].Sketch.Parts {
+	for p, first := range votes[camp[0]].Parts {
 		part := &pb.Sketch_Part{Name: first.Name, Tolerance: first.Tolerance}
 		for v, own := range first.Values {
 			for row, i := range camp {
-				column[row] = votes[i].Sketch.Parts[p].Values[v]
+				column[row] = votes[i].Parts[p].Values[v]
 			}
 			slices.Sort(column)
 			part.Values = append(part.Values, min(max(own, column[(len(camp)-1)/2]), column[len(camp)/2]))
@@ -97,12 +77,4 @@ func median(votes []Vote, camp Camp) *pb.Sketch {
 // WasRefused reports whether a receipt, which may be nil, leaves a peer out because its state had diverged.
 func WasRefused(receipt *pb.Receipt, id uint64) bool {
 	return slices.ContainsFunc(receipt.GetDropped(), func(d *pb.Drop) bool { return d.Id == id && d.Reason == pb.Drop_REASON_DIVERGED })
-}
-
-// DisputedStep is the last step, up to a new receipt's, that refused a replica and elected no state. Last may be nil.
-func DisputedStep(last, receipt *pb.Receipt) uint64 {
-	if receipt.Sketch == nil && slices.ContainsFunc(receipt.Dropped, func(d *pb.Drop) bool { return d.GetReason() == pb.Drop_REASON_DIVERGED }) {
-		return receipt.Step
-	}
-	return last.GetDisputedStep()
 }

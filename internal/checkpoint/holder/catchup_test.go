@@ -66,3 +66,16 @@ func TestARollbackIsNotTakenForAPlainAbort(t *testing.T) {
 		t.Errorf("a trainer that has a lost step is given the move %d", leg.Move)
 	}
 }
+
+func TestInATieOnlyARecomputedStateVotes(t *testing.T) {
+	now, m := time.Unix(1e9, 0), member.New(1, 1, unanswered{})
+	h, at := New(now, m, 1, unanswered{}), &pb.Position{Step: 4}
+	m.Follow(now, &pb.Schedule{Serial: 1, Step: 5, Values: 1000, Seats: []*pb.Seat{{Id: 1}}})
+	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: at, Tied: true}})
+	if h.Bind(at, nil) || !h.IsStale(at) || h.Standing(now).Trainer != nil {
+		t.Error("a state that the trainer brought along may vote")
+	}
+	if h.Loaded(&Snapshot{Snapshot: &pb.Snapshot{Step: 2}}); !h.Bind(at, nil) {
+		t.Error("one that it recomputed may not")
+	}
+}

@@ -18,6 +18,8 @@ type replica struct {
 	diverged, drifted bool
 	// hasDrifted outlasts a reload, as the machine goes on rounding in its own way.
 	hasDrifted bool
+	// traced says that the state began as an agreed one, which this peer gave the trainer.
+	traced bool
 	// loadedAt is the step from which the trainer has computed the state, and judgedAt the last that a receipt has judged.
 	loadedAt, judgedAt uint64
 	// loaded is the snapshot that the state came from, until a receipt has borne it out.
@@ -42,7 +44,7 @@ func (d detour) has(s *pb.Snapshot) bool {
 // Loaded says that the trainer is given a snapshot, or nil for the first state, in place of its own.
 func (h *Holder) Loaded(s *Snapshot) {
 	was := h.replica
-	h.replica = replica{loaded: s, opening: s, hasDrifted: was.hasDrifted}
+	h.replica = replica{loaded: s, opening: s, hasDrifted: was.hasDrifted, traced: s == nil || !checkpoint.Same(s.Snapshot, h.lastResort.snapshot)}
 	if s == nil {
 		return
 	}
@@ -53,6 +55,7 @@ func (h *Holder) Loaded(s *Snapshot) {
 
 // review compares the trainer's state, and the snapshots that it saved, with the receipts that have come since.
 func (h *Holder) review() {
+	h.replica.diverged = h.replica.diverged || !h.mayVote()
 	if r := &h.replica; r.sketch != nil {
 		if receipt := h.receiptAfter(r.sketchedAt.Stage, r.sketchedAt.Step); receipt != nil {
 			r.judge(receipt, h.member.ID())
@@ -109,6 +112,9 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 	r.hasDrifted, r.judgedAt = r.hasDrifted || (r.drifted && !r.diverged), r.sketchedAt.Step
 	r.sketch, r.loaded = nil, nil
 }
+
+// mayVote is false in a tie for a state that may be a mere copy of one side's. The trainer must then recompute it.
+func (h *Holder) mayVote() bool { return h.replica.traced || !h.advice.GetTied() }
 
 // presumeDrift covers a trainer that follows the steps but hands nothing in, and so shows no sketch.
 // If it has drifted before, it must not go on unchecked until its rounding amounts to divergence.

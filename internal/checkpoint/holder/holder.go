@@ -174,13 +174,14 @@ func (h *Holder) NoteTrainer(at *pb.Position) {
 }
 
 // Bind comes before the hand-in of a gradient that was computed on a state, and sees that no other stage can count it.
-// It reports false if the peer is in another stage already. The sketch is of that state, and may be nil.
+// It reports false if the peer is in another stage already, or the state has no vote in a tie.
+// The sketch is of that state, and may be nil.
 func (h *Holder) Bind(at *pb.Position, sketch *pb.Sketch) bool {
 	h.NoteTrainer(at)
 	h.review()
 	h.replica.sketch, h.replica.sketchedAt = sketch, at
 	step := at.Step + 1
-	if s := h.member.Schedule(); s.Step == step && s.Stage != at.Stage {
+	if s := h.member.Schedule(); s.Step == step && (s.Stage != at.Stage || !h.mayVote()) {
 		return false
 	}
 	if _, bound := h.madeIn[step]; !bound {

@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"errors"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
@@ -32,10 +33,14 @@ func (s *stage) reject(now time.Time, seat *seat, why string) {
 	s.refuse(now, seat, seat.rejected)
 }
 
-// hasQuorum reports whether the members are enough to commit. If they are not by the deadline, it aborts the step.
+// hasQuorum reports whether the members are enough to commit, and to end a tie.
+// If they are not by the deadline, it aborts the step.
 func (s *stage) hasQuorum(now time.Time) bool {
 	overdue := s.elapsed(now) > s.deadline
 	err := s.admission().Shortfall(overdue)
+	if s.isTied(now) {
+		err = errors.New(s.tie(now).String())
+	}
 	if s.lacksQuorum = err != nil; s.lacksQuorum && overdue {
 		s.abort(now, err.Error())
 	}

@@ -24,6 +24,6 @@ func (s *stage) rollBack(now time.Time) bool {
 	receipt.Members, receipt.Slices, receipt.Rollbacks = nil, nil, checkpoint.Rollbacks(receipt.Rollbacks).With(rollback)
 	receipt.Aborted = fmt.Sprintf("all who had the result of step %d are gone, so the stage goes back to its state after step %d",
 		rollback.ToStep+1, rollback.ToStep)
-	s.store(receipt)
+	s.store(now, receipt)
 	return s.decided
 }

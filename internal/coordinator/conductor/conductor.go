@@ -172,6 +172,9 @@ func (c *Conductor) Revoke(id uint64) {
 	if v := c.volunteers[id]; v != nil {
 		v.revoked = true
 	}
+	for _, s := range c.stages {
+		s.ballot.news = true // nor does its vote
+	}
 }
 
 // Tick lets time pass.

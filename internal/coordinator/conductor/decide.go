@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -22,7 +21,7 @@ func (s *stage) decide(now time.Time) {
 	case decision.Tag != 0 && s.isWithinBounds(now):
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag, receipt.Scale = decision.Digest[:], decision.Tag, s.admission().Scale()
-		s.store(receipt)
+		s.store(now, receipt)
 	}
 }
 
@@ -42,6 +41,9 @@ func (s *stage) assess(now time.Time) bool {
 func (s *stage) whyHopeless(now time.Time) string {
 	switch {
 	case s.count((*seat).isMember) == 0:
+		if tie := s.tie(now); len(tie) > 0 {
+			return tie.String()
+		}
 		tooSlow := func(seat *seat) bool { return seat.drop.Reason == pb.Drop_REASON_TOO_SLOW }
 		if err := s.admission().Shortfall(true); err != nil && s.elapsed(now) > s.deadline && slices.ContainsFunc(s.seats, tooSlow) {
 			return err.Error()
@@ -73,12 +75,19 @@ func (s *stage) isDeserted() bool {
 func (s *stage) abort(now time.Time, why string) {
 	receipt := s.receipt(now)
 	receipt.Aborted, receipt.Members, receipt.Slices, receipt.Scale = why, nil, nil, s.last.GetScale()
-	s.store(receipt)
+	s.store(now, receipt)
 }
 
-func (s *stage) store(receipt *pb.Receipt) {
+func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 	if s.proposal != nil && s.step >= s.proposal.FirstStep {
 		return // the step may be about to change plans
+	}
+	tie := s.tie(now)
+	if receipt.DisputedStep = s.last.GetDisputedStep(); len(tie) > 0 {
+		receipt.DisputedStep = s.step
+	}
+	if receipt.Aborted != "" {
+		receipt.Tie = tie
 	}
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)
 	s.decided = true
@@ -89,7 +98,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt, Epoch: s.epoch,
 		Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
-		Sketch: s.reference(), Rollbacks: s.last.GetRollbacks(),
+		Sketch: s.reference(now), Rollbacks: s.last.GetRollbacks(),
 	}
 	if s.started() {
 		receipt.ElapsedMs = uint32(s.elapsed(now).Milliseconds())
@@ -105,6 +114,5 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 			Unconfirmed: !holds, OnDisk: onDisk,
 		})
 	}
-	receipt.DisputedStep = drift.DisputedStep(s.last, receipt)
 	return receipt
 }

@@ -18,14 +18,14 @@ type ballot struct {
 	// The count is repeated only when there is another sketch, or one fewer to wait for.
 	news    bool
 	toCome  int
-	voters  []*seat // of the first votes: the rest are earlier testimony
-	votes   []drift.Vote
+	votes   []*pb.Sketch
+	voters  []*volunteer // by vote
 	winner  drift.Camp
 	settled bool
 }
 
 type testimony struct {
-	id     uint64
+	*volunteer
 	sketch *pb.Sketch
 }
 
@@ -39,7 +39,7 @@ func (b *ballot) note(from *seat, h *pb.HandIn) {
 	}
 	b.sketches[from], b.lives[from], b.news = h.Sketch, from.last.Life, true
 	if !slices.ContainsFunc(b.earliest, func(t testimony) bool { return t.id == from.id }) {
-		b.earliest = append(b.earliest, testimony{from.id, h.Sketch})
+		b.earliest = append(b.earliest, testimony{from.volunteer, h.Sketch})
 	}
 }
 
@@ -49,6 +49,9 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 	b := &s.ballot
 	if s.countVotes(); !b.settled || len(b.votes) == 0 {
 		return false
+	}
+	if b.winner == nil && s.isTied(now) && s.elapsed(now) <= s.deadline {
+		return false // they have just recomputed, so only another voter can help
 	}
 	// After a takeover, a peer that handed in and was dropped may be a moment away.
 	isDue := func(seat *seat) bool { return seat.Known() && seat.hello == nil }
@@ -79,18 +82,61 @@ func (s *stage) countVotes() {
 	}
 	b.news, b.toCome, b.voters, b.votes = false, toCome, nil, nil
 	latest := map[uint64]*pb.Sketch{}
+	vote := func(voter *volunteer, sketch *pb.Sketch) {
+		if !s.revoked[voter.id] {
+			b.voters, b.votes = append(b.voters, voter), append(b.votes, sketch)
+		}
+	}
 	for _, seat := range s.seats {
 		if sketch := b.sketches[seat]; sketch != nil {
-			b.voters, b.votes = append(b.voters, seat), append(b.votes, drift.Vote{Sketch: sketch, Suspect: drift.WasRefused(s.last, seat.id)})
+			vote(seat.volunteer, sketch)
 			latest[seat.id] = sketch
 		}
 	}
 	for _, t := range b.earliest {
 		if again := latest[t.id]; again == nil || (again != t.sketch && drift.Between(again, t.sketch).Diverged()) {
-			b.votes = append(b.votes, drift.Vote{Sketch: t.sketch, Suspect: drift.WasRefused(s.last, t.id)})
+			vote(t.volunteer, t.sketch)
 		}
 	}
 	b.winner, b.settled = drift.Elect(b.votes, toCome)
+}
+
+// withRefused adds to a tie the replicas that this step has refused. Only an earlier conductor may have seen why.
+func (s *stage) withRefused(tie drift.Tie) drift.Tie {
+	for _, seat := range s.seats {
+		if seat.drop.GetReason() == pb.Drop_REASON_DIVERGED {
+			tie = tie.With(seat.id, seat.name)
+		}
+	}
+	return tie
+}
+
+// isTied reports whether replicas have differed, and the votes do not settle it. A camp of two does. One vote does only
+// if the organiser has revoked all that could contradict it, or if it is a newcomer's and they are gone.
+func (s *stage) isTied(now time.Time) bool {
+	b, tie := &s.ballot, s.withRefused(s.last.GetTie())
+	if len(b.winner) != 1 {
+		return len(tie) > 0 && b.winner == nil
+	}
+	lone := b.voters[b.winner[0]].id
+	return s.withRefused(nil).Has(lone) || slices.ContainsFunc(tie, func(party *pb.Volunteer) bool {
+		isHere := slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.id == party.Id && seat.absence(now) == nil })
+		return party.Id != lone && !s.revoked[party.Id] && (isHere || tie.Has(lone))
+	})
+}
+
+// tie is what a step that aborts passes on to the next.
+func (s *stage) tie(now time.Time) drift.Tie {
+	if s.reference(now) != nil {
+		return nil
+	}
+	tie := s.withRefused(s.last.GetTie())
+	if len(drift.Camps(s.ballot.votes)) > 1 {
+		for _, voter := range s.ballot.voters {
+			tie = tie.With(voter.id, voter.name)
+		}
+	}
+	return tie
 }
 
 // hasNamed reports whether a reported hand-in is the one that the step knows of this seat.
@@ -111,15 +157,12 @@ func (b *ballot) verdict(seat *seat) *pb.Drop {
 	case b.winner == nil:
 		return seat.dropped(pb.Drop_REASON_DIVERGED, "the stage's replicas differ and no state has a majority, so each recomputes its own from a checkpoint")
 	}
-	vote, _ := slices.BinarySearchFunc(b.voters, seat, bySeat)
-	if _, won := slices.BinarySearch(b.winner, vote); won {
+	if _, won := slices.BinarySearch(b.winner, slices.Index(b.voters, seat.volunteer)); won {
 		return nil
 	}
 	return seat.dropped(pb.Drop_REASON_DIVERGED, "its state is not the stage's (%v), so it reloads; if that recurs, check its training loop and its hardware",
-		drift.Between(sketch, b.votes[b.winner[0]].Sketch))
+		drift.Between(sketch, b.votes[b.winner[0]]))
 }
-
-func bySeat(a, b *seat) int { return a.index - b.index }
 
 // awaitsSketch reports whether a member's hand-in is known only from an earlier conductor's schedule, and so unjudged.
 func (s *stage) awaitsSketch() bool {
@@ -131,13 +174,13 @@ func (s *stage) awaitsSketch() bool {
 // reference is the sketch that the receipt records, by which snapshots are vouched for or thrown away. There is
 // none on one replica's word while another, which lately had the state too, has not been heard.
 // A stuck trainer is no such witness: it can show nothing until a snapshot is vouched for.
-func (s *stage) reference() *pb.Sketch {
+func (s *stage) reference(now time.Time) *pb.Sketch {
 	b := &s.ballot
 	unheard := func(seat *seat) bool {
 		at, stuck := seat.last.GetStanding().GetTrainer(), seat.last.GetStanding().GetStuck()
-		return b.sketches[seat] == nil && !stuck && at != nil && int(at.Stage) == s.index && at.Step+checkpoint.SaveEvery >= s.step
+		return b.sketches[seat] == nil && !seat.revoked && !stuck && at != nil && int(at.Stage) == s.index && at.Step+checkpoint.SaveEvery >= s.step
 	}
-	if b.winner == nil || (len(b.winner) == 1 && slices.ContainsFunc(s.seats, unheard)) {
+	if b.winner == nil || s.isTied(now) || (len(b.winner) == 1 && slices.ContainsFunc(s.seats, unheard)) {
 		return nil
 	}
 	return drift.Reference(b.votes, b.winner)

@@ -125,7 +125,9 @@ func (c *Conductor) advise(v *volunteer) *pb.Advice {
 	if goal == nil {
 		return nil
 	}
-	return c.census.Advise(v.last.Standing, goal, c.resultBytes())
+	advice := c.census.Advise(v.last.Standing, goal, c.resultBytes())
+	advice.Tied = len(c.stages[goal.Stage].last.GetTie()) > 0 // the census may be a step old
+	return advice
 }
 
 func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {

@@ -96,7 +96,7 @@ func (s *Survey) add(v *volunteer) {
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
 		ID: v.id, Up: v.up.Sure(), Down: v.down.Sure(),
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless,
-		JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()),
+		JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()) || (v.seat != nil && len(v.seat.stage.last.GetTie()) > 0),
 	})
 	if v.seat != nil {
 		if p := v.seat.stage.ports[v.site]; p != nil {

@@ -46,7 +46,7 @@ func (w *world) brewDrift(seed uint64) {
 	if own.IntN(2) == 0 {
 		w.machines[own.IntN(len(w.machines))].habits.roundsDifferently = true
 	}
-	if w.climate != stormy {
+	if w.climate != stormy || w.story == Ties {
 		return
 	}
 	for range own.IntN(4) {
@@ -70,6 +70,9 @@ func (t *trainer) stepModel(step uint64, average []byte) {
 			w.judge.giveUpOnState() // it will vouch for itself, and no trainer can make the first weights again
 		}
 	}
+	if average != nil && w.now < p.habits.faultyUntil {
+		average = t.spoil(step, average)
+	}
 	if t.model = t.model.after(step, average); average != nil && p.habits.roundsDifferently && t.model.rounded < 255 {
 		t.model.rounded++
 	}
@@ -82,7 +85,7 @@ func (t *trainer) stepModel(step uint64, average []byte) {
 // never is. It reports false if a replica that went astray had nobody to outvote it, which ends the story.
 func (j *judge) checkRefusals(r *pb.Receipt) bool {
 	var refusedSound []string
-	wasSuspect, bothRefused := false, false
+	bothRefused := false
 	for _, d := range r.Dropped {
 		if d.Reason != pb.Drop_REASON_DIVERGED {
 			continue
@@ -91,23 +94,35 @@ func (j *judge) checkRefusals(r *pb.Receipt) bool {
 		if j.handedInAstray(r, func(id uint64) bool { return id == d.Id }) {
 			bothRefused = true
 		} else {
-			refusedSound, wasSuspect = append(refusedSound, d.Name), drift.WasRefused(j.w.ledger.receipt(int(r.Stage), r.Step-1), d.Id)
+			refusedSound, j.wronged[r.Stage] = append(refusedSound, d.Name), append(j.wronged[r.Stage], d.Id)
 		}
 	}
-	tied := len(refusedSound) == 1 && (r.Aborted != "" || bothRefused || wasSuspect) && j.handedInAstray(r, func(uint64) bool { return true })
+	tied := len(refusedSound) == 1 && (r.Aborted != "" || bothRefused) && j.handedInAstray(r, func(uint64) bool { return true })
 	if len(refusedSound) > 0 && !tied {
 		j.violate(rightState, "step %d refuses %v, whose weights are the stage's", r.Step, refusedSound)
 	}
 	if !j.hasAdoptedASkip(r) {
+		if r.Aborted == "" || r.Sketch != nil {
+			j.wronged[r.Stage] = nil
+		}
 		return true
 	}
-	// One witness is outvoted only if it was itself refused in the step before.
-	witnesses := j.witnesses[ballotKey{stepKey{r.Stage, r.Step}, r.Epoch}]
-	if len(witnesses) > 1 || (len(witnesses) == 1 && !drift.WasRefused(j.w.ledger.receipt(int(r.Stage), r.Step-1), witnesses[0])) {
-		j.violate(rightState, "step %d goes by weights that missed a step, though %s showed the true ones", r.Step, j.w.nameOf(witnesses[0]))
+	for _, id := range j.witnesses[ballotKey{stepKey{r.Stage, r.Step}, r.Epoch}] {
+		j.checkUnheeded(r, id)
+	}
+	for _, id := range j.wronged[r.Stage] {
+		j.checkUnheeded(r, id)
 	}
 	j.giveUpOnState()
 	return false
+}
+
+// checkUnheeded takes a replica that has shown the true weights, in a step that went by others or in the tie before it.
+// Only the organiser may overrule it.
+func (j *judge) checkUnheeded(r *pb.Receipt, witness uint64) {
+	if !slices.Contains(j.w.revoked, witness) {
+		j.violate(rightState, "step %d goes by wrong weights, though %s showed the true ones", r.Step, j.w.nameOf(witness))
+	}
 }
 
 // hasAdoptedASkip reports whether a receipt counts only a replica that skipped a step, or aborts and elects one.

@@ -59,6 +59,7 @@ type judge struct {
 	origins      map[handInKey]*call
 	finished     map[pass]bool
 	witnesses    map[ballotKey][]uint64
+	wronged      [mostStages][]uint64 // the sound replicas that were refused in a tie that still stands
 
 	admissions
 
@@ -203,6 +204,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	if r.Aborted != "" {
 		w.tally.Aborts++
 		w.findOwner(int(r.Stage))
+		w.endTie(r)
 		return
 	}
 	if w.tally.Commits++; r.Attempt > 1 {

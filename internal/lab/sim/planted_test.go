@@ -158,7 +158,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"../checkpoint/holder/holder.go", "\t\t\th.member.Withdraw(s.Step)\n", ""},
 	}},
 	{"a gradient for one stage is handed in to another", []edit{
-		{"../checkpoint/holder/holder.go", "s.Step == step && s.Stage != at.Stage {", "s == nil {"},
+		{"../checkpoint/holder/holder.go", "s.Step == step && (s.Stage != at.Stage || !h.mayVote()) {", "s == nil {"},
 	}},
 	{"a moved peer replays its old stage's result", []edit{
 		{"../checkpoint/holder/catchup.go", "o.Receipt.Stage == at.Stage {\n\t\treceipt = o.Receipt", "true {\n\t\treceipt, at.Stage = o.Receipt, o.Receipt.Stage"},
@@ -167,11 +167,11 @@ var plantedTrainingBugs = []plantedBug{
 		{"member/cache.go", " || step > a.keepAfter", ""},
 	}},
 	{"a hand-in on other weights is counted", []edit{
-		{"../checkpoint/drift/election.go", "return !Between(votes[camp[0]].Sketch, vote.Sketch).Diverged()", "return vote.Sketch != nil"},
+		{"../checkpoint/drift/election.go", "return !Between(votes[camp[0]], vote).Diverged()", "return vote != nil"},
 	}},
 	{"the first hand-in says which weights are right", []edit{
 		{"../checkpoint/drift/election.go", "return len(b) - len(a)", "return 0"},
-		{"../checkpoint/drift/election.go", "case largest > second+toCome:", "case largest+second > 0:"},
+		{"../checkpoint/drift/election.go", "if largest > second+toCome {", "if largest+second > 0 {"},
 	}},
 	{"a step's only member vouches for itself in a stage of several", []edit{
 		{"../checkpoint/census.go", "max(placed, len(last.GetMembers())+len(last.GetDropped()))", "max(1, len(last.GetMembers()))"},
@@ -250,6 +250,21 @@ func TestPlantedTrainingBugs(t *testing.T) {
 
 func TestPlantedArchiveBugs(t *testing.T) {
 	plantAll(t, plantedArchiveBugs, Archiving, "^TestArchiveSeeds$")
+}
+
+var plantedTieBugs = []plantedBug{
+	{"a tie that recurs goes to the first seat", []edit{
+		{"../coordinator/conductor/drift.go", "drift.Elect(b.votes, toCome)\n",
+			"drift.Elect(b.votes, toCome)\nif b.settled && len(b.votes) > 0 && len(s.last.GetTie()) > 0 {\nb.winner = drift.Camps(b.votes)[0]\n}\n"},
+		{"../coordinator/conductor/drift.go", "if len(b.winner) != 1 {", "if len(b.votes) != 1 {"},
+	}},
+	{"the side of a tie that is left alone wins", []edit{
+		{"../coordinator/conductor/drift.go", "(isHere || tie.Has(lone))", "isHere"},
+	}},
+}
+
+func TestPlantedTieBugs(t *testing.T) {
+	plantAll(t, plantedTieBugs, Ties, "^TestTieSeeds$")
 }
 
 func TestPlantedBeginningBugs(t *testing.T) {

@@ -61,6 +61,7 @@ type world struct {
 	stateBytes int
 	isLong     bool // enough for old results to go
 	skipped    []skip
+	revoked    []uint64
 	saveless   spell  // trainers skip the saves that they are asked for
 	activePlan uint64 // the newest that has been announced
 
@@ -100,7 +101,7 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 }
 
 func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6}
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, transcript: transcript, byID: map[uint64]*machine{}}
 	defer func() {
 		switch failure := recover().(type) {
@@ -118,6 +119,9 @@ func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
 	w.populate(seed)
 	w.brew()
 	w.brewDrift(seed)
+	if story == Ties {
+		w.brewTies()
+	}
 	if story == Archiving {
 		w.brewArchive()
 	}
@@ -180,7 +184,9 @@ func (w *world) chooseRun(seed uint64) int {
 		w.climate = pick(w.dice, casualties, casualties, casualties, casualties, hiccups, stragglers, elections)
 	}
 	if w.isTraining() {
-		peers += w.IntN(3)
+		if peers += w.IntN(3); w.story == Ties {
+			peers = 2
+		}
 		w.chooseTraining(peers, seed)
 	}
 	if w.climate == hiccups {

@@ -61,6 +61,14 @@ func TestBeginningSeeds(t *testing.T) {
 	}
 }
 
+func TestTieSeeds(t *testing.T) {
+	t.Parallel()
+	summary := runSeeds(t, Ties, *seeds/5)
+	if s := summary.TrainingTally; s.Tied < summary.Seeds || s.Revoked == 0 || s.Unopposed > summary.Seeds/2 {
+		t.Errorf("the ties are too tame, or too cruel: %+v", s)
+	}
+}
+
 // Each of these seeds once broke a promise in a way that few others do.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
@@ -69,6 +77,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		Archiving: {254, 434, 1234, 1508, 22103, 22582},
 		Attrition: {357, 544, 582, 629, 867},
 		Beginning: {557, 1500, 20513},
+		Ties:      {517},
 		Training:  {1902, 2642, 5332, 7145, 7156, 22212, 58747, 67221, 22416, 41344, 48687, 23490, 42251, 60680, 21235, 43710, 54219, 94054, 10276, 69848, 75016},
 	} {
 		for _, seed := range seeds {

@@ -92,6 +92,9 @@ func (w *world) chooseLength() time.Duration {
 	if w.story == Archiving && w.chance(0.5) {
 		length = 70 * time.Second // long enough for a stage to roll back while a sleeper has its lost steps
 	}
+	if w.story == Ties {
+		length += 3 * w.deadline() // each step of a tie that recurs takes one
+	}
 	if w.isLong {
 		length = 2 * keptSteps * time.Second
 	}

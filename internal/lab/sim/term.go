@@ -46,6 +46,9 @@ func (w *world) elect() *term {
 	}
 	w.say(t.name, "conducts")
 	t.conductor = conductor.New(t.clock(), config)
+	for _, id := range w.revoked {
+		t.conductor.Revoke(id)
+	}
 	w.terms = append(w.terms, t)
 	t.soon(0, func() {
 		for _, m := range w.machines {

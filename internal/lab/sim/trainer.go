@@ -26,6 +26,7 @@ type habits struct {
 	absurdity         absurdity
 	sluggishUntil     time.Duration // its microbatches take ten times as long
 	skipsUntil        time.Duration // it leaves out one step of its optimizer
+	faultyUntil       time.Duration // it gets every step of its optimizer wrong
 	refusedUntil      time.Duration // it has another recipe
 	roundsDifferently bool          // for good
 }

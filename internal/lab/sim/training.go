@@ -34,6 +34,8 @@ type TrainingTally struct {
 	// Refusals are of hand-ins as diverged, and Reloads end a drift. Unopposed counts the stories that ended because
 	// a replica which had skipped a step was the only one to hand in.
 	Refusals, Reloads, Unopposed int
+	// Tied counts the steps that a tie aborted, and Revoked the peers that the organiser put out to end one.
+	Tied, Revoked int
 	// Rollbacks give up steps that were lost before an archive had them.
 	Rollbacks int
 }
@@ -49,6 +51,8 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.Replaced += other.Replaced
 	t.Refusals += other.Refusals
 	t.Rollbacks += other.Rollbacks
+	t.Tied += other.Tied
+	t.Revoked += other.Revoked
 	t.Reloads += other.Reloads
 	t.Unopposed += other.Unopposed
 }
@@ -61,6 +65,9 @@ var trainerFaults = []fault{
 // chooseTraining decides what the trainers do besides averaging, and in how many stages.
 func (w *world) chooseTraining(peers int, seed uint64) {
 	w.settings.Stages = uint32(min(peers, pick(w.dice, 1, 2, 2, 2, mostStages)))
+	if w.story == Ties {
+		w.settings.Stages = 1
+	}
 	if w.settings.Stages > 1 && w.chance(0.75) {
 		// With the largest chunks, an activation takes two frames.
 		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.chunkValues)}
@@ -69,7 +76,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.chunkValues))
 	}
 	w.climate = pick(w.dice, stormy, stormy, stormy, stormy, stormy, hiccups)
-	if w.story == Archiving {
+	if w.story == Archiving || w.story == Ties {
 		w.climate = stormy
 	}
 	if w.isLong = seed%31 == 0 && !w.isPipelined() && w.climate == stormy; w.isLong {
@@ -79,7 +86,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 }
 
 func (w *world) isTraining() bool {
-	return w.story == Training || w.story == Archiving || w.story == Beginning
+	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties
 }
 
 func (w *world) isPipelined() bool { return w.settings.Pipeline != nil }

@@ -49,7 +49,15 @@ func (b *Book) receiptDeletes(ctx context.Context, keep Retention) (deletes []cl
 		if len(steps) == 0 {
 			continue
 		}
-		from := steps[len(steps)-receiptsToKeep(sizes, keep.ReceiptsPerStage, keep.ReceiptBytes/uint64(b.Settings().Stages))]
+		last, err := b.LastReceipt(ctx, stage)
+		if err != nil {
+			return nil, 0, err
+		}
+		count := keep.ReceiptsPerStage
+		if len(last.Tie) > 0 { // the replicas must recompute their states from before it, however long it lasts
+			count = len(steps)
+		}
+		from := steps[len(steps)-receiptsToKeep(sizes, count, keep.ReceiptBytes/uint64(b.Settings().Stages))]
 		keptFrom = append(keptFrom, from)
 		if from > steps[0] {
 			deletes = append(deletes,

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Ties is a training story of two replicas, one of which gets every update wrong for much of the storm.
+// Others may join, and the organiser may lose patience.
+const Ties Story = "ties"
+
+func (w *world) brewTies() {
+	faulty := pick(w.dice, w.machines...)
+	w.after(w.upTo(w.calmAt/2), func() {
+		w.say("FAULT", "%s gets every update wrong, until %.3f", faulty.name, w.calmAt.Seconds())
+		faulty.habits.faultyUntil = w.calmAt
+	})
+}
+
+// spoil returns another average than the step's.
+func (t *trainer) spoil(step uint64, average []byte) []byte {
+	p, w := t.peer, t.peer.w
+	if r := w.ledger.receipt(int(t.model.at.Stage), step); len(r.Members) == 1 && len(r.Dropped) == 0 && r.Members[0].Id == p.id {
+		w.judge.giveUpOnState() // a stage's only peer vouches for itself
+	}
+	t.model.astray = true
+	return binary.LittleEndian.AppendUint64(slices.Clip(average), p.id)
+}
+
+// endTie does what an organiser is told to when a tie recurs: it revokes the parties that are faulty or gone.
+func (w *world) endTie(r *pb.Receipt) {
+	if len(r.Tie) == 0 {
+		return
+	}
+	w.tally.Tied++
+	if len(w.ledger.receipt(int(r.Stage), r.Step-1).GetTie()) == 0 || (w.now < w.calmAt && (w.story != Ties || w.chance(0.7))) {
+		return
+	}
+	for _, party := range r.Tie {
+		m := w.byID[party.Id]
+		isGone := m.gone || m.id != party.Id
+		if slices.Contains(w.revoked, party.Id) || (!isGone && w.now >= m.habits.faultyUntil) {
+			continue
+		}
+		w.say("world", "the organiser revokes %s", w.nameOf(party.Id))
+		w.tally.Revoked++
+		w.revoked = append(w.revoked, party.Id)
+		for _, t := range w.terms {
+			t.conductor.Revoke(party.Id)
+		}
+		if !isGone {
+			m.gone = true
+			m.stop()
+			w.after(max(0, w.calmAt-w.now), func() { w.findOwner(0) }) // nobody may be left to abort a step
+		}
+	}
+}
