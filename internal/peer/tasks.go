@@ -139,7 +139,7 @@ func (w *workbench) sit() (seated bool, err error) {
 		if w.State != nil && w.State.Stage != int(course.Stage) {
 			return false, failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and ask again", course.Stage)
 		}
-		if seated = w.station.Sit(now); !seated {
+		if seated = w.station.Sit(now, w.State != nil); !seated {
 			return false, failure(trainer.CodeUnavailable, "another trainer works on this peer's microbatches: stop it, or give this one a peer of its own")
 		}
 		ring(w.reportBell)

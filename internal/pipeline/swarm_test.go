@@ -143,7 +143,7 @@ func (s *swarm) start(p *peer) {
 
 func (s *swarm) seatTrainer(p *peer) {
 	p.station.Rise()
-	p.seated = p.station.Sit(s.now)
+	p.seated = p.station.Sit(s.now, true)
 	p.sitting, p.finished, p.kept = p.sitting+1, 0, map[uint64]bool{}
 }
 

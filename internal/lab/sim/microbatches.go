@@ -32,7 +32,7 @@ func (t *trainer) pipe() (over, void bool) {
 		if c.model.at != nil && c.model.at.Stage != course.Stage {
 			return false, true
 		}
-		c.seated, c.kept = p.station.Sit(p.clock()), map[uint64]bool{}
+		c.seated, c.kept = p.station.Sit(p.clock(), c.model.at != nil), map[uint64]bool{}
 		p.ring()
 	}
 	if !c.seated {

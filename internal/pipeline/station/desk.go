@@ -43,6 +43,7 @@ type desk struct {
 type sitting struct {
 	seated    bool
 	stage     uint32
+	hasState  bool // it has that stage's weights, and can serve no other
 	worked    bool // it has had a task
 	void      bool // another plan has taken over its step
 	current   *microbatch
@@ -70,7 +71,7 @@ func (d *desk) lose(number uint64) {
 
 // turn is the change to another step or plan.
 func (d *desk) turn(course *pb.Course) {
-	d.void = d.void || (d.seated && d.step == course.Step && (d.worked || d.stage != course.Stage))
+	d.void = d.void || (d.seated && d.step == course.Step && (d.worked || (d.hasState && d.stage != course.Stage)))
 	if !d.timed && d.step > 0 && d.step < course.Step {
 		// A peer that is too slow to be given anything would never show that it has recovered.
 		d.passS = [2]float64{d.passS[0] / 2, d.passS[1] / 2}
@@ -126,11 +127,12 @@ func (s *Station) Await(now time.Time, step uint64) {
 }
 
 // Sit gives the station a trainer for the step and stage of its course. It reports false if there is one already.
-func (s *Station) Sit(now time.Time) bool {
+// A trainer without a state learns its stage from its tasks, so until the first a new plan may still move it.
+func (s *Station) Sit(now time.Time, hasState bool) bool {
 	if s.desk.seated {
 		return false
 	}
-	s.desk.step, s.desk.idle, s.desk.sitting = s.course.Step, false, sitting{seated: true, stage: s.course.Stage}
+	s.desk.step, s.desk.idle, s.desk.sitting = s.course.Step, false, sitting{seated: true, stage: s.course.Stage, hasState: hasState}
 	s.Tick(now)
 	return true
 }

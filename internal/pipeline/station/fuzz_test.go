@@ -54,7 +54,7 @@ func (l *garbledLine) nextStep() {
 		course.Pipeline = &pb.Pipeline{Microbatches: lineMicrobatches, ActivationBytes: lineActivationBytes} // they size buffers
 		s.Rise()
 		if s.Follow(l.now, course); s.Course() != nil {
-			s.Sit(l.now)
+			s.Sit(l.now, true)
 		}
 	}
 }
