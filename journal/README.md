@@ -45,6 +45,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [The ledger: etcd that does not vote with amnesia](06-the-ledger.md)
 - [The founder that ran alone](23-the-lone-founder.md)
 - [Failover: agree on a successor, instead of drawing lots](37-failover.md)
+- [A leader that is alive and does nothing](56-a-stuck-leader.md)
 - [Lost history](38-lost-history.md)
 - [A ledger that rots](40-a-ledger-that-rots.md)
 - [Running it for months: the roster, retiring, and what trying the guide found](29-operating.md)

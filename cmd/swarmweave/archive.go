@@ -25,6 +25,7 @@ type archiveCommand struct {
 
 func (c archiveCommand) Run(ctx context.Context, log *slog.Logger) error {
 	const mbit = 1e6 / 8
+	asDaemon(log)
 	token, err := identity.ParseToken(c.Token)
 	if err != nil {
 		return err

@@ -9,6 +9,8 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/coordinator/supervisor"
 	"github.com/commonweal/swarmweave/internal/ledger"
@@ -23,15 +25,17 @@ type coordinatorCommand struct {
 	Worker  bool   `hidden:"" env:"-" help:"Do the work in this process. The coordinator starts its child so."`
 }
 
-func (c coordinatorCommand) Run(ctx context.Context, log *slog.Logger) error {
+func (c coordinatorCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Context) error {
+	asDaemon(log)
 	if c.Worker {
 		return c.work(ctx, log)
 	}
-	return c.supervise(ctx, log)
+	return c.supervise(ctx, log, cli)
 }
 
-// supervise runs this command again as a child, because etcd crashes the process in which it reads a damaged page.
-func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger) error {
+// supervise runs this command again as a child, because etcd crashes the process in which it reads a damaged page,
+// and a coordinator that is stuck ends its own.
+func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger, cli *kong.Context) error {
 	program, err := os.Executable()
 	if err != nil {
 		return fmt.Errorf("cannot find this program's file (%w): start it by its full path", err)
@@ -42,8 +46,8 @@ func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger) err
 			force := fmt.Sprint("--force=", c.Force && !restarted)
 			return exec.Command(program, slices.Concat(os.Args[1:], []string{"--worker", "--tethered", force})...) //nolint:gosec,noctx // ourselves
 		},
-		Recoverable: func(report string) bool { return ledger.ExplainCrash(c.Dir, report, log) },
-		Stderr:      os.Stderr,
+		Recoverable: func(report string) bool { return coordinator.ExplainCrash(c.Dir, report, log) },
+		Stderr:      cli.Stderr,
 	}.Run(ctx)
 	if err != nil {
 		return fmt.Errorf("cannot start the coordinator's worker (%w): check that %s is still there", err, program)
@@ -52,7 +56,7 @@ func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger) err
 		log.Error("the coordinator's worker was killed; check the machine's memory", "signal", code-supervisor.Signalled)
 	}
 	if code != 0 {
-		os.Exit(code)
+		cli.Exit(code)
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"io"
-	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -13,15 +12,13 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
 
-	"github.com/commonweal/swarmweave/internal/observe/terminal"
 	"github.com/commonweal/swarmweave/internal/peer/settings"
 )
 
 type commands struct {
-	LogLevel  slog.Level `default:"info" help:"What to log: debug, info, warn or error."`
-	LogFormat string     `default:"text" enum:"text,json" help:"How to log: text or json."`
-	Config    string     `placeholder:"FILE" help:"A YAML file of settings, such as 'port: 7400'. A flag beats a variable, and a variable beats the file."`
-	Tethered  bool       `help:"Stop, as on SIGTERM, when standard input ends: for a program that starts this one and may be killed."`
+	logFlags
+	Config   string `placeholder:"FILE" help:"A YAML file of settings, such as 'port: 7400'. A flag beats a variable, and a variable beats the file."`
+	Tethered bool   `help:"Stop, as on SIGTERM, when standard input ends: for a program that starts this one and may be killed."`
 
 	Demo        demoCommand        `cmd:"" help:"Watch a three-continent swarm average, with equal slices and with weighted ones."`
 	Peer        peerCommand        `cmd:"" help:"Volunteer this machine for a run."`
@@ -62,17 +59,11 @@ func main() {
 			stop()
 		}()
 	}
-	cli.FatalIfErrorf(cli.Run(flags.logger()))
-}
-
-// logger returns the log, and if that goes to a terminal, the line below it.
-func (c *commands) logger() (*slog.Logger, *terminal.Line) {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	log, stderr, line := flags.open()
+	defer stderr.Flush()
+	parser.Stderr, parser.Exit = stderr, func(code int) {
+		stderr.Flush()
+		os.Exit(code)
 	}
-	if line := terminal.LineOf(os.Stderr); line != nil {
-		return slog.New(slog.NewTextHandler(line, options)), line
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	cli.FatalIfErrorf(cli.Run(log, line))
 }

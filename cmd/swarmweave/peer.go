@@ -50,6 +50,7 @@ type peerCommand struct {
 }
 
 func (c peerCommand) Run(ctx context.Context, log *slog.Logger, line *terminal.Line) error {
+	asDaemon(log)
 	config, err := c.config(log)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/coordinator/watchdog"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -32,6 +33,7 @@ type Coordinator struct {
 	scribe      control.Scribe
 	relay       relay
 	traced      traced
+	watchdog    watchdog.Watchdog
 	// term is nil unless this coordinator conducts. It changes only under the lock, for which reports need not wait.
 	term atomic.Pointer[term]
 
@@ -81,6 +83,10 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 		return err
 	}
 	defer admin.Close()
+
+	served := make(chan struct{})
+	defer close(served)
+	go c.watchForStalls(served) // stopping can get stuck too
 
 	ctx, stop := context.WithCancel(ctx)
 	server := control.NewServer(credentials)

@@ -134,6 +134,7 @@ func (c *Coordinator) sendHeartbeats(ctx context.Context) {
 			return
 		case <-tick:
 		}
+		answered := c.watchdog.Begin(answering)
 		coordinators := c.ledger.Coordinators()
 		c.mu.Lock()
 		for s := range c.sessions {
@@ -145,5 +146,6 @@ func (c *Coordinator) sendHeartbeats(ctx context.Context) {
 			}
 		}
 		c.mu.Unlock()
+		answered()
 	}
 }

@@ -85,6 +85,7 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 	c.running.Go(func() { c.plan(t) })
 
 	for tick := time.Tick(conductor.TickEvery); ctx.Err() == nil; {
+		conducted := c.watchdog.Begin(conducting)
 		select {
 		case <-ctx.Done():
 		case <-tick:
@@ -95,6 +96,7 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 		case first := <-t.stored:
 			c.drive(t, func(now time.Time) { t.conductor.Stored(now, waiting(t.stored, first)...) })
 		}
+		conducted()
 	}
 	return context.Cause(ctx)
 }
@@ -120,6 +122,7 @@ func (c *Coordinator) endTerm() {
 
 // claim takes a new epoch and only then reads the ledger, so that no older conductor's write can follow.
 func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Config, error) {
+	defer c.watchdog.Begin(writing)()
 	ctx, cancel := context.WithTimeout(ctx, 3*ledgerTimeout)
 	defer cancel()
 	config := conductor.Config{Settings: c.ledger.Settings(), ChunkValues: vector.ChunkValues, Log: c.log, Abreast: inParallel}
@@ -170,7 +173,7 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 // commit stores a receipt, and only then lets the conductor announce it.
 func (c *Coordinator) commit(t *term, receipt *pb.Receipt) {
 	began := time.Now()
-	if t.store(func(ctx context.Context) error { return t.ledger.Commit(ctx, receipt) }) {
+	if c.store(t, func(ctx context.Context) error { return t.ledger.Commit(ctx, receipt) }) {
 		t.stored <- receipt
 		c.log.Info("decided", "stage", receipt.Stage, "step", receipt.Step, "members", len(receipt.Members), "attempt", receipt.Attempt,
 			"elapsed_ms", receipt.ElapsedMs, "stored_in", time.Since(began), "aborted", receipt.Aborted)
@@ -178,7 +181,8 @@ func (c *Coordinator) commit(t *term, receipt *pb.Receipt) {
 }
 
 // store repeats a write until its outcome is known. If it failed, so has the term.
-func (t *term) store(write func(context.Context) error) bool {
+func (c *Coordinator) store(t *term, write func(context.Context) error) bool {
+	defer c.watchdog.Begin(writing)()
 	for t.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(t.ctx, ledgerTimeout)
 		err := write(ctx)
@@ -202,13 +206,15 @@ func (c *Coordinator) plan(t *term) {
 		if survey == nil {
 			continue
 		}
-		if err := survey.Place(); err != nil {
+		placed := c.watchdog.Begin(planning)
+		err := survey.Place()
+		if placed(); err != nil {
 			c.log.Error("cannot place the peers", "error", err)
 			continue
 		}
 		var plan *pb.Plan
 		c.drive(t, func(time.Time) { plan = t.conductor.Propose(survey) })
-		if plan != nil && t.store(func(ctx context.Context) error { return t.ledger.StorePlan(ctx, plan) }) {
+		if plan != nil && c.store(t, func(ctx context.Context) error { return t.ledger.StorePlan(ctx, plan) }) {
 			c.drive(t, t.conductor.PlanStored)
 		}
 	}

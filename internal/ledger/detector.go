@@ -125,11 +125,18 @@ func (d *detector) suspect(end position) {
 	}
 }
 
-// followers are the other followers that vote and can be heard.
+// heard are the other voters that can be heard.
+func (d *detector) heard() []string {
+	return slices.DeleteFunc(slices.Clone(d.voters), func(address string) bool {
+		return d.neighbours[address] == nil || d.neighbours[address].silence >= deadAfter
+	})
+}
+
+// followers are those of them that do not lead.
 func (d *detector) followers() (followers []*neighbour) {
-	for _, address := range d.voters {
-		if n := d.neighbours[address]; n != nil && address != d.leader && n.silence < deadAfter {
-			followers = append(followers, n)
+	for _, address := range d.heard() {
+		if address != d.leader {
+			followers = append(followers, d.neighbours[address])
 		}
 	}
 	return followers

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -49,6 +50,7 @@ type Ledger struct {
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
+	resigning  atomic.Bool
 
 	mu     sync.Mutex
 	leader string

@@ -32,7 +32,7 @@ type Job struct {
 	// Recoverable is asked about each crash, with Go's report of it, if there is one. If it says yes, it has told the
 	// user why, and the report is not shown.
 	Recoverable func(report string) bool
-	// Stderr gets what the worker prints there.
+	// Stderr gets what the worker prints there. It must not block, or the worker would.
 	Stderr io.Writer
 }
 

@@ -26,9 +26,14 @@ const (
 	values = chunks * vector.ChunkValues
 	// binaryVariable passes the binary on to a test that runs again in a namespace.
 	binaryVariable = "OUTSIDE_TEST_BINARY"
+	// trapVariable makes this binary a coordinator that a test can get stuck.
+	trapVariable = "OUTSIDE_TEST_TRAP"
 )
 
 func TestMain(m *testing.M) {
+	if os.Getenv(trapVariable) != "" {
+		runTrappedCoordinator()
+	}
 	if os.Getenv(binaryVariable) == "" {
 		dir := testkit.Must(os.MkdirTemp("", "outside-"))
 		defer os.RemoveAll(dir)
@@ -64,12 +69,18 @@ type volunteer struct {
 }
 
 func newSwarm(t *testing.T, address string, flags ...string) *swarm {
+	s := newRun(t, address, flags...)
+	s.coordinator = s.start((*exec.Cmd).Start, "coordinator", "--dir=run")
+	return s
+}
+
+// newRun starts no coordinator.
+func newRun(t *testing.T, address string, flags ...string) *swarm {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testkit.Patience)
 	t.Cleanup(cancel)
 	s := &swarm{T: t, ctx: ctx, address: address, dir: testkit.Must(os.MkdirTemp("", "swarm-"))} // t.TempDir may be too long for a socket
 	t.Cleanup(func() { os.RemoveAll(s.dir) })
 	s.invite = s.say(append([]string{"init", "--dir=run", "--address=" + address, fmt.Sprint("--values=", values)}, flags...)...)
-	s.coordinator = s.start((*exec.Cmd).Start, "coordinator", "--dir=run")
 	return s
 }
 
@@ -117,6 +128,11 @@ func (s *swarm) start(start func(*exec.Cmd) error, arguments ...string) *process
 }
 
 func (p *process) logged() string { return string(testkit.Must(os.ReadFile(p.log))) }
+
+func (p *process) awaitLine(t *testing.T, words string) {
+	t.Helper()
+	testkit.Eventually(t, "a line with "+words, func() bool { return strings.Contains(p.logged(), words) })
+}
 
 func (p *process) signal(signal os.Signal) { _ = p.Process.Signal(signal) } // it may have exited
 

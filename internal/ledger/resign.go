@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"context"
+	"math/rand/v2"
+)
+
+// Resign passes the lead to a coordinator that can be heard, if this one leads and there is one. It does not wait for
+// the outcome. Close hands over to etcd's favourite, but here it is any: the favourite may be resigning too.
+func (l *Ledger) Resign() {
+	heard := l.heard()
+	if leaderOf(l.server) != l.folder.address || len(heard) == 0 || !l.resigning.CompareAndSwap(false, true) {
+		return
+	}
+	successor := votersAmong(l.server.Cluster().Members())[heard[rand.IntN(len(heard))]]
+	go func() {
+		defer l.resigning.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), electionTicks*tick) // Raft gives up then too.
+		defer cancel()
+		_ = l.server.MoveLeader(ctx, uint64(l.server.MemberID()), uint64(successor)) // Leads shows whether it worked.
+	}()
+}
+
+// HearsAll says whether all the other voters are up and have caught up, so that this one could restart without waiting.
+func (l *Ledger) HearsAll() bool { return len(l.heard()) == l.Voters()-1 }
+
+// heard lists the other voters whose heartbeats arrive.
+func (l *Ledger) heard() (addresses []string) {
+	if m := l.replica.monitor.Load(); m != nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		addresses = m.detector.heard()
+	}
+	return addresses
+}
