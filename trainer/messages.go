@@ -159,6 +159,8 @@ type Tensor struct {
 	Shape  []uint64 `json:"shape"`
 	Type   string   `json:"type,omitempty"`
 	Frozen bool     `json:"frozen,omitempty"`
+	// BaseName is its name in a base model, if adapters have changed that.
+	BaseName string `json:"base_name,omitempty"`
 }
 
 // A Run is the answer to a recipe that was accepted.

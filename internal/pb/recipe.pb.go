@@ -69,11 +69,13 @@ func (x *Recipe) GetStages() []*Recipe_Stage {
 }
 
 type Tensor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Shape         []uint64               `protobuf:"varint,2,rep,packed,name=shape,proto3" json:"shape,omitempty"`
-	Type          string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
-	Frozen        bool                   `protobuf:"varint,4,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Shape  []uint64               `protobuf:"varint,2,rep,packed,name=shape,proto3" json:"shape,omitempty"`
+	Type   string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
+	Frozen bool                   `protobuf:"varint,4,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// Its name in a base model, if adapters have changed that. The organiser's first weights may use either.
+	BaseName      string `protobuf:"bytes,5,opt,name=base_name,json=baseName,proto3" json:"base_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,13 @@ func (x *Tensor) GetFrozen() bool {
 		return x.Frozen
 	}
 	return false
+}
+
+func (x *Tensor) GetBaseName() string {
+	if x != nil {
+		return x.BaseName
+	}
+	return ""
 }
 
 type RecipeReply struct {
@@ -641,12 +650,13 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"^\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"{\n" +
 	"\x06Tensor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shape\x18\x02 \x03(\x04R\x05shape\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x16\n" +
-	"\x06frozen\x18\x04 \x01(\bR\x06frozen\"W\n" +
+	"\x06frozen\x18\x04 \x01(\bR\x06frozen\x12\x1b\n" +
+	"\tbase_name\x18\x05 \x01(\tR\bbaseName\"W\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +

@@ -50,7 +50,7 @@ func recipeMessage(stages []trainer.Recipe) *pb.Recipe {
 	for _, given := range stages {
 		stage := &pb.Recipe_Stage{Stage: given.Stage, ExtraValues: given.ExtraValues, Settings: given.Settings}
 		for _, t := range given.Tensors {
-			stage.Tensors = append(stage.Tensors, &pb.Tensor{Name: t.Name, Shape: t.Shape, Type: t.Type, Frozen: t.Frozen})
+			stage.Tensors = append(stage.Tensors, &pb.Tensor{Name: t.Name, Shape: t.Shape, Type: t.Type, Frozen: t.Frozen, BaseName: t.BaseName})
 		}
 		recipe.Stages = append(recipe.Stages, stage)
 	}

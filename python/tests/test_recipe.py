@@ -281,6 +281,29 @@ def test_a_run_starts_from_the_organisers_weights_and_optimizer_state(swarm_of, 
         torch.testing.assert_close(optimizer.part.module.state_dict(), trained.state_dict(), rtol=0, atol=1e-6)
 
 
+def test_adapters_start_from_the_organisers_plain_base_model(swarm_of, tmp_path, caplog):
+    import peft
+    import transformers
+
+    def llama():
+        sizes = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 2}
+        return transformers.LlamaForCausalLM(transformers.LlamaConfig(vocab_size=16, **sizes))
+
+    def lora():
+        return peft.get_peft_model(llama(), peft.LoraConfig(target_modules=["q_proj"], modules_to_save=["lm_head"]))
+
+    (base := llama()).save_pretrained(tmp_path)
+    swarm, ada = swarm_of(None, "ada", weights=tmp_path)
+    with pytest.raises(WrongRecipe, match=r'the file has no "base.weight"'):
+        wrap(ada, Lora(0))
+    first, tokens = wrap(ada, lora()), torch.arange(8)[None]
+    assert "lora_A" in caplog.text
+    torch.testing.assert_close(first.part.module(tokens).logits, base(tokens).logits)
+    first.part.module(tokens, labels=tokens).loss.backward()
+    assert first.step()
+    assert wrap(swarm.add_peer("ben"), lora()).part.digest() == first.part.digest()
+
+
 def batch(step, microbatch):
     return torch.full((2, 4), step + microbatch / 4), torch.zeros(2, 4)
 

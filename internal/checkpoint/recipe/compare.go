@@ -22,8 +22,13 @@ func compare(theirs, first *pb.Recipe_Stage) error {
 	if len(differences) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s has another recipe than %s, who came first in stage %d: %s. Train with the run's model and settings",
-		theirs.Author, first.Author, first.Stage, list(differences))
+	author := first.Author
+	if author == theirs.Author {
+		author = "an earlier trainer of that name"
+	}
+	return fmt.Errorf("%s has another recipe than %s, who came first in stage %d: %s. "+
+		"Train with the run's model and settings: to change them takes a new run",
+		theirs.Author, author, first.Stage, list(differences))
 }
 
 func compareTensors(theirs, first *pb.Recipe_Stage) (differences []string) {

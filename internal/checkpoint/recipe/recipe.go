@@ -3,6 +3,7 @@
 package recipe
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -82,13 +83,16 @@ func fit(stage *pb.Recipe_Stage, run *pb.Settings) error {
 }
 
 // fitWeights says what a recipe needs that the organiser's file does not have, or is nil.
+// Where the file has a frozen base, what is trained on top of it may be new, as adapters are.
 func fitWeights(stage *pb.Recipe_Stage, file *pb.WeightsFile) error {
 	var differences []string
 	given := byName(file.Tensors)
+	hasBase := slices.ContainsFunc(stage.Tensors, (*pb.Tensor).GetFrozen)
 	for _, tensor := range stage.Tensors {
-		if other := given[tensor.Name]; other == nil {
+		switch other := cmp.Or(given[tensor.Name], given[tensor.BaseName]); {
+		case other == nil && (tensor.Frozen || !hasBase):
 			differences = append(differences, "the file has no "+describe(tensor))
-		} else if !slices.Equal(tensor.Shape, other.Shape) {
+		case other != nil && !slices.Equal(tensor.Shape, other.Shape):
 			differences = append(differences, "it has "+describe(tensor)+" in place of "+describe(other))
 		}
 	}

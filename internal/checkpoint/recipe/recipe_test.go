@@ -27,6 +27,7 @@ func TestATrainerIsToldWhatDiffers(t *testing.T) {
 	for want, change := range map[string]func(*pb.Recipe_Stage){
 		"<nil>": unchanged,
 		"eve has another recipe than ada, who came first in stage 0: lr is 0.1 in place of 0.001": func(s *pb.Recipe_Stage) { s.Settings["lr"] = "0.1" },
+		"ada has another recipe than an earlier trainer of that name, who came first in stage 0":  func(s *pb.Recipe_Stage) { s.Author, s.Settings = "ada", nil },
 		"eps is 1 in place of unset":             func(s *pb.Recipe_Stage) { s.Settings["eps"] = "1" },
 		"lr is unset in place of 0.001":          func(s *pb.Recipe_Stage) { s.Settings = nil },
 		`"w" [3 2] in place of "w" [2 3]`:        func(s *pb.Recipe_Stage) { s.Tensors[0].Shape = []uint64{3, 2} },
@@ -55,7 +56,8 @@ func TestTheFirstRecipeMustFitTheRun(t *testing.T) {
 		"last stage is 1":                    {&pb.Settings{Stages: 2}, func(s *pb.Recipe_Stage) { s.Stage = 2 }},
 		"nothing to train":                   {&pb.Settings{Stages: 1}, func(s *pb.Recipe_Stage) { s.Tensors, s.ExtraValues = s.Tensors[2:], 5 }},
 		"use more stages":                    {&pb.Settings{Stages: 1}, func(s *pb.Recipe_Stage) { s.Tensors[0].Shape = []uint64{1 << 32, 1 << 32} }},
-		`the file has no "c" []`:             {&pb.Settings{Stages: 1, Weights: file}, func(s *pb.Recipe_Stage) { s.Tensors[1].Name = "c" }},
+		`the file has no "c" []`:             {&pb.Settings{Stages: 1, Weights: file}, func(s *pb.Recipe_Stage) { s.Tensors[1].Name, s.Tensors[2].Frozen = "c", false }},
+		`the file has no "c" [9]`:            {&pb.Settings{Stages: 1, Weights: file}, func(s *pb.Recipe_Stage) { s.Tensors[2].Name = "c" }},
 		`"base" [8] in place of "base" [9].`: {&pb.Settings{Stages: 1, Weights: file}, func(s *pb.Recipe_Stage) { s.Tensors[2].Shape[0] = 8 }},
 	} {
 		if _, err := recipe.Merge(c.run, nil, of("ada", c.change)); !strings.Contains(fmt.Sprint(err), want) {

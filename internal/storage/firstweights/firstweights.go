@@ -82,7 +82,7 @@ func (w *Weights) add(path string) error {
 		return fmt.Errorf("it is no safetensors file, as %w", err)
 	}
 	for _, tensor := range contents.Tensors {
-		if slices.ContainsFunc(w.tensors, func(t safetensors.Tensor) bool { return t.Name == tensor.Name }) {
+		if w.index(tensor.Name) >= 0 {
 			return fmt.Errorf("another file has a tensor %q too: give a folder with one model in it", tensor.Name)
 		}
 		if !strings.Contains(tensor.Name, settingsFolder) {
@@ -96,6 +96,10 @@ func (w *Weights) add(path string) error {
 		}
 	}
 	return nil
+}
+
+func (w *Weights) index(name string) int {
+	return slices.IndexFunc(w.tensors, func(t safetensors.Tensor) bool { return t.Name == name })
 }
 
 // Close ends the use of the weights, and of any that were cut from them.
@@ -149,11 +153,17 @@ func Load(dir string, wanted *pb.WeightsFile, progress io.Writer) (*Weights, err
 }
 
 // Cut returns one stage's tensors, with the optimizer's state of those that the stage trains.
+// A tensor that the file has only under its name in a base model is renamed.
 func (w *Weights) Cut(stage *pb.Recipe_Stage) *Weights {
 	frozen := map[string]bool{}
 	cut := &Weights{state: map[string]json.RawMessage{}}
 	for _, tensor := range stage.GetTensors() {
 		frozen[tensor.Name] = tensor.Frozen
+		if at := w.index(tensor.BaseName); at >= 0 && w.index(tensor.Name) < 0 {
+			renamed := w.tensors[at]
+			renamed.Name = tensor.Name
+			cut.tensors = append(cut.tensors, renamed)
+		}
 		if state, ok := w.state[tensor.Name]; ok && !tensor.Frozen {
 			cut.state[tensor.Name] = state
 		}

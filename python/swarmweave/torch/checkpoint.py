@@ -4,7 +4,9 @@ The weights have their names in the whole model. The optimizer's tensors are `op
 values and the scheduler's are JSON in the metadata. So any file of weights is a checkpoint too, with a new optimizer.
 """
 
+import contextlib
 import json
+import logging
 import struct
 from collections import Counter
 from collections.abc import Mapping
@@ -19,6 +21,11 @@ from torch.optim.lr_scheduler import LRScheduler
 from ..errors import Error
 
 Tensors = dict[str, torch.Tensor]
+
+log = logging.getLogger("swarmweave")
+
+# These choose how an update is computed, or name its tensors. Each trainer has its own, so no state has them.
+SWITCHES = {"param_names", "foreach", "fused", "capturable", "differentiable", "verbose"}
 
 DTYPES = {
     torch.float64: "F64",
@@ -40,7 +47,10 @@ DTYPES = {
 def save(file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> None:
     """Writes the weights, which must include all that the optimizer has, and the state of their training."""
     tensors, names, saved = dict(weights), _names_in(optimizer, weights), optimizer.state_dict()
-    groups = [group | {"params": [names[i] for i in group["params"]]} for group in saved["param_groups"]]
+    groups = [
+        {key: group[key] for key in group.keys() - SWITCHES} | {"params": [names[i] for i in group["params"]]}
+        for group in saved["param_groups"]
+    ]
     others: dict[str, dict[str, Any]] = {}
     for index, state in saved["state"].items():
         for key, value in state.items():
@@ -65,12 +75,12 @@ def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRSchedul
     except SafetensorError as error:
         raise Error(f"the stage's state is no safetensors file ({error}): use the run's own trainer") from error
     with file:
-        _load_weights(file, weights)
         training = {
             name: _decode(json.loads(text), file)
             for name, text in (file.metadata() or {}).items()
             if name in ("optimizer", "scheduler")
         }
+        _load_weights(file, weights if "groups" in training.get("optimizer", {}) else _without_new(file, weights))
         _load_optimizer(file, training.get("optimizer", {}), optimizer, _names_in(optimizer, weights))
         if scheduler and "scheduler" in training:
             scheduler.load_state_dict(training["scheduler"])
@@ -104,6 +114,13 @@ def _names_in(optimizer: Optimizer, weights: Tensors) -> list[str]:
     return [names[id(parameter)] for group in optimizer.param_groups for parameter in group["params"]]
 
 
+def _without_new(file: Any, weights: Tensors) -> Tensors:
+    """A base model has no adapters, which then keep the values that they were made with."""
+    if new := {name for name, weight in weights.items() if weight.requires_grad} - set(file.keys()):
+        log.warning("the first weights lack %d trained tensors, which start anew: %.200s", len(new), sorted(new))
+    return {name: weight for name, weight in weights.items() if name not in new}
+
+
 def _load_weights(file: Any, weights: Tensors) -> None:
     saved = set(file.keys())
     for name, weight in weights.items():
@@ -123,7 +140,11 @@ def _load_optimizer(file: Any, saved: dict[str, Any], optimizer: Optimizer, name
         if name in indices:
             state.setdefault(indices[name], {})[key] = file.get_tensor(tensor).clone()  # or it would map the file
     groups = [group | {"params": [indices[name] for name in group["params"]]} for group in saved.get("groups", [])]
-    optimizer.load_state_dict({"state": state, "param_groups": groups or optimizer.state_dict()["param_groups"]})
+    own = optimizer.state_dict()["param_groups"]
+    merged = [ours | theirs for ours, theirs in zip(own, groups or own, strict=True)]
+    # Or torch would round the float32 scalars of NAdam and ASGD to the weights' type. Another run's state is converted.
+    with getattr(torch.optim, "preserve_state_dtype_on_load", contextlib.nullcontext)(bool(groups)):
+        optimizer.load_state_dict({"state": state, "param_groups": merged})
 
 
 def _encode(value: Any, path: str, tensors: Tensors) -> Any:

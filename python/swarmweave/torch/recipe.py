@@ -2,21 +2,28 @@
 
 import functools
 import hashlib
+import inspect
+import os
+import re
 import weakref
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import torch
 
+from ..errors import Error
 from ..messages import Json
 from . import usage
+from .checkpoint import SWITCHES
 from .part import Part
 
 Settings = dict[str, str]
 
-# These choose how an update is computed, or name its tensors, and each volunteer may have its own.
-NOT_SETTINGS = {"params", "param_names", "foreach", "fused", "capturable", "differentiable", "verbose"}
+NOT_SETTINGS = {"params", *SWITCHES}
+# What PEFT and torch.compile add to the names of a model's tensors.
+WRAPPERS = re.compile(r"\b(base_model\.model|base_layer|original_module|modules_to_save\.\w+|_orig_mod)\.")
 # A scheduler's function cannot be compared, but its values can.
 SAMPLED_STEPS = [0, *(2**power for power in range(21))]
 
@@ -42,10 +49,12 @@ def dials(part: Part) -> Dials:
 def describe(part: Part, stage: int) -> Json:
     """The recipe of a part."""
     if part.optimizer not in _first_settings:
+        _check_usable(part)
         _first_settings[part.optimizer] = dict(_settings(part))
     trained = part.parameters()
     tensors = [
         {"name": name, "shape": list(weight.shape), "type": str(weight.dtype), "frozen": name not in trained}
+        | ({"base_name": WRAPPERS.sub("", name)} if WRAPPERS.search(name) else {})
         for name, weight in part.weights().items()
     ]
     settings = _first_settings[part.optimizer]
@@ -61,6 +70,21 @@ def describe_changed(part: Part, stage: int, settled: Dials) -> Json:
     }
     described = describe(part, stage)
     return described | {"settings": described["settings"] | changed}
+
+
+def _check_usable(part: Part) -> None:
+    """Declines what would fail in its first step. By then it would be the run's recipe for good."""
+    for stepper in filter(None, [part.optimizer, part.scheduler]):
+        arguments = list(inspect.signature(type(stepper).step).parameters.values())[1:]
+        if needed := [a.name for a in arguments if a.default is a.empty and a.kind is a.POSITIONAL_OR_KEYWORD]:
+            raise Error(
+                f"{type(stepper).__name__}.step needs {' and '.join(needed)}, but a step must follow from the average "
+                "alone, so that every peer takes the same one: choose a class that needs nothing else"
+            )
+    if isinstance(part.optimizer, torch.optim.SparseAdam):
+        raise Error("SparseAdam needs sparse gradients, but an average is dense: use Adam, and sparse=False")
+    with Path(os.devnull).open("wb") as nowhere:
+        part.save(nowhere)
 
 
 def _settings(part: Part) -> Iterator[tuple[str, str]]:

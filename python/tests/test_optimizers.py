@@ -1,0 +1,78 @@
+"""Every class of torch.optim trains, or is declined at the wrapping. examples/optimizers.py is the full form."""
+
+import io
+from pathlib import Path
+
+import pytest
+import torch
+
+import optimizers
+import swarmweave
+from swarmweave.torch import Optimizer, Part, recipe
+
+DECLINED = {"LBFGS": "needs closure", "ReduceLROnPlateau": "needs metrics", "SparseAdam": "sparse gradients"}
+
+
+def train(part, steps):
+    for _ in range(steps):
+        for name, gradient in part.gradients().items():
+            gradient.copy_(part.parameters()[name].detach().sin())
+        part.optimizer.step()
+        if part.scheduler:
+            part.scheduler.step()
+
+
+def saved(part):
+    file = io.BytesIO()
+    part.save(file)
+    return file.getvalue()
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("name", sorted(optimizers.CLASSES.keys() - DECLINED))
+def test_a_late_joiner_has_the_same_recipe_and_goes_on_to_the_same_bytes(tmp_path, name, dtype):
+    first, late = optimizers.build(name, dtype), optimizers.build(name, dtype)
+    assert recipe.describe(first, 0) == recipe.describe(late, 0)
+    train(first, 12)
+    (tmp_path / "state").write_bytes(saved(first))
+    late.load(str(tmp_path / "state"))
+    train(first, 24)
+    train(late, 24)
+    assert saved(late) == saved(first)
+
+
+def test_what_cannot_step_on_an_average_is_declined_before_it_is_the_recipe(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    parts = {reason: optimizers.build(name, torch.float32) for name, reason in DECLINED.items()}
+    parts["cannot save"] = optimizers.build("StepLR", torch.float32)
+    parts["cannot save"].scheduler.log = io.StringIO()
+    for reason, part in parts.items():
+        with pytest.raises(swarmweave.Error, match=reason):
+            Optimizer(ada, part.module, part.optimizer, part.scheduler)
+    assert ada.check_recipe().missing == [0]
+
+
+def test_three_peers_of_which_one_has_other_kernels_and_one_is_late():
+    with optimizers.processes() as pools:
+        sound, outcome = optimizers.run(pools, "OneCycleLR", torch.float32, 50)
+    assert sound, outcome
+
+
+def test_the_guide_names_every_class():
+    guide = (Path(__file__).parents[2] / "docs" / "pytorch.md").read_text()
+    assert [name for name in optimizers.CLASSES if f"`{name}`" not in guide] == []
+
+
+@pytest.mark.parametrize("switch", ["capturable", "differentiable", "foreach", "fused"])
+def test_a_state_leaves_each_trainer_its_own_switches(tmp_path, switch):
+    def new_part(**switches):
+        model = torch.nn.Linear(2, 2)
+        return Part(model, torch.optim.AdamW(model.parameters(), **switches))
+
+    first, late = new_part(**{switch: True}), new_part()
+    (tmp_path / "state").write_bytes(saved(first))
+    for part in (first, late):
+        part.load(str(tmp_path / "state"))
+    assert (first.optimizer.param_groups[0][switch], bool(late.optimizer.param_groups[0][switch])) == (True, False)
+    assert saved(late) == saved(first)
+    train(late, 1)
