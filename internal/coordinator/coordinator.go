@@ -36,6 +36,8 @@ type Coordinator struct {
 	watchdog    watchdog.Watchdog
 	// term is nil unless this coordinator conducts. It changes only under the lock, for which reports need not wait.
 	term atomic.Pointer[term]
+	// recordedAt is when this coordinator last saw the open rounds recorded, by whichever leader.
+	recordedAt atomic.Value
 
 	mu       sync.Mutex
 	sessions map[*session]bool
@@ -96,6 +98,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	c.running.Go(func() { _ = server.Serve(control.Tuned{Listener: listener}) }) // it ends only by Stop
 	c.running.Go(func() { c.sendHeartbeats(ctx) })
 	c.running.Go(func() { _ = l.WatchRevoked(ctx, c.applyRevocation) }) // it ends only with the ledger
+	c.running.Go(func() { _ = l.WatchRounds(ctx, func() { c.recordedAt.Store(time.Now()) }) })
 	c.running.Go(func() {
 		c.awaitValues(ctx)
 		w.WithRecord(func(*observe.Record) { w.record = observe.New(l.Settings()) }) // which are whole only now

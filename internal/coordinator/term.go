@@ -131,6 +131,10 @@ func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Confi
 		return nil, config, err
 	}
 	config.Epoch = claimed.Epoch
+	config.RecordedAt, _ = c.recordedAt.Load().(time.Time)
+	if config.Record, err = claimed.Rounds(ctx); err != nil {
+		return nil, config, err
+	}
 	config.Plans, config.LastReceipts, err = claimed.Inheritance(ctx)
 	return claimed, config, err
 }
@@ -167,6 +171,16 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 	}
 	for _, receipt := range out.Receipts {
 		c.running.Go(func() { c.commit(t, receipt) })
+	}
+	if out.Record != nil {
+		c.running.Go(func() { c.record(t, out.Record) })
+	}
+}
+
+// record stores what must outlive this term. No receipt waits for it.
+func (c *Coordinator) record(t *term, record *pb.RoundRecord) {
+	if t.store(func(ctx context.Context) error { return t.ledger.RecordRounds(ctx, record) }) {
+		c.drive(t, func(now time.Time) { t.conductor.Recorded(now, record) })
 	}
 }
 

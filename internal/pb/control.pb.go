@@ -716,9 +716,7 @@ type Pace struct {
 	// For an owner: the set of seats whose parts it is to copy to its mirrors.
 	MirroredSeats []byte `protobuf:"bytes,9,opt,name=mirrored_seats,json=mirroredSeats,proto3" json:"mirrored_seats,omitempty"`
 	// And after those, everybody else's.
-	MirrorAll bool `protobuf:"varint,11,opt,name=mirror_all,json=mirrorAll,proto3" json:"mirror_all,omitempty"`
-	// Absent until the first hand-in.
-	Clock         *Clock `protobuf:"bytes,10,opt,name=clock,proto3" json:"clock,omitempty"`
+	MirrorAll     bool `protobuf:"varint,11,opt,name=mirror_all,json=mirrorAll,proto3" json:"mirror_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,84 +821,6 @@ func (x *Pace) GetMirrorAll() bool {
 	return false
 }
 
-func (x *Pace) GetClock() *Clock {
-	if x != nil {
-		return x.Clock
-	}
-	return nil
-}
-
-// A Clock is how far a round has come. Peers keep it for the next conductor, so that the round's hard end stands.
-type Clock struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Step  uint64                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
-	Stage uint32                 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
-	// Since the first hand-in, without the times in which there was no conductor.
-	ElapsedMs uint32 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	// The attempt whose membership has closed, or 0.
-	ClosedAttempt uint32 `protobuf:"varint,4,opt,name=closed_attempt,json=closedAttempt,proto3" json:"closed_attempt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Clock) Reset() {
-	*x = Clock{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Clock) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Clock) ProtoMessage() {}
-
-func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Clock.ProtoReflect.Descriptor instead.
-func (*Clock) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Clock) GetStep() uint64 {
-	if x != nil {
-		return x.Step
-	}
-	return 0
-}
-
-func (x *Clock) GetStage() uint32 {
-	if x != nil {
-		return x.Stage
-	}
-	return 0
-}
-
-func (x *Clock) GetElapsedMs() uint32 {
-	if x != nil {
-		return x.ElapsedMs
-	}
-	return 0
-}
-
-func (x *Clock) GetClosedAttempt() uint32 {
-	if x != nil {
-		return x.ClosedAttempt
-	}
-	return 0
-}
-
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero in the heartbeat of a coordinator that does not conduct.
@@ -935,7 +855,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +867,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +880,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Order) GetEpoch() uint64 {
@@ -1092,9 +1012,6 @@ type Hello struct {
 	DownLimit float32   `protobuf:"fixed32,3,opt,name=down_limit,json=downLimit,proto3" json:"down_limit,omitempty"`
 	Estimate  *Estimate `protobuf:"bytes,4,opt,name=estimate,proto3" json:"estimate,omitempty"`
 	Schedule  *Schedule `protobuf:"bytes,5,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	// The last that the peer was told, and how long ago.
-	Clock      *Clock `protobuf:"bytes,6,opt,name=clock,proto3" json:"clock,omitempty"`
-	ClockAgeMs uint32 `protobuf:"varint,7,opt,name=clock_age_ms,json=clockAgeMs,proto3" json:"clock_age_ms,omitempty"`
 	// What the machine has for a stage's weights and gradient. Zero if it has not said.
 	StageMemoryBytes uint64 `protobuf:"varint,30,opt,name=stage_memory_bytes,json=stageMemoryBytes,proto3" json:"stage_memory_bytes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1103,7 +1020,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1032,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1045,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hello) GetDeclared() float32 {
@@ -1166,20 +1083,6 @@ func (x *Hello) GetSchedule() *Schedule {
 	return nil
 }
 
-func (x *Hello) GetClock() *Clock {
-	if x != nil {
-		return x.Clock
-	}
-	return nil
-}
-
-func (x *Hello) GetClockAgeMs() uint32 {
-	if x != nil {
-		return x.ClockAgeMs
-	}
-	return 0
-}
-
 func (x *Hello) GetStageMemoryBytes() uint64 {
 	if x != nil {
 		return x.StageMemoryBytes
@@ -1209,7 +1112,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1124,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1137,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetFlows() []*Progress_Flow {
@@ -1314,7 +1217,7 @@ type Norms struct {
 
 func (x *Norms) Reset() {
 	*x = Norms{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1229,7 @@ func (x *Norms) String() string {
 func (*Norms) ProtoMessage() {}
 
 func (x *Norms) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1242,7 @@ func (x *Norms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Norms.ProtoReflect.Descriptor instead.
 func (*Norms) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Norms) GetPartSquares() []float64 {
@@ -1377,7 +1280,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1292,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1305,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Traffic) GetIntervalUs() uint32 {
@@ -1451,7 +1354,7 @@ type HandIn struct {
 
 func (x *HandIn) Reset() {
 	*x = HandIn{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1366,7 @@ func (x *HandIn) String() string {
 func (*HandIn) ProtoMessage() {}
 
 func (x *HandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1379,7 @@ func (x *HandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandIn.ProtoReflect.Descriptor instead.
 func (*HandIn) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HandIn) GetId() uint64 {
@@ -1532,7 +1435,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1447,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1460,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Miss) GetStep() uint64 {
@@ -1610,7 +1513,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1525,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1538,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Report) GetLife() uint64 {
@@ -1806,7 +1709,7 @@ type Pace_Flow struct {
 
 func (x *Pace_Flow) Reset() {
 	*x = Pace_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1721,7 @@ func (x *Pace_Flow) String() string {
 func (*Pace_Flow) ProtoMessage() {}
 
 func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1813,7 @@ type Progress_Flow struct {
 
 func (x *Progress_Flow) Reset() {
 	*x = Progress_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +1825,7 @@ func (x *Progress_Flow) String() string {
 func (*Progress_Flow) ProtoMessage() {}
 
 func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +1838,7 @@ func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Flow.ProtoReflect.Descriptor instead.
 func (*Progress_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Progress_Flow) GetSeat() uint32 {
@@ -2013,7 +1916,7 @@ type Traffic_Neighbour struct {
 
 func (x *Traffic_Neighbour) Reset() {
 	*x = Traffic_Neighbour{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +1928,7 @@ func (x *Traffic_Neighbour) String() string {
 func (*Traffic_Neighbour) ProtoMessage() {}
 
 func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +1941,7 @@ func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Neighbour.ProtoReflect.Descriptor instead.
 func (*Traffic_Neighbour) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Traffic_Neighbour) GetSeat() uint32 {
@@ -2148,7 +2051,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"provenDown\x12\x1b\n" +
 	"\tup_filled\x18\x06 \x01(\bR\bupFilled\x12\x1f\n" +
 	"\vdown_filled\x18\a \x01(\bR\n" +
-	"downFilled\"\xb7\x04\n" +
+	"downFilled\"\x8b\x04\n" +
 	"\x04Pace\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12.\n" +
 	"\x05flows\x18\x02 \x03(\v2\x18.swarmweave.v1.Pace.FlowR\x05flows\x123\n" +
@@ -2160,9 +2063,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\acrowded\x18\b \x01(\bR\acrowded\x12%\n" +
 	"\x0emirrored_seats\x18\t \x01(\fR\rmirroredSeats\x12\x1d\n" +
 	"\n" +
-	"mirror_all\x18\v \x01(\bR\tmirrorAll\x12*\n" +
-	"\x05clock\x18\n" +
-	" \x01(\v2\x14.swarmweave.v1.ClockR\x05clock\x1a\xcb\x01\n" +
+	"mirror_all\x18\v \x01(\bR\tmirrorAll\x1a\xcb\x01\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x18\n" +
@@ -2172,13 +2073,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05flush\x18\x06 \x01(\bR\x05flush\x12 \n" +
 	"\fstand_in_for\x18\a \x03(\rR\n" +
 	"standInFor\x12\x1b\n" +
-	"\tstands_in\x18\b \x01(\bR\bstandsIn\"w\n" +
-	"\x05Clock\x12\x12\n" +
-	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
-	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x1d\n" +
-	"\n" +
-	"elapsed_ms\x18\x03 \x01(\rR\telapsedMs\x12%\n" +
-	"\x0eclosed_attempt\x18\x04 \x01(\rR\rclosedAttempt\"\x9e\x05\n" +
+	"\tstands_in\x18\b \x01(\bR\bstandsIn\"\x9e\x05\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +
@@ -2197,17 +2092,14 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\rshort_receipt\x18\b \x01(\fR\fshortReceipt\x12%\n" +
 	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\x12\x1b\n" +
 	"\tsame_pace\x18\n" +
-	" \x01(\bR\bsamePace\"\xd5\x02\n" +
+	" \x01(\bR\bsamePace\"\x87\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\bdeclared\x18\x01 \x01(\x02H\x00R\bdeclared\x88\x01\x01\x12\x19\n" +
 	"\bup_limit\x18\x02 \x01(\x02R\aupLimit\x12\x1d\n" +
 	"\n" +
 	"down_limit\x18\x03 \x01(\x02R\tdownLimit\x123\n" +
 	"\bestimate\x18\x04 \x01(\v2\x17.swarmweave.v1.EstimateR\bestimate\x123\n" +
-	"\bschedule\x18\x05 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12*\n" +
-	"\x05clock\x18\x06 \x01(\v2\x14.swarmweave.v1.ClockR\x05clock\x12 \n" +
-	"\fclock_age_ms\x18\a \x01(\rR\n" +
-	"clockAgeMs\x12,\n" +
+	"\bschedule\x18\x05 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12,\n" +
 	"\x12stage_memory_bytes\x18\x1e \x01(\x04R\x10stageMemoryBytesB\v\n" +
 	"\t_declared\"\xd8\x04\n" +
 	"\bProgress\x122\n" +
@@ -2311,7 +2203,7 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_control_proto_rawDescData
 }
 
-var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*EnrolRequest)(nil),        // 0: swarmweave.v1.EnrolRequest
 	(*EnrolReply)(nil),          // 1: swarmweave.v1.EnrolReply
@@ -2323,97 +2215,94 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Schedule)(nil),            // 7: swarmweave.v1.Schedule
 	(*Estimate)(nil),            // 8: swarmweave.v1.Estimate
 	(*Pace)(nil),                // 9: swarmweave.v1.Pace
-	(*Clock)(nil),               // 10: swarmweave.v1.Clock
-	(*Order)(nil),               // 11: swarmweave.v1.Order
-	(*Hello)(nil),               // 12: swarmweave.v1.Hello
-	(*Progress)(nil),            // 13: swarmweave.v1.Progress
-	(*Norms)(nil),               // 14: swarmweave.v1.Norms
-	(*Traffic)(nil),             // 15: swarmweave.v1.Traffic
-	(*HandIn)(nil),              // 16: swarmweave.v1.HandIn
-	(*Miss)(nil),                // 17: swarmweave.v1.Miss
-	(*Report)(nil),              // 18: swarmweave.v1.Report
-	(*Pace_Flow)(nil),           // 19: swarmweave.v1.Pace.Flow
-	(*Progress_Flow)(nil),       // 20: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil),   // 21: swarmweave.v1.Traffic.Neighbour
-	nil,                         // 22: swarmweave.v1.Report.LandmarksUsEntry
-	(*Mark)(nil),                // 23: swarmweave.v1.Mark
-	(*Drop)(nil),                // 24: swarmweave.v1.Drop
-	(Codec)(0),                  // 25: swarmweave.v1.Codec
-	(*Slice)(nil),               // 26: swarmweave.v1.Slice
-	(*Bounds)(nil),              // 27: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 28: swarmweave.v1.Receipt
-	(*Course)(nil),              // 29: swarmweave.v1.Course
-	(*Advice)(nil),              // 30: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 31: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 32: swarmweave.v1.Position
-	(*Sketch)(nil),              // 33: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 34: swarmweave.v1.Shift
-	(*Standing)(nil),            // 35: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 36: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 37: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 38: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 39: swarmweave.v1.WeightsRequest
-	(*RecipeReply)(nil),         // 40: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 41: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 42: swarmweave.v1.WeightsPiece
-	(*Volunteer)(nil),           // 43: swarmweave.v1.Volunteer
+	(*Order)(nil),               // 10: swarmweave.v1.Order
+	(*Hello)(nil),               // 11: swarmweave.v1.Hello
+	(*Progress)(nil),            // 12: swarmweave.v1.Progress
+	(*Norms)(nil),               // 13: swarmweave.v1.Norms
+	(*Traffic)(nil),             // 14: swarmweave.v1.Traffic
+	(*HandIn)(nil),              // 15: swarmweave.v1.HandIn
+	(*Miss)(nil),                // 16: swarmweave.v1.Miss
+	(*Report)(nil),              // 17: swarmweave.v1.Report
+	(*Pace_Flow)(nil),           // 18: swarmweave.v1.Pace.Flow
+	(*Progress_Flow)(nil),       // 19: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil),   // 20: swarmweave.v1.Traffic.Neighbour
+	nil,                         // 21: swarmweave.v1.Report.LandmarksUsEntry
+	(*Mark)(nil),                // 22: swarmweave.v1.Mark
+	(*Drop)(nil),                // 23: swarmweave.v1.Drop
+	(Codec)(0),                  // 24: swarmweave.v1.Codec
+	(*Slice)(nil),               // 25: swarmweave.v1.Slice
+	(*Bounds)(nil),              // 26: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 27: swarmweave.v1.Receipt
+	(*Course)(nil),              // 28: swarmweave.v1.Course
+	(*Advice)(nil),              // 29: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 30: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 31: swarmweave.v1.Position
+	(*Sketch)(nil),              // 32: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 33: swarmweave.v1.Shift
+	(*Standing)(nil),            // 34: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 35: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 36: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 37: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 38: swarmweave.v1.WeightsRequest
+	(*RecipeReply)(nil),         // 39: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 40: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 41: swarmweave.v1.WeightsPiece
+	(*Volunteer)(nil),           // 42: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	23, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
-	24, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	25, // 2: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
+	22, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
+	23, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	24, // 2: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
 	6,  // 3: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	26, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	26, // 5: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	27, // 6: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	19, // 7: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	25, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	25, // 5: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	26, // 6: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	18, // 7: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
 	8,  // 8: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	10, // 9: swarmweave.v1.Pace.clock:type_name -> swarmweave.v1.Clock
-	28, // 10: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	7,  // 11: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	29, // 12: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	9,  // 13: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	30, // 14: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	31, // 15: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	32, // 16: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 17: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 18: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	10, // 19: swarmweave.v1.Hello.clock:type_name -> swarmweave.v1.Clock
-	20, // 20: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	14, // 21: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	21, // 22: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	33, // 23: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	12, // 24: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	16, // 25: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	17, // 26: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	13, // 27: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	34, // 28: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	15, // 29: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	35, // 30: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	36, // 31: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	23, // 32: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	22, // 33: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 34: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 35: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	37, // 36: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	38, // 37: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	39, // 38: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	18, // 39: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 40: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 41: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 42: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 43: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	40, // 44: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	41, // 45: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	42, // 46: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	11, // 47: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	28, // 48: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	43, // 49: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	42, // [42:50] is the sub-list for method output_type
-	34, // [34:42] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	27, // 9: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	7,  // 10: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	28, // 11: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	9,  // 12: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	29, // 13: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	30, // 14: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	31, // 15: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 16: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 17: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	19, // 18: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	13, // 19: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	20, // 20: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	32, // 21: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	11, // 22: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	15, // 23: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	16, // 24: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	12, // 25: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	33, // 26: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	14, // 27: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	34, // 28: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	35, // 29: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	22, // 30: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	21, // 31: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	0,  // 32: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 33: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	36, // 34: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	37, // 35: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	38, // 36: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	17, // 37: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 38: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 39: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 40: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 41: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	39, // 42: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	40, // 43: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	41, // 44: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	10, // 45: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	27, // 46: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	42, // 47: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	40, // [40:48] is the sub-list for method output_type
+	32, // [32:40] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -2427,15 +2316,15 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
-	file_swarmweave_v1_control_proto_msgTypes[12].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[21].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_control_proto_rawDesc), len(file_swarmweave_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -99,7 +99,7 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 	if p.introduce || p.epoch == 0 {
 		report.Hello = &pb.Hello{
 			Declared: p.config.Declared, UpLimit: p.config.UpLimit, DownLimit: p.config.DownLimit, Estimate: p.pace.GetEstimate(),
-			StageMemoryBytes: p.config.StageMemoryBytes, Clock: p.pace.GetClock(), ClockAgeMs: uint32(min(now.Sub(p.pacedAt), time.Hour).Milliseconds()),
+			StageMemoryBytes: p.config.StageMemoryBytes,
 		}
 		if s := p.member.Schedule(); s != nil {
 			report.Hello.Schedule = s.Schedule

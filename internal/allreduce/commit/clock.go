@@ -5,7 +5,10 @@ import "time"
 // RoundTrips is the time for an order to reach a peer, for its bytes to reach another, and for that one to report.
 const RoundTrips = 2 * time.Second
 
-// Start sets the clock going at the first hand-in. A successor passes the time that makes it go on where it stopped.
+// RecordEvery is how often a leader writes the clock to the ledger.
+const RecordEvery = 500 * time.Millisecond
+
+// Start sets the clock going at the first hand-in.
 func (r *Round) Start(at time.Time) {
 	if !r.IsStarted() {
 		r.startedAt = at
@@ -25,13 +28,31 @@ func (r *Round) Skip(gap time.Duration) {
 	}
 }
 
-// Backdate moves the start back to a time that the leader has heard of only now. No member loses time that it was given.
-func (r *Round) Backdate(at time.Time) {
-	if by := r.startedAt.Sub(at); r.IsStarted() && by > 0 {
-		r.startedAt = at
-		for i := range r.Members {
-			r.Extend(i, by)
-		}
+// A Clock is how far a round has come, in a form that another machine can go on from.
+type Clock struct {
+	Elapsed time.Duration
+	// Granted has, by member, its time beyond the deadline.
+	Granted []time.Duration
+}
+
+// Clock is for the ledger.
+func (r *Round) Clock(now time.Time) Clock {
+	clock := Clock{Elapsed: max(0, now.Sub(r.startedAt))}
+	for _, m := range r.Members {
+		clock.Granted = append(clock.Granted, m.extra)
+	}
+	return clock
+}
+
+// ResumeClock goes on from an earlier leader's last record, which is of some age. That leader may have led until its
+// next was due. The rest was time without a leader, unless it was too short to be an outage.
+func (r *Round) ResumeClock(now time.Time, clock Clock, age time.Duration) {
+	if age > RecordEvery+QuietAfter {
+		age = RecordEvery
+	}
+	r.startedAt = now.Add(-clock.Elapsed - age)
+	for i, granted := range clock.Granted {
+		r.Members[i].extra = granted
 	}
 }
 

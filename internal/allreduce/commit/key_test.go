@@ -39,7 +39,7 @@ func (w *world) key() uint64 {
 	}
 	key := mix(uint64(w.now), uint64(w.takeover.elapsed),
 		pack(uint8(w.faults), uint8(w.proposals), uint8(w.ledger.epoch), uint8(w.ledger.outcomes), uint8(w.round.Disagreements()), uint8(w.closure.absorbed), uint8(w.takeover.closure.absorbed)),
-		flags(w.round.IsStarted(), w.round.IsClosed(), w.round.IsRetrying(), w.changed, w.mustRetry, w.closure.closed, old.attempt == w.schedule.attempt,
+		flags(w.round.IsStarted(), w.round.IsFixed(), w.round.IsClosed(), w.round.IsRetrying(), w.changed, w.mustRetry, w.closure.closed, old.attempt == w.schedule.attempt,
 			w.takeover.pending, w.takeover.started, w.takeover.closed, w.takeover.closure.closed))
 	for _, i := range order {
 		key = mix(key, own[i], rename(w.peers[i].result), rename(w.peers[i].disk), rename(reported[i]))
@@ -93,7 +93,7 @@ func mix(words ...uint64) (hash uint64) {
 }
 
 func TestTheKeyCoversTheRound(t *testing.T) {
-	if n := reflect.TypeFor[commit.Round]().NumField(); n != 9 {
+	if n := reflect.TypeFor[commit.Round]().NumField(); n != 10 {
 		t.Fatalf("a Round now has %d fields: see that world.key tells its states apart, and change the number here", n)
 	}
 }

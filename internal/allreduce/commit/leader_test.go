@@ -210,7 +210,7 @@ func (w *world) tick() {
 func (w *world) review() {
 	var verdicts [size]verdict
 	// A hostile world keeps no mirror, but may claim at any time to have one with every part.
-	copied := w.hostile && w.owner != nobody && w.seats[w.owner].reported && (w.isGone(w.owner) || !w.isOwing() && !w.round.IsClosed()) && w.toss()
+	copied := w.hostile && w.owner != nobody && w.seats[w.owner].reported && (w.isGone(w.owner) || !w.isOwing() && !w.round.IsFixed()) && w.toss()
 	for _, i := range everybody {
 		seat, upload := &w.seats[i], w.upload(i, copied)
 		w.round.Observe(int(i), commit.Status{Presence: seat.presence, Upload: upload, Lagging: seat.lagging})
@@ -223,7 +223,7 @@ func (w *world) review() {
 			verdicts[i] = w.judge(i, upload)
 		}
 	}
-	mayClose := !w.round.IsClosed() && (copied || w.count(func(i name) bool { return w.seats[i].holds }) > 1)
+	mayClose := !w.round.IsFixed() && (copied || w.count(func(i name) bool { return w.seats[i].holds }) > 1)
 	for _, drop := range w.round.Review(w.clock(), mayClose && w.meddles()) {
 		w.say("the core drops %v (%s)", name(drop.Member), causes[drop.Cause])
 	}

@@ -26,7 +26,7 @@ type Drop struct {
 // Drop proposes to go on without a member before its deadline, and reports whether that is allowed.
 // It is only while the membership is open and the member's parts are still wanted.
 func (r *Round) Drop(i int) bool {
-	if state := r.Members[i].State; r.closed || r.holders() > 0 || (state != Expected && state != Uploading) {
+	if state := r.Members[i].State; r.fixed || r.holders() > 0 || (state != Expected && state != Uploading) {
 		return false
 	}
 	r.Refuse(i)
@@ -42,7 +42,7 @@ func (r *Round) Refuse(i int) {
 // Admit proposes to let a dropped peer in, and reports whether that is allowed.
 func (r *Round) Admit(now time.Time, i int) bool {
 	m := &r.Members[i]
-	if m.State != Dropped || r.closed || (r.IsStarted() && now.After(r.Due(i))) {
+	if m.State != Dropped || r.fixed || (r.IsStarted() && now.After(r.Due(i))) {
 		return false
 	}
 	if m.State, m.Presence, m.lacking = Expected, Present, false; m.Known() {
@@ -52,7 +52,7 @@ func (r *Round) Admit(now time.Time, i int) bool {
 	return true
 }
 
-// Review drops the members that the round cannot wait for, and closes the membership once all the rest are safe.
+// Review drops the members that the round cannot wait for, and fixes the membership once all the rest are safe.
 // It stays open while the conductor is unsure of a drop that it has made.
 func (r *Round) Review(now time.Time, unsure bool) (drops []Drop) {
 	for i := range r.Members {
@@ -68,7 +68,7 @@ func (r *Round) Review(now time.Time, unsure bool) (drops []Drop) {
 	}
 	safe := r.count(func(m *Member) bool { return m.State == Safe })
 	if r.IsStarted() && !r.retrying && !unsure && r.knowsHandIns() && ((safe > 0 && safe == r.count(anyMember)) || r.holders() >= 2) {
-		r.closed = true
+		r.fixed = true
 	}
 	return drops
 }

@@ -15,7 +15,7 @@ func (w *world) propose(i name) {
 	case i == w.owner && w.toss():
 		w.relieve()
 	case w.hostile || w.peers[i].has(stalledUp):
-		wasClosed := w.round.IsClosed()
+		wasClosed := w.round.IsFixed()
 		if w.round.Drop(int(i)) {
 			w.say("the planner drops %v", i)
 			w.checkProposedDrop(i, wasClosed)
@@ -34,7 +34,7 @@ func (w *world) meddles() bool {
 }
 
 func (w *world) admit(i name) {
-	wasClosed := w.round.IsClosed()
+	wasClosed := w.round.IsFixed()
 	if w.round.Admit(w.clock(), int(i)) {
 		w.say("the planner admits %v", i)
 		w.checkAdmission(i, wasClosed)

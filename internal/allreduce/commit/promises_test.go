@@ -102,7 +102,7 @@ func (w *world) checkReview(verdicts [size]verdict) {
 			w.dropped(i)
 		}
 	}
-	if w.round.IsClosed() && !w.closure.closed {
+	if w.round.IsFixed() && !w.closure.closed {
 		w.say("the core closes the membership")
 		w.noteClosure()
 	}
@@ -146,8 +146,6 @@ func (w *world) noteClosure() {
 			w.closure.absorbed -= 2 // reports do not say of which hand-in the parts are, so the close may rest on a mixture
 		case p.has(stalledUp | stalledDown | badMemory), p.has(silent) && !w.isGone(i):
 			w.closure.absorbed--
-		case p.has(silent) && w.schedule.named[i] == none:
-			w.closure.absorbed-- // only this leader knows its hand-in
 		}
 	}
 }

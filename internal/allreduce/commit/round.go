@@ -5,7 +5,8 @@
 //
 //   - A member leaves the average only for want of its own parts. Trouble with owning or downloading never costs it that,
 //     unless the stage is so small that a commit needs its disk.
-//   - Once every contribution is on two machines the membership closes, and only a real loss of bytes reopens it.
+//   - Once every contribution is on two machines the membership is fixed, and once the ledger holds it, closed.
+//     Only a real loss of bytes reopens it.
 //   - Nobody is waited for past its deadline, and the round is decided by its hard end.
 //   - A commit names one membership and one digest, which enough disks hold.
 //
@@ -69,7 +70,8 @@ type Round struct {
 
 	deadline      time.Duration
 	startedAt     time.Time
-	closed        bool
+	fixed         bool // all are safe, so no proposal may change the membership
+	closed        bool // and the ledger says so
 	retrying      bool
 	disagreements int
 }
@@ -108,7 +110,13 @@ func (r *Round) Observe(i int, status Status) {
 
 func (s State) hasParts() bool { return s == Uploading || s == Delivered || s == Safe }
 
-// IsClosed reports whether the membership is fixed.
+// IsFixed reports whether the membership is ready to close, or closed.
+func (r *Round) IsFixed() bool { return r.fixed }
+
+// Recorded says that the ledger holds an attempt's fixed membership. Only that closes it, as it now outlives this leader.
+func (r *Round) Recorded(attempt uint32) { r.closed = r.closed || (r.fixed && attempt == r.Attempt) }
+
+// IsClosed reports whether the membership would survive any one failure.
 func (r *Round) IsClosed() bool { return r.closed }
 
 // IsRetrying reports whether the next schedule must be a new attempt.
@@ -127,7 +135,7 @@ func (r *Round) Announce() {
 
 // retry gives up the attempt's results.
 func (r *Round) retry() {
-	r.retrying, r.closed = true, false
+	r.retrying, r.fixed, r.closed = true, false, false
 	for i := range r.Members {
 		m := &r.Members[i]
 		if m.holds, m.unheard, m.result = false, false, (Result{}); m.State == Safe {
@@ -177,7 +185,7 @@ func (r *Round) knowsHandIns() bool {
 
 func anyMember(*Member) bool { return true }
 
-// A Handover is what a leader leaves with the peers, so that its successor can go on with the round.
+// A Handover is what a leader leaves behind, so that its successor can go on with the round.
 type Handover struct {
 	Attempt uint32
 	// Members have only their Contribution, and whether they are Dropped.
@@ -187,7 +195,7 @@ type Handover struct {
 
 // Resume takes the round over from an earlier leader. Until the owners report, nobody is taken to owe them parts.
 func (r *Round) Resume(h Handover) {
-	r.Attempt, r.closed = h.Attempt, h.Closed
+	r.Attempt, r.fixed, r.closed = h.Attempt, h.Closed, h.Closed
 	for i, was := range h.Members {
 		m := &r.Members[i]
 		if m.Contribution = was.Contribution; was.State == Dropped {

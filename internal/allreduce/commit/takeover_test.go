@@ -16,7 +16,7 @@ func (l *ledger) store(epoch int) bool {
 	return epoch == l.epoch
 }
 
-// A takeover is what the second leader will hear from the peers. The first may go on with other peers in the meantime.
+// A takeover is what the second leader will find in the ledger, and hear from the peers. The first may go on with other peers in the meantime.
 type takeover struct {
 	pending         bool
 	schedule        schedule
@@ -35,7 +35,18 @@ func (w *world) takeOver(name) {
 		return
 	}
 	w.say("FAULT: a second leader claims the ledger")
-	w.takeover = takeover{true, w.schedule, w.round.IsStarted(), w.round.IsClosed(), w.now, w.closure}
+	w.takeover = takeover{pending: true, schedule: w.schedule, started: w.round.IsStarted(), elapsed: w.now}
+	// Only a successor can tell whether the record was stored, so that is settled now.
+	if w.round.IsFixed() && w.toss() {
+		w.say("the first had recorded its membership")
+		w.round.Recorded(w.round.Attempt)
+		for _, i := range everybody {
+			w.takeover.schedule.named[i] = w.known(i)
+		}
+	}
+	if w.round.IsClosed() {
+		w.takeover.closed, w.takeover.closure = true, w.closure
+	}
 	w.ledger.epoch, w.faults, w.optional = 2, w.faults+1, true
 	if w.hostile {
 		w.succeed() // whatever else the first could do to the peers, a hostile world allows anyway

@@ -59,7 +59,7 @@ func (s *transcript) do(verb string, args []string) (answers []string) {
 	case "takeover":
 		old := s.round
 		s.open(len(old.Members))
-		s.round.Resume(commit.Handover{Attempt: old.Attempt, Members: old.Members, Closed: old.IsClosed()})
+		s.round.Resume(commit.Handover{Attempt: old.Attempt, Members: old.Members, Closed: old.IsFixed()})
 		s.round.Start(old.StartedAt())
 	default:
 		for _, letter := range args[0] {
@@ -108,14 +108,14 @@ func (s *transcript) doFor(i int, verb string, args []string) (allowed bool) {
 var causes = [...]string{commit.Lost: "lost", commit.NoHandIn: "no hand-in", commit.Late: "late", commit.NoCopy: "no copy"}
 
 func (s *transcript) tick() (answers []string) {
-	r, wasClosed := s.round, s.round.IsClosed()
+	r, wasClosed := s.round, s.round.IsFixed()
 	for i, status := range s.statuses {
 		r.Observe(i, status)
 	}
 	for _, drop := range r.Review(s.now, false) {
 		answers = append(answers, fmt.Sprintf("drops %c (%s)", 'A'+drop.Member, causes[drop.Cause]))
 	}
-	if r.IsClosed() && !wasClosed {
+	if r.IsFixed() && !wasClosed {
 		answers = append(answers, "closes")
 	}
 	switch decision := r.Decide(s.now, false); {

@@ -11,7 +11,7 @@ import (
 
 // outOfBounds says why a seat's hand-in cannot count, whatever its own peer thinks of it, or is nil.
 func (s *seat) outOfBounds() *pb.Drop {
-	if err := allreduce.CheckWeight(s.stage.settings.Bounds, s.handIn().GetWeight()); err != nil {
+	if err := allreduce.CheckWeight(s.stage.settings.Bounds, s.handIn().GetWeight()); err != nil && !s.Known() {
 		return s.dropped(pb.Drop_REASON_BAD_INPUT, "%v", err)
 	}
 	return s.rejected

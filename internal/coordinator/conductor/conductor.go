@@ -25,7 +25,11 @@ type Config struct {
 	Plans []*pb.Plan
 	// LastReceipts has each stage's last receipt, or nil.
 	LastReceipts []*pb.Receipt
-	Log          *slog.Logger
+	// Record is what earlier conductors have recorded of their open rounds, or nil. RecordedAt is when this
+	// machine saw the last write to it, or zero.
+	Record     *pb.RoundRecord
+	RecordedAt time.Time
+	Log        *slog.Logger
 	// Abreast calls do with every number below count, side by side, and waits for them. If it is nil, the stages
 	// take turns, and the same events always have the same outcome.
 	Abreast func(count int, do func(int))
@@ -42,6 +46,8 @@ type Output struct {
 	Orders []Dispatch
 	// Receipts are to be stored. Call Stored for each, or discard the conductor.
 	Receipts []*pb.Receipt
+	// Record, if any, is to be stored too. Call Recorded for it.
+	Record *pb.RoundRecord
 }
 
 // A Conductor is not safe for concurrent use.
@@ -70,6 +76,7 @@ type Conductor struct {
 	heardAt      time.Time // the last report from anyone
 	abreast      func(count int, do func(int))
 	shared       shared
+	recorder
 	turns
 	piping
 
@@ -97,6 +104,7 @@ func New(now time.Time, config Config) *Conductor {
 	for _, s := range c.stages {
 		s.open(now)
 		s.recovering = len(s.seats) > 0
+		s.readRecord(now, config.Record, config.RecordedAt)
 	}
 	c.rehome()
 	c.inheritPipeline()
@@ -183,6 +191,7 @@ func (c *Conductor) Tick(now time.Time) {
 	c.takeCensus(now)
 	c.beginTick(now)
 	c.inStages(c.stages, func(s *stage) { s.tick(now) })
+	c.recordRounds(now)
 	c.runPipeline(now)
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
 		switch v := c.volunteers[id]; {
@@ -206,7 +215,6 @@ func (c *Conductor) wake(now time.Time) {
 		for _, s := range c.stages {
 			if asleep := now.Sub(c.tickedAt); asleep > commit.QuietAfter {
 				s.round.Skip(asleep)
-				s.slept += asleep
 			}
 			s.reprieve(now)
 		}

@@ -1,7 +1,9 @@
 package conductor
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
@@ -48,7 +50,7 @@ func (s *stage) whyHopeless(now time.Time) string {
 		if err := s.admission().Shortfall(true); err != nil && s.elapsed(now) > s.deadline && slices.ContainsFunc(s.seats, tooSlow) {
 			return err.Error()
 		}
-		return "every peer was dropped: see each one's reason"
+		return "every peer was dropped. " + s.describeDrops()
 	case s.count(func(seat *seat) bool { return seat.isMember() && (!seat.Known() || seat.Weight > 0) }) == 0 &&
 		s.admission().Shortfall(s.elapsed(now) > s.deadline) == nil: // or the weight is with peers that the step should wait for
 		return "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0"
@@ -61,6 +63,31 @@ func (s *stage) whyHopeless(now time.Time) string {
 		return "no peer can aggregate: the stage needs one that others can dial (open its port) and that does not declare 0 Mbit/s"
 	}
 	return ""
+}
+
+// describeDrops gives the commonest reasons why the seats are no members, each in the words of the first that has it.
+func (s *stage) describeDrops() string {
+	const mostReasons = 3
+	var first []*pb.Drop
+	alike := map[pb.Drop_Reason]int{}
+	for _, seat := range s.seats {
+		if alike[seat.drop.Reason]++; alike[seat.drop.Reason] == 1 {
+			first = append(first, seat.drop)
+		}
+	}
+	slices.SortStableFunc(first, func(a, b *pb.Drop) int { return alike[b.Reason] - alike[a.Reason] })
+	var reasons []string
+	for _, drop := range first[:min(len(first), mostReasons)] {
+		who := drop.Name
+		switch others := alike[drop.Reason] - 1; {
+		case others == 1:
+			who += " and one other"
+		case others > 1:
+			who += fmt.Sprintf(" and %d others", others)
+		}
+		reasons = append(reasons, who+": "+drop.Detail)
+	}
+	return strings.Join(reasons, ". ")
 }
 
 // isDeserted reports whether trainers have waited a while for a step that has no member to start it,

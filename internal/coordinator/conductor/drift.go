@@ -43,6 +43,14 @@ func (b *ballot) note(from *seat, h *pb.HandIn) {
 	}
 }
 
+// inherit takes the ledger's word for a seat's sketch, until the seat shows it again.
+func (b *ballot) inherit(from *seat, sketch *pb.Sketch) {
+	if b.sketches == nil {
+		b.sketches, b.lives = map[*seat]*pb.Sketch{}, map[*seat]uint64{}
+	}
+	b.sketches[from], b.news = sketch, true
+}
+
 // refuseDiverged drops the members whose hand-ins were computed on another state than the stage's, and reports
 // whether the step must wait: because there were any, or for a vote that breaks a tie. It must come before each attempt to commit.
 func (s *stage) refuseDiverged(now time.Time) (wait bool) {

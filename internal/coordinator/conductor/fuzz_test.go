@@ -50,7 +50,7 @@ func (p *puppet) report() *pb.Report {
 		r.Standing = &pb.Standing{Trainer: &pb.Position{Step: at}, Saved: []*pb.Snapshot{snapshot}}
 	}
 	if p.introduce {
-		r.Hello = &pb.Hello{Schedule: s, Clock: p.pace.GetClock(), ClockAgeMs: 250, Estimate: p.pace.GetEstimate()}
+		r.Hello = &pb.Hello{Schedule: s, Estimate: p.pace.GetEstimate()}
 	}
 	for seat := range uint32(len(s.GetSeats())) {
 		r.Traffic.Neighbours = append(r.Traffic.Neighbours, &pb.Traffic_Neighbour{Seat: seat, ReceivedBytes: 50_000, LagMs: new(uint32(1)), RoundTripUs: 9000})
@@ -148,6 +148,10 @@ func (s *puppetShow) beat() {
 	out := s.conductor.Drain()
 	for _, dispatch := range out.Orders {
 		s.obey(dispatch)
+	}
+	if out.Record != nil {
+		s.config.Record = conductor.Merge(s.config.Record, out.Record)
+		s.conductor.Recorded(s.now, out.Record)
 	}
 	for _, receipt := range out.Receipts {
 		if last := s.config.LastReceipts[0].GetStep(); receipt.Step != last+1 {

@@ -10,12 +10,11 @@ import (
 
 // Package commit decides who is a member. This file tells it what the reports say, and puts its drops into words.
 
-// review has the round drop whom it must, and close its membership if it can.
+// review has the round drop whom it must, and fix its membership if it can.
 func (s *stage) review(now time.Time) {
 	for i, upload := range s.uploads(now) {
 		s.round.Observe(i, commit.Status{Presence: s.seats[i].presence(now), Upload: upload, Lagging: s.seats[i].download.lagging})
 	}
-	wasClosed := s.round.IsClosed()
 	for _, drop := range s.round.Review(now, s.lacksQuorum || s.awaitsVerdict(now)) {
 		switch seat := s.seats[drop.Member]; {
 		case seat.gone != nil:
@@ -30,9 +29,6 @@ func (s *stage) review(now time.Time) {
 		default:
 			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_TOO_SLOW, "too few peers can keep the result, and its download did not finish in time"))
 		}
-	}
-	if s.round.IsClosed() && !wasClosed {
-		s.log.Debug("closed", "stage", s.index, "step", s.step, "after", s.elapsed(now))
 	}
 }
 

@@ -85,10 +85,10 @@ func (s *stage) forecast(now time.Time, links links, demand []bandwidth.Flow) {
 func (s *stage) writePaces(now time.Time, flows []*flow, demand []bandwidth.Flow) {
 	busy := s.started() || s.rehearsing() || len(flows) > len(s.flows)
 	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
-	clock, mirrored, all := s.clock(now), s.mirroredSeats(now), s.mirrorsAll()
+	mirrored, all := s.mirroredSeats(now), s.mirrorsAll()
 	for _, seat := range s.seats {
 		seat.pace = &pb.Pace{
-			Clock: clock, MirroredSeats: mirrored, MirrorAll: all, Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,
+			MirroredSeats: mirrored, MirrorAll: all, Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,
 			Budget: float32(seat.up.PaceAtLeast(max(s.leastPace(seat), at(s.hurried, uplink(seat.index))))),
 			Estimate: &pb.Estimate{
 				Up: float32(seat.up.Rate()), Down: float32(seat.down.Rate()), Measured: seat.measured,

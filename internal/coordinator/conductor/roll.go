@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -70,10 +69,11 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 		return seat.dropped(pb.Drop_REASON_SILENT, "nobody heard from it for %v", commit.SilentAfter)
 	case s.isLeftBehind(now, seat):
 		return seat.dropped(pb.Drop_REASON_SILENT, "no coordinator heard from it for %v: check its route to them", commit.SilentAfter)
+	case seat.Known() && seat.last.GetLife() != 0 && !seat.hasNamed(h):
+		// The step knows only its first hand-in. What is wrong with a later one is no fault of that.
+		return seat.dropped(pb.Drop_REASON_SILENT, "it restarted during the round")
 	case h.GetRefused() != "":
 		return seat.dropped(pb.Drop_REASON_BAD_INPUT, "%.200s", h.Refused)
-	case seat.Known() && seat.last.GetLife() != 0 && seat.Contribution != (allreduce.Contribution{HandIn: h.GetId(), Weight: h.GetWeight()}):
-		return seat.dropped(pb.Drop_REASON_SILENT, "it restarted during the round")
 	case seat.cutOff != nil:
 		return seat.cutOff
 	case seat.quarantined && (!s.started() || !seat.isMember()):

@@ -28,15 +28,19 @@ type script struct {
 	config  Config
 	peers   []*scriptedPeer // by seat
 	outcome *pb.Receipt
+
+	ledgerIsDown bool
 }
 
 type scriptedPeer struct {
 	hello      *pb.Hello
 	address    string
 	dead       bool
+	refused    string // if set, it has restarted, and has refused its trainer's next input
 	schedule   *pb.Schedule
 	reports    uint64
 	handedInAt time.Time
+	sketch     *pb.Sketch
 }
 
 // newScript has a peer for each link, and nothing is reported yet.
@@ -75,6 +79,10 @@ func (s *script) play(span time.Duration, progress func(seat int) *pb.Progress) 
 		for _, dispatch := range out.Orders {
 			s.peers[dispatch.To-1].obey(dispatch.Order)
 		}
+		if out.Record != nil && !s.ledgerIsDown {
+			s.config.Record, s.config.RecordedAt = Merge(s.config.Record, out.Record), s.now
+			s.Recorded(s.now, out.Record)
+		}
 		if len(out.Receipts) > 0 {
 			s.outcome = out.Receipts[0]
 		}
@@ -87,7 +95,10 @@ func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 	if s := p.schedule; s != nil {
 		p.handedInAt = cmp.Or(p.handedInAt, now)
 		r.Epoch, r.Serial, r.Plan, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Step, progress
-		r.HandIn = &pb.HandIn{Id: 7, Weight: 1, AgeMs: uint32(now.Sub(p.handedInAt).Milliseconds())}
+		r.HandIn = &pb.HandIn{Id: 7, Weight: 1, Sketch: p.sketch, AgeMs: uint32(now.Sub(p.handedInAt).Milliseconds())}
+	}
+	if p.refused != "" {
+		r.Life, r.HandIn = 2, &pb.HandIn{Refused: p.refused, AgeMs: r.HandIn.GetAgeMs()}
 	}
 	return r
 }
@@ -96,7 +107,7 @@ func (p *scriptedPeer) obey(order *pb.Order) {
 	if order.Schedule != nil {
 		p.schedule = testkit.Must(allreduce.Read(order.Schedule, vector.ChunkValues)).Schedule
 	}
-	p.hello.Schedule, p.hello.Clock = p.schedule, order.Pace.GetClock()
+	p.hello.Schedule = p.schedule
 }
 
 // holding is the progress of a peer that has the result on disk.

@@ -97,6 +97,12 @@ func (s *seat) handIn() *pb.HandIn {
 	return s.last.HandIn
 }
 
+func (s *seat) message() *pb.Seat {
+	return &pb.Seat{
+		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.HandIn, Weight: s.Weight, Norm: s.norm,
+	}
+}
+
 // order returns the seat's pace, with the schedule and the last receipt if it may lack them.
 func (s *seat) order(now time.Time) *pb.Order {
 	order, schedule := &pb.Order{Pace: s.pace}, s.stage.schedule

@@ -43,6 +43,8 @@ type attempt struct {
 	groups   int
 	round    *commit.Round
 	ballot   ballot
+	legacy   legacy
+	recorded recorded
 
 	lacksQuorum bool // its members are too little of the stage
 	remeasured  bool // a result over the bound on norms has been reduced again
@@ -56,8 +58,7 @@ type attempt struct {
 
 	firstHeldAt time.Time // since when some member has held the whole result
 	retriedAt   time.Time
-	slept       time.Duration // how long this conductor was paused during the step
-	decided     bool          // a receipt is on its way into the ledger; nothing may change any more
+	decided     bool // a receipt is on its way into the ledger; nothing may change any more
 
 	changed                bool // a new schedule must be announced
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
@@ -132,7 +133,6 @@ func (s *stage) tick(now time.Time) {
 	}
 	due := s.isDue(now)
 	if due {
-		s.correctClock()
 		s.measure(now)
 		s.rehearse(now)
 	}
@@ -251,10 +251,7 @@ func (s *stage) announce(now time.Time) {
 	})
 	for _, seat := range s.seats {
 		seat.progress = nil
-		s.schedule.Seats = append(s.schedule.Seats, &pb.Seat{
-			Id: seat.id, Name: seat.name, Address: seat.address(), Group: uint32(seat.group),
-			Drop: seat.drop, HandIn: seat.HandIn, Weight: seat.Weight, Norm: seat.norm,
-		})
+		s.schedule.Seats = append(s.schedule.Seats, seat.message())
 	}
 }
 

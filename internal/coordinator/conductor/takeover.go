@@ -7,6 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 const (
@@ -16,21 +17,54 @@ const (
 	recoverPerPeer = 500 * time.Microsecond
 )
 
+// A legacy is what the ledger held of the open round at the takeover. The clock and the membership may be nil.
+type legacy struct {
+	clock      *commit.Clock
+	membership *pb.Membership
+	at         time.Time // when the clock was written
+}
+
+// readRecord finds the stage's open round in the ledger's record.
+func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) {
+	s.legacy.at = at
+	for _, c := range record.GetClocks() {
+		if int(c.Stage) == s.index && c.Step == s.step && c.Plan == s.plan.GetVersion() {
+			s.legacy.clock = &commit.Clock{Elapsed: time.Duration(c.ElapsedMs) * time.Millisecond}
+			for _, granted := range c.GrantedMs {
+				s.legacy.clock.Granted = append(s.legacy.clock.Granted, time.Duration(granted)*time.Millisecond)
+			}
+			s.round.ResumeClock(now, *s.legacy.clock, now.Sub(at))
+		}
+	}
+	for _, m := range record.GetMemberships() {
+		if s.isOwn(m.Schedule) {
+			s.legacy.membership = m
+		}
+	}
+}
+
 // recover carries on with what the stage's peers were doing under the last conductor, so that nobody sends
-// anything twice. It reports whether the stage is ready to be conducted.
+// anything twice. Of their word it takes only a schedule that a coordinator has sealed, and that is newer than the
+// ledger's. It reports whether the stage is ready to be conducted.
 func (s *stage) recover(now time.Time) bool {
 	var newest *allreduce.Schedule
-	heard := 0
-	for _, seat := range s.seats {
-		if seat.hello == nil {
-			continue
-		}
-		heard++
-		if m := seat.hello.Schedule; s.isOwn(m) && (newest == nil || allreduce.Newer(m, newest.Schedule)) {
+	consider := func(m *pb.Schedule) {
+		if s.isOwn(m) && (newest == nil || allreduce.Newer(m, newest.Schedule)) {
 			if schedule, err := allreduce.Read(m, s.chunkValues); err == nil {
 				newest = schedule
 			}
 		}
+	}
+	consider(s.legacy.membership.GetSchedule())
+	heard := 0
+	for _, seat := range s.seats {
+		if seat.hello != nil {
+			heard++
+			consider(seat.hello.Schedule)
+		}
+	}
+	if heard == 0 && s.legacy.clock != nil {
+		s.round.ResumeClock(now, *s.legacy.clock, now.Sub(s.legacy.at)) // a stage has no leader until one has heard it
 	}
 	// Under churn some seat is always dead, and nearly all members are as good as all: they show one schedule.
 	unheard := 0
@@ -48,78 +82,31 @@ func (s *stage) recover(now time.Time) bool {
 			v.ExcusedAt, v.ReportedAt = time.Time{}, now.Add(-2*commit.SilentAfter) // it was gone before, and is not waited for again
 		}
 	}
-	startedAt, closedAttempt := s.inheritedClock()
 	if newest != nil {
-		s.adopt(now, newest, closedAttempt == newest.Attempt)
+		s.adopt(now, newest)
 	}
-	if !startedAt.IsZero() {
-		s.start(now, startedAt)
+	if age, found := s.oldestHandIn(); found && !s.started() {
+		s.round.ResumeClock(s.bornAt, commit.Clock{}, age) // the last conductor was lost before its first record
+	}
+	if s.started() {
+		s.start(now, s.round.StartedAt())
 		s.reprieve(now)
 	}
 	for _, seat := range s.seats {
 		s.noteHandIn(now, seat)
 	}
-	if !s.started() && slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isMember() && seat.Known() }) {
-		s.start(now, now) // by a member that will never say so again
-	}
 	return true
 }
 
-// inheritedClock is how far the peers have heard this round to have come: the start that goes on from there, if any,
-// and the attempt that has closed. A third of the peers that were in the round must bear a start out, so that a few
-// liars among them cannot bring the hard end forward. Those that never heard of the round have no say.
-func (s *stage) inheritedClock() (startedAt time.Time, closedAttempt uint32) {
-	var starts []time.Time
-	witnesses := 0
+// oldestHandIn is how long before this conductor took over a member says that it handed in, if any did.
+func (s *stage) oldestHandIn() (age time.Duration, found bool) {
 	for _, seat := range s.seats {
-		c := seat.hello.GetClock()
-		told := c.GetStep() == s.step && int(c.Stage) == s.index && seat.hello.Schedule.GetEpoch() != s.epoch // its own clock is no news
-		if told || seat.hello.GetSchedule().GetStep() >= s.step {
-			witnesses++
+		if h := seat.handIn(); seat.isMember() && h.GetId() != 0 {
+			age = max(age, s.bornAt.Sub(seat.ReportedAt)+time.Duration(h.AgeMs)*time.Millisecond)
 		}
-		if told {
-			toldAt := seat.introducedAt.Add(-time.Duration(seat.hello.ClockAgeMs) * time.Millisecond)
-			starts = append(starts, toldAt.Add(s.leaderless(seat.hello, toldAt)-time.Duration(c.ElapsedMs)*time.Millisecond))
-			closedAttempt = max(closedAttempt, c.ClosedAttempt)
-		}
+		found = found || (seat.isMember() && seat.Known()) // and may never say so again
 	}
-	slices.SortFunc(starts, time.Time.Compare)
-	if doubted := witnesses / 3; doubted < len(starts) {
-		startedAt = starts[doubted]
-	}
-	return startedAt, closedAttempt
-}
-
-// correctClock heeds the peers that said hello after the recovery. They may be the only ones who saw the round start.
-func (s *stage) correctClock() {
-	if !s.openedAt.Equal(s.bornAt) {
-		return // no other conductor had this round
-	}
-	if startedAt, _ := s.inheritedClock(); !startedAt.IsZero() {
-		s.round.Backdate(startedAt.Add(s.slept))
-	}
-}
-
-// leaderless is how long the clock is known to have stood still since a peer was told it. Only the last conductor's
-// word shows that: under one that the peer has missed, the clock ran on. As in wake, a short gap is no outage.
-// The last conductor may have lived until its next pace was due.
-func (c *Conductor) leaderless(hello *pb.Hello, toldAt time.Time) time.Duration {
-	if gap := c.bornAt.Sub(toldAt); gap > paceEvery+commit.QuietAfter && hello.Schedule.GetEpoch()+1 == c.epoch {
-		return gap
-	}
-	return 0
-}
-
-// clock is what the peers keep for the next conductor.
-func (s *stage) clock(now time.Time) *pb.Clock {
-	if !s.started() {
-		return nil
-	}
-	clock := &pb.Clock{Step: s.step, Stage: uint32(s.index), ElapsedMs: uint32(max(0, s.elapsed(now).Milliseconds()))}
-	if s.round.IsClosed() {
-		clock.ClosedAttempt = s.round.Attempt
-	}
-	return clock
+	return age, found || age > 0
 }
 
 func (c *Conductor) awaitsHellos(now time.Time) bool {
@@ -132,7 +119,7 @@ func (s *stage) isOwn(m *pb.Schedule) bool {
 	if m.GetAttempt() > mostAttempts {
 		return false
 	}
-	if m.GetPlan() != s.plan.Version || int(m.Stage) != s.index || m.Step != s.step || m.Values != s.settings.Values || m.Codec != s.settings.Codec ||
+	if m == nil || m.Plan != s.plan.GetVersion() || int(m.Stage) != s.index || m.Step != s.step || m.Values != s.settings.Values || m.Codec != s.settings.Codec ||
 		len(m.Seats) != len(s.seats) {
 		return false
 	}
@@ -144,12 +131,22 @@ func (s *stage) isOwn(m *pb.Schedule) bool {
 	return true
 }
 
-func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule, closed bool) {
+func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
+	record := s.legacy.membership
+	closed := record.GetClosed() && record.Schedule.Attempt == schedule.Attempt
+	agreeing, _, _ := vector.ParseSet(record.GetAgreeingSeats())
 	handover := commit.Handover{Attempt: schedule.Attempt, Members: make([]commit.Member, len(s.seats)), Closed: closed}
 	for i, seat := range s.seats {
 		was := schedule.Seats[i]
-		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, was.Norm
-		if handover.Members[i].Contribution = (allreduce.Contribution{HandIn: was.HandIn, Weight: was.Weight}); was.Drop != nil {
+		named := was
+		if record != nil && record.Schedule.Seats[i].HandIn != 0 {
+			named = record.Schedule.Seats[i]
+		}
+		if agreeing.Has(i) {
+			s.ballot.inherit(seat, record.Sketch)
+		}
+		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, named.Norm
+		if handover.Members[i].Contribution = (allreduce.Contribution{HandIn: named.HandIn, Weight: named.Weight}); was.Drop != nil {
 			handover.Members[i].State = commit.Dropped
 		}
 		// The last conductor may only have presumed it gone.

@@ -1,8 +1,12 @@
 package conductor
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 func TestASuccessorGoesOnWithTheClockTheCloseAndAPlannedTime(t *testing.T) {
@@ -16,7 +20,7 @@ func TestASuccessorGoesOnWithTheClockTheCloseAndAPlannedTime(t *testing.T) {
 	s.now = s.now.Add(time.Minute)
 	s.takeOver()
 	s.play(paceEvery, waiting)
-	if now := s.round.HardEnd().Sub(s.now); (now - left).Abs() > paceEvery {
+	if now := s.round.HardEnd().Sub(s.now); now > left || now < left-commit.RecordEvery {
 		t.Errorf("%v were left before the takeover, and %v after it", left, now)
 	}
 	if !s.round.IsClosed() {
@@ -29,20 +33,80 @@ func TestASuccessorGoesOnWithTheClockTheCloseAndAPlannedTime(t *testing.T) {
 	s.checkAllCount()
 }
 
-func TestTheClockRunsOnUnderAConductorThatThePeersMissed(t *testing.T) {
-	const missedFor = 3 * time.Second
+func TestAChainOfTakeoversDoesNotMoveTheHardEnd(t *testing.T) {
 	s := newScript(t, mixedLinks...)
 	s.play(5*time.Second, waiting)
 	hardEnd := s.round.HardEnd()
-
-	s.takeOver()
-	s.now = s.now.Add(missedFor)
-	for _, p := range s.peers {
-		p.hello.ClockAgeMs = uint32(missedFor.Milliseconds())
+	for range 4 {
+		s.now = s.now.Add(commit.QuietAfter - paceEvery) // too short to count as time without a leader
+		s.takeOver()
+		s.play(3*paceEvery, waiting)
+		if moved := s.round.HardEnd().Sub(hardEnd); moved != 0 {
+			t.Fatalf("the hard end has moved by %v", moved)
+		}
 	}
+}
+
+func TestOneLiarCannotEndARoundWhileTheRestHiccupDuringAFailover(t *testing.T) {
+	s := newScript(t, slices.Repeat([]float32{fastLink}, 14)...)
+	s.play(2*time.Second, waiting)
+	s.takeOver()
+	s.peers[0].handedInAt = s.now.Add(-time.Hour)
+	for _, p := range s.peers[1:] {
+		p.dead = true
+	}
+	s.play(1900*time.Millisecond, waiting)
+	for _, p := range s.peers {
+		p.dead = false
+	}
+	s.play(time.Second, waiting)
+	s.play(time.Second, s.holding)
+	if len(s.outcome.GetMembers()) != len(s.peers) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestADeadContributorStillCountsUnderASuccessor(t *testing.T) {
+	for name, sketch := range map[string]*pb.Sketch{
+		"without sketches": nil,
+		"with sketches":    {Parts: []*pb.Sketch_Part{{Name: "weights", Tolerance: 1e-5, Values: slices.Repeat([]float32{1}, 64)}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink)
+			s.peers[4].address = "" // it owns nothing, so no schedule follows its death
+			for _, p := range s.peers {
+				p.sketch = sketch
+			}
+			s.play(time.Second, waiting)
+			s.peers[4].dead = true
+			s.play(8*time.Second, waiting)
+			s.takeOver()
+			s.play(6*time.Second, waiting)
+			s.play(time.Second, s.holding)
+			s.checkAllCount()
+		})
+	}
+}
+
+func TestARoundClosesOnlyOnceItIsRecordedButCommitsWithout(t *testing.T) {
+	s := newScript(t, mixedLinks...)
+	s.ledgerIsDown = true
+	s.play(5*time.Second, waiting)
+	if s.round.IsClosed() || s.records != 1 {
+		t.Errorf("closed is %v, and %d records are under way", s.round.IsClosed(), s.records)
+	}
+	s.play(paceEvery, s.holding)
+	s.checkAllCount()
+}
+
+func TestASuccessorKeepsTheTimeThatAMemberWasGiven(t *testing.T) {
+	s := newScript(t, mixedLinks...)
+	s.play(time.Second, waiting)
+	s.round.Extend(1, 5*time.Second)
+	s.play(time.Second, waiting)
 	s.takeOver()
 	s.play(paceEvery, waiting)
-	if moved := s.round.HardEnd().Sub(hardEnd); moved.Abs() > 2*paceEvery {
-		t.Errorf("the hard end has moved by %v", moved)
+	if more := s.round.Due(1).Sub(s.round.Due(0)); more != 5*time.Second {
+		t.Errorf("it has %v more than the others", more)
 	}
 }

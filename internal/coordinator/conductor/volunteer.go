@@ -32,11 +32,10 @@ type volunteer struct {
 	seatedIn *stage
 
 	commit.Detector
-	backAt       time.Time // when its last quiet spell ended
-	wokeAt       time.Time // when the last one ended in which no peer heard it either
-	behindAt     time.Time // since when it has reported one and the same old schedule; zero if it does not
-	introducedAt time.Time
-	orderedAt    time.Time
+	backAt    time.Time // when its last quiet spell ended
+	wokeAt    time.Time // when the last one ended in which no peer heard it either
+	behindAt  time.Time // since when it has reported one and the same old schedule; zero if it does not
+	orderedAt time.Time
 
 	up, down  *bandwidth.Gauge
 	measured  bool
@@ -90,7 +89,6 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 	}
 	if v.hello == nil && report.Hello != nil {
 		v.introduce(report.Hello)
-		v.introducedAt = now
 	}
 	if now.Sub(v.ReportedAt) > commit.QuietAfter {
 		v.backAt, v.wasAwayFor = now, v.Unreported(now)

@@ -77,7 +77,7 @@ func (t *trainer) askAboutFirst(request *pb.FirstWeightsRequest, then func()) {
 			return
 		}
 		reply := &pb.FirstWeightsReply{First: w.agreeOnFirst(request, p.name), DeadlineMs: w.settings.DeadlineMs}
-		t.think(w.ledger.latency()+p.delay, func() {
+		t.think(w.ledger.latency(w.dice)+p.delay, func() {
 			p.holder.LearnFirst(request, reply)
 			then()
 			p.ring()

@@ -29,6 +29,7 @@ const (
 	rightState   Promise = "gradients come from the stage's state"
 	stateKept    Promise = "a stage's state is kept"
 	nobodyLeft   Promise = "nobody is dropped without cause"
+	recordKept   Promise = "what is recorded outlives its leader"
 	nothingTwice Promise = "a takeover costs no bytes"
 	progress     Promise = "progress once the faults stop"
 	noPanic      Promise = "no panic"
@@ -111,6 +112,7 @@ func (j *judge) violate(promise Promise, format string, args ...any) {
 func (j *judge) announced(t *term, s *pb.Schedule) {
 	j.w.say(t.name, "announces %s", j.w.describeSchedule(s))
 	j.schedules[[2]uint64{s.Epoch, uint64(s.Stage)}] = s
+	j.checkRecordIsKept(s)
 	groups := map[uint64]uint32{}
 	for _, seat := range s.Seats {
 		if seat.Drop == nil {
@@ -122,6 +124,23 @@ func (j *judge) announced(t *term, s *pb.Schedule) {
 	}
 	if s.Plan > uint64(len(j.w.ledger.plans)) {
 		j.violate(plansInOrder, "plan %d is announced before it is stored", s.Plan)
+	}
+}
+
+// checkRecordIsKept holds a successor's schedule against the ledger. It may not go back to an earlier attempt,
+// forget a hand-in, or give the recorded attempt other members.
+func (j *judge) checkRecordIsKept(s *pb.Schedule) {
+	for _, m := range j.w.ledger.record.GetMemberships() {
+		was := m.Schedule
+		if was.Stage != s.Stage || was.Step != s.Step || was.Plan != s.Plan || was.Epoch >= s.Epoch {
+			continue
+		}
+		for i, seat := range was.Seats {
+			is := s.Seats[i]
+			if s.Attempt < was.Attempt || (seat.HandIn != 0 && seat.HandIn != is.HandIn) || (s.Attempt == was.Attempt && (seat.Drop == nil) != (is.Drop == nil)) {
+				j.violate(recordKept, "attempt %d of step %d was recorded with %v, and attempt %d has %v", was.Attempt, s.Step, seat, s.Attempt, is)
+			}
+		}
 	}
 }
 

@@ -4,17 +4,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // A ledger has the rules of package ledger without its replicas: each write is fenced by the epoch, and must fit.
 type ledger struct {
 	*world
-	epoch     uint64
-	plans     []*pb.Plan
-	receipts  [][]*pb.Receipt // by stage; the first is step 1
-	downUntil time.Duration   // it has no quorum
-	slow      spell           // writes linger, and their answers get lost
+	epoch      uint64
+	plans      []*pb.Plan
+	receipts   [][]*pb.Receipt // by stage; the first is step 1
+	record     *pb.RoundRecord
+	recordedAt time.Duration
+	// Records have dice of their own, so that how often they are written changes no seed's faults.
+	recordDice dice
+	downUntil  time.Duration // it has no quorum
+	slow       spell         // writes linger, and their answers get lost
 }
 
 func (l *ledger) openStep(stage int) uint64 { return uint64(len(l.receipts[stage])) + 1 }
@@ -68,6 +73,13 @@ func (l *ledger) commit(receipt *pb.Receipt) {
 	l.judge.decided(receipt)
 }
 
+func (l *ledger) storeRecord(record *pb.RoundRecord) {
+	l.record, l.recordedAt = conductor.Merge(l.record, record), l.now
+	for _, m := range record.Memberships {
+		l.say("ledger", "records, closed %v, %s", m.Closed, l.describeSchedule(m.Schedule))
+	}
+}
+
 func (l *ledger) storePlan(plan *pb.Plan) {
 	fits := plan.Version == uint64(len(l.plans))+1 && (len(l.plans) == 0 || l.plans[len(l.plans)-1].FirstStep <= plan.FirstStep)
 	for stage := range l.receipts {
@@ -84,21 +96,21 @@ func (l *ledger) storePlan(plan *pb.Plan) {
 
 // write applies a term's write at some later time, even if its coordinator has died meanwhile, and later
 // still tells it how that went. A write whose answer is lost is repeated, which only takes longer.
-func (l *ledger) write(t *term, apply, stored func()) {
-	l.after(l.latency(), func() {
+func (l *ledger) write(t *term, d dice, apply, stored func()) {
+	l.after(l.latency(d), func() {
 		if l.epoch != t.epoch {
-			t.soon(l.latency(), t.end)
+			t.soon(l.latency(d), t.end)
 			return
 		}
 		apply()
-		t.soon(l.latency(), stored)
+		t.soon(l.latency(d), stored)
 	})
 }
 
-func (l *ledger) latency() time.Duration {
-	latency := max(0, l.downUntil-l.now) + l.upTo(40*time.Millisecond)
-	if l.befalls(l.slow) {
-		latency += l.upTo(min(3*time.Second, l.slow.until-l.now))
+func (l *ledger) latency(d dice) time.Duration {
+	latency := max(0, l.downUntil-l.now) + d.upTo(40*time.Millisecond)
+	if l.now < l.slow.until && d.chance(l.slow.share) {
+		latency += d.upTo(min(3*time.Second, l.slow.until-l.now))
 	}
 	return latency
 }

@@ -44,7 +44,6 @@ type peer struct {
 	orderedAt time.Duration
 	introduce bool
 	pace      *pb.Pace
-	pacedAt   time.Duration
 	startedAt time.Duration
 
 	pacer     pacing.Pacer
@@ -147,8 +146,7 @@ func (p *peer) report(traffic *pb.Traffic) {
 		binary.LittleEndian.PutUint64(digest, p.w.Uint64())
 	}
 	if p.introduce || p.term == nil {
-		report.Hello = &pb.Hello{Declared: p.declared, Estimate: p.pace.GetEstimate(), Clock: p.pace.GetClock()}
-		report.Hello.ClockAgeMs = uint32((p.w.now - p.pacedAt).Milliseconds())
+		report.Hello = &pb.Hello{Declared: p.declared, Estimate: p.pace.GetEstimate()}
 		report.LandmarksUs = map[string]uint32{"coordinator": uint32(2 * p.delay.Microseconds())}
 		if s := p.member.Schedule(); s != nil {
 			report.Hello.Schedule = s.Schedule
@@ -195,7 +193,6 @@ func (p *peer) obey(from *term, order *pb.Order) {
 
 func (p *peer) follow(pace *pb.Pace, s *pb.Schedule) {
 	p.pace, p.filler, p.fillUntil = pace, [mostMachines]float64{}, p.w.now+fillerLease
-	p.pacedAt = p.w.now
 	flows := make([]pacing.Flow, len(pace.Flows))
 	for i, flow := range pace.Flows {
 		p.w.judge.paced(flow)

@@ -81,6 +81,9 @@ var plantedBugs = []plantedBug{
 	{"a new conductor forgets what the peers were doing", []edit{
 		{"../coordinator/conductor/takeover.go", "if newest != nil {\n\t\ts.adopt(", "if false {\n\t\ts.adopt("},
 	}},
+	{"a new conductor forgets the recorded hand-ins", []edit{
+		{"../coordinator/conductor/takeover.go", "named = record.Schedule.Seats[i]", "named = was"},
+	}},
 	{"a peer of zero throughput owns slices", []edit{
 		{"../coordinator/conductor/volunteer.go", "*v.hello.Declared > 0", "*v.hello.Declared >= 0"},
 	}},

@@ -8,6 +8,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
@@ -138,6 +139,7 @@ func (w *world) populate(seed uint64) {
 	peers := w.chooseRun(seed)
 	s := w.settings
 	w.ledger, w.judge = ledger{world: w, receipts: make([][]*pb.Receipt, s.Stages)}, newJudge(w)
+	w.ledger.recordDice = dice{rand.New(rand.NewPCG(seed, math.MaxUint64))}
 	w.say("world", "%s: %d peers, %d stages, groups of up to %d, %d chunks of %d values in %v, a deadline of %v",
 		w.climate, peers, s.Stages, s.GroupMax, w.layout.Chunks(), w.layout.ChunkValues, w.layout.Codec, w.deadline())
 	for i := range peers {

@@ -37,7 +37,8 @@ func (w *world) elect() *term {
 	t := &term{process: w.newProcess(), w: w, epoch: l.epoch, name: fmt.Sprintf("epoch%d", l.epoch), announced: map[uint32]uint64{}}
 	t.electedAt, t.reached = w.now, map[uint32]time.Duration{}
 	w.judge.noteElection(t)
-	config := conductor.Config{Settings: w.settings, ChunkValues: w.chunkValues, Epoch: t.epoch, Log: t.log()}
+	config := conductor.Config{Settings: w.settings, ChunkValues: w.chunkValues, Epoch: t.epoch, Log: t.log(), Record: proto.CloneOf(l.record)}
+	config.RecordedAt = t.clock().Add(l.recordedAt - w.now)
 	for _, plan := range l.plans {
 		config.Plans = append(config.Plans, proto.CloneOf(plan))
 	}
@@ -88,11 +89,15 @@ func (t *term) drain() {
 	for _, receipt := range out.Receipts {
 		w.say(t.name, "writes a receipt for step %d of stage %d", receipt.Step, receipt.Stage)
 		written := proto.CloneOf(receipt)
-		w.ledger.write(t, func() { w.ledger.commit(written) }, func() {
+		w.ledger.write(t, w.dice, func() { w.ledger.commit(written) }, func() {
 			t.conductor.Stored(t.clock(), receipt)
 			t.drain()
 		})
 		w.strikeAt(writingReceipt)
+	}
+	if record := out.Record; record != nil {
+		written := proto.CloneOf(record)
+		w.ledger.write(t, w.ledger.recordDice, func() { w.ledger.storeRecord(written) }, func() { t.conductor.Recorded(t.clock(), record) })
 	}
 }
 
@@ -115,7 +120,7 @@ func (t *term) plan() {
 		t.proposed = plan.Version
 		w.say(t.name, "writes plan %d", plan.Version)
 		written := proto.CloneOf(plan)
-		w.ledger.write(t, func() { w.ledger.storePlan(written) }, func() {
+		w.ledger.write(t, w.dice, func() { w.ledger.storePlan(written) }, func() {
 			t.conductor.PlanStored(t.clock())
 			t.drain()
 			t.soon(surveyEvery, t.plan)

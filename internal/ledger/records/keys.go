@@ -15,6 +15,9 @@ const (
 	settingsKey = "settings"
 	recipeKey   = "recipe"
 	epochKey    = "epoch"
+	clocksKey   = "clocks"
+	// recordedKey holds the number of this epoch's last round record.
+	recordedKey = "recorded"
 
 	planPrefix      = "plan/"
 	firstStepPrefix = "first-step/"
@@ -36,6 +39,8 @@ func latestKey(stage uint32) string   { return "latest/" + number(uint64(stage))
 func receiptKey(stage uint32, step uint64) string {
 	return "receipt/" + number(uint64(stage)) + "/" + number(step)
 }
+
+func membershipKey(stage uint32) string { return "membership/" + number(uint64(stage)) }
 
 // sizeKey holds a receipt's length, so that pruning need not read receipts.
 func sizeKey(stage uint32, step uint64) string {

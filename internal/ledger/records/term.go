@@ -19,7 +19,7 @@ var (
 	ErrConflict = errors.New("conflict with the ledger")
 )
 
-// A Term is the right to store plans and commit receipts. It ends when anyone claims a newer one.
+// A Term is the right to store plans, record rounds and commit receipts. It ends when anyone claims a newer one.
 type Term struct {
 	Book *Book
 	// Epoch is one more than that of the Term before, so a gap shows that a peer has missed a conductor.
@@ -41,7 +41,7 @@ func (b *Book) Claim(ctx context.Context) (*Term, error) {
 			return nil, ErrDeposed
 		}
 		result, err := b.store.Try(ctx, []clientv3.Cmp{is(epochKey, "=", epoch)},
-			[]clientv3.Op{clientv3.OpPut(epochKey, number(epoch+1))}, []clientv3.Op{clientv3.OpGet(epochKey)})
+			[]clientv3.Op{clientv3.OpPut(epochKey, number(epoch+1)), clientv3.OpPut(recordedKey, number(0))}, []clientv3.Op{clientv3.OpGet(epochKey)})
 		if err != nil {
 			return nil, err
 		}
@@ -125,6 +125,7 @@ func (t *Term) Commit(ctx context.Context, receipt *pb.Receipt) error {
 		clientv3.OpPut(sizeKey(stage, step), number(uint64(len(encoded)))),
 		clientv3.OpPut(earliestKey(stage), number(step+1)),
 		clientv3.OpPut(latestKey(stage), number(step+1)),
+		clientv3.OpDelete(membershipKey(stage)),
 	}, []clientv3.Op{clientv3.OpGet(epochKey), clientv3.OpGet(receiptKey(stage, step)), clientv3.OpGet(earliestKey(stage))})
 	if err != nil || result.Succeeded {
 		return err

@@ -1,0 +1,37 @@
+package conductor
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Three of five hand in, and are lost. That one of them later offers a bad input does not make its first one weigh nothing.
+func TestALostHandInStaysPartOfItsStageWhateverItsPeerOffersNext(t *testing.T) {
+	s := newScript(t, slices.Repeat([]float32{fastLink}, 5)...)
+	lacking := func(int) *pb.Progress {
+		return &pb.Progress{Flows: []*pb.Progress_Flow{{Seat: 2, PartsMissing: 1}, {Seat: 3, PartsMissing: 1}, {Seat: 4, PartsMissing: 1}}}
+	}
+	s.play(time.Second, lacking)
+	s.peers[2].dead, s.peers[3].dead, s.peers[4].dead = true, true, true
+	s.play(6*time.Second, lacking)
+	s.peers[4].dead, s.peers[4].refused = false, "value 7 is NaN"
+	s.play(scriptedDeadline, s.holding)
+	if !strings.Contains(s.outcome.GetAborted(), "only 2 of 5 contributors") {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestAStepThatHasDroppedEverybodySaysWhy(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	for _, p := range s.peers {
+		p.refused = "value 7 is NaN"
+	}
+	s.play(scriptedDeadline, waiting)
+	if why := s.outcome.GetAborted(); !strings.Contains(why, "2 others: value 7 is NaN") {
+		t.Errorf("the step says %q", why)
+	}
+}

@@ -1,0 +1,116 @@
+package conductor
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// What must outlive a leader goes to the ledger while the bytes move: each round's clock, and its membership once that
+// is fixed or a member has died. All stages share one write, and only one is under way. takeover.go reads it.
+
+// A record has at most this many memberships. Other stages take their turn in the next.
+const mostMemberships = 32
+
+type recorder struct {
+	records    uint64 // so far
+	recordedAt time.Time
+	recording  bool // the last is not yet stored
+}
+
+// recorded is what has been sent to the ledger of a round's membership.
+type recorded struct {
+	fixedIn uint64 // the serial of the schedule, if the membership is fixed
+	gone    int    // how many members cannot say again what they handed in
+}
+
+func (c *Conductor) recordRounds(now time.Time) {
+	if c.recording || now.Sub(c.recordedAt) < commit.RecordEvery {
+		return
+	}
+	record := &pb.RoundRecord{Number: c.records + 1}
+	for i := range c.stages {
+		s := c.stages[(i+int(c.records)*mostMemberships)%len(c.stages)]
+		if !s.started() {
+			continue
+		}
+		record.Clocks = append(record.Clocks, s.clock(now))
+		if news := s.toRecord(); news != s.recorded && len(record.Memberships) < mostMemberships {
+			s.recorded, record.Memberships = news, append(record.Memberships, s.membership())
+		}
+	}
+	if len(record.Clocks) > 0 {
+		c.recorder, c.shared.out.Record = recorder{records: record.Number, recordedAt: now, recording: true}, record
+	}
+}
+
+// Recorded says that the ledger holds a record. Only now are its rounds closed.
+func (c *Conductor) Recorded(now time.Time, record *pb.RoundRecord) {
+	c.recording = false
+	for _, m := range record.Memberships {
+		if s := c.stages[m.Schedule.Stage]; m.Closed && s.isOwn(m.Schedule) && !s.round.IsClosed() {
+			if s.round.Recorded(m.Schedule.Attempt); s.round.IsClosed() {
+				s.log.Debug("closed", "stage", s.index, "step", s.step, "after", s.elapsed(now))
+			}
+		}
+	}
+}
+
+// Merge is what a ledger holds after a write, for those that stand in for one.
+func Merge(held, written *pb.RoundRecord) *pb.RoundRecord {
+	replaced := func(old *pb.Membership) bool {
+		return slices.ContainsFunc(written.Memberships, func(m *pb.Membership) bool { return m.Schedule.Stage == old.Schedule.Stage })
+	}
+	kept := slices.DeleteFunc(slices.Clone(held.GetMemberships()), replaced)
+	return proto.CloneOf(&pb.RoundRecord{Clocks: written.Clocks, Memberships: append(kept, written.Memberships...)})
+}
+
+func (s *stage) clock(now time.Time) *pb.Clock {
+	clock := s.round.Clock(now)
+	message := &pb.Clock{Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, ElapsedMs: uint32(clock.Elapsed.Milliseconds())}
+	if slices.Max(clock.Granted) > 0 {
+		for _, granted := range clock.Granted {
+			message.GrantedMs = append(message.GrantedMs, uint32(granted.Milliseconds()))
+		}
+	}
+	return message
+}
+
+func (s *stage) toRecord() (news recorded) {
+	if s.decided || s.isStale() {
+		return s.recorded
+	}
+	if s.round.IsFixed() {
+		news.fixedIn = s.schedule.Serial
+	}
+	news.gone = s.count(func(seat *seat) bool { return seat.gone != nil && seat.Known() })
+	return news
+}
+
+func (s *stage) membership() *pb.Membership {
+	schedule := s.schedule
+	m := &pb.Membership{Closed: s.round.IsFixed(), Schedule: &pb.Schedule{
+		Epoch: schedule.Epoch, Serial: schedule.Serial, Plan: schedule.Plan, Stage: schedule.Stage, Step: schedule.Step, Attempt: schedule.Attempt,
+		Values: schedule.Values, Codec: schedule.Codec, Slices: schedule.Slices, Mirrors: schedule.Mirrors,
+	}}
+	for _, seat := range s.seats {
+		m.Schedule.Seats = append(m.Schedule.Seats, seat.message())
+	}
+	s.countVotes()
+	if b := &s.ballot; b.settled && b.winner != nil {
+		var agreeing vector.Set
+		for _, seat := range s.seats {
+			if b.sketches[seat] != nil && b.verdict(seat) == nil {
+				agreeing.Add(seat.index)
+			}
+		}
+		m.Sketch, m.AgreeingSeats = drift.Reference(b.votes, b.winner), agreeing.Append(nil)
+	}
+	return m
+}
