@@ -179,7 +179,7 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 
 // record stores what must outlive this term. No receipt waits for it.
 func (c *Coordinator) record(t *term, record *pb.RoundRecord) {
-	if t.store(func(ctx context.Context) error { return t.ledger.RecordRounds(ctx, record) }) {
+	if c.store(t, func(ctx context.Context) error { return t.ledger.RecordRounds(ctx, record) }) {
 		c.drive(t, func(now time.Time) { t.conductor.Recorded(now, record) })
 	}
 }

@@ -47,7 +47,7 @@ func (s *stage) whyHopeless(now time.Time) string {
 			return tie.String()
 		}
 		tooSlow := func(seat *seat) bool { return seat.drop.Reason == pb.Drop_REASON_TOO_SLOW }
-		if err := s.admission().Shortfall(true); err != nil && s.elapsed(now) > s.deadline && slices.ContainsFunc(s.seats, tooSlow) {
+		if err := s.admission().Shortfall(true); err != nil && s.started() && s.elapsed(now) > s.deadline && slices.ContainsFunc(s.seats, tooSlow) {
 			return err.Error()
 		}
 		return "every peer was dropped. " + s.describeDrops()
