@@ -10,16 +10,15 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 from unittest import mock
 
 import torch
 from torch.nn.utils import parameters_to_vector
 
 import language_model as lm
+import overhead
 import swarmweave
 import swarmweave.torch
-from swarmweave.torch.sketch import sketch
 
 SKIPPED_STEP, SAMPLES = 50, 32
 HABITS = {
@@ -32,16 +31,10 @@ HABITS = {
 
 
 def train(folder: Path, steps: int) -> None:
-    """One volunteer, in a process of its own. It also times its sketches."""
+    """One volunteer, in a process of its own. It also times its checks."""
     name, model = folder.name, lm.build()
-    inner, sketching_s = lm.optimizer(model), [0.0]
+    inner, checks = lm.optimizer(model), overhead.Stopwatch()
     optimizer = swarmweave.torch.Optimizer(swarmweave.Peer.attach(folder, timeout_s=300), model, inner)
-
-    def timed_sketch(of: torch.optim.Optimizer) -> Any:
-        began = time.perf_counter()
-        made = sketch(of)
-        sketching_s[-1] += time.perf_counter() - began
-        return made
 
     @torch.no_grad()
     def round_up(*_: object) -> None:
@@ -51,7 +44,7 @@ def train(folder: Path, steps: int) -> None:
     if name == "eli":
         inner.register_step_post_hook(round_up)
     step_s = []
-    with mock.patch("swarmweave.torch.replica.sketch", timed_sketch):
+    with overhead.timing_checks(checks):
         while (step := optimizer.steps + 1) <= steps:
             began = time.perf_counter()
             inputs, labels = lm.batch(SAMPLES, step, name)
@@ -62,8 +55,7 @@ def train(folder: Path, steps: int) -> None:
             ):
                 optimizer.step(weight=SAMPLES)
             step_s.append(time.perf_counter() - began)
-            sketching_s.append(0)
-    figures = {"sketch_s": statistics.mean(sketching_s[:-1]), "step_s": statistics.median(step_s)}
+    figures = {"checks_s": checks.seconds / len(step_s), "step_s": statistics.median(step_s)}
     torch.save((parameters_to_vector(model.parameters()).detach().double(), figures), folder / "returned.pt")
 
 
@@ -106,7 +98,7 @@ def report(swarm: swarmweave.LocalSwarm) -> None:
         fetches = (swarm.dir / name / "peer.log").read_text().count("fetched a state")
         print(
             f"{name} {habit}: counted in {counted} steps, refused in {refused}, fetched {fetches} states, "
-            f"ends {distance:.1e} from ada; sketches take {figures['sketch_s'] / figures['step_s']:.1%} "
+            f"ends {distance:.1e} from ada; checks take {figures['checks_s'] / figures['step_s']:.1%} "
             f"of a step of {figures['step_s']:.2f} s"
         )
         if distance > 1e-5 or refused != ([SKIPPED_STEP + 1] if name == "cai" else []):

@@ -39,6 +39,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Measuring the pipeline](14-measuring-the-pipeline.md)
 - [A stage's state](16-stage-state.md)
 - [Drift: each hand-in shows its weights](42-drift.md)
+- [Checking all that a state holds](51-all-that-a-state-holds.md)
 - [The archive, and the steps that it lacks](43-the-archive.md)
 
 ## Coordinators

@@ -201,7 +201,7 @@ type Snapshot struct {
 	History uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
 	// The trainer's sketch of it, for as long as nothing vouches for it.
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
-	// It is so close to the stage's reference that a replica which has drifted should load it.
+	// Its sketch is the stage's reference, so a replica which has drifted should load it.
 	Close         bool `protobuf:"varint,61,opt,name=close,proto3" json:"close,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

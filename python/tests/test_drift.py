@@ -1,5 +1,8 @@
 """Replicas that leave their stage's state, by a mishap or by rounding, come back to it."""
 
+import os
+import subprocess
+import sys
 import time
 
 import pytest
@@ -138,3 +141,29 @@ def test_a_sketch_measures_distances_however_the_tensors_are_cut():
         apart = (torch.from_numpy(project(tensors)) - whole).norm() / whole.norm()
         tensor.view(-1)[-1] -= 1
         assert 1 / 4 < apart * torch.nn.utils.get_total_norm(tensors) < 4
+
+
+MUON = """
+import sys, torch, swarmweave.torch
+torch.set_num_threads(1)
+model = torch.nn.Sequential(torch.nn.Linear(96, 96, bias=False), torch.nn.Tanh(), torch.nn.Linear(96, 96, bias=False))
+peer = swarmweave.Peer.attach(sys.argv[1], timeout_s=120)
+optimizer = swarmweave.torch.Optimizer(peer, model, torch.optim.Muon(model.parameters(), lr=0.02))
+torch.seed()
+while optimizer.steps < 30:
+    optimizer.zero_grad()
+    inputs = torch.randn(8, 96)
+    (model(inputs) - inputs).square().mean().backward()
+    optimizer.step()
+"""
+
+
+def test_an_optimizer_that_computes_in_bfloat16_may_round_as_coarsely(swarm_of):
+    swarm, *peers = swarm_of(None, "ada", "ben", "old")
+    avx2 = {"ATEN_CPU_CAPABILITY": "avx2", "ONEDNN_MAX_CPU_ISA": "AVX2", "MKL_ENABLE_INSTRUCTIONS": "AVX2"}
+    trainers = [
+        subprocess.Popen([sys.executable, "-c", MUON, peer.dir], env=os.environ | kernels)
+        for peer, kernels in zip(peers, [{}, {}, avx2], strict=True)
+    ]
+    assert [trainer.wait() for trainer in trainers] == [0] * 3
+    assert refusals(swarm) == []

@@ -19,6 +19,9 @@ const (
 	mostNameBytes = 32
 )
 
+// ReplaceAfter is how many steps a replica may differ from the reference, however little, before it reloads.
+const ReplaceAfter = 64
+
 // A Gap is the distance between two sketches, in the part where it is largest.
 type Gap struct {
 	Part string
@@ -33,8 +36,11 @@ func (g Gap) Diverged() bool { return g.Tolerances > 1 }
 // plenty of steps in which to fetch a checkpoint before it would be refused.
 func (g Gap) Drifted() bool { return g.Tolerances > 1.0/8 }
 
-// Close reports whether a state is near enough for a replica that has drifted to gain by loading it.
+// Close reports whether two states are so near that a joiner may begin with either.
 func (g Gap) Close() bool { return g.Tolerances <= 1.0/32 }
+
+// None reports whether the states are the same. Any other gap may be a small mishap, which looks just like rounding.
+func (g Gap) None() bool { return g.Distance == 0 }
 
 func (g Gap) String() string {
 	if math.IsInf(g.Distance, 1) {

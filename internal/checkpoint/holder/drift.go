@@ -22,6 +22,8 @@ type replica struct {
 	traced bool
 	// loadedAt is the step from which the trainer has computed the state, and judgedAt the last that a receipt has judged.
 	loadedAt, judgedAt uint64
+	// sameAt is the last step at which the state was the reference itself.
+	sameAt uint64
 	// loaded is the snapshot that the state came from, until a receipt has borne it out.
 	loaded *Snapshot
 	// opening is the same until the trainer speaks again. It must stay on disk meanwhile, though there are newer ones.
@@ -69,7 +71,7 @@ func (h *Holder) review() {
 		gap := drift.Between(s.shown.Sketch, reference)
 		if !gap.Drifted() { // or those who load it could outvote the replicas that it has drifted from
 			s.shown = checkpoint.WithSketch(s.shown, nil)
-			s.shown.Close = gap.Close()
+			s.shown.Close = gap.None()
 			h.host.Vouch(s.File)
 		} else if at := h.trainer; gap.Diverged() && at != nil && at.Stage == s.Stage && h.replica.loadedAt < s.Step && s.Step <= at.Step {
 			// A trainer that replays steps hands nothing in, and a lone one's next hand-in would be believed.
@@ -105,7 +107,11 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 		return
 	}
 	gap := drift.Between(r.sketch, receipt.Sketch)
-	r.diverged, r.drifted = gap.Diverged() || drift.WasRefused(receipt, id), gap.Drifted()
+	if gap.None() {
+		r.sameAt = r.sketchedAt.Step
+	}
+	r.diverged = gap.Diverged() || drift.WasRefused(receipt, id)
+	r.drifted = gap.Drifted() || r.sketchedAt.Step >= max(r.loadedAt, r.sameAt)+drift.ReplaceAfter
 	if r.diverged {
 		r.doubtSource()
 	}

@@ -44,7 +44,9 @@ DTYPES = {
 }
 
 
-def save(file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> None:
+def save(
+    file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None, arithmetic: str | None
+) -> None:
     """Writes the weights, which must include all that the optimizer has, and the state of their training."""
     tensors, names, saved = dict(weights), _names_in(optimizer, weights), optimizer.state_dict()
     groups = [
@@ -58,7 +60,7 @@ def save(file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRS
                 tensors[f"optimizer/{names[index]}/{key}"] = value
             else:
                 others.setdefault(names[index], {})[key] = value
-    training = {"optimizer": {"groups": groups, "state": others}}
+    training = {"optimizer": {"groups": groups, "state": others, "arithmetic": arithmetic}}
     if scheduler:
         training["scheduler"] = scheduler.state_dict()
     metadata = {
@@ -68,8 +70,8 @@ def save(file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRS
     write(file, tensors, metadata)
 
 
-def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> None:
-    """Reads what `save` wrote. The file may hold other stages' weights too, or nothing but weights."""
+def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> str | None:
+    """Reads what `save` wrote, and returns its arithmetic. The file may hold other stages too, or only weights."""
     try:
         file: Any = safe_open(path, framework="pt")
     except SafetensorError as error:
@@ -84,6 +86,8 @@ def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRSchedul
         _load_optimizer(file, training.get("optimizer", {}), optimizer, _names_in(optimizer, weights))
         if scheduler and "scheduler" in training:
             scheduler.load_state_dict(training["scheduler"])
+    arithmetic: str | None = training.get("optimizer", {}).get("arithmetic")
+    return arithmetic
 
 
 def write(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str]) -> None:

@@ -2,9 +2,10 @@
 
 import hashlib
 from dataclasses import InitVar, dataclass
-from typing import IO
+from typing import IO, Any
 
 import torch
+from torch.overrides import TorchFunctionMode
 
 from . import checkpoint
 from .checkpoint import raw_bytes
@@ -23,20 +24,43 @@ class Part:
     model: InitVar[torch.nn.Module | None] = None  # it is not kept, so the other stages' memory can be freed
 
     def __post_init__(self, model: torch.nn.Module | None) -> None:
-        modules = [self.module] if model is None else [self.module, model]
-        names = {id(p): name for module in modules for name, p in module.named_parameters()}
-        self._names = {id(p): names[id(p)] for p in self.module.parameters()}
+        in_model = {} if model is None else {id(tensor): name for name, tensor in _tensors(model)}
+        self._names = {name: in_model.get(id(tensor), name) for name, tensor in _tensors(self.module)}
+        modules = [*([] if model is None else model.modules()), *self.module.modules()]
+        self.config: Any = next((module.config for module in modules if hasattr(module, "config")), None)
+        # The coarsest type in which the run's first update computed. It is saved, so that every replica has the same.
+        self.arithmetic: str | None = None
 
     def weights(self) -> dict[str, torch.Tensor]:
-        """Names all the parameters, frozen ones too. The optimizer's come first, in its order."""
+        """Names all parameters, frozen ones too, and persistent buffers. The optimizer's come first, in its order."""
+        own = {id(tensor): (self._names.get(name, name), tensor) for name, tensor in _tensors(self.module)}
         optimized = [p for group in self.optimizer.param_groups for p in group["params"]]
-        every = {id(p): p for p in [*optimized, *self.module.parameters()]}
-        return {self._names.get(key, f"parameter {i}"): p for i, (key, p) in enumerate(every.items())}
+        return dict([*(own.pop(id(p), (f"parameter {i}", p)) for i, p in enumerate(optimized)), *own.values()])
 
     def parameters(self) -> dict[str, torch.Tensor]:
         """Names the parameters that are trained."""
         optimized = {id(p) for group in self.optimizer.param_groups for p in group["params"]}
         return {name: p for name, p in self.weights().items() if p.requires_grad and id(p) in optimized}
+
+    def frozen(self) -> list[torch.Tensor]:
+        """The weights that nothing may change: all that are neither trained nor running statistics."""
+        optimized = {id(p) for group in self.optimizer.param_groups for p in group["params"] if p.requires_grad}
+        return [w for w in self.weights().values() if id(w) not in optimized and not _is_statistic(w)]
+
+    def statistics(self) -> list[torch.Tensor]:
+        """The buffers that each peer moves with its own samples, such as batch norm's."""
+        return [tensor for _, tensor in _tensors(self.module) if _is_statistic(tensor)]
+
+    def update(self) -> None:
+        """Steps with the gradients as they are."""
+        if self.arithmetic:
+            self.optimizer.step()
+        else:
+            with _Types() as types:
+                self.optimizer.step()
+            self.arithmetic = str(types.coarsest).removeprefix("torch.")
+        if self.scheduler:
+            self.scheduler.step()
 
     def gradients(self) -> dict[str, torch.Tensor]:
         """A parameter that this peer did not use gets zeros, since another may have used it."""
@@ -55,7 +79,34 @@ class Part:
         return digest.hexdigest()[:32]
 
     def save(self, file: IO[bytes]) -> None:
-        checkpoint.save(file, self.weights(), self.optimizer, self.scheduler)
+        checkpoint.save(file, self.weights(), self.optimizer, self.scheduler, self.arithmetic)
 
     def load(self, path: str) -> None:
-        checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
+        self.arithmetic = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
+
+
+class _Types(TorchFunctionMode):
+    """Notes the coarsest floating-point type of any result. Muon, for one, stores float32 but computes in bfloat16."""
+
+    coarsest = torch.float32
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = func(*args, **(kwargs or {}))
+        if isinstance(result, torch.Tensor) and result.is_floating_point():
+            self.coarsest = max(self.coarsest, result.dtype, key=lambda dtype: torch.finfo(dtype).eps)
+        return result
+
+
+def _tensors(module: torch.nn.Module) -> list[tuple[str, torch.Tensor]]:
+    """Lists the tensors of a module's `state_dict`, each under its first name."""
+    found: dict[int, tuple[str, torch.Tensor]] = {}
+    for prefix, owner in module.named_modules():
+        for name, tensor in (owner._parameters | owner._buffers).items():
+            if tensor is not None and name not in owner._non_persistent_buffers_set:
+                found.setdefault(id(tensor), (f"{prefix}.{name}" if prefix else name, tensor))
+    return list(found.values())
+
+
+def _is_statistic(tensor: torch.Tensor) -> bool:
+    """A buffer of more dimensions is a mask, a table or a quantised weight, which must be the same everywhere."""
+    return tensor.dim() <= 1 and not isinstance(tensor, torch.nn.Parameter)

@@ -1,5 +1,6 @@
 """Puts a part into the words of a recipe, which the coordinators compare with the run's."""
 
+import dataclasses
 import functools
 import hashlib
 import inspect
@@ -24,6 +25,8 @@ Settings = dict[str, str]
 NOT_SETTINGS = {"params", *SWITCHES}
 # What PEFT and torch.compile add to the names of a model's tensors.
 WRAPPERS = re.compile(r"\b(base_model\.model|base_layer|original_module|modules_to_save\.\w+|_orig_mod)\.")
+# These keys of a Hugging Face configuration do not change what a model computes in training.
+NOT_CONFIG = {"architectures", "dtype", "torch_dtype", "transformers_version", "use_cache", "return_dict"}
 # A scheduler's function cannot be compared, but its values can.
 SAMPLED_STEPS = [0, *(2**power for power in range(21))]
 
@@ -97,6 +100,24 @@ def _settings(part: Part) -> Iterator[tuple[str, str]]:
             yield f"optimizer.{index}.params", f"{len(group['params'])} tensors ({members})"
     if part.scheduler:
         yield from _scheduler("scheduler", part.scheduler)
+    if part.config is not None:
+        yield from _config("config", part.config)
+
+
+def _config(name: str, config: Any) -> Iterator[tuple[str, str]]:
+    """Flattens a model's configuration, which decides what the same weights compute."""
+    if hasattr(config, "to_diff_dict"):  # it leaves out the defaults that each release of transformers adds to
+        config = config.to_diff_dict()
+    elif dataclasses.is_dataclass(type(config)):
+        config = dataclasses.asdict(config)
+    elif hasattr(config, "__dict__") and not isinstance(config, Mapping) and name == "config":
+        config = vars(config)
+    if not isinstance(config, Mapping):
+        yield name, _text(config)
+        return
+    for key, value in config.items():
+        if key not in NOT_CONFIG and not str(key).startswith("_"):
+            yield from _config(f"{name}.{key}", value)
 
 
 def _groups(part: Part) -> Iterator[tuple[str, str]]:

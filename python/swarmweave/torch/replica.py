@@ -13,9 +13,12 @@ from ..messages import Json, Receipt
 from ..peer import Peer
 from . import recipe, usage
 from .part import Part
-from .sketch import sketch
+from .seal import Seal
 
 log = logging.getLogger("swarmweave")
+
+# A state that is changed before this many hand-ins in a row is changed by the training loop, and no reload will help.
+MOST_RELOADS = 3
 
 
 @dataclass(frozen=True)
@@ -31,6 +34,7 @@ class Replica:
     """Follows a stage's state: the loop of docs/local-api.md. `build` makes a stage's part, with any weights."""
 
     part: Part
+    _seal: Seal
 
     def __init__(self, peer: Peer, build: Callable[[int], Part]) -> None:
         self.peer, self._build = peer, build
@@ -39,6 +43,7 @@ class Replica:
         self._settled: recipe.Dials | None = None  # as the last load or update left them
         self._unavailable_since: float | None = None
         self._last_warning = ""
+        self._reloads = 0
 
     def current(self) -> State:
         """Returns the state, after catching up if there is none."""
@@ -62,8 +67,9 @@ class Replica:
                 continue
             if reply.get("current"):
                 self._save_if_asked(reply)
-                return
-            if "state" in reply:
+                if self.state:
+                    return
+            elif "state" in reply:
                 self._load(reply)
             else:
                 self._apply(reply)
@@ -74,15 +80,32 @@ class Replica:
         Catch up before the next gradient is computed.
         """
         try:
+            self.verify()
             if self.state:
-                self.check_unchanged()
+                self._reloads = 0
                 return self._apply(self._average(self.state.step + 1, weight))
         except (Aborted, Dropped, Stale, Unavailable) as error:
             self.tolerate(error)
         self.catch_up()
         return None
 
-    def check_unchanged(self) -> None:
+    def verify(self) -> None:
+        """Gives up a state that anything but an update has changed, so that catching up loads the stage's again."""
+        self._check_dials()
+        if self.state:
+            self._give_up_if(self._seal.check_step())
+
+    def _give_up_if(self, changed: str | None) -> None:
+        if changed:
+            self.state, self._reloads = None, self._reloads + 1
+            if self._reloads >= MOST_RELOADS:
+                raise Error(
+                    f"{changed} keeps changing outside the optimizer's step, which the other replicas cannot follow: "
+                    "change trained weights in a hook of the optimizer, and give a cache persistent=False"
+                )
+            log.warning("%s was changed outside the optimizer's step, so the run's state is loaded again", changed)
+
+    def _check_dials(self) -> None:
         """Refuses what was changed by hand since the last update, as the other replicas have not changed it."""
         if self.state and self._settled and recipe.dials(self.part) != self._settled:
             self.peer.check_recipe(recipe.describe_changed(self.part, self.state.stage, self._settled))
@@ -101,7 +124,7 @@ class Replica:
     def _average(self, step: int, weight: float) -> Json:
         with self.peer.packed(usage.to_average(self.part), weight) as hand_in:
             try:
-                return self.call("average", step=step, sketch=sketch(self.part.optimizer), **hand_in)
+                return self.call("average", step=step, sketch=self._seal.sketch, **hand_in)
             except BadInput as error:
                 self.peer.client.call("result", step=step)  # or the trainer would compute it again
                 raise Dropped(f"this peer's gradient is left out: {error}") from error
@@ -118,6 +141,7 @@ class Replica:
             self._save(state={"stage": state.stage, "step": 0})
             return
         log.info("has the state of stage %d after step %d", state.stage, state.step)
+        self._seal = Seal(self.part)
         self._reach(state)
 
     def _apply(self, reply: Json) -> Receipt:
@@ -125,22 +149,24 @@ class Replica:
         if receipt.rolled_back_to is not None:
             log.warning("step %d: %s", receipt.step, receipt.aborted)
         if not receipt.aborted:
-            self.check_unchanged()
+            self._check_dials()
             usage.read_average(reply["result"], self.part)
             self.state = None
-            self.part.optimizer.step()
-            if self.part.scheduler:
-                self.part.scheduler.step()
+            self.part.update()
+            self._seal.renew()
         self._reach(State(receipt.stage, receipt.step, receipt.history))
         self._save_if_asked(reply)
         return receipt
 
     def _save_if_asked(self, reply: Json) -> None:
-        if reply.get("save"):
-            try:
-                self._save(sketch=sketch(self.part.optimizer))
-            except NotSaved as error:
-                log.warning("%s", error)  # other peers save too, and results are kept until they have
+        if not reply.get("save"):
+            return
+        self._give_up_if(self._seal.check_save())
+        try:
+            if self.state:
+                self._save(sketch=self._seal.sketch)
+        except NotSaved as error:
+            log.warning("%s", error)  # other peers save too, and results are kept until they have
 
     def _reach(self, state: State) -> None:
         self.state, self._settled = state, recipe.dials(self.part)

@@ -4,16 +4,21 @@ import collections
 import functools
 import hashlib
 from collections.abc import Iterable, Iterator
+from numbers import Real
+from typing import Any
 
 import numpy as np
 import torch
 from torch._utils import _flatten_dense_tensors
+from torch.utils._pytree import tree_leaves
 
 from ..messages import Json
+from .part import Part
 
 # With this many, a sketch's distance is within a factor of two of the true one 999 times in 1000.
 VALUES = 16
-MOST_PARTS = 8
+# A sketch has at most 8 parts: these, one for any further kinds, and one for what is frozen.
+MOST_KINDS = 6
 # Tensors are read in blocks that are small enough for a sum in float32 to add no more error than rounding does.
 COLUMNS = 1024
 BLOCK = 256 * COLUMNS
@@ -22,52 +27,80 @@ TOLERANCES = {torch.float64: 3e-5, torch.float32: 3e-5}
 COARSE_TOLERANCE = 1e-1
 LARGEST = 1e38
 
+Kinds = dict[str, list[torch.Tensor]]
 
-def sketch(optimizer: torch.optim.Optimizer) -> list[Json]:
-    """Sketches an optimizer's weights, its learning rates, and each kind of tensor in its state."""
-    weights = [parameter for group in optimizer.param_groups for parameter in group["params"]]
-    kinds: dict[str, list[torch.Tensor]] = collections.defaultdict(list)
-    for parameter in weights:
-        for kind, value in optimizer.state.get(parameter, {}).items():
-            if isinstance(value, torch.Tensor):
-                kinds[str(kind)[:32]].append(value)
-    rates = torch.tensor([float(group.get("lr", 0)) for group in optimizer.param_groups], dtype=torch.float64)
-    parts = [("weights", weights), ("lr", [rates]), *sorted(kinds.items())]
+
+def kinds(part: Part) -> Kinds:
+    """Sorts all that an update changes: the weights, the learning rates, and each kind of the optimizer's state."""
+    kept: dict[str, list[Any]] = collections.defaultdict(list)
+    for group in part.optimizer.param_groups:
+        for parameter in group["params"]:
+            for kind, value in part.optimizer.state.get(parameter, {}).items():
+                kept[str(kind)[:32]] += [value] if isinstance(value, torch.Tensor) else tree_leaves(value)
+    rates = [float(group.get("lr", 0)) for group in part.optimizer.param_groups]
+    found = {"weights": list(part.parameters().values()), "lr": _as_tensors(rates)}
+    for kind, values in sorted(kept.items()):
+        if tensors := _as_tensors(values):
+            found.setdefault(kind if len(found) < MOST_KINDS else "the optimizer's other state", []).extend(tensors)
+    return found
+
+
+def of(kinds: Kinds, arithmetic: str | None) -> list[Json]:
+    """Sketches each kind. `arithmetic` is the coarsest type in which an update computes, whatever type it stores."""
     return [
         {
             "name": name,
-            "tolerance": max(TOLERANCES.get(tensor.dtype, COARSE_TOLERANCE) for tensor in tensors),
+            "tolerance": _tolerance(tensors, None if name == "lr" else arithmetic),
             "values": np.nan_to_num(project(tensors), nan=LARGEST).clip(-LARGEST, LARGEST).tolist(),
         }
-        for name, tensors in parts[:MOST_PARTS]
+        for name, tensors in kinds.items()
     ]
+
+
+def exact(name: str, digest: bytes) -> Json:
+    """A part of a sketch for what no rounding can change."""
+    return {"name": name, "tolerance": 0, "values": np.frombuffer(digest[:8], "<u2").tolist()}
+
+
+def _as_tensors(values: list[Any]) -> list[torch.Tensor]:
+    tensors = [value for value in values if isinstance(value, torch.Tensor)]
+    numbers = [value for value in values if isinstance(value, Real)] if len(tensors) < len(values) else []
+    return [*tensors, torch.tensor(numbers, dtype=torch.float64)] if numbers else tensors
+
+
+def _tolerance(tensors: list[torch.Tensor], arithmetic: str | None) -> float:
+    types = {tensor.dtype for tensor in tensors}
+    if arithmetic and any(tensor.dim() for tensor in tensors):  # counters stay exact, and so show a skipped step
+        types.add(getattr(torch, arithmetic))
+    return max(TOLERANCES.get(dtype, COARSE_TOLERANCE) for dtype in types)
 
 
 @torch.no_grad()
 def project(tensors: Iterable[torch.Tensor]) -> np.ndarray:
     """A linear map that reads each value once: it adds up all rows with random factors, and then the columns."""
     columns = np.zeros(COLUMNS)
-    sums = [_add_rows(block, index) for index, block in enumerate(_blocks(tensors))]
+    blocks = (block for joined in join_small(tensors) for block in joined.split(BLOCK))
+    sums = [_add_rows(block, index) for index, block in enumerate(blocks)]
     for block_sum in sums:  # only now, so that a GPU is not waited for after each block
         columns += block_sum.cpu().numpy()
     mixing = _factors("columns", VALUES * COLUMNS, torch.device("cpu")).view(VALUES, COLUMNS).numpy()
     return np.asarray((mixing * columns).sum(axis=1))
 
 
-def _blocks(tensors: Iterable[torch.Tensor]) -> Iterator[torch.Tensor]:
-    """Cuts large tensors and joins small ones, since each call into torch costs as much as reading 50,000 values."""
-    small: list[torch.Tensor] = []
+def join_small(tensors: Iterable[torch.Tensor]) -> Iterator[torch.Tensor]:
+    """Flattens tensors and joins the small ones, since each call into torch costs as much as reading 50,000 values."""
+    small: dict[torch.dtype, list[torch.Tensor]] = collections.defaultdict(list)
     held = 0
     for tensor in tensors:
-        if tensor.numel() >= BLOCK // 4:
-            yield from tensor.reshape(-1).split(BLOCK)
+        if (size := tensor.numel()) >= BLOCK // 4:
+            yield tensor.contiguous().view(-1)
             continue
-        small.append(tensor)
-        if (held := held + tensor.numel()) >= BLOCK:
-            yield _join(small)
-            small, held = [], 0
-    if small:
-        yield _join(small)
+        small[tensor.dtype].append(tensor)
+        if (held := held + size) >= BLOCK:
+            yield from map(_join, small.values())
+            small.clear()
+            held = 0
+    yield from map(_join, small.values())
 
 
 def _join(tensors: list[torch.Tensor]) -> torch.Tensor:

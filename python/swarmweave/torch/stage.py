@@ -72,7 +72,7 @@ class Stage:
         gone. If catching up passes the step that was next, there is no work, so that the caller can count again.
         """
         replica, done = self._replica, self.steps
-        replica.check_unchanged()
+        replica.verify()
         replica.catch_up()
         state = replica.current()
         work = Work(state.stage, done + 1)

@@ -1,0 +1,72 @@
+"""Notices any change to a replica's state that no update made. Nothing rounds between updates, so this is exact."""
+
+import hashlib
+import itertools
+from collections.abc import Iterable
+from functools import cached_property
+
+import torch
+
+from ..messages import Json
+from . import sketch
+from .checkpoint import raw_bytes
+from .part import Part
+
+FROZEN = "a frozen weight or a buffer"
+ROW_BYTES = 4096
+WHOLE = slice(None)
+# Frozen weights may be a hundred times the rest, so a step reads only one of these, which each cross every tensor.
+STRIPES = [slice(first, None, 16) for first in range(16)]
+
+
+class Seal:
+    """Fingerprints of a part's state: what is frozen as it was loaded, and the rest as the last update left it."""
+
+    def __init__(self, part: Part) -> None:
+        self._part, frozen = part, part.frozen()
+        self._frozen = fingerprint(frozen)
+        self._stripes = itertools.cycle([(rows, fingerprint(frozen, rows)) for rows in STRIPES])
+        self.renew()
+
+    def renew(self) -> None:
+        """Follows an update."""
+        self._kinds = sketch.kinds(self._part)
+        self._trained = fingerprint(itertools.chain(*self._kinds.values()))
+        self.__dict__.pop("sketch", None)
+
+    @cached_property
+    def sketch(self) -> list[Json]:
+        """Shows the state to the other replicas. It holds for as long as the seal does."""
+        return [*sketch.of(self._kinds, self._part.arithmetic), sketch.exact("frozen", self._frozen)]
+
+    def check_step(self) -> str | None:
+        """Says what has changed, before a gradient counts. A few frozen values may take 16 calls to find."""
+        rows, expected = next(self._stripes)
+        if fingerprint(self._part.frozen(), rows) != expected:
+            return FROZEN
+        if fingerprint(itertools.chain(*sketch.kinds(self._part).values())) != self._trained:
+            return "a weight or the optimizer's state"
+        return None
+
+    def check_save(self) -> str | None:
+        """Reads what `check_step` does not, before others can be given it."""
+        if fingerprint(self._part.frozen()) != self._frozen:
+            return FROZEN
+        if any(statistic.isnan().any() for statistic in self._part.statistics()):
+            return "a running statistic, which is now NaN,"
+        return None
+
+
+@torch.no_grad()
+def fingerprint(tensors: Iterable[torch.Tensor], rows: slice = WHOLE) -> bytes:
+    """Hashes the sums of rows of bytes, taken as integers. That is as quick as reading, and alike on every device."""
+    pieces = []
+    for joined in sketch.join_small(tensors):
+        data = joined.view(torch.uint8)
+        end = len(data) - len(data) % ROW_BYTES
+        words = (data.clone() if data.storage_offset() % 8 else data)[:end].view(torch.int64)
+        pieces += [words.view(-1, ROW_BYTES // 8)[rows].sum(1), data[end:].clone()]
+    digest = hashlib.sha256()
+    for piece in pieces:  # only now, so that a GPU is not waited for after each tensor
+        digest.update(raw_bytes(piece))
+    return digest.digest()

@@ -1,0 +1,181 @@
+"""All that a state holds is checked: frozen weights, buffers, a model's configuration, and what no sketch can see."""
+
+import dataclasses
+import itertools
+
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+
+import swarmweave
+from swarmweave.torch import Optimizer, Part
+from swarmweave.torch.seal import STRIPES, Seal, fingerprint
+
+
+@dataclasses.dataclass
+class Config:
+    rope_theta: float = 1e4
+    use_cache: bool = True
+
+
+class Lora(nn.Module):
+    def __init__(self, config=None):
+        super().__init__()
+        self.config = config or Config()
+        self.base = nn.Linear(256, 256).requires_grad_(False)
+        self.down, self.up = nn.Linear(256, 2), nn.Linear(2, 256)
+        self.register_buffer("table", torch.randn(2, 256))
+
+    def forward(self, x):
+        return self.base(x) + self.up(self.down(x)) + self.table[0]
+
+
+def wrap(peer, model):
+    return Optimizer(peer, model, torch.optim.AdamW(model.parameters()))
+
+
+def train(optimizer, steps, before_step=lambda step, model: None):
+    model = optimizer.part.module
+    while optimizer.steps < steps:
+        with torch.no_grad():
+            before_step(optimizer.steps + 1, model)
+        optimizer.zero_grad()
+        model(3 + 2 * torch.randn(32, 256).to(next(model.parameters()))).square().mean().backward()
+        optimizer.step()
+    return {name: tensor.clone() for name, tensor in model.state_dict().items()}
+
+
+def once(when, mishap):
+    due = [mishap]
+    return lambda step, model: due.pop()(model) if step == when and due else None
+
+
+def assert_same(*states):
+    for state in states[1:]:
+        torch.testing.assert_close(state, states[0], rtol=0, atol=0)
+
+
+def exported(swarm, folder, step):
+    return safetensors.torch.load_file(swarm.export(folder, step=step) / "model.safetensors")
+
+
+MISHAPS = {
+    "a resume": lambda model: model.load_state_dict(model.state_dict() | Lora().base.state_dict(prefix="base.")),
+    "a row of the base": lambda model: model.base.weight.data[77].zero_(),
+    "a table": lambda model: model.table.neg_(),
+}
+
+
+@pytest.mark.parametrize("mishap", MISHAPS)
+def test_another_base_reaches_no_joiner_and_no_export(swarm_of, tmp_path, caplog, mishap):
+    swarm, eve = swarm_of(None, "eve")  # alone, so that nobody can outvote her
+    swarm.add_archive()
+    optimizer = wrap(eve, Lora())
+    first = train(optimizer, 2)
+    last = train(optimizer, 16, once(3, MISHAPS[mishap]))
+    assert "a frozen weight or a buffer was changed" in caplog.text
+    assert_same(*({name: state[name] for name in ("base.weight", "table")} for state in (first, last)))
+    assert_same(last, exported(swarm, tmp_path, 16), train(wrap(swarm.add_peer("ben"), Lora()), 16))
+
+
+def test_a_gradient_on_another_base_never_counts(swarm_of):
+    _, eve = swarm_of(None, "eve")
+    optimizer = wrap(eve, model := Lora())
+    train(optimizer, 2)
+    MISHAPS["a resume"](model)
+    assert optimizer.step() is None
+    assert optimizer.steps == 2
+
+
+def test_tensors_that_are_put_in_place_of_the_optimizers_are_refused(swarm_of):
+    _, eve = swarm_of(None, "eve")
+    optimizer = wrap(eve, model := Lora())
+    model.load_state_dict(Lora().state_dict(), assign=True)
+    with pytest.raises(swarmweave.WrongRecipe):
+        optimizer.step()
+
+
+def test_a_loop_that_keeps_changing_the_weights_is_told_so(swarm_of):
+    _, eve = swarm_of(None, "eve")
+    with pytest.raises(swarmweave.Error, match="keeps changing outside the optimizer's step"):
+        train(wrap(eve, Lora()), 2, lambda _, model: model.up.weight.clamp_(-0.1, 0.1))
+
+
+def test_another_configuration_is_another_recipe(swarm_of):
+    _, ada, eve = swarm_of(None, "ada", "eve")
+    wrap(ada, Lora())
+    with pytest.raises(swarmweave.WrongRecipe, match=r"config\.rope_theta is 500000 in place of 10000"):
+        wrap(eve, Lora(Config(rope_theta=5e5)))
+    wrap(eve, Lora(Config(use_cache=False)))
+
+
+def zero_a_row(model):
+    model.weight.data[7, :2] = 0  # as small a share as one row of a large vocabulary
+
+
+@pytest.mark.parametrize(("within_the_update", "steps"), [(False, 4), (True, 80)])
+def test_a_row_that_no_sketch_can_see_is_replaced(swarm_of, together, within_the_update, steps):
+    swarm, *peers = swarm_of(None, "eve", "ada", "ben")
+    models = [nn.Linear(256, 256, bias=False).bfloat16() for _ in peers]
+    inners = [torch.optim.SGD(model.parameters(), lr=1e-4) for model in models]
+    mishap, updates = once(3, zero_a_row), itertools.count(1)
+    if within_the_update:
+        inners[0].register_step_post_hook(lambda *_: mishap(next(updates), models[0]))
+    optimizers = together(Optimizer, peers, models, inners)
+    idle = once(0, None)
+    states = together(train, optimizers, [steps] * 3, [idle if within_the_update else mishap, idle, idle])
+    assert_same(*states)
+    assert states[0]["weight"][7, :2].abs().max() > 0
+    assert not any(receipt.dropped for receipt in swarm.receipts())
+
+
+def new_normed():
+    return nn.Sequential(nn.Linear(256, 8), nn.BatchNorm1d(8), nn.Linear(8, 1))
+
+
+def test_running_statistics_are_exported_and_are_no_divergence(swarm_of, together, tmp_path):
+    swarm, *peers = swarm_of(None, "ada", "ben")
+    swarm.add_archive()
+    states = together(train, together(wrap, peers, [new_normed(), new_normed()]), [16] * 2)
+    assert not any(receipt.dropped for receipt in swarm.receipts())
+    export, late = exported(swarm, tmp_path, 16), train(wrap(swarm.add_peer("cai"), new_normed()), 16)
+    for taken in (export, late):
+        assert_same(taken, next(state for state in states if state["1.running_var"].equal(taken["1.running_var"])))
+
+
+def test_a_statistic_that_is_nan_is_never_saved():
+    part = Part(model := new_normed(), torch.optim.SGD(model.parameters()))
+    seal = Seal(part)
+    model(torch.full((2, 256), torch.nan))
+    assert "NaN" in seal.check_save()
+
+
+def test_any_frozen_value_is_read_within_16_checks():
+    part = Part(model := Lora(), torch.optim.SGD(model.parameters()))
+    seal = Seal(part)
+    model.base.weight.data[200, 3] *= 1 + 2**-20
+    assert sum(seal.check_step() is not None for _ in STRIPES) == 1
+
+
+def test_a_fingerprint_does_not_depend_on_where_a_tensor_lies():
+    values = torch.randn(100_001).bfloat16()
+    assert fingerprint([values[1:], values[0]]) == fingerprint([values[1:].clone(), values[0].clone()])
+
+
+def test_the_tolerance_follows_the_arithmetic_and_is_saved(tmp_path):
+    def tolerances(part):
+        return {kind["name"]: kind["tolerance"] for kind in Seal(part).sketch}
+
+    def new_part(kind):
+        return Part(model := nn.Linear(8, 8, bias=False), kind(model.parameters()))
+
+    adam, muon, late = (new_part(kind) for kind in (torch.optim.Adam, torch.optim.Muon, torch.optim.Muon))
+    for part in (adam, muon):
+        part.gradients()
+        part.update()
+    with (tmp_path / "state").open("wb") as file:
+        muon.save(file)
+    late.load(str(tmp_path / "state"))
+    assert max(tolerances(adam).values()) == 3e-5
+    assert tolerances(late) == tolerances(muon) == {"weights": 0.1, "momentum_buffer": 0.1, "lr": 3e-5, "frozen": 0}
