@@ -20,6 +20,8 @@ type Receipt struct {
 	// Rollbacks are all that the stage has had so far. The model has none of the steps that they gave up.
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
 	ElapsedS  float64    `json:"elapsed_s"`
+	// Norm is that of all stages' results together, by which a pipeline clips its gradient. Other runs have none.
+	Norm float64 `json:"norm,omitempty"`
 	// History names the stage's results up to this step.
 	History string `json:"history"`
 }

@@ -39,7 +39,8 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Ruined)
 	fmt.Printf("%d hand-ins refused as diverged, %d reloads for rounding, %d skipped steps that nobody was there to outvote\n", s.Refusals, s.Reloads, s.Unopposed)
 	fmt.Printf("%d steps aborted by a tie, %d peers revoked to end one\n", s.Tied, s.Revoked)
-	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage, %d rollbacks\n", s.Absurd, s.Shortfalls, s.Rollbacks)
+	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage, %d for another stage's sake, %d rollbacks\n",
+		s.Absurd, s.Shortfalls, s.Vetoed, s.Rollbacks)
 	if s.Deaths > 0 {
 		fmt.Printf("%d deaths by attrition; wait / floor in their rounds: median %.2f, p99 %.2f, worst %.2f\n",
 			s.Deaths, s.WaitRatio(0.5), s.WaitRatio(0.99), s.WaitRatio(1))

@@ -3,12 +3,14 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/barrier"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -27,9 +29,10 @@ type term struct {
 	end       context.CancelCauseFunc
 	ledger    *records.Term
 	conductor *conductor.Conductor
+	barrier   *barrier.Barrier
 	routes    map[uint64]route
 	reports   chan incomingReport
-	stored    chan *pb.Receipt
+	stored    chan []*pb.Receipt
 }
 
 // An incomingReport is a report, and the stream on which it came.
@@ -77,7 +80,8 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 	}
 	t := &term{
 		ctx: ctx, end: end, ledger: claimed, conductor: conductor.New(time.Now(), config), routes: map[uint64]route{},
-		reports: make(chan incomingReport, mostWaiting), stored: make(chan *pb.Receipt, config.Settings.Stages),
+		reports: make(chan incomingReport, mostWaiting), stored: make(chan []*pb.Receipt, config.Settings.Stages),
+		barrier: barrier.New(config.Settings, config.LastReceipts),
 	}
 	c.log.Info("conducting", "epoch", claimed.Epoch)
 	c.startTerm(t)
@@ -94,7 +98,7 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 		case first := <-t.reports:
 			c.deliver(t, waiting(t.reports, first))
 		case first := <-t.stored:
-			c.drive(t, func(now time.Time) { t.conductor.Stored(now, waiting(t.stored, first)...) })
+			c.drive(t, func(now time.Time) { t.conductor.Stored(now, slices.Concat(waiting(t.stored, first)...)...) })
 		}
 		conducted()
 	}
@@ -169,8 +173,10 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 			s.send(dispatch.Order)
 		}
 	}
-	for _, receipt := range out.Receipts {
-		c.running.Go(func() { c.commit(t, receipt) })
+	for _, verdict := range out.Receipts {
+		if receipts := t.barrier.Pass(verdict); receipts != nil {
+			c.running.Go(func() { c.commit(t, receipts) })
+		}
 	}
 	if out.Record != nil {
 		c.running.Go(func() { c.record(t, out.Record) })
@@ -184,11 +190,14 @@ func (c *Coordinator) record(t *term, record *pb.RoundRecord) {
 	}
 }
 
-// commit stores a receipt, and only then lets the conductor announce it.
-func (c *Coordinator) commit(t *term, receipt *pb.Receipt) {
+// commit stores receipts together, and only then lets the conductor announce them.
+func (c *Coordinator) commit(t *term, receipts []*pb.Receipt) {
 	began := time.Now()
-	if c.store(t, func(ctx context.Context) error { return t.ledger.Commit(ctx, receipt) }) {
-		t.stored <- receipt
+	if !c.store(t, func(ctx context.Context) error { return t.ledger.Commit(ctx, receipts...) }) {
+		return
+	}
+	t.stored <- receipts
+	for _, receipt := range receipts {
 		c.log.Info("decided", "stage", receipt.Stage, "step", receipt.Step, "members", len(receipt.Members), "attempt", receipt.Attempt,
 			"elapsed_ms", receipt.ElapsedMs, "stored_in", time.Since(began), "aborted", receipt.Aborted)
 	}

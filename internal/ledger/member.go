@@ -60,7 +60,7 @@ func memberConfig(dataDir, address string, log *slog.Logger) config.ServerConfig
 		MaxWALFiles:            2,
 		QuotaBackendBytes:      maxStoreBytes,
 		MaxRequestBytes:        records.MaxBytes,
-		MaxTxnOps:              4*records.MaxOperations + 2, // Package integrity adds reads, and a marker.
+		MaxTxnOps:              4*max(records.MaxOperations, records.MaxStepOperations) + 2, // Package integrity adds reads, and a marker.
 		BackendFreelistType:    bolt.FreelistMapType,
 
 		Logger:                      logger,

@@ -246,3 +246,23 @@ type pipedResponse struct {
 }
 
 func (r pipedResponse) Write(data []byte) (int, error) { return r.body.Write(data) }
+
+func TestReceiptsThatGoTogetherAreAllStoredOrNone(t *testing.T) {
+	t.Parallel()
+	l, _, term := lead(newRun(t, 1))
+	ctx := within(t, longWait)
+	testkit.Check(t, term.StorePlan(ctx, &pb.Plan{Version: 1}))
+	testkit.Check(t, term.Commit(ctx, receipt(0, 1, 1), receipt(1, 1, 1)))
+	testkit.Check(t, term.Commit(ctx, receipt(0, 1, 1), receipt(1, 1, 1)))
+	testkit.Check(t, term.Commit(ctx, receipt(1, 2, 1)))
+
+	wantError(t, term.Commit(ctx, receipt(0, 2, 1), receipt(1, 2, 1)), records.ErrConflict)
+	wantError(t, term.Commit(ctx, receipt(0, 2, 1), receipt(1, 3, 1)), records.ErrConflict)
+	longest := make([]*pb.Receipt, 1024) // etcd must not find it too long, though this run lacks its stages
+	for stage := range longest {
+		longest[stage] = receipt(uint32(stage), 2, 1)
+	}
+	wantError(t, term.Commit(ctx, longest...), records.ErrConflict)
+	_, err := l.Receipt(ctx, 0, 2)
+	wantError(t, err, records.ErrUndecided)
+}

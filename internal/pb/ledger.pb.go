@@ -703,8 +703,10 @@ type Receipt struct {
 	// The stage's last step so far in which replicas differed and no state was elected, or 0.
 	DisputedStep uint64 `protobuf:"varint,61,opt,name=disputed_step,json=disputedStep,proto3" json:"disputed_step,omitempty"`
 	// The IDs and names of the replicas that have differed, for as long as no state has been elected since.
-	Tie           []*Volunteer `protobuf:"bytes,62,rep,name=tie,proto3" json:"tie,omitempty"`
-	Scale         *Scale       `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
+	Tie   []*Volunteer `protobuf:"bytes,62,rep,name=tie,proto3" json:"tie,omitempty"`
+	Scale *Scale       `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
+	// Only in a pipeline: the Euclidean norm of all stages' results together. Until the barrier, it is the stage's own.
+	Norm          float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +886,13 @@ func (x *Receipt) GetScale() *Scale {
 		return x.Scale
 	}
 	return nil
+}
+
+func (x *Receipt) GetNorm() float64 {
+	if x != nil {
+		return x.Norm
+	}
+	return 0
 }
 
 type Plan_Group struct {
@@ -1131,7 +1140,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x9b\a\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xaf\a\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1155,7 +1164,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12#\n" +
 	"\rdisputed_step\x18= \x01(\x04R\fdisputedStep\x12*\n" +
 	"\x03tie\x18> \x03(\v2\x18.swarmweave.v1.VolunteerR\x03tie\x12*\n" +
-	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x1a\xae\x01\n" +
+	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
+	"\x04norm\x18Z \x01(\x01R\x04norm\x1a\xae\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

@@ -54,6 +54,7 @@ OF_STATES = {
     training.true_export: lambda e, call, r: e.update(export=[{"steps": [1], "digests": ["00"]}]),
 }
 OF_MICROBATCHES = {
+    training.all_or_none: lambda e, call, r: r.update(aborted="by itself"),
     training.true_path: lambda e, call, r: backward(e, call).update(microbatch=10**9),
     training.microbatches_count_once: lambda e, call, r: e["task"].append(backward(e, call)),
     training.calm_loses_no_microbatch: lambda e, call, r: (e.update(calm=[ALWAYS]), r.update(members=[])),

@@ -21,9 +21,12 @@ func (s *step) isUnauthorised(seat int, f wire.Frame) bool {
 // squares has the sum of each chunk's squares, for the chunks of one vector that were seen.
 type squares map[int]float64
 
-// measure notes a chunk, if the run bounds norms.
+// needsNorms reports whether the run bounds norms, or is a pipeline, whose receipts have the norm of the results.
+func (s *step) needsNorms() bool { return s.Bounds.GetNorm() > 0 || s.Pipelined }
+
+// measure notes a chunk, if the run needs norms.
 func (s *step) measure(of *squares, chunk int, data []byte) {
-	if _, seen := (*of)[chunk]; seen || s.Bounds.GetNorm() == 0 {
+	if _, seen := (*of)[chunk]; seen || !s.needsNorms() {
 		return
 	}
 	if *of == nil {
@@ -34,7 +37,7 @@ func (s *step) measure(of *squares, chunk int, data []byte) {
 
 // norms are reported with a whole result. They cover only the chunks that this peer now owns, so none counts twice.
 func (s *step) norms() *pb.Norms {
-	if s.Bounds.GetNorm() == 0 {
+	if !s.needsNorms() {
 		return nil
 	}
 	t := &pb.Norms{PartSquares: make([]float64, len(s.Seats))}

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -26,6 +27,9 @@ func Extend(before uint64, receipt *pb.Receipt) uint64 {
 	hashed := append(binary.BigEndian.AppendUint64(nil, before), receipt.Digest...)
 	if rollback := receipt.Rollback(); rollback != nil { // unlike any other abort, it changes the state
 		hashed = binary.BigEndian.AppendUint64(hashed, rollback.ToStep)
+	}
+	if receipt.Norm != 0 { // a trainer may clip by it
+		hashed = binary.BigEndian.AppendUint64(hashed, math.Float64bits(receipt.Norm))
 	}
 	sum := sha256.Sum256(hashed)
 	return binary.BigEndian.Uint64(sum[:])

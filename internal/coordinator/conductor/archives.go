@@ -25,5 +25,6 @@ func (s *stage) rollBack(now time.Time) bool {
 	receipt.Aborted = fmt.Sprintf("all who had the result of step %d are gone, so the stage goes back to its state after step %d",
 		rollback.ToStep+1, rollback.ToStep)
 	s.store(now, receipt)
+	s.rollsBack = s.decided
 	return s.decided
 }

@@ -23,6 +23,7 @@ func (s *stage) decide(now time.Time) {
 	case decision.Tag != 0 && s.isWithinBounds(now):
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag, receipt.Scale = decision.Digest[:], decision.Tag, s.admission().Scale()
+		receipt.Norm = s.resultNorm()
 		s.store(now, receipt)
 	}
 }

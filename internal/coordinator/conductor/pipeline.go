@@ -1,7 +1,8 @@
 package conductor
 
 import (
-	"cmp"
+	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 // piping is the conductor's part in a run with microbatches.
 type piping struct {
-	dealer *dealer.Dealer // of the step that the hindmost stage is at
+	dealer *dealer.Dealer // of the open step
 	// inheritedStep is the one step whose microbatches an earlier conductor may have dealt, or 0.
 	inheritedStep uint64
 	matched       [][2]uint64
@@ -20,23 +21,23 @@ type piping struct {
 
 func (c *Conductor) isPipelined() bool { return c.settings.Pipeline.GetMicrobatches() > 0 }
 
-func (c *Conductor) hindmostStep() uint64 {
-	return slices.MinFunc(c.stages, func(a, b *stage) int { return cmp.Compare(a.step, b.step) }).step
-}
+// pipelineStep is the open step of every stage, since a pipeline's receipts are stored together.
+func (c *Conductor) pipelineStep() uint64 { return c.stages[0].step }
 
 func (c *Conductor) inheritPipeline() {
 	if len(c.plans) > 0 {
-		c.inheritedStep = c.hindmostStep()
+		c.inheritedStep = c.pipelineStep()
 	}
 }
 
 // runPipeline shows the dealer the swarm, and sends the courses that have changed.
 func (c *Conductor) runPipeline(now time.Time) {
-	step := c.hindmostStep()
+	step := c.pipelineStep()
 	plan := c.planFor(step)
 	if !c.isPipelined() || plan == nil || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.recovering }) {
 		return
 	}
+	c.endStepForRollback(now)
 	if c.dealer == nil || c.dealer.Plan != plan.Version || c.dealer.Step != step {
 		config := dealer.Config{Pipeline: c.settings.Pipeline, Plan: plan.Version, Step: step, Deadline: c.deadline, Previous: c.dealer, Matched: c.matched}
 		if step == c.inheritedStep {
@@ -47,13 +48,11 @@ func (c *Conductor) runPipeline(now time.Time) {
 	wasRunning := c.dealer.IsRunning()
 	stages := make([][]dealer.Peer, len(c.stages))
 	for i, s := range c.stages {
-		if s.step > step || s.started() {
+		if s.started() || s.decided {
 			c.dealer.Close(i)
 		}
 		for _, seat := range s.seats {
-			if s.step == step {
-				stages[i] = append(stages[i], c.describe(now, seat.volunteer))
-			}
+			stages[i] = append(stages[i], c.describe(now, seat.volunteer))
 		}
 	}
 	for _, id := range c.dealer.Tick(now, stages, c.proposal == nil || c.proposal.FirstStep > step) {
@@ -64,6 +63,16 @@ func (c *Conductor) runPipeline(now time.Time) {
 	if wasRunning && !c.dealer.IsRunning() {
 		took, dealt, lost := c.dealer.Account(now)
 		c.log.Info("microbatches are over", "step", step, "plan", plan.Version, "took", took, "dealt", dealt, "lost", lost)
+	}
+}
+
+// endStepForRollback keeps a rollback from waiting for the other stages' rounds. Its holders might return meanwhile.
+func (c *Conductor) endStepForRollback(now time.Time) {
+	lost := slices.IndexFunc(c.stages, func(s *stage) bool { return s.rollsBack })
+	for _, s := range c.stages {
+		if lost >= 0 && !s.decided {
+			s.abort(now, fmt.Sprintf("stage %d of the pipeline has lost steps, and rolls back", lost))
+		}
 	}
 }
 
@@ -94,4 +103,19 @@ func (s *stage) isPiping() bool {
 	return s.isPipelined() && s.step == s.inheritedStep && slices.ContainsFunc(s.seats, func(seat *seat) bool {
 		return seat.hello == nil || (seat.last.Shift.GetAsked() && seat.last.Shift.Step == s.step)
 	})
+}
+
+// resultNorm is the norm of the result that a pipeline's stage commits: the median of what its holders have measured.
+func (s *stage) resultNorm() float64 {
+	var squares []float64
+	for _, seat := range s.seats {
+		if holds, _ := seat.Confirms(); holds && seat.progress.GetNorms().GetResultSquares() < math.Inf(1) {
+			squares = append(squares, max(0, seat.progress.GetNorms().GetResultSquares()))
+		}
+	}
+	if !s.isPipelined() || len(squares) == 0 {
+		return 0
+	}
+	slices.Sort(squares)
+	return math.Sqrt(squares[len(squares)/2])
 }

@@ -64,6 +64,7 @@ func (r *run) roundsAtOnce() int {
 
 func (r *round) check() {
 	r.checkOneOutcome()
+	r.checkAllOrNone()
 	r.checkReplies()
 	r.checkDeadline()
 	if r.committed() {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
@@ -27,26 +28,43 @@ func (r *round) checkDeadline() {
 	if clockS == never {
 		return
 	}
-	whole := span{clockS, min(r.decidedS, r.endS)}
-	deadlineS := r.Work.DeadlineS + hearingS + r.electionsS(whole)
 	if r.committed() {
+		deadlineS := r.deadlineS(span{clockS, min(r.decidedS, r.endS)})
 		for _, m := range r.receipt.Members {
 			if handIns := r.candidates(m); len(handIns) > 0 && handIns[0].AtS-clockS > deadlineS {
 				r.violate(MissedDeadline, "%s is counted, but handed in after %.1f s", m.Name, handIns[0].AtS-clockS)
 			}
 		}
 	}
-	tookS, allowedS := whole.toS-whole.fromS, max(deadlineS, r.lastDownloadS(whole))+r.retriesS(whole)+commitS
+	// A pipeline's stages hear their outcomes together, so one round that is in time explains the wait of all.
+	isInTime := func(other *round) bool { rule, _ := other.overrun(); return rule == "" }
+	if rule, what := r.overrun(); rule != "" && (r.Work.Microbatches == 0 || !slices.ContainsFunc(r.roundsOf(r.step), isInTime)) {
+		r.violate(rule, "%s", what)
+	}
+	r.checkDroppedAreTold()
+}
+
+func (r *round) deadlineS(during span) float64 {
+	return r.Work.DeadlineS + hearingS + r.electionsS(during)
+}
+
+// overrun says which rule the time of the round's decision breaks, if any.
+func (r *round) overrun() (_ Rule, what string) {
+	whole := span{r.clockStartS(), min(r.decidedS, r.endS)}
+	if whole.fromS == never {
+		return "", ""
+	}
+	tookS, allowedS := whole.toS-whole.fromS, max(r.deadlineS(whole), r.lastDownloadS(whole))+r.retriesS(whole)+commitS
 	switch ledS := r.ledS(whole); {
 	case !r.someoneListened(whole):
 	case ledS > r.Work.HardEndS():
-		r.violate(MissedHardEnd, "the round was still undecided after %.1f s with a leader; its hard end is at %.1f s",
+		return MissedHardEnd, fmt.Sprintf("the round was still undecided after %.1f s with a leader; its hard end is at %.1f s",
 			ledS, r.Work.HardEndS())
 	case tookS > allowedS:
-		r.violate(MissedDeadline, "the round was still undecided after %.1f s; its deadline, retries and elections allow %.1f s",
+		return MissedDeadline, fmt.Sprintf("the round was still undecided after %.1f s; its deadline, retries and elections allow %.1f s",
 			tookS, allowedS)
 	}
-	r.checkDroppedAreTold()
+	return "", ""
 }
 
 // decisionS is from the first hand-in until a trainer had the receipt, less any time without a leader.

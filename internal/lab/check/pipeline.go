@@ -60,3 +60,11 @@ func (r *round) checkMicrobatches() {
 		}
 	}
 }
+
+func (r *round) checkAllOrNone() {
+	for _, other := range r.roundsOf(r.step) {
+		if r.Work.Microbatches > 0 && r.committed() && !other.committed() {
+			r.violate(SplitStep, "it committed, but stage %d did not", other.stage)
+		}
+	}
+}

@@ -80,3 +80,11 @@ func TestAnOutageFromTheMicrobatchesExcusesOnlyIfItOutlastsAHiccup(t *testing.T)
 		}
 	}
 }
+
+func TestAStepThatOnlyOneStageAbortsIsFound(t *testing.T) {
+	r := newPipeline(t)
+	r.event(history.Reply, "uni-0", 2).Receipt.Aborted = "by itself"
+	if got := r.judge(t).Violations; !slices.ContainsFunc(got, func(v check.Violation) bool { return v.Rule == check.SplitStep }) {
+		t.Errorf("got %v", got)
+	}
+}

@@ -25,6 +25,7 @@ const (
 	commits      Promise = "deaths abort no round"
 	plansInOrder Promise = "plans never go back or mix"
 	durable      Promise = "a committed result is kept"
+	allOrNone    Promise = "every stage applies a step, or none"
 	countedOnce  Promise = "a stage counts a microbatch once"
 	rightState   Promise = "gradients come from the stage's state"
 	stateKept    Promise = "a stage's state is kept"
@@ -63,6 +64,7 @@ type judge struct {
 	wronged      [mostStages][]uint64 // the sound replicas that were refused in a tie that still stands
 
 	admissions
+	verdicts map[stepKey][]verdict // by each conductor that has come to one
 
 	clocks          map[stepKey]*roundClock
 	disturbances    []span
@@ -96,7 +98,7 @@ func newJudge(w *world) judge {
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		feedbacks:  map[uint64]feedback{}, origins: map[handInKey]*call{}, finished: map[pass]bool{},
-		unreached:   map[uint32][]span{},
+		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
 		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{},
 	}
 }
@@ -213,11 +215,14 @@ func (j *judge) told(p *peer, step uint64, receipt *pb.Receipt) {
 func (j *judge) decided(r *pb.Receipt) {
 	w := j.w
 	w.say("ledger", "stores %s", w.describeReceipt(r))
-	j.checkTime(r)
-	j.checkDrops(r)
-	j.checkAdmission(r)
+	verdict := j.verdictBehind(r)
+	j.checkTime(verdict)
+	j.checkDrops(verdict)
+	if r.Aborted == verdict.Aborted {
+		j.checkAdmission(r)
+	}
 	j.checkRollback(r)
-	if w.hasState() && !j.checkRefusals(r) {
+	if w.hasState() && !j.checkRefusals(verdict) {
 		return
 	}
 	if r.Aborted != "" {

@@ -10,7 +10,7 @@ import (
 )
 
 // The hard end: every round commits or aborts within 1.5 deadlines + 5 s of its first hand-in, whatever the faults.
-// Only time without a leader does not count.
+// Only time without a leader does not count, nor that in which a pipeline's round is over and waits for the other stages'.
 
 // A conductor that hears no peer for this long leads nobody. It may be dead, paused, or the one that is cut off.
 const deafAfter = 2 * reportIdle
@@ -31,6 +31,9 @@ func (j *judge) noteElection(t *term) {
 		}
 	}
 	j.inOffice = t
+	for stage := range j.w.settings.Stages {
+		j.endWait(stepKey{stage, j.w.ledger.openStep(int(stage))})
+	}
 }
 
 // endUnreached ends the time for which a new conductor had yet to hear any of a stage's peers, unless it has ended.
@@ -58,7 +61,7 @@ func (j *judge) checkHardEnd(key stepKey, clock *roundClock) {
 	if open.to-open.from <= hardEnd {
 		return
 	}
-	excuses := slices.Concat(j.leaderless, j.outages, j.unreached[key.stage])
+	excuses := slices.Concat(j.leaderless, j.outages, j.unreached[key.stage], j.waitsForOthers(key))
 	if j.w.now-j.ledAt > deafAfter {
 		excuses = append(excuses, span{j.ledAt, j.w.now})
 	}

@@ -91,7 +91,7 @@ func (j *judge) checkClock(key stepKey, clock *roundClock) {
 			allowed += max(0, d.to-max(d.from, clock.startedAt))
 		}
 	}
-	if w.now-clock.startedAt > allowed {
+	if (span{clock.startedAt, w.now}).outside(j.waitsForOthers(key)) > allowed {
 		j.violate(deadlines, "step %d of stage %d is undecided after %v; its deadline and its faults allow %v", key.step, key.stage, w.now-clock.startedAt, allowed)
 	}
 }

@@ -59,9 +59,17 @@ func (l *ledger) stageOf(id, step uint64, otherwise int) int {
 	return otherwise
 }
 
-// commit stores a receipt of the current epoch. The real ledger would refuse one that does not fit, and so
+// commit stores receipts in one transaction.
+func (l *ledger) commit(receipts []*pb.Receipt) {
+	for _, receipt := range receipts {
+		l.store(receipt)
+	}
+	l.judge.checkAllOrNone(receipts[0].Step)
+}
+
+// store takes a receipt of the current epoch. The real ledger would refuse one that does not fit, and so
 // end the term; here it is a violation, since a conductor that has not been deposed should know better.
-func (l *ledger) commit(receipt *pb.Receipt) {
+func (l *ledger) store(receipt *pb.Receipt) {
 	stage := int(receipt.Stage)
 	switch {
 	case receipt.Step != l.openStep(stage):

@@ -130,6 +130,12 @@ var plantedBugs = []plantedBug{
 }
 
 var plantedTrainingBugs = []plantedBug{
+	{"each stage of a pipeline commits by itself", []edit{
+		{"../pipeline/barrier/barrier.go", "if !b.isPipeline {", "if true {"},
+	}},
+	{"a stage commits a step that another has aborted", []edit{
+		{"../pipeline/barrier/barrier.go", "; failed >= 0 {", "; failed > 0 {"},
+	}},
 	{"a station takes frames of another plan or step", []edit{
 		{"../pipeline/station/station.go", " || f.Plan != s.course.Plan || f.Step != s.course.Step {", " {"},
 	}},

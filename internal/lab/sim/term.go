@@ -10,6 +10,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/barrier"
 )
 
 const surveyEvery = 200 * time.Millisecond
@@ -22,6 +23,7 @@ type term struct {
 	epoch     uint64
 	name      string
 	conductor *conductor.Conductor
+	barrier   *barrier.Barrier
 	// hiddenUntil is, by machine, when it can first reach this coordinator.
 	hiddenUntil [mostMachines]time.Duration
 	announced   map[uint32]uint64 // by stage: the serial of the last schedule
@@ -46,7 +48,7 @@ func (w *world) elect() *term {
 		config.LastReceipts = append(config.LastReceipts, proto.CloneOf(l.receipt(stage, l.openStep(stage)-1)))
 	}
 	w.say(t.name, "conducts")
-	t.conductor = conductor.New(t.clock(), config)
+	t.conductor, t.barrier = conductor.New(t.clock(), config), barrier.New(w.settings, config.LastReceipts)
 	for _, id := range w.revoked {
 		t.conductor.Revoke(id)
 	}
@@ -86,19 +88,31 @@ func (t *term) drain() {
 		}
 		t.sendOrder(w.running(dispatch.To), dispatch.Order)
 	}
-	for _, receipt := range out.Receipts {
-		w.say(t.name, "writes a receipt for step %d of stage %d", receipt.Step, receipt.Stage)
-		written := proto.CloneOf(receipt)
-		w.ledger.write(t, w.dice, func() { w.ledger.commit(written) }, func() {
-			t.conductor.Stored(t.clock(), receipt)
-			t.drain()
-		})
+	for _, verdict := range out.Receipts {
+		w.say(t.name, "ends the round of step %d in stage %d", verdict.Step, verdict.Stage)
+		w.judge.roundEnded(t, proto.CloneOf(verdict))
+		if receipts := t.barrier.Pass(verdict); receipts != nil {
+			t.commit(receipts)
+		}
 		w.strikeAt(writingReceipt)
 	}
 	if record := out.Record; record != nil {
 		written := proto.CloneOf(record)
 		w.ledger.write(t, w.ledger.recordDice, func() { w.ledger.storeRecord(written) }, func() { t.conductor.Recorded(t.clock(), record) })
 	}
+}
+
+// commit stores receipts together.
+func (t *term) commit(receipts []*pb.Receipt) {
+	var written []*pb.Receipt
+	for _, receipt := range receipts {
+		t.w.say(t.name, "writes a receipt for step %d of stage %d", receipt.Step, receipt.Stage)
+		written = append(written, proto.CloneOf(receipt))
+	}
+	t.w.ledger.write(t, t.w.dice, func() { t.w.ledger.commit(written) }, func() {
+		t.conductor.Stored(t.clock(), receipts...)
+		t.drain()
+	})
 }
 
 // plan keeps the plan up with the swarm. The conductor goes on during the search and during the write.

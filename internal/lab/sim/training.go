@@ -38,6 +38,8 @@ type TrainingTally struct {
 	Tied, Revoked int
 	// Rollbacks give up steps that were lost before an archive had them.
 	Rollbacks int
+	// Vetoed counts the rounds that could have committed, had not another stage of their pipeline aborted.
+	Vetoed int
 }
 
 func (t *TrainingTally) add(other TrainingTally) {
@@ -53,6 +55,7 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.Rollbacks += other.Rollbacks
 	t.Tied += other.Tied
 	t.Revoked += other.Revoked
+	t.Vetoed += other.Vetoed
 	t.Reloads += other.Reloads
 	t.Unopposed += other.Unopposed
 }

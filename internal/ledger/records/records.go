@@ -22,7 +22,12 @@ import (
 const (
 	MaxBytes      = 8 << 20
 	MaxOperations = 128
+	// MaxStepOperations is for the one exception: the receipts of a pipeline's step, with their conditions.
+	MaxStepOperations = 8 * maxStages
 )
+
+// overheadBytes is more than a transaction needs beside a record.
+const overheadBytes = 4096
 
 // ErrUnknown means that no majority answered in time. A write may or may not have happened: repeat it to find out.
 var ErrUnknown = errors.New("no majority of the coordinators answered")
@@ -128,7 +133,7 @@ func decode[T any, R record[T]](value []byte) (R, error) {
 
 func encode(message proto.Message) (string, error) {
 	encoded, err := proto.Marshal(message)
-	if err == nil && len(encoded) > MaxBytes-4096 { // The rest of the transaction takes a little.
+	if err == nil && len(encoded) > MaxBytes-overheadBytes {
 		err = fmt.Errorf("a record of %d bytes is too large for the ledger: use more stages", len(encoded))
 	}
 	return string(encoded), err

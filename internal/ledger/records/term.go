@@ -100,43 +100,56 @@ func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) error {
 	return t.refusal(result, "plan %d is not the next version, or step %d is too early for it", plan.Version, plan.FirstStep)
 }
 
-// Commit stores the one outcome of a stage's step, in one round trip, with receipt.Epoch set to the Term's. The step
-// must be the one after the stage's last (any, for its first), and receipt.Plan must be in force for it.
+// Commit stores the one outcome of a step in each of some stages, all or none, in one round trip, with Epoch set to the
+// Term's. The receipts are of one step and one plan. The step must be the one after each stage's last (any, for its
+// first), and the plan must be in force for it.
 //
-// It returns nil if the receipt is stored, even by an earlier call of this Term whose outcome was unknown. Otherwise
+// It returns nil if the receipts are stored, even by an earlier call of this Term whose outcome was unknown. Otherwise
 // the error is ErrDeposed, ErrConflict or ErrUnknown. After ErrUnknown, announce nothing: repeat the call.
-func (t *Term) Commit(ctx context.Context, receipt *pb.Receipt) error {
-	if receipt.Epoch != t.Epoch {
-		receipt.Epoch = t.Epoch
-	}
-	encoded, err := encode(receipt)
-	if err != nil {
-		return err
-	}
-	stage, step := receipt.Stage, receipt.Step
-	result, err := t.Book.store.Try(ctx, []clientv3.Cmp{
+func (t *Term) Commit(ctx context.Context, receipts ...*pb.Receipt) error {
+	first := receipts[0] // what is found of it holds for all
+	stage, step := first.Stage, first.Step
+	conditions := []clientv3.Cmp{
 		is(epochKey, "=", t.Epoch),
-		is(earliestKey(stage), "<", step+1),
-		atLeast(latestKey(stage), step),
-		is(firstStepKey(receipt.Plan), "<", step+1),
-		is(firstStepKey(receipt.Plan+1), ">", step),
-	}, []clientv3.Op{
-		clientv3.OpPut(receiptKey(stage, step), encoded),
-		clientv3.OpPut(sizeKey(stage, step), number(uint64(len(encoded)))),
-		clientv3.OpPut(earliestKey(stage), number(step+1)),
-		clientv3.OpPut(latestKey(stage), number(step+1)),
-		clientv3.OpDelete(membershipKey(stage)),
-	}, []clientv3.Op{clientv3.OpGet(epochKey), clientv3.OpGet(receiptKey(stage, step)), clientv3.OpGet(earliestKey(stage))})
+		is(firstStepKey(first.Plan), "<", step+1),
+		is(firstStepKey(first.Plan+1), ">", step),
+	}
+	var writes []clientv3.Op
+	sizeBytes := 0
+	for _, receipt := range receipts {
+		if receipt.Step != step || receipt.Plan != first.Plan {
+			return fmt.Errorf("%w: stages %d and %d are at different steps or plans", ErrConflict, stage, receipt.Stage)
+		}
+		if receipt.Epoch != t.Epoch {
+			receipt.Epoch = t.Epoch
+		}
+		encoded, err := encode(receipt)
+		if sizeBytes += len(encoded) + overheadBytes; err == nil && sizeBytes > MaxBytes {
+			err = fmt.Errorf("the receipts of step %d are too large for the ledger: use fewer peers or stages", step)
+		}
+		if err != nil {
+			return err
+		}
+		conditions = append(conditions, is(earliestKey(receipt.Stage), "<", step+1), atLeast(latestKey(receipt.Stage), step))
+		writes = append(writes,
+			clientv3.OpPut(receiptKey(receipt.Stage, step), encoded),
+			clientv3.OpPut(sizeKey(receipt.Stage, step), number(uint64(len(encoded)))),
+			clientv3.OpPut(earliestKey(receipt.Stage), number(step+1)),
+			clientv3.OpPut(latestKey(receipt.Stage), number(step+1)),
+			clientv3.OpDelete(membershipKey(receipt.Stage)))
+	}
+	result, err := t.Book.store.Try(ctx, conditions, writes,
+		[]clientv3.Op{clientv3.OpGet(epochKey), clientv3.OpGet(receiptKey(stage, step)), clientv3.OpGet(earliestKey(stage))})
 	if err != nil || result.Succeeded {
 		return err
 	}
-	if stored, err := decode[pb.Receipt](result.Value(1)); err != nil || proto.Equal(stored, receipt) {
+	if stored, err := decode[pb.Receipt](result.Value(1)); err != nil || proto.Equal(stored, first) {
 		return err
 	}
 	if next := numberIn(result.Value(2)); next != 0 && next != step {
 		return t.refusal(result, "stage %d is at step %d, not %d", stage, next, step)
 	}
-	return t.refusal(result, "plan %d is not in force for stage %d at step %d", receipt.Plan, stage, step)
+	return t.refusal(result, "plan %d is not in force at step %d, or not every stage is at that step", first.Plan, step)
 }
 
 // refusal explains a failed transaction whose first read was the epoch.

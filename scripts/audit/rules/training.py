@@ -78,6 +78,13 @@ def counted_in_its_stage(record):
                 yield f"{key(r)} counts a gradient that {m['name']} made on {states}"
 
 
+def all_or_none(record):
+    for r in record.commits:
+        for stage in range(record.settings.stages):
+            if record.receipts.get((stage, r["step"]), {}).get("aborted"):
+                yield f"{key(r)} commits a step that stage {stage} aborts"
+
+
 def tasks_by_call(record):
     tasks = collections.defaultdict(list)
     for task in record.entries["task"]:
