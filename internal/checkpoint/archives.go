@@ -92,7 +92,8 @@ func (a *Archives) Watch(now time.Time, census Census, deadline time.Duration) {
 func (a *Archives) Rollback(now time.Time, last *pb.Receipt) *pb.Rollback {
 	l := a.losses[int(last.GetStage())]
 	// The census may be from before the last receipt, which may have rolled back already.
-	if last == nil || l.rollBackAt.IsZero() || now.Before(l.rollBackAt) || Rollbacks(last.Rollbacks).Next(l.step) != l.step+1 {
+	done := Rollbacks(last.GetRollbacks())
+	if last == nil || l.rollBackAt.IsZero() || now.Before(l.rollBackAt) || done.Next(l.step) != l.step+1 || done.Undid(l.step) {
 		return nil
 	}
 	return &pb.Rollback{ToStep: l.step, AtStep: last.Step + 1}

@@ -221,7 +221,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	if r.Aborted == verdict.Aborted {
 		j.checkAdmission(r)
 	}
-	j.checkRollback(r)
+	j.checkRollback(verdict)
 	if w.hasState() && !j.checkRefusals(verdict) {
 		return
 	}

@@ -65,18 +65,24 @@ func (j *judge) checkAllOrNone(step uint64) {
 		return
 	}
 	var receipts []*pb.Receipt
-	failed, squares := false, 0.0
+	failed, squares, from := false, 0.0, step-1
 	for stage := range j.w.settings.Stages {
 		r := j.w.ledger.receipt(int(stage), step)
 		if r == nil {
 			j.violate(allOrNone, "step %d is stored, but not in stage %d", step, stage)
 		}
 		receipts, failed = append(receipts, r), failed || j.verdictBehind(r).Aborted != ""
+		if own := j.verdictBehind(r).Rollback(); own != nil {
+			from = min(from, own.ToStep)
+		}
 		squares += j.w.layout.Codec.Squares(j.averages[stepKey{stage, step}])
 	}
 	for _, r := range receipts {
 		if (r.Aborted != "") != failed {
 			j.violate(allOrNone, "stage %d ends step %d otherwise than all the rounds together call for: %q", r.Stage, step, r.Aborted)
+		}
+		if before := j.stepBefore(r.Stage, step); before != from {
+			j.violate(allOrNone, "stage %d comes to step %d from step %d, and not from step %d", r.Stage, step, before, from)
 		}
 		if r.History != history.Extend(j.w.ledger.receipt(int(r.Stage), step-1).GetHistory(), r) {
 			j.violate(oneOutcome, "the history of stage %d does not lead to its receipt for step %d", r.Stage, step)

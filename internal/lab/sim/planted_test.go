@@ -207,6 +207,9 @@ var plantedTrainingBugs = []plantedBug{
 }
 
 var plantedArchiveBugs = []plantedBug{
+	{"one stage of a pipeline rolls back by itself", []edit{
+		{"../pipeline/barrier/barrier.go", "\t\tb.rollBack(step)\n", ""},
+	}},
 	{"a trainer keeps the steps that were given up", []edit{
 		{"../checkpoint/way.go", " && !rollbacks.Undid(step) {", " {"},
 		{"../checkpoint/holder/catchup.go", "receipt.Rollback().ToStep != from:", "receipt.Rollback().ToStep > from:"},

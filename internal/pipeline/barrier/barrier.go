@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -37,6 +38,7 @@ func (b *Barrier) Pass(verdict *pb.Receipt) []*pb.Receipt {
 	step := b.held
 	if failed := slices.IndexFunc(step, func(r *pb.Receipt) bool { return r.Aborted != "" }); failed >= 0 {
 		b.abort(step, fmt.Sprintf("a pipeline applies a step in every stage or in none, and stage %d aborted it: see its receipt", failed))
+		b.rollBack(step)
 	} else {
 		joinNorms(step)
 	}
@@ -53,6 +55,23 @@ func (b *Barrier) abort(step []*pb.Receipt, why string) {
 			r.Aborted, r.Scale = why, b.last[stage].GetScale()
 			r.Members, r.Slices, r.Digest, r.Tag, r.Norm = nil, nil, nil, 0, 0
 		}
+	}
+}
+
+// rollBack has every stage give up the steps that any has lost. A stage that cannot reach that state then says so in
+// turn, and all go back further: at worst to the archive's last whole model.
+func (b *Barrier) rollBack(step []*pb.Receipt) {
+	var furthest *pb.Rollback
+	for _, r := range step {
+		if own := r.Rollback(); own != nil && (furthest == nil || own.ToStep < furthest.ToStep) {
+			furthest = own
+		}
+	}
+	if furthest == nil {
+		return
+	}
+	for stage, r := range step {
+		r.Rollbacks = checkpoint.Rollbacks(b.last[stage].GetRollbacks()).With(furthest)
 	}
 }
 

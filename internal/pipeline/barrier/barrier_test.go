@@ -34,3 +34,14 @@ func TestStagesThatOnlyAverageDoNotWait(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestAllStagesGoBackAsFarAsAny(t *testing.T) {
+	b := barrier.New(&pb.Settings{Stages: 3, Pipeline: &pb.Pipeline{Microbatches: 1}}, make([]*pb.Receipt, 3))
+	b.Pass(&pb.Receipt{Stage: 0, Step: 9, Aborted: "lost", Rollbacks: []*pb.Rollback{{ToStep: 7, AtStep: 9}}})
+	b.Pass(&pb.Receipt{Stage: 1, Step: 9, Aborted: "lost", Rollbacks: []*pb.Rollback{{ToStep: 5, AtStep: 9}}})
+	for _, r := range b.Pass(&pb.Receipt{Stage: 2, Step: 9}) {
+		if len(r.Rollbacks) != 1 || r.Rollback().GetToStep() != 5 {
+			t.Errorf("got %v", r)
+		}
+	}
+}
