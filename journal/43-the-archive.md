@@ -106,6 +106,7 @@ newcomer the backup's step.
 ## What is left
 
 - The archive checks its files when it starts, serves or exports them, but does not scrub them in between.
+  ([It does now](53-the-last-step.md).)
 - A peer whose trainer has died still reports that trainer's step. If it alone is that far, and has lost the files too,
   no rollback comes until it or its trainer restarts.
 - Dead peers keep their seats for 30 s, which is most of the time that a recovery takes.

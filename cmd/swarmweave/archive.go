@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -44,7 +45,7 @@ type exportCommand struct {
 	archiveFlags
 }
 
-func (c exportCommand) Run() error {
+func (c exportCommand) Run(ctx context.Context) error {
 	model, err := archivestore.Store{Dir: c.Dir}.Model()
 	if err != nil {
 		return err
@@ -54,5 +55,15 @@ func (c exportCommand) Run() error {
 		return err
 	}
 	fmt.Printf("Exported the model and its optimizer's state after step %d to %s.\n", model.Step, c.To)
+	if model.Damage != "" {
+		fmt.Printf("Warning: %s.\n", model.Damage)
+	}
+	last, err := peer.LastReceipts(ctx, c.Dir, len(model.Stages))
+	if err != nil {
+		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that (%v).\n", err)
+	}
+	for _, warning := range observe.ExportWarnings(model.Step, last) {
+		fmt.Println("Warning:", warning)
+	}
 	return nil
 }

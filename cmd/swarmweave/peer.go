@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime/debug"
 
 	"github.com/commonweal/swarmweave/internal/observe/terminal"
@@ -62,6 +63,7 @@ func (c peerCommand) Run(ctx context.Context, log *slog.Logger, line *terminal.L
 	defer stopWatching()
 	quick.Narrow(c.Cores)
 	debug.SetMemoryLimit(c.memoryBytes(heapPart))
+	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) }) // leaving may wait for the archive, which a second Ctrl-C cuts short
 	return peer.Run(ctx, config)
 }
 

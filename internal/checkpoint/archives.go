@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,6 +18,7 @@ type Archives struct {
 	heard  map[uint64]heardArchive
 	losses map[int]loss // by stage
 	inUse  bool
+	since  time.Time // of the first census
 }
 
 type heardArchive struct {
@@ -50,7 +52,7 @@ func (a *Archives) Hear(now time.Time, id uint64, report *pb.Report, census Cens
 			standing = stages[stage]
 		}
 		advice := census.Advise(standing, &pb.Position{Stage: uint32(stage), Step: s.decided}, resultBytes)
-		all = append(all, &pb.ArchiveAdvice{Advice: advice, Common: s.common, Peers: s.peers})
+		all = append(all, &pb.ArchiveAdvice{Advice: advice, Common: s.common, Peers: s.peers, Parting: s.parting})
 	}
 	return all
 }
@@ -67,10 +69,24 @@ func (a *Archives) Peers(now time.Time) (peers []Peer) {
 	return peers
 }
 
+// Stay says whether a peer that wants to leave should wait. It is nil while an archive may only be unheard yet.
+func (a *Archives) Stay(now time.Time, id uint64, census Census) *bool {
+	for _, h := range a.heard {
+		if !h.isSilent(now) && h.Archive.Trouble.GetWriteError() == "" {
+			return new(!census.letsGo(id))
+		}
+	}
+	if a.since.IsZero() || now.Sub(a.since) < archiveSilentAfter {
+		return nil
+	}
+	return new(false)
+}
+
 // Watch notes the stages that a new census finds lost. Their peers may only be away, so a stage waits for them about
 // as long as it could take to do the lost steps again: one deadline for each. That never costs more than twice the best choice.
 func (a *Archives) Watch(now time.Time, census Census, deadline time.Duration) {
 	before := a.losses
+	a.since = cmp.Or(a.since, now)
 	a.losses = map[int]loss{}
 	for stage, s := range census.stages {
 		if a.inUse = a.inUse || len(s.sources) > 0; !s.isLost() {
@@ -81,7 +97,7 @@ func (a *Archives) Watch(now time.Time, census Census, deadline time.Duration) {
 		if was, ok := before[stage]; ok && was.step == l.step {
 			l.since = was.since
 		}
-		if s.hasArchive {
+		if len(s.archives) > 0 {
 			l.rollBackAt = l.since.Add(deadline * time.Duration(max(1, s.rollbacks.Results(l.step, s.decided))))
 		}
 		a.losses[stage] = l
@@ -107,7 +123,9 @@ func (a *Archives) Glance(now time.Time) *pb.ArchiveGlance {
 	glance := &pb.ArchiveGlance{}
 	for _, id := range slices.Sorted(maps.Keys(a.heard)) {
 		h := a.heard[id]
-		archive := &pb.ArchiveGlance_Archive{Id: id, Reachable: h.Address != "", Silent: h.isSilent(now), ExportStep: h.Archive.ExportStep}
+		archive := &pb.ArchiveGlance_Archive{
+			Id: id, Reachable: h.Address != "", Silent: h.isSilent(now), ExportStep: h.Archive.ExportStep, Trouble: h.Archive.Trouble,
+		}
 		for _, standing := range h.Archive.Stages {
 			if standing.Trainer != nil {
 				archive.Copies = append(archive.Copies, standing.Trainer)

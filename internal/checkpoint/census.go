@@ -32,6 +32,7 @@ type Peer struct {
 type Census struct {
 	stages   []stock
 	fetching []*pb.Snapshot
+	parting  []uint64
 }
 
 // A stock is the snapshots of one stage.
@@ -46,6 +47,8 @@ type stock struct {
 	drifting  bool   // a replica waits for a fresh snapshot
 	rollbacks Rollbacks
 	common    *pb.Source // of a step that all stages have
+	parting   *pb.Source // the newest that would leave with the detained
+	detained  []uint64
 	reach
 }
 
@@ -58,6 +61,9 @@ func Take(peers []Peer, last []*pb.Receipt) Census {
 	for _, p := range peers {
 		if p.Standing.Fetching != nil { // also while it is silent: it may be restarting
 			c.fetching = append(c.fetching, p.Standing.Fetching)
+		}
+		if p.Standing.Parting {
+			c.parting = append(c.parting, p.ID)
 		}
 	}
 	for stage := range c.stages {
@@ -95,6 +101,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 		replicas = max(replicas, vouchers)
 	}
 	s.vouchByVote(held, replicas)
+	s.vouchForLastMember(held, peers, last)
 	newestOf := map[uint64]uint64{} // by holder
 	for _, h := range held {
 		if s.add(h.Snapshot, h.holder); IsVouched(h.Snapshot) {
@@ -106,6 +113,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 		s.safeStep = newest[len(newest)-copies]
 	}
 	s.choose()
+	s.detain(held)
 	s.furthest = max(s.furthest, s.newest.GetSnapshot().GetStep())
 	return s
 }
@@ -120,7 +128,7 @@ func (s *stock) choose() {
 		if s.isDisputed(source.Snapshot) {
 			continue
 		}
-		if !IsVouched(source.Snapshot) && (s.hasArchive || s.furthest >= source.Snapshot.Step) {
+		if !IsVouched(source.Snapshot) && (len(s.archives) > 0 || s.furthest >= source.Snapshot.Step) {
 			continue // it may be a diverged replica's, and a rollback, or a trainer that has come as far, is a sure way on
 		}
 		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), compareTrust(source, s.newest)) > 0 {

@@ -16,9 +16,8 @@ type reach struct {
 	furthest uint64
 	// stuckAt has the steps of the trainers to which nobody gives the next result.
 	stuckAt []uint64
-	// hasArchive says that one answers. Those in archives have a copy of the stage.
-	hasArchive bool
-	archives   []*pb.ArchiveCopy
+	// archives are those that answer.
+	archives []*pb.ArchiveCopy
 	// peers have the newest snapshots. They are the keepers, so they have the newest results too.
 	peers []*pb.Source_Holder
 }
@@ -32,7 +31,9 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 		if p.Silent {
 			continue
 		}
-		r.hasArchive = r.hasArchive || p.Archive
+		if p.Archive && (len(r.archives) == 0 || r.archives[len(r.archives)-1].Holder.Id != p.ID) { // it is counted for each stage
+			r.archives = append(r.archives, &pb.ArchiveCopy{Holder: p.holder()})
+		}
 		for _, saved := range p.Standing.Saved {
 			if stands(saved.Stage, saved.Step) {
 				savedAt[p.ID] = max(savedAt[p.ID], saved.Step)
@@ -40,8 +41,8 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 		}
 		if at := p.Standing.Trainer; at != nil && stands(at.Stage, at.Step) {
 			if r.furthest = max(r.furthest, at.Step); p.Archive {
-				r.archives = append(r.archives, &pb.ArchiveCopy{Holder: p.holder(), Step: at.Step})
-			} else if p.Standing.Stuck {
+				r.archives[len(r.archives)-1].Step = at.Step
+			} else if p.Standing.Stuck && !p.Standing.Parting {
 				r.stuckAt = append(r.stuckAt, at.Step)
 			}
 		}

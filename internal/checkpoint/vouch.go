@@ -68,7 +68,8 @@ func (s *stock) vouchByVote(held []holding, replicas int) {
 		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= needed && 2*len(camps[0]) > len(savers) {
 			reference := drift.Reference(votes, camps[0])
 			for _, i := range camps[0] {
-				if drift.Between(votes[i], reference).Close() { // or a joiner would begin with another's drift
+				// A joiner should not begin with another's drift. But at the end, the archive may reach no other copy.
+				if drift.Between(votes[i], reference).Close() || voters[i].holder.Standing.Parting {
 					voters[i].Snapshot = WithSketch(voters[i].Snapshot, nil)
 				}
 			}

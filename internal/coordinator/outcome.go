@@ -24,7 +24,9 @@ func (c *Coordinator) Outcome(ctx context.Context, request *pb.OutcomeRequest) (
 	if err = c.trace(ctx, request.Seen); err == nil {
 		stage, err = c.stageOf(ctx, who.ID, request)
 	}
-	if err == nil {
+	if err == nil && request.Last {
+		receipt, err = c.ledger.LastReceipt(ctx, stage)
+	} else if err == nil {
 		receipt, err = c.ledger.Receipt(ctx, stage, request.Step)
 	}
 	switch {

@@ -109,3 +109,46 @@ func (r *Record) losses() (stalls []string) {
 	}
 	return stalls
 }
+
+// archiveStrains has what is wrong with the disk of any archive that answers.
+func (r *Record) archiveStrains() (strains []string) {
+	for _, archive := range r.glance.GetArchive().GetArchives() {
+		trouble := archive.Trouble
+		if archive.Silent {
+			continue
+		}
+		if trouble.GetWriteError() != "" {
+			strains = append(strains, fmt.Sprintf("The archive cannot write to its disk, so it copies nothing new (%s): free some space.", trouble.WriteError))
+		}
+		if trouble.GetDamagedFiles() == 0 {
+			continue
+		}
+		outlook := "It has replaced what it needs. Check the disk, and then delete the folder set-aside/damaged."
+		if trouble.DamagedStep > archive.GetExportStep() {
+			outlook = fmt.Sprintf("One was a state of step %d, and no peer has replaced it yet: keep the folder set-aside/damaged, "+
+				"and have volunteers start their peers again.", trouble.DamagedStep)
+		}
+		strains = append(strains, fmt.Sprintf("The archive's disk has damaged %s. %s", counted(int(trouble.DamagedFiles), "file"), outlook))
+	}
+	return strains
+}
+
+// ExportWarnings says how a model of some step differs from all that was trained, given each stage's last receipt.
+func ExportWarnings(step uint64, last []*pb.Receipt) (warnings []string) {
+	reached := step
+	for _, receipt := range last {
+		reached = max(reached, receipt.GetStep())
+		for _, r := range receipt.GetRollbacks() {
+			steps := fmt.Sprintf("steps %d to %d", r.ToStep+1, r.AtStep-1)
+			if r.ToStep+2 == r.AtStep {
+				steps = fmt.Sprint("step ", r.ToStep+1)
+			}
+			warnings = append(warnings, fmt.Sprintf("stage %d gave up %s, as nobody had the results any more.", receipt.Stage, steps))
+		}
+	}
+	if reached > step {
+		warnings = append(warnings, fmt.Sprintf("the run has reached step %d. If it has ended, see that the archive runs, and start the "+
+			"last volunteers' trainers again, in their old folders and with nothing left to train. Then export again.", reached))
+	}
+	return warnings
+}

@@ -40,7 +40,7 @@ func (r *Record) health(now time.Time, o Overview) Health {
 		return Health{Stalled, []string{"No conductor answers this coordinator. " +
 			"Rounds need a majority of the coordinators: check that they run, and reach each other."}}
 	}
-	stalls, idleness, strains := append(r.losses(), stallsOf(o)...), r.idleness(now, o), append(r.missedDeadlines(), r.strains(o)...)
+	stalls, idleness, strains := append(r.losses(), stallsOf(o)...), r.idleness(now, o), slices.Concat(r.archiveStrains(), r.missedDeadlines(), r.strains(o))
 	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains)...)}
 	if o.Archive != nil && o.Archive.Warning != "" { // no step suffers for it, so the verdict stands
 		health.Concerns = append(health.Concerns, o.Archive.Warning)

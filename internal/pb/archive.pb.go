@@ -28,7 +28,8 @@ type ArchiveReport struct {
 	// By stage. The trainer's position is that to which the archive's snapshot and results would bring one.
 	Stages []*Standing `protobuf:"bytes,1,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The newest step of which it has every stage's snapshot.
-	ExportStep    *uint64 `protobuf:"varint,2,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
+	ExportStep    *uint64      `protobuf:"varint,2,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
+	Trouble       *DiskTrouble `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,6 +78,76 @@ func (x *ArchiveReport) GetExportStep() uint64 {
 	return 0
 }
 
+func (x *ArchiveReport) GetTrouble() *DiskTrouble {
+	if x != nil {
+		return x.Trouble
+	}
+	return nil
+}
+
+// DiskTrouble is what an archive knows to be wrong with its disk.
+type DiskTrouble struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why it has lately failed to write.
+	WriteError string `protobuf:"bytes,1,opt,name=write_error,json=writeError,proto3" json:"write_error,omitempty"`
+	// The damaged files that it has set aside, and the newest step of the states among them.
+	DamagedFiles  uint32 `protobuf:"varint,2,opt,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`
+	DamagedStep   uint64 `protobuf:"varint,3,opt,name=damaged_step,json=damagedStep,proto3" json:"damaged_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskTrouble) Reset() {
+	*x = DiskTrouble{}
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskTrouble) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskTrouble) ProtoMessage() {}
+
+func (x *DiskTrouble) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskTrouble.ProtoReflect.Descriptor instead.
+func (*DiskTrouble) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DiskTrouble) GetWriteError() string {
+	if x != nil {
+		return x.WriteError
+	}
+	return ""
+}
+
+func (x *DiskTrouble) GetDamagedFiles() uint32 {
+	if x != nil {
+		return x.DamagedFiles
+	}
+	return 0
+}
+
+func (x *DiskTrouble) GetDamagedStep() uint64 {
+	if x != nil {
+		return x.DamagedStep
+	}
+	return 0
+}
+
 // ArchiveAdvice is about one stage.
 type ArchiveAdvice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -84,14 +155,16 @@ type ArchiveAdvice struct {
 	// The stage's snapshot of the newest step of which all stages have one that is vouched for.
 	Common *Source `protobuf:"bytes,2,opt,name=common,proto3" json:"common,omitempty"`
 	// Peers that may have the stage's recent results.
-	Peers         []*Source_Holder `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
+	Peers []*Source_Holder `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The stage's newest snapshot, if those who hold it are leaving.
+	Parting       *Source `protobuf:"bytes,4,opt,name=parting,proto3" json:"parting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveAdvice) Reset() {
 	*x = ArchiveAdvice{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -103,7 +176,7 @@ func (x *ArchiveAdvice) String() string {
 func (*ArchiveAdvice) ProtoMessage() {}
 
 func (x *ArchiveAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -116,7 +189,7 @@ func (x *ArchiveAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveAdvice.ProtoReflect.Descriptor instead.
 func (*ArchiveAdvice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ArchiveAdvice) GetAdvice() *Advice {
@@ -140,6 +213,13 @@ func (x *ArchiveAdvice) GetPeers() []*Source_Holder {
 	return nil
 }
 
+func (x *ArchiveAdvice) GetParting() *Source {
+	if x != nil {
+		return x.Parting
+	}
+	return nil
+}
+
 // An ArchiveGlance shows those who watch how safe the stages' states are. A run without state has none.
 type ArchiveGlance struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
@@ -151,7 +231,7 @@ type ArchiveGlance struct {
 
 func (x *ArchiveGlance) Reset() {
 	*x = ArchiveGlance{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +243,7 @@ func (x *ArchiveGlance) String() string {
 func (*ArchiveGlance) ProtoMessage() {}
 
 func (x *ArchiveGlance) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +256,7 @@ func (x *ArchiveGlance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveGlance) GetArchives() []*ArchiveGlance_Archive {
@@ -199,15 +279,16 @@ type ArchiveGlance_Archive struct {
 	Reachable bool                   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	Silent    bool                   `protobuf:"varint,3,opt,name=silent,proto3" json:"silent,omitempty"`
 	// How far its copy of each stage goes. A stage of which it has no snapshot is left out.
-	Copies        []*Position `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
-	ExportStep    *uint64     `protobuf:"varint,5,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
+	Copies        []*Position  `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	ExportStep    *uint64      `protobuf:"varint,5,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
+	Trouble       *DiskTrouble `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveGlance_Archive) Reset() {
 	*x = ArchiveGlance_Archive{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +300,7 @@ func (x *ArchiveGlance_Archive) String() string {
 func (*ArchiveGlance_Archive) ProtoMessage() {}
 
 func (x *ArchiveGlance_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +313,7 @@ func (x *ArchiveGlance_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_Archive.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_Archive) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{2, 0}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *ArchiveGlance_Archive) GetId() uint64 {
@@ -270,6 +351,13 @@ func (x *ArchiveGlance_Archive) GetExportStep() uint64 {
 	return 0
 }
 
+func (x *ArchiveGlance_Archive) GetTrouble() *DiskTrouble {
+	if x != nil {
+		return x.Trouble
+	}
+	return nil
+}
+
 // A Loss is a stage whose trainers cannot get beyond a step.
 type ArchiveGlance_Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -284,7 +372,7 @@ type ArchiveGlance_Loss struct {
 
 func (x *ArchiveGlance_Loss) Reset() {
 	*x = ArchiveGlance_Loss{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +384,7 @@ func (x *ArchiveGlance_Loss) String() string {
 func (*ArchiveGlance_Loss) ProtoMessage() {}
 
 func (x *ArchiveGlance_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +397,7 @@ func (x *ArchiveGlance_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_Loss.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_Loss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{2, 1}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 1}
 }
 
 func (x *ArchiveGlance_Loss) GetAt() *Position {
@@ -337,26 +425,34 @@ var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"v\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xac\x01\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
-	"exportStep\x88\x01\x01B\x0e\n" +
-	"\f_export_step\"\xa1\x01\n" +
+	"exportStep\x88\x01\x01\x124\n" +
+	"\atrouble\x18\x03 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atroubleB\x0e\n" +
+	"\f_export_step\"v\n" +
+	"\vDiskTrouble\x12\x1f\n" +
+	"\vwrite_error\x18\x01 \x01(\tR\n" +
+	"writeError\x12#\n" +
+	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
+	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\"\xd2\x01\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
-	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\"\xd1\x03\n" +
+	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\x12/\n" +
+	"\aparting\x18\x04 \x01(\v2\x15.swarmweave.v1.SourceR\aparting\"\x87\x04\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
-	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x1a\xb6\x01\n" +
+	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x1a\xec\x01\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x16\n" +
 	"\x06silent\x18\x03 \x01(\bR\x06silent\x12/\n" +
 	"\x06copies\x18\x04 \x03(\v2\x17.swarmweave.v1.PositionR\x06copies\x12$\n" +
 	"\vexport_step\x18\x05 \x01(\x04H\x00R\n" +
-	"exportStep\x88\x01\x01B\x0e\n" +
+	"exportStep\x88\x01\x01\x124\n" +
+	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atroubleB\x0e\n" +
 	"\f_export_step\x1a\x89\x01\n" +
 	"\x04Loss\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12)\n" +
@@ -376,33 +472,37 @@ func file_swarmweave_v1_archive_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_archive_proto_rawDescData
 }
 
-var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*ArchiveReport)(nil),         // 0: swarmweave.v1.ArchiveReport
-	(*ArchiveAdvice)(nil),         // 1: swarmweave.v1.ArchiveAdvice
-	(*ArchiveGlance)(nil),         // 2: swarmweave.v1.ArchiveGlance
-	(*ArchiveGlance_Archive)(nil), // 3: swarmweave.v1.ArchiveGlance.Archive
-	(*ArchiveGlance_Loss)(nil),    // 4: swarmweave.v1.ArchiveGlance.Loss
-	(*Standing)(nil),              // 5: swarmweave.v1.Standing
-	(*Advice)(nil),                // 6: swarmweave.v1.Advice
-	(*Source)(nil),                // 7: swarmweave.v1.Source
-	(*Source_Holder)(nil),         // 8: swarmweave.v1.Source.Holder
-	(*Position)(nil),              // 9: swarmweave.v1.Position
+	(*DiskTrouble)(nil),           // 1: swarmweave.v1.DiskTrouble
+	(*ArchiveAdvice)(nil),         // 2: swarmweave.v1.ArchiveAdvice
+	(*ArchiveGlance)(nil),         // 3: swarmweave.v1.ArchiveGlance
+	(*ArchiveGlance_Archive)(nil), // 4: swarmweave.v1.ArchiveGlance.Archive
+	(*ArchiveGlance_Loss)(nil),    // 5: swarmweave.v1.ArchiveGlance.Loss
+	(*Standing)(nil),              // 6: swarmweave.v1.Standing
+	(*Advice)(nil),                // 7: swarmweave.v1.Advice
+	(*Source)(nil),                // 8: swarmweave.v1.Source
+	(*Source_Holder)(nil),         // 9: swarmweave.v1.Source.Holder
+	(*Position)(nil),              // 10: swarmweave.v1.Position
 }
 var file_swarmweave_v1_archive_proto_depIdxs = []int32{
-	5, // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
-	6, // 1: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
-	7, // 2: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
-	8, // 3: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
-	3, // 4: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	4, // 5: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	9, // 6: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	9, // 7: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
+	1,  // 1: swarmweave.v1.ArchiveReport.trouble:type_name -> swarmweave.v1.DiskTrouble
+	7,  // 2: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
+	8,  // 3: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
+	9,  // 4: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
+	8,  // 5: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
+	4,  // 6: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	5,  // 7: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	10, // 8: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	1,  // 9: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	10, // 10: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }
@@ -412,15 +512,15 @@ func file_swarmweave_v1_archive_proto_init() {
 	}
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_archive_proto_msgTypes[0].OneofWrappers = []any{}
-	file_swarmweave_v1_archive_proto_msgTypes[3].OneofWrappers = []any{}
 	file_swarmweave_v1_archive_proto_msgTypes[4].OneofWrappers = []any{}
+	file_swarmweave_v1_archive_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_archive_proto_rawDesc), len(file_swarmweave_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

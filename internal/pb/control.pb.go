@@ -217,7 +217,9 @@ type OutcomeRequest struct {
 	// Read that stage wherever the caller was.
 	Exact bool `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`
 	// As in a Report. A caller that has seen a lost step gets no receipt.
-	Seen          []*Mark `protobuf:"bytes,4,rep,name=seen,proto3" json:"seen,omitempty"`
+	Seen []*Mark `protobuf:"bytes,4,rep,name=seen,proto3" json:"seen,omitempty"`
+	// Read that stage's last receipt, whatever the step.
+	Last          bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *OutcomeRequest) GetSeen() []*Mark {
 		return x.Seen
 	}
 	return nil
+}
+
+func (x *OutcomeRequest) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
 }
 
 type RevokeRequest struct {
@@ -835,6 +844,8 @@ type Order struct {
 	Advice    *Advice   `protobuf:"bytes,20,opt,name=advice,proto3" json:"advice,omitempty"`
 	// For an archive, by stage.
 	ArchiveAdvice []*ArchiveAdvice `protobuf:"bytes,70,rep,name=archive_advice,json=archiveAdvice,proto3" json:"archive_advice,omitempty"`
+	// The peer should part before it leaves, as an archive may need its state. Absent while a new conductor cannot tell.
+	Stay *bool `protobuf:"varint,72,opt,name=stay,proto3,oneof" json:"stay,omitempty"`
 	// For a peer that waits for its seat: the stage that it will have, and the last step decided there.
 	Waiting      *Position `protobuf:"bytes,21,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Coordinators []string  `protobuf:"bytes,7,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
@@ -944,6 +955,13 @@ func (x *Order) GetArchiveAdvice() []*ArchiveAdvice {
 		return x.ArchiveAdvice
 	}
 	return nil
+}
+
+func (x *Order) GetStay() bool {
+	if x != nil && x.Stay != nil {
+		return *x.Stay
+	}
+	return false
 }
 
 func (x *Order) GetWaiting() *Position {
@@ -2007,12 +2025,13 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x0fDialBackRequest\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\")\n" +
 	"\rDialBackReply\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"y\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x8d\x01\n" +
 	"\x0eOutcomeRequest\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
 	"\x05exact\x18\x03 \x01(\bR\x05exact\x12'\n" +
-	"\x04seen\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\"I\n" +
+	"\x04seen\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"I\n" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12$\n" +
 	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xc8\x01\n" +
@@ -2073,7 +2092,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05flush\x18\x06 \x01(\bR\x05flush\x12 \n" +
 	"\fstand_in_for\x18\a \x03(\rR\n" +
 	"standInFor\x12\x1b\n" +
-	"\tstands_in\x18\b \x01(\bR\bstandsIn\"\x9e\x05\n" +
+	"\tstands_in\x18\b \x01(\bR\bstandsIn\"\xc0\x05\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +
@@ -2083,7 +2102,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04pace\x18\x05 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\x12\x18\n" +
 	"\arelayed\x18\x06 \x01(\bR\arelayed\x12-\n" +
 	"\x06advice\x18\x14 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12C\n" +
-	"\x0earchive_advice\x18F \x03(\v2\x1c.swarmweave.v1.ArchiveAdviceR\rarchiveAdvice\x121\n" +
+	"\x0earchive_advice\x18F \x03(\v2\x1c.swarmweave.v1.ArchiveAdviceR\rarchiveAdvice\x12\x17\n" +
+	"\x04stay\x18H \x01(\bH\x00R\x04stay\x88\x01\x01\x121\n" +
 	"\awaiting\x18\x15 \x01(\v2\x17.swarmweave.v1.PositionR\awaiting\x12\"\n" +
 	"\fcoordinators\x18\a \x03(\tR\fcoordinators\x12\x18\n" +
 	"\arevoked\x18( \x03(\x06R\arevoked\x12\x17\n" +
@@ -2092,7 +2112,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\rshort_receipt\x18\b \x01(\fR\fshortReceipt\x12%\n" +
 	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\x12\x1b\n" +
 	"\tsame_pace\x18\n" +
-	" \x01(\bR\bsamePace\"\x87\x02\n" +
+	" \x01(\bR\bsamePaceB\a\n" +
+	"\x05_stay\"\x87\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\bdeclared\x18\x01 \x01(\x02H\x00R\bdeclared\x88\x01\x01\x12\x19\n" +
 	"\bup_limit\x18\x02 \x01(\x02R\aupLimit\x12\x1d\n" +
@@ -2316,6 +2337,7 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
+	file_swarmweave_v1_control_proto_msgTypes[10].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}

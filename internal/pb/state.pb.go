@@ -304,7 +304,9 @@ type Standing struct {
 	// Rounding has taken the trainer's state far enough from the stage's reference that it should reload.
 	Drifted bool `protobuf:"varint,60,opt,name=drifted,proto3" json:"drifted,omitempty"`
 	// The first weights of the stage that it is heading for, if it has asked the ledger. No others of step 0 are of use.
-	First         *Snapshot `protobuf:"bytes,50,opt,name=first,proto3" json:"first,omitempty"`
+	First *Snapshot `protobuf:"bytes,50,opt,name=first,proto3" json:"first,omitempty"`
+	// The peer has left the rounds, but serves its files until an Order lets it go.
+	Parting       bool `protobuf:"varint,72,opt,name=parting,proto3" json:"parting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,13 @@ func (x *Standing) GetFirst() *Snapshot {
 	return nil
 }
 
+func (x *Standing) GetParting() bool {
+	if x != nil {
+		return x.Parting
+	}
+	return false
+}
+
 // A Source is a snapshot, and some of the peers that hold it.
 type Source struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -455,7 +464,7 @@ func (x *Source) GetHolders() []*Source_Holder {
 	return nil
 }
 
-// An ArchiveCopy is an archive, and the last step of a stage whose result it has.
+// An ArchiveCopy is an archive, and the last step of a stage to which its copy leads, or 0. It may have later results too.
 type ArchiveCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        *Source_Holder         `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -515,7 +524,7 @@ type Advice struct {
 	Goal *Position `protobuf:"bytes,1,opt,name=goal,proto3" json:"goal,omitempty"`
 	// As in the receipt of the goal's step.
 	Rollbacks []*Rollback `protobuf:"bytes,70,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
-	// The archives that have a copy of the stage.
+	// The archives that answer.
 	Archives []*ArchiveCopy `protobuf:"bytes,71,rep,name=archives,proto3" json:"archives,omitempty"`
 	// Some trainer is stuck or has drifted, and no snapshot would help it. So one that is current should save.
 	SaveWanted  bool   `protobuf:"varint,72,opt,name=save_wanted,json=saveWanted,proto3" json:"save_wanted,omitempty"`
@@ -709,7 +718,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x18\n" +
 	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x14\n" +
-	"\x05close\x18= \x01(\bR\x05close\"\xdd\x02\n" +
+	"\x05close\x18= \x01(\bR\x05close\"\xf7\x02\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -720,7 +729,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vmoved_after\x18\a \x01(\x04R\n" +
 	"movedAfter\x12\x18\n" +
 	"\adrifted\x18< \x01(\bR\adrifted\x12-\n" +
-	"\x05first\x182 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05first\"\xa9\x01\n" +
+	"\x05first\x182 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05first\x12\x18\n" +
+	"\aparting\x18H \x01(\bR\aparting\"\xa9\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1a2\n" +

@@ -19,8 +19,6 @@ import (
 const (
 	// No round measures an archive's link, so without a limit it serves as fast as its connections allow.
 	archiveUplink = 10e9 / 8
-	// A full disk is mentioned this often.
-	complainEvery = time.Minute
 )
 
 // An archivist is the part of a peer that only an archive has. It drives package archive.
@@ -31,6 +29,7 @@ type archivist struct {
 	// Guarded by the peer's lock.
 	copies   *archive.Archive
 	restored bool
+	disk     diskRecord
 }
 
 func (p *Peer) newArchivist() *archivist {
@@ -40,20 +39,20 @@ func (p *Peer) newArchivist() *archivist {
 	return a
 }
 
-func (a *archivist) storeOf(kind archive.Kind) checkpointstore.Store {
+func storeOf(folder archivestore.Store, kind archive.Kind) checkpointstore.Store {
 	if kind == archive.Result {
-		return a.store.Results()
+		return folder.Results()
 	}
-	return a.store.Snapshots()
+	return folder.Snapshots()
 }
 
 func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, error) {
-	file, err := a.storeOf(kind).Create(s)
+	file, err := storeOf(a.store, kind).Create(s)
 	if err != nil {
-		return nil, err
+		return nil, a.noteWrite(err)
 	}
 	ring(a.reportBell) // so that its holders keep it
-	return file, nil
+	return archivedFile{file, a}, nil
 }
 
 // summary shows nothing until all the files of an earlier life are checked, as a part would understate what is safe.
@@ -61,7 +60,9 @@ func (a *archivist) summary() *pb.ArchiveReport {
 	if !a.restored {
 		return &pb.ArchiveReport{}
 	}
-	return a.copies.Report()
+	report := a.copies.Report()
+	report.Trouble = a.disk.trouble()
+	return report
 }
 
 func (a *archivist) heed(now time.Time, order *pb.Order) {
@@ -74,10 +75,11 @@ func (a *archivist) heed(now time.Time, order *pb.Order) {
 // keep copies every stage until ctx ends.
 func (a *archivist) keep(ctx context.Context) {
 	for _, kind := range []archive.Kind{archive.Snapshot, archive.Result} {
-		for _, file := range a.storeOf(kind).Files() {
+		for _, file := range storeOf(a.store, kind).Files() {
 			a.restoreFile(ctx, kind, file)
 		}
 	}
+	a.running.Go(func() { a.scrub(ctx) })
 	stages := 0
 	for ; stages == 0 && ctx.Err() == nil; sleep(ctx, linePoll) {
 		a.mu.Lock()
@@ -98,8 +100,12 @@ func (a *archivist) keep(ctx context.Context) {
 // restoreFile takes up a file of an earlier life, if it is whole and of the ledger's history.
 func (a *archivist) restoreFile(ctx context.Context, kind archive.Kind, file *checkpointstore.File) {
 	contents := file.Inspect()
-	if contents.Fingerprint.Digest() != vector.Digest(file.Snapshot.Digest) || file.Seal() != nil {
-		a.log.Info("removing a file that is half fetched or damaged", "path", file.Name())
+	switch sound := contents.Fingerprint.Digest() == vector.Digest(file.Snapshot.Digest); {
+	case !sound && contents.Sealed:
+		a.setDamagedAside(kind, file)
+		return
+	case !sound || (file.Seal() != nil && !contents.Sealed): // one that was sealed before stays, though the disk is full
+		a.log.Info("removing a file that is half fetched", "path", file.Name())
 		file.Remove()
 		return
 	}
@@ -107,7 +113,7 @@ func (a *archivist) restoreFile(ctx context.Context, kind archive.Kind, file *ch
 	case err == nil:
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.copies.Add(a.copies.Hold(kind, file.Snapshot, file, contents.Fingerprint, contents.Chunks))
+		a.copies.Add(a.copies.Hold(kind, file.Snapshot, archivedFile{file, a}, contents.Fingerprint, contents.Chunks))
 	case !isOffHistory(err): // the archive is stopping
 	case kind == archive.Snapshot:
 		a.setAside(file, err)
@@ -117,7 +123,6 @@ func (a *archivist) restoreFile(ctx context.Context, kind archive.Kind, file *ch
 }
 
 func (a *archivist) copyStage(ctx context.Context, stage uint32) {
-	var complainedAt time.Time
 	for ctx.Err() == nil {
 		a.mu.Lock()
 		now := time.Now()
@@ -133,10 +138,6 @@ func (a *archivist) copyStage(ctx context.Context, stage uint32) {
 		for _, item := range work.Seal {
 			err = errors.Join(err, a.seal(c, item))
 		}
-		if err != nil && ctx.Err() == nil && now.Sub(complainedAt) > complainEvery {
-			complainedAt = now
-			a.log.Error("cannot copy a stage; check the archive's disk and its free space", "stage", stage, "error", err)
-		}
 		if progressed := len(work.Seal) > 0 || (work.Read != 0 && a.read(c, stage, work.Read)); !progressed || err != nil {
 			select {
 			case <-ctx.Done():
@@ -149,10 +150,10 @@ func (a *archivist) copyStage(ctx context.Context, stage uint32) {
 
 // seal syncs an item. Reading its receipt also puts its step among those that the archive has seen.
 func (a *archivist) seal(c *call, item *archive.Item) error {
-	err := errors.Join(history.Trace(history.MarkOf(item.Snapshot), c.readHistory), item.File.(*checkpointstore.File).Seal())
+	traceErr, sealErr := history.Trace(history.MarkOf(item.Snapshot), c.readHistory), item.File.(archivedFile).Seal()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err != nil {
+	if err := errors.Join(traceErr, a.noteWrite(sealErr)); err != nil {
 		a.copies.Drop(item)
 		return err
 	}

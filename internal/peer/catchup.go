@@ -98,7 +98,7 @@ func replyWith(leg holder.Leg) trainer.Reply {
 		}
 		return trainer.Reply{State: loaded, History: history.Format(s.History)}
 	case holder.Apply:
-		return trainer.Reply{Receipt: view.Receipt(leg.Receipt)} // of an aborted step
+		return trainer.Reply{Receipt: view.Receipt(leg.Receipt), Save: leg.Save} // of an aborted step
 	default:
 		return trainer.Reply{Current: true, Save: leg.Save}
 	}

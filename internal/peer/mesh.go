@@ -23,6 +23,9 @@ func (p *Peer) Receive(from uint64, f wire.Frame) {
 	now := time.Now()
 	p.sender.received(now, len(f.Payload))
 	p.member.Receive(now, from, f)
+	if f.Kind == wire.Want {
+		p.wantedAt = now
+	}
 	if f.Kind == wire.Kept && p.member.Has(f.Step, f.Name) {
 		p.announce()
 	}

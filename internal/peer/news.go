@@ -15,13 +15,17 @@ import (
 const coordinatorsFile = "coordinators.txt"
 
 func (p *Peer) knownCoordinators() []string {
-	saved, _ := os.ReadFile(filepath.Join(p.config.Dir, coordinatorsFile)) // the invite is enough to start with
-	return slices.Concat(p.config.Invite.Coordinators, strings.Fields(string(saved)))
+	return slices.Concat(p.config.Invite.Coordinators, savedCoordinators(p.config.Dir))
+}
+
+func savedCoordinators(dir string) []string {
+	saved, _ := os.ReadFile(filepath.Join(dir, coordinatorsFile)) // the invite is enough to start with
+	return strings.Fields(string(saved))
 }
 
 // heedNews acts on what the coordinators say besides their orders.
 func (p *Peer) heedNews(ctx context.Context) {
-	for known := (control.News{Coordinators: p.config.Invite.Coordinators}); ; {
+	for known := (control.News{Coordinators: savedCoordinators(p.config.Dir)}); ; {
 		select {
 		case <-ctx.Done():
 			return

@@ -74,6 +74,7 @@ type Peer struct {
 
 	pace      *pb.Pace
 	pacedAt   time.Time
+	wantedAt  time.Time            // when somebody last asked for a file
 	waiting   *pb.Position         // the stage that it will have, while it has no seat
 	address   string               // at which others can dial it, or empty
 	addresses map[uint64]string    // of peers seen in schedules
@@ -157,6 +158,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 
 	select {
 	case <-ctx.Done():
+		p.part()
 		p.leave()
 	case err = <-p.unfit:
 		p.leave()

@@ -18,6 +18,10 @@ const (
 	// The trainer needs the machine's memory between rounds.
 	releaseAfter = 5 * time.Second
 	goodbyeTakes = 400 * time.Millisecond
+	// A parting peer gives up when nobody has asked for its files in this long. A second replica may first have to save.
+	partingPatience = time.Minute
+	// It also does when no conductor has spoken for longer than a takeover takes.
+	partingSilence = 10 * time.Second
 )
 
 // A reporter is what goes into the next report besides the round.
@@ -139,6 +143,27 @@ func (p *Peer) traffic(now time.Time, report *pb.Report) *pb.Traffic {
 	}
 	p.sender.noteAcks(acks, traffic.ReceivedBytes)
 	return traffic
+}
+
+// part takes the peer out of the rounds, and waits for as long as an archive needs its state.
+func (p *Peer) part() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.leaving, p.wantedAt = true, time.Now()
+	p.state.Part(p.refusal == "" && !p.stranded)
+	defer p.state.Part(false)
+	if ring(p.reportBell); p.state.IsParting() {
+		p.log.Info("leaving as soon as the run's archive has what it needs from this peer; interrupt again to leave at once")
+	}
+	for p.state.IsParting() {
+		if time.Since(p.wantedAt) > partingPatience || time.Since(p.lines.LastOrderAt()) > partingSilence {
+			p.log.Warn("the archive has not taken this peer's newest state. Keep this folder until the organiser has exported the model")
+			return
+		}
+		p.mu.Unlock()
+		time.Sleep(linePoll)
+		p.mu.Lock()
+	}
 }
 
 // leave tells the conductor not to wait for this peer.

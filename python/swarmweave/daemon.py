@@ -3,10 +3,12 @@
 import contextlib
 import functools
 import importlib.metadata
+import logging
 import os
 import shutil
 import subprocess
 import weakref
+from collections.abc import Callable
 from pathlib import Path
 
 from .errors import Error
@@ -14,6 +16,7 @@ from .errors import Error
 GOODBYE_S = 15.0
 
 Flag = str | float | Path | None
+Check = Callable[[], bool]
 
 
 @functools.cache
@@ -42,9 +45,14 @@ def run(*words: str, **flags: Flag) -> str:
 
 
 class Daemon:
-    """A peer or a coordinator that ends with this program, however that ends."""
+    """A peer or a coordinator that ends with this program, however that ends.
 
-    def __init__(self, role: str, log: Path, secrets: dict[str, str], /, **flags: Flag) -> None:
+    One that is told to stop is given time for as long as it `answers`: a peer may be handing its state to the archive.
+    """
+
+    def __init__(
+        self, role: str, log: Path, secrets: dict[str, str], answers: Check = lambda: False, /, **flags: Flag
+    ) -> None:
         self.role, self.log = role, log
         with log.open("ab") as output:
             self._log_start = output.tell()
@@ -56,7 +64,7 @@ class Daemon:
                 stderr=output,
                 start_new_session=True,  # Ctrl-C is the trainer's to handle
             )
-        self.stop = weakref.finalize(self, _stop, self.process)
+        self.stop = weakref.finalize(self, _stop, self.process, answers)
 
     def kill(self) -> None:
         """Ends it with no goodbye, as a crash would."""
@@ -78,10 +86,17 @@ class Daemon:
         return ""
 
 
-def _stop(process: "subprocess.Popen[bytes]") -> None:
+def _stop(process: "subprocess.Popen[bytes]", answers: Check) -> None:
     with process:
-        process.terminate()
         try:
-            process.wait(GOODBYE_S)
-        except subprocess.TimeoutExpired:
+            process.terminate()
+            while not _ends(process) and answers():
+                logging.getLogger("swarmweave").warning("waiting for the run's archive to copy this peer's last state")
+        finally:
             process.kill()
+
+
+def _ends(process: "subprocess.Popen[bytes]") -> bool:
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(GOODBYE_S)
+    return process.returncode is not None

@@ -13,7 +13,7 @@ from typing import Any, Generic, Self, TypeVar
 
 from . import vectors
 from .client import Client
-from .daemon import Daemon, Flag
+from .daemon import GOODBYE_S, Daemon, Flag
 from .errors import Aborted, BadInput, Dropped, Error, PeerGone, Timeout, WrongRecipe
 from .messages import Json, Receipt, Run, Status
 
@@ -72,7 +72,8 @@ class Peer:
         if _answers(dir):
             raise Error(f"a peer already runs in {dir}: use Peer.attach, or give this one another dir")
         Path(dir).mkdir(mode=0o700, parents=True, exist_ok=True)
-        daemon = Daemon("peer", Path(dir) / "peer.log", {"SWARMWEAVE_INVITE": invite}, dir=dir, **flags)
+        secrets = {"SWARMWEAVE_INVITE": invite}
+        daemon = Daemon("peer", Path(dir) / "peer.log", secrets, lambda: _answers(dir, GOODBYE_S), dir=dir, **flags)
         peer = cls(dir, timeout_s, daemon)
         with contextlib.ExitStack() as unless_started:
             unless_started.callback(peer.close)
@@ -92,7 +93,10 @@ class Peer:
         return peer
 
     def close(self) -> None:
-        """Ends any calls under way, and has a peer that `start` made leave the run."""
+        """Ends any calls under way, and has a peer that `start` made leave the run, as the program's end does too.
+
+        If the run's archive still needs the peer's last state, that waits until it has been copied.
+        """
         self.client.closed = True
         if self.daemon:
             self.daemon.stop()
@@ -229,10 +233,10 @@ class Peer:
         return status
 
 
-def _answers(dir: str | Path) -> bool:
+def _answers(dir: str | Path, within_s: float = 1) -> bool:
     """A peer's socket is there from its start, but is silent until the peer is enrolled."""
     try:
-        Client(Path(dir) / SOCKET, timeout_s=1).call("status")
+        Client(Path(dir) / SOCKET, within_s).call("status")
     except PeerGone:
         return False
     return True

@@ -28,6 +28,8 @@ const (
 type Host interface {
 	// NewFile returns an empty file to fetch into.
 	NewFile(Kind, *pb.Snapshot) (member.File, error)
+	// SetAside moves a damaged item's file to where it stays, even when it is then removed.
+	SetAside(*Item)
 }
 
 // An Item is a snapshot or a result in a file, whole or half fetched.
@@ -105,11 +107,31 @@ func (a *Archive) Add(item *Item) {
 // Drop removes an item that has not been added.
 func (a *Archive) Drop(item *Item) { a.member.DropCopy(item.copy) }
 
+// Items lists all that the archive counts on. Scrub them, and Condemn any that is not what it should be.
+func (a *Archive) Items() (items []*Item) {
+	for _, s := range a.stages {
+		items = append(items, s.items...)
+	}
+	return items
+}
+
+// Condemn sets a damaged item aside, as it may be the last copy. The archive then lacks it, and so fetches it or a newer one.
+func (a *Archive) Condemn(damaged *Item) {
+	if s := a.stages[damaged.Stage]; slices.Contains(s.items, damaged) {
+		a.host.SetAside(damaged)
+		a.discard(s, func(item *Item) bool { return item == damaged })
+	}
+}
+
 // Report says how far each stage's copy goes.
 func (a *Archive) Report() *pb.ArchiveReport {
 	report := &pb.ArchiveReport{}
+	for _, item := range a.Items() {
+		if item.copy.Result() == nil { // it failed its checksums when it was served
+			a.Condemn(item)
+		}
+	}
 	for index, s := range a.stages {
-		a.discard(s, func(item *Item) bool { return item.copy.Result() == nil }) // the disk has damaged it
 		standing := &pb.Standing{Stuck: s.stuck}
 		for _, item := range s.items {
 			if item.Kind == Snapshot {

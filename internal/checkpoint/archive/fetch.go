@@ -118,6 +118,9 @@ func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
 // keep a snapshot only while somebody fetches it. A stage takes one of its own only where no target serves it.
 func (a *Archive) chooseSnapshot(now time.Time, index uint32) *pb.Source {
 	s := a.stages[index]
+	if parting := s.advice.Parting; parting.GetSnapshot().GetStep() > s.newest().GetStep() {
+		return parting // its holders wait for nothing else
+	}
 	if step, ok := a.exportStep(); ok && a.target != nil && step >= a.target[0].Snapshot.Step {
 		a.target = nil
 	}

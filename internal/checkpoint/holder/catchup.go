@@ -147,12 +147,12 @@ func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
 	case receipt.Rollback() != nil && receipt.Rollback().ToStep != from:
 		return Leg{}, nil // the advice is older than the receipt, and the next will say that this state leads nowhere
 	case receipt.Aborted != "":
-		return Leg{Move: Apply, Receipt: receipt}, nil
+		return Leg{Move: Apply, Receipt: receipt, Save: h.isUnexported(receipt)}, nil
 	case len(receipt.Digest) != len(vector.Digest{}):
-		return Leg{}, lost(at.Step)
+		return Leg{}, h.lost(at.Step)
 	}
 	if result := h.member.Find(at.Step, receipt.Digest); result != nil {
-		return Leg{Move: Apply, Receipt: receipt, Result: result, Save: h.isUnexported(at.Step)}, nil
+		return Leg{Move: Apply, Receipt: receipt, Result: result, Save: h.isUnexported(receipt)}, nil
 	}
 	return h.fetchResult(now, receipt)
 }
@@ -175,24 +175,24 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	held := h.replay.HeldBytes()
 	h.stuck, h.heldBytes = stalled > member.StuckAfter || (h.stuck && held == h.heldBytes), held
 	if h.askAround = h.askAround || h.stuck; stalled > giveUpAfter {
-		return leg, lost(receipt.Step)
+		return leg, h.lost(receipt.Step)
 	}
 	return leg, nil
 }
 
-// isUnexported reports whether a step is the stage's last, and an archive has its result but nobody offers its state.
-// That is how a run is left whose volunteers all quit, and only a trainer can make the state that an export needs.
-func (h *Holder) isUnexported(step uint64) bool {
-	return step == h.advice.Goal.Step &&
-		slices.ContainsFunc(h.advice.Archives, func(archive *pb.ArchiveCopy) bool { return archive.Step == step }) &&
-		!slices.ContainsFunc(h.advice.Sources, func(source *pb.Source) bool { return source.Snapshot.GetStep() == step })
+// isUnexported reports whether a step is the stage's last, and nobody offers the archive its state.
+// The run may end with it. Its keepers may be gone, or too few to vouch for each other, and an aborted step has none.
+// But in a tie, those of one side must not vouch for each other before the other side has saved.
+func (h *Holder) isUnexported(r *pb.Receipt) bool {
+	return r.Step == h.advice.Goal.Step && len(h.advice.Archives) > 0 && len(r.Tie) == 0 &&
+		!slices.ContainsFunc(h.advice.Sources, func(source *pb.Source) bool { return source.Snapshot.GetStep() == r.Step })
 }
 
 // holdersOf lists whom to ask for a result. The receipt's members may all be dead, and each that is asked holds some
 // chunks up. So beside an archive that has it, only those are asked whom the conductor now hears.
 func (h *Holder) holdersOf(receipt *pb.Receipt) (ids []uint64) {
 	for _, archive := range h.advice.Archives {
-		if archive.Step >= receipt.Step {
+		if archive.Step >= receipt.Step || h.askAround { // damage may have left a gap before the result
 			ids = append(ids, archive.Holder.GetId())
 		}
 	}
@@ -219,13 +219,17 @@ func (h *Holder) Learn(receipt *pb.Receipt) { h.receipt = receipt }
 // Miss says that the ledger no longer has the receipt that a Read asked for. It fails if no other way was found since.
 func (h *Holder) Miss(step uint64) error {
 	if h.stuck {
-		return lost(step)
+		return h.lost(step)
 	}
 	h.stuck = true
 	return nil
 }
 
-func lost(step uint64) error {
+func (h *Holder) lost(step uint64) error {
+	otherwise := "have the organiser run `swarmweave archive` so that the stage rolls back"
+	if len(h.advice.Archives) > 0 {
+		otherwise = "wait until the stage rolls back, which the organiser's `swarmweave status` counts down"
+	}
 	return fmt.Errorf("no peer that answers has the result of step %d, or a state that contains it and that no other replica has disputed; "+
-		"bring back the stage's peers with their disks, or have the organiser run `swarmweave archive` so that the stage rolls back, and ask again", step)
+		"bring back the stage's peers with their disks, or %s, and ask again", step, otherwise)
 }

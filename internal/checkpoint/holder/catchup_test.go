@@ -2,6 +2,7 @@ package holder
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,5 +78,16 @@ func TestInATieOnlyARecomputedStateVotes(t *testing.T) {
 	}
 	if h.Loaded(&Snapshot{Snapshot: &pb.Snapshot{Step: 2}}); !h.Bind(at, nil) {
 		t.Error("one that it recomputed may not")
+	}
+}
+
+func TestNobodyIsToldToStartAnArchiveWhileOneRuns(t *testing.T) {
+	for _, archives := range [][]*pb.ArchiveCopy{nil, {{}}} {
+		h := New(time.Unix(1e9, 0), member.New(1, 1, unanswered{}), 1, unanswered{})
+		h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 2}, Archives: archives}})
+		_ = h.Miss(2)
+		if err := h.Miss(2); strings.Contains(err.Error(), "`swarmweave archive`") == (archives != nil) {
+			t.Errorf("with %d archives it says: %v", len(archives), err)
+		}
 	}
 }

@@ -54,6 +54,8 @@ type Holder struct {
 	stuck      bool
 	lastResort lastResort
 	movedAfter uint64
+	stay       bool // as the conductor last said
+	parting    bool
 	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
 	madeIn map[uint64]uint32
 
@@ -127,6 +129,7 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 		Trainer: h.replica.position(h.trainer), Drifted: h.replica.drifted, First: h.goalOrigin().GetFirst().GetSnapshot(),
 		Stuck: h.stuck || h.goalOrigin().lost, MovedAfter: h.movedAfter, AgeMs: uint64(now.Sub(h.bornAt).Milliseconds()),
 	}
+	standing.Parting = h.IsParting()
 	for _, s := range h.saved {
 		standing.Saved = append(standing.Saved, s.shown)
 	}
@@ -147,6 +150,9 @@ func (h *Holder) Heed(order *pb.Order) bool {
 		}
 		maps.DeleteFunc(h.madeIn, func(step uint64, _ uint32) bool { return step+1 < s.Step })
 	}
+	if order.Stay != nil {
+		h.stay = *order.Stay
+	}
 	advice := order.Advice
 	if advice.GetGoal() == nil {
 		return false
@@ -158,6 +164,12 @@ func (h *Holder) Heed(order *pb.Order) bool {
 	})
 	return true
 }
+
+// Part says whether the peer, which is leaving, is willing to stay for as long as an archive needs its snapshots.
+func (h *Holder) Part(willing bool) { h.parting = willing }
+
+// IsParting reports whether it is willing, and has not been let go.
+func (h *Holder) IsParting() bool { return h.parting && h.stay && len(h.saved) > 0 }
 
 // NoteTrainer takes a trainer's word for the state that it has, which is nil if it has none.
 func (h *Holder) NoteTrainer(at *pb.Position) {

@@ -14,6 +14,19 @@ func (c *Conductor) hearArchive(now time.Time, from Arrival) {
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{from.ID, order}) })
 }
 
+// serves reports whether a volunteer's snapshots can be had. Those of one that has left can, while it parts.
+func (v *volunteer) serves(now time.Time) bool {
+	return v.silence(now) == nil || (v.last.GetStanding().GetParting() && !v.revoked && !v.IsSilent(now))
+}
+
+// stay is nil for a volunteer without a state, whose orders need not carry it.
+func (c *Conductor) stay(now time.Time, v *volunteer) *bool {
+	if v.last.GetStanding() == nil {
+		return nil
+	}
+	return c.archives.Stay(now, v.id, c.census)
+}
+
 // rollBack ends the open step of a stage whose last results are lost, and reports whether it did.
 func (s *stage) rollBack(now time.Time) bool {
 	rollback := s.archives.Rollback(now, s.last)

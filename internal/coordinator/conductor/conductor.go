@@ -121,7 +121,7 @@ func (c *Conductor) Drain() Output {
 func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
 	order.Course = c.courseOf(v)
-	order.Advice = c.advise(v)
+	order.Advice, order.Stay = c.advise(v), c.stay(now, v)
 	order.Waiting = c.waitingFor(v)
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })
 }

@@ -46,7 +46,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		}
 		v.pursuit.placed = stage
 		peers = append(peers, checkpoint.Peer{
-			ID: v.id, Address: v.address(), Up: v.up.Sure(), Stage: stage, Silent: v.silence(now) != nil, Standing: v.last.Standing,
+			ID: v.id, Address: v.address(), Up: v.up.Sure(), Stage: stage, Silent: !v.serves(now), Standing: v.last.Standing,
 		})
 	}
 	last := make([]*pb.Receipt, len(c.stages))

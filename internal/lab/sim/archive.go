@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,6 +16,12 @@ import (
 
 // Archiving is a training story with a state and an archive, in which all the volunteers of a stage, or of the run, are wiped.
 const Archiving Story = "archive"
+
+// As in package peer.
+const (
+	scrubEvery      = 5 * time.Second
+	partingPatience = time.Minute
+)
 
 var wipeOut = fault{"the volunteers lose their disks", func(w *world, struck *machine, until time.Duration) {
 	stageOf := func(m *machine) int { return w.ledger.stageOf(m.id, w.round, -1) }
@@ -47,6 +54,20 @@ func (w *world) brewArchive() {
 	}
 }
 
+// brewRot damages some of the archive's files, of any age. It has dice of its own, and excuses no round.
+func (w *world) brewRot(seed uint64) {
+	own := rand.New(rand.NewPCG(seed, 53))
+	for range own.IntN(6) {
+		w.after(time.Duration(own.Int64N(int64(w.calmAt))), func() {
+			if files := slices.DeleteFunc(slices.Clone(w.archive.files), func(f *file) bool { return f.removed }); len(files) > 0 {
+				f := files[own.IntN(len(files))]
+				w.say("FAULT", "the archive's disk damages a file of step %d", f.step)
+				f.rot(own.IntN(len(f.data)))
+			}
+		})
+	}
+}
+
 // An archivist drives the real archive, as package peer does.
 type archivist struct {
 	*peer
@@ -71,6 +92,17 @@ func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, err
 	return made, err
 }
 
+// SetAside takes a file from the archive without removing it.
+func (a *archivist) SetAside(item *archive.Item) {
+	f := item.File.(*file)
+	if !f.isDamaged() {
+		a.w.judge.violate(stateKept, "the archive sets a sound file of step %d aside", f.step)
+	}
+	a.w.say(a.name, "sets a damaged file of step %d aside", f.step)
+	a.w.tally.SetAside++
+	f.setAside = true
+}
+
 func (a *archivist) restore(files []*file) {
 	for _, f := range files {
 		if f.removed {
@@ -82,18 +114,38 @@ func (a *archivist) restore(files []*file) {
 		}
 		fingerprint, chunks := f.inspect()
 		item := a.copies.Hold(kind, f.archived, f, fingerprint, chunks)
-		if digest := fingerprint.Digest(); bytes.Equal(digest[:], f.archived.Digest) {
+		if !f.isDamaged() {
 			a.seal(item)
 		} else {
+			if f.synced != nil {
+				a.SetAside(item)
+			}
 			a.copies.Drop(item)
 		}
 	}
 	a.restored = true
+	a.scrub()
+}
+
+func (a *archivist) scrub() {
+	for _, item := range a.copies.Items() {
+		if item.File.(*file).isDamaged() {
+			a.copies.Condemn(item)
+		}
+	}
+	a.soon(scrubEvery, a.scrub)
+}
+
+// isDamaged is for an archive's file.
+func (f *file) isDamaged() bool {
+	fingerprint, _ := f.inspect()
+	digest := fingerprint.Digest()
+	return !bytes.Equal(digest[:], f.archived.Digest)
 }
 
 func (a *archivist) seal(item *archive.Item) {
 	f := item.File.(*file)
-	if !f.keep() {
+	if f.synced == nil && !f.keep() {
 		a.copies.Drop(item)
 		return
 	}
@@ -140,6 +192,21 @@ func (j *judge) archived(f *file) {
 	s := f.snapshot
 	if s != nil && !j.rotted[f] && !j.isState(s.Stage, s.Step, f.data) && !j.endsUnopposed(s.Stage, s.Step, f.data) {
 		j.violate(rightState, "the archive keeps weights that are not those of stage %d after step %d", s.Stage, s.Step)
+	}
+}
+
+// removedFromArchive sees that a state is deleted only for a newer one, or because it was given up, even if it is damaged.
+func (j *judge) removedFromArchive(f *file) {
+	if f.snapshot == nil || f.synced == nil || f.setAside {
+		return
+	}
+	stage := int(f.snapshot.Stage)
+	isNewer := func(o *file) bool {
+		return o != f && !o.removed && o.synced != nil && o.snapshot != nil && o.snapshot.Stage == f.snapshot.Stage && o.step >= f.step
+	}
+	rollbacks := checkpoint.Rollbacks(j.w.ledger.receipt(stage, j.w.ledger.openStep(stage)-1).GetRollbacks())
+	if !rollbacks.Undid(f.step) && !slices.ContainsFunc(f.machine.files, isNewer) {
+		j.violate(stateKept, "the archive deletes its newest state of stage %d, which is of step %d", stage, f.step)
 	}
 }
 

@@ -22,6 +22,8 @@ type file struct {
 	// synced is what the file held when it was last synced, or nil.
 	synced  []byte
 	removed bool
+	// setAside means that an archive has moved it out of its own reach.
+	setAside bool
 
 	snapshot  *pb.Snapshot
 	archived  *pb.Snapshot     // what an archive calls it, be it a snapshot or a result
@@ -113,8 +115,12 @@ func (m *machine) rot(until time.Duration) {
 		return
 	}
 	f := pick(m.w.dice, m.files[max(0, len(m.files)-2):]...)
-	f.data[m.w.IntN(len(f.data))]++
-	m.w.judge.rotted[f] = true
+	f.rot(m.w.IntN(len(f.data)))
+}
+
+func (f *file) rot(offset int) {
+	f.data[offset]++
+	f.machine.w.judge.rotted[f] = true
 }
 
 // restore offers a new peer the files of earlier lives.

@@ -154,9 +154,7 @@ func leave(w *world, m *machine, _ time.Duration) {
 	}
 	m.gone = true
 	if p := m.peer; p != nil && w.chance(0.5) {
-		p.leaving = true
-		p.ring()
-		w.after(400*time.Millisecond, m.stop)
+		p.leave()
 	} else {
 		m.stop()
 	}

@@ -215,7 +215,7 @@ var plantedArchiveBugs = []plantedBug{
 		{"../checkpoint/holder/catchup.go", "receipt.Rollback().ToStep != from:", "receipt.Rollback().ToStep > from:"},
 	}},
 	{"a stage never rolls back", []edit{
-		{"../checkpoint/archives.go", "if s.hasArchive {", "if false {"},
+		{"../checkpoint/archives.go", "if len(s.archives) > 0 {", "if false {"},
 	}},
 	{"a stage rolls back while somebody has its state", []edit{
 		{"../checkpoint/reach.go", "s.furthest < s.decided && slices.Contains(s.stuckAt, s.furthest)", "len(s.archives) > 0"},
@@ -233,6 +233,12 @@ var plantedArchiveBugs = []plantedBug{
 	}},
 	{"the archive claims steps of a file that it has lost", []edit{
 		{"../checkpoint/archive/archive.go", "a.remove(s, doomed) < before {", "a.remove(s, doomed) > before {"},
+	}},
+	{"the archive deletes a damaged state", []edit{
+		{"../checkpoint/archive/archive.go", "a.host.SetAside(damaged)", ""},
+	}},
+	{"a peer leaves on the strength of others that are leaving", []edit{
+		{"../checkpoint/parting.go", " || h.holder.Standing.Parting:", ":"},
 	}},
 }
 

@@ -7,6 +7,9 @@ import (
 
 // openRound lets the trainers hand in the next step.
 func (w *world) openRound() {
+	if w.isEnding {
+		return
+	}
 	w.round, w.opening = w.round+1, false
 	for stage := range w.ledger.receipts {
 		w.round = max(w.round, w.ledger.openStep(stage)) // after a trainer that ran ahead

@@ -72,6 +72,7 @@ type world struct {
 	chunkValues int
 	machines    []*machine
 	archive     *machine // one of them, or nil
+	isEnding    bool
 	byID        map[uint64]*machine
 	ledger      ledger
 	terms       []*term // the conductors that run, oldest first
@@ -125,11 +126,15 @@ func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
 	}
 	if story == Archiving {
 		w.brewArchive()
+		w.brewRot(seed)
 	}
 	for !w.judge.satisfied {
 		if w.advance(); w.now > w.calmAt+w.patience() {
 			w.judge.stalled()
 		}
+	}
+	if story == Archiving && w.tally.Unopposed == 0 && w.now > w.saveless.until {
+		w.end()
 	}
 	return result
 }

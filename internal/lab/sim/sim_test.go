@@ -40,7 +40,7 @@ func TestTrainingSeeds(t *testing.T) {
 func TestArchiveSeeds(t *testing.T) {
 	t.Parallel()
 	summary := runSeeds(t, Archiving, *seeds/10)
-	if s := summary.TrainingTally; s.Rollbacks == 0 || s.Unopposed > summary.Seeds/5 {
+	if s := summary.TrainingTally; s.Rollbacks == 0 || s.SetAside == 0 || s.Endings == 0 || s.Unopposed > summary.Seeds/5 {
 		t.Errorf("the archive's stories are too tame, or too cruel: %+v", s)
 	}
 }

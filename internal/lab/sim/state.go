@@ -98,7 +98,7 @@ func (t *trainer) catchUp() bool {
 		p.holder.Loaded(leg.Snapshot)
 	case holder.Apply:
 		w.tally.Replays++
-		t.apply(leg.Receipt, data)
+		t.apply(leg.Receipt, data, leg.Save)
 	}
 	t.think(w.upTo(20*time.Millisecond), p.ring)
 	return false
@@ -129,10 +129,11 @@ func (p *peer) seal(whole *holder.Snapshot) {
 }
 
 // apply is the optimizer's step. The average is nil if the step was aborted.
-func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
+func (t *trainer) apply(receipt *pb.Receipt, average []byte, save bool) {
 	p, w := t.peer, t.peer.w
 	t.stepModel(receipt.Step, average)
-	if saved := t.model; average != nil && checkpoint.WantsSave(receipt, p.id) && !w.befalls(w.saveless) {
+	save = save || (average != nil && checkpoint.WantsSave(receipt, p.id))
+	if saved := t.model; save && !w.befalls(w.saveless) {
 		p.soon(w.upTo(300*time.Millisecond), func() { p.save(saved) })
 	}
 }

@@ -173,7 +173,7 @@ func (t *trainer) collect(outcome *member.Outcome) bool {
 		if data, damaged := p.w.readBack(result); passes(result, damaged) {
 			p.w.judge.delivered(p, outcome.Receipt, data, c.fetching)
 			if c.model.at != nil {
-				t.apply(outcome.Receipt, data)
+				t.apply(outcome.Receipt, data, false)
 			}
 			return true
 		}

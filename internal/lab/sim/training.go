@@ -40,6 +40,10 @@ type TrainingTally struct {
 	Rollbacks int
 	// Vetoed counts the rounds that could have committed, had not another stage of their pipeline aborted.
 	Vetoed int
+	// SetAside counts the damaged files that an archive has found.
+	SetAside int
+	// Endings are of runs that went on until all their volunteers had left.
+	Endings int
 }
 
 func (t *TrainingTally) add(other TrainingTally) {
@@ -56,6 +60,8 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.Tied += other.Tied
 	t.Revoked += other.Revoked
 	t.Vetoed += other.Vetoed
+	t.SetAside += other.SetAside
+	t.Endings += other.Endings
 	t.Reloads += other.Reloads
 	t.Unopposed += other.Unopposed
 }

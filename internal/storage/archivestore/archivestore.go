@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -32,8 +33,14 @@ func (s Store) Results() checkpointstore.Store {
 	return checkpointstore.Store{Dir: filepath.Join(s.Dir, "steps")}
 }
 
-// SetStages records how many the run has.
+// Damaged is laid out as the archive's folder is, and has the files that were found damaged. Only a person removes them.
+func (s Store) Damaged() Store { return Store{filepath.Join(s.Dir, "set-aside", "damaged")} }
+
+// SetStages records how many the run has. If that is known already, it works on a full disk too.
 func (s Store) SetStages(stages int) error {
+	if known, _ := s.Stages(); known == stages {
+		return nil
+	}
 	return atomicfile.Write(filepath.Join(s.Dir, stagesFile), strings.NewReader(strconv.Itoa(stages)))
 }
 
@@ -51,6 +58,8 @@ func (s Store) Stages() (int, error) {
 type Model struct {
 	Step   uint64
 	Stages []*checkpointstore.File
+	// Damage says which newer state was passed over as damaged, if any was.
+	Damage string
 }
 
 // Model returns the newest whose snapshots all have their digests.
@@ -61,36 +70,44 @@ func (s Store) Model() (Model, error) {
 	}
 	files := s.Snapshots().Files()
 	slices.SortFunc(files, func(a, b *checkpointstore.File) int { return cmp.Compare(b.Snapshot.Step, a.Snapshot.Step) })
-	var model Model
-	for _, file := range files {
-		if model.Stages == nil && file.Snapshot.Stage == 0 {
-			model = Model{file.Snapshot.Step, soundSet(files, file.Snapshot.Step, stages)}
-		}
-	}
+	model, damaged := newestModel(files, stages)
 	for _, file := range files {
 		if !slices.Contains(model.Stages, file) {
 			file.Close()
 		}
 	}
+	newest := model.Step
+	for _, lost := range append(damaged, s.Damaged().Snapshots().List()...) {
+		if lost.Step > newest {
+			newest, model.Damage = lost.Step, fmt.Sprintf("stage %d's state of step %d is damaged. A running archive replaces it "+
+				"if any peer has it, and keeps the damaged file in %s", lost.Stage, lost.Step, s.Damaged().Dir)
+		}
+	}
 	if model.Stages == nil {
 		return Model{}, errors.New("the archive has no step of which it holds every stage's state, whole and undamaged: " +
-			"keep it running beside the run, until `swarmweave status` names a step to export")
+			cmp.Or(model.Damage, "keep it running beside the run, until `swarmweave status` names a step to export"))
 	}
 	return model, nil
 }
 
-// soundSet returns each stage's sound snapshot of a step, or nil if one has none.
-func soundSet(files []*checkpointstore.File, step uint64, stages int) (set []*checkpointstore.File) {
-	for stage := range uint32(stages) {
-		i := slices.IndexFunc(files, func(f *checkpointstore.File) bool {
-			return f.Snapshot.Stage == stage && f.Snapshot.Step == step && f.Inspect().Fingerprint.Digest() == vector.Digest(f.Snapshot.Digest)
-		})
-		if i < 0 {
-			return nil
+// newestModel reads files, the newest first, until it has every stage's of one step. It also lists the damaged ones.
+func newestModel(files []*checkpointstore.File, stages int) (_ Model, damaged []*pb.Snapshot) {
+	var model Model
+	for _, file := range files {
+		s, contents := file.Snapshot, file.Inspect()
+		if model.Stages == nil || s.Step != model.Step {
+			model = Model{Step: s.Step, Stages: make([]*checkpointstore.File, stages)}
 		}
-		set = append(set, files[i])
+		if contents.Fingerprint.Digest() == vector.Digest(s.Digest) && int(s.Stage) < stages {
+			model.Stages[s.Stage] = file
+		} else if contents.Sealed {
+			damaged = append(damaged, s)
+		}
+		if !slices.Contains(model.Stages, nil) {
+			return model, damaged
+		}
 	}
-	return set
+	return Model{}, damaged
 }
 
 // Close lets go of the model's files.

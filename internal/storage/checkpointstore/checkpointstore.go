@@ -39,6 +39,7 @@ type File struct {
 	*os.File
 	Snapshot *pb.Snapshot
 	Layout   vector.Layout
+	aside    bool
 }
 
 // Contents are the chunks that a file was found to have.
@@ -50,20 +51,37 @@ type Contents struct {
 
 func newFile(file *os.File, snapshot *pb.Snapshot) *File {
 	values := (snapshot.SizeBytes + vector.ValueBytes - 1) / vector.ValueBytes
-	return &File{file, snapshot, vector.Layout{Values: int(values), ChunkValues: vector.ChunkValues}}
+	return &File{File: file, Snapshot: snapshot, Layout: vector.Layout{Values: int(values), ChunkValues: vector.ChunkValues}}
 }
 
 func isValid(s *pb.Snapshot) bool {
 	return s.SizeBytes > 0 && s.SizeBytes <= mostBytes && len(s.Digest) == len(vector.Digest{})
 }
 
+// named returns the snapshot that a file should be. A name without a history is still a snapshot's, and only the
+// ledger can say what it is worth.
+func named(entry os.DirEntry) *pb.Snapshot {
+	s := &pb.Snapshot{}
+	_, _ = fmt.Sscanf(entry.Name(), nameFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest, &s.History)
+	return s
+}
+
+// List names the snapshots, and touches no file.
+func (v Store) List() (snapshots []*pb.Snapshot) {
+	entries, _ := os.ReadDir(v.Dir) // there is no folder until the first arrives
+	for _, entry := range entries {
+		if s := named(entry); isValid(s) {
+			snapshots = append(snapshots, s)
+		}
+	}
+	return snapshots
+}
+
 // Files opens all snapshots, and removes anything else.
 func (v Store) Files() (files []*File) {
 	entries, _ := os.ReadDir(v.Dir) // what cannot be read is fetched again
 	for _, entry := range entries {
-		path, s := filepath.Join(v.Dir, entry.Name()), &pb.Snapshot{}
-		// A name without a history is still a snapshot's, and only the ledger can say what it is worth.
-		_, _ = fmt.Sscanf(entry.Name(), nameFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest, &s.History)
+		path, s := filepath.Join(v.Dir, entry.Name()), named(entry)
 		if !isValid(s) {
 			os.Remove(path)
 		} else if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
@@ -98,11 +116,11 @@ func (v Store) Create(s *pb.Snapshot) (*File, error) {
 func (v Store) Save(input *os.File, sizeBytes int64, at *pb.Mark, sketch *pb.Sketch) (*File, Contents, error) {
 	defer quick.Hurry()()
 	source := newFile(input, &pb.Snapshot{Stage: at.Stage, Step: at.Step, History: at.History, SizeBytes: uint64(sizeBytes), Sketch: sketch})
-	named, err := vector.Scan(source, source.Layout, func(int, []byte) error { return nil })
+	scanned, err := vector.Scan(source, source.Layout, func(int, []byte) error { return nil })
 	if err != nil {
 		return nil, Contents{}, err
 	}
-	digest := named.Digest()
+	digest := scanned.Digest()
 	source.Snapshot.Digest = digest[:]
 	f, err := v.Create(source.Snapshot)
 	if err != nil {
@@ -166,7 +184,8 @@ func (f *File) Inspect() Contents {
 	defer quick.Hurry()()
 	checksums := make([]byte, checksumBytes*f.Layout.Chunks())
 	read, _ := f.File.ReadAt(checksums, f.size()) // a short read leaves zeros, which fit no chunk
-	sealed := read == 0
+	info, err := f.Stat()
+	sealed := read == 0 && (err != nil || info.Size() > 0) // an empty one has only just been made
 	var mu sync.Mutex
 	var chunks vector.Set
 	fingerprint, _ := vector.Scan(f, f.Layout, func(chunk int, data []byte) error { // a failed read leaves chunks out
@@ -180,8 +199,21 @@ func (f *File) Inspect() Contents {
 	return Contents{fingerprint, chunks, sealed}
 }
 
+// IsDamaged reads a sealed file anew, by its name and from the disk itself, as a later life would find it.
+func (f *File) IsDamaged() bool {
+	file, err := os.Open(f.Name())
+	if err != nil {
+		return errors.Is(err, os.ErrNotExist) // other errors say nothing of its bytes
+	}
+	defer file.Close()
+	uncache(file)
+	return newFile(file, f.Snapshot).Inspect().Fingerprint.Digest() != vector.Digest(f.Snapshot.Digest)
+}
+
 // SetAside closes the file and moves it to a folder from which nothing is removed. It returns where the file now is.
+// Remove spares it from then on, even if it could not be moved.
 func (f *File) SetAside(dir string) (string, error) {
+	f.aside = true
 	path := filepath.Join(dir, filepath.Base(f.Name()))
 	if err := errors.Join(f.Close(), os.MkdirAll(dir, 0o700), os.Rename(f.Name(), path)); err != nil {
 		return f.Name(), err
@@ -191,6 +223,8 @@ func (f *File) SetAside(dir string) (string, error) {
 
 // Remove deletes the file in the background. A trainer that has it open can go on reading.
 func (f *File) Remove() {
-	quick.Discard(f.File)
-	f.ForgetSketch()
+	if !f.aside {
+		quick.Discard(f.File)
+		f.ForgetSketch()
+	}
 }

@@ -86,8 +86,7 @@ func (c *Credentials) Save(dir string) error {
 // LoadOrCreate returns the credentials in a peer's folder. If it has none, it saves a new stranger's first, so that
 // a peer that dies while enrolling does not use up its invite twice.
 func LoadOrCreate(dir string, pin Pin) (*Credentials, error) {
-	path := filepath.Join(dir, credentialsFile)
-	data, err := os.ReadFile(path)
+	credentials, err := Load(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		stranger, err := NewStranger(pin)
 		if err != nil {
@@ -95,15 +94,22 @@ func LoadOrCreate(dir string, pin Pin) (*Credentials, error) {
 		}
 		return stranger, stranger.Save(dir)
 	}
+	if err == nil && credentials.pin != pin {
+		return nil, fmt.Errorf("%s belongs to another run than this invite: choose another --dir", dir)
+	}
+	return credentials, err
+}
+
+// Load returns the credentials in a peer's folder, whichever run they are of.
+func Load(dir string) (*Credentials, error) {
+	path := filepath.Join(dir, credentialsFile)
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read this peer's key (%w): check --dir and its permissions", err)
 	}
 	credentials, err := decodeCredentials(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s is damaged (%w): delete it to join as a new peer", path, err)
-	}
-	if credentials.pin != pin {
-		return nil, fmt.Errorf("%s belongs to another run than this invite: choose another --dir", dir)
 	}
 	return credentials, nil
 }

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// The end of a run that has an archive: nobody announces it, and yet its last step must be there to export.
+
+// end opens no more rounds. Each volunteer leaves soon after its trainer has the last step.
+func (w *world) end() {
+	w.isEnding = true
+	w.say("world", "round %d is the last", w.round)
+	var trained []uint32 // a stage that has no peers stands still
+	for stage := range w.ledger.receipts {
+		if w.ledger.openStep(stage) > w.round {
+			trained = append(trained, uint32(stage))
+		}
+	}
+	for _, m := range w.machines {
+		if m != w.archive && m.peer != nil {
+			m.peer.leaveWhenDone()
+		}
+	}
+	remains := func(m *machine) bool { return m != w.archive && m.peer != nil }
+	for began := w.now; slices.ContainsFunc(w.machines, remains); w.advance() {
+		if w.now > began+w.patience()+partingPatience {
+			w.judge.stalled()
+		}
+	}
+	w.judge.checkLastStep(trained)
+}
+
+func (p *peer) leaveWhenDone() {
+	const saveTakes = 300 * time.Millisecond
+	if p.trainer.model.at.GetStep() < p.w.round {
+		p.soon(10*time.Millisecond, p.leaveWhenDone)
+		return
+	}
+	p.trainer = trainer{peer: p, life: p.trainer.life + 1, model: p.trainer.model, busy: true}
+	p.soon(saveTakes+p.w.upTo(pick(p.w.dice, 0, 3*time.Second)), p.leave)
+}
+
+// leave has the peer part for as long as it is told to, and then say goodbye.
+func (p *peer) leave() {
+	began := p.w.now
+	p.leaving = true
+	p.holder.Part(true)
+	p.ring()
+	var wait func()
+	wait = func() {
+		if p.holder.IsParting() && p.w.now < began+partingPatience {
+			p.w.after(20*time.Millisecond, wait)
+			return
+		}
+		p.holder.Part(false)
+		p.ring()
+		p.w.after(400*time.Millisecond, p.stop)
+	}
+	wait()
+}
+
+// checkLastStep holds that the archive has the undamaged state of every stage that took the last step.
+func (j *judge) checkLastStep(stages []uint32) {
+	j.w.tally.Endings++
+	for _, stage := range stages {
+		if !slices.ContainsFunc(j.w.archive.files, func(f *file) bool {
+			return !f.removed && f.synced != nil && f.snapshot != nil && f.snapshot.Stage == stage && f.step == j.w.round && !f.isDamaged()
+		}) {
+			j.violate(stateKept, "the run has ended with step %d, and the archive lacks that state of stage %d", j.w.round, stage)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+)
+
+const (
+	// After reading all its files, an archive rests for this many times as long, and at least for scrubEvery.
+	scrubRest  = 50
+	scrubEvery = 5 * time.Second
+	// A fetch that cannot write tries again well within this time, so an older failure is over.
+	writeErrorLasts = 10 * time.Second
+)
+
+// A diskRecord is what an archive has seen of its disk.
+type diskRecord struct {
+	writeError error
+	failedAt   time.Time
+	// The files that are set aside as damaged.
+	states, results []*pb.Snapshot
+}
+
+func (d diskRecord) isFailing() bool { return time.Since(d.failedAt) < writeErrorLasts }
+
+func (d diskRecord) trouble() *pb.DiskTrouble {
+	trouble := &pb.DiskTrouble{DamagedFiles: uint32(len(d.states) + len(d.results))}
+	for _, s := range d.states {
+		trouble.DamagedStep = max(trouble.DamagedStep, s.Step)
+	}
+	if d.isFailing() {
+		trouble.WriteError = d.writeError.Error()
+	}
+	return trouble
+}
+
+// An archivedFile tells its archive of a failed write, which the member would only try again.
+type archivedFile struct {
+	*checkpointstore.File
+	archivist *archivist
+}
+
+func (f archivedFile) WriteAt(chunk []byte, offset int64) (int, error) {
+	n, err := f.File.WriteAt(chunk, offset)
+	return n, f.archivist.noteWrite(err)
+}
+
+// noteWrite returns its argument. The peer's lock must be held.
+func (a *archivist) noteWrite(err error) error {
+	if err != nil {
+		if !a.disk.isFailing() {
+			a.log.Error("cannot write, so new steps are not archived; check the archive's disk and its free space", "error", err)
+		}
+		a.disk.writeError, a.disk.failedAt = err, time.Now()
+	}
+	return err
+}
+
+// scrub reads all the archive's files again and again, so that damage is found while the peers can still mend it.
+func (a *archivist) scrub(ctx context.Context) {
+	for rest := time.Duration(0); sleep(ctx, rest); {
+		began := time.Now()
+		a.mu.Lock()
+		a.countDamage()
+		items := a.copies.Items()
+		a.mu.Unlock()
+		for _, item := range items {
+			if ctx.Err() == nil && item.File.(archivedFile).IsDamaged() {
+				a.mu.Lock()
+				a.copies.Condemn(item)
+				a.mu.Unlock()
+			}
+		}
+		rest = max(scrubEvery, scrubRest*time.Since(began))
+	}
+}
+
+// countDamage goes by the folder, so that a warning outlasts a restart, and ends when somebody has cleared the files.
+func (a *archivist) countDamage() {
+	a.disk.states, a.disk.results = a.store.Damaged().Snapshots().List(), a.store.Damaged().Results().List()
+}
+
+func (a *archivist) SetAside(item *archive.Item) {
+	a.setDamagedAside(item.Kind, item.File.(archivedFile).File)
+	a.countDamage()
+}
+
+func (a *archivist) setDamagedAside(kind archive.Kind, file *checkpointstore.File) {
+	path, err := file.SetAside(storeOf(a.store.Damaged(), kind).Dir)
+	a.log.Error("set a damaged file aside, and will replace it if any peer can; check the archive's disk",
+		"stage", file.Snapshot.Stage, "step", file.Snapshot.Step, "path", path)
+	if err != nil {
+		a.log.Warn("could not move that file", "error", err)
+	}
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package checkpointstore
+
+import "os"
+
+func uncache(*os.File) {}

@@ -1,0 +1,116 @@
+"""A run that simply ends must leave its last step in the archive, or else `export` must say that it has not."""
+
+import contextlib
+import os
+import subprocess
+import sys
+
+import pytest
+import safetensors.torch
+import torch
+
+import swarmweave
+from swarmweave import daemon
+from swarmweave.local_swarm import OVERVIEW
+from swarmweave.torch import Optimizer
+
+# The README's loop, which closes nothing.
+TRAINER = """
+import safetensors.torch, torch
+import swarmweave.torch
+torch.set_num_threads(1)
+torch.seed()
+model = torch.nn.Linear(64, 64)
+optimizer = torch.optim.AdamW(model.parameters())
+peer = swarmweave.Peer.start()
+peer.wait_for(peers=3)
+optimizer = swarmweave.torch.Optimizer(peer, model, optimizer)
+while optimizer.steps < 11:
+    optimizer.zero_grad()
+    model(torch.randn(3, 64)).square().mean().backward()
+    optimizer.step(weight=3)
+safetensors.torch.save_file(model.state_dict(), "final.safetensors")
+model.weight.data.zero_()  # what a script does after its loop is not the run's
+"""
+
+
+def listed(tensors):
+    return {name: tensor.tolist() for name, tensor in tensors.items()}
+
+
+def export(swarm, folder):
+    """Exports at once, and returns the weights and what was said."""
+    said = daemon.run("export", str(folder), dir=swarm.dir / "archive")
+    return listed(safetensors.torch.load_file(folder / "model.safetensors")), said
+
+
+def start_archive(swarm):
+    archive = swarm.add_archive()
+    swarm._find(lambda run: run.get("archive", {}).get("running"), "the archive", OVERVIEW)
+    return archive
+
+
+def test_the_readmes_loop_leaves_its_last_step_in_the_archive(tmp_path):
+    with swarmweave.LocalSwarm() as swarm, contextlib.ExitStack() as cleanup:
+        swarm.add_archive()
+        trainers = []
+        for name in ("ada", "ben", "cai"):
+            (tmp_path / name).mkdir()
+            flags = {"INVITE": swarm.invite, "NAME": name, "PORT": "0", "ASK_ROUTER": "false", "UP_LIMIT_MBIT": "20"}
+            env = os.environ | {f"SWARMWEAVE_{key}": value for key, value in flags.items()}
+            trainers.append(subprocess.Popen([sys.executable, "-c", TRAINER], cwd=tmp_path / name, env=env))
+            cleanup.callback(trainers[-1].kill)
+        assert [trainer.wait(240) for trainer in trainers] == [0, 0, 0]
+        exported, said = export(swarm, tmp_path)
+    assert "after step 11 " in said
+    assert "Warning" not in said
+    assert exported == listed(safetensors.torch.load_file(tmp_path / "ada" / "final.safetensors"))
+
+
+@pytest.fixture
+def behind(together):
+    """A run that has ended with step 3, an archive that was killed after step 2, and a way to run two volunteers."""
+
+    def volunteer(name, steps):
+        with swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) as peer:
+            peer.wait_for(peers=2)
+            model = torch.nn.Linear(4, 4)
+            optimizer = Optimizer(peer, model, torch.optim.AdamW(model.parameters()))
+            while optimizer.steps < steps:
+                model(torch.randn(3, 4)).square().mean().backward()
+                optimizer.step()
+            return listed(model.state_dict())
+
+    def train(names, steps):
+        return together(volunteer, names, [steps] * len(names))[0]
+
+    with swarmweave.LocalSwarm(deadline="4s") as swarm:
+        archive = swarm.add_archive()
+        archived = train(["ada", "ben"], steps=2)
+        archive.kill()
+        yield swarm, train, archived, train(["ada", "ben"], steps=3)
+
+
+def test_export_says_that_it_is_behind_and_the_last_volunteers_mend_that(behind, tmp_path):
+    swarm, train, archived, final = behind
+    exported, said = export(swarm, tmp_path / "behind")
+    assert "the run has reached step 3" in said
+    assert exported == archived
+
+    start_archive(swarm)
+    train(["ada", "ben"], steps=3)
+    swarm.coordinators[0].kill()
+    exported, said = export(swarm, tmp_path / "mended")
+    assert "no coordinator answers" in said
+    assert exported == final
+
+
+def test_newcomers_bring_the_export_level_after_a_rollback(behind, tmp_path):
+    swarm, train, archived, _ = behind
+    start_archive(swarm)
+    train(["cai", "dov"], steps=3)
+    exported, said = export(swarm, tmp_path)
+    assert "after step 4 " in said
+    assert "gave up step 3" in said
+    assert "has reached" not in said
+    assert exported == archived
