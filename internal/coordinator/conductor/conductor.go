@@ -95,7 +95,7 @@ func New(now time.Time, config Config) *Conductor {
 	}
 	c.stageByID = placementOf(c.newestPlan()).StageOf()
 	for index := range int(config.Settings.Stages) {
-		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}, ports: map[int]*port{}, portLagged: map[portSide]int{}, paths: map[pair]*path{}}
+		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}, ports: map[int]*port{}, portLagged: map[portSide]int{}, troubledPaths: map[pair]*path{}}
 		if index < len(config.LastReceipts) {
 			s.last = config.LastReceipts[index]
 		}

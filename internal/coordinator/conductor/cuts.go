@@ -110,7 +110,7 @@ func (s *stage) findCuts(now time.Time) (cuts []ends, ripe bool) {
 	}
 	ripe, overripe := true, false
 	for _, ids := range s.pathOrder() {
-		p, a, b := s.paths[ids], seatOf[ids.from], seatOf[ids.to]
+		p, a, b := s.troubledPaths[ids], seatOf[ids.from], seatOf[ids.to]
 		if !unheard[ids] {
 			p.cutAt = time.Time{}
 			continue
@@ -148,7 +148,7 @@ func (s *stage) trickles(now time.Time, seat *seat) bool {
 func (s *stage) isCut() bool {
 	return s.cutsAreRipe && slices.ContainsFunc(s.flows, func(f *flow) bool {
 		from, to := s.seats[f.from], s.seats[f.to]
-		p := s.paths[pair{min(from.id, to.id), max(from.id, to.id)}]
+		p := s.troubledPaths[pair{min(from.id, to.id), max(from.id, to.id)}]
 		return p != nil && !p.cutAt.IsZero() && from.isActive() && to.isActive()
 	})
 }

@@ -56,7 +56,7 @@ func (s *stage) links() links {
 		l.portOf = append(l.portOf, l.ports[seat.site])
 	}
 	for _, ids := range s.pathOrder() {
-		if p := s.paths[ids]; p.gauge != nil {
+		if p := s.troubledPaths[ids]; p.gauge != nil {
 			l.paths[ids], l.gauges = len(l.gauges), append(l.gauges, p.gauge)
 		}
 	}

@@ -144,7 +144,7 @@ func (s *stage) lanes(flows []*flow) map[ends]uint32 {
 	for _, f := range flows {
 		from, to := s.seats[f.from], s.seats[f.to]
 		needed := math.Ceil(f.rate * from.roundTrip[to.id].Seconds() / laneBytes)
-		if p := s.paths[pair{from.id, to.id}]; p != nil {
+		if p := s.troubledPaths[pair{from.id, to.id}]; p != nil {
 			needed += float64(p.extraLanes)
 		}
 		if needed > 1 {

@@ -32,22 +32,22 @@ type path struct {
 }
 
 func (s *stage) path(now time.Time, ids pair) *path {
-	if s.paths[ids] == nil {
-		s.paths[ids] = &path{}
+	if s.troubledPaths[ids] == nil {
+		s.troubledPaths[ids] = &path{}
 	}
-	s.paths[ids].troubledAt = now
-	return s.paths[ids]
+	s.troubledPaths[ids].troubledAt = now
+	return s.troubledPaths[ids]
 }
 
 func (s *stage) pathOrder() []pair {
-	return slices.SortedFunc(maps.Keys(s.paths), func(a, b pair) int {
+	return slices.SortedFunc(maps.Keys(s.troubledPaths), func(a, b pair) int {
 		return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to))
 	})
 }
 
 func (s *stage) pathLimits(place map[uint64]int) map[slicing.Path]float64 {
 	limits := map[slicing.Path]float64{}
-	for ids, p := range s.paths {
+	for ids, p := range s.troubledPaths {
 		from, fromActive := place[ids.from]
 		to, toActive := place[ids.to]
 		switch {
@@ -66,7 +66,7 @@ func (s *stage) findSlowPaths(now time.Time, seen []*sighting, delays []bandwidt
 	for i, sight := range seen {
 		ids := pair{sight.from.id, sight.to.id}
 		if delays[i].Lag < pathLag || sight.from.isShaken(now) || sight.to.isShaken(now) || s.isOverfilled(now, sight, carried) {
-			if p := s.paths[ids]; p != nil {
+			if p := s.troubledPaths[ids]; p != nil {
 				p.laggingAt = time.Time{}
 			}
 			continue
@@ -83,7 +83,7 @@ func (s *stage) findSlowPaths(now time.Time, seen []*sighting, delays []bandwidt
 			s.log.Info("found a slow path", "stage", s.index, "step", s.step, "from", sight.from.name, "to", sight.to.name, "mbit", p.gauge)
 		}
 	}
-	maps.DeleteFunc(s.paths, func(_ pair, p *path) bool { return now.Sub(p.troubledAt) > forgetPathAfter })
+	maps.DeleteFunc(s.troubledPaths, func(_ pair, p *path) bool { return now.Sub(p.troubledAt) > forgetPathAfter })
 }
 
 // isOverfilled reports whether a flow's lag says nothing of its path: a hurried round has pushed one of its ends to

@@ -92,7 +92,7 @@ func (s *stage) balance(now time.Time, current []allreduce.Slice, shares [][]flo
 	before := slices.Max(needed)
 	next := s.move(current, shares, func(group int, owner *seat) float64 {
 		own := max(needed[uplink(owner.index)], needed[downlink(owner.index)])
-		if (owner.inherits || s.ports[owner.site] == nil && len(s.paths) == 0) && own < before*(1-2*worthMovingShare) {
+		if (owner.inherits || s.ports[owner.site] == nil && len(s.troubledPaths) == 0) && own < before*(1-2*worthMovingShare) {
 			return 1
 		}
 		return shares[group][owner.index]

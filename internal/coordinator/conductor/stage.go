@@ -14,21 +14,21 @@ const paceEvery = 250 * time.Millisecond
 // A stage is one pipeline stage at its open step.
 type stage struct {
 	*Conductor
-	index        int
-	last         *pb.Receipt
-	recentStarts map[uint64]time.Time // by step
-	recovering   bool
-	postponed    bool                // others are paced first
-	entangled    bool                // one of its volunteers has a seat in another stage too
-	heard        []*seat             // whose reports it has yet to take in
-	reported     []*pb.Progress_Flow // by seat: scratch for noteProgress
-	ports        map[int]*port       // by site
-	portLagged   map[portSide]int    // for how many samples in a row
-	paths        map[pair]*path
-	numbered     links     // as of the last call to links
-	loads        []float64 // by link: the part of its pace that flows were given
-	offered      []float64 // by link: the rate asked of it
-	churn        churn
+	index         int
+	last          *pb.Receipt
+	recentStarts  map[uint64]time.Time // by step
+	recovering    bool
+	postponed     bool                // others are paced first
+	entangled     bool                // one of its volunteers has a seat in another stage too
+	heard         []*seat             // whose reports it has yet to take in
+	reported      []*pb.Progress_Flow // by seat: scratch for noteProgress
+	ports         map[int]*port       // by site
+	portLagged    map[portSide]int    // for how many samples in a row
+	troubledPaths map[pair]*path
+	numbered      links     // as of the last call to links
+	loads         []float64 // by link: the part of its pace that flows were given
+	offered       []float64 // by link: the rate asked of it
+	churn         churn
 	rehearsal
 
 	attempt

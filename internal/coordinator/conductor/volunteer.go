@@ -39,6 +39,7 @@ type volunteer struct {
 
 	up, down  *bandwidth.Gauge
 	measured  bool
+	askedAt   time.Time    // when a probe was last asked for
 	probes    [2]probe     // by way: the link's last
 	jammedAt  [2]time.Time // by way: when many flows were last held up in the link
 	traffic   *pb.Traffic  // its latest
