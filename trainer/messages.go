@@ -94,6 +94,7 @@ const (
 	CodeUnavailable = "unavailable"  // the outcome is not known here yet; ask again
 	CodeStale       = "stale"        // the peer has moved to another stage, or that has other first weights; catch up
 	CodeWrongRecipe = "wrong_recipe" // the run has another model, or other settings
+	CodeStopped     = "stopped"      // the organiser has ended the run before this step
 	CodeNotSaved    = "not_saved"    // the disk did not take a state
 	CodeLostHistory = "lost_history" // a restore or a forced start has lost steps that the peer or the trainer has seen
 )
@@ -130,6 +131,9 @@ type Status struct {
 	// HandedIn says that Step is under way here, and Progress how much of its average has arrived, from 0 to 1.
 	HandedIn bool    `json:"handed_in"`
 	Progress float64 `json:"progress"`
+	// Paused says that the organiser holds the run before Step, and Stopped that it has ended there.
+	Paused  bool `json:"paused"`
+	Stopped bool `json:"stopped"`
 	// Dropped says why Step goes without this peer, if it does.
 	Dropped string `json:"dropped,omitempty"`
 }

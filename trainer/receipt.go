@@ -22,6 +22,8 @@ type Receipt struct {
 	ElapsedS  float64    `json:"elapsed_s"`
 	// Norm is that of all stages' results together, by which a pipeline clips its gradient. Other runs have none.
 	Norm float64 `json:"norm,omitempty"`
+	// LearningRateFactor is the organiser's. Multiply the learning rate by it for this one update.
+	LearningRateFactor float64 `json:"learning_rate_factor"`
 	// History names the stage's results up to this step.
 	History string `json:"history"`
 }

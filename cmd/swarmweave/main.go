@@ -33,6 +33,10 @@ type commands struct {
 	Lab         labCommands        `cmd:"" help:"Run swarms on an emulated network, and judge them."`
 	Init        initCommand        `cmd:"" help:"Create a run and the folder of its first coordinator, and print an invite."`
 	Invite      inviteCommand      `cmd:"" help:"Print another invite for volunteers."`
+	Pause       pauseCommand       `cmd:"" help:"Hold a run before its next step. Trainers wait."`
+	Resume      resumeCommand      `cmd:"" help:"Let a paused or stopped run go on."`
+	Stop        stopCommand        `cmd:"" help:"End a run before its next step. Trainers exit."`
+	Set         setCommand         `cmd:"" help:"Change a run's deadline or learning rate, from its next step on."`
 	Revoke      revokeCommand      `cmd:"" help:"Put a peer out of the run, within seconds and for good."`
 	Retire      retireCommand      `cmd:"" help:"Take the vote of a coordinator that is gone for good."`
 	Backup      backupCommand      `cmd:"" help:"Save a run's ledger and keys to a file."`

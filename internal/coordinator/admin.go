@@ -38,6 +38,7 @@ func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server,
 		asJSON(func(ctx context.Context) ([]*trainer.Receipt, error) { return c.receipts(ctx, last) })(w, r)
 	})
 	routes.Handle("GET /plans", asJSON(c.plans))
+	routes.HandleFunc("POST "+ControlsPath, c.serveControls)
 	page.Mount(routes, watched)
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: ledgerTimeout}
 	go func() { _ = server.Serve(listener) }() // it ends only by Close

@@ -33,7 +33,8 @@ func (d *diagnostics) Needs(ctx context.Context, _ *pb.NeedsRequest) (*pb.NeedsR
 		return nil, err
 	}
 	settings := d.watcher.ledger.Settings()
-	return &pb.NeedsReply{Values: settings.Values, DeadlineMs: settings.DeadlineMs, VectorBytes: d.watcher.Overview().VectorBytes}, nil
+	run := d.watcher.Overview()
+	return &pb.NeedsReply{Values: settings.Values, DeadlineMs: uint32(1000*run.DeadlineS + 0.5), VectorBytes: run.VectorBytes}, nil
 }
 
 // Upload times the caller's uplink.

@@ -221,11 +221,15 @@ func (c *Coordinator) store(t *term, write func(context.Context) error) bool {
 	return false
 }
 
-// plan keeps the plan up with the swarm. The search runs without the lock, so rounds go on meanwhile.
+// plan keeps the plan up with the swarm and the organiser's controls. The search runs without the lock, so rounds go on meanwhile.
 func (c *Coordinator) plan(t *term) {
 	for ; t.ctx.Err() == nil; time.Sleep(surveyEvery) {
 		var survey *conductor.Survey
-		c.drive(t, func(now time.Time) { survey = t.conductor.Survey(now) })
+		latest := c.controls(t.ctx)
+		c.drive(t, func(now time.Time) {
+			t.conductor.Control(latest)
+			survey = t.conductor.Survey(now)
+		})
 		if survey == nil {
 			continue
 		}

@@ -30,18 +30,18 @@ func Requirement(settings *pb.Settings) string {
 	needed := slack * bytes / deadlineS
 	text := fmt.Sprintf("To move %s MB within the deadline of %s, each volunteer needs %s Mbit/s each way.", Figure(bytes/1e6), Duration(deadlineS), Figure(needed/mbit))
 	if needed > homeUplink {
-		text += fmt.Sprintf(" A home uplink of %s Mbit/s cannot meet it; %s.", Figure(homeUplink/mbit), remedy(settings, bytes/homeUplink))
+		text += fmt.Sprintf(" A home uplink of %s Mbit/s cannot meet it; %s.", Figure(homeUplink/mbit), remedy(codec, deadlineS, bytes/homeUplink))
 	}
 	return text
 }
 
 // remedy names the settings with which transfers that take needS would be in time.
-func remedy(settings *pb.Settings, needS float64) string {
+func remedy(current vector.Codec, deadlineS, needS float64) string {
 	const anyValues = 1 << 20
 	text := fmt.Sprintf("--deadline %v would do", time.Duration(math.Ceil(slack*needS))*time.Second)
 	for _, codec := range vector.Codecs { // the finest first
-		ratio := float64(codec.Bytes(anyValues)) / float64(vector.Codec(settings.Codec).Bytes(anyValues))
-		if slack*ratio*needS <= inSeconds(settings.DeadlineMs) {
+		ratio := float64(codec.Bytes(anyValues)) / float64(current.Bytes(anyValues))
+		if slack*ratio*needS <= deadlineS {
 			return fmt.Sprintf("%s, and so would --codec %v", text, codec)
 		}
 	}
@@ -51,7 +51,7 @@ func remedy(settings *pb.Settings, needS float64) string {
 // missedDeadlines says so if the measured links of many of a stage's peers cannot meet the deadline.
 // It speaks only of the stage that needs longest, since one remedy must do for all.
 func (r *Record) missedDeadlines() (concerns []string) {
-	deadlineS, longestS := inSeconds(r.settings.DeadlineMs), 0.0
+	deadlineS, longestS := r.deadlineS(), 0.0
 	for index, stage := range r.glance.GetStages() {
 		unknown := func(seat *pb.Glance_Seat) bool { return seat.Silent || (!seat.Measured && !isTooSlow(seat)) }
 		l := links{slices.DeleteFunc(slices.Clone(stage.Seats), unknown), stage.Ports, float64(r.glance.VectorBytes)}
@@ -68,8 +68,9 @@ func (r *Record) missedDeadlines() (concerns []string) {
 		// Owners carry more than their own vector. And if the links would do, something else was slow.
 		if needS = max(needS, l.floorS(nil)); slack*needS > deadlineS && needS > longestS {
 			longestS, concerns = needS, []string{fmt.Sprintf(
-				"The links of stage %d need %s, so at least %d of its %d peers cannot meet the deadline of %s. In a new run, %s.",
-				index, Duration(needS), late, len(stage.Seats), Duration(deadlineS), remedy(r.settings, needS))}
+				"The links of stage %d need %s, so at least %d of its %d peers cannot meet the deadline of %s. In a new run, %s. "+
+					"`swarmweave set` changes the deadline of this one.",
+				index, Duration(needS), late, len(stage.Seats), Duration(deadlineS), remedy(vector.Codec(r.settings.Codec), deadlineS, needS))}
 		}
 	}
 	return concerns

@@ -11,6 +11,8 @@ import (
 const (
 	Healthy  = "healthy"
 	Idle     = "idle"     // nothing is wrong, but nobody trains
+	Paused   = "paused"   // by the organiser
+	Stopped  = "stopped"  // likewise
 	Strained = "strained" // steps commit, but something needs a look
 	Stalled  = "stalled"  // steps do not commit
 )
@@ -39,6 +41,10 @@ func (r *Record) health(now time.Time, o Overview) Health {
 	if !o.InTouch {
 		return Health{Stalled, []string{"No conductor answers this coordinator. " +
 			"Rounds need a majority of the coordinators: check that they run, and reach each other."}}
+	}
+	if halt := r.halt(o.Step); halt != nil {
+		halt.Concerns = slices.Concat(halt.Concerns, r.losses(), r.archiveStrains())
+		return *halt
 	}
 	stalls, idleness, strains := append(r.losses(), stallsOf(o)...), r.idleness(now, o), slices.Concat(r.archiveStrains(), r.missedDeadlines(), r.strains(o))
 	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains)...)}

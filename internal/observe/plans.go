@@ -19,6 +19,8 @@ type Plan struct {
 	Joined Crowd   `json:"joined"`
 	Left   Crowd   `json:"left"`
 	Moved  Crowd   `json:"moved"`
+	// Controls says what the organiser changed.
+	Controls []string `json:"controls,omitempty"`
 }
 
 // A Crowd counts some peers, and names a few.
@@ -52,6 +54,7 @@ func (r *Record) Planned(now time.Time, stored *pb.Plan) {
 	}
 	if before.GetVersion()+1 == stored.Version {
 		r.compare(&plan, before.StagesByPeer(), stored.StagesByPeer())
+		plan.Controls = r.describeControls(before, stored)
 	}
 	r.plans = push(r.plans, plan, mostPlans)
 }

@@ -466,6 +466,8 @@ type Schedule struct {
 	Mirrors []*Slice `protobuf:"bytes,10,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	// The step begins with microbatches.
 	Pipelined bool `protobuf:"varint,30,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
+	// That of the plan's controls.
+	RunState Controls_State `protobuf:"varint,100,opt,name=run_state,json=runState,proto3,enum=swarmweave.v1.Controls_State" json:"run_state,omitempty"`
 	// Shows a later conductor, to which a peer passes the schedule on, that a coordinator made it.
 	Seal   []byte  `protobuf:"bytes,40,opt,name=seal,proto3" json:"seal,omitempty"`
 	Bounds *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
@@ -587,6 +589,13 @@ func (x *Schedule) GetPipelined() bool {
 		return x.Pipelined
 	}
 	return false
+}
+
+func (x *Schedule) GetRunState() Controls_State {
+	if x != nil {
+		return x.RunState
+	}
+	return Controls_STATE_RUNNING
 }
 
 func (x *Schedule) GetSeal() []byte {
@@ -2043,7 +2052,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04drop\x18\x05 \x01(\v2\x13.swarmweave.v1.DropR\x04drop\x12\x17\n" +
 	"\ahand_in\x18\x06 \x01(\x06R\x06handIn\x12\x16\n" +
 	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04norm\x18P \x01(\x02R\x04norm\"\xe1\x03\n" +
+	"\x04norm\x18P \x01(\x02R\x04norm\"\x9d\x04\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -2057,7 +2066,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x12.\n" +
 	"\amirrors\x18\n" +
 	" \x03(\v2\x14.swarmweave.v1.SliceR\amirrors\x12\x1c\n" +
-	"\tpipelined\x18\x1e \x01(\bR\tpipelined\x12\x12\n" +
+	"\tpipelined\x18\x1e \x01(\bR\tpipelined\x12:\n" +
+	"\trun_state\x18d \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\brunState\x12\x12\n" +
 	"\x04seal\x18( \x01(\fR\x04seal\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12!\n" +
 	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\"\xc6\x01\n" +
@@ -2252,23 +2262,24 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Drop)(nil),                // 23: swarmweave.v1.Drop
 	(Codec)(0),                  // 24: swarmweave.v1.Codec
 	(*Slice)(nil),               // 25: swarmweave.v1.Slice
-	(*Bounds)(nil),              // 26: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 27: swarmweave.v1.Receipt
-	(*Course)(nil),              // 28: swarmweave.v1.Course
-	(*Advice)(nil),              // 29: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 30: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 31: swarmweave.v1.Position
-	(*Sketch)(nil),              // 32: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 33: swarmweave.v1.Shift
-	(*Standing)(nil),            // 34: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 35: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 36: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 37: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 38: swarmweave.v1.WeightsRequest
-	(*RecipeReply)(nil),         // 39: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 40: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 41: swarmweave.v1.WeightsPiece
-	(*Volunteer)(nil),           // 42: swarmweave.v1.Volunteer
+	(Controls_State)(0),         // 26: swarmweave.v1.Controls.State
+	(*Bounds)(nil),              // 27: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 28: swarmweave.v1.Receipt
+	(*Course)(nil),              // 29: swarmweave.v1.Course
+	(*Advice)(nil),              // 30: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 31: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 32: swarmweave.v1.Position
+	(*Sketch)(nil),              // 33: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 34: swarmweave.v1.Shift
+	(*Standing)(nil),            // 35: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 36: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 37: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 38: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 39: swarmweave.v1.WeightsRequest
+	(*RecipeReply)(nil),         // 40: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 41: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 42: swarmweave.v1.WeightsPiece
+	(*Volunteer)(nil),           // 43: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	22, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -2277,53 +2288,54 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	6,  // 3: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
 	25, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
 	25, // 5: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	26, // 6: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	18, // 7: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	8,  // 8: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	27, // 9: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	7,  // 10: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	28, // 11: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	9,  // 12: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	29, // 13: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	30, // 14: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	31, // 15: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 16: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 17: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	19, // 18: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	13, // 19: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	20, // 20: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	32, // 21: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	11, // 22: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	15, // 23: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	16, // 24: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	12, // 25: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	33, // 26: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	14, // 27: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	34, // 28: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	35, // 29: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	22, // 30: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	21, // 31: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 32: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 33: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	36, // 34: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	37, // 35: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	38, // 36: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	17, // 37: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 38: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 39: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 40: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 41: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	39, // 42: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	40, // 43: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	41, // 44: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	10, // 45: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	27, // 46: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	42, // 47: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	40, // [40:48] is the sub-list for method output_type
-	32, // [32:40] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	26, // 6: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	27, // 7: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	18, // 8: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	8,  // 9: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	28, // 10: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	7,  // 11: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	29, // 12: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	9,  // 13: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	30, // 14: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	31, // 15: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	32, // 16: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 17: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 18: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	19, // 19: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	13, // 20: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	20, // 21: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	33, // 22: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	11, // 23: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	15, // 24: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	16, // 25: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	12, // 26: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	34, // 27: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	14, // 28: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	35, // 29: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	36, // 30: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	22, // 31: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	21, // 32: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	0,  // 33: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 34: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	37, // 35: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	38, // 36: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	39, // 37: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	17, // 38: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 39: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 40: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 41: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 42: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	40, // 43: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	41, // 44: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	42, // 45: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	10, // 46: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	28, // 47: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	43, // 48: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	41, // [41:49] is the sub-list for method output_type
+	33, // [33:41] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

@@ -73,6 +73,56 @@ func (Codec) EnumDescriptor() ([]byte, []int) {
 	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{0}
 }
 
+type Controls_State int32
+
+const (
+	Controls_STATE_RUNNING Controls_State = 0
+	Controls_STATE_PAUSED  Controls_State = 1
+	// As paused, but trainers are told to end.
+	Controls_STATE_STOPPED Controls_State = 2
+)
+
+// Enum value maps for Controls_State.
+var (
+	Controls_State_name = map[int32]string{
+		0: "STATE_RUNNING",
+		1: "STATE_PAUSED",
+		2: "STATE_STOPPED",
+	}
+	Controls_State_value = map[string]int32{
+		"STATE_RUNNING": 0,
+		"STATE_PAUSED":  1,
+		"STATE_STOPPED": 2,
+	}
+)
+
+func (x Controls_State) Enum() *Controls_State {
+	p := new(Controls_State)
+	*p = x
+	return p
+}
+
+func (x Controls_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Controls_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_swarmweave_v1_ledger_proto_enumTypes[1].Descriptor()
+}
+
+func (Controls_State) Type() protoreflect.EnumType {
+	return &file_swarmweave_v1_ledger_proto_enumTypes[1]
+}
+
+func (x Controls_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Controls_State.Descriptor instead.
+func (Controls_State) EnumDescriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type Drop_Reason int32
 
 const (
@@ -133,11 +183,11 @@ func (x Drop_Reason) String() string {
 }
 
 func (Drop_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_swarmweave_v1_ledger_proto_enumTypes[1].Descriptor()
+	return file_swarmweave_v1_ledger_proto_enumTypes[2].Descriptor()
 }
 
 func (Drop_Reason) Type() protoreflect.EnumType {
-	return &file_swarmweave_v1_ledger_proto_enumTypes[1]
+	return &file_swarmweave_v1_ledger_proto_enumTypes[2]
 }
 
 func (x Drop_Reason) Number() protoreflect.EnumNumber {
@@ -146,7 +196,7 @@ func (x Drop_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drop_Reason.Descriptor instead.
 func (Drop_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Settings are fixed when a run is created.
@@ -410,19 +460,92 @@ func (x *Volunteer) GetTicket() uint64 {
 	return 0
 }
 
+// Controls are what the organiser has changed since the run was created: see package controls.
+type Controls struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the changes.
+	Version uint64         `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	State   Controls_State `protobuf:"varint,2,opt,name=state,proto3,enum=swarmweave.v1.Controls_State" json:"state,omitempty"`
+	// Zero if it was never changed.
+	DeadlineMs uint32 `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// Likewise.
+	LearningRateFactor float64 `protobuf:"fixed64,4,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Controls) Reset() {
+	*x = Controls{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Controls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Controls) ProtoMessage() {}
+
+func (x *Controls) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Controls.ProtoReflect.Descriptor instead.
+func (*Controls) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Controls) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Controls) GetState() Controls_State {
+	if x != nil {
+		return x.State
+	}
+	return Controls_STATE_RUNNING
+}
+
+func (x *Controls) GetDeadlineMs() uint32 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *Controls) GetLearningRateFactor() float64 {
+	if x != nil {
+		return x.LearningRateFactor
+	}
+	return 0
+}
+
 // A Plan places peers. It is in force from its first step until a newer plan's.
 type Plan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	FirstStep     uint64                 `protobuf:"varint,2,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
 	Stages        []*Plan_Stage          `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
+	Controls      *Controls              `protobuf:"bytes,100,opt,name=controls,proto3" json:"controls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +557,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +570,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Plan) GetVersion() uint64 {
@@ -471,6 +594,13 @@ func (x *Plan) GetStages() []*Plan_Stage {
 	return nil
 }
 
+func (x *Plan) GetControls() *Controls {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
+}
+
 // A Slice is the chunks [from, to) that one owner reduces for one group.
 type Slice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -484,7 +614,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +626,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +639,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Slice) GetGroup() uint32 {
@@ -553,7 +683,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +695,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +708,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Drop) GetId() uint64 {
@@ -622,7 +752,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +764,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +777,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Scale) GetWeight() float64 {
@@ -690,6 +820,8 @@ type Receipt struct {
 	Digest      []byte   `protobuf:"bytes,11,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Names the membership under which the result was made.
 	Tag uint64 `protobuf:"fixed64,12,opt,name=tag,proto3" json:"tag,omitempty"`
+	// That of the plan's controls.
+	LearningRateFactor float64 `protobuf:"fixed64,100,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
 	// Why the round aborted. Empty if it committed.
 	Aborted string `protobuf:"bytes,13,opt,name=aborted,proto3" json:"aborted,omitempty"`
 	// All that the stage has had so far, in order. A step that rolls back is aborted.
@@ -713,7 +845,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +857,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +870,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Receipt) GetStage() uint32 {
@@ -832,6 +964,13 @@ func (x *Receipt) GetTag() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetLearningRateFactor() float64 {
+	if x != nil {
+		return x.LearningRateFactor
+	}
+	return 0
+}
+
 func (x *Receipt) GetAborted() string {
 	if x != nil {
 		return x.Aborted
@@ -904,7 +1043,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1055,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1068,7 @@ func (x *Plan_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan_Group.ProtoReflect.Descriptor instead.
 func (*Plan_Group) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{3, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Plan_Group) GetPeers() []uint64 {
@@ -948,7 +1087,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1099,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1112,7 @@ func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan_Stage.ProtoReflect.Descriptor instead.
 func (*Plan_Stage) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{3, 1}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *Plan_Stage) GetGroups() []*Plan_Group {
@@ -999,7 +1138,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1150,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1163,7 @@ func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Member.ProtoReflect.Descriptor instead.
 func (*Receipt_Member) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Receipt_Member) GetId() uint64 {
@@ -1103,12 +1242,23 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\xcd\x01\n" +
+	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\xed\x01\n" +
+	"\bControls\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
+	"\vdeadline_ms\x18\x03 \x01(\rR\n" +
+	"deadlineMs\x120\n" +
+	"\x14learning_rate_factor\x18\x04 \x01(\x01R\x12learningRateFactor\"?\n" +
+	"\x05State\x12\x11\n" +
+	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
+	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
+	"\rSTATE_STOPPED\x10\x02\"\x82\x02\n" +
 	"\x04Plan\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"first_step\x18\x02 \x01(\x04R\tfirstStep\x121\n" +
-	"\x06stages\x18\x03 \x03(\v2\x19.swarmweave.v1.Plan.StageR\x06stages\x1a\x1d\n" +
+	"\x06stages\x18\x03 \x03(\v2\x19.swarmweave.v1.Plan.StageR\x06stages\x123\n" +
+	"\bcontrols\x18d \x01(\v2\x17.swarmweave.v1.ControlsR\bcontrols\x1a\x1d\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05peers\x18\x01 \x03(\x06R\x05peers\x1a:\n" +
 	"\x05Stage\x121\n" +
@@ -1140,7 +1290,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xaf\a\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xe1\a\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1155,7 +1305,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\adropped\x18\n" +
 	" \x03(\v2\x13.swarmweave.v1.DropR\adropped\x12\x16\n" +
 	"\x06digest\x18\v \x01(\fR\x06digest\x12\x10\n" +
-	"\x03tag\x18\f \x01(\x06R\x03tag\x12\x18\n" +
+	"\x03tag\x18\f \x01(\x06R\x03tag\x120\n" +
+	"\x14learning_rate_factor\x18d \x01(\x01R\x12learningRateFactor\x12\x18\n" +
 	"\aaborted\x18\r \x01(\tR\aaborted\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x12\x1d\n" +
 	"\n" +
@@ -1192,49 +1343,53 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_ledger_proto_rawDescData
 }
 
-var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Codec)(0),             // 0: swarmweave.v1.Codec
-	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
-	(*Settings)(nil),       // 2: swarmweave.v1.Settings
-	(*Bounds)(nil),         // 3: swarmweave.v1.Bounds
-	(*Volunteer)(nil),      // 4: swarmweave.v1.Volunteer
-	(*Plan)(nil),           // 5: swarmweave.v1.Plan
-	(*Slice)(nil),          // 6: swarmweave.v1.Slice
-	(*Drop)(nil),           // 7: swarmweave.v1.Drop
-	(*Scale)(nil),          // 8: swarmweave.v1.Scale
-	(*Receipt)(nil),        // 9: swarmweave.v1.Receipt
-	(*Plan_Group)(nil),     // 10: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 11: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 12: swarmweave.v1.Receipt.Member
-	(*WeightsFile)(nil),    // 13: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 14: swarmweave.v1.Pipeline
-	(*Rollback)(nil),       // 15: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 16: swarmweave.v1.Sketch
+	(Controls_State)(0),    // 1: swarmweave.v1.Controls.State
+	(Drop_Reason)(0),       // 2: swarmweave.v1.Drop.Reason
+	(*Settings)(nil),       // 3: swarmweave.v1.Settings
+	(*Bounds)(nil),         // 4: swarmweave.v1.Bounds
+	(*Volunteer)(nil),      // 5: swarmweave.v1.Volunteer
+	(*Controls)(nil),       // 6: swarmweave.v1.Controls
+	(*Plan)(nil),           // 7: swarmweave.v1.Plan
+	(*Slice)(nil),          // 8: swarmweave.v1.Slice
+	(*Drop)(nil),           // 9: swarmweave.v1.Drop
+	(*Scale)(nil),          // 10: swarmweave.v1.Scale
+	(*Receipt)(nil),        // 11: swarmweave.v1.Receipt
+	(*Plan_Group)(nil),     // 12: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 13: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 14: swarmweave.v1.Receipt.Member
+	(*WeightsFile)(nil),    // 15: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 16: swarmweave.v1.Pipeline
+	(*Rollback)(nil),       // 17: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 18: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	13, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	14, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
-	3,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
+	15, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	16, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Settings.codec:type_name -> swarmweave.v1.Codec
-	11, // 4: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	1,  // 5: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	0,  // 6: swarmweave.v1.Receipt.codec:type_name -> swarmweave.v1.Codec
-	12, // 7: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	6,  // 8: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	6,  // 9: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	7,  // 10: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	15, // 11: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	16, // 12: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	4,  // 13: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	8,  // 14: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	10, // 15: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
+	13, // 5: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	6,  // 6: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	2,  // 7: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	0,  // 8: swarmweave.v1.Receipt.codec:type_name -> swarmweave.v1.Codec
+	14, // 9: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	8,  // 10: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	8,  // 11: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	9,  // 12: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	17, // 13: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	18, // 14: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 15: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	10, // 16: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	12, // 17: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -1251,8 +1406,8 @@ func file_swarmweave_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   11,
+			NumEnums:      3,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

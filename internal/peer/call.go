@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
@@ -77,8 +78,8 @@ func (c *call) awaitOr(bell <-chan struct{}, check func(now time.Time) (done boo
 	defer tick.Stop()
 	for {
 		c.mu.Lock()
-		done, err := false, error(errStranded)
-		if !c.stranded {
+		done, err := false, c.futility()
+		if err == nil {
 			done, err = check(time.Now())
 		}
 		changed, pacedAt := c.changed, c.pacedAt
@@ -101,6 +102,17 @@ func (c *call) awaitOr(bell <-chan struct{}, check func(now time.Time) (done boo
 		case <-tick.C:
 		}
 	}
+}
+
+// futility is the error of a call that nothing will come of, or nil.
+func (c *call) futility() error {
+	if c.stranded {
+		return errStranded
+	}
+	if s := c.member.Schedule(); s != nil && s.RunState == pb.Controls_STATE_STOPPED && c.Step >= s.Step {
+		return failure(trainer.CodeStopped, "the organiser has ended the run after step %d: there is nothing left to train", s.Step-1)
+	}
+	return nil
 }
 
 // awaitStep waits until the peer has a stage, and the stage is at most one step short of the call's.

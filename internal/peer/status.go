@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -24,6 +25,7 @@ func (p *Peer) status() *trainer.Status {
 	}
 	status.Joined, status.Ready = true, p.pace.GetReady() && p.pace.Serial == s.Serial
 	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), len(s.Seats), s.Step, s.Values
+	status.Paused, status.Stopped = s.RunState == pb.Controls_STATE_PAUSED, s.RunState == pb.Controls_STATE_STOPPED
 	status.Codec = s.Layout.Codec.String()
 	if p.member.IsPast(s.Step) {
 		status.Step++

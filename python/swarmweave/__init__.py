@@ -3,7 +3,7 @@
 `Peer` averages numpy arrays and torch tensors. `swarmweave.torch` has the wrappers that train: `Optimizer` and `Stage`.
 """
 
-from .errors import Aborted, BadInput, Error, LostHistory, PeerGone, Timeout, Unavailable, WrongRecipe
+from .errors import Aborted, BadInput, Error, LostHistory, PeerGone, Stopped, Timeout, Unavailable, WrongRecipe
 from .local_swarm import LocalSwarm
 from .messages import Receipt, Status
 from .peer import Average, Peer
@@ -19,6 +19,7 @@ __all__ = [
     "PeerGone",
     "Receipt",
     "Status",
+    "Stopped",
     "Timeout",
     "Unavailable",
     "WrongRecipe",

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import logging
 import socket
 from collections.abc import Callable
 from pathlib import Path
@@ -9,6 +10,8 @@ from typing import Any
 
 from .errors import BY_CODE, Error, PeerGone, Timeout
 from .messages import Json
+
+log = logging.getLogger("swarmweave")
 
 # Waits are counted in ticks, not read off a clock, so that time spent suspended does not count.
 TICK_S = 0.25
@@ -40,6 +43,8 @@ class Client:
                     output = do(reply["event"], task, line.read(task["bytes"]))
                     line.send(b'{"bytes": %d}\n' % len(output) + output)
         if error := reply.get("error"):
+            if error["code"] == "stopped":
+                log.warning("%s", error["message"])  # or the program would end without a word
             raise BY_CODE.get(error["code"], Error)(error["message"])
         return reply
 
@@ -53,7 +58,7 @@ class _Line:
 
     def __init__(self, client: Client, op: str, connection: socket.socket) -> None:
         self.client, self.op, self.connection = client, op, connection
-        self.unread = bytearray()
+        self.unread, self.warned = bytearray(), False
         connection.settimeout(FROZEN_AFTER_S)
         try:
             connection.connect(str(client.path))
@@ -85,8 +90,7 @@ class _Line:
             try:
                 data = self.connection.recv(1 << 18)
             except TimeoutError:
-                waited_s += TICK_S
-                self._check_patience(waited_s)
+                waited_s = self._count_wait(waited_s + TICK_S)
                 continue
             except ConnectionError:
                 data = b""
@@ -96,15 +100,26 @@ class _Line:
             return
         raise PeerGone("this Peer has been closed: start or attach another")
 
-    def _check_patience(self, waited_s: float) -> None:
-        """Raises if the wait is too long. A step may take an hour, but a sound peer gives its status at once."""
+    def _count_wait(self, waited_s: float) -> float:
+        """Returns the wait that counts, which a pause of the run does not, and raises if it is too long.
+
+        A step may take an hour, but a sound peer gives its status at once.
+        """
+        overdue = waited_s >= self.client.timeout_s
         if self.op == "status":
             if waited_s >= min(FROZEN_AFTER_S, self.client.timeout_s):
                 raise self.client.gone(f"has been silent for {waited_s:g} s")
-        elif waited_s >= self.client.timeout_s:
+        elif (overdue or waited_s % PROBE_EVERY_S == 0) and self.client.call("status")["status"]["paused"]:
+            self._warn_of_pause()
+            return 0.0
+        elif overdue:
             raise Timeout(
                 f"{self.op} has had no answer for {waited_s:g} s: check that the other trainers run, "
                 "and if a step does take this long, raise timeout_s"
             )
-        elif waited_s % PROBE_EVERY_S == 0:
-            self.client.call("status")
+        return waited_s
+
+    def _warn_of_pause(self) -> None:
+        if not self.warned:
+            self.warned = True
+            log.warning("the organiser has paused the run, so this trainer waits")

@@ -45,6 +45,12 @@ class LostHistory(Error):
     """A restore or a forced start has lost steps that the trainer or its peer has seen."""
 
 
+class Stopped(Error, SystemExit):
+    """The organiser has ended the run. Unless this is caught, the program exits as one that has done its work."""
+
+    code = 0
+
+
 BY_CODE: dict[str, type[Error]] = {
     "aborted": Aborted,
     "bad_input": BadInput,
@@ -52,6 +58,7 @@ BY_CODE: dict[str, type[Error]] = {
     "lost_history": LostHistory,
     "not_saved": NotSaved,
     "stale": Stale,
+    "stopped": Stopped,
     "unavailable": Unavailable,
     "wrong_recipe": WrongRecipe,
 }

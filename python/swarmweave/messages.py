@@ -32,6 +32,8 @@ class Status(Message):
     down_mbit: float
     codec: str
     handed_in: bool
+    paused: bool
+    stopped: bool
 
 
 @dataclass(frozen=True)
@@ -81,6 +83,7 @@ class Receipt(Message):
     dropped: list[Drop]
     codec: str
     history: str
+    learning_rate_factor: float
     aborted: str = ""
     rolled_back_to: int | None = None
 

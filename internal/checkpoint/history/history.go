@@ -31,6 +31,9 @@ func Extend(before uint64, receipt *pb.Receipt) uint64 {
 	if receipt.Norm != 0 { // a trainer may clip by it
 		hashed = binary.BigEndian.AppendUint64(hashed, math.Float64bits(receipt.Norm))
 	}
+	if factor := receipt.LearningRateFactor; factor != 0 { // the same result then makes another state
+		hashed = binary.BigEndian.AppendUint64(hashed, math.Float64bits(factor))
+	}
 	sum := sha256.Sum256(hashed)
 	return binary.BigEndian.Uint64(sum[:])
 }

@@ -54,7 +54,6 @@ type Output struct {
 type Conductor struct {
 	settings *pb.Settings
 	layout   vector.Layout
-	deadline time.Duration
 	epoch    uint64
 	log      *slog.Logger
 	// chunkValues is in float32 values, unlike the layout's.
@@ -66,6 +65,7 @@ type Conductor struct {
 	plans        []*pb.Plan
 	stageByID    map[uint64]int // in the newest plan, which need not be in force yet
 	proposal     *pb.Plan       // on its way into the ledger
+	controls     *pb.Controls   // the organiser's latest, which the next plan is to have
 	surveyedAt   time.Time
 	trials       int  // plans made from rehearsals, before the first step
 	settled      bool // the rehearsed plan is the one to start with
@@ -90,10 +90,10 @@ func New(now time.Time, config Config) *Conductor {
 	c := &Conductor{
 		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: config.Plans, chunkValues: config.ChunkValues,
 		layout:     allreduce.LayoutOf(config.Settings, config.ChunkValues),
-		deadline:   time.Duration(config.Settings.DeadlineMs) * time.Millisecond,
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
 	}
 	c.stageByID = placementOf(c.newestPlan()).StageOf()
+	c.controls = c.newestPlan().GetControls()
 	for index := range int(config.Settings.Stages) {
 		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}, ports: map[int]*port{}, portLagged: map[portSide]int{}, troubledPaths: map[pair]*path{}}
 		if index < len(config.LastReceipts) {

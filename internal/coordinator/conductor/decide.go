@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -107,6 +108,9 @@ func (s *stage) abort(now time.Time, why string) {
 }
 
 func (s *stage) store(now time.Time, receipt *pb.Receipt) {
+	if controls.Halts(s.plan) {
+		return
+	}
 	if s.proposal != nil && s.step >= s.proposal.FirstStep {
 		return // the step may be about to change plans
 	}
@@ -126,7 +130,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt, Epoch: s.epoch,
 		Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
-		Sketch: s.reference(now), Rollbacks: s.last.GetRollbacks(),
+		Sketch: s.reference(now), Rollbacks: s.last.GetRollbacks(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
 	}
 	if s.started() {
 		receipt.ElapsedMs = uint32(s.elapsed(now).Milliseconds())

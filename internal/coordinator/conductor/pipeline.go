@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/placement"
@@ -39,7 +40,7 @@ func (c *Conductor) runPipeline(now time.Time) {
 	}
 	c.endStepForRollback(now)
 	if c.dealer == nil || c.dealer.Plan != plan.Version || c.dealer.Step != step {
-		config := dealer.Config{Pipeline: c.settings.Pipeline, Plan: plan.Version, Step: step, Deadline: c.deadline, Previous: c.dealer, Matched: c.matched}
+		config := dealer.Config{Pipeline: c.settings.Pipeline, Plan: plan.Version, Step: step, Deadline: controls.Deadline(c.settings, plan), Previous: c.dealer, Matched: c.matched}
 		if step == c.inheritedStep {
 			config.Epoch = c.epoch
 		}
@@ -55,7 +56,7 @@ func (c *Conductor) runPipeline(now time.Time) {
 			stages[i] = append(stages[i], c.describe(now, seat.volunteer))
 		}
 	}
-	for _, id := range c.dealer.Tick(now, stages, c.proposal == nil || c.proposal.FirstStep > step) {
+	for _, id := range c.dealer.Tick(now, stages, !controls.Halts(plan) && (c.proposal == nil || c.proposal.FirstStep > step)) {
 		if v := c.volunteers[id]; v != nil && v.hello != nil {
 			c.order(v, now, &pb.Order{})
 		}

@@ -121,6 +121,26 @@ func TestNorThoseThatAnEarlierConductorMayHaveDealt(t *testing.T) {
 	}
 }
 
+func TestAPausedStepDealsNothingAndResumesUnderTheNextConductor(t *testing.T) {
+	r := evenTroupe(t)
+	r.Control(&pb.Controls{Version: 1, State: pb.Controls_STATE_PAUSED})
+	r.store(r.propose())
+	r.asking = true
+	r.pass(2 * time.Second)
+	r.takeOver()
+	r.store(r.join()) // a plan that is made for another reason keeps the pause
+	r.pass(2 * time.Second)
+	if plan, _ := r.dealt(); plan != 0 {
+		t.Fatalf("microbatches were dealt under plan %d", plan)
+	}
+	r.Control(&pb.Controls{Version: 2})
+	r.store(r.propose())
+	r.pass(2 * time.Second)
+	if plan, _ := r.dealt(); plan != 4 {
+		t.Errorf("microbatches were dealt under plan %d of %v", plan, r.config.Plans)
+	}
+}
+
 func TestAConductorLostBetweenProposalAndActivation(t *testing.T) {
 	for _, stored := range []bool{false, true} {
 		r := evenTroupe(t)

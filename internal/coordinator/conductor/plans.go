@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
@@ -43,6 +44,13 @@ func (c *Conductor) hasBegun() bool {
 		(c.dealer != nil && c.dealer.HasBegun())
 }
 
+// Control gives the organiser's controls, which may be nil or old. New ones call for a plan.
+func (c *Conductor) Control(latest *pb.Controls) {
+	if latest.GetVersion() > c.controls.GetVersion() {
+		c.controls = latest
+	}
+}
+
 // Propose takes a placed survey, and returns the plan to store, or nil if the old one stays.
 // Call PlanStored when the ledger has it, or discard the conductor.
 func (c *Conductor) Propose(survey *Survey) *pb.Plan {
@@ -54,13 +62,16 @@ func (c *Conductor) Propose(survey *Survey) *pb.Plan {
 		same = same || c.trials > mostTrials || c.hasBegun()
 		c.settled = same
 	}
-	if same {
+	if same && !controls.Lacks(c.newestPlan(), c.controls) {
 		return nil
 	}
 	// A plan begins at a step that no stage has started, so no round in flight is lost to it.
-	plan := &pb.Plan{Version: c.newestPlan().GetVersion() + 1, FirstStep: c.newestPlan().GetFirstStep()}
+	plan := &pb.Plan{Version: c.newestPlan().GetVersion() + 1, FirstStep: c.newestPlan().GetFirstStep(), Controls: c.controls}
 	for _, s := range c.stages {
-		if plan.FirstStep = max(plan.FirstStep, s.step); s.started() || s.decided || s.isPiping() {
+		if plan.FirstStep = max(plan.FirstStep, s.step); controls.Halts(s.plan) {
+			continue // nothing has begun, though trainers have asked
+		}
+		if s.started() || s.decided || s.isPiping() {
 			plan.FirstStep = max(plan.FirstStep, s.step+1)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -86,9 +87,9 @@ func (s *seat) isSeated() bool {
 	return s.last != nil && s.last.Plan == s.stage.plan.Version && int(s.last.Stage) == s.stage.index
 }
 
-// handIn is what the peer's latest report says of this step, or nil.
+// handIn is what the peer's latest report says of this step, or nil. Nothing is heard of a step that is paused.
 func (s *seat) handIn() *pb.HandIn {
-	if s.last.GetStep() != s.stage.step {
+	if s.last.GetStep() != s.stage.step || controls.Halts(s.stage.plan) {
 		return nil
 	}
 	if s.last.Standing != nil && int(s.last.Stage) != s.stage.index {

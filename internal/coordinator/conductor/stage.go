@@ -6,6 +6,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -38,6 +39,7 @@ type stage struct {
 type attempt struct {
 	step     uint64
 	plan     *pb.Plan
+	deadline time.Duration
 	openedAt time.Time
 	seats    []*seat
 	groups   int
@@ -104,6 +106,7 @@ func (s *stage) open(now time.Time) {
 		shown = ballot{earliest: s.ballot.earliest, news: true}
 	}
 	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true, ballot: shown}
+	s.deadline = controls.Deadline(s.settings, s.plan)
 	s.round = commit.New(s.plan.GetVersion(), step, s.deadline, nil)
 	if s.plan == nil || s.index >= len(s.plan.Stages) {
 		return
@@ -245,6 +248,7 @@ func (s *stage) announce(now time.Time) {
 		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut), Mirrors: s.messages(s.mirrors),
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
 		Attempt: s.round.Attempt, Values: s.settings.Values, Codec: s.settings.Codec, Slices: cut, Pipelined: s.isPipelined(),
+		RunState: s.plan.Controls.GetState(),
 	}
 	s.share(func(all *shared) {
 		all.serial++

@@ -55,7 +55,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 	}
 	peers = slices.Concat(peers, c.archives.Peers(now), c.unheardReplicas())
 	c.census = checkpoint.Take(peers, last) // which sorts them, so that the orders below go out in the same sequence each time
-	c.archives.Watch(now, c.census, c.deadline)
+	c.archives.Watch(now, c.census, c.stages[0].deadline)
 	for _, peer := range peers {
 		if v := c.volunteers[peer.ID]; !peer.Archive && v != nil && v.last.GetStanding() != nil {
 			c.pursue(now, v)

@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth/latency"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/placement"
@@ -48,7 +49,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		return nil
 	}
 	var present []*volunteer
-	changed, sighted := false, false
+	changed, sighted := controls.Lacks(c.newestPlan(), c.controls), false
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
 		v := c.volunteers[id]
 		_, wasPlaced := c.stageByID[id]

@@ -14,6 +14,7 @@ import (
 const (
 	settingsKey = "settings"
 	recipeKey   = "recipe"
+	controlsKey = "controls"
 	epochKey    = "epoch"
 	clocksKey   = "clocks"
 	// recordedKey holds the number of this epoch's last round record.

@@ -1,4 +1,4 @@
-// Package records is what the ledger holds, and the rules for adding to it: settings, roster, recipe, plans,
+// Package records is what the ledger holds, and the rules for adding to it: settings, roster, recipe, controls, plans,
 // open rounds and receipts.
 //
 // It knows etcd only as a Store that runs transactions. Its tests are in package ledger, which has a real one.

@@ -61,10 +61,12 @@ func (fill scrape) handler() http.Handler {
 func OfRun(look func() observe.Overview) http.Handler {
 	return scrape(func(s sheet) {
 		o := look()
-		for _, verdict := range []string{observe.Healthy, observe.Idle, observe.Strained, observe.Stalled} {
+		for _, verdict := range []string{observe.Healthy, observe.Idle, observe.Paused, observe.Stopped, observe.Strained, observe.Stalled} {
 			s.flag("health", "1 for the verdict on the run.", o.Health.Verdict == verdict, "verdict", verdict)
 		}
 		s.gauge("plan", "The newest plan's version.", float64(o.Plan))
+		s.gauge("deadline_seconds", "The deadline of the newest plan's steps.", o.DeadlineS)
+		s.gauge("learning_rate_factor", "The organiser's factor on the learning rate.", o.LearningRateFactor)
 		for state, count := range o.Peers {
 			s.gauge("peers", "Peers by state.", float64(count), "state", state)
 		}

@@ -103,6 +103,10 @@ func activity(s trainer.Status) string {
 		return "looking for a coordinator"
 	case !s.Joined:
 		return "waiting for a seat"
+	case s.Stopped:
+		return "the run has ended"
+	case s.Paused:
+		return "paused by the organiser"
 	case s.Dropped != "":
 		return "sitting out: " + observe.Printable(s.Dropped)
 	case s.HandedIn:

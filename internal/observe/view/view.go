@@ -2,6 +2,7 @@
 package view
 
 import (
+	"cmp"
 	"encoding/hex"
 	"strings"
 
@@ -19,7 +20,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		Stage: int(r.Stage), Step: r.Step, Plan: r.Plan, Attempt: int(r.Attempt), Epoch: r.Epoch, Values: r.Values,
 		Codec: vector.Codec(r.Codec).String(), Slices: slicesOf(r, r.Slices), FirstSlices: slicesOf(r, r.FirstSlices),
 		Digest: hex.EncodeToString(r.Digest), Aborted: r.Aborted, ElapsedS: float64(r.ElapsedMs) / 1000,
-		Norm: r.Norm, History: history.Format(r.History),
+		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1),
 	}
 	for _, m := range r.Members {
 		receipt.Members = append(receipt.Members, trainer.Member{

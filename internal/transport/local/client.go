@@ -1,6 +1,7 @@
 package local
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -22,7 +23,11 @@ func Transport(socket string) *http.Transport {
 
 // Get returns what a coordinator's socket has at a path.
 func Get(ctx context.Context, socket, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://coordinator"+path, nil)
+	return ask(ctx, socket, http.MethodGet, path, nil)
+}
+
+func ask(ctx context.Context, socket, method, path string, question []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://coordinator"+path, bytes.NewReader(question))
 	if err != nil {
 		return nil, err
 	}
@@ -41,6 +46,19 @@ func Get(ctx context.Context, socket, path string) ([]byte, error) {
 // GetJSON is Get for an answer in JSON.
 func GetJSON(ctx context.Context, socket, path string, answer any) error {
 	body, err := Get(ctx, socket, path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, answer)
+}
+
+// PostJSON sends a question in JSON, and reads the answer.
+func PostJSON(ctx context.Context, socket, path string, question, answer any) error {
+	encoded, err := json.Marshal(question)
+	if err != nil {
+		return err
+	}
+	body, err := ask(ctx, socket, http.MethodPost, path, encoded)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 """A module with its optimizer: what is averaged, stepped, saved and loaded together."""
 
+import contextlib
 import hashlib
+from collections.abc import Iterator
 from dataclasses import InitVar, dataclass
 from typing import IO, Any
 
@@ -51,14 +53,15 @@ class Part:
         """The buffers that each peer moves with its own samples, such as batch norm's."""
         return [tensor for _, tensor in _tensors(self.module) if _is_statistic(tensor)]
 
-    def update(self) -> None:
+    def update(self, learning_rate_factor: float = 1.0) -> None:
         """Steps with the gradients as they are."""
-        if self.arithmetic:
-            self.optimizer.step()
-        else:
-            with _Types() as types:
+        with self._learning_rate_times(learning_rate_factor):
+            if self.arithmetic:
                 self.optimizer.step()
-            self.arithmetic = str(types.coarsest).removeprefix("torch.")
+            else:
+                with _Types() as types:
+                    self.optimizer.step()
+                self.arithmetic = str(types.coarsest).removeprefix("torch.")
         if self.scheduler:
             self.scheduler.step()
 
@@ -70,6 +73,18 @@ class Part:
                 parameter.grad = torch.zeros_like(parameter)
             gradients[name] = parameter.grad
         return gradients
+
+    @contextlib.contextmanager
+    def _learning_rate_times(self, factor: float) -> Iterator[None]:
+        """Scales the rates for one update. The scheduler and the saved state never see it."""
+        rates = [(group, group["lr"]) for group in self.optimizer.param_groups if factor != 1 and group.get("lr")]
+        for group, rate in rates:
+            group["lr"] = rate * factor
+        try:
+            yield
+        finally:
+            for group, rate in rates:
+                group["lr"] = rate
 
     def digest(self) -> str:
         """Hashes the trained weights. Replicas that agree on it are byte-identical."""

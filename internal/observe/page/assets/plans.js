@@ -9,10 +9,11 @@ function plansView(plans) {
       count(groups) > widest / 16 && count(groups))));
   const row = plan => h("tr",
     [h("b", plan.version), plan.first_step, sum(plan.stages, count)].map(cell => h("td.number", cell)),
-    h("td.note", clock(plan.at_ms)), h("td", layout(plan)), crowd(plan.joined), crowd(plan.left), crowd(plan.moved));
+    h("td.note", clock(plan.at_ms)), h("td", layout(plan)), crowd(plan.joined), crowd(plan.left), crowd(plan.moved),
+    h("td", plan.controls?.join(", ") ?? "–"));
   return card("Plans", "Newest first. A plan is in force from its first step until a newer one's.",
     table([
       ["Plan", "From step", "Peers"].map(text => h("th.number", text)),
-      ["Made", "Peers in each stage", "Joined", "Left", "Changed stage"].map(text => h("th", text)),
+      ["Made", "Peers in each stage", "Joined", "Left", "Changed stage", "The organiser"].map(text => h("th", text)),
     ], plans.toReversed().map(row)));
 }

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/local"
+)
+
+type controlFlags struct {
+	Dir string `required:"" type:"path" help:"The folder of any running coordinator."`
+}
+
+type pauseCommand struct{ controlFlags }
+
+func (c pauseCommand) Run(ctx context.Context) error {
+	return c.change(ctx, controls.Change{State: pb.Controls_STATE_PAUSED.Enum()}, "The run pauses before")
+}
+
+type resumeCommand struct{ controlFlags }
+
+func (c resumeCommand) Run(ctx context.Context) error {
+	return c.change(ctx, controls.Change{State: pb.Controls_STATE_RUNNING.Enum()}, "The run goes on with")
+}
+
+type stopCommand struct{ controlFlags }
+
+func (c stopCommand) Run(ctx context.Context) error {
+	return c.change(ctx, controls.Change{State: pb.Controls_STATE_STOPPED.Enum()}, "The run ends before")
+}
+
+// A file or a variable that was meant for init must not change a run, so these flags have neither.
+type setCommand struct {
+	controlFlags
+	Deadline           *time.Duration `env:"-" help:"How long a round waits for a straggler, from its first hand-in."`
+	LearningRateFactor *float64       `env:"-" placeholder:"FACTOR" help:"Multiplies the learning rate that the recipe and its scheduler give. 1 undoes it."`
+}
+
+func (c setCommand) Run(ctx context.Context) error {
+	return c.change(ctx, controls.Change{Deadline: c.Deadline, LearningRateFactor: c.LearningRateFactor}, "That holds from")
+}
+
+// change prints its effect, and the step at which that begins.
+func (f controlFlags) change(ctx context.Context, change controls.Change, effect string) error {
+	if err := change.Check(); err != nil {
+		return err
+	}
+	if _, err := ledger.ReadAddress(f.Dir); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	var fromStep uint64
+	if err := local.PostJSON(ctx, filepath.Join(f.Dir, coordinator.SocketName), coordinator.ControlsPath, change, &fromStep); err != nil {
+		return err
+	}
+	if fromStep == 0 {
+		fmt.Println(effect, "the first step of the next plan, which is made once a peer is there.")
+	} else {
+		fmt.Printf("%s step %d.\n", effect, fromStep)
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+// Package controls is what the organiser may change while a run goes on: whether it runs, its deadline, and its
+// learning rate. It is pure.
+//
+// A change is stored in the ledger, and the conductor puts it into its next plan. So it begins, as a plan does, at one
+// step that no stage has started, whoever leads by then. Each receipt has its step's learning rate, for those who replay it.
+package controls
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A Change leaves alone what is nil.
+type Change struct {
+	State              *pb.Controls_State `json:"state,omitempty"`
+	Deadline           *time.Duration     `json:"deadline_ns,omitempty"`
+	LearningRateFactor *float64           `json:"learning_rate_factor,omitempty"`
+}
+
+// Check says what is wrong with a change, in the words of `swarmweave set`.
+func (c Change) Check() error {
+	switch deadline, factor := c.Deadline, c.LearningRateFactor; {
+	case c == Change{}:
+		return errors.New("say what to set: --deadline, --learning-rate-factor, or both")
+	case deadline != nil && (deadline.Milliseconds() < 1 || deadline.Milliseconds() >= math.MaxUint32):
+		return errors.New("--deadline must be from 1ms to 49 days")
+	case factor != nil && !(*factor > 0 && *factor <= math.MaxFloat32):
+		return errors.New("--learning-rate-factor must be a number above 0: to hold the model still, pause the run")
+	}
+	return nil
+}
+
+// After returns the next version of the controls, which may be nil.
+func (c Change) After(old *pb.Controls) *pb.Controls {
+	next := &pb.Controls{Version: old.GetVersion() + 1, State: old.GetState(), DeadlineMs: old.GetDeadlineMs(), LearningRateFactor: old.GetLearningRateFactor()}
+	if c.State != nil {
+		next.State = *c.State
+	}
+	if c.Deadline != nil {
+		next.DeadlineMs = uint32(c.Deadline.Milliseconds())
+	}
+	if c.LearningRateFactor != nil {
+		next.LearningRateFactor = *c.LearningRateFactor
+	}
+	return next
+}
+
+// Lacks reports whether a plan, which may be nil, is older than the controls.
+func Lacks(plan *pb.Plan, controls *pb.Controls) bool {
+	return plan.GetControls().GetVersion() < controls.GetVersion()
+}
+
+// Halts reports whether no step may begin or be decided under a plan.
+func Halts(plan *pb.Plan) bool { return plan.GetControls().GetState() != pb.Controls_STATE_RUNNING }
+
+// Deadline is that of the steps under a plan.
+func Deadline(settings *pb.Settings, plan *pb.Plan) time.Duration {
+	return time.Duration(cmp.Or(plan.GetControls().GetDeadlineMs(), settings.DeadlineMs)) * time.Millisecond
+}
