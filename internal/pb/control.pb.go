@@ -1131,6 +1131,8 @@ type Progress struct {
 	Conflict bool `protobuf:"varint,7,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// There is no room for more parts, so the peer should own nothing in this step.
 	PartsFull bool `protobuf:"varint,8,opt,name=parts_full,json=partsFull,proto3" json:"parts_full,omitempty"`
+	// As a mirror: the set of seats that copies_missing covers, besides its owners. It repeats the pace that it has had.
+	MirroredSeats []byte `protobuf:"bytes,9,opt,name=mirrored_seats,json=mirroredSeats,proto3" json:"mirrored_seats,omitempty"`
 	// With the digest, in a run that bounds norms.
 	Norms         *Norms `protobuf:"bytes,40,opt,name=norms,proto3" json:"norms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1221,6 +1223,13 @@ func (x *Progress) GetPartsFull() bool {
 		return x.PartsFull
 	}
 	return false
+}
+
+func (x *Progress) GetMirroredSeats() []byte {
+	if x != nil {
+		return x.MirroredSeats
+	}
+	return nil
 }
 
 func (x *Progress) GetNorms() *Norms {
@@ -2132,7 +2141,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\bestimate\x18\x04 \x01(\v2\x17.swarmweave.v1.EstimateR\bestimate\x123\n" +
 	"\bschedule\x18\x05 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12,\n" +
 	"\x12stage_memory_bytes\x18\x1e \x01(\x04R\x10stageMemoryBytesB\v\n" +
-	"\t_declared\"\xd8\x04\n" +
+	"\t_declared\"\xff\x04\n" +
 	"\bProgress\x122\n" +
 	"\x05flows\x18\x01 \x03(\v2\x1c.swarmweave.v1.Progress.FlowR\x05flows\x12'\n" +
 	"\x0fresults_missing\x18\x02 \x01(\rR\x0eresultsMissing\x12\x10\n" +
@@ -2143,7 +2152,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"diskFailed\x12\x1a\n" +
 	"\bconflict\x18\a \x01(\bR\bconflict\x12\x1d\n" +
 	"\n" +
-	"parts_full\x18\b \x01(\bR\tpartsFull\x12*\n" +
+	"parts_full\x18\b \x01(\bR\tpartsFull\x12%\n" +
+	"\x0emirrored_seats\x18\t \x01(\fR\rmirroredSeats\x12*\n" +
 	"\x05norms\x18( \x01(\v2\x14.swarmweave.v1.NormsR\x05norms\x1a\xa3\x02\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12!\n" +

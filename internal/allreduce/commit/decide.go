@@ -14,42 +14,19 @@ const (
 	mostDisagreements = 16
 )
 
-// A Result is what a member says of its copy of the average.
-type Result struct {
-	// Tag names the membership of the chunks so far, or is 0.
-	Tag uint64
-	// Whole says that it has every chunk, and so a Digest.
-	Whole              bool
-	Digest             vector.Digest
-	OnDisk, DiskFailed bool
-	// Conflict says that data of two memberships or two hand-ins met.
-	Conflict bool
-}
-
-// Report takes what a member says of its result under the current schedule.
-func (r *Round) Report(i int, result Result) {
-	if m := &r.Members[i]; !r.retrying {
-		m.result, m.holds, m.unheard = result, result.Whole, false
-	}
-}
-
-// Confirms reports whether a member can be named as holding the result, and whether on disk.
-func (m *Member) Confirms() (holds, onDisk bool) {
-	holds = m.State != Dropped && m.Presence != Gone && m.result.Whole
-	return holds, holds && m.result.OnDisk
+func (p *peer) confirms() (holds, onDisk bool) {
+	holds = p.state != Dropped && p.presence != Gone && p.report.Result.Whole
+	return holds, holds && p.report.Result.OnDisk
 }
 
 func (r *Round) copies() int { return min(Copies, r.count(anyMember)) }
 
 func (r *Round) holders() int {
-	return r.count(func(m *Member) bool { return m.holds && m.Presence != Gone })
+	return r.count(func(p *peer) bool { return p.holds && p.presence != Gone })
 }
 
 // IsSettled reports whether enough members hold the result for a commit. Parts and slices then no longer matter.
 func (r *Round) IsSettled() bool { return r.holders() >= max(1, r.copies()) }
-
-// Retry has the same members reduce again.
-func (r *Round) Retry() { r.retry() }
 
 // A Decision is a round's outcome. The zero value says that there is none yet.
 type Decision struct {
@@ -83,19 +60,19 @@ func (r *Round) Decide(now time.Time, veto bool) Decision {
 // agree returns the result that could be committed now, if any. If members disagree, they reduce again.
 func (r *Round) agree() Decision {
 	decision, holders, onDisk := Decision{Tag: r.Tag()}, 0, 0
-	for i := range r.Members {
-		m := &r.Members[i]
-		if m.State == Dropped || m.Presence == Gone {
+	for i := range r.peers {
+		p, result := &r.peers[i], &r.peers[i].report.Result
+		if (p.state == Dropped && !p.served) || p.presence == Gone {
 			continue
 		}
-		holds, kept := m.Confirms()
-		otherTag := m.result.Tag != decision.Tag && (holds || m.result.Tag != 0)
-		otherDigest := holds && holders > 0 && decision.Digest != m.result.Digest
-		if m.result.Conflict || otherTag || otherDigest {
-			return r.disagree(m)
+		holds, kept := p.confirms()
+		otherTag := result.Tag != decision.Tag && (holds || result.Tag != 0)
+		otherDigest := holds && holders > 0 && decision.Digest != result.Digest
+		if result.Conflict || otherTag || otherDigest {
+			return r.disagree(p)
 		}
 		if holds {
-			decision.Digest, holders = m.result.Digest, holders+1
+			decision.Digest, holders = result.Digest, holders+1
 		}
 		if kept {
 			onDisk++
@@ -107,14 +84,14 @@ func (r *Round) agree() Decision {
 	return decision
 }
 
-func (r *Round) disagree(m *Member) Decision {
+func (r *Round) disagree(p *peer) Decision {
 	if r.disagreements++; r.disagreements < mostDisagreements {
 		r.retry()
 		return Decision{}
 	}
-	return Decision{Abort: fmt.Sprintf("the results disagreed %d times, the last at peer %016x: check the peers' memory and versions", r.disagreements, m.ID)}
+	return Decision{Abort: fmt.Sprintf("the results disagreed %d times, the last at peer %016x: check the peers' memory and versions", r.disagreements, p.ID)}
 }
 
 func (r *Round) awaitsDownloads() bool {
-	return r.count(func(m *Member) bool { return m.Presence == Present && !m.holds && !m.lagging }) > 0
+	return r.count(func(p *peer) bool { return p.presence == Present && !p.holds && !p.terms.Lagging }) > 0
 }

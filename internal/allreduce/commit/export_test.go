@@ -1,12 +1,34 @@
 package commit
 
-// Anonymous is for the search, which must tell states apart by everything but names and hashes. It returns a member
-// without those and without its extra time, which Due shows, and the result that it had.
-func (m Member) Anonymous() (Member, Result) {
-	result := m.result
-	m.ID, m.result.Tag, m.result.Digest, m.extra = 0, 0, Result{}.Digest, 0
-	return m, result
+// These are for the search, which copies rounds and must tell their states apart.
+
+// CopyFrom reuses the round's memory. Reports and pieces are never changed in place, so they may be shared.
+func (r *Round) CopyFrom(other *Round) {
+	peers := append(r.peers[:0], other.peers...)
+	*r = *other
+	r.peers = peers
+}
+
+// Anonymous is all that the round knows of a peer but for names, hashes, times and sets of seats.
+type Anonymous struct {
+	State    State
+	Presence Presence
+	Flags    [15]bool
+	HandIn   uint8
+}
+
+// Anonymous also returns the result that the peer has reported.
+func (r *Round) Anonymous(i int) (Anonymous, Result) {
+	p, result := &r.peers[i], r.peers[i].report.Result
+	return Anonymous{p.state, p.presence, [...]bool{
+		p.terms.Relieved, p.terms.Lagging, p.revoked, p.rejected, p.reported && p.served, p.owing, p.holds, p.unheard,
+		p.served && p.state == Dropped, // a member's counts for nothing, as its drop is a retry
+		result.Whole, result.OnDisk, result.DiskFailed, result.Conflict, result.Tag != 0, i < r.seats,
+	}, uint8(p.HandIn)}, result
 }
 
 // Disagreements is the only part of a Round's own state that no other method shows.
 func (r *Round) Disagreements() int { return r.disagreements }
+
+// Fields lets a test notice that there is more to tell apart.
+var Fields = [...]any{Round{}, peer{}}

@@ -16,30 +16,33 @@ var seed = maphash.MakeSeed()
 // key hashes a state. Two states get one key if they differ only in the peers' names, or in the number of the attempt.
 func (w *world) key() uint64 {
 	var (
-		own      [size]uint64
-		reported [size]average
+		own      [len(everybody)]uint64
+		reported [len(everybody)]average
 		old      = &w.takeover.schedule
+		pending  = bit(w.takeover.pending)
 	)
 	for _, i := range everybody {
 		p, s := &w.peers[i], &w.seats[i]
-		member, result := w.members[i].Anonymous()
+		known, result := w.round.Anonymous(int(i))
 		reported[i] = averageOf(result.Digest)
-		due := max(w.round.Due(int(i)).Sub(origin), w.now-1) // all that have passed are alike
-		own[i] = mix(maphash.Comparable(seed, member), uint64(due), uint64(max(s.due, w.now-1)),
-			pack(uint8(p.faults), uint8(s.presence), w.schedule.place(i), old.place(i)*uint8(bit(w.takeover.pending)),
-				w.partsOf(i, &w.schedule), w.partsOf(i, old)),
-			flags(s.lagging, s.relieved, s.reported, s.atOwner, s.atMirror, s.arrived, s.holds, i == w.owner, i == w.mirror,
-				p.result.exists(), p.disk.exists()))
+		own[i] = mix(maphash.Comparable(seed, known), uint64(p.faults)<<8|uint64(s.presence),
+			w.schedule.place(i)<<32|w.planned.place(i)<<16|old.place(i)*pending,
+			flags(s.lagging, s.relieved, s.reported, s.owing, s.reduced, s.arrived, s.holds, p.result.exists(), p.disk.exists(),
+				s.lacked[0], s.lacked[1], s.copied[0], s.copied[1], s.copyLacked[0], s.copyLacked[1]))
+		if i != guest {
+			due := max(w.round.Due(int(i)).Sub(w.round.StartedAt()), w.now-1) // all that have passed are alike
+			own[i] = mix(own[i], uint64(due), uint64(max(s.due, w.now-1)), w.partsOf(i, &w.schedule)<<32|w.partsOf(i, old)*pending)
+		}
 	}
 	order := everybody
-	slices.SortFunc(order[:], func(a, b name) int { return cmp.Compare(own[a], own[b]) })
+	slices.SortFunc(order[:size], func(a, b name) int { return cmp.Compare(own[a], own[b]) })
 	rename := func(a average) uint64 {
 		return pack(uint8(a.of[order[0]]), uint8(a.of[order[1]]), uint8(a.of[order[2]]), uint8(a.of[order[3]]),
-			uint8(flags(a.garbled, a.attempt == w.schedule.attempt, a.attempt == old.attempt)))
+			uint8(flags(a.garbled, a.mixed, a.attempt == w.schedule.attempt, a.attempt == old.attempt)))
 	}
 	key := mix(uint64(w.now), uint64(w.takeover.elapsed),
 		pack(uint8(w.faults), uint8(w.proposals), uint8(w.ledger.epoch), uint8(w.ledger.outcomes), uint8(w.round.Disagreements()), uint8(w.closure.absorbed), uint8(w.takeover.closure.absorbed)),
-		flags(w.round.IsStarted(), w.round.IsFixed(), w.round.IsClosed(), w.round.IsRetrying(), w.changed, w.mustRetry, w.closure.closed, old.attempt == w.schedule.attempt,
+		flags(w.round.IsStarted(), w.round.IsFixed(), w.round.IsRetrying(), w.changed, w.mustRetry, w.closure.closed, old.attempt == w.schedule.attempt,
 			w.takeover.pending, w.takeover.started, w.takeover.closed, w.takeover.closure.closed))
 	for _, i := range order {
 		key = mix(key, own[i], rename(w.peers[i].result), rename(w.peers[i].disk), rename(reported[i]))
@@ -47,15 +50,18 @@ func (w *world) key() uint64 {
 	return key
 }
 
-func (s *schedule) place(i name) uint8 {
-	return uint8(flags(i == s.owner, i == s.mirror, s.dropped[i]))<<2 | uint8(s.named[i])
+func (l layout) place(i name) uint64 {
+	return flags(i == l[0].owner, i == l[0].mirror, i == l[1].owner, i == l[1].mirror)
 }
 
-// partsOf says which of a peer's parts are with a schedule's owner and mirror. Nobody else keeps any.
-func (w *world) partsOf(i name, s *schedule) (parts uint8) {
-	for _, holder := range [...]name{s.owner, s.mirror} {
-		if parts <<= 2; holder != nobody && s.attempt > 0 {
-			parts |= uint8(w.peers[holder].parts[i])
+// partsOf says how a schedule names a member, and which of its parts are with the owners and mirrors. Nobody else keeps any.
+func (w *world) partsOf(i name, s *schedule) uint64 {
+	parts := bit(s.dropped[i])<<2 | uint64(s.named[i])
+	for slice, servers := range s.layout {
+		for _, holder := range [...]name{servers.owner, servers.mirror} {
+			if parts <<= 2; holder != nobody {
+				parts |= uint64(w.peers[holder].parts[slice][i])
+			}
 		}
 	}
 	return parts
@@ -93,7 +99,9 @@ func mix(words ...uint64) (hash uint64) {
 }
 
 func TestTheKeyCoversTheRound(t *testing.T) {
-	if n := reflect.TypeFor[commit.Round]().NumField(); n != 10 {
-		t.Fatalf("a Round now has %d fields: see that world.key tells its states apart, and change the number here", n)
+	for i, want := range [...]int{14, 14} {
+		if fields := reflect.TypeOf(commit.Fields[i]); fields.NumField() != want {
+			t.Errorf("%v now has %d fields: see that world.key tells its states apart, and change the number here", fields, fields.NumField())
+		}
 	}
 }

@@ -9,31 +9,35 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// This file drives the real commit.Round as package conductor does: see its tick, uploads, decide and recover.
+// This file drives the real commit.Round as package conductor does: see its tick, review, decide and recover.
 
-// An honest planner allows this long for sending parts again.
-const resendTakes = 10 * time.Second
+const (
+	// With this deadline, there is time for two rounds of sending again, and so there are few times to tell apart.
+	searchDeadline = 2 * time.Second
+	// An honest planner allows this long for sending parts again.
+	resendTakes = commit.RoundTrips
+)
 
 // The core may keep what margins it likes, but not beyond the promise.
 var hardEnd, lastCall = func() (end, call time.Duration) {
-	r := commit.New(plan, step, deadline, make([]commit.Member, 1))
+	r := commit.New(plan, step, searchDeadline, make([]commit.Seat, 1))
 	r.Start(origin)
-	r.Extend(0, time.Hour)
-	end = min(r.HardEnd().Sub(origin), deadline*3/2+5*time.Second)
+	r.Propose(0, commit.Terms{Allowance: time.Hour})
+	end = min(r.HardEnd().Sub(origin), searchDeadline*3/2+5*time.Second)
 	return end, min(r.Due(0).Sub(origin), end-time.Second)
 }()
 
 type leader struct {
-	round   commit.Round
-	members [size]commit.Member // the round's own
-	seats   [size]seat
-	epoch   int
-	now     time.Duration // since the first hand-in, less any time without a leader
+	round  *commit.Round
+	seats  [len(everybody)]seat
+	epoch  int
+	now    time.Duration // since the first hand-in, less any time without a leader
+	paused time.Duration
 
-	owner, mirror    name
+	planned          layout
 	changed          bool
 	decided, aborted bool
-	mustRetry        bool // the membership has changed or the results have disagreed, since the last schedule
+	mustRetry        bool // the membership has changed or the results are in doubt, since the last schedule
 	closure          closure
 }
 
@@ -42,18 +46,24 @@ type seat struct {
 	presence          commit.Presence
 	lagging, relieved bool
 	reported          bool // as an owner or a mirror, under the current schedule
-	atOwner, atMirror bool // its part, by those reports
-	arrived           bool // the owners' last word was that they have its parts
-	holds             bool
-	due               time.Duration
+	owing             bool // as an owner, when it last reported
+	reduced           bool // it is a guest that has been an owner in this attempt
+	// By slice: what the reports of its owner and its mirror say of this peer's parts.
+	lacked, copied, copyLacked [mostSlices]bool
+	arrived                    bool // the owners' last word was that they have its parts
+	holds                      bool
+	due, allowance             time.Duration
 }
 
-func (w *world) elect(owner, mirror name) {
-	w.leader = leader{epoch: w.ledger.epoch, owner: owner, mirror: mirror, changed: true}
-	for i := range w.members {
-		w.members[i].ID, w.seats[i].due = id(i), deadline
+func (w *world) elect(planned layout) {
+	w.leader = leader{epoch: w.ledger.epoch, planned: planned, changed: true}
+	var seats [size]commit.Seat
+	for i := range seats {
+		seats[i].ID, w.seats[i].due = id(i), searchDeadline
 	}
-	w.round = *commit.New(plan, step, deadline, w.members[:])
+	w.round = commit.New(plan, step, searchDeadline, seats[:])
+	w.round.Enlist(id(int(guest)))
+	w.round.Enlist(id(int(phantom)))
 }
 
 func id(i int) uint64 { return uint64(i + 1) }
@@ -96,75 +106,131 @@ func averageOf(d vector.Digest) average {
 	return average{of: [size]handIn{handIn(d[0]), handIn(d[1]), handIn(d[2]), handIn(d[3])}, attempt: d[4], garbled: d[5] == 1}
 }
 
-func (w *world) clock() time.Time     { return origin.Add(w.now) }
-func (w *world) isMember(i name) bool { return w.members[i].State != commit.Dropped }
+func (w *world) clock() time.Time     { return origin.Add(w.now + w.paused) }
+func (w *world) isMember(i name) bool { return w.round.Peer(int(i)).State() != commit.Dropped }
 func (w *world) isLate(i name) bool   { return w.now > w.seats[i].due }
 func (w *world) isGone(i name) bool   { return w.seats[i].presence == commit.Gone }
 func (w *world) isStale() bool        { return w.changed || w.round.IsRetrying() }
 
+func (w *world) takesPart(i name) bool {
+	return w.isMember(i) || (i == guest && w.begins.employs(guest) && !w.peers[i].has(revoked))
+}
+
 func (w *world) known(i name) handIn {
-	return handIn(max(w.members[i].HandIn, allreduce.NoData) - allreduce.NoData)
+	return handIn(max(w.round.Peer(int(i)).Contribution().HandIn, allreduce.NoData) - allreduce.NoData)
 }
 
 func (w *world) mayOwn(i name) bool {
-	return i != nobody && w.isMember(i) && !w.isGone(i) && !w.seats[i].relieved
+	return i != nobody && w.takesPart(i) && !w.isGone(i) && !w.seats[i].relieved
 }
 
-// isCopied reports whether the mirror is to have a peer's part, because the peer might not be able to send it again.
-func (w *world) isCopied(i name) bool {
-	return i == w.schedule.owner || w.seats[i].presence != commit.Present
+// isCopied reports whether mirrors are told to have a peer's parts, because it might not be able to send them again.
+func (w *world) isCopied(i name) bool { return w.seats[i].presence != commit.Present }
+
+// pause stops the leader for longer than the whole round, which must make no difference.
+func (w *world) pause() {
+	from := w.clock()
+	w.paused += time.Minute
+	w.round.Pause(from, w.clock())
 }
 
-// notice takes a peer's hand-in. One that has restarted with another counts as gone.
+// notice takes a peer's hand-in. One that has restarted counts as gone, and whatever is found of its new hand-in is void.
 func (w *world) notice(i name) {
 	h := w.peers[i].handIn()
-	w.optional = w.optional || (w.known(i) == none && w.peers[i].has(stalledUp))
-	if w.round.HandIn(int(i), h.contribution()); w.isMember(i) {
-		w.round.Start(origin)
+	if i != guest {
+		w.optional = w.optional || (w.known(i) == none && w.peers[i].has(stalledUp))
+		if w.round.HandIn(int(i), h.contribution()); w.isMember(i) {
+			w.round.Start(origin)
+		}
 	}
-	if w.known(i) != h {
+	if h == second && w.known(i) != h {
 		w.seats[i].presence = commit.Gone
+		if w.round.Reject(int(i), h.contribution()) {
+			w.breaks("%v is dropped for a hand-in that is not in the round", i)
+		}
+	}
+	w.screen()
+}
+
+// screen passes on the findings. Every leader makes them again.
+func (w *world) screen() {
+	for _, i := range everybody {
+		wasIn := w.isMember(i) || w.seats[i].reduced
+		switch p := &w.peers[i]; {
+		case p.has(revoked):
+			w.round.Revoke(int(i))
+		case p.has(invalid) && w.known(i) == first:
+			w.round.Reject(int(i), first.contribution())
+		default:
+			continue
+		}
+		if wasIn {
+			w.dropped(i)
+		}
 	}
 }
+
+// sets has every set of seats, so that a report need not make any.
+var sets = func() (all [1 << size]vector.Set) {
+	for bits := range all {
+		all[bits] = vector.Set{uint64(bits)}
+	}
+	return all
+}()
 
 func (w *world) hear(i name) {
 	p := &w.peers[i]
-	if w.known(i) == none && w.schedule.employs(i) && !p.result.exists() && w.toss() {
+	if i != guest && w.known(i) == none && w.schedule.employs(i) && !p.result.exists() && w.toss() {
 		w.say("%v reports, but has yet to hand in", i)
 	} else {
 		w.say("%v reports", i)
 		w.notice(i)
 	}
-	for _, from := range everybody {
-		has := !w.schedule.dropped[from] && (p.result.exists() || p.parts[from] != none || (from == i && w.known(i) == p.handIn()))
-		switch i {
-		case w.schedule.owner:
-			w.seats[from].atOwner = has
-		case w.schedule.mirror:
-			w.seats[from].atMirror = has
+	report := w.holdings(i)
+	if p.result.exists() {
+		onDisk := p.disk == p.result
+		report.Result = commit.Result{
+			Tag: p.result.tag(), Whole: !p.result.mixed, Conflict: p.result.mixed,
+			Digest: p.result.digest(), OnDisk: onDisk, DiskFailed: !onDisk && p.has(diskFull),
 		}
 	}
-	w.seats[i].reported = w.schedule.employs(i)
-	if !w.isMember(i) {
-		return
+	w.round.Report(int(i), report)
+	w.seats[i].reported, w.seats[i].holds = w.schedule.employs(i), w.isMember(i) && p.result.isWhole() && !w.round.IsRetrying()
+	if p.result.exists() {
+		w.decide()
 	}
-	w.seats[i].holds = p.result.exists() && !w.round.IsRetrying()
-	if !p.result.exists() {
-		w.round.Report(int(i), commit.Result{})
-		return
+}
+
+// holdings is what a peer says of parts, which the leader notes. As in a real report, it does not say of which slice.
+func (w *world) holdings(i name) commit.Report {
+	var parts, told, copies uint64
+	p := &w.peers[i]
+	for slice, s := range w.schedule.layout {
+		for _, from := range seated {
+			has := w.schedule.dropped[from] || p.result.isWhole() || p.parts[slice][from] != none || (from == i && w.known(i) == p.handIn())
+			parts |= bit(i == s.owner && !has) << from
+			told |= bit(i == s.mirror && w.isCopied(from)) << from
+			copies |= bit(i == s.mirror && !has && (from == s.owner || w.isCopied(from))) << from
+		}
 	}
-	onDisk := p.disk == p.result
-	w.round.Report(int(i), commit.Result{
-		Tag: p.result.tag(), Whole: true, Digest: p.result.digest(), OnDisk: onDisk, DiskFailed: !onDisk && p.has(diskFull),
-	})
-	w.decide()
+	for slice, s := range w.schedule.layout {
+		for _, from := range seated {
+			if seat := &w.seats[from]; i == s.owner {
+				seat.lacked[slice] = sets[parts].Has(int(from))
+			} else if i == s.mirror {
+				seat.copied[slice], seat.copyLacked[slice] = sets[told].Has(int(from)), sets[copies].Has(int(from))
+			}
+		}
+	}
+	w.seats[i].owing = parts != 0
+	return commit.Report{LacksParts: sets[parts], Copies: sets[told], LacksCopies: sets[copies]}
 }
 
 func (w *world) canSuspect(i name) bool {
 	if p := &w.peers[i]; !p.has(silent) {
 		return p.has(stalledDown) && !w.seats[i].lagging && w.isMember(i)
 	}
-	return !w.isGone(i) && w.isMember(i)
+	return !w.isGone(i) && w.takesPart(i)
 }
 
 // suspect is the failure detector, and the watch on downloads.
@@ -183,7 +249,7 @@ func (w *world) suspect(i name) {
 }
 
 func (w *world) dropped(i name) {
-	w.seats[i].arrived, w.closure = false, closure{}
+	w.seats[i].arrived, w.seats[i].owing, w.closure = false, false, closure{}
 	w.retried()
 }
 
@@ -195,8 +261,10 @@ func (w *world) retried() {
 }
 
 func (w *world) tick() {
-	if !w.hostile && w.now > deadline && w.mayOwn(w.owner) && w.peers[w.owner].has(stalledUp|stalledDown) {
-		w.relieve()
+	for _, s := range w.planned {
+		if !w.hostile && w.now > searchDeadline && w.mayOwn(s.owner) && w.peers[s.owner].has(stalledUp|stalledDown) {
+			w.relieve(s.owner)
+		}
 	}
 	w.review()
 	w.reslice()
@@ -209,52 +277,67 @@ func (w *world) tick() {
 
 func (w *world) review() {
 	var verdicts [size]verdict
-	// A hostile world keeps no mirror, but may claim at any time to have one with every part.
-	copied := w.hostile && w.owner != nobody && w.seats[w.owner].reported && (w.isGone(w.owner) || !w.isOwing() && !w.round.IsFixed()) && w.toss()
+	copied := w.hostile && w.couldUseCopies() && w.toss()
 	for _, i := range everybody {
-		seat, upload := &w.seats[i], w.upload(i, copied)
-		w.round.Observe(int(i), commit.Status{Presence: seat.presence, Upload: upload, Lagging: seat.lagging})
-		if upload != commit.Expected && w.isMember(i) && w.known(i) != none {
-			seat.arrived = upload != commit.Uploading
+		w.round.Observe(int(i), w.seats[i].presence)
+		w.proposeTerms(i)
+	}
+	if copied {
+		w.round.Report(int(phantom), commit.Report{Copies: sets[len(sets)-1]})
+	}
+	w.round.Propose(int(phantom), commit.Terms{Relieved: !copied})
+	for _, i := range seated {
+		lacking, arrived := w.upload(i, copied)
+		if (lacking || arrived) && w.isMember(i) && w.known(i) != none {
+			w.seats[i].arrived = arrived
 		}
 		// An earlier extension would have made no difference until now.
-		if verdicts[i] = w.judge(i, upload); verdicts[i].mustGo && w.now <= lastCall && w.meddles() {
+		if verdicts[i] = w.judge(i, lacking); verdicts[i].mustGo && w.now <= lastCall && w.meddles() {
 			w.extend(i)
-			verdicts[i] = w.judge(i, upload)
+			verdicts[i] = w.judge(i, lacking)
 		}
 	}
 	mayClose := !w.round.IsFixed() && (copied || w.count(func(i name) bool { return w.seats[i].holds }) > 1)
 	for _, drop := range w.round.Review(w.clock(), mayClose && w.meddles()) {
 		w.say("the core drops %v (%s)", name(drop.Member), causes[drop.Cause])
 	}
+	w.round.Propose(int(phantom), commit.Terms{Relieved: true})
 	w.checkReview(verdicts)
+	w.checkClockIsSealed()
 }
 
-// upload says how far a contribution has come by the owner's and the mirror's word, or Expected if they have yet to say.
-func (w *world) upload(i name, copied bool) commit.State {
-	owner, mirror := w.owner, w.mirror
-	if owner == nobody || !w.seats[owner].reported || !w.isMember(i) {
-		return commit.Expected
+// couldUseCopies reports whether a mirror with every part would make a difference.
+func (w *world) couldUseCopies() bool {
+	done, lost := !w.round.IsFixed(), false
+	for _, s := range w.schedule.layout[:w.slices()] {
+		if s.owner == nobody {
+			return false
+		}
+		seat := &w.seats[s.owner]
+		done, lost = done && seat.reported && !seat.owing, lost || w.isGone(s.owner)
 	}
-	mirrored := w.mayOwn(mirror) && w.seats[mirror].reported
-	switch seat := &w.seats[i]; {
-	case !seat.atOwner && w.mayOwn(owner) && w.seats[owner].presence == commit.Present:
-		return commit.Uploading
-	case i == owner && w.isGone(i) && w.isOwing() && !w.mayOwn(mirror) && !copied:
-		return commit.Uploading
-	case !seat.atOwner || w.isStale() || !w.mayOwn(owner):
-		return commit.Expected
-	case copied:
-	case mirrored && w.isCopied(i) && !seat.atMirror, !mirrored && (i == owner || w.isGone(i)):
-		return commit.Delivered
-	}
-	return commit.Safe
+	return done || lost
 }
 
-func (w *world) isOwing() bool { return w.count(func(i name) bool { return !w.seats[i].atOwner }) > 0 }
+// upload says whether a member's parts are lacking, or have all arrived. It may be that the owners have yet to say.
+// Whether they are safe is not worked out here: that shows in what a failure does to a closed round.
+func (w *world) upload(i name, copied bool) (lacking, arrived bool) {
+	arrived = !w.round.IsRetrying()
+	for slice, s := range w.schedule.layout[:w.slices()] {
+		if s.owner == nobody {
+			return false, false
+		}
+		owner, lacked := &w.seats[s.owner], w.seats[i].lacked[slice]
+		diedWithThem := i == s.owner && w.known(i) != none && w.isGone(i) && owner.owing && !w.mayOwn(s.mirror) && !copied
+		lacking = lacking || diedWithThem || (lacked && w.mayOwn(s.owner) && owner.presence == commit.Present)
+		arrived = arrived && owner.reported && w.mayOwn(s.owner) && !lacked
+	}
+	return lacking, arrived && !lacking
+}
 
+// count counts among the members.
 func (w *world) count(counts func(name) bool) (count int) {
-	for _, i := range everybody {
+	for _, i := range seated {
 		if w.isMember(i) && counts(i) {
 			count++
 		}
@@ -265,22 +348,35 @@ func (w *world) count(counts func(name) bool) (count int) {
 func (w *world) announce() {
 	retrying := w.round.IsRetrying()
 	w.checkRetry()
-	w.round.Announce()
-	w.mustRetry = false
-	w.changed, w.schedule = false, schedule{attempt: uint8(w.round.Attempt), owner: w.owner, mirror: w.mirror}
+	var owners, mirrors []allreduce.Slice
+	for chunk, s := range w.planned {
+		if s.owner != nobody {
+			owners = append(owners, allreduce.Slice{Owner: int(s.owner), From: chunk, To: chunk + 1})
+		}
+		if w.hostile {
+			s.mirror = phantom
+		}
+		if s.mirror != nobody {
+			mirrors = append(mirrors, allreduce.Slice{Owner: int(s.mirror), From: chunk, To: chunk + 1})
+		}
+	}
+	w.round.Announce(w.clock(), owners, mirrors)
+	w.mustRetry, w.changed, w.schedule = false, false, schedule{attempt: uint8(w.round.Attempt()), layout: w.planned}
 	for _, i := range everybody {
-		w.schedule.dropped[i], w.schedule.named[i] = !w.isMember(i), w.known(i)
 		if w.hostile {
 			w.peers[i] = peer{faults: w.peers[i].faults} // nothing is owed, and it may all arrive again at once
 		}
-		seat := &w.seats[i]
-		seat.reported, seat.atOwner, seat.atMirror = false, false, false
-		seat.lagging = seat.lagging && !retrying
-		if !w.hostile && retrying && seat.arrived && w.owner != nobody && w.peers[w.owner].parts[i] == none {
-			w.excuse(i) // a result had spared it the sending
+		s := &w.seats[i]
+		s.reported, s.lacked, s.copied, s.copyLacked = false, [mostSlices]bool{}, [mostSlices]bool{}, [mostSlices]bool{}
+		s.lagging, s.reduced = s.lagging && !retrying, i == guest && (w.planned.owns(i) || (s.reduced && !retrying))
+		if retrying && s.arrived {
+			w.expectUntil(i, w.now+commit.RoundTrips) // a result may have spared it the sending
+		}
+		if i != guest {
+			w.schedule.dropped[i], w.schedule.named[i] = !w.isMember(i), w.known(i)
 		}
 	}
-	w.say("the leader announces attempt %d: %v owns, %v mirrors", w.schedule.attempt, w.owner, w.mirror)
+	w.say("the leader announces attempt %d: %v", w.schedule.attempt, w.planned)
 }
 
 func (w *world) decide() {

@@ -1,6 +1,9 @@
 package commit
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A Cause says why the round itself has dropped a member.
 type Cause uint8
@@ -23,40 +26,17 @@ type Drop struct {
 	Cause  Cause
 }
 
-// Drop proposes to go on without a member before its deadline, and reports whether that is allowed.
-// It is only while the membership is open and the member's parts are still wanted.
-func (r *Round) Drop(i int) bool {
-	if state := r.Members[i].State; r.fixed || r.holders() > 0 || (state != Expected && state != Uploading) {
-		return false
-	}
-	r.Refuse(i)
-	return true
-}
-
-// Refuse drops a member whose contribution must not count, however safe it is.
-func (r *Round) Refuse(i int) {
-	r.Members[i].State = Dropped
-	r.retry()
-}
-
-// Admit proposes to let a dropped peer in, and reports whether that is allowed.
-func (r *Round) Admit(now time.Time, i int) bool {
-	m := &r.Members[i]
-	if m.State != Dropped || r.fixed || (r.IsStarted() && now.After(r.Due(i))) {
-		return false
-	}
-	if m.State, m.Presence, m.lacking = Expected, Present, false; m.Known() {
-		m.State = Uploading
-	}
-	r.retry()
-	return true
-}
-
-// Review drops the members that the round cannot wait for, and fixes the membership once all the rest are safe.
-// It stays open while the conductor is unsure of a drop that it has made.
+// Review weighs the evidence, drops the members that the round cannot wait for, and fixes the membership once all the
+// rest are safe. It stays open while the conductor is unsure of a drop that it has made.
 func (r *Round) Review(now time.Time, unsure bool) (drops []Drop) {
-	for i := range r.Members {
-		if cause, out := r.mustGo(now, i); out {
+	r.reviewed, r.ledAt = true, now
+	uploads := r.uploads()
+	for i := range r.seats {
+		p := &r.peers[i]
+		if p.state != Expected && p.state != Dropped {
+			p.state = cmp.Or(r.upload(uploads, i), p.state)
+		}
+		if cause, out := r.mustGo(now, i, uploads.lacking.Has(i)); out {
 			drops = append(drops, Drop{i, cause})
 		}
 	}
@@ -64,42 +44,49 @@ func (r *Round) Review(now time.Time, unsure bool) (drops []Drop) {
 		drops = r.withoutCopies()
 	}
 	for _, drop := range drops {
-		r.Refuse(drop.Member)
+		r.drop(drop.Member)
 	}
-	safe := r.count(func(m *Member) bool { return m.State == Safe })
+	safe := r.count(func(p *peer) bool { return p.state == Safe })
 	if r.IsStarted() && !r.retrying && !unsure && r.knowsHandIns() && ((safe > 0 && safe == r.count(anyMember)) || r.holders() >= 2) {
 		r.fixed = true
 	}
 	return drops
 }
 
-func (r *Round) mustGo(now time.Time, i int) (Cause, bool) {
-	m := &r.Members[i]
-	late := r.IsStarted() && now.After(r.Due(i))
+func (r *Round) drop(i int) {
+	r.peers[i].state, r.peers[i].owing = Dropped, false
+	r.retry()
+}
+
+// mustGo takes whether the reports say that a member's parts are lacking. That it was once uploading is not enough.
+func (r *Round) mustGo(now time.Time, i int, lacking bool) (Cause, bool) {
+	p, late := &r.peers[i], r.isLate(now, i)
 	switch {
-	case m.State == Expected && m.Presence == Gone:
+	case p.state == Expected && p.presence == Gone:
 		return Lost, true
-	case m.State == Expected:
+	case p.state == Expected:
 		return NoHandIn, late
-	case m.State != Uploading || !m.lacking || r.IsSettled():
+	case p.state != Uploading || !lacking || r.IsSettled():
 		return 0, false
-	case m.Presence == Gone:
+	case p.presence == Gone:
 		// Whoever holds the result can give an owner that, in place of the parts.
 		return Lost, late || r.count(mayHold) == 0
 	}
 	return Late, late
 }
 
-func mayHold(m *Member) bool { return (m.holds || m.unheard) && m.Presence != Gone }
+func mayHold(p *peer) bool { return (p.holds || p.unheard) && p.presence != Gone }
 
 // withoutCopies is the last resort of a stage in which too few can keep the result. Without those, fewer are needed.
 func (r *Round) withoutCopies() (drops []Drop) {
-	able := func(m *Member) bool { return m.Presence != Gone && !m.result.DiskFailed && (m.holds || !m.lagging) }
+	able := func(p *peer) bool {
+		return p.presence != Gone && !p.report.Result.DiskFailed && (p.holds || !p.terms.Lagging)
+	}
 	if r.retrying || r.count(able) >= r.copies() {
 		return nil
 	}
-	for i := range r.Members {
-		if m := &r.Members[i]; m.State != Dropped && !able(m) {
+	for i := range r.peers {
+		if p := &r.peers[i]; p.state != Dropped && !able(p) {
 			drops = append(drops, Drop{i, NoCopy})
 		}
 	}

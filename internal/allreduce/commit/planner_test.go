@@ -1,26 +1,27 @@
 package commit_test
 
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+)
+
 // This file is the policy around the core in the search, honest or hostile.
 
 // canPropose lets a hostile planner propose anything. An honest one acts early only against a peer that has stalled.
 func (w *world) canPropose(i name) bool {
-	return w.hostile || (w.isMember(i) && w.peers[i].has(stalledUp|stalledDown))
+	return w.hostile || (w.takesPart(i) && w.peers[i].has(stalledUp|stalledDown))
 }
 
 func (w *world) propose(i name) {
 	w.optional, w.proposals = true, w.proposals+int(bit(w.hostile))
 	switch {
+	case w.planned.owns(i) && w.toss():
+		w.relieve(i)
 	case !w.isMember(i):
 		w.admit(i)
-	case i == w.owner && w.toss():
-		w.relieve()
 	case w.hostile || w.peers[i].has(stalledUp):
-		wasClosed := w.round.IsFixed()
-		if w.round.Drop(int(i)) {
-			w.say("the planner drops %v", i)
-			w.checkProposedDrop(i, wasClosed)
-			w.dropped(i)
-		}
+		w.drop(i)
 	}
 }
 
@@ -33,6 +34,18 @@ func (w *world) meddles() bool {
 	return true
 }
 
+func (w *world) drop(i name) {
+	wasClosed := w.round.IsFixed()
+	if inTime := w.clock().Add(w.seats[i].due - w.now); w.round.Drop(w.clock(), int(i), inTime) {
+		w.breaks("a proposal dropped %v, which was forecast to be in time", i)
+	}
+	if w.round.Drop(w.clock(), int(i), w.clock().Add(time.Hour)) {
+		w.say("the planner drops %v", i)
+		w.checkProposedDrop(i, wasClosed)
+		w.dropped(i)
+	}
+}
+
 func (w *world) admit(i name) {
 	wasClosed := w.round.IsFixed()
 	if w.round.Admit(w.clock(), int(i)) {
@@ -42,45 +55,64 @@ func (w *world) admit(i name) {
 	}
 }
 
-func (w *world) relieve() {
-	w.say("the planner relieves %v of its slice", w.owner)
-	w.seats[w.owner].relieved = true
+func (w *world) relieve(i name) {
+	w.say("the planner relieves %v of its slices", i)
+	w.seats[i].relieved = true
+}
+
+func (w *world) proposeTerms(i name) {
+	seat := &w.seats[i]
+	// Nothing but the core's own knowledge keeps a revoked peer from serving.
+	relieved := seat.relieved || (!w.takesPart(i) && !w.peers[i].has(revoked))
+	w.round.Propose(int(i), commit.Terms{Allowance: seat.allowance, Relieved: relieved, Lagging: seat.lagging})
 }
 
 func (w *world) extend(i name) {
-	w.say("the planner gives %v another deadline's time", i)
-	w.round.Extend(int(i), deadline)
-	w.seats[i].due = lastCall
+	w.say("the planner gives %v all the time in the world", i)
+	w.allow(i, time.Hour)
 }
 
-func (w *world) excuse(i name) {
-	if w.round.Excuse(int(i), w.clock().Add(resendTakes)); w.round.IsStarted() {
-		w.seats[i].due = min(max(w.seats[i].due, w.now+resendTakes), lastCall)
+func (w *world) allow(i name, until time.Duration) {
+	if w.round.IsStarted() {
+		w.seats[i].allowance = max(w.seats[i].allowance, until-searchDeadline)
+		w.proposeTerms(i)
+		w.expectUntil(i, until)
 	}
 }
 
-// reslice passes the slice to its mirror, or to anybody, and names a new mirror.
+// expectUntil notes that the core must now wait for a member until some time.
+func (w *world) expectUntil(i name, until time.Duration) {
+	if w.round.IsStarted() {
+		w.seats[i].due = min(max(w.seats[i].due, until), lastCall)
+	}
+}
+
+// reslice passes each slice whose owner cannot keep it to its mirror, or to anybody, and names a new mirror.
 func (w *world) reslice() {
-	owner, mirror := w.owner, w.mirror
-	if !w.round.IsSettled() || owner == nobody {
-		if !w.mayOwn(owner) {
-			if owner, mirror = mirror, nobody; !w.mayOwn(owner) {
-				owner = w.pickOwner(nobody)
+	next := w.planned
+	for slice := range w.slices() {
+		s := &next[slice]
+		if w.round.IsSettled() && s.owner != nobody {
+			continue
+		}
+		if !w.mayOwn(s.owner) {
+			if s.owner, s.mirror = s.mirror, nobody; !w.mayOwn(s.owner) {
+				s.owner = w.pickOwner(nobody)
 			}
 		}
-		if w.mirrors && !w.mayOwn(mirror) {
-			mirror = w.pickOwner(owner)
+		if w.begins[slice].mirror != nobody && !w.mayOwn(s.mirror) {
+			s.mirror = w.pickOwner(s.owner)
 		}
 	}
+	moved := next[0].owner != w.planned[0].owner || next[1].owner != w.planned[1].owner
 	for _, i := range everybody {
 		if w.hostile {
-			w.seats[i].relieved = false // it may be given the slice again
-		} else if owner != w.owner && w.known(i) != none {
-			w.excuse(i)
+			w.seats[i].relieved = false // it may be given a slice again
+		} else if moved && w.known(i) != none {
+			w.allow(i, w.now+resendTakes)
 		}
 	}
-	w.changed = w.changed || owner != w.owner || mirror != w.mirror
-	w.owner, w.mirror = owner, mirror
+	w.changed, w.planned = w.changed || next != w.planned, next
 }
 
 func (w *world) pickOwner(but name) name {

@@ -3,6 +3,7 @@ package commit_test
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 )
@@ -29,11 +30,14 @@ func (w *world) checkDecision(d commit.Decision) {
 	if w.say("the core commits"); !w.hostile && w.now >= hardEnd {
 		w.breaks("the round idled until the hard end, though the planner was honest")
 	}
-	named := average{attempt: uint8(w.round.Attempt)}
-	for _, i := range everybody {
+	named := average{attempt: uint8(w.round.Attempt())}
+	for _, i := range seated {
 		if w.isMember(i) {
 			if named.of[i] = w.known(i); named.of[i] == none {
 				w.breaks("the commit names %v, which has not handed in", i)
+			}
+			if w.isBarred(i) {
+				w.breaks("the commit names %v, in spite of a finding against it", i)
 			}
 		}
 	}
@@ -42,6 +46,19 @@ func (w *world) checkDecision(d commit.Decision) {
 	}
 	if disks := w.count(func(i name) bool { return w.peers[i].disk == named }); disks < max(1, w.copiesNeeded()) {
 		w.breaks("the committed result is on only %d disks", disks)
+	}
+}
+
+func (w *world) isBarred(i name) bool {
+	return w.peers[i].has(revoked) || (w.peers[i].has(invalid) && w.known(i) == first)
+}
+
+// checkClockIsSealed tries the ways in which a leader could put a round off that it has just reviewed.
+func (w *world) checkClockIsSealed() {
+	startedAt := w.round.StartedAt()
+	w.round.Pause(w.clock().Add(-time.Hour), w.clock())
+	if w.round.ResumeClock(w.clock().Add(time.Hour), commit.Clock{}, 0); !w.round.StartedAt().Equal(startedAt) {
+		w.breaks("the clock is put back for a time in which the leader led")
 	}
 }
 
@@ -67,7 +84,7 @@ type verdict struct {
 	cannotKeep bool
 }
 
-func (w *world) judge(i name, upload commit.State) verdict {
+func (w *world) judge(i name, lacking bool) verdict {
 	if !w.isMember(i) {
 		return verdict{}
 	}
@@ -75,7 +92,7 @@ func (w *world) judge(i name, upload commit.State) verdict {
 	keeps := func(j name) bool {
 		return !w.isGone(j) && !w.peers[j].has(diskFull) && (w.seats[j].holds || !w.seats[j].lagging)
 	}
-	wanted := w.known(i) == none || (upload == commit.Uploading && w.count(holds) < w.copiesNeeded())
+	wanted := w.known(i) == none || (lacking && w.count(holds) < w.copiesNeeded())
 	return verdict{
 		member: true, mustGo: wanted && w.isLate(i), mayGo: wanted && (w.isLate(i) || w.isGone(i)),
 		cannotKeep: !keeps(i) && w.count(keeps) < w.copiesNeeded(),
@@ -83,7 +100,7 @@ func (w *world) judge(i name, upload commit.State) verdict {
 }
 
 func (w *world) checkReview(verdicts [size]verdict) {
-	for _, i := range everybody {
+	for _, i := range seated {
 		switch v := verdicts[i]; {
 		case v.mustGo && w.isMember(i):
 			w.breaks("%v is waited for past its due time", i)
@@ -97,7 +114,7 @@ func (w *world) checkReview(verdicts [size]verdict) {
 			w.checkClosure()
 		}
 	}
-	for _, i := range everybody {
+	for _, i := range seated {
 		if verdicts[i].member && !w.isMember(i) {
 			w.dropped(i)
 		}
@@ -121,6 +138,9 @@ func (w *world) checkAdmission(i name, wasClosed bool) {
 	if wasClosed || w.closure.closed {
 		w.breaks("a proposal put %v into a closed membership", i)
 	}
+	if i == guest || w.isBarred(i) {
+		w.breaks("%v is admitted, though it has no right to count", i)
+	}
 	if w.isLate(i) {
 		w.breaks("%v is admitted past its due time", i)
 	}
@@ -141,7 +161,7 @@ func (w *world) noteClosure() {
 	w.closure.absorbed = w.faults
 	for _, i := range everybody {
 		switch p := &w.peers[i]; {
-		case !w.isMember(i):
+		case !w.takesPart(i):
 		case p.has(restarted):
 			w.closure.absorbed -= 2 // reports do not say of which hand-in the parts are, so the close may rest on a mixture
 		case p.has(stalledUp | stalledDown | badMemory), p.has(silent) && !w.isGone(i):

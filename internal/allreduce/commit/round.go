@@ -1,25 +1,27 @@
-// Package commit decides who counts in a round, and when the round commits or aborts. It is pure.
+// Package commit decides who counts in a round, and when the round commits or aborts. It is pure, and sealed: nothing
+// outside it can set a state.
 //
-// The conductor tells a Round what it sees, and proposes drops and admissions. The Round refuses whatever would break
-// a promise, so no policy can:
+// The conductor passes on what it sees (evidence.go), and its planner makes proposals (proposals.go). The Round refuses
+// whatever would break a promise, so no policy can:
 //
-//   - A member leaves the average only for want of its own parts. Trouble with owning or downloading never costs it that,
-//     unless the stage is so small that a commit needs its disk.
+//   - A member leaves the average only for want of its own parts, or for a finding against it. Trouble with owning or
+//     downloading never costs it that, unless the stage is so small that a commit needs its disk.
 //   - Once every contribution is on two machines the membership is fixed, and once the ledger holds it, closed.
-//     Only a real loss of bytes reopens it.
-//   - Nobody is waited for past its deadline, and the round is decided by its hard end.
-//   - A commit names one membership and one digest, which enough disks hold.
+//     Only a real loss of bytes reopens it, or such a finding.
+//   - Nobody is waited for past its due time, and the round is decided by its hard end.
+//   - A commit names one membership and one digest, which enough members' disks hold.
 //
 // TestSearch, in search_test.go, tries every order of events on a round of four members: see journal/46-the-search.md.
 package commit
 
 import (
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 )
 
-// A State is how far a member's contribution has come.
+// A State is how far a contribution has come.
 type State uint8
 
 // The states, in the order in which a contribution passes through them. The loss of an owner may set it back.
@@ -32,114 +34,126 @@ const (
 	Delivered
 	// Safe would survive the loss of any one machine.
 	Safe
-	// Dropped is not in the average.
+	// Dropped is not in the average. A guest never is.
 	Dropped
 )
 
-// A Presence is what the failure detector makes of a member.
-type Presence uint8
-
-// A quiet member may only have a hiccup, so nothing is taken from it. One that is gone moves no more bytes.
-const (
-	Present Presence = iota
-	Quiet
-	Gone
-)
-
-// A Member is one peer's place in the round. Only the Round changes it.
-type Member struct {
+// A Seat is a peer that may contribute.
+type Seat struct {
 	ID    uint64
 	Group int
-	allreduce.Contribution
-	State    State
-	Presence Presence
-
-	lacking bool          // the owners' latest reports say that it is Uploading; it is not just assumed
-	lagging bool          // its download is not worth waiting for
-	holds   bool          // it has had the whole result of this attempt
-	unheard bool          // it may hold the result that an earlier leader closed on, and has yet to say
-	result  Result        // as reported under the current schedule
-	extra   time.Duration // on top of the deadline
 }
 
-// A Round is one step of one stage, as one leader sees it.
+// A Round is one step of one stage, as one leader sees it. It names peers by index: first the seats, then the guests.
 type Round struct {
-	Plan, Step uint64
-	Attempt    uint32
-	Members    []Member
+	plan, step uint64
+	attempt    uint32
+	peers      []peer
+	seats      int
+	pieces     []allreduce.Piece // as last announced
 
 	deadline      time.Duration
 	startedAt     time.Time
+	ledAt         time.Time // the leader's last review, or the end of its last pause
+	reviewed      bool
 	fixed         bool // all are safe, so no proposal may change the membership
 	closed        bool // and the ledger says so
 	retrying      bool
 	disagreements int
 }
 
-// New returns a round at its first attempt, in which every member is expected.
-func New(plan, step uint64, deadline time.Duration, members []Member) *Round {
-	return &Round{Plan: plan, Step: step, Attempt: 1, Members: members, deadline: deadline}
+type peer struct {
+	Seat
+	allreduce.Contribution
+	state    State
+	presence Presence
+	terms    Terms
+	grace    time.Duration // beyond the deadline, whatever its terms
+
+	revoked, rejected bool
+
+	report   Report // under the current schedule
+	reported bool
+	owing    bool // as an owner, it was last seen to lack parts
+	served   bool // it has been an owner in this attempt
+	holds    bool // it has had the whole result of this attempt
+	unheard  bool // it may hold the result that an earlier leader closed on, and has yet to say
 }
 
-// HandIn names a member's contribution. The first one stands.
-func (r *Round) HandIn(i int, c allreduce.Contribution) {
-	if m := &r.Members[i]; !m.Known() {
-		if m.Contribution = c; m.State == Expected {
-			m.State = Uploading
-		}
+// New returns a round at its first attempt, in which every seat is expected.
+func New(plan, step uint64, deadline time.Duration, seats []Seat) *Round {
+	r := &Round{plan: plan, step: step, attempt: 1, peers: make([]peer, len(seats)), seats: len(seats), deadline: deadline}
+	for i, seat := range seats {
+		r.peers[i].Seat = seat
 	}
+	return r
 }
 
-// A Status is what the latest reports say of a member.
-type Status struct {
-	Presence Presence
-	// Upload is Uploading, Delivered or Safe. Anything else means that the owners have yet to say.
-	Upload State
-	// Lagging says that its download is too slow to wait for.
-	Lagging bool
-}
-
-// Observe takes a member's status.
-func (r *Round) Observe(i int, status Status) {
-	m := &r.Members[i]
-	m.Presence, m.lagging, m.lacking = status.Presence, status.Lagging, status.Upload == Uploading
-	if m.State.hasParts() && status.Upload.hasParts() {
-		m.State = status.Upload
+// Enlist returns a peer's index. One without a seat becomes a guest, which may own and mirror, and nothing else.
+func (r *Round) Enlist(id uint64) int {
+	if i := slices.IndexFunc(r.peers, func(p peer) bool { return p.ID == id }); i >= 0 {
+		return i
 	}
+	r.peers = append(r.peers, peer{Seat: Seat{ID: id}, state: Dropped})
+	return len(r.peers) - 1
 }
 
-func (s State) hasParts() bool { return s == Uploading || s == Delivered || s == Safe }
+// A Peer shows one peer's place in a round.
+type Peer struct {
+	round *Round
+	index int
+}
 
-// IsFixed reports whether the membership is ready to close, or closed.
-func (r *Round) IsFixed() bool { return r.fixed }
+// Peer is good for as long as the round is.
+func (r *Round) Peer(i int) Peer { return Peer{r, i} }
 
-// Recorded says that the ledger holds an attempt's fixed membership. Only that closes it, as it now outlives this leader.
-func (r *Round) Recorded(attempt uint32) { r.closed = r.closed || (r.fixed && attempt == r.Attempt) }
+// State is as of the last review.
+func (p Peer) State() State { return p.round.peers[p.index].state }
 
-// IsClosed reports whether the membership would survive any one failure.
-func (r *Round) IsClosed() bool { return r.closed }
+// Contribution is its first hand-in.
+func (p Peer) Contribution() allreduce.Contribution { return p.round.peers[p.index].Contribution }
+
+// Known reports whether it has handed in.
+func (p Peer) Known() bool { return p.Contribution().Known() }
+
+// Weight is 0 until it has handed in.
+func (p Peer) Weight() float64 { return p.Contribution().Weight }
+
+// Confirms reports whether it can be named as holding the result, and whether on disk.
+func (p Peer) Confirms() (holds, onDisk bool) { return p.round.peers[p.index].confirms() }
+
+// Attempt counts from 1.
+func (r *Round) Attempt() uint32 { return r.attempt }
 
 // IsRetrying reports whether the next schedule must be a new attempt.
 func (r *Round) IsRetrying() bool { return r.retrying }
 
-// Announce says that a new schedule goes out. Reports under older ones no longer count.
-func (r *Round) Announce() {
-	if r.retrying && r.IsStarted() {
-		r.Attempt++
+// Announce says that a new schedule goes out, with these slices and mirrors. Reports under older ones no longer count.
+func (r *Round) Announce(now time.Time, owners, mirrors []allreduce.Slice) {
+	retried := r.retrying && r.IsStarted()
+	if retried {
+		r.attempt++
 	}
-	r.retrying = false
-	for i := range r.Members {
-		r.Members[i].result, r.Members[i].lacking = Result{}, false
+	for i := range r.peers {
+		p := &r.peers[i]
+		p.report, p.reported, p.served = Report{}, false, p.served && !r.retrying
+		if retried && p.state == Delivered {
+			r.excuse(p, now) // the last attempt's results may have stood in for parts that it now owes
+		}
 	}
+	for _, slice := range owners {
+		r.peers[slice.Owner].served = true
+	}
+	r.retrying, r.pieces = false, allreduce.Overlay(owners, mirrors)
 }
 
 // retry gives up the attempt's results.
 func (r *Round) retry() {
 	r.retrying, r.fixed, r.closed = true, false, false
-	for i := range r.Members {
-		m := &r.Members[i]
-		if m.holds, m.unheard, m.result = false, false, (Result{}); m.State == Safe {
-			m.State = Delivered // it may have been safe only as part of those results
+	for i := range r.peers {
+		p := &r.peers[i]
+		if p.holds, p.unheard, p.report.Result = false, false, (Result{}); p.state == Safe {
+			p.state = Delivered // it may have been safe only as part of those results
 		}
 	}
 }
@@ -147,19 +161,20 @@ func (r *Round) retry() {
 // Tag names the current membership.
 func (r *Round) Tag() uint64 {
 	var groups []*allreduce.Tag
-	for _, m := range r.Members {
-		if m.State == Dropped {
+	for i := range r.peers {
+		p := &r.peers[i]
+		if p.state == Dropped {
 			continue
 		}
-		for len(groups) <= m.Group {
+		for len(groups) <= p.Group {
 			groups = append(groups, nil)
 		}
-		if groups[m.Group] == nil {
-			groups[m.Group] = allreduce.NewTag(r.Plan, r.Step, r.Attempt)
+		if groups[p.Group] == nil {
+			groups[p.Group] = allreduce.NewTag(r.plan, r.step, r.attempt)
 		}
-		groups[m.Group].Member(m.ID, m.Contribution)
+		groups[p.Group].Member(p.ID, p.Contribution)
 	}
-	tag := allreduce.NewTag(r.Plan, r.Step, r.Attempt)
+	tag := allreduce.NewTag(r.plan, r.step, r.attempt)
 	for _, group := range groups {
 		if group != nil {
 			tag.Group(group.Sum())
@@ -168,41 +183,19 @@ func (r *Round) Tag() uint64 {
 	return tag.Sum()
 }
 
-// count counts among the members that are in the average.
-func (r *Round) count(counts func(*Member) bool) (count int) {
-	for i := range r.Members {
-		if m := &r.Members[i]; m.State != Dropped && counts(m) {
+// count counts among the members.
+func (r *Round) count(counts func(*peer) bool) (count int) {
+	for i := range r.peers {
+		if p := &r.peers[i]; p.state != Dropped && counts(p) {
 			count++
 		}
 	}
 	return count
 }
 
+func anyMember(*peer) bool { return true }
+
 // knowsHandIns reports whether every member has named its contribution. Its parts can outrun that news.
 func (r *Round) knowsHandIns() bool {
-	return r.count(func(m *Member) bool { return m.State == Expected }) == 0
-}
-
-func anyMember(*Member) bool { return true }
-
-// A Handover is what a leader leaves behind, so that its successor can go on with the round.
-type Handover struct {
-	Attempt uint32
-	// Members have only their Contribution, and whether they are Dropped.
-	Members []Member
-	Closed  bool
-}
-
-// Resume takes the round over from an earlier leader. Until the owners report, nobody is taken to owe them parts.
-func (r *Round) Resume(h Handover) {
-	r.Attempt, r.fixed, r.closed = h.Attempt, h.Closed, h.Closed
-	for i, was := range h.Members {
-		m := &r.Members[i]
-		if m.Contribution = was.Contribution; was.State == Dropped {
-			m.State = Dropped
-		} else if m.Known() {
-			m.State = Delivered
-		}
-		m.unheard = h.Closed
-	}
+	return r.count(func(p *peer) bool { return p.state == Expected }) == 0
 }

@@ -74,7 +74,7 @@ func TestTheHardEndCommitsWithoutASlowDownload(t *testing.T) {
 func TestTimeWithoutALeaderDoesNotCount(t *testing.T) {
 	replay(t, 2, `
 		hand-in A
-		asleep 30s
+		asleep 0s 30s
 		tick 70s
 		tick 70.1s => drops B (no hand-in), attempt 2`)
 }
@@ -173,4 +173,34 @@ func TestASuccessorDropsWhatNobodyHolds(t *testing.T) {
 		uploading A
 		holds-nothing BCD
 		tick 2s => drops A (lost), attempt 2`)
+}
+
+func TestALeaderCannotHaveSleptWhileItLed(t *testing.T) {
+	replay(t, 2, `
+		hand-in A
+		tick 30s
+		asleep 0s 35s
+		tick 45s
+		tick 45.1s => drops B (no hand-in), attempt 2`)
+}
+
+func TestAFindingHoldsAfterTheCloseAndForGood(t *testing.T) {
+	replay(t, 5, `
+		hand-in ABCDE
+		safe ABCDE
+		tick 1s  => closes
+		revoke D
+		reject E
+		admit DE => refuses D, refuses E
+		tick 2s  => attempt 2
+		stored ABC
+		tick 3s  => closes, commits ABC`)
+}
+
+func TestWhatARevokedGuestHasReducedIsNotCommitted(t *testing.T) {
+	replay(t, 3, `
+		hand-in ABC
+		stored ABC
+		owner-revoked
+		tick 1s => attempt 2`)
 }

@@ -21,7 +21,10 @@ type scope struct {
 	// If hostile, the planner proposes anything, and time passes whenever it likes. Otherwise the world is fair: the
 	// planner is honest, and time passes only when no sound peer has anything left to do. The round must then commit.
 	hostile bool
-	mirrors bool
+	// begins is the first layout. A slice that has a mirror always gets another, and only a guest that serves takes part.
+	begins layout
+	// findings makes faults of revoking a peer, and of finding a hand-in invalid.
+	findings bool
 	// batches lets any number of events pass between two of the leader's ticks. Otherwise it ticks after each.
 	batches    bool
 	mostFaults int
@@ -31,21 +34,41 @@ type scope struct {
 
 const unbounded = math.MaxInt
 
+var (
+	unused = servers{nobody, nobody}
+
+	plain        = layout{{0, nobody}, unused}
+	mirrored     = layout{{0, 1}, unused}
+	guestOwns    = layout{{guest, nobody}, unused}
+	guestMirrors = layout{{0, guest}, unused}
+	twoPlain     = layout{{0, nobody}, {1, nobody}}
+	// Each of two owners is the other's mirror.
+	twoMirrored = layout{{0, 1}, {1, 0}}
+	// A guest owns one slice, and mirrors the other.
+	twoWithGuest = layout{{0, guest}, {guest, nobody}}
+)
+
 var quickScopes = []scope{
-	{name: "fair with mirrors, no fault", mirrors: true},
-	{name: "hostile, no fault, one proposal", hostile: true, mostProposals: 1},
-	{name: "fair, one fault", mostFaults: 1},
+	{name: "fair, two slices with mirrors, no fault", begins: twoMirrored},
+	{name: "hostile, no fault, one proposal", hostile: true, begins: plain, mostProposals: 1},
+	{name: "fair, one fault", begins: plain, mostFaults: 1, findings: true},
 }
 
 var largeScopes = []scope{
-	{name: "fair, two faults", mostFaults: 2},
-	{name: "hostile, no fault, any proposals", hostile: true, mostProposals: unbounded},
-	{name: "fair with mirrors, one fault", mirrors: true, mostFaults: 1},
-	{name: "hostile, one fault, batched", hostile: true, mostFaults: 1, batches: true},
-	{name: "fair, one fault, batched", mostFaults: 1, batches: true},
-	{name: "hostile, one fault, any proposals", hostile: true, mostFaults: 1, mostProposals: unbounded},
-	{name: "hostile, two faults, one proposal", hostile: true, mostFaults: 2, mostProposals: 1},
-	{name: "fair with mirrors, two faults", mirrors: true, mostFaults: 2},
+	{name: "hostile, no fault, any proposals", hostile: true, begins: plain, mostProposals: unbounded},
+	{name: "hostile, a guest owns, one fault, one proposal", hostile: true, begins: guestOwns, mostFaults: 1, findings: true, mostProposals: 1},
+	{name: "fair, a guest owns, one fault", begins: guestOwns, mostFaults: 1, findings: true},
+	{name: "fair with mirrors, one fault", begins: mirrored, mostFaults: 1, findings: true},
+	{name: "fair, a guest mirrors, one fault", begins: guestMirrors, mostFaults: 1, findings: true},
+	{name: "hostile, one fault, batched", hostile: true, begins: plain, mostFaults: 1, batches: true},
+	{name: "fair, one fault, batched", begins: plain, mostFaults: 1, batches: true},
+	{name: "fair, two faults", begins: plain, mostFaults: 2},
+	{name: "hostile, two slices, no fault, one proposal", hostile: true, begins: twoPlain, mostProposals: 1},
+	{name: "fair, two slices with mirrors, one fault", begins: twoMirrored, mostFaults: 1, findings: true},
+	{name: "fair, two slices with a guest, one fault", begins: twoWithGuest, mostFaults: 1, findings: true},
+	{name: "hostile, one fault, any proposals", hostile: true, begins: plain, mostFaults: 1, mostProposals: unbounded},
+	{name: "hostile, two faults, one proposal", hostile: true, begins: plain, mostFaults: 2, mostProposals: 1},
+	{name: "fair with mirrors, two faults", begins: mirrored, mostFaults: 2},
 }
 
 // TestSearch tries every order of events in each scope, and checks the promises after each. scripts/search runs it in full.
@@ -237,7 +260,7 @@ func (s *search) trace() string {
 		}
 		lines += fmt.Sprintf("\n%2d. %s", i+1, strings.Join(*w.story, "; "))
 	}
-	return fmt.Sprintf("broken promise: %s. At first %v owns, and %v mirrors.%s", w.broken, s.root.owner, s.root.mirror, lines)
+	return fmt.Sprintf("broken promise: %s. At first %v.%s", w.broken, s.root.planned, lines)
 }
 
 // A keySet is safe for concurrent use.

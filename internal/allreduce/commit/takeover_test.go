@@ -39,8 +39,8 @@ func (w *world) takeOver(name) {
 	// Only a successor can tell whether the record was stored, so that is settled now.
 	if w.round.IsFixed() && w.toss() {
 		w.say("the first had recorded its membership")
-		w.round.Recorded(w.round.Attempt)
-		for _, i := range everybody {
+		w.round.Recorded(w.round.Attempt())
+		for _, i := range seated {
 			w.takeover.schedule.named[i] = w.known(i)
 		}
 	}
@@ -56,19 +56,21 @@ func (w *world) takeOver(name) {
 func (w *world) succeed() {
 	was := w.takeover
 	w.say("the second leader resumes attempt %d at %v", was.schedule.attempt, was.elapsed)
-	w.elect(was.schedule.owner, was.schedule.mirror)
+	w.elect(was.schedule.layout)
 	w.takeover, w.schedule, w.now, w.closure = takeover{}, was.schedule, was.elapsed, was.closure
-	handover := commit.Handover{Attempt: uint32(was.schedule.attempt), Members: make([]commit.Member, size), Closed: was.closed}
-	for i := range handover.Members {
-		if handover.Members[i].Contribution = was.schedule.named[i].contribution(); was.schedule.dropped[i] {
-			handover.Members[i].State = commit.Dropped
-		}
+	handover := commit.Handover{Attempt: uint32(was.schedule.attempt), Closed: was.closed}
+	for i, named := range was.schedule.named {
+		dropped := was.schedule.dropped[i]
+		handover.Seats = append(handover.Seats, commit.Inherited{Contribution: named.contribution(), Dropped: dropped})
+		w.seats[i].arrived = named != none && !dropped
 	}
 	if w.round.Resume(handover); was.started {
-		w.round.Start(origin)
+		w.round.ResumeClock(w.clock(), commit.Clock{Elapsed: was.elapsed}, 0)
 	}
-	for _, i := range everybody {
-		w.excuse(i)
+	w.round.OutOfTouch(w.clock())
+	for _, i := range seated {
+		w.expectUntil(i, w.now+commit.RoundTrips)
 	}
 	w.announce()
+	w.screen()
 }

@@ -19,11 +19,18 @@ const (
 
 var origin = time.Unix(1e9, 0)
 
-// A transcript drives a round whose members are named by letters.
+// A transcript drives a round whose members are named by letters. Two guests own and mirror the whole vector.
 type transcript struct {
-	round    *commit.Round
-	statuses []commit.Status
-	now      time.Time
+	round   *commit.Round
+	members []status
+	now     time.Time
+}
+
+// A status is what a script has said of a member.
+type status struct {
+	presence commit.Presence
+	terms    commit.Terms
+	upload   commit.State // the guests report accordingly, or not at all while nobody has one
 }
 
 // replay runs a script. A line is a verb, then the members or the time that it applies to, then "=>" and the round's
@@ -42,25 +49,43 @@ func replay(t *testing.T, members int, script string) {
 }
 
 func (s *transcript) open(size int) {
-	members := make([]commit.Member, size)
-	for i := range members {
-		members[i].ID = uint64(i + 1)
+	seats := make([]commit.Seat, size)
+	for i := range seats {
+		seats[i].ID = id(i)
 	}
-	s.round, s.statuses = commit.New(plan, step, deadline, members), make([]commit.Status, size)
+	s.round, s.members = commit.New(plan, step, deadline, seats), make([]status, size)
+	s.announce()
+}
+
+func (s *transcript) guests() (owner, mirror int) { return s.round.Enlist(100), s.round.Enlist(101) }
+
+func (s *transcript) announce() {
+	owner, mirror := s.guests()
+	s.round.Announce(s.now, []allreduce.Slice{{Owner: owner, To: 1}}, []allreduce.Slice{{Owner: mirror, To: 1}})
+	for i := range s.members {
+		s.members[i].upload = commit.Expected
+	}
 }
 
 func (s *transcript) do(verb string, args []string) (answers []string) {
+	owner, _ := s.guests()
 	switch verb {
 	case "tick":
 		s.now = origin.Add(duration(args[0]))
 		return s.tick()
 	case "asleep":
-		s.round.Skip(duration(args[0]))
+		s.round.Pause(origin.Add(duration(args[0])), origin.Add(duration(args[1])))
 	case "takeover":
 		old := s.round
-		s.open(len(old.Members))
-		s.round.Resume(commit.Handover{Attempt: old.Attempt, Members: old.Members, Closed: old.IsFixed()})
-		s.round.Start(old.StartedAt())
+		handover := commit.Handover{Attempt: old.Attempt(), Closed: old.IsFixed()}
+		for i := range s.members {
+			handover.Seats = append(handover.Seats, commit.Inherited{Contribution: old.Peer(i).Contribution(), Dropped: old.Peer(i).State() == commit.Dropped})
+		}
+		s.open(len(s.members))
+		s.round.Resume(handover)
+		s.round.ResumeClock(s.now, old.Clock(s.now), 0)
+	case "owner-revoked":
+		s.round.Revoke(owner)
 	default:
 		for _, letter := range args[0] {
 			if !s.doFor(int(letter-'A'), verb, args[1:]) {
@@ -72,31 +97,35 @@ func (s *transcript) do(verb string, args []string) (answers []string) {
 }
 
 func (s *transcript) doFor(i int, verb string, args []string) (allowed bool) {
-	r, status := s.round, &s.statuses[i]
+	r, status := s.round, &s.members[i]
 	switch verb {
 	case "hand-in":
-		r.HandIn(i, allreduce.Contribution{HandIn: 7, Weight: 1})
+		r.HandIn(i, first.contribution())
 		r.Start(s.now)
 	case "uploading":
-		status.Upload = commit.Uploading
+		status.upload = commit.Uploading
 	case "delivered":
-		status.Upload = commit.Delivered
+		status.upload = commit.Delivered
 	case "safe":
-		status.Upload = commit.Safe
+		status.upload = commit.Safe
 	case "gone":
-		status.Presence = commit.Gone
+		status.presence = commit.Gone
 	case "lagging":
-		status.Lagging = true
+		status.terms.Lagging = true
+	case "revoke":
+		r.Revoke(i)
+	case "reject":
+		return r.Reject(i, first.contribution())
 	case "holds-nothing":
-		r.Report(i, commit.Result{})
+		r.Report(i, commit.Report{})
 	case "holds", "stored", "disk-full":
-		r.Report(i, commit.Result{Tag: r.Tag(), Whole: true, OnDisk: verb == "stored", DiskFailed: verb == "disk-full"})
+		r.Report(i, commit.Report{Result: commit.Result{Tag: r.Tag(), Whole: true, OnDisk: verb == "stored", DiskFailed: verb == "disk-full"}})
 	case "differs":
-		r.Report(i, commit.Result{Tag: r.Tag(), Whole: true, OnDisk: true, Digest: vector.Digest{1}})
+		r.Report(i, commit.Report{Result: commit.Result{Tag: r.Tag(), Whole: true, OnDisk: true, Digest: vector.Digest{1}}})
 	case "extend":
-		r.Extend(i, duration(args[0]))
+		status.terms.Allowance += duration(args[0])
 	case "drop":
-		return r.Drop(i)
+		return r.Drop(s.now, i, s.now.Add(time.Hour))
 	case "admit":
 		return r.Admit(s.now, i)
 	default:
@@ -107,11 +136,32 @@ func (s *transcript) doFor(i int, verb string, args []string) (allowed bool) {
 
 var causes = [...]string{commit.Lost: "lost", commit.NoHandIn: "no hand-in", commit.Late: "late", commit.NoCopy: "no copy"}
 
+// passOn turns the statuses into evidence. Of a member without one, the owner says that it has its parts, and the mirror that it has not.
+func (s *transcript) passOn() {
+	var owner, mirror commit.Report
+	said := false
+	for i, status := range s.members {
+		s.round.Observe(i, status.presence)
+		s.round.Propose(i, status.terms)
+		if said = said || status.upload != commit.Expected; s.round.Peer(i).State() == commit.Dropped {
+			continue
+		}
+		if mirror.Copies.Add(i); status.upload != commit.Safe {
+			mirror.LacksCopies.Add(i)
+		}
+		if status.upload == commit.Uploading {
+			owner.LacksParts.Add(i)
+		}
+	}
+	if i, j := s.guests(); said {
+		s.round.Report(i, owner)
+		s.round.Report(j, mirror)
+	}
+}
+
 func (s *transcript) tick() (answers []string) {
 	r, wasClosed := s.round, s.round.IsFixed()
-	for i, status := range s.statuses {
-		r.Observe(i, status)
-	}
+	s.passOn()
 	for _, drop := range r.Review(s.now, false) {
 		answers = append(answers, fmt.Sprintf("drops %c (%s)", 'A'+drop.Member, causes[drop.Cause]))
 	}
@@ -123,18 +173,15 @@ func (s *transcript) tick() (answers []string) {
 		return append(answers, "aborts")
 	case decision.Tag != 0:
 		committed := "commits "
-		for i, m := range r.Members {
-			if m.State != commit.Dropped {
+		for i := range s.members {
+			if r.Peer(i).State() != commit.Dropped {
 				committed += string(rune('A' + i))
 			}
 		}
 		return append(answers, committed)
 	case r.IsRetrying():
-		r.Announce()
-		for i := range s.statuses {
-			s.statuses[i].Upload = commit.Expected
-		}
-		return append(answers, fmt.Sprint("attempt ", r.Attempt))
+		s.announce()
+		return append(answers, fmt.Sprint("attempt ", r.Attempt()))
 	}
 	return answers
 }

@@ -1,26 +1,40 @@
 package commit_test
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 )
 
-// This file is the world that the search explores: four peers, one slice with an owner and perhaps a mirror, and their
-// faults. journal/46-the-search.md says why so little state can stand for every order of messages. In short:
+// This file is the world that the search explores: four members and perhaps a guest, one or two slices with an owner
+// and perhaps a mirror each, and their faults.
+// journal/46-the-search.md says why so little state can stand for every order of messages. In short:
 //
 //   - Bytes move at the last moment, when a report tells of them. That is the worst case for every promise.
 //   - A fault never forbids a step, since the bytes may have been on their way. It only ends the duty to take it.
 
-const size = 4
+const (
+	size       = 4 // members
+	mostSlices = 2
+)
 
 // A name is a peer's index.
 type name int8
 
-const nobody name = -1
+const (
+	nobody name = -1
+	guest  name = size // it has no seat, and may own and mirror
+	// phantom is the mirror of a hostile world. It holds nothing, and may claim at any time to have every part.
+	phantom name = size + 1
+)
 
-var everybody = [size]name{0, 1, 2, 3}
+var (
+	seated    = [size]name{0, 1, 2, 3}
+	everybody = [size + 1]name{0, 1, 2, 3, guest}
+)
 
 func (n name) String() string {
 	if n == nobody {
@@ -43,9 +57,12 @@ type average struct {
 	attempt uint8
 	of      [size]handIn
 	garbled bool
+	mixed   bool // its slices were made of different hand-ins, which a peer notices
 }
 
 func (a average) exists() bool { return a.attempt > 0 }
+
+func (a average) isWhole() bool { return a.exists() && !a.mixed }
 
 func (a average) String() string {
 	text := fmt.Sprintf("attempt %d with", a.attempt)
@@ -60,7 +77,7 @@ func (a average) String() string {
 	return text
 }
 
-type faults uint8
+type faults uint16
 
 const (
 	silent faults = 1 << iota // dead, paused or cut off from the leader: which it was shows only if it returns
@@ -70,11 +87,13 @@ const (
 	stalledDown
 	diskFull
 	badMemory
+	revoked
+	invalid // its first hand-in is found to be so, or to come from a diverged state
 )
 
 type peer struct {
 	faults       faults
-	parts        [size]handIn // by sender, as an owner or a mirror
+	parts        [mostSlices][size]handIn // by slice and sender, as an owner or a mirror
 	result, disk average
 }
 
@@ -82,12 +101,29 @@ func (p *peer) has(f faults) bool { return p.faults&f != 0 }
 
 func (p *peer) handIn() handIn { return first + handIn(bit(p.has(restarted))) }
 
+// A layout says who serves each slice.
+type layout [mostSlices]servers
+
+type servers struct{ owner, mirror name }
+
+func (l layout) String() string {
+	text := fmt.Sprintf("%v owns, and %v mirrors", l[0].owner, l[0].mirror)
+	if l[1].owner != nobody {
+		text += fmt.Sprintf(", and for slice 1, %v and %v", l[1].owner, l[1].mirror)
+	}
+	return text
+}
+
+func (l layout) owns(i name) bool     { return i == l[0].owner || i == l[1].owner }
+func (l layout) employs(i name) bool  { return l[0].include(i) || l[1].include(i) }
+func (s servers) include(i name) bool { return i == s.owner || i == s.mirror }
+
 // A schedule is what a leader tells the peers.
 type schedule struct {
-	attempt       uint8
-	owner, mirror name
-	dropped       [size]bool
-	named         [size]handIn
+	attempt uint8
+	layout
+	dropped [size]bool
+	named   [size]handIn
 }
 
 // fits reports whether a peer that follows the schedule keeps a result.
@@ -100,12 +136,10 @@ func (s *schedule) fits(a average) bool {
 	return a.attempt == s.attempt
 }
 
-func (s *schedule) employs(i name) bool { return i == s.owner || i == s.mirror }
-
 // A world is one state of the search. It is copied by value.
 type world struct {
 	*scope
-	peers    [size]peer
+	peers    [len(everybody)]peer
 	schedule schedule // the acting leader's latest
 	leader
 	takeover          takeover
@@ -121,18 +155,20 @@ type world struct {
 
 func newWorld(s *scope) *world {
 	w := &world{scope: s, ledger: ledger{epoch: 1}}
-	w.elect(0, nobody)
-	if s.mirrors {
-		w.mirror = 1
-	}
+	w.elect(s.begins)
 	w.announce()
 	return w
 }
 
 func (w *world) copyFrom(other *world) {
+	round := cmp.Or(w.round, new(commit.Round))
+	round.CopyFrom(other.round)
 	*w = *other
-	w.round.Members = w.members[:]
+	w.round = round
 }
+
+// slices counts those of the scope.
+func (s *scope) slices() int { return 1 + int(bit(s.begins[1].owner != nobody)) }
 
 func (w *world) say(format string, args ...any) {
 	if w.story != nil {
@@ -172,21 +208,28 @@ func (w *world) play(m move) {
 	w.forget()
 }
 
-func (w *world) canReport(i name) bool { return !w.peers[i].has(silent) && !w.schedule.dropped[i] }
+func (w *world) canReport(i name) bool {
+	if i == guest {
+		return w.begins.employs(guest) && !w.peers[i].has(silent|revoked)
+	}
+	return !w.peers[i].has(silent|revoked) && !w.schedule.dropped[i]
+}
 
 // report has a peer follow the latest schedule, make any progress that it can, and be heard by the leader.
 func (w *world) report(i name) {
 	p := &w.peers[i]
 	w.follow(i)
-	for _, from := range everybody {
-		if w.wants(i, from) && w.toss() {
-			w.receivePart(i, from)
+	for slice := range w.slices() {
+		for _, from := range seated {
+			if w.wants(i, slice, from) && w.toss() {
+				w.receivePart(i, slice, from)
+			}
 		}
 	}
-	if !p.result.exists() && w.toss() {
+	if !p.result.exists() && (i != guest || w.schedule.owns(i)) && w.toss() {
 		w.download(i)
 	}
-	if p.result.exists() && p.disk != p.result && !p.has(diskFull) && w.toss() {
+	if p.result.isWhole() && p.disk != p.result && !p.has(diskFull) && w.toss() {
 		w.write(i)
 	}
 	w.hear(i)
@@ -200,40 +243,42 @@ func (w *world) follow(i name) {
 	if !w.schedule.fits(p.disk) {
 		p.disk = average{}
 	}
-	for from, named := range w.schedule.named {
-		if named != none && p.parts[from] != named {
-			p.parts[from] = none
+	for slice := range p.parts {
+		for from, named := range w.schedule.named {
+			if named != none && p.parts[slice][from] != named {
+				p.parts[slice][from] = none
+			}
 		}
 	}
 }
 
 // wants reports whether a peer waits for another's part.
-func (w *world) wants(i, from name) bool {
-	s, p := &w.schedule, &w.peers[i]
-	return i != from && !s.dropped[from] && p.parts[from] == none && !p.result.exists() &&
-		(i == s.owner || (i == s.mirror && w.isCopied(from)))
+func (w *world) wants(i name, slice int, from name) bool {
+	s, p := w.schedule.layout[slice], &w.peers[i]
+	return i != from && !w.schedule.dropped[from] && p.parts[slice][from] == none && !p.result.isWhole() &&
+		(i == s.owner || (i == s.mirror && (from == s.owner || w.isCopied(from))))
 }
 
 // carry notes that bytes go from one peer to another, which is optional if either is in trouble.
 func (w *world) carry(from, to name) {
-	w.optional = w.optional || w.peers[from].has(silent|stalledUp) || w.peers[to].has(silent|stalledDown)
+	w.optional = w.optional || w.peers[from].has(silent|stalledUp|revoked) || w.peers[to].has(silent|stalledDown|revoked)
 }
 
 // receivePart brings a part to the owner, or by way of the owner to the mirror.
-func (w *world) receivePart(i, from name) {
-	owner := w.schedule.owner
+func (w *world) receivePart(i name, slice int, from name) {
+	owner, part := w.schedule.layout[slice].owner, &w.peers[i].parts[slice][from]
 	if i != owner && from != owner {
-		if w.follow(owner); w.peers[owner].parts[from] == none {
-			w.receivePart(owner, from)
+		if w.follow(owner); w.peers[owner].parts[slice][from] == none {
+			w.receivePart(owner, slice, from)
 		}
 		w.carry(owner, i)
-		w.peers[i].parts[from] = w.peers[owner].parts[from]
-		w.say("%v gets a copy of %v's part", i, from)
+		*part = w.peers[owner].parts[slice][from]
+		w.say("%v gets a copy of %v's part %d", i, from, slice)
 		return
 	}
 	w.carry(from, i)
-	w.peers[i].parts[from] = w.partOf(from)
-	w.say("%v gets %v's part", i, from)
+	*part = w.partOf(from)
+	w.say("%v gets %v's part %d", i, from, slice)
 }
 
 // partOf is of a peer's latest hand-in, unless the earlier one was still on its way.
@@ -246,21 +291,24 @@ func (w *world) partOf(i name) handIn {
 	return first
 }
 
-// download brings the result from any peer that holds it, or from the owner, which makes it first.
+// download brings the result from any peer that holds it, or from the owners, which make it first.
 func (w *world) download(i name) {
-	source, owner := nobody, w.schedule.owner
+	source := nobody
 	for _, from := range everybody {
-		if w.schedule.fits(w.peers[from].result) && (source == nobody || w.prefers(from, source)) {
+		if w.canServe(from) && (source == nobody || w.prefers(from, source)) {
 			source = from
 		}
 	}
-	if source != nobody && (!w.peers[source].has(silent|stalledUp) || !w.canReduce(owner) || w.toss()) {
-		w.receiveResult(i, source)
-	} else if w.canReduce(owner) {
-		if w.reduce(owner); i != owner {
-			w.receiveResult(i, owner)
-		}
+	canReduce := slices.ContainsFunc(w.schedule.layout[:], func(s servers) bool { return s.owner != nobody && !w.canServe(s.owner) })
+	if source != nobody && (!w.peers[source].has(silent|stalledUp|revoked) || !canReduce || w.toss()) {
+		w.receiveResult(i, source, w.peers[source].result)
+	} else if canReduce {
+		w.assemble(i)
 	}
+}
+
+func (w *world) canServe(i name) bool {
+	return w.schedule.fits(w.peers[i].result) && !w.peers[i].result.mixed
 }
 
 // prefers chooses between two holders. If they hold the same, one that is bound to send it stands for both.
@@ -268,34 +316,52 @@ func (w *world) prefers(holder, other name) bool {
 	if w.peers[holder].result.of != w.peers[other].result.of {
 		return w.toss()
 	}
-	return !w.peers[holder].has(silent | stalledUp)
+	return !w.peers[holder].has(silent | stalledUp | revoked)
 }
 
-func (w *world) canReduce(owner name) bool {
-	return owner != nobody && !w.schedule.fits(w.peers[owner].result)
-}
-
-func (w *world) reduce(owner name) {
-	p, result := &w.peers[owner], average{attempt: w.schedule.attempt}
-	w.follow(owner)
-	for _, from := range everybody {
-		if w.wants(owner, from) {
-			w.receivePart(owner, from)
-		}
-		if !w.schedule.dropped[from] {
-			result.of[from] = p.parts[from]
+// assemble has a peer get every slice's result from its owner. All come at once: to hold only some makes nobody safer.
+// An owner of everything holds the whole result itself.
+func (w *world) assemble(i name) {
+	result, owner := w.reduce(0), w.schedule.layout[0].owner
+	other := owner
+	if w.slices() > 1 {
+		result.mixed, other = w.reduce(1).of != result.of, w.schedule.layout[1].owner
+	}
+	if other == owner {
+		if w.peers[owner].result = result; i == owner {
+			return
 		}
 	}
-	result.of[owner] = w.partOf(owner)
-	p.result = result
-	w.say("%v reduces", owner)
+	w.carry(other, i)
+	w.receiveResult(i, owner, result)
 }
 
-func (w *world) receiveResult(i, from name) {
+func (w *world) reduce(slice int) average {
+	owner := w.schedule.layout[slice].owner
+	p, result := &w.peers[owner], average{attempt: w.schedule.attempt}
+	if w.follow(owner); p.result.isWhole() {
+		return p.result
+	}
+	for _, from := range seated {
+		if w.wants(owner, slice, from) {
+			w.receivePart(owner, slice, from)
+		}
+		if from == owner {
+			result.of[from] = w.partOf(owner)
+		} else if !w.schedule.dropped[from] {
+			result.of[from] = p.parts[slice][from]
+		}
+	}
+	w.say("%v reduces slice %d", owner, slice)
+	return result
+}
+
+func (w *world) receiveResult(i, from name, result average) {
 	w.carry(from, i)
-	w.peers[i].result = w.peers[from].result
+	w.peers[i].result = result
 	w.say("%v gets the result from %v", i, from)
-	if w.peers[i].result.garbled = w.strikes(i, badMemory); w.peers[i].result.garbled {
+	hasWitness := w.count(func(name) bool { return true }) > 1 // nothing can show that a lone member's memory is bad
+	if w.peers[i].result.garbled = hasWitness && w.strikes(i, badMemory); w.peers[i].result.garbled {
 		w.say("FAULT: %v gets its digest wrong", i)
 	}
 }
@@ -330,7 +396,7 @@ func (w *world) fail(i name) {
 		w.suspect(i)
 	case w.strikes(i, restarted):
 		w.say("FAULT: %v restarts, and hands in again", i)
-		p.parts, p.result = [size]handIn{}, average{}
+		p.parts, p.result = [mostSlices][size]handIn{}, average{}
 	case w.strikes(i, stalledDown):
 		w.say("FAULT: %v's downloads stall", i)
 		if w.suspect(i); !w.hostile && w.toss() {
@@ -339,6 +405,12 @@ func (w *world) fail(i name) {
 		}
 	case !w.hostile && w.strikes(i, stalledUp):
 		w.say("FAULT: %v's uploads stall", i)
+	case w.findings && w.strikes(i, revoked):
+		w.say("FAULT: %v is revoked", i)
+		w.screen()
+	case w.findings && w.known(i) == first && w.strikes(i, invalid):
+		w.say("FAULT: %v's hand-in is found to be invalid", i)
+		w.screen()
 	}
 }
 
@@ -348,7 +420,7 @@ func (w *world) comeBack(i name) {
 	w.say("%v is back", i)
 	w.peers[i].faults, w.optional = w.peers[i].faults&^silent|returned, true
 	w.seats[i].presence = commit.Present
-	if w.notice(i); !w.hostile && !w.isMember(i) && !w.isGone(i) && w.toss() {
+	if w.notice(i); !w.hostile && i != guest && !w.isMember(i) && !w.isGone(i) && w.toss() {
 		w.admit(i)
 	}
 }
@@ -357,14 +429,18 @@ func (w *world) canWait(i name) bool { return i == 0 && w.round.IsStarted() && w
 
 // wait jumps to just after the next due time, or to the hard end. Nothing tells the times in between apart.
 func (w *world) wait(name) {
+	w.pause()
 	next := hardEnd
-	for _, i := range everybody {
+	for _, i := range seated {
 		if due := w.seats[i].due; due >= w.now {
 			next = min(next, due+time.Millisecond)
 		}
 	}
-	if w.now <= deadline {
-		next = deadline + time.Millisecond
+	if w.now <= searchDeadline {
+		next = searchDeadline + time.Millisecond
+		if w.hostile {
+			next = lastCall - commit.RoundTrips // or each retry would add a due time to tell apart
+		}
 	}
 	w.now = next
 	w.say("the time is %v", next)
@@ -383,15 +459,18 @@ func (w *world) forget() {
 				*a = average{}
 			}
 		}
-		for from := range p.parts {
-			if (!w.schedule.employs(i) || w.schedule.dropped[from]) && (!pending || !old.employs(i)) {
-				p.parts[from] = none
+		for slice := range p.parts {
+			is, was := w.schedule.layout[slice], old.layout[slice]
+			for from := range p.parts[slice] {
+				if (!is.include(i) || w.schedule.dropped[from]) && (!pending || !was.include(i)) {
+					p.parts[slice][from] = none
+				}
 			}
 		}
 		if w.hostile {
 			p.faults &^= returned | badMemory // they only excuse what a fair world must not do
 		}
-		if w.faults == w.mostFaults && !p.has(restarted) {
+		if i != guest && w.faults == w.mostFaults && !p.has(restarted|invalid) {
 			w.schedule.named[i] = none
 		}
 	}

@@ -58,6 +58,10 @@ func (s *step) mirror(first vector.Set, all bool) {
 	}
 }
 
+func (s *step) isMirror() bool {
+	return slices.ContainsFunc(s.mirrorDuty, func(duty vector.Set) bool { return len(duty) > 0 })
+}
+
 func (s *step) isMirrored(seat int) bool { return s.mirrorsAll || s.mirroredFirst.Has(seat) }
 
 func (m *mirroring) copiesWaiting() int { return len(m.firstCopies) + len(m.otherCopies) }
@@ -151,7 +155,7 @@ func (s *step) receiveCopy(stream *stream, f wire.Frame) {
 // put stores a part or a mean. If there is no room, the copies make way for it, and no more are taken.
 func (s *step) put(key Key, data []byte, checksum uint32) (stored bool) {
 	err := s.store.Put(key, data, checksum)
-	if err != nil && !s.refusesCopies && slices.ContainsFunc(s.mirrorDuty, func(duty vector.Set) bool { return len(duty) > 0 }) {
+	if err != nil && !s.refusesCopies && s.isMirror() {
 		s.refusesCopies = true
 		for _, stream := range s.streams {
 			if stream != nil {

@@ -9,6 +9,9 @@ import (
 // progress is what the conductor is told of the open attempt.
 func (s *step) progress() *pb.Progress {
 	p := &pb.Progress{ResultsMissing: uint32(s.Layout.Chunks()), Conflict: s.conflict, PartsFull: s.partsFull}
+	if len(s.mirroredFirst) > 0 && s.isMirror() {
+		p.MirroredSeats = s.mirroredFirst.Append(nil)
+	}
 	if r := s.result; r != nil {
 		p.Tag, p.ResultsMissing = r.tag, uint32(r.missing)
 		if r.whole() {

@@ -13,7 +13,7 @@ func (s *stage) admission() admission.Stage {
 	for i, seat := range s.seats {
 		seats[i] = admission.Seat{
 			ID: seat.id, Drop: seat.drop, Heard: seat.hello != nil,
-			HandedIn: seat.Known(), Weight: seat.Weight, Norm: float64(seat.norm),
+			HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
 		}
 	}
 	return admission.Stage{Seats: seats, Last: s.last}

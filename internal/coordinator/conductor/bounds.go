@@ -41,7 +41,7 @@ func (s *stage) isWithinBounds(now time.Time) bool {
 			continue
 		}
 		if !s.remeasured {
-			s.round.Retry()
+			s.round.Dispute(reporter.index)
 		} else {
 			s.abort(now, fmt.Sprintf("%s finds the average over the run's bound on norms, most of all in a slice of %q: "+
 				"one of them is broken or hostile, so consider `swarmweave revoke`", reporter.name, s.ownersOf(int(t.LargestChunk))))
@@ -93,7 +93,7 @@ func (s *stage) ownersOf(chunk int) (names []string) {
 
 // moved lists the chunks that have changed hands since the attempt's bytes began to move, as a schedule carries them.
 func (s *stage) moved(next []*pb.Slice) []byte {
-	if !s.started() || (s.schedule != nil && s.schedule.Attempt != s.round.Attempt) {
+	if !s.started() || (s.schedule != nil && s.schedule.Attempt != s.round.Attempt()) {
 		return nil
 	}
 	chunks, _, _ := vector.ParseSet(s.schedule.GetMovedChunks())

@@ -213,9 +213,7 @@ func (c *Conductor) wake(now time.Time) {
 			}
 		}
 		for _, s := range c.stages {
-			if asleep := now.Sub(c.tickedAt); asleep > commit.QuietAfter {
-				s.round.Skip(asleep)
-			}
+			s.round.Pause(c.tickedAt, now)
 			s.reprieve(now)
 		}
 	}

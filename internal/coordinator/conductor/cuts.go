@@ -39,7 +39,7 @@ func (s *stage) settleCuts(now time.Time) {
 	for _, suspect := range suspects {
 		own := slices.DeleteFunc(slices.Clone(cuts), func(cut ends) bool { return !cut.has(suspect.index) })
 		// One that is safe needs nothing but the result, which it can fetch. Slices need not move for that.
-		needless := suspect.State == commit.Safe && s.count((*seat).isActive) > 2*commit.Copies
+		needless := suspect.State() == commit.Safe && s.count((*seat).isActive) > 2*commit.Copies
 		if unsolved == nil && !needless && (len(own) == 1 || s.isWorthKeeping(now, suspect, suspects, own)) {
 			continue
 		}

@@ -16,17 +16,25 @@ const (
 	doomedFor  = 2 * time.Second
 )
 
+// allow proposes that a member is not late before some time.
+func (s *stage) allow(seat *seat, until time.Time) {
+	if s.started() {
+		seat.allowance = max(seat.allowance, s.elapsed(until)-s.deadline)
+		s.round.Propose(seat.index, s.terms(seat))
+	}
+}
+
 // extend gives a member the time to upload some chunks again, and no more: churn must not shelter a straggler.
 func (s *stage) extend(now time.Time, seat *seat, chunks int, punctual bool) {
 	again := s.uploadTakes(seat, chunks) * doomMargin
-	s.round.Extend(seat.index, seconds(again))
+	s.allow(seat, s.round.Due(seat.index).Add(seconds(again)))
 	if punctual {
 		// They set out only when the new schedule has come, and share every link with the others' parts.
 		shared := min(s.repairTakes, commit.RoundTrips)
 		if s.owns(seat) {
 			shared = s.repairTakes // and its uplink with all that it serves
 		}
-		s.round.Excuse(seat.index, now.Add(seconds(again)+commit.RoundTrips+shared*time.Duration(min(chunks, 1))))
+		s.allow(seat, now.Add(seconds(again)+commit.RoundTrips+shared*time.Duration(min(chunks, 1))))
 	}
 }
 
@@ -52,7 +60,7 @@ func (s *stage) punctual(now time.Time) []bool {
 
 // mayMove reports whether parts that were sent to a new owner now could arrive within the deadline, or that of a retry.
 func (s *stage) mayMove(now time.Time) bool {
-	inTime := s.round.Attempt > 1 || s.elapsed(now) < s.deadline-commit.RoundTrips/2
+	inTime := s.round.Attempt() > 1 || s.elapsed(now) < s.deadline-commit.RoundTrips/2
 	return !s.started() || (inTime && s.hasTimeToMove(now))
 }
 
@@ -62,8 +70,8 @@ func (s *stage) hasTimeToMove(now time.Time) bool {
 
 // reprieve gives every member the time to say how far it has come.
 func (s *stage) reprieve(now time.Time) {
+	s.round.OutOfTouch(now)
 	for _, seat := range s.seats {
-		s.round.Excuse(seat.index, now.Add(commit.RoundTrips))
 		seat.download.restart()
 	}
 }
@@ -83,7 +91,8 @@ func (s *stage) bytes(chunks int) float64 { return float64(chunks) * float64(s.l
 func (s *stage) blameUploads(now time.Time) {
 	owed := s.owedParts()
 	for _, seat := range s.seats {
-		if seat.isActive() && seat.Known() && s.isDoomed(now, seat, owed[seat.index]) && s.isWaitingCostly(owed) && s.round.Drop(seat.index) {
+		if seat.isActive() && seat.Known() && s.isDoomed(now, seat, owed[seat.index]) && s.isWaitingCostly(owed) &&
+			s.round.Drop(now, seat.index, now.Add(seconds(s.bytes(owed[seat.index])/seat.up.Rate()))) {
 			s.noteSlow(now, seat)
 			seat.appealUntil = seat.doomedAt.Add(appealFor)
 		}
@@ -107,14 +116,14 @@ func (s *stage) blameUploads(now time.Time) {
 // excuseLastParts corrects the forecasts by which a retried round has extended deadlines. A member whose uplink is fit
 // for the deadline, and whose last parts are arriving, is done sooner than a round without it would be.
 func (s *stage) excuseLastParts(now time.Time, owed []int) {
-	if s.round.Attempt == 1 {
+	if s.round.Attempt() == 1 {
 		return
 	}
 	stalls := func(f *flow) bool { return f.partsLeft() > 0 && now.Sub(f.arrivedAt) > stalledAfter }
 	for i, seat := range s.seats {
 		nearly := owed[i] > 0 && s.uploadTakes(seat, owed[i]) < commit.RoundTrips.Seconds()
 		if nearly && seat.isActive() && seat.Known() && s.canMeetDeadline(seat) && !slices.ContainsFunc(s.flowsFrom(i), stalls) {
-			s.round.Excuse(i, now.Add(2*paceEvery))
+			s.allow(seat, now.Add(2*paceEvery))
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (s *stage) assess(now time.Time) bool {
 		s.abort(now, why)
 		return false
 	}
-	handedIn := s.count(func(seat *seat) bool { return seat.State == commit.Expected }) == 0
+	handedIn := s.count(func(seat *seat) bool { return seat.State() == commit.Expected }) == 0
 	return handedIn && len(s.slices) > 0 && !s.awaitsSketch() && s.hasQuorum(now)
 }
 
@@ -53,7 +53,7 @@ func (s *stage) whyHopeless(now time.Time) string {
 			return err.Error()
 		}
 		return "every peer was dropped. " + s.describeDrops()
-	case s.count(func(seat *seat) bool { return seat.isMember() && (!seat.Known() || seat.Weight > 0) }) == 0 &&
+	case s.count(func(seat *seat) bool { return seat.isMember() && (!seat.Known() || seat.Weight() > 0) }) == 0 &&
 		s.admission().Shortfall(s.elapsed(now) > s.deadline) == nil: // or the weight is with peers that the step should wait for
 		return "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0"
 	case s.ownerlessAt.IsZero():
@@ -128,7 +128,7 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 
 func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
-		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt, Epoch: s.epoch,
+		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
 		Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
 		Sketch: s.reference(now), Rollbacks: s.last.GetRollbacks(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
 	}
@@ -142,7 +142,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 		}
 		holds, onDisk := seat.Confirms()
 		receipt.Members = append(receipt.Members, &pb.Receipt_Member{
-			Id: seat.id, Name: seat.name, Group: uint32(seat.group), HandIn: seat.HandIn, Weight: seat.Weight,
+			Id: seat.id, Name: seat.name, Group: uint32(seat.group), HandIn: seat.Contribution().HandIn, Weight: seat.Weight(),
 			Unconfirmed: !holds, OnDisk: onDisk,
 		})
 	}

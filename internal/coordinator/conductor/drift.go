@@ -149,14 +149,14 @@ func (s *stage) tie(now time.Time) drift.Tie {
 
 // hasNamed reports whether a reported hand-in is the one that the step knows of this seat.
 func (s *seat) hasNamed(h *pb.HandIn) bool {
-	return s.Known() && h.GetId() == s.HandIn && h.GetWeight() == s.Weight
+	return s.Known() && h.GetId() == s.Contribution().HandIn && h.GetWeight() == s.Weight()
 }
 
 // verdict says why a member's hand-in cannot count, or is nil.
 func (b *ballot) verdict(seat *seat) *pb.Drop {
 	sketch := b.sketches[seat]
 	switch {
-	case sketch == nil && seat.Weight == 0:
+	case sketch == nil && seat.Weight() == 0:
 		return nil
 	case sketch == nil && seat.hasNamed(seat.handIn()):
 		return seat.dropped(pb.Drop_REASON_BAD_INPUT, "it sent no sketch of its weights, as its stage's other trainers do: use the same client")
@@ -175,7 +175,7 @@ func (b *ballot) verdict(seat *seat) *pb.Drop {
 // awaitsSketch reports whether a member's hand-in is known only from an earlier conductor's schedule, and so unjudged.
 func (s *stage) awaitsSketch() bool {
 	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
-		return seat.isMember() && seat.Weight > 0 && len(s.ballot.votes) > 0 && s.ballot.sketches[seat] == nil
+		return seat.isMember() && seat.Weight() > 0 && len(s.ballot.votes) > 0 && s.ballot.sketches[seat] == nil
 	})
 }
 

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
-	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // A flow has stalled when none of what it has sent arrives for this long.
@@ -153,14 +151,9 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 		}
 	}
 	p.Flows = sound
-	if !seat.isMember() {
+	if s.round.Report(seat.index, evidenceIn(p)); !seat.isMember() {
 		return
 	}
-	result := commit.Result{Tag: p.Tag, OnDisk: p.OnDisk, DiskFailed: p.DiskFailed, Conflict: p.Conflict}
-	if len(p.Digest) == len(result.Digest) {
-		result.Whole, result.Digest = true, vector.Digest(p.Digest)
-	}
-	s.round.Report(seat.index, result)
 	again := 0
 	for _, f := range s.flowsFrom(seat.index) {
 		// Flows come in pairs, so this finds every one that ends here.

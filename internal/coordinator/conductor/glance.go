@@ -61,7 +61,7 @@ func glanceAt(gauge *bandwidth.Gauge) *pb.Glance_Link {
 }
 
 func (s *stage) glance(now time.Time) *pb.Glance_Stage {
-	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.round.Attempt, Rehearsing: s.rehearsing(), Slices: s.schedule.GetSlices()}
+	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.round.Attempt(), Rehearsing: s.rehearsing(), Slices: s.schedule.GetSlices()}
 	intoRound := func(at time.Time) uint32 { return uint32(max(0, at.Sub(s.round.StartedAt()).Milliseconds())) }
 	if s.started() {
 		glance.ElapsedMs = new(intoRound(now))

@@ -3,17 +3,18 @@ package conductor
 import (
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// Package commit decides who is a member. This file tells it what the reports say, and puts its drops into words.
+// Package commit decides who is a member. This file passes it the evidence and the proposals, and puts its drops into words.
 
 // review has the round drop whom it must, and fix its membership if it can.
 func (s *stage) review(now time.Time) {
-	for i, upload := range s.uploads(now) {
-		s.round.Observe(i, commit.Status{Presence: s.seats[i].presence(now), Upload: upload, Lagging: s.seats[i].download.lagging})
+	for i, seat := range s.seats {
+		s.round.Observe(i, seat.presence(now))
+		s.round.Propose(i, s.terms(seat))
 	}
 	for _, drop := range s.round.Review(now, s.lacksQuorum || s.awaitsVerdict(now)) {
 		switch seat := s.seats[drop.Member]; {
@@ -34,7 +35,7 @@ func (s *stage) review(now time.Time) {
 
 func (s *seat) presence(now time.Time) commit.Presence {
 	switch {
-	case s.gone != nil:
+	case s.gone != nil || (!s.isMember() && s.IsSilent(now)):
 		return commit.Gone
 	case s.IsQuiet(now):
 		return commit.Quiet
@@ -42,44 +43,27 @@ func (s *seat) presence(now time.Time) commit.Presence {
 	return commit.Present
 }
 
-// uploads says, by seat, how far each contribution has come by its owners' and mirrors' word.
-// It is commit.Expected where they have yet to say.
-func (s *stage) uploads(now time.Time) []commit.State {
-	states := make([]commit.State, len(s.seats))
-	lacking, doubtful, exposed := make([]bool, len(s.seats)), make([]bool, len(s.seats)), make([]bool, len(s.seats))
-	for _, holder := range s.seats {
-		for _, f := range holder.progress.GetFlows() {
-			exposed[f.Seat] = exposed[f.Seat] || f.CopiesMissing > 0
-			if f.PartsMissing > 0 {
-				doubtful[f.Seat], lacking[f.Seat] = true, lacking[f.Seat] || s.canReceive(now, holder)
-			}
+// terms are what the planning asks of the round for a seat.
+func (s *stage) terms(seat *seat) commit.Terms {
+	return commit.Terms{Allowance: seat.allowance, Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging}
+}
+
+// evidenceIn takes a progress whose flows name seats that exist.
+func evidenceIn(p *pb.Progress) commit.Report {
+	report := commit.Report{Result: commit.Result{Tag: p.Tag, OnDisk: p.OnDisk, DiskFailed: p.DiskFailed, Conflict: p.Conflict}}
+	if len(p.Digest) == len(vector.Digest{}) {
+		report.Result.Whole, report.Result.Digest = true, vector.Digest(p.Digest)
+	}
+	report.Copies, _, _ = vector.ParseSet(p.MirroredSeats)
+	for _, f := range p.Flows {
+		if f.PartsMissing > 0 {
+			report.LacksParts.Add(int(f.Seat))
+		}
+		if f.CopiesMissing > 0 {
+			report.LacksCopies.Add(int(f.Seat))
 		}
 	}
-	reported, unmirrored := len(s.slices) > 0 && !s.isStale(), make([]bool, s.groups)
-	for _, piece := range allreduce.Overlay(s.slices, s.mirrors) {
-		owner, mirror := s.seats[piece.Owner], s.mirrorOf(piece)
-		reported = reported && owner.progress != nil && s.mayOwn(owner)
-		if mirror != nil && mirror.progress != nil {
-			continue
-		}
-		unmirrored[piece.Group] = true
-		if piece.Group == owner.group && owner.contributes() {
-			// An owner's own parts never leave it, but for a mirror.
-			exposed[owner.index], lacking[owner.index] = true, lacking[owner.index] || (mirror == nil && owner.gone != nil && owner.owing)
-		}
-	}
-	for i, seat := range s.seats {
-		switch {
-		case lacking[i]:
-			states[i] = commit.Uploading
-		case doubtful[i] || !reported:
-		case exposed[i] || (seat.gone != nil && seat.contributes() && (unmirrored[seat.group] || !seat.mirrored)):
-			states[i] = commit.Delivered
-		default:
-			states[i] = commit.Safe
-		}
-	}
-	return states
+	return report
 }
 
 // canReceive reports whether an owner is fit to take parts, so that a sender is to blame for those that it lacks.
@@ -87,9 +71,9 @@ func (s *stage) canReceive(now time.Time, owner *seat) bool {
 	return s.mayOwn(owner) && !owner.IsQuiet(now)
 }
 
-// refuse drops a member for what it is or what it handed in, however far its parts have come.
+// refuse passes on a finding against what a member has handed in. It is dropped, however far its parts have come.
 func (s *stage) refuse(now time.Time, seat *seat, why *pb.Drop) {
-	s.round.Refuse(seat.index)
+	s.round.Reject(seat.index, seat.Contribution())
 	s.noteDrop(now, seat, why)
 }
 

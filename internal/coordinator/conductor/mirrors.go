@@ -67,7 +67,7 @@ func (s *stage) nameMirrors(cut, kept []allreduce.Slice, solution slicing.Soluti
 			m.name(piece.Slice, piece.Mirror)
 		}
 	}
-	retried := s.started() && (s.round.Attempt > 1 || s.round.IsRetrying())
+	retried := s.started() && (s.round.Attempt() > 1 || s.round.IsRetrying())
 	for _, piece := range pieces {
 		count := 1 + int(float64(piece.Chunks())/float64(s.layout.Chunks())/mirroredShare)
 		switch hasRoom := m.takes(piece.Owner, 0) <= mostMirroredLoad*solution.Seconds; {

@@ -74,7 +74,7 @@ func (s *stage) forecast(now time.Time, links links, demand []bandwidth.Flow) {
 	}
 	s.uploadsTake = seconds(takes(func(i int) float64 { return min(demand[i].Bytes, s.bytes(s.flows[i].partsLeft())) }))
 	s.restTakes = seconds(takes(func(i int) float64 { return demand[i].Bytes }))
-	if s.round.Attempt > 1 {
+	if s.round.Attempt() > 1 {
 		s.nameSeeds()
 		s.urgentTakes = seconds(takes(func(i int) float64 { return min(demand[i].Bytes, s.urgentBytes(s.flows[i])) }))
 	}

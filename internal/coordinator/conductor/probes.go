@@ -86,7 +86,7 @@ func (s *stage) needsProbe(now time.Time, seat *seat, way way, useful float64) b
 	const clearly = 0.8
 	switch {
 	case way == outbound:
-		return seat.aggregates() && seat.State > commit.Uploading && !seat.up.Found() && seat.up.Proven() < useful
+		return seat.aggregates() && seat.State() > commit.Uploading && !seat.up.Found() && seat.up.Proven() < useful
 	case seat.down.Found():
 		return seat.down.Rate() < clearly*useful && !seat.down.WasFull(now)
 	case seat.aggregates():

@@ -75,7 +75,7 @@ func (s *stage) hearAppeals(now time.Time) {
 		}
 		if s.isAppealing(now, seat) && s.canMeetDeadline(seat) && !seat.IsQuiet(now) && seat.cuts == 0 && s.admit(now, seat) {
 			s.log.Info("admitted on appeal", "stage", s.index, "step", s.step, "peer", seat.name)
-			s.round.Extend(seat.index, now.Sub(seat.droppedAt))
+			s.allow(seat, s.round.Due(seat.index).Add(now.Sub(seat.droppedAt)))
 			seat.quarantined, seat.overdue, seat.doomedAt, seat.appealUntil = false, false, time.Time{}, time.Time{}
 			seat.up.Recover(now)
 			seat.down.Recover(now)

@@ -142,7 +142,7 @@ func (s *stage) allowances(links links, demand []bandwidth.Flow) []float64 {
 	for link, needed := range needs {
 		seat, _ := s.access(link)
 		trying := s.rehearsing() || (seat != nil && (seat.isUnproven() || seat.quarantined))
-		if (s.round.Attempt > 1 || s.mirroredAll) && s.isUplink(link) && seat.State == commit.Uploading {
+		if (s.round.Attempt() > 1 || s.mirroredAll) && s.isUplink(link) && seat.State() == commit.Uploading {
 			continue // until its parts are out, its death would cost another retry
 		}
 		if !trying {
@@ -184,7 +184,7 @@ func (s *stage) haste(now time.Time, f *flow, safeWithin float64) float64 {
 		return bytes * max(0, s.restTakes.Seconds()/max(withinSeconds, paceEvery.Seconds())-1)
 	}
 	parts := s.bytes(f.parts - f.partsSent)
-	if s.round.Attempt > 1 {
+	if s.round.Attempt() > 1 {
 		return weight(parts, min(safeWithin, s.uploadsTake.Seconds())) + weight(s.urgentBytes(f)-parts, leeway*s.urgentTakes.Seconds())
 	}
 	return weight(parts, min(safeWithin, max(s.uploadsTake.Seconds(), partOfTimeLeft*s.round.Due(f.from).Sub(now).Seconds())))

@@ -21,7 +21,7 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 		return // after a takeover everybody's silence starts anew, which is no sign of life
 	}
 	if seat.presumed && seat.Known() {
-		s.round.Excuse(seat.index, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
+		s.allow(seat, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
 	}
 	if s.mayReturn(now, seat) && s.admit(now, seat) {
 		s.log.Info("admitted", "stage", s.index, "step", s.step, "peer", seat.name)

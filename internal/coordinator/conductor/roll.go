@@ -27,18 +27,24 @@ func (s *stage) callRoll(now time.Time) {
 		if s.schedule != nil && s.schedule.Seats[seat.index].Address != seat.address() {
 			s.changed = true
 		}
+		wasMember := seat.isMember()
+		if seat.revoked {
+			s.round.Revoke(seat.index)
+		}
 		switch why := s.hindrance(now, seat, running); {
-		case why == nil && !seat.isMember():
+		case why == nil && !wasMember:
 			s.readmit(now, seat)
 		case why == nil:
 			seat.gone = nil
-		case !seat.isMember():
+		case !wasMember:
 			seat.presumed = seat.presumed && !seat.ReportedAt.After(seat.presumedAt) // it is back, and out for another reason
 			// The receipt should name what its owner can mend, also if a hiccup came first.
 			if (!s.started() || why.Reason == pb.Drop_REASON_BAD_INPUT) && why.Reason != seat.drop.Reason {
 				seat.drop = why
 			}
-		case seat.revoked || why.Reason == pb.Drop_REASON_BAD_INPUT || why == seat.rejected:
+		case seat.revoked:
+			s.noteDrop(now, seat, why)
+		case why.Reason == pb.Drop_REASON_BAD_INPUT || why == seat.rejected:
 			s.refuse(now, seat, why)
 		default:
 			if seat.gone == nil && s.started() {
@@ -121,7 +127,7 @@ func (s *stage) spareTheUnreached(now time.Time) {
 	unconfirmed := s.count(func(seat *seat) bool {
 		return seat.isActive() && seat.progress == nil && now.Sub(seat.progressAt) > commit.QuietAfter
 	})
-	if s.round.Attempt > 1 && unconfirmed > max(manyMute, len(s.seats)/4) {
+	if s.round.Attempt() > 1 && unconfirmed > max(manyMute, len(s.seats)/4) {
 		s.reprieve(now)
 	}
 	// These are heard, but report an old schedule, which would soon pass for a cut of their own.

@@ -12,7 +12,7 @@ import (
 // A seat is one volunteer's place in the open step.
 type seat struct {
 	*volunteer
-	*commit.Member
+	commit.Peer
 	stage        *stage
 	index, group int
 
@@ -34,11 +34,12 @@ type seat struct {
 	reportedAlone bool     // another was dropped for a norm that only this peer found too large
 
 	handedInAt  time.Time
-	laggedWith  vector.Set // seats
-	followed    uint64     // the serial in its last report
-	mirrored    bool       // its parts are copied to their chunks' mirrors
-	inherits    bool       // it owns chunks that it was the mirror of, and may have the only copy of some parts
-	relieved    bool       // it was in trouble as an owner, and owns nothing more in this step
+	allowance   time.Duration // beyond the deadline
+	laggedWith  vector.Set    // seats
+	followed    uint64        // the serial in its last report
+	mirrored    bool          // its parts are copied to their chunks' mirrors
+	inherits    bool          // it owns chunks that it was the mirror of, and may have the only copy of some parts
+	relieved    bool          // it was in trouble as an owner, and owns nothing more in this step
 	download    download
 	cutOff      *pb.Drop // why it can do no more while its cuts last
 	appealUntil time.Time
@@ -53,7 +54,7 @@ type seat struct {
 	toldLife uint64 // the life in which it was sent the last receipt
 }
 
-func (s *seat) isMember() bool { return s.State != commit.Dropped }
+func (s *seat) isMember() bool { return s.State() != commit.Dropped }
 
 // isActive reports whether the seat is a member that still works.
 func (s *seat) isActive() bool { return s.isMember() && s.gone == nil }
@@ -77,7 +78,7 @@ func (s *seat) absence(now time.Time) *pb.Drop {
 
 func (s *seat) contributes() bool {
 	if s.Known() {
-		return s.Weight > 0
+		return s.Weight() > 0
 	}
 	return !s.weightless
 }
@@ -100,7 +101,7 @@ func (s *seat) handIn() *pb.HandIn {
 
 func (s *seat) message() *pb.Seat {
 	return &pb.Seat{
-		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.HandIn, Weight: s.Weight, Norm: s.norm,
+		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
 	}
 }
 
@@ -129,7 +130,7 @@ func (s *seat) awaits(receipt *pb.Receipt) bool {
 // learnFrom carries what a step showed about a peer into the next.
 func (s *seat) learnFrom(receipt *pb.Receipt) {
 	if s.Known() && s.stage.started() {
-		s.weightless, s.lateBy = s.Weight == 0, max(0, s.stage.elapsed(s.handedInAt))
+		s.weightless, s.lateBy = s.Weight() == 0, max(0, s.stage.elapsed(s.handedInAt))
 	}
 	// One that was too slow is not spared its slices, as only they can show that its link is back.
 	s.returning = (!s.isActive() || s.download.lagging) && receipt.Aborted == "" && s.drop.GetReason() != pb.Drop_REASON_TOO_SLOW

@@ -103,7 +103,7 @@ func (s *stage) balance(now time.Time, current []allreduce.Slice, shares [][]flo
 	flows := s.flowsFor(next, s.mirrors)
 	demand := s.demand(now, flows)
 	after := slices.Max(links.seconds(demand))
-	if s.mirroredAll || slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.gone != nil && seat.Weight > 0 }) {
+	if s.mirroredAll || slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.gone != nil && seat.Weight() > 0 }) {
 		// The dead cannot send again, and until the living have, any death is another retry.
 		again := slices.Clone(demand)
 		for i, f := range flows {

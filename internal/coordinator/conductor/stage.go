@@ -113,14 +113,16 @@ func (s *stage) open(now time.Time) {
 	}
 	groups, keepers := s.plan.Stages[s.index].Groups, s.lastKeepers()
 	s.groups = len(groups)
+	var seats []commit.Seat
 	for group, peers := range groups {
 		for _, id := range peers.Peers {
 			s.seats = append(s.seats, &seat{volunteer: s.volunteer(now, id), stage: s, index: len(s.seats), group: group, keeper: keepers[id]})
-			s.round.Members = append(s.round.Members, commit.Member{ID: id, Group: group})
+			seats = append(seats, commit.Seat{ID: id, Group: group})
 		}
 	}
+	s.round = commit.New(s.plan.Version, step, s.deadline, seats)
 	for i, seat := range s.seats {
-		seat.Member = &s.round.Members[i]
+		seat.Peer = s.round.Peer(i)
 		if seat.hello != nil && now.Sub(latest(seat.ReportedAt, seat.OverheardAt)) < commit.SilentAfter-heartbeatEvery {
 			seat.SparedAt = now
 		}
@@ -241,13 +243,13 @@ func (s *stage) announce(now time.Time) {
 	if s.round.IsRetrying() && s.started() {
 		s.beginRetry(now)
 	}
-	s.round.Announce()
+	s.round.Announce(now, s.slices, s.mirrors)
 	s.changed, s.announcedAt = false, now
 	cut := s.messages(s.slices)
 	s.schedule = &pb.Schedule{
 		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut), Mirrors: s.messages(s.mirrors),
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
-		Attempt: s.round.Attempt, Values: s.settings.Values, Codec: s.settings.Codec, Slices: cut, Pipelined: s.isPipelined(),
+		Attempt: s.round.Attempt(), Values: s.settings.Values, Codec: s.settings.Codec, Slices: cut, Pipelined: s.isPipelined(),
 		RunState: s.plan.Controls.GetState(),
 	}
 	s.share(func(all *shared) {
@@ -260,8 +262,7 @@ func (s *stage) announce(now time.Time) {
 	}
 }
 
-// beginRetry forgets the last attempt's results. Those may have stood in for some parts, so a member that owed
-// nothing gets the time to hear that it does now.
+// beginRetry forgets the last attempt's results.
 func (s *stage) beginRetry(now time.Time) {
 	s.retriedAt = now
 	s.urge(now)
@@ -270,9 +271,6 @@ func (s *stage) beginRetry(now time.Time) {
 	}
 	for _, seat := range s.seats {
 		seat.download = download{}
-		if seat.State == commit.Delivered {
-			s.round.Excuse(seat.index, now.Add(commit.RoundTrips))
-		}
 	}
 }
 

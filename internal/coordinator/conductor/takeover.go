@@ -135,7 +135,7 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 	record := s.legacy.membership
 	closed := record.GetClosed() && record.Schedule.Attempt == schedule.Attempt
 	agreeing, _, _ := vector.ParseSet(record.GetAgreeingSeats())
-	handover := commit.Handover{Attempt: schedule.Attempt, Members: make([]commit.Member, len(s.seats)), Closed: closed}
+	handover := commit.Handover{Attempt: schedule.Attempt, Closed: closed}
 	for i, seat := range s.seats {
 		was := schedule.Seats[i]
 		named := was
@@ -146,14 +146,14 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 			s.ballot.inherit(seat, record.Sketch)
 		}
 		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, named.Norm
-		if handover.Members[i].Contribution = (allreduce.Contribution{HandIn: named.HandIn, Weight: named.Weight}); was.Drop != nil {
-			handover.Members[i].State = commit.Dropped
-		}
 		// The last conductor may only have presumed it gone.
 		seat.presumed, seat.presumedAt = was.Drop.GetReason() == pb.Drop_REASON_SILENT, s.bornAt
 		if was.Drop.GetReason() == pb.Drop_REASON_DIVERGED { // the sketches that showed it may not be heard again
 			seat.rejected = was.Drop
 		}
+		handover.Seats = append(handover.Seats, commit.Inherited{
+			Contribution: allreduce.Contribution{HandIn: named.HandIn, Weight: named.Weight}, Dropped: was.Drop != nil, Rejected: seat.rejected != nil,
+		})
 		seat.absent = was.Drop.GetReason() == pb.Drop_REASON_NO_HAND_IN
 		seat.quarantined = was.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW
 		if seat.last == nil {

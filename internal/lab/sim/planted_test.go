@@ -91,7 +91,7 @@ var plantedBugs = []plantedBug{
 		{"../coordinator/conductor/move.go", "release(slice.To, end)", "release(slice.To+1, end)"},
 	}},
 	{"a straggler is waited for", []edit{
-		{"commit/clock.go", "r.startedAt.Add(r.deadline + r.Members[i].extra)", "r.startedAt.Add(2*r.deadline + r.Members[i].extra)"},
+		{"commit/clock.go", "r.startedAt.Add(r.deadline + r.peers[i].granted())", "r.startedAt.Add(2*r.deadline + r.peers[i].granted())"},
 	}},
 	{"an absurd norm is averaged", []edit{
 		{"admission/absurd.go", "case seat.Norm > normFactor*norm:", "case false:"},
