@@ -12,6 +12,8 @@ const (
 	OpResult = "result"
 	// OpRecipe compares the trainer's recipe with the run's. A stage that has none takes the first that fits, for good.
 	OpRecipe = "recipe"
+	// OpDeal asks for places in the run's stream of samples, which no other trainer is given.
+	OpDeal = "deal"
 	// OpSave gives the peer the trainer's state to keep.
 	OpSave = "save"
 	// OpCatchUp asks for what brings the trainer's state nearer to its stage's.
@@ -40,6 +42,8 @@ type Request struct {
 	Sketch []SketchPart `json:"sketch,omitempty"`
 	// Recipe has any number of stages. With none, the request only asks about the run.
 	Recipe []Recipe `json:"recipe,omitempty"`
+	// Count is how many places to deal.
+	Count uint32 `json:"count,omitempty"`
 }
 
 // The events that may precede a final Reply.
@@ -73,6 +77,9 @@ type Reply struct {
 	Receipt *Receipt `json:"receipt,omitempty"`
 	// Result names a read-only file that holds the committed average.
 	Result string `json:"result,omitempty"`
+
+	// Dealt is the place after the last of those that the trainer asked for.
+	Dealt uint64 `json:"dealt,omitempty"`
 
 	// State is one for the trainer to take in place of its own.
 	State *State `json:"state,omitempty"`

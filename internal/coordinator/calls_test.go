@@ -61,6 +61,7 @@ func FuzzCalls(f *testing.F) {
 			pb.Coordinator_Enrol_FullMethodName, pb.Coordinator_DialBack_FullMethodName,
 			pb.Coordinator_Attend_FullMethodName, pb.Coordinator_Outcome_FullMethodName,
 			pb.Coordinator_CheckRecipe_FullMethodName, pb.Coordinator_AgreeOnFirstWeights_FullMethodName, pb.Coordinator_ReadWeights_FullMethodName,
+			pb.Coordinator_Deal_FullMethodName,
 		} {
 			// Internal is gRPC's word for a request that it cannot decode.
 			if err := call(stranger, method); !isOneOf(err, codes.PermissionDenied, codes.InvalidArgument, codes.Internal) {

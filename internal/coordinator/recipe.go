@@ -62,6 +62,18 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 	return reply, nil
 }
 
+// Deal gives the caller places in the run's stream of samples, which nobody else is given.
+func (c *Coordinator) Deal(ctx context.Context, request *pb.DealRequest) (*pb.Dealt, error) {
+	if _, err := c.caller(ctx, identity.Peer); err != nil {
+		return nil, err
+	}
+	dealt, err := c.ledger.Deal(ctx, request.Count)
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return dealt, nil
+}
+
 // awaitsRecipe reports whether this coordinator leads, and has nothing to conduct yet.
 func (c *Coordinator) awaitsRecipe() bool { return c.ledger.Leads() && c.ledger.Settings().Values == 0 }
 

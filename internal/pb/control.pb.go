@@ -2221,13 +2221,14 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\flandmarks_us\x18\f \x03(\v2&.swarmweave.v1.Report.LandmarksUsEntryR\vlandmarksUs\x1a>\n" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xc3\x04\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xfd\x04\n" +
 	"\vCoordinator\x12?\n" +
 	"\x05Enrol\x12\x1b.swarmweave.v1.EnrolRequest\x1a\x19.swarmweave.v1.EnrolReply\x12H\n" +
 	"\bDialBack\x12\x1e.swarmweave.v1.DialBackRequest\x1a\x1c.swarmweave.v1.DialBackReply\x12@\n" +
 	"\vCheckRecipe\x12\x15.swarmweave.v1.Recipe\x1a\x1a.swarmweave.v1.RecipeReply\x12[\n" +
 	"\x13AgreeOnFirstWeights\x12\".swarmweave.v1.FirstWeightsRequest\x1a .swarmweave.v1.FirstWeightsReply\x12K\n" +
-	"\vReadWeights\x12\x1d.swarmweave.v1.WeightsRequest\x1a\x1b.swarmweave.v1.WeightsPiece0\x01\x129\n" +
+	"\vReadWeights\x12\x1d.swarmweave.v1.WeightsRequest\x1a\x1b.swarmweave.v1.WeightsPiece0\x01\x128\n" +
+	"\x04Deal\x12\x1a.swarmweave.v1.DealRequest\x1a\x14.swarmweave.v1.Dealt\x129\n" +
 	"\x06Attend\x12\x15.swarmweave.v1.Report\x1a\x14.swarmweave.v1.Order(\x010\x01\x12@\n" +
 	"\aOutcome\x12\x1d.swarmweave.v1.OutcomeRequest\x1a\x16.swarmweave.v1.Receipt\x12@\n" +
 	"\x06Revoke\x12\x1c.swarmweave.v1.RevokeRequest\x1a\x18.swarmweave.v1.VolunteerB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
@@ -2286,10 +2287,12 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Recipe)(nil),              // 37: swarmweave.v1.Recipe
 	(*FirstWeightsRequest)(nil), // 38: swarmweave.v1.FirstWeightsRequest
 	(*WeightsRequest)(nil),      // 39: swarmweave.v1.WeightsRequest
-	(*RecipeReply)(nil),         // 40: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 41: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 42: swarmweave.v1.WeightsPiece
-	(*Volunteer)(nil),           // 43: swarmweave.v1.Volunteer
+	(*DealRequest)(nil),         // 40: swarmweave.v1.DealRequest
+	(*RecipeReply)(nil),         // 41: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 42: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 43: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 44: swarmweave.v1.Dealt
+	(*Volunteer)(nil),           // 45: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	22, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -2330,19 +2333,21 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	37, // 35: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
 	38, // 36: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
 	39, // 37: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	17, // 38: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 39: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 40: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 41: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 42: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	40, // 43: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	41, // 44: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	42, // 45: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	10, // 46: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	28, // 47: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	43, // 48: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	41, // [41:49] is the sub-list for method output_type
-	33, // [33:41] is the sub-list for method input_type
+	40, // 38: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	17, // 39: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 40: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 41: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 42: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 43: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	41, // 44: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	42, // 45: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	43, // 46: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	44, // 47: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	10, // 48: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	28, // 49: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	45, // 50: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	42, // [42:51] is the sub-list for method output_type
+	33, // [33:42] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
 	33, // [33:33] is the sub-list for extension extendee
 	0,  // [0:33] is the sub-list for field type_name

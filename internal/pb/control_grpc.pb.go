@@ -27,6 +27,7 @@ const (
 	Coordinator_CheckRecipe_FullMethodName         = "/swarmweave.v1.Coordinator/CheckRecipe"
 	Coordinator_AgreeOnFirstWeights_FullMethodName = "/swarmweave.v1.Coordinator/AgreeOnFirstWeights"
 	Coordinator_ReadWeights_FullMethodName         = "/swarmweave.v1.Coordinator/ReadWeights"
+	Coordinator_Deal_FullMethodName                = "/swarmweave.v1.Coordinator/Deal"
 	Coordinator_Attend_FullMethodName              = "/swarmweave.v1.Coordinator/Attend"
 	Coordinator_Outcome_FullMethodName             = "/swarmweave.v1.Coordinator/Outcome"
 	Coordinator_Revoke_FullMethodName              = "/swarmweave.v1.Coordinator/Revoke"
@@ -46,6 +47,8 @@ type CoordinatorClient interface {
 	AgreeOnFirstWeights(ctx context.Context, in *FirstWeightsRequest, opts ...grpc.CallOption) (*FirstWeightsReply, error)
 	// ReadWeights gives a stage's tensors from the organiser's file.
 	ReadWeights(ctx context.Context, in *WeightsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WeightsPiece], error)
+	// Deal gives the caller places in the run's stream of samples, which nobody else is given.
+	Deal(ctx context.Context, in *DealRequest, opts ...grpc.CallOption) (*Dealt, error)
 	// Attend is a peer's standing line to one coordinator, which conducts or relays to the one that does.
 	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Order], error)
 	// Outcome reads the receipt of the caller's stage for a decided step.
@@ -121,6 +124,16 @@ func (c *coordinatorClient) ReadWeights(ctx context.Context, in *WeightsRequest,
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Coordinator_ReadWeightsClient = grpc.ServerStreamingClient[WeightsPiece]
 
+func (c *coordinatorClient) Deal(ctx context.Context, in *DealRequest, opts ...grpc.CallOption) (*Dealt, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Dealt)
+	err := c.cc.Invoke(ctx, Coordinator_Deal_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Order], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Coordinator_ServiceDesc.Streams[1], Coordinator_Attend_FullMethodName, cOpts...)
@@ -168,6 +181,8 @@ type CoordinatorServer interface {
 	AgreeOnFirstWeights(context.Context, *FirstWeightsRequest) (*FirstWeightsReply, error)
 	// ReadWeights gives a stage's tensors from the organiser's file.
 	ReadWeights(*WeightsRequest, grpc.ServerStreamingServer[WeightsPiece]) error
+	// Deal gives the caller places in the run's stream of samples, which nobody else is given.
+	Deal(context.Context, *DealRequest) (*Dealt, error)
 	// Attend is a peer's standing line to one coordinator, which conducts or relays to the one that does.
 	Attend(grpc.BidiStreamingServer[Report, Order]) error
 	// Outcome reads the receipt of the caller's stage for a decided step.
@@ -198,6 +213,9 @@ func (UnimplementedCoordinatorServer) AgreeOnFirstWeights(context.Context, *Firs
 }
 func (UnimplementedCoordinatorServer) ReadWeights(*WeightsRequest, grpc.ServerStreamingServer[WeightsPiece]) error {
 	return status.Error(codes.Unimplemented, "method ReadWeights not implemented")
+}
+func (UnimplementedCoordinatorServer) Deal(context.Context, *DealRequest) (*Dealt, error) {
+	return nil, status.Error(codes.Unimplemented, "method Deal not implemented")
 }
 func (UnimplementedCoordinatorServer) Attend(grpc.BidiStreamingServer[Report, Order]) error {
 	return status.Error(codes.Unimplemented, "method Attend not implemented")
@@ -312,6 +330,24 @@ func _Coordinator_ReadWeights_Handler(srv interface{}, stream grpc.ServerStream)
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Coordinator_ReadWeightsServer = grpc.ServerStreamingServer[WeightsPiece]
 
+func _Coordinator_Deal_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DealRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).Deal(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_Deal_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).Deal(ctx, req.(*DealRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_Attend_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(CoordinatorServer).Attend(&grpc.GenericServerStream[Report, Order]{ServerStream: stream})
 }
@@ -377,6 +413,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AgreeOnFirstWeights",
 			Handler:    _Coordinator_AgreeOnFirstWeights_Handler,
+		},
+		{
+			MethodName: "Deal",
+			Handler:    _Coordinator_Deal_Handler,
 		},
 		{
 			MethodName: "Outcome",

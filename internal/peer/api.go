@@ -90,6 +90,10 @@ func checkRequest(r trainer.Request) error {
 	}
 	switch r.Op {
 	case trainer.OpStatus, trainer.OpCatchUp, trainer.OpTrial, trainer.OpRecipe:
+	case trainer.OpDeal:
+		if r.Count == 0 {
+			return errors.New("a deal needs a count")
+		}
 	case trainer.OpSave:
 		if r.State == nil {
 			return errors.New("a save must say which state it is")

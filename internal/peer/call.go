@@ -32,11 +32,14 @@ type call struct {
 
 // run serves any request in which the trainer has no tasks to do.
 func (c *call) run() (trainer.Reply, error) {
-	if c.Op == trainer.OpStatus {
+	switch c.Op {
+	case trainer.OpStatus:
 		return trainer.Reply{Status: c.status()}, nil
-	}
-	if c.Op == trainer.OpRecipe {
+	case trainer.OpRecipe:
 		return c.checkRecipe()
+	case trainer.OpDeal:
+		dealt, err := askCoordinator(c, pb.CoordinatorClient.Deal, &pb.DealRequest{Count: c.Count})
+		return trainer.Reply{Dealt: dealt.GetEnd()}, err
 	}
 	if err := c.checkTrainer(); err != nil {
 		return trainer.Reply{}, err

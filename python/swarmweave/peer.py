@@ -14,7 +14,7 @@ from typing import Any, Generic, Self, TypeVar
 from . import vectors
 from .client import Client
 from .daemon import GOODBYE_S, Daemon, Flag
-from .errors import Aborted, BadInput, Dropped, Error, PeerGone, Timeout, WrongRecipe
+from .errors import Aborted, BadInput, Dropped, Error, PeerGone, Timeout, Unavailable, WrongRecipe
 from .messages import Json, Receipt, Run, Status
 
 SOCKET = "peer.sock"
@@ -163,6 +163,17 @@ class Peer:
             peers, self._awaited_peers = self._awaited_peers, 0
             self.wait_for(peers)
         return run
+
+    def deal(self, count: int) -> range:
+        """Takes places in the run's endless stream of samples. No trainer is ever given the same ones."""
+        deadline = time.monotonic() + self.client.timeout_s
+        while True:
+            try:
+                end = self.client.call("deal", count=count)["dealt"]
+                return range(end - count, end)
+            except Unavailable as error:
+                if time.monotonic() > deadline:
+                    raise Timeout(f"no samples for {self.client.timeout_s:g} s: {error}") from error
 
     @contextlib.contextmanager
     def packed(self, tensors: vectors.Named, weight: float) -> Iterator[Json]:

@@ -15,6 +15,7 @@ const (
 	settingsKey = "settings"
 	recipeKey   = "recipe"
 	controlsKey = "controls"
+	dealtKey    = "dealt"
 	epochKey    = "epoch"
 	clocksKey   = "clocks"
 	// recordedKey holds the number of this epoch's last round record.

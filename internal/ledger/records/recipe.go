@@ -31,6 +31,14 @@ func (b *Book) ChangeFirstWeights(ctx context.Context, stage uint32, change func
 	return update(ctx, b, firstWeightsKey(stage), change)
 }
 
+// Deal gives out the next places in the run's stream of samples. After an error they may be lost, but are never
+// given out again.
+func (b *Book) Deal(ctx context.Context, count uint32) (*pb.Dealt, error) {
+	b.dealing.Lock()
+	defer b.dealing.Unlock()
+	return update(ctx, b, dealtKey, func(kept *pb.Dealt) *pb.Dealt { return &pb.Dealt{End: kept.GetEnd() + uint64(count)} })
+}
+
 // update gives change a record, or nil, and stores its answer unless that is the same record.
 // If another write comes between the two, it asks again.
 func update[T any, R record[T]](ctx context.Context, b *Book, key string, change func(R) R) (R, error) {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -64,6 +65,7 @@ func (o Outcome) pairs(i int) []*mvccpb.KeyValue { return o.Responses[i].GetResp
 
 // A Book reads and writes one run's records. It is safe for concurrent use.
 type Book struct {
+	dealing  sync.Mutex // so that only other coordinators can make a deal start over
 	store    Store
 	pin      identity.Pin
 	settings atomic.Pointer[pb.Settings]

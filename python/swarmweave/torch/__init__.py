@@ -2,6 +2,7 @@
 
 from .optimizer import Optimizer
 from .part import Part
+from .sampler import Sampler
 from .stage import Stage, Work, activation_bytes
 
-__all__ = ["Optimizer", "Part", "Stage", "Work", "activation_bytes"]
+__all__ = ["Optimizer", "Part", "Sampler", "Stage", "Work", "activation_bytes"]

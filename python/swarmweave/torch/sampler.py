@@ -1,0 +1,49 @@
+"""Gives each peer its own samples."""
+
+import hashlib
+import time
+from collections.abc import Iterator
+
+import torch
+
+from ..peer import Peer
+
+# Each deal is a write to the ledger, and what is left of it is skipped if the peer leaves. So it should last this long.
+DEAL_S = 10.0
+ROUNDS = 4
+
+
+class Sampler(torch.utils.data.Sampler[int]):
+    """Draws indices below `size` that no other peer draws in the same epoch. All must give the same size and seed."""
+
+    def __init__(self, peer: Peer, size: int, *, seed: int = 0) -> None:
+        self._peer, self._size, self._seed = peer, size, seed
+        self._places: Iterator[int] = iter(())
+        self._count, self._dealt_at = 1, time.monotonic()
+
+    def __len__(self) -> int:
+        return self._size
+
+    def __iter__(self) -> Iterator[int]:
+        for _ in range(self._size):
+            epoch, index = divmod(self._next_place(), self._size)
+            yield shuffled(index, self._size, f"{self._seed} {epoch}")
+
+    def _next_place(self) -> int:
+        while (place := next(self._places, None)) is None:
+            lasted_s, self._dealt_at = time.monotonic() - self._dealt_at, time.monotonic()
+            self._count = min(2 * self._count, self._size) if lasted_s < DEAL_S else max(self._count // 2, 1)
+            self._places = iter(self._peer.deal(self._count))
+        return place
+
+
+def shuffled(index: int, size: int, key: str) -> int:
+    """Permutes the numbers below `size`, with no table: a Feistel network, applied until its answer is in range."""
+    half_bits = ((size - 1).bit_length() + 1) // 2
+    while True:
+        left, right = divmod(index, 1 << half_bits)
+        for turn in range(ROUNDS):
+            noise = int.from_bytes(hashlib.blake2b(f"{key} {turn} {right}".encode(), digest_size=8).digest())
+            left, right = right, left ^ noise % (1 << half_bits)
+        if (index := left << half_bits | right) < size:
+            return index
