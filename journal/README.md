@@ -58,6 +58,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [The Python client](20-the-python-client.md)
 - [One recipe, and first weights that nobody has to reproduce](41-one-recipe.md)
 - [Honest trainers that were turned away](52-honest-trainers.md)
+- [Other people's training loops, and samples without repeats](65-frameworks.md)
 - [Strangers, hostile members and home routers](24-hostile-members.md)
 - [Absurd contributions, and steps with too little weight](44-safe-defaults.md)
 - [Seeing it](30-seeing-it.md)

@@ -19,7 +19,11 @@ class Optimizer(torch.optim.Optimizer):
 
     Making one brings the model, the optimizer and the scheduler to the swarm's current step, and so does every `step`.
     The model's own weights count only if they are the run's first. `weight` is for a `step` that is given none.
+    `max_grad_norm` clips the average.
     """
+
+    # A GradScaler then unscales the gradients before they are handed in, even for a fused optimizer.
+    _step_supports_amp_scaling = False
 
     def __init__(
         self,
@@ -29,6 +33,7 @@ class Optimizer(torch.optim.Optimizer):
         scheduler: torch.optim.lr_scheduler.LRScheduler | None = None,
         *,
         weight: float = 1.0,
+        max_grad_norm: float | None = None,
     ) -> None:
         # The base class is not initialised: its groups, state and hooks are the wrapped optimizer's.
         if hasattr(optimizer, "gradient_state"):
@@ -36,6 +41,8 @@ class Optimizer(torch.optim.Optimizer):
         if peer.check_recipe().stages > 1:
             raise Error("this run is a pipeline: use swarmweave.torch.Stage")
         self.part, self.weight = Part(model, optimizer, scheduler), weight
+        self.part.max_grad_norm = max_grad_norm
+        self.scheduler = scheduler and Schedule(self, scheduler)
         # Check before catching up, so that no step comes to wait for a peer with the wrong recipe.
         peer.check_recipe(recipe.describe(self.part, 0))
         self._replica = Replica(peer, lambda _: self.part)
@@ -75,7 +82,10 @@ class Optimizer(torch.optim.Optimizer):
         return self.part.optimizer.state_dict()
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
-        self.part.optimizer.load_state_dict(state_dict)
+        """Keeps the run's state, which no checkpoint can be ahead of. A model that was loaded gets it back too."""
+        self._replica.verify()
+        self._replica.catch_up()
+        self.zero_grad()  # or the next gradient would be added to the last average that was replayed
 
     def register_step_pre_hook(self, hook: Any) -> NoReturn:
         raise Error("register the hook before you wrap the optimizer, or the steps that it has replayed would lack it")
@@ -84,3 +94,24 @@ class Optimizer(torch.optim.Optimizer):
         if name == "part":  # there is none yet
             raise AttributeError(name)
         return getattr(self.part.optimizer, name)
+
+
+class Schedule(torch.optim.lr_scheduler.LRScheduler):
+    """Stands in for the scheduler where a framework wants to step it and load it. The wrapper does both."""
+
+    def __init__(self, optimizer: Optimizer, scheduler: torch.optim.lr_scheduler.LRScheduler) -> None:
+        self.optimizer, self._scheduler = optimizer, scheduler
+
+    def step(self, epoch: int | None = None) -> None:
+        pass
+
+    def state_dict(self) -> dict[str, Any]:
+        return self._scheduler.state_dict()
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        pass
+
+    def __getattr__(self, name: str) -> Any:
+        if name == "_scheduler":  # there is none yet
+            raise AttributeError(name)
+        return getattr(self._scheduler, name)

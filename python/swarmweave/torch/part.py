@@ -32,6 +32,7 @@ class Part:
         self.config: Any = next((module.config for module in modules if hasattr(module, "config")), None)
         # The coarsest type in which the run's first update computed. It is saved, so that every replica has the same.
         self.arithmetic: str | None = None
+        self.max_grad_norm: float | None = None
 
     def weights(self) -> dict[str, torch.Tensor]:
         """Names all parameters, frozen ones too, and persistent buffers. The optimizer's come first, in its order."""
@@ -55,6 +56,8 @@ class Part:
 
     def update(self, learning_rate_factor: float = 1.0) -> None:
         """Steps with the gradients as they are."""
+        if self.max_grad_norm:
+            torch.nn.utils.clip_grad_norm_(self.parameters().values(), self.max_grad_norm)
         with self._learning_rate_times(learning_rate_factor):
             if self.arithmetic:
                 self.optimizer.step()

@@ -93,6 +93,8 @@ def _check_usable(part: Part) -> None:
 def _settings(part: Part) -> Iterator[tuple[str, str]]:
     yield "optimizer", type(part.optimizer).__name__
     yield from _groups(part)
+    if part.max_grad_norm:
+        yield "max_grad_norm", _text(float(part.max_grad_norm))
     if len(part.optimizer.param_groups) > 1:
         names = {id(weight): name for name, weight in part.weights().items()}
         for index, group in enumerate(part.optimizer.param_groups):

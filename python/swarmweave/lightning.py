@@ -1,0 +1,56 @@
+"""Training with Lightning. docs/frameworks.md is the guide."""
+
+from typing import Any
+
+import lightning
+import torch
+from lightning.pytorch.utilities.data import extract_batch_size
+
+from .errors import Error
+from .peer import Peer
+from .torch import Optimizer
+
+
+class Callback(lightning.Callback):
+    """Makes a `lightning.Trainer`'s steps the swarm's. It serves for one `fit`."""
+
+    optimizer: Optimizer
+
+    def __init__(self, peer: Peer) -> None:
+        self.peer, self._samples = peer, 0
+
+    def on_fit_start(self, trainer: lightning.Trainer, module: lightning.LightningModule) -> None:
+        """Takes over all that a peer must repeat when it replays a step. No checkpoint's settings are loaded yet."""
+        schedules = trainer.lr_scheduler_configs
+        if len(trainer.optimizers) != 1 or len(schedules) > 1 or not module.automatic_optimization:
+            raise Error("a run has one optimizer and at most one scheduler: use those, and automatic optimization")
+        if any((schedule.interval, schedule.frequency) != ("step", 1) for schedule in schedules):
+            raise Error('give the scheduler "interval": "step", as an epoch is of another length on every peer')
+        if trainer.world_size > 1:
+            raise Error("a peer serves one process: start a peer and a trainer for each device")
+        optimizer, limit, trainer.gradient_clip_val = trainer.optimizers[0], trainer.gradient_clip_val or None, None
+        if limit and trainer.gradient_clip_algorithm == "value":
+            weights, value, limit = list(module.parameters()), limit, None
+            optimizer.register_step_pre_hook(lambda *_: torch.nn.utils.clip_grad_value_(weights, value))
+        scheduler = schedules[0].scheduler if schedules else None
+        self.optimizer = Optimizer(self.peer, module, optimizer, scheduler, max_grad_norm=limit)
+        trainer.optimizers = [self.optimizer]
+        for schedule in schedules:
+            schedule.scheduler = self.optimizer.scheduler
+
+    def on_train_start(self, trainer: lightning.Trainer, *_: Any) -> None:
+        self._follow(trainer)
+
+    def on_train_batch_start(self, trainer: lightning.Trainer, module: Any, batch: Any, *_: Any) -> None:
+        self._samples += extract_batch_size(batch)
+
+    def on_before_optimizer_step(self, *_: Any) -> None:
+        self.optimizer.weight, self._samples = self._samples, 0
+
+    def on_train_batch_end(self, trainer: lightning.Trainer, *_: Any) -> None:
+        self._follow(trainer)
+
+    def _follow(self, trainer: lightning.Trainer) -> None:
+        """Sets `global_step`, and so what `max_steps` and checkpoints go by, to the swarm's steps."""
+        counts = trainer.fit_loop.epoch_loop.automatic_optimization.optim_progress.optimizer.step.total
+        counts.ready = counts.completed = self.optimizer.steps

@@ -1,0 +1,55 @@
+"""Frameworks bring their own accumulation, clipping, schedulers, mixed precision and checkpoints."""
+
+import copy
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import torch
+
+from swarmweave.torch import Optimizer
+
+
+@pytest.mark.parametrize("framework", ["trainer", "accelerate", "lightning"])
+def test_a_framework_matches_one_process_through_a_kill_a_resume_and_a_late_join(framework):
+    example = Path(__file__).parents[2] / "examples" / "frameworks.py"
+    subprocess.run([sys.executable, example, framework], check=True)  # --mixed rounds too much to show small faults
+
+
+@pytest.mark.parametrize("fused", [False, True])
+def test_a_grad_scaler_hands_in_unscaled_gradients_and_none_that_overflowed(swarm_of, fused):
+    _, ada = swarm_of(None, "ada")
+    model = torch.nn.Linear(4, 1)
+    alone = copy.deepcopy(model)
+    wrapped = Optimizer(ada, model, torch.optim.SGD(model.parameters(), lr=0.1, fused=fused))
+    for module, optimizer in [(model, wrapped), (alone, torch.optim.SGD(alone.parameters(), lr=0.1))]:
+        scaler = torch.amp.GradScaler("cpu", init_scale=2.0**17)  # float16 overflows twice
+        for _ in range(5):
+            optimizer.zero_grad()
+            with torch.autocast("cpu", torch.float16):
+                loss = module(torch.ones(4)).float().sum()
+            scaler.scale(loss).backward()
+            scaler.step(optimizer)
+            scaler.update()
+    assert wrapped.steps == 3
+    torch.testing.assert_close(model.state_dict(), alone.state_dict())
+
+
+def test_an_old_checkpoint_gives_way_to_the_runs_state(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    model = torch.nn.Linear(4, 1)
+    inner = torch.optim.AdamW(model.parameters())
+    optimizer = Optimizer(ada, model, inner, torch.optim.lr_scheduler.ExponentialLR(inner, 0.5))
+    loaders, checkpoints = [model, optimizer, optimizer.scheduler], []
+    for _ in range(3):
+        model(torch.ones(4)).sum().backward()
+        optimizer.step()
+        optimizer.scheduler.step()
+        checkpoints.append(copy.deepcopy([loader.state_dict() for loader in loaders]))
+    for loader, old in zip(loaders, checkpoints[0], strict=True):
+        loader.load_state_dict(old)
+    torch.testing.assert_close(model.state_dict(), checkpoints[-1][0], rtol=0, atol=0)
+    torch.testing.assert_close(optimizer.state_dict()["state"], checkpoints[-1][1]["state"], rtol=0, atol=0)
+    assert model.weight.grad is None
+    assert optimizer.scheduler.get_last_lr() == [0.001 / 8]
