@@ -40,7 +40,7 @@ def train(peer: swarmweave.Peer, name: str, samples: int, steps: int, seed: int)
         loss = lm.loss(model(inputs), labels)
         optimizer.zero_grad()
         loss.backward()
-        receipt = optimizer.step(weight=samples)
+        receipt = optimizer.step(weight=samples, loss=loss)
         if receipt and receipt.step % 10 == 0 and name == "ben":
             print(f"step {receipt.step}: loss {loss.item():.3f}, {len(receipt.members)} peers", flush=True)
     return parameters_to_vector(model.parameters()).detach()

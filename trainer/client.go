@@ -19,6 +19,8 @@ type Client struct {
 	History string
 	// Sketch, if set, is of State. A hand-in that was computed on other weights than the stage's is then refused.
 	Sketch []SketchPart
+	// Loss, if set, goes with a hand-in.
+	Loss *float32
 }
 
 // Status asks the peer about itself.
@@ -36,7 +38,7 @@ func (c Client) Status(ctx context.Context) (Status, error) {
 // Average hands in the vector in the file input and waits for the step's outcome.
 // The peer's refusals are of type *Error; the reply may hold a receipt even then.
 func (c Client) Average(ctx context.Context, step uint64, input string, weight float64) (Reply, error) {
-	return c.call(ctx, Request{Op: OpAverage, Step: step, Input: input, Weight: weight}, nil)
+	return c.call(ctx, Request{Op: OpAverage, Step: step, Input: input, Weight: weight, Loss: c.Loss}, nil)
 }
 
 // Result waits for a step's outcome without handing anything in, and fetches the average if need be.

@@ -29,6 +29,8 @@ type Request struct {
 	Op     string  `json:"op"`
 	Step   uint64  `json:"step,omitempty"`
 	Weight float64 `json:"weight,omitempty"`
+	// Loss, with a hand-in, is the mean over its samples. It is optional, and only shown to the organiser.
+	Loss *float32 `json:"loss,omitempty"`
 	// Idle says that the trainer takes no microbatches, and only waits for their end.
 	Idle bool `json:"idle,omitempty"`
 	// Input names a file of little-endian float32 values, which must not change until the reply.

@@ -24,6 +24,8 @@ type Receipt struct {
 	Norm float64 `json:"norm,omitempty"`
 	// LearningRateFactor is the organiser's. Multiply the learning rate by it for this one update.
 	LearningRateFactor float64 `json:"learning_rate_factor"`
+	// Loss is the weighted mean of those that its members gave, if any did.
+	Loss *float64 `json:"loss,omitempty"`
 	// History names the stage's results up to this step.
 	History string `json:"history"`
 }

@@ -20,28 +20,29 @@ type commands struct {
 	Config   string `placeholder:"FILE" help:"A YAML file of settings, such as 'port: 7400'. A flag beats a variable, and a variable beats the file."`
 	Tethered bool   `help:"Stop, as on SIGTERM, when standard input ends: for a program that starts this one and may be killed."`
 
-	Demo        demoCommand        `cmd:"" help:"Watch a three-continent swarm average, with equal slices and with weighted ones."`
-	Peer        peerCommand        `cmd:"" help:"Volunteer this machine for a run."`
-	Coordinator coordinatorCommand `cmd:"" help:"Run one of a run's coordinators."`
-	Archive     archiveCommand     `cmd:"" help:"Keep the organiser's own copy of every stage's state, from which new volunteers can go on."`
-	Export      exportCommand      `cmd:"" help:"Write an archive's newest model, and its optimizer's state, as safetensors files."`
-	Status      statusCommand      `cmd:"" help:"Say whether a run is healthy and what sets its pace, or what a peer is doing."`
-	Peers       peersCommand       `cmd:"" help:"List a run's peers."`
-	Receipts    receiptsCommand    `cmd:"" help:"List the outcomes of a run's last steps."`
-	Doctor      doctorCommand      `cmd:"" help:"Check this machine's port, link, disk and socket buffers, and say what to change."`
-	Plan        planCommand        `cmd:"" help:"Say how long a swarm's steps would take, how it would be placed, and what would make it faster."`
-	Lab         labCommands        `cmd:"" help:"Run swarms on an emulated network, and judge them."`
-	Init        initCommand        `cmd:"" help:"Create a run and the folder of its first coordinator, and print an invite."`
-	Invite      inviteCommand      `cmd:"" help:"Print another invite for volunteers."`
-	Pause       pauseCommand       `cmd:"" help:"Hold a run before its next step. Trainers wait."`
-	Resume      resumeCommand      `cmd:"" help:"Let a paused or stopped run go on."`
-	Stop        stopCommand        `cmd:"" help:"End a run before its next step. Trainers exit."`
-	Set         setCommand         `cmd:"" help:"Change a run's deadline or learning rate, from its next step on."`
-	Revoke      revokeCommand      `cmd:"" help:"Put a peer out of the run, within seconds and for good."`
-	Retire      retireCommand      `cmd:"" help:"Take the vote of a coordinator that is gone for good."`
-	Backup      backupCommand      `cmd:"" help:"Save a run's ledger and keys to a file."`
-	Restore     restoreCommand     `cmd:"" help:"Rebuild a run from a backup, when most of its coordinators are lost."`
-	Completion  completionCommand  `cmd:"" help:"Print what makes a shell complete commands and flags."`
+	Demo          demoCommand          `cmd:"" help:"Watch a three-continent swarm average, with equal slices and with weighted ones."`
+	Peer          peerCommand          `cmd:"" help:"Volunteer this machine for a run."`
+	Coordinator   coordinatorCommand   `cmd:"" help:"Run one of a run's coordinators."`
+	Archive       archiveCommand       `cmd:"" help:"Keep the organiser's own copy of every stage's state, from which new volunteers can go on."`
+	Export        exportCommand        `cmd:"" help:"Write an archive's newest model, and its optimizer's state, as safetensors files."`
+	Status        statusCommand        `cmd:"" help:"Say whether a run is healthy and what sets its pace, or what a peer is doing."`
+	Peers         peersCommand         `cmd:"" help:"List a run's peers."`
+	Contributions contributionsCommand `cmd:"" help:"List what each volunteer has given since the run began."`
+	Receipts      receiptsCommand      `cmd:"" help:"List the outcomes of a run's last steps."`
+	Doctor        doctorCommand        `cmd:"" help:"Check this machine's port, link, disk and socket buffers, and say what to change."`
+	Plan          planCommand          `cmd:"" help:"Say how long a swarm's steps would take, how it would be placed, and what would make it faster."`
+	Lab           labCommands          `cmd:"" help:"Run swarms on an emulated network, and judge them."`
+	Init          initCommand          `cmd:"" help:"Create a run and the folder of its first coordinator, and print an invite."`
+	Invite        inviteCommand        `cmd:"" help:"Print another invite for volunteers."`
+	Pause         pauseCommand         `cmd:"" help:"Hold a run before its next step. Trainers wait."`
+	Resume        resumeCommand        `cmd:"" help:"Let a paused or stopped run go on."`
+	Stop          stopCommand          `cmd:"" help:"End a run before its next step. Trainers exit."`
+	Set           setCommand           `cmd:"" help:"Change a run's deadline or learning rate, from its next step on."`
+	Revoke        revokeCommand        `cmd:"" help:"Put a peer out of the run, within seconds and for good."`
+	Retire        retireCommand        `cmd:"" help:"Take the vote of a coordinator that is gone for good."`
+	Backup        backupCommand        `cmd:"" help:"Save a run's ledger and keys to a file."`
+	Restore       restoreCommand       `cmd:"" help:"Rebuild a run from a backup, when most of its coordinators are lost."`
+	Completion    completionCommand    `cmd:"" help:"Print what makes a shell complete commands and flags."`
 }
 
 func main() {

@@ -57,6 +57,19 @@ func (c peersCommand) Run(ctx context.Context) error {
 	return printAs(c.JSON, slices.DeleteFunc(peers, func(p observe.Standing) bool { return p.State == observe.Departed && !c.All }), terminal.Peers)
 }
 
+type contributionsCommand struct {
+	Dir  string `required:"" type:"path" help:"A coordinator's folder."`
+	JSON bool   `help:"Print JSON."`
+}
+
+func (c contributionsCommand) Run(ctx context.Context) error {
+	var contributions []observe.Contribution
+	if err := askCoordinator(ctx, c.Dir, "/contributions", &contributions); err != nil {
+		return err
+	}
+	return printAs(c.JSON, contributions, terminal.Contributions)
+}
+
 type receiptsCommand struct {
 	Dir   string `required:"" type:"path" help:"A coordinator's folder."`
 	Last  uint64 `default:"10" help:"How many steps of each stage. 0: all that the ledger keeps."`

@@ -85,7 +85,7 @@ func TestEveryCoordinatorShowsTheRun(t *testing.T) {
 	var trainers sync.WaitGroup
 	handIn := func(name string) {
 		trainers.Go(func() {
-			if _, err := (trainer.Client{Socket: filepath.Join(dir, name, trainer.SocketName)}).Average(t.Context(), 1, input, 1); err != nil {
+			if _, err := (trainer.Client{Socket: filepath.Join(dir, name, trainer.SocketName), Loss: new(float32(2.5))}).Average(t.Context(), 1, input, 1); err != nil {
 				t.Error(err)
 			}
 		})
@@ -98,6 +98,11 @@ func TestEveryCoordinatorShowsTheRun(t *testing.T) {
 
 	for name, address := range map[string]string{"first": first, "second": second} {
 		eventuallyServes(t, "http://"+usualPageAddress("", address)+"/metrics", `swarmweave_rounds_total{outcome="committed"} 1`)
+		eventuallyServes(t, "http://"+usualPageAddress("", address)+"/metrics", "swarmweave_loss 2.5\n")
+		eventuallyServes(t, "http://"+usualPageAddress("", address)+"/metrics", "swarmweave_samples_total 2\n")
+		eventuallyServes(t, "http://"+usualPageAddress("", address)+"/api/contributions", `"name":"ben","steps":1,"samples":1,"share":0.5`)
+		eventuallyPrints(t, dir, "The loss was 2.5 in step 1.", "status", "--dir="+name)
+		eventuallyPrints(t, dir, "50.0%", "contributions", "--dir="+name)
 		eventuallyPrints(t, dir, ", at step 2 under plan", "status", "--dir="+name)
 		eventuallyPrints(t, dir, `"rounds": 1`, "peers", "--json", "--dir="+name)
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/observe/page"
 	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/transport/local"
@@ -38,6 +39,7 @@ func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server,
 		asJSON(func(ctx context.Context) ([]*trainer.Receipt, error) { return c.receipts(ctx, last) })(w, r)
 	})
 	routes.Handle("GET /plans", asJSON(c.plans))
+	routes.Handle("GET /contributions", asJSON(c.contributions))
 	routes.HandleFunc("POST "+ControlsPath, c.serveControls)
 	page.Mount(routes, watched)
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: ledgerTimeout}
@@ -94,4 +96,9 @@ func (c *Coordinator) plans(ctx context.Context) ([]trainer.Plan, error) {
 		plans[i] = view.Plan(plan)
 	}
 	return plans, err
+}
+
+func (c *Coordinator) contributions(ctx context.Context) ([]observe.Contribution, error) {
+	lines, err := c.ledger.Contributions(ctx)
+	return observe.ContributionsIn(lines), err
 }

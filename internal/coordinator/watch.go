@@ -16,6 +16,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
+// creditEvery is how many glances share one sum of the contributions, for which up to a minute's receipts are read.
+const creditEvery = 20
+
 // A watcher keeps this coordinator's record of the run. Readers take its lock and never the conductor's, so no
 // number of them can hold a round up. Every coordinator has its own record, which therefore outlasts a takeover.
 type watcher struct {
@@ -33,8 +36,12 @@ func (w *watcher) run(ctx context.Context) {
 	seen := make(chan struct{}, 1)
 	defer close(seen)
 	w.running.Go(func() {
+		glances := 0
 		for range seen {
-			w.readLedger(ctx)
+			if w.readLedger(ctx); glances%creditEvery == 0 {
+				w.readContributions(ctx)
+			}
+			glances++
 		}
 	})
 	for every, lookedAt := observe.Every(nil), time.Now(); ; {
@@ -131,6 +138,14 @@ func (w *watcher) readLedger(ctx context.Context) {
 		for _, plan := range plans {
 			w.WithRecord(func(r *observe.Record) { r.Planned(time.Now(), plan) })
 		}
+	}
+}
+
+func (w *watcher) readContributions(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	if lines, err := w.ledger.Contributions(ctx); err == nil {
+		w.WithRecord(func(r *observe.Record) { r.Credited(lines) })
 	}
 }
 

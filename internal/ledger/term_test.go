@@ -14,6 +14,8 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -167,6 +169,29 @@ func TestTheStoreStaysBounded(t *testing.T) {
 	testkit.Check(t, storeReceipt(t, term, receipt(0, 60, 30)))
 	testkit.Check(t, storeReceipt(t, term, receipt(2, 51, 26))) // A kept plan can still be used.
 	testkit.Check(t, storePlan(t, term, &pb.Plan{Version: 31, FirstStep: 61}))
+}
+
+func TestContributionsOutlastTheirReceipts(t *testing.T) {
+	t.Parallel()
+	l, _, term := lead(newRun(t, 1))
+	keep := retention{Retention: records.Retention{ReceiptsPerStage: 2, ReceiptBytes: 1 << 20, NewestPlans: 1}}
+	testkit.Check(t, storePlan(t, term, &pb.Plan{Version: 1}))
+	for step := uint64(1); step <= 10; step++ {
+		for stage := range uint32(2) {
+			r := receipt(stage, step, 1)
+			r.Members = []*pb.Receipt_Member{{Id: 1, Name: "ada", Weight: 3}}
+			r.Slices = []*pb.Slice{{Owner: 1, To: 1}, {Owner: 2, From: 1, To: 4}}
+			testkit.Check(t, storeReceipt(t, term, r))
+		}
+		if step%4 == 0 {
+			testkit.Check(t, settle(t, func(ctx context.Context) error { return l.maintain(ctx, keep) }))
+		}
+	}
+	got := &pb.Account{Lines: testkit.Must(l.Contributions(within(t, longWait)))}
+	want := &pb.Account{Lines: []*pb.Account_Line{{Id: 1, Name: "ada", Steps: 20, Weight: 60, Aggregated: 5}, {Id: 2, Aggregated: 15}}}
+	if !proto.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
 }
 
 func TestReceiptsAreKeptWhileATieStands(t *testing.T) {

@@ -19,7 +19,8 @@ type Overview struct {
 	Step uint64 `json:"step"`
 	Plan uint64 `json:"plan"`
 
-	Health Health `json:"health"`
+	Health   Health   `json:"health"`
+	Learning Learning `json:"learning"`
 	// InTouch says that a conductor has been seen lately.
 	InTouch bool `json:"in_touch"`
 	// Pacing is the round that the last step waited for longest, or nil.
@@ -78,6 +79,7 @@ func (r *Record) Overview(now time.Time, coordinators []string) Overview {
 	o.Pacing = r.pacing(o.Step - 1)
 	o.Archive = r.archive(now)
 	o.Health = r.health(now, o)
+	o.Learning = r.learning(o.Health.Verdict)
 	return o
 }
 

@@ -37,6 +37,10 @@ type Record struct {
 	lastPlan  *pb.Plan
 	notes     []Note
 	totals    Totals
+
+	samples       float64
+	lossCurve     []Loss
+	contributions []Contribution
 }
 
 // A turn is one step of one stage.

@@ -24,6 +24,8 @@ type Round struct {
 	Diverged []string `json:"diverged,omitempty"`
 	Aborted  string   `json:"aborted,omitempty"`
 	Pace     *Pace    `json:"pace,omitempty"`
+
+	samplesSoFar float64 // in the first stage, with its own
 }
 
 func newRound(receipt *pb.Receipt) *Round {
@@ -74,6 +76,7 @@ func (r *Record) Decided(now time.Time, receipt *pb.Receipt) {
 		timeline.close(round, receipt)
 	}
 	r.totals.count(round)
+	r.learn(round, receipt)
 	if round.Aborted != "" {
 		r.note(round, Who{}, "The round aborted: "+round.Aborted)
 	}

@@ -1382,6 +1382,8 @@ type HandIn struct {
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Why the trainer's input was refused. The peer then sits the step out.
 	Refused string `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The trainer's, if it gave one. It is only shown.
+	Loss *float32 `protobuf:"fixed32,100,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
 	// The Euclidean norm of the trainer's vector.
 	Norm          float32 `protobuf:"fixed32,80,opt,name=norm,proto3" json:"norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1451,6 +1453,13 @@ func (x *HandIn) GetRefused() string {
 		return x.Refused
 	}
 	return ""
+}
+
+func (x *HandIn) GetLoss() float32 {
+	if x != nil && x.Loss != nil {
+		return *x.Loss
+	}
+	return 0
 }
 
 func (x *HandIn) GetNorm() float32 {
@@ -2184,14 +2193,16 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aunheard\x18\x05 \x01(\bR\aunheard\x12\"\n" +
 	"\rround_trip_us\x18\x06 \x01(\rR\vroundTripUs\x12'\n" +
 	"\x0fdelivered_bytes\x18\a \x01(\rR\x0edeliveredBytesB\t\n" +
-	"\a_lag_ms\"\xa4\x01\n" +
+	"\a_lag_ms\"\xc6\x01\n" +
 	"\x06HandIn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
-	"\arefused\x18\x04 \x01(\tR\arefused\x12\x12\n" +
-	"\x04norm\x18P \x01(\x02R\x04norm\"1\n" +
+	"\arefused\x18\x04 \x01(\tR\arefused\x12\x17\n" +
+	"\x04loss\x18d \x01(\x02H\x00R\x04loss\x88\x01\x01\x12\x12\n" +
+	"\x04norm\x18P \x01(\x02R\x04normB\a\n" +
+	"\x05_loss\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xc8\x06\n" +
@@ -2366,6 +2377,7 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_control_proto_msgTypes[10].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[15].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1034,6 +1034,59 @@ func (x *Receipt) GetNorm() float64 {
 	return 0
 }
 
+// An Account is what each peer has given to one stage, up to some step: see package credit.
+type Account struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastStep      uint64                 `protobuf:"varint,1,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	Lines         []*Account_Line        `protobuf:"bytes,2,rep,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Account) Reset() {
+	*x = Account{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Account) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Account) ProtoMessage() {}
+
+func (x *Account) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Account.ProtoReflect.Descriptor instead.
+func (*Account) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Account) GetLastStep() uint64 {
+	if x != nil {
+		return x.LastStep
+	}
+	return 0
+}
+
+func (x *Account) GetLines() []*Account_Line {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
 type Plan_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peers         []uint64               `protobuf:"fixed64,1,rep,packed,name=peers,proto3" json:"peers,omitempty"`
@@ -1043,7 +1096,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1108,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1140,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1152,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,15 +1183,17 @@ type Receipt_Member struct {
 	HandIn uint64                 `protobuf:"fixed64,4,opt,name=hand_in,json=handIn,proto3" json:"hand_in,omitempty"`
 	Weight float64                `protobuf:"fixed64,5,opt,name=weight,proto3" json:"weight,omitempty"`
 	// Its contribution was safe, but it did not report holding the result.
-	Unconfirmed   bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	OnDisk        bool `protobuf:"varint,7,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
+	Unconfirmed bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	OnDisk      bool `protobuf:"varint,7,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
+	// Its trainer's word, if the conductor heard any.
+	Loss          *float32 `protobuf:"fixed32,100,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1205,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,6 +1268,91 @@ func (x *Receipt_Member) GetOnDisk() bool {
 		return x.OnDisk
 	}
 	return false
+}
+
+func (x *Receipt_Member) GetLoss() float32 {
+	if x != nil && x.Loss != nil {
+		return *x.Loss
+	}
+	return 0
+}
+
+type Account_Line struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The committed steps that counted it, and its weight in them all.
+	Steps  uint64  `protobuf:"varint,3,opt,name=steps,proto3" json:"steps,omitempty"`
+	Weight float64 `protobuf:"fixed64,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	// Its slices in them all, in whole vectors.
+	Aggregated    float64 `protobuf:"fixed64,5,opt,name=aggregated,proto3" json:"aggregated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Account_Line) Reset() {
+	*x = Account_Line{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Account_Line) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Account_Line) ProtoMessage() {}
+
+func (x *Account_Line) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Account_Line.ProtoReflect.Descriptor instead.
+func (*Account_Line) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *Account_Line) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Account_Line) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Account_Line) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *Account_Line) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Account_Line) GetAggregated() float64 {
+	if x != nil {
+		return x.Aggregated
+	}
+	return 0
 }
 
 var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
@@ -1290,7 +1430,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xe1\a\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x83\b\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1316,7 +1456,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\rdisputed_step\x18= \x01(\x04R\fdisputedStep\x12*\n" +
 	"\x03tie\x18> \x03(\v2\x18.swarmweave.v1.VolunteerR\x03tie\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
-	"\x04norm\x18Z \x01(\x01R\x04norm\x1a\xae\x01\n" +
+	"\x04norm\x18Z \x01(\x01R\x04norm\x1a\xd0\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1324,7 +1464,20 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\ahand_in\x18\x04 \x01(\x06R\x06handIn\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\x01R\x06weight\x12 \n" +
 	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\x12\x17\n" +
-	"\aon_disk\x18\a \x01(\bR\x06onDisk*>\n" +
+	"\aon_disk\x18\a \x01(\bR\x06onDisk\x12\x17\n" +
+	"\x04loss\x18d \x01(\x02H\x00R\x04loss\x88\x01\x01B\a\n" +
+	"\x05_loss\"\xd3\x01\n" +
+	"\aAccount\x12\x1b\n" +
+	"\tlast_step\x18\x01 \x01(\x04R\blastStep\x121\n" +
+	"\x05lines\x18\x02 \x03(\v2\x1b.swarmweave.v1.Account.LineR\x05lines\x1ax\n" +
+	"\x04Line\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05steps\x18\x03 \x01(\x04R\x05steps\x12\x16\n" +
+	"\x06weight\x18\x04 \x01(\x01R\x06weight\x12\x1e\n" +
+	"\n" +
+	"aggregated\x18\x05 \x01(\x01R\n" +
+	"aggregated*>\n" +
 	"\x05Codec\x12\x11\n" +
 	"\rCODEC_FLOAT32\x10\x00\x12\x12\n" +
 	"\x0eCODEC_BFLOAT16\x10\x01\x12\x0e\n" +
@@ -1344,7 +1497,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Codec)(0),             // 0: swarmweave.v1.Codec
 	(Controls_State)(0),    // 1: swarmweave.v1.Controls.State
@@ -1358,38 +1511,41 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Drop)(nil),           // 9: swarmweave.v1.Drop
 	(*Scale)(nil),          // 10: swarmweave.v1.Scale
 	(*Receipt)(nil),        // 11: swarmweave.v1.Receipt
-	(*Plan_Group)(nil),     // 12: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 13: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 14: swarmweave.v1.Receipt.Member
-	(*WeightsFile)(nil),    // 15: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 16: swarmweave.v1.Pipeline
-	(*Rollback)(nil),       // 17: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 18: swarmweave.v1.Sketch
+	(*Account)(nil),        // 12: swarmweave.v1.Account
+	(*Plan_Group)(nil),     // 13: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 14: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 15: swarmweave.v1.Receipt.Member
+	(*Account_Line)(nil),   // 16: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 17: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 18: swarmweave.v1.Pipeline
+	(*Rollback)(nil),       // 19: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 20: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	15, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	16, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	17, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	18, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Settings.codec:type_name -> swarmweave.v1.Codec
 	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	13, // 5: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	14, // 5: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
 	6,  // 6: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	2,  // 7: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
 	0,  // 8: swarmweave.v1.Receipt.codec:type_name -> swarmweave.v1.Codec
-	14, // 9: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	15, // 9: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
 	8,  // 10: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	8,  // 11: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	9,  // 12: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	17, // 13: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	18, // 14: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	19, // 13: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	20, // 14: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
 	5,  // 15: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
 	10, // 16: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	12, // 17: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 17: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	13, // 18: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -1401,13 +1557,14 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
+	file_swarmweave_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

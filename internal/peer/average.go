@@ -68,7 +68,7 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 		return "", err
 	}
 	file, input, err := c.inspect(inspector)
-	input.Sketch = sketchOf(c.Sketch)
+	input.Sketch, input.Loss = sketchOf(c.Sketch), c.Loss
 	c.mu.Lock()
 	done()
 	now := time.Now()

@@ -84,6 +84,7 @@ class Receipt(Message):
     codec: str
     history: str
     learning_rate_factor: float
+    loss: float | None = None
     aborted: str = ""
     rolled_back_to: int | None = None
 

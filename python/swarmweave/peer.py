@@ -22,6 +22,7 @@ DEFAULT_DIR = "swarmweave-peer"
 DEFAULT_TIMEOUT_S = 3600.0
 START_TIMEOUT_S = 60.0
 POLL_S = 0.05
+LARGEST_LOSS = 1e38  # it travels as a float32
 
 # One array or tensor, or a list, tuple or dict of them.
 Tensors = TypeVar("Tensors")
@@ -176,7 +177,7 @@ class Peer:
                     raise Timeout(f"no samples for {self.client.timeout_s:g} s: {error}") from error
 
     @contextlib.contextmanager
-    def packed(self, tensors: vectors.Named, weight: float) -> Iterator[Json]:
+    def packed(self, tensors: vectors.Named, weight: float, loss: float | None = None) -> Iterator[Json]:
         """Gives the fields of a request that hands in the tensors, whose shapes must have been checked."""
         if not 0 <= weight < math.inf:
             raise BadInput(f"the weight is {weight}: give a finite one, from 0 up")
@@ -186,7 +187,8 @@ class Peer:
         self._values = self._values or self.placed().values
         vector = self._spare_inputs.pop() if self._spare_inputs else vectors.Input(self._values)
         vector.fill(tensors)
-        yield {"input": vector.path, "weight": float(weight)}
+        loss = loss if loss is not None and abs(loss) < LARGEST_LOSS else None  # nor a NaN
+        yield {"input": vector.path, "weight": float(weight), "loss": loss}
         self._spare_inputs.append(vector)  # not after an error, when the peer may still be reading it
 
     def _prepare(

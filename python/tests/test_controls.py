@@ -85,3 +85,15 @@ def test_a_pause_outlasts_the_timeout_and_a_stop_ends_the_script(swarm_of, tmp_p
     ended = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
     assert (ended.returncode, "Traceback" in ended.stderr) == (0, False)
     assert f"ended the run after step {last}" in ended.stderr
+
+
+def test_a_receipt_has_the_mean_loss_of_those_who_gave_one(swarm_of, together):
+    _, *peers = swarm_of(None, "ada", "ben", "cai")
+    optimizers = [wrap(peer) for peer in peers]
+
+    def step(optimizer, weight, loss):
+        optimizer.part.module(torch.randn(3, 4)).square().mean().backward()
+        return optimizer.step(weight=weight, loss=loss).loss
+
+    assert together(step, optimizers, [3, 1, 2], [torch.ones(2, requires_grad=True), 5.0, None]) == [2.0] * 3
+    assert together(step, optimizers, [3, 1, 2], [torch.nan, 1e300, None]) == [None] * 3

@@ -33,6 +33,7 @@ def test_a_peer_that_is_moved_takes_over_its_new_stages_state(swarm_of, together
         while stage.steps < last_step[0] and peer not in leaver:
             part, work = stage.part, stage.step()
             if work.receipt and stage.part is part:
+                assert (work.receipt.loss is not None) == (work.stage == 1)
                 stages_of[peer].append(work.stage)
                 digests[work.stage, stage.steps].add(part.digest())
         if peer in leaver:

@@ -19,6 +19,7 @@ type Input struct {
 	norm float32
 	// Sketch is of the state on which it was computed. It may be nil.
 	Sketch *pb.Sketch
+	Loss   *float32 // likewise
 	// With a lossy codec: the coded vector that source reads, and what the coding lost.
 	coded, rest *scratch
 }

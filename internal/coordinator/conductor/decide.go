@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -143,7 +144,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 		holds, onDisk := seat.Confirms()
 		receipt.Members = append(receipt.Members, &pb.Receipt_Member{
 			Id: seat.id, Name: seat.name, Group: uint32(seat.group), HandIn: seat.Contribution().HandIn, Weight: seat.Weight(),
-			Unconfirmed: !holds, OnDisk: onDisk,
+			Unconfirmed: !holds, OnDisk: onDisk, Loss: cmp.Or(seat.handIn(), &pb.HandIn{}).Loss,
 		})
 	}
 	return receipt

@@ -56,6 +56,7 @@ func revokedKey(id identity.ID) string   { return revokedPrefix + number(id) }
 func usesKey(ticket uint64) string      { return "uses/" + number(ticket) }
 func withdrawnKey(ticket uint64) string { return "withdrawn/" + number(ticket) }
 
+func accountKey(stage uint32) string      { return "account/" + number(uint64(stage)) }
 func firstWeightsKey(stage uint32) string { return "first-weights/" + number(uint64(stage)) }
 
 const numberDigits = 16

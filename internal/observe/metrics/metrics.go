@@ -67,6 +67,7 @@ func OfRun(look func() observe.Overview) http.Handler {
 		s.gauge("plan", "The newest plan's version.", float64(o.Plan))
 		s.gauge("deadline_seconds", "The deadline of the newest plan's steps.", o.DeadlineS)
 		s.gauge("learning_rate_factor", "The organiser's factor on the learning rate.", o.LearningRateFactor)
+		s.learning(o.Learning)
 		for state, count := range o.Peers {
 			s.gauge("peers", "Peers by state.", float64(count), "state", state)
 		}
@@ -83,6 +84,14 @@ func OfRun(look func() observe.Overview) http.Handler {
 			s.stage(stage, "stage", strconv.Itoa(index))
 		}
 	}).handler()
+}
+
+func (s sheet) learning(l observe.Learning) {
+	s.put(prometheus.CounterValue, "samples_total", "The weights of the first stage's committed hand-ins.", l.Samples, nil)
+	s.gauge("samples_per_second", "The same a second, over the last few steps.", l.SamplesPerS)
+	if len(l.Losses) > 0 {
+		s.gauge("loss", "The weighted mean of the losses that the trainers last gave.", l.Losses[len(l.Losses)-1].Loss)
+	}
 }
 
 func (s sheet) stage(stage observe.Stage, labels ...string) {

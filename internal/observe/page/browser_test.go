@@ -102,6 +102,8 @@ func (b browser) counts(selector string, want int) {
 func (b browser) tour(url string) {
 	b.do(chromedp.Navigate(url))
 	b.sees("Healthy", "Step 2 waited for stage 0: the 10 Mbit/s uplink of peer-0-0.", "Stage 7", "1.10 × floor", hostile+" was dropped")
+	b.sees("Microbatches a second\n3.6", "Loss\n2.5\nin step 2")
+	b.counts(".lines path", 1)
 	b.counts(".stage", 8)
 	b.counts(".bar i.floor", 16)
 
@@ -124,6 +126,9 @@ func (b browser) tour(url string) {
 	b.click(`[data-sort="name"]`)
 	b.sees("Name ↑")
 	b.has(`document.querySelector("tbody a").innerText`, "peer-5-7")
+
+	b.click(`nav a[href="#contributions"]`)
+	b.sees("What 640 volunteers gave", "Vectors aggregated")
 
 	b.click(`nav a[href="#plans"]`)
 	b.sees("Peers in each stage", "640")

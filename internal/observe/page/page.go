@@ -55,6 +55,7 @@ func Mount(routes *http.ServeMux, source Source) {
 		})
 	}
 	answer("peers", func(r *observe.Record, _ *http.Request) any { return r.Standings() })
+	answer("contributions", func(r *observe.Record, _ *http.Request) any { return r.Contributions() })
 	answer("plans", func(r *observe.Record, _ *http.Request) any { return r.Plans() })
 	answer("peer/{id}", func(r *observe.Record, request *http.Request) any { return r.Peer(numberIn(request, "id", 16)) })
 	answer("round/{stage}/{step}", func(r *observe.Record, request *http.Request) any {
@@ -72,7 +73,7 @@ func numberIn(request *http.Request, name string, base int) uint64 {
 func allAnswers(source Source) (body []byte) {
 	answers := map[string]any{"overview": source.Overview()}
 	source.WithRecord(func(r *observe.Record) {
-		answers["peers"], answers["plans"] = r.Standings(), r.Plans()
+		answers["peers"], answers["plans"], answers["contributions"] = r.Standings(), r.Plans(), r.Contributions()
 		for _, peer := range r.Peers() {
 			answers["peer/"+peer.ID] = peer
 		}
@@ -119,7 +120,7 @@ var document = sync.OnceValue(func() []byte {
 		sum := sha256.Sum256(content)
 		return "'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
 	}
-	style, script := join("page.css"), join("elements.js", "overview.js", "round.js", "peers.js", "plans.js", "main.js")
+	style, script := join("page.css"), join("elements.js", "overview.js", "learning.js", "round.js", "peers.js", "plans.js", "main.js")
 	policy := fmt.Appendf(nil, "default-src 'none'; connect-src 'self'; img-src data:; style-src %s; script-src %s", hash(style), hash(script))
 	html := join("page.html")
 	for mark, content := range map[string][]byte{"{{policy}}": policy, "{{style}}": style, "{{script}}": script} {

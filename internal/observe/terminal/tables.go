@@ -37,6 +37,12 @@ func Run(to io.Writer, o observe.Overview) error {
 	for _, concern := range o.Health.Concerns {
 		fmt.Fprintln(to, "!", concern)
 	}
+	if losses := o.Learning.Losses; len(losses) > 0 {
+		fmt.Fprintf(to, "The loss was %.4g in step %d.\n", losses[len(losses)-1].Loss, losses[len(losses)-1].Step)
+	}
+	if l := o.Learning; l.SamplesPerS > 0 {
+		fmt.Fprintf(to, "It trains on %s %s a second.\n", observe.Figure(l.SamplesPerS), l.Unit)
+	}
 	if p := o.Pacing; p != nil {
 		fmt.Fprintf(to, "Step %d waited for stage %d: %s.\n%s\n", p.Step, p.Stage, p.Pace.Text, p.Pace.Advice)
 	}
@@ -84,6 +90,15 @@ func Peers(to io.Writer, peers []observe.Standing) error {
 			stage = "-"
 		}
 		t.row(p.Name, p.ID, p.State, stage, observe.Figure(p.UpMbit), observe.Figure(p.DownMbit), percent(float64(p.Share)), p.Rounds, p.Missed, p.Remark)
+	}
+	return t.Flush()
+}
+
+// Contributions writes a line on each volunteer.
+func Contributions(to io.Writer, contributions []observe.Contribution) error {
+	t := newTable(to, "NAME", "ID", "STEPS", "SAMPLES", "OF ALL", "VECTORS AGGREGATED")
+	for _, c := range contributions {
+		t.row(c.Name, c.ID, c.Steps, observe.Figure(c.Samples), percent(c.Share), observe.Figure(c.Aggregated))
 	}
 	return t.Flush()
 }

@@ -20,7 +20,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		Stage: int(r.Stage), Step: r.Step, Plan: r.Plan, Attempt: int(r.Attempt), Epoch: r.Epoch, Values: r.Values,
 		Codec: vector.Codec(r.Codec).String(), Slices: slicesOf(r, r.Slices), FirstSlices: slicesOf(r, r.FirstSlices),
 		Digest: hex.EncodeToString(r.Digest), Aborted: r.Aborted, ElapsedS: float64(r.ElapsedMs) / 1000,
-		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1),
+		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1), Loss: Loss(r),
 	}
 	for _, m := range r.Members {
 		receipt.Members = append(receipt.Members, trainer.Member{
@@ -35,6 +35,21 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		receipt.Dropped = append(receipt.Dropped, trainer.Drop{ID: identity.FormatID(d.Id), Name: d.Name, Reason: Reason(d.Reason), Detail: d.Detail})
 	}
 	return receipt
+}
+
+// Loss is the weighted mean of those that a receipt's members gave, or nil.
+func Loss(r *pb.Receipt) *float64 {
+	var mean, weight float64
+	for _, m := range r.Members {
+		if m.Loss != nil && m.Weight > 0 {
+			weight += m.Weight
+			mean += (float64(*m.Loss) - mean) * (m.Weight / weight) // a sum of products could overflow
+		}
+	}
+	if weight == 0 {
+		return nil
+	}
+	return &mean
 }
 
 // Reason is the word for why a peer was dropped.

@@ -55,20 +55,26 @@ class Optimizer(torch.optim.Optimizer):
         return self._replica.current().step
 
     def step(  # type: ignore[override]
-        self, closure: Callable[[], Any] | None = None, *, weight: float | None = None
+        self,
+        closure: Callable[[], Any] | None = None,
+        *,
+        weight: float | None = None,
+        loss: torch.Tensor | float | None = None,
     ) -> Receipt | None:
         """Hands in the gradients, and updates the model with the average. `weight` is usually the batch's size.
 
         Returns the step's receipt, or None if the step did not commit with this peer in it: the peer was late or its
         gradient had a NaN, or the step aborted. That is logged, and the model is current all the same.
-        A closure is called once, to compute the gradients.
+        A closure is called once, to compute the gradients. `loss`, or else the closure's, is shown to the organiser.
         """
         if closure is not None:
             if not callable(closure):
                 raise TypeError("give the weight by its name: step(weight=...)")
             with torch.enable_grad():
-                closure()
-        receipt = self._replica.step(self.weight if weight is None else weight)
+                computed = closure()
+            loss = computed if loss is None and isinstance(computed, torch.Tensor | float) else loss
+        mean_loss = None if loss is None else torch.as_tensor(loss).detach().float().mean().item()
+        receipt = self._replica.step(self.weight if weight is None else weight, mean_loss)
         self._replica.catch_up()
         hand_ins = [member.hand_in for member in receipt.members if member.weight > 0] if receipt else []
         if len(set(hand_ins)) < len(hand_ins):

@@ -74,7 +74,7 @@ class Replica:
             else:
                 self._apply(reply)
 
-    def step(self, weight: float) -> Receipt | None:
+    def step(self, weight: float, loss: float | None = None) -> Receipt | None:
         """Hands in the part's gradients, and applies the average. Returns the receipt, if the step committed with them.
 
         Catch up before the next gradient is computed.
@@ -83,7 +83,7 @@ class Replica:
             self.verify()
             if self.state:
                 self._reloads = 0
-                return self._apply(self._average(self.state.step + 1, weight))
+                return self._apply(self._average(self.state.step + 1, weight, loss))
         except (Aborted, Dropped, Stale, Unavailable) as error:
             self.tolerate(error)
         self.catch_up()
@@ -121,8 +121,8 @@ class Replica:
                 raise Timeout(f"no step for {self.peer.client.timeout_s:g} s: {error}") from error
             time.sleep(1)
 
-    def _average(self, step: int, weight: float) -> Json:
-        with self.peer.packed(usage.to_average(self.part), weight) as hand_in:
+    def _average(self, step: int, weight: float, loss: float | None) -> Json:
+        with self.peer.packed(usage.to_average(self.part), weight, loss) as hand_in:
             try:
                 return self.call("average", step=step, sketch=self._seal.sketch, **hand_in)
             except BadInput as error:

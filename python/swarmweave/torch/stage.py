@@ -99,7 +99,7 @@ class Stage:
         for parameter in self.part.parameters().values():
             if parameter.grad is not None:
                 parameter.grad.div_(max(1, finished))
-        work.receipt = replica.step(finished)
+        work.receipt = replica.step(finished, sum(work.losses) / len(work.losses) if work.losses else None)
         return work
 
     def _forward(self, work: Work, microbatch: int, data: bytearray, last: bool) -> tuple[torch.Tensor, torch.Tensor]:

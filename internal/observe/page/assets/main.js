@@ -20,13 +20,14 @@ async function view(run) {
     }
     case "peers": return ["peers", peersView(await ask("peers"))];
     case "peer": return ["peers", peerView(await ask(`peer/${encodeURIComponent(first || 0)}`))];
+    case "contributions": return ["contributions", contributionsView(run, await ask("contributions"))];
     case "plans": return ["plans", plansView(await ask("plans"))];
     default: return ["overview", overviewView(run)];
   }
 }
 
 function frame(run, tab, content) {
-  const tabs = {overview: "Overview", round: "Timeline", peers: "Peers", plans: "Plans"};
+  const tabs = {overview: "Overview", round: "Timeline", peers: "Peers", contributions: "Contributions", plans: "Plans"};
   return h("div", {id: "page", "data-shows": location.hash},
     h("nav",
       h("b", "Swarmweave"), h(`span.run.${run.health.verdict}`, h("i.dot"), run.name),

@@ -6,6 +6,7 @@ function overviewView(run) {
   return [
     verdictCard(run),
     tiles(run),
+    lossCard(run),
     card("Stages", "Each bar is the time that one peer's link needs in a round. Orange ones hold the rest back.", stageCards(run)),
     roundsCard(run),
     card("Lately", "Drops and aborts, newest first.", notes(run)),
@@ -31,6 +32,7 @@ function tiles(run) {
   const up = run.coordinators.filter(c => c.state !== "missing"), conducting = up.find(c => c.state === "conducting");
   return h("section.tiles",
     tile("Step", run.step || "–", `under plan ${run.plan || "–"}`),
+    learningTiles(run),
     tile("Median wait", run.wait_s ? duration(run.wait_s) : "–", `the deadline is ${duration(run.deadline_s)}`),
     tile("Wait / floor", run.ratio ? run.ratio.toFixed(2) : "–", "1 is all that the links allow"),
     tile("Peers at work", member.toLocaleString("en"), away.join(", ") || "nobody is left out"),

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/ledger/credit"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -26,13 +27,15 @@ type Run struct {
 	Glance       *pb.Glance
 	Coordinators []string
 
+	accounts []*pb.Account
+
 	mu     sync.Mutex
 	record *observe.Record
 }
 
 // New returns a run that is about to begin step 1. Peer i of stage s is named "peer-s-i".
 func New(stages, seats int) *Run {
-	r := &Run{Now: time.Unix(1.8e9, 0), Coordinators: []string{"a:7300", "b:7300", "c:7300"}}
+	r := &Run{Now: time.Unix(1.8e9, 0), Coordinators: []string{"a:7300", "b:7300", "c:7300"}, accounts: make([]*pb.Account, stages)}
 	r.record = observe.New(&pb.Settings{Name: "staged", Stages: uint32(stages), DeadlineMs: 120_000, Pipeline: &pb.Pipeline{Microbatches: 100}})
 	r.Glance = &pb.Glance{Epoch: 1, VectorBytes: VectorBytes, Coordinators: r.Coordinators}
 	for index := range stages {
@@ -119,10 +122,14 @@ func (r *Run) Decide(aborted string) {
 			if seat.HandedInMs, seat.DroppedMs = nil, 0; seat.Drop != nil {
 				receipt.Dropped = append(receipt.Dropped, seat.Drop)
 			} else {
-				receipt.Members = append(receipt.Members, &pb.Receipt_Member{Id: seat.Id, Name: seat.Name, Weight: 2})
+				receipt.Members = append(receipt.Members, &pb.Receipt_Member{Id: seat.Id, Name: seat.Name, Weight: 2, Loss: new(1 + 3/float32(stage.Step))})
 			}
 		}
-		r.WithRecord(func(record *observe.Record) { record.Decided(r.Now, receipt) })
+		r.accounts[index] = credit.Add(r.accounts[index], []*pb.Receipt{receipt})
+		r.WithRecord(func(record *observe.Record) {
+			record.Decided(r.Now, receipt)
+			record.Credited(credit.Total(r.accounts...))
+		})
 		stage.Step, stage.Attempt, stage.ElapsedMs = stage.Step+1, 1, nil
 	}
 	r.Show()

@@ -1,0 +1,77 @@
+// Package credit adds receipts up to what each volunteer has given to a run, so that the sums outlast the receipts. It is pure.
+package credit
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// mostLines bounds a stage's record. Beyond it, those who gave least are forgotten.
+const mostLines = 20_000
+
+// Add returns a stage's account, which may be nil, after some more of its receipts. It skips those that it has had.
+func Add(account *pb.Account, receipts []*pb.Receipt) *pb.Account {
+	sums, lastStep := linesOf(account), account.GetLastStep()
+	for _, receipt := range receipts {
+		if receipt.Step > lastStep {
+			lastStep = receipt.Step
+			sums.addReceipt(receipt)
+		}
+	}
+	if lastStep == account.GetLastStep() {
+		return account
+	}
+	return &pb.Account{LastStep: lastStep, Lines: sums.sorted()[:min(len(sums), mostLines)]}
+}
+
+// Total has one line for each volunteer of some stages' accounts, those who gave most first.
+func Total(accounts ...*pb.Account) []*pb.Account_Line { return linesOf(accounts...).sorted() }
+
+type lines map[uint64]*pb.Account_Line
+
+func linesOf(accounts ...*pb.Account) lines {
+	sums := lines{}
+	for _, account := range accounts {
+		for _, line := range account.GetLines() {
+			sums.add(line)
+		}
+	}
+	return sums
+}
+
+func (l lines) add(more *pb.Account_Line) {
+	if l[more.Id] == nil {
+		l[more.Id] = &pb.Account_Line{Id: more.Id}
+	}
+	sum := l[more.Id]
+	sum.Name = cmp.Or(more.Name, sum.Name)
+	sum.Steps, sum.Weight, sum.Aggregated = sum.Steps+more.Steps, sum.Weight+more.Weight, sum.Aggregated+more.Aggregated
+}
+
+// addReceipt adds nothing for an abort, which has neither members nor slices.
+func (l lines) addReceipt(receipt *pb.Receipt) {
+	for _, member := range receipt.Members {
+		l.add(&pb.Account_Line{Id: member.Id, Name: member.Name, Steps: 1, Weight: member.Weight})
+	}
+	var chunks uint32
+	for _, slice := range receipt.Slices {
+		chunks = max(chunks, slice.To)
+	}
+	for _, slice := range receipt.Slices {
+		l.add(&pb.Account_Line{Id: slice.Owner, Aggregated: float64(slice.To-slice.From) / float64(chunks)})
+	}
+	for _, drop := range receipt.Dropped {
+		if line := l[drop.Id]; line != nil { // an owner need not be a member
+			line.Name = cmp.Or(line.Name, drop.Name)
+		}
+	}
+}
+
+func (l lines) sorted() []*pb.Account_Line {
+	return slices.SortedFunc(maps.Values(l), func(a, b *pb.Account_Line) int {
+		return cmp.Or(cmp.Compare(b.Weight, a.Weight), cmp.Compare(b.Aggregated, a.Aggregated), cmp.Compare(a.Id, b.Id))
+	})
+}

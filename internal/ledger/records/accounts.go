@@ -1,0 +1,52 @@
+package records
+
+import (
+	"context"
+	"errors"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/commonweal/swarmweave/internal/ledger/credit"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Contributions returns what each volunteer has given since the run began, as far as this coordinator's copy goes.
+func (b *Book) Contributions(ctx context.Context) ([]*pb.Account_Line, error) {
+	var accounts []*pb.Account
+	for stage := range b.Settings().Stages {
+		found, err := b.store.Read(ctx, clientv3.OpGet(accountKey(stage), clientv3.WithSerializable()))
+		if err != nil {
+			return nil, err
+		}
+		account, err := decode[pb.Account](found.Value(0))
+		if err == nil {
+			account, err = b.upToDate(ctx, stage, account)
+		}
+		if err != nil {
+			return nil, err
+		}
+		accounts = append(accounts, account)
+	}
+	return credit.Total(accounts...), nil
+}
+
+// settleAccounts enters every receipt in its stage's account, once.
+func (b *Book) settleAccounts(ctx context.Context) error {
+	for stage := range b.Settings().Stages {
+		var unread error
+		_, err := update(ctx, b, accountKey(stage), func(account *pb.Account) *pb.Account {
+			account, unread = b.upToDate(ctx, stage, account)
+			return account
+		})
+		if err != nil || unread != nil {
+			return errors.Join(err, unread)
+		}
+	}
+	return nil
+}
+
+// upToDate returns the account as it was if there is an error.
+func (b *Book) upToDate(ctx context.Context, stage uint32, account *pb.Account) (*pb.Account, error) {
+	receipts, err := readAll[pb.Receipt](ctx, b, receiptKey(stage, account.GetLastStep()+1), receiptKey(stage, never), clientv3.WithSerializable())
+	return credit.Add(account, receipts), err
+}

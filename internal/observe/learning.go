@@ -1,0 +1,106 @@
+package observe
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/observe/view"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const mostLosses = 500
+
+// Learning is how the training itself goes. Its samples are the weights of the first stage's hand-ins.
+type Learning struct {
+	// Unit is what a weight of 1 stands for: "samples", or in a pipeline "microbatches".
+	Unit string `json:"unit"`
+	// Samples are those of the rounds that the record has seen.
+	Samples     float64 `json:"samples"`
+	SamplesPerS float64 `json:"samples_per_s"`
+	// Losses are those of the last steps whose trainers gave any, oldest first.
+	Losses []Loss `json:"losses,omitempty"`
+}
+
+// A Loss is the weighted mean of a step's.
+type Loss struct {
+	Step uint64  `json:"step"`
+	Loss float64 `json:"loss"`
+}
+
+// learn takes a round's samples and loss from its receipt.
+func (r *Record) learn(round *Round, receipt *pb.Receipt) {
+	if round.Stage == 0 {
+		for _, member := range receipt.Members {
+			r.samples += member.Weight
+		}
+		round.samplesSoFar = r.samples
+	}
+	if loss := view.Loss(receipt); loss != nil && (len(r.lossCurve) == 0 || r.lossCurve[len(r.lossCurve)-1].Step < round.Step) {
+		r.lossCurve = push(r.lossCurve, Loss{round.Step, *loss}, mostLosses)
+	}
+}
+
+func (r *Record) learning(verdict string) Learning {
+	learning := Learning{Unit: "samples", Samples: r.samples, Losses: slices.Clone(r.lossCurve)}
+	if r.settings.Pipeline.GetMicrobatches() > 0 {
+		learning.Unit = "microbatches"
+	}
+	if verdict == Healthy || verdict == Strained {
+		learning.SamplesPerS = r.samplesPerS()
+	}
+	return learning
+}
+
+// samplesPerS is over the recent steps, or over more if those were too quick for the glances to time.
+func (r *Record) samplesPerS() (rate float64) {
+	const leastMs = 10_000
+	var last *Round
+	for _, first := range slices.Backward(r.rounds) {
+		if first.Stage != 0 || first.EndedAtMs == 0 {
+			continue
+		}
+		if last == nil {
+			last = first
+		}
+		tookMs := last.EndedAtMs - first.EndedAtMs
+		if tookMs > 0 {
+			rate = 1000 * (last.samplesSoFar - first.samplesSoFar) / float64(tookMs)
+		}
+		if tookMs >= leastMs && last.Step-first.Step >= recentSteps {
+			break
+		}
+	}
+	return rate
+}
+
+// A Contribution is what one volunteer has given since the run began.
+type Contribution struct {
+	Who
+	Steps uint64 `json:"steps"`
+	// Samples is the sum of its weights, and Share that as a part of everybody's.
+	Samples float64 `json:"samples"`
+	Share   float64 `json:"share"`
+	// Aggregated is how many whole vectors its slices add up to.
+	Aggregated float64 `json:"aggregated"`
+}
+
+// ContributionsIn puts the ledger's sums into the words of the page.
+func ContributionsIn(lines []*pb.Account_Line) []Contribution {
+	contributions, total := []Contribution{}, 0.0
+	for _, line := range lines {
+		total += line.Weight
+	}
+	for _, line := range lines {
+		c := Contribution{Who: whoIs(line.Id, line.Name), Steps: line.Steps, Samples: line.Weight, Aggregated: rounded(line.Aggregated)}
+		if total > 0 {
+			c.Share = line.Weight / total
+		}
+		contributions = append(contributions, c)
+	}
+	return contributions
+}
+
+// Credited takes the ledger's latest sums.
+func (r *Record) Credited(lines []*pb.Account_Line) { r.contributions = ContributionsIn(lines) }
+
+// Contributions lists the volunteers, those who gave most first.
+func (r *Record) Contributions() []Contribution { return append([]Contribution{}, r.contributions...) }

@@ -1,0 +1,34 @@
+// How the training goes, and who has given what to it.
+
+const lossText = loss => String(+loss.toPrecision(4));
+const capitalised = word => word[0].toUpperCase() + word.slice(1);
+
+function learningTiles({learning: {losses, unit, samples_per_s}, learning_rate_factor}) {
+  const last = losses?.at(-1);
+  return [
+    tile("Loss", last ? lossText(last.loss) : "–", last ? `in step ${last.step}` : "no trainer has given one"),
+    tile(`${capitalised(unit)} a second`, samples_per_s ? figure(samples_per_s) : "–", "over the last few steps"),
+    learning_rate_factor !== 1 && tile("Learning rate", `× ${learning_rate_factor}`, "set by the organiser"),
+  ];
+}
+
+function lossCard({learning: {losses}}) {
+  if (!(losses?.length > 1)) return null;
+  const first = losses[0].step, last = losses.at(-1).step;
+  const point = ({step, loss}, top) => `${(step - first) / (last - first)} ${1 - Math.max(0, loss) / top}`;
+  return card("Loss", "The mean of what each step's trainers gave, by their weights.",
+    plot(largest(losses, ({loss}) => loss), "", top =>
+      h("svg.lines", {viewBox: "0 0 1 1", preserveAspectRatio: "none"}, h("path.up", {d: `M${losses.map(loss => point(loss, top)).join("L")}`}))),
+    h("div.caption.ends", h("span", `Step ${first}`), h("span", `Step ${last}`)));
+}
+
+function contributionsView(run, contributions) {
+  const mostRows = 1000, {unit} = run.learning;
+  if (contributions.length === 0) return card("Contributions", "", nothing("No step has been counted yet."));
+  const row = (given, i) => h("tr", h("td.number", i + 1), h("td", peerLink(given)),
+    [given.steps.toLocaleString("en"), figure(given.samples), shareText(given.share), figure(given.aggregated)].map(cell => h("td.number", cell)));
+  return card(`What ${counted(contributions.length, "volunteer")} gave`, "Since the run began. It may be a few steps behind.",
+    table([h("th.number", "#"), h("th", "Name"), ["Steps", capitalised(unit), "Of all", "Vectors aggregated"].map(text => h("th.number", text))],
+      contributions.slice(0, mostRows).map(row)),
+    contributions.length > mostRows && nothing("`swarmweave contributions` lists the rest."));
+}
