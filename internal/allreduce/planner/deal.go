@@ -1,0 +1,162 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+)
+
+const (
+	// Owners are dealt the vector in this many portions at most, which is fine enough to level 64 of them.
+	portions = 1024
+	// Mirrors are dealt it in few, as each is one more flow, and one more line in the schedule.
+	mirrorPortions = 24
+)
+
+func free(slice allreduce.Slice) allreduce.Piece {
+	slice.Owner = forecast.Nobody
+	return allreduce.Piece{Slice: slice, Mirror: forecast.Nobody}
+}
+
+func hasMirror(layout forecast.Layout) bool {
+	return slices.ContainsFunc(layout, func(p allreduce.Piece) bool { return p.Mirror != forecast.Nobody })
+}
+
+// deal finds owners for the pieces that have none. It returns nil if there are such pieces, and no takers.
+func (s *Situation) deal(layout forecast.Layout, takers []int) forecast.Layout {
+	unowned := func(p allreduce.Piece) bool { return p.Owner == forecast.Nobody }
+	if !slices.ContainsFunc(layout, unowned) {
+		return layout
+	}
+	if len(takers) == 0 {
+		return nil
+	}
+	d := dealer{Situation: s, groups: s.Groups(), loads: s.Forecast(layout).Loads, portion: 1 + s.Chunks/portions}
+	return d.dealAll(layout, unowned, takers, func(p *allreduce.Piece, taker int) { p.Owner = taker })
+}
+
+// mirror names each owner's heirs in advance: those who would be dealt its pieces for a second result.
+// It returns nil if that changes nothing.
+func (s *Situation) mirror(plan Plan) forecast.Layout {
+	takers := s.takers()
+	unmirrored := func(p allreduce.Piece) bool { return p.Mirror == forecast.Nobody }
+	if len(takers) < 2 || !slices.ContainsFunc(plan.Layout, unmirrored) {
+		return nil
+	}
+	d := dealer{Situation: s, groups: s.Groups(), loads: slices.Clone(plan.Repeats), portion: 1 + s.Chunks/mirrorPortions}
+	return d.dealAll(plan.Layout, unmirrored, takers, func(p *allreduce.Piece, taker int) { p.Mirror = taker })
+}
+
+// A dealer gives out chunks a portion at a time, each to the taker whose links would then be done soonest.
+type dealer struct {
+	*Situation
+	groups  [][]int
+	loads   []float64
+	portion int
+}
+
+// A lot is pieces that are dealt together: some ranges of one owner, alike in each of some groups.
+// Such groups keep having one owner for a chunk, and so need no hop between them.
+type lot struct {
+	owner  int
+	groups []int
+	ranges []allreduce.Piece
+}
+
+func (l *lot) chunks() (sum int) {
+	for _, r := range l.ranges {
+		sum += r.Chunks()
+	}
+	return sum
+}
+
+// lots sorts pieces into lots, the largest first.
+func lots(pieces []allreduce.Piece) (all []*lot) {
+	groups := map[allreduce.Slice][]int{}
+	var ranges []allreduce.Piece
+	for _, piece := range pieces {
+		group := piece.Group
+		piece.Group = 0
+		if groups[piece.Slice] = append(groups[piece.Slice], group); len(groups[piece.Slice]) == 1 {
+			ranges = append(ranges, piece)
+		}
+	}
+	for _, r := range ranges {
+		i := slices.IndexFunc(all, func(l *lot) bool { return l.owner == r.Owner && slices.Equal(l.groups, groups[r.Slice]) })
+		if i < 0 {
+			i, all = len(all), append(all, &lot{owner: r.Owner, groups: groups[r.Slice]})
+		}
+		all[i].ranges = append(all[i].ranges, r)
+	}
+	slices.SortStableFunc(all, func(a, b *lot) int { return b.chunks()*len(b.groups) - a.chunks()*len(a.groups) })
+	return all
+}
+
+// dealAll deals the pieces that are wanted, and calls give for each taker's part of them.
+func (d *dealer) dealAll(layout forecast.Layout, wanted func(allreduce.Piece) bool, takers []int, give func(*allreduce.Piece, int)) forecast.Layout {
+	next := slices.DeleteFunc(slices.Clone(layout), wanted)
+	charges := map[string][][]forecast.Charge{}
+	for _, l := range lots(slices.DeleteFunc(slices.Clone(layout), func(p allreduce.Piece) bool { return !wanted(p) })) {
+		ranges := l.ranges
+		for i, due := range d.level(l, takers, d.charges(charges, l.groups, takers)) {
+			for due > 0 {
+				piece := ranges[0]
+				piece.To = min(piece.To, piece.From+due)
+				give(&piece, takers[i])
+				for _, piece.Group = range l.groups {
+					next = append(next, piece)
+				}
+				if due, ranges[0].From = due-piece.Chunks(), piece.To; ranges[0].Chunks() == 0 {
+					ranges = ranges[1:]
+				}
+			}
+		}
+	}
+	slices.SortFunc(next, func(a, b allreduce.Piece) int { return cmp.Or(a.Group-b.Group, a.From-b.From) })
+	return next
+}
+
+// charges is by taker: what one chunk for some groups would cost it. Many lots have the same groups.
+func (d *dealer) charges(known map[string][][]forecast.Charge, groups, takers []int) [][]forecast.Charge {
+	var key []rune
+	var members []int
+	others := 0
+	for group, of := range d.groups {
+		if slices.Contains(groups, group) {
+			key, members = append(key, rune(group)), append(members, of...)
+		} else if len(of) > 0 {
+			others++
+		}
+	}
+	if known[string(key)] == nil {
+		for _, taker := range takers {
+			known[string(key)] = append(known[string(key)], d.Charges(taker, members, others))
+		}
+	}
+	return known[string(key)]
+}
+
+// level returns how many chunks of a lot each taker gets.
+func (d *dealer) level(l *lot, takers []int, charges [][]forecast.Charge) []int {
+	counts := make([]int, len(takers))
+	for left := l.chunks(); left > 0; left -= d.portion {
+		chunks, best, soonest := min(left, d.portion), -1, math.Inf(1)
+		for i, taker := range takers {
+			done := 0.0
+			for _, c := range charges[i] {
+				done = max(done, d.loads[c.Link]+float64(chunks)*c.Seconds)
+			}
+			if taker != l.owner && (done < soonest || best < 0) {
+				best, soonest = i, done
+			}
+		}
+		counts[best] += chunks
+		for _, c := range charges[best] {
+			d.loads[c.Link] += float64(chunks) * c.Seconds
+		}
+	}
+	return counts
+}
