@@ -20,6 +20,7 @@ type Receipt struct {
 	// Rollbacks are all that the stage has had so far. The model has none of the steps that they gave up.
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
 	ElapsedS  float64    `json:"elapsed_s"`
+	ForecastS float64    `json:"forecast_s"`
 	// Norm is that of all stages' results together, by which a pipeline clips its gradient. Other runs have none.
 	Norm float64 `json:"norm,omitempty"`
 	// LearningRateFactor is the organiser's. Multiply the learning rate by it for this one update.

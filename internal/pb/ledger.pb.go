@@ -828,6 +828,8 @@ type Receipt struct {
 	Rollbacks []*Rollback `protobuf:"bytes,70,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// From the first hand-in to the decision, on the coordinator's clock.
 	ElapsedMs uint32 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// What that was forecast to be: at the first hand-in, or when the last death was noticed.
+	ForecastMs uint32 `protobuf:"varint,16,opt,name=forecast_ms,json=forecastMs,proto3" json:"forecast_ms,omitempty"`
 	// Names the stage's results up to this one: see package history.
 	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
 	// Of the state on which the step was computed, as its hand-ins elected it: see package drift.
@@ -988,6 +990,13 @@ func (x *Receipt) GetRollbacks() []*Rollback {
 func (x *Receipt) GetElapsedMs() uint32 {
 	if x != nil {
 		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *Receipt) GetForecastMs() uint32 {
+	if x != nil {
+		return x.ForecastMs
 	}
 	return 0
 }
@@ -1430,7 +1439,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x83\b\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xa4\b\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1450,7 +1459,9 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\aaborted\x18\r \x01(\tR\aaborted\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x12\x18\n" +
+	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x12\x1f\n" +
+	"\vforecast_ms\x18\x10 \x01(\rR\n" +
+	"forecastMs\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12#\n" +
 	"\rdisputed_step\x18= \x01(\x04R\fdisputedStep\x12*\n" +

@@ -22,7 +22,7 @@ func (s *stage) cover(troubled []ends) (picked []int) {
 	if len(troubled) == 0 {
 		return nil
 	}
-	speed := func(index int) float64 { return min(s.seats[index].up.Rate(), s.seats[index].down.Rate()) }
+	speed := func(index int) float64 { return min(s.up(s.seats[index]).Likely, s.down(s.seats[index]).Likely) }
 	for _, f := range s.flows {
 		if f.hasLagged() {
 			s.seats[f.from].lagsWith(s.seats[f.to])
@@ -91,7 +91,7 @@ func (s *stage) describe(flows []ends) string {
 	var names []string
 	for _, f := range flows[:min(len(flows), few)] {
 		from, to := s.seats[f.from], s.seats[f.to]
-		name := fmt.Sprintf("%s(%v)>%s(%v)", from.name, from.up.LogValue(), to.name, to.down.LogValue())
+		name := fmt.Sprintf("%s(%.1f)>%s(%.1f)", from.name, 8e-6*s.up(from).Likely, to.name, 8e-6*s.down(to).Likely)
 		if flow := s.flowBetween(f.from, f.to); flow != nil {
 			name += fmt.Sprintf("[%d unsent, %d missing, %.2f Mbit/s]", flow.unsent(), flow.missing, 8e-6*flow.rate)
 		}

@@ -3,19 +3,12 @@ package conductor
 import (
 	"slices"
 	"testing"
-
-	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
 func TestAFlowThatStalledIsNoAlibi(t *testing.T) {
 	const sender, owner, other = 0, 1, 2
 	for stalled, want := range map[bool]int{false: sender, true: owner} {
-		s := &stage{}
-		for range 3 {
-			s.seats = append(s.seats, &seat{
-				index: len(s.seats), volunteer: &volunteer{up: bandwidth.Guess(firstGuess, 0), down: bandwidth.Guess(firstGuess, 0)},
-			})
-		}
+		s := stageOf(3)
 		s.flows = []*flow{
 			{ends: ends{sender, owner}, parts: 9, partsSent: 9, missing: 6},
 			{ends: ends{other, owner}, parts: 4, partsSent: 4, stalled: stalled},

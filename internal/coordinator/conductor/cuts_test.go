@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
-	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -58,45 +57,16 @@ func TestACutThatNoFlowCrossesCostsNobodyARoundThatHasBegun(t *testing.T) {
 		if crossed {
 			s.slices[0].Owner = cut.index
 		}
-		s.route()
+		s.reroute(start)
 		s.start(start, start)
-		s.settleCuts(start)
-		s.settleCuts(now)
-		if s.review(now); cut.isMember() == crossed {
-			t.Errorf("crossed by a flow: %v, and still a member: %v", crossed, cut.isMember())
+		for _, at := range []time.Time{start, now} {
+			s.tickedAt = at
+			s.measure(at)
+			s.settleCuts(at)
 		}
-	}
-}
-
-func TestACutMemberIsKeptUnlessMuchOfTheVectorWouldChangeHands(t *testing.T) {
-	const rate, firstUnreached, lastUnreached = 1e6, 2, 6
-	for name, c := range map[string]struct {
-		suspects int
-		fasterBy float64 // the unreached
-		kept     bool
-	}{
-		"cut from many weak peers": {1, 1, true}, "two are": {2, 1, true},
-		"cut from the owners": {1, 100, false}, "two are, and must not shield each other": {2, 100, false},
-	} {
-		s := stageOf(12)
-		var cuts []ends
-		for _, seat := range s.seats {
-			speed := float64(rate)
-			switch {
-			case seat.index >= firstUnreached && seat.index <= lastUnreached:
-				speed *= c.fasterBy
-				cuts = append(cuts, ends{0, seat.index})
-				for _, suspect := range s.seats[:c.suspects] {
-					s.path(s.bornAt, pair{suspect.id, seat.id}).cutAt = s.bornAt
-				}
-			case seat.index == len(s.seats)-1:
-				speed *= 20
-			}
-			seat.hello, seat.last = &pb.Hello{}, &pb.Report{Address: "open:7400"}
-			seat.up, seat.down = bandwidth.Guess(speed, 0), bandwidth.Guess(speed, 0)
-		}
-		if kept := s.isWorthKeeping(s.bornAt, s.seats[0], s.seats[:c.suspects], cuts); kept != c.kept {
-			t.Errorf("%s: kept: %v", name, kept)
+		s.review(now)
+		if s.reslice(now, true); s.isCut() || (!crossed && (!cut.isMember() || s.slices[0].Owner != 5)) {
+			t.Errorf("crossed by a flow: %v; still a member: %v, under the slices %v", crossed, cut.isMember(), s.slices)
 		}
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/allreduce/planner"
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 const (
@@ -14,33 +16,29 @@ const (
 	// and has looked so for doomedFor without a break.
 	doomMargin = 1.5
 	doomedFor  = 2 * time.Second
+	// It is dropped then, but the step is not decided before this, so that a short dip costs no peer its place.
+	appealFor = 5500 * time.Millisecond
 )
 
-// allow proposes that a member is not late before some time.
-func (s *stage) allow(seat *seat, until time.Time) {
+// allow gives a member the time for what the plan makes it send again or wait for. Chunks that it sends again have
+// the same time as the first did, so churn shelters no straggler. Only one that is on time can be kept waiting.
+func (s *stage) allow(now time.Time, seat *seat, again int, punctual bool) {
+	if !seat.isMember() || !seat.Known() {
+		return
+	}
+	if punctual {
+		arrives := min(s.outlook.Members[seat.index].Arrives, s.deadline.Seconds())
+		s.putOff(seat, now.Add(seconds(arrives)+commit.RoundTrips))
+	}
+	s.putOff(seat, s.round.Due(seat.index).Add(seconds(s.bytes(again)/s.neededRate())))
+}
+
+// putOff proposes that a member is not late before some time.
+func (s *stage) putOff(seat *seat, until time.Time) {
 	if s.started() {
 		seat.allowance = max(seat.allowance, s.elapsed(until)-s.deadline)
 		s.round.Propose(seat.index, s.terms(seat))
 	}
-}
-
-// extend gives a member the time to upload some chunks again, and no more: churn must not shelter a straggler.
-func (s *stage) extend(now time.Time, seat *seat, chunks int, punctual bool) {
-	again := s.uploadTakes(seat, chunks) * doomMargin
-	s.allow(seat, s.round.Due(seat.index).Add(seconds(again)))
-	if punctual {
-		// They set out only when the new schedule has come, and share every link with the others' parts.
-		shared := min(s.repairTakes, commit.RoundTrips)
-		if s.owns(seat) {
-			shared = s.repairTakes // and its uplink with all that it serves
-		}
-		s.allow(seat, now.Add(seconds(again)+commit.RoundTrips+shared*time.Duration(min(chunks, 1))))
-	}
-}
-
-// uploadTakes is in seconds. An uplink that is too slow for the deadline gets no time for that.
-func (s *stage) uploadTakes(seat *seat, chunks int) float64 {
-	return s.bytes(chunks) / max(seat.up.Rate(), s.neededRate())
 }
 
 // punctual says, by seat, whether a member is on time with the parts for the owners that can take them.
@@ -53,19 +51,25 @@ func (s *stage) punctual(now time.Time) []bool {
 	}
 	for i, seat := range s.seats {
 		left := max(0, s.round.Due(i).Sub(now)) + commit.RoundTrips/2
-		punctual[i] = seat.doomedAt.IsZero() && s.uploadTakes(seat, owed[i]) <= left.Seconds()
+		punctual[i] = seat.doomedAt.IsZero() && s.bytes(owed[i])/max(s.up(seat).Likely, s.neededRate()) <= left.Seconds()
 	}
 	return punctual
 }
 
-// mayMove reports whether parts that were sent to a new owner now could arrive within the deadline, or that of a retry.
-func (s *stage) mayMove(now time.Time) bool {
-	inTime := s.round.Attempt() > 1 || s.elapsed(now) < s.deadline-commit.RoundTrips/2
-	return !s.started() || (inTime && s.hasTimeToMove(now))
+// heldUp says, by seat, whether a member's parts wait for something other than its own uplink.
+func (s *stage) heldUp(now time.Time) []bool {
+	held := make([]bool, len(s.seats))
+	for _, f := range s.flows {
+		held[f.from] = held[f.from] || (f.partsLeft() > 0 && !s.canReceive(now, s.seats[f.to]))
+	}
+	for i, m := range s.outlook.Members {
+		held[i] = held[i] || m.Arrives-m.Sent > commit.RoundTrips.Seconds()/2
+	}
+	return held
 }
 
 func (s *stage) hasTimeToMove(now time.Time) bool {
-	return now.Add(commit.RoundTrips).Before(s.round.LastCall())
+	return !s.started() || now.Add(commit.RoundTrips).Before(s.round.LastCall())
 }
 
 // reprieve gives every member the time to say how far it has come.
@@ -76,28 +80,60 @@ func (s *stage) reprieve(now time.Time) {
 	}
 }
 
-// neededRate is the slowest link that moves the vector within the deadline.
-func (s *stage) neededRate() float64 { return float64(s.layout.Bytes()) / s.deadline.Seconds() }
-
-// isTrickle reports whether a link is known to be far too slow for the deadline.
-func (s *stage) isTrickle(g *bandwidth.Gauge) bool {
-	return g.Found() && doomMargin*g.Rate() < s.neededRate()
-}
-
-func (s *stage) bytes(chunks int) float64 { return float64(chunks) * float64(s.layout.Size(0)) }
-
-// blameUploads proposes to drop the members that cannot make the deadline. The round itself drops those that miss it,
-// so where an owner is the likelier cause, that owner loses its slices and they get the time to send again.
-func (s *stage) blameUploads(now time.Time) {
-	owed := s.owedParts()
-	for _, seat := range s.seats {
-		if seat.isActive() && seat.Known() && s.isDoomed(now, seat, owed[seat.index]) && s.isWaitingCostly(owed) &&
-			s.round.Drop(now, seat.index, now.Add(seconds(s.bytes(owed[seat.index])/seat.up.Rate()))) {
-			s.noteSlow(now, seat)
-			seat.appealUntil = seat.doomedAt.Add(appealFor)
+// keepTime sets each member's due time by the forecast, and proposes to drop those that cannot make theirs.
+func (s *stage) keepTime(now time.Time) {
+	punctual := s.punctual(now)
+	var doomed []int
+	for i, held := range s.heldUp(now) {
+		seat := s.seats[i]
+		if held {
+			s.allow(now, seat, 0, punctual[i])
+		}
+		if seat.isActive() && seat.Known() && s.isDoomed(now, seat) {
+			doomed = append(doomed, i)
 		}
 	}
-	s.excuseLastParts(now, owed)
+	// Until waiting for them costs the others time, their links may as well recover.
+	if len(doomed) == 0 || s.withoutTheDoomed(s.situation(now)).Losing(doomed...).Mend().Slack() > commit.SilentAfter.Seconds() {
+		return
+	}
+	for _, i := range doomed {
+		if s.round.Drop(now, i, now.Add(seconds(s.outlook.Members[i].Sent))) {
+			s.noteSlow(now, s.seats[i])
+			s.seats[i].appealUntil = s.seats[i].doomedAt.Add(appealFor)
+		}
+	}
+}
+
+// isDoomed reports whether it is clear by now that a member's uplink will miss the deadline.
+func (s *stage) isDoomed(now time.Time, seat *seat) bool {
+	left := max(0, (s.round.Due(seat.index).Sub(now) + time.Second).Seconds()) // or having nothing left would be too much
+	up := s.up(seat)
+	if !s.isHopeless(up) {
+		left *= doomMargin
+	}
+	slow := up.Full && !s.canMeetDeadline(seat) && s.outlook.Members[seat.index].Sent > left
+	if slow {
+		seat.doomedAt = cmp.Or(seat.doomedAt, now)
+	} else if seat.progress != nil {
+		seat.doomedAt = time.Time{}
+	}
+	return slow && now.Sub(seat.doomedAt) > doomedFor
+}
+
+// withoutTheDoomed keeps uploads that will never end from hiding what the others could gain.
+func (s *stage) withoutTheDoomed(situation planner.Situation) planner.Situation {
+	for i, seat := range s.seats {
+		if !seat.doomedAt.IsZero() {
+			situation.Round = situation.Change([]int{i}, func(p *forecast.Peer) { p.Sends = false })
+		}
+	}
+	return situation
+}
+
+// blameUploads is for what the forecast has missed. The round itself drops those whose parts are overdue, so where an
+// owner is the likelier cause, that owner loses its slices and they get the time to send again.
+func (s *stage) blameUploads(now time.Time) {
 	late := s.lateUploads(now)
 	if len(late) == 0 || !s.hasTimeToMove(now) {
 		return
@@ -109,21 +145,6 @@ func (s *stage) blameUploads(now time.Time) {
 		twice := s.seats[f.from].relieved && slices.Contains(blamed, f.from)
 		if f.from != f.to && slices.Contains(blamed, f.to) && !twice {
 			s.relieve(s.seats[f.to])
-		}
-	}
-}
-
-// excuseLastParts corrects the forecasts by which a retried round has extended deadlines. A member whose uplink is fit
-// for the deadline, and whose last parts are arriving, is done sooner than a round without it would be.
-func (s *stage) excuseLastParts(now time.Time, owed []int) {
-	if s.round.Attempt() == 1 {
-		return
-	}
-	stalls := func(f *flow) bool { return f.partsLeft() > 0 && now.Sub(f.arrivedAt) > stalledAfter }
-	for i, seat := range s.seats {
-		nearly := owed[i] > 0 && s.uploadTakes(seat, owed[i]) < commit.RoundTrips.Seconds()
-		if nearly && seat.isActive() && seat.Known() && s.canMeetDeadline(seat) && !slices.ContainsFunc(s.flowsFrom(i), stalls) {
-			s.allow(seat, now.Add(2*paceEvery))
 		}
 	}
 }
@@ -146,37 +167,50 @@ func (s *stage) lateUploads(now time.Time) (late []ends) {
 // blameUpload returns the ends that may be to blame for overdue parts: not the owner, if they set out too late,
 // or their sender's uplink is too slow, or it is quiet or has just been.
 func (s *stage) blameUpload(now time.Time, from, owner *seat) ends {
-	needed := commit.RoundTrips + seconds(float64(s.layout.Bytes())/from.up.Rate())
+	needed := commit.RoundTrips + seconds(float64(s.layout.Bytes())/s.up(from).Likely)
 	shaky := from.IsQuiet(now) || now.Sub(from.backAt) < commit.SilentAfter
-	if shaky || from.up.Rate() < s.neededRate() || s.elapsed(from.handedInAt) > max(s.deadline-needed, s.deadline/10) {
+	if shaky || s.up(from).Likely < s.neededRate() || s.elapsed(from.handedInAt) > max(s.deadline-needed, s.deadline/10) {
 		return ends{from.index, from.index}
 	}
 	return ends{from.index, owner.index}
 }
 
-// isDoomed reports whether it is clear by now that a member's uplink will miss the deadline.
-func (s *stage) isDoomed(now time.Time, seat *seat, owed int) bool {
-	left := max(0, (s.round.Due(seat.index).Sub(now) + time.Second).Seconds()) // or having nothing left would be too much
-	if !s.isTrickle(seat.up) {
-		left *= doomMargin
-	}
-	slow := seat.up.WasFull(now) && !s.canMeetDeadline(seat) && s.bytes(owed)/seat.up.Rate() > left
-	if slow {
-		seat.doomedAt = cmp.Or(seat.doomedAt, now)
-	} else if seat.progress != nil {
-		seat.doomedAt = time.Time{}
-	}
-	return slow && now.Sub(seat.doomedAt) > doomedFor
+// canMeetDeadline reports whether the uplink has shown that it could move the vector in time.
+func (s *stage) canMeetDeadline(seat *seat) bool {
+	return !seat.contributes() || s.up(seat).Proven > provenMargin*s.neededRate()
 }
 
-// isWaitingCostly reports whether the doomed now hold the round up. Until then their links may as well recover.
-func (s *stage) isWaitingCostly(owed []int) bool {
-	var uploads, repair float64
+// A link must show this many times what the deadline needs.
+const provenMargin = 1.1
+
+// noteSlow records that a member was dropped for its upload. Later steps do not wait for a link that is too slow.
+func (s *stage) noteSlow(now time.Time, seat *seat) {
+	why := seat.dropped(pb.Drop_REASON_TOO_SLOW, "its upload did not finish within the deadline of %v", s.deadline)
+	// A link that was never found full gets the benefit of the doubt, once.
+	suspect := s.up(seat).Limited || seat.overdue
+	if seat.quarantined, seat.overdue = suspect && !s.canMeetDeadline(seat), true; seat.quarantined {
+		why = s.tooSlow(seat)
+	}
+	s.noteDrop(now, seat, why)
+}
+
+func (s *stage) tooSlow(seat *seat) *pb.Drop {
+	const mbit = 1e6 / 8
+	return seat.dropped(pb.Drop_REASON_TOO_SLOW,
+		"its uplink (%.1f Mbit/s) is too slow for the deadline, which needs %.1f; it is let back in when it is faster",
+		s.up(seat).Likely/mbit, s.neededRate()/mbit)
+}
+
+// reviewSlowLinks has the links that were too slow probed until they are not. If nobody else could aggregate, or be
+// the other end of a probe, the next round is their trial.
+func (s *stage) reviewSlowLinks(now time.Time) {
+	serves := func(seat *seat) bool {
+		return !seat.quarantined && !seat.absent && seat.aggregates() && seat.absence(now) == nil
+	}
+	trial := !s.started() && !slices.ContainsFunc(s.seats, serves)
 	for _, seat := range s.seats {
-		if seat.isActive() && seat.doomedAt.IsZero() {
-			uploads = max(uploads, s.bytes(owed[seat.index])/seat.up.Rate())
-			repair = max(repair, float64(s.layout.Bytes())/seat.down.Rate())
+		if seat.quarantined = seat.quarantined && !trial && !s.canMeetDeadline(seat); seat.quarantined {
+			s.probe(now, seat, outbound, provenMargin*s.neededRate())
 		}
 	}
-	return uploads < 2*repair+commit.RoundTrips.Seconds()
 }

@@ -134,7 +134,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 		Sketch: s.reference(now), Rollbacks: s.last.GetRollbacks(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
 	}
 	if s.started() {
-		receipt.ElapsedMs = uint32(s.elapsed(now).Milliseconds())
+		receipt.ElapsedMs, receipt.ForecastMs = uint32(s.elapsed(now).Milliseconds()), uint32(s.foretold.Milliseconds())
 	}
 	for _, seat := range s.seats {
 		if !seat.isMember() {

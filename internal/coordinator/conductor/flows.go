@@ -1,10 +1,12 @@
 package conductor
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 )
 
 // A flow has stalled when none of what it has sent arrives for this long.
@@ -40,82 +42,34 @@ func (s *stage) left(f *flow) float64 {
 	return max(s.bytes(f.unsent()), s.bytes(min(f.missing, f.size()))-underWay*f.rate)
 }
 
-func (s *stage) route() { s.flows = s.flowsFor(s.slices, s.mirrors) }
+// resultsLeft counts those that are under way too.
+func (f *flow) resultsLeft() int { return max(f.results-f.resultsSent, f.missing-f.partsMissing) }
 
-// flowsFor works out the flows that some slices call for, and how much of each has been sent already.
-func (s *stage) flowsFor(cut, mirrors []allreduce.Slice) []*flow {
-	flows := newPairs[flow](len(s.seats))
-	between := func(from, to int) *flow {
-		f := flows.find(from, to)
-		if f == nil {
-			if f = flows.add(from, to, flow{ends: ends{from, to}, back: flows.find(to, from)}); f.back != nil {
-				f.back.back = f
-			}
+// route changes to a layout, and works out its flows and how far each has come already.
+func (s *stage) route(now time.Time, layout forecast.Layout) {
+	round, flows := s.situation(now).Round, newPairs[flow](len(s.seats))
+	chunks := func(bytes float64) int { return int(math.Round(bytes / s.bytes(1))) }
+	for _, routed := range round.Route(layout) {
+		f := flows.find(routed.From, routed.To)
+		if f == nil { // flows come in pairs
+			f = flows.add(routed.From, routed.To, flow{ends: ends{routed.From, routed.To}})
+			f.back = flows.add(routed.To, routed.From, flow{ends: ends{routed.To, routed.From}, back: f})
 		}
-		return f
-	}
-	members := make([][]*seat, s.groups)
-	for _, seat := range s.seats {
-		if seat.isMember() {
-			members[seat.group] = append(members[seat.group], seat)
-		}
-	}
-	for _, slice := range cut {
-		for _, seat := range members[slice.Group] {
-			if seat.index != slice.Owner {
-				between(slice.Owner, seat.index).results += slice.To - slice.From
-				if f := between(seat.index, slice.Owner); seat.contributes() {
-					f.parts += slice.To - slice.From
-				}
-			}
-		}
-		for _, other := range cut {
-			if shared := min(slice.To, other.To) - max(slice.From, other.From); shared > 0 && other.Owner != slice.Owner {
-				f := between(slice.Owner, other.Owner)
-				f.results, f.means = f.results+shared, f.means+shared
-			}
-		}
-	}
-	for _, piece := range allreduce.Overlay(cut, mirrors) {
-		if owner, mirror := s.seats[piece.Owner], s.mirrorOf(piece); mirror != nil {
-			between(mirror.index, owner.index) // flows come in pairs
-			if f := between(owner.index, mirror.index); owner.group == piece.Group && owner.contributes() {
-				f.parts += piece.Chunks()
-			}
-		}
+		f.parts, f.results, f.partsMissing = chunks(routed.Parts.All), chunks(routed.Replies.All), chunks(routed.Parts.Left)
+		f.partsSent, f.resultsSent = f.parts-f.partsMissing, f.results-chunks(routed.Replies.Left)
+		f.means = chunks(routed.Means)
 	}
 	for _, old := range s.flows {
 		if f := flows.find(old.from, old.to); f != nil {
-			// Chunks go out evenly over a slice, so a slice that shrinks loses sent and unsent ones alike.
-			f.partsSent = old.partsSent * min(f.parts, old.parts) / max(1, old.parts)
 			f.rate, f.ownRate, f.stalled, f.copies = old.rate, old.ownRate, old.stalled, old.copies
-			f.missing = old.missing * min(f.size(), old.size()) / max(1, old.size())
-			f.partsMissing = old.partsMissing * min(f.parts, old.parts) / max(1, old.parts)
-			if !s.round.IsRetrying() {
-				f.resultsSent = old.resultsSent * min(f.results, old.results) / max(1, old.results)
-			}
 		}
 	}
-	s.creditCopies(cut, flows)
-	return flows.sorted()
+	s.slices, s.mirrors = layout.Slices()
+	s.flows, s.outlook = flows.sorted(), round.Forecast(layout)
 }
 
-// creditCopies counts as sent the parts that a mirror has of the chunks that it takes over.
-func (s *stage) creditCopies(cut []allreduce.Slice, flows *pairs[flow]) {
-	for _, was := range allreduce.Overlay(s.slices, s.mirrors) {
-		for _, is := range cut {
-			chunks := min(was.To, is.To) - max(was.From, is.From)
-			if is.Group != was.Group || is.Owner != was.Mirror || is.Owner == was.Owner || chunks <= 0 {
-				continue
-			}
-			for _, seat := range s.seats {
-				if f, old := flows.find(seat.index, is.Owner), s.flowBetween(seat.index, was.Owner); f != nil && old != nil && (seat.mirrored || s.mirroredAll) && seat.group == is.Group {
-					f.partsSent = min(f.parts, f.partsSent+chunks*max(0, old.parts-old.partsLeft())/max(1, old.parts))
-				}
-			}
-		}
-	}
-}
+// reroute is for when the members' roles have changed, and the layout has not.
+func (s *stage) reroute(now time.Time) { s.route(now, allreduce.Overlay(s.slices, s.mirrors)) }
 
 // flowsFrom returns one seat's flows.
 func (s *stage) flowsFrom(seat int) []*flow {
@@ -174,17 +128,8 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 		f.copies = int(reported[f.to].GetCopiesUnsent())
 	}
 	if first && again > 0 && s.started() && seat.Known() {
-		s.extend(now, seat, again, seat.doomedAt.IsZero()) // parts that a finished result had spared it, until the retry
+		s.allow(now, seat, again, seat.doomedAt.IsZero()) // parts that a finished result had spared it, until the retry
 	}
-}
-
-// unsentParts counts, by seat, the chunks of its own that it has yet to send.
-func (s *stage) unsentParts() []int {
-	unsent := make([]int, len(s.seats))
-	for _, f := range s.flows {
-		unsent[f.from] += f.parts - f.partsSent
-	}
-	return unsent
 }
 
 // owedParts counts, by seat, the chunks of its own that have yet to arrive.

@@ -111,6 +111,7 @@ func (s *stage) measure(now time.Time) {
 		}
 	}
 	s.findPorts(links, m.queues, m.carried)
+	s.findCutPaths(now)
 	s.findSlowPaths(now, timed, delays, m.carried)
 }
 

@@ -58,3 +58,43 @@ func (s *stage) believe(g *bandwidth.Gauge, cause bandwidth.Cause) bandwidth.Lin
 func (s *stage) probe(now time.Time, seat *seat, _ way, _ float64) { seat.askedAt = now }
 
 func (s *seat) isAsked(now time.Time) bool { return s.quarantined || now.Sub(s.askedAt) < time.Second }
+
+// planned is the rate at which slices count on a link. A mistake in the first rehearsal costs nothing, so it may be bold.
+func (s *stage) planned(g *bandwidth.Gauge) float64 {
+	switch {
+	case g == nil:
+		return math.Inf(1)
+	case s.isExploring():
+		return g.Rate()
+	}
+	return g.Sure()
+}
+
+// presumed is the least that a link is taken to carry.
+func presumed(g *bandwidth.Gauge, slowestFound float64) float64 {
+	if g.Found() {
+		return 0
+	}
+	return min(g.Rate(), slowestFound)
+}
+
+// slowestFound is the least limit that any member's link has been found to have, but no less than the deadline needs.
+func (s *stage) slowestFound() float64 {
+	slowest := boundless
+	for _, seat := range s.seats {
+		for _, g := range [...]*bandwidth.Gauge{seat.up, seat.down} {
+			if seat.isActive() && g.Found() {
+				slowest = min(slowest, g.Sure())
+			}
+		}
+	}
+	if slowest == boundless {
+		return s.neededRate()
+	}
+	return max(slowest, s.neededRate())
+}
+
+// isTrickle reports whether a link is known to be far too slow for the deadline.
+func (s *stage) isTrickle(g *bandwidth.Gauge) bool {
+	return g.Found() && doomMargin*g.Rate() < s.neededRate()
+}

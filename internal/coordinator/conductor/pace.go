@@ -37,7 +37,7 @@ func (s *stage) demand(now time.Time, flows []*flow) []bandwidth.Flow {
 // setPace shares the links among the flows, and tells every peer its rates.
 func (s *stage) setPace(now time.Time) {
 	if s.started() {
-		s.churn.pass(min(now.Sub(s.pacedAt), time.Second))
+		s.churn.pass(min(now.Sub(s.pacedAt), time.Second), len(s.seats))
 	}
 	s.pacedAt = now
 	s.appointKeepers(now)
@@ -85,7 +85,7 @@ func (s *stage) forecast(now time.Time, links links, demand []bandwidth.Flow) {
 func (s *stage) writePaces(now time.Time, flows []*flow, demand []bandwidth.Flow) {
 	busy := s.started() || s.rehearsing() || len(flows) > len(s.flows)
 	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
-	mirrored, all := s.mirroredSeats(now), s.mirrorsAll()
+	mirrored, all := s.mirroredSeats(now), s.mirroredAll
 	for _, seat := range s.seats {
 		seat.pace = &pb.Pace{
 			MirroredSeats: mirrored, MirrorAll: all, Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/slicing"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
@@ -45,22 +45,6 @@ func (s *stage) pathOrder() []pair {
 	})
 }
 
-func (s *stage) pathLimits(place map[uint64]int) map[slicing.Path]float64 {
-	limits := map[slicing.Path]float64{}
-	for ids, p := range s.troubledPaths {
-		from, fromActive := place[ids.from]
-		to, toActive := place[ids.to]
-		switch {
-		case !fromActive || !toActive:
-		case !p.cutAt.IsZero():
-			limits[slicing.Path{From: from, To: to}] = 0
-		case p.gauge != nil:
-			limits[slicing.Path{From: from, To: to}] = s.planned(p.gauge)
-		}
-	}
-	return limits
-}
-
 // findSlowPaths looks after the flows that lag on their own: first with more connections, then with a gauge.
 func (s *stage) findSlowPaths(now time.Time, seen []*sighting, delays []bandwidth.Delay, carried []float64) {
 	for i, sight := range seen {
@@ -96,4 +80,47 @@ func (s *stage) isOverfilled(now time.Time, sight *sighting, carried []float64) 
 	}
 	f := s.flowBetween(from.index, to.index)
 	return from.isProbed(now, outbound) || to.isProbed(now, inbound) || (f != nil && f.copies > 0)
+}
+
+// findCutPaths notes since when each path has been cut.
+func (s *stage) findCutPaths(now time.Time) {
+	unheard := s.unheardPairs(now)
+	for ids, p := range s.troubledPaths {
+		if !unheard[ids] {
+			p.cutAt = time.Time{}
+		}
+	}
+}
+
+// unheardPairs finds the pairs of which one has not heard the other for seconds, and nothing else explains it.
+func (s *stage) unheardPairs(now time.Time) map[pair]bool {
+	unheard := map[pair]bool{}
+	for _, seat := range s.seats {
+		if !seat.isSeated() || seat.IsQuiet(now) || s.trickles(now, seat) {
+			continue
+		}
+		for _, n := range seat.traffic.GetNeighbours() {
+			if !n.GetUnheard() || int(n.Seat) >= len(s.seats) {
+				continue
+			}
+			other := s.seats[n.Seat]
+			if other == seat || other.hello == nil || other.IsQuiet(now) || s.trickles(now, other) {
+				continue
+			}
+			// A cut makes flows stick, and so can shake a gauge. Where one is known, the rest of it is believed.
+			if known := seat.cuts > 0 || other.cuts > 0; known || (!seat.isShaken(now) && !other.isShaken(now)) {
+				ids := pair{min(seat.id, other.id), max(seat.id, other.id)}
+				unheard[ids] = true
+				p := s.path(now, ids)
+				p.cutAt = cmp.Or(p.cutAt, now)
+			}
+		}
+	}
+	return unheard
+}
+
+// trickles reports whether a link is so full that its pings go unanswered. That is for the deadline to judge.
+func (s *stage) trickles(now time.Time, seat *seat) bool {
+	return now.Sub(latest(seat.jammedAt[:]...)) < commit.SilentAfter ||
+		(seat.up.WasFull(now) && seat.up.Proven() < s.neededRate()) || (seat.down.WasFull(now) && seat.down.Proven() < s.neededRate())
 }

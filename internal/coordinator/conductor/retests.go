@@ -8,6 +8,14 @@ import (
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
+const (
+	// A link is tried for this long, a few times in each step, against a few owners.
+	retestFor      = 4 * time.Second
+	retestPartners = 3
+	// It is sent this many times what the deadline needs.
+	retestMargin = 1.6
+)
+
 // tryLinks readies the gauges for a new step. No link starts one on an estimate that would miss the deadline.
 // A newcomer is taken to be as fast as the slowest member, and whatever it claims, no faster than most.
 func (s *stage) tryLinks(now time.Time) {
@@ -15,7 +23,7 @@ func (s *stage) tryLinks(now time.Time) {
 	for _, seat := range s.seats {
 		seat.up.Relax()
 		seat.down.Relax()
-		if s.reviewQuarantine(seat); !seat.quarantined && seat.measured {
+		if !seat.quarantined && seat.measured {
 			rates = append(rates, seat.up.Sure())
 		}
 		s.tryLink(now, seat)

@@ -5,15 +5,12 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/planner"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-const (
-	// A peer that was not expected may join a step this long after its first hand-in, when a retry costs little.
-	admitWithin = 1500 * time.Millisecond
-	// A member that was dropped for silence gets its place back if it was away for less than this.
-	longestHiccup = 4500 * time.Millisecond
-)
+// A member that was dropped for silence gets its place back if it was away for less than this.
+const longestHiccup = 4500 * time.Millisecond
 
 // readmit lets a peer that is able again into the step, if it may return.
 func (s *stage) readmit(now time.Time, seat *seat) {
@@ -21,11 +18,14 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 		return // after a takeover everybody's silence starts anew, which is no sign of life
 	}
 	if seat.presumed && seat.Known() {
-		s.allow(seat, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
+		s.putOff(seat, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
 	}
 	if s.mayReturn(now, seat) && s.admit(now, seat) {
 		s.log.Info("admitted", "stage", s.index, "step", s.step, "peer", seat.name)
-		s.noteHandIn(now, seat)
+		if s.noteHandIn(now, seat); now.Before(seat.appealUntil) {
+			s.putOff(seat, s.round.Due(seat.index).Add(now.Sub(seat.droppedAt)))
+		}
+		seat.doomedAt, seat.appealUntil = time.Time{}, time.Time{}
 	}
 	seat.presumed = false
 }
@@ -38,14 +38,24 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 		return false
 	case !s.started():
 		return true
+	case s.isAppealing(now, seat):
+		return s.canMeetDeadline(seat) && !seat.IsQuiet(now) && seat.cuts == 0
 	case seat.hadHiccup() || s.awaitsReturn(now, seat):
 		return true
 	case reason == pb.Drop_REASON_CUT_OFF || (reason == pb.Drop_REASON_TOO_SLOW && seat.wasDroppedInRound()):
 		return false // it must appeal
 	}
-	// A newcomer that handed in for the last step just before this one began is heard of a moment too late.
-	newcomer := reason == pb.Drop_REASON_NO_HAND_IN && seat.last.GetMiss().GetStep()+1 == s.step
-	return (seat.Known() || newcomer) && s.isYoung(now)
+	// One that handed in for the last step just before this one began is heard of a moment too late.
+	announced := reason == pb.Drop_REASON_NO_HAND_IN && seat.last.GetMiss().GetStep()+1 == s.step
+	if (!seat.Known() && !announced) || now.Sub(seat.declinedAt) < reviseEvery {
+		return false
+	}
+	seat.declinedAt = now
+	owning := planner.Cannot
+	if seat.isFitToOwn() {
+		owning = planner.Takes
+	}
+	return s.situation(now).Admits(seat.index, seat.contributes(), owning, s.round.Due(seat.index).Sub(now).Seconds(), s.lacksQuorum || seat.isNewcomer)
 }
 
 // hadHiccup reports whether a peer that was dropped for silence was only presumed gone, or soon came back.
@@ -54,9 +64,9 @@ func (s *seat) hadHiccup() bool {
 	return s.drop.Reason == pb.Drop_REASON_SILENT && (s.presumed || soonBack)
 }
 
-// isYoung reports whether a retry would still cost the step little. Without an owner or a quorum it has got nowhere.
-func (s *stage) isYoung(now time.Time) bool {
-	return !s.started() || !s.ownerlessAt.IsZero() || s.lacksQuorum || s.elapsed(now) < max(admitWithin, seconds(s.seconds/10))
+// isAppealing reports whether a peer that was dropped early can still get back in by showing that its link has recovered.
+func (s *stage) isAppealing(now time.Time, seat *seat) bool {
+	return !seat.isMember() && now.Before(seat.appealUntil) && now.Before(s.round.Due(seat.index))
 }
 
 func (s *seat) wasDroppedInRound() bool {

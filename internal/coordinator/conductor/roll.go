@@ -11,19 +11,18 @@ import (
 const (
 	// When more than this many peers that others hear are lost to the conductor, the trouble is not theirs.
 	manyMute = 3
-	// Near a round's end, repair starts after this much silence, if it is no longer than cheapRepair or half the round.
-	presumeAfter = 1250 * time.Millisecond
-	cheapRepair  = 7 * time.Second
+	// Repair may start after this much silence, if the planner finds that worth the risk of a wrong guess.
+	presumeAfter = commit.QuietAfter + paceEvery/2
 )
 
 // callRoll finds who is gone and who is back. A member that is gone stays in the average if its parts do.
 func (s *stage) callRoll(now time.Time) {
 	s.spareTheUnreached(now)
 	s.spareTheMute(now)
-	s.hearAppeals(now)
 	running := s.isRunning(now)
-	s.liftQuarantines(now)
+	s.reviewSlowLinks(now)
 	for _, seat := range s.seats {
+		s.churn.watch(now, seat.volunteer)
 		if s.schedule != nil && s.schedule.Seats[seat.index].Address != seat.address() {
 			s.changed = true
 		}
@@ -47,9 +46,6 @@ func (s *stage) callRoll(now time.Time) {
 		case why.Reason == pb.Drop_REASON_BAD_INPUT || why == seat.rejected:
 			s.refuse(now, seat, why)
 		default:
-			if seat.gone == nil && s.started() {
-				s.churn.deaths++
-			}
 			// If others still hear it, its reports may be stuck behind chunks that nobody needs any more.
 			seat.gone, seat.flush = why, seat.flush || (seat.IsQuiet(now) && !seat.IsUnheard(now))
 		}
@@ -89,7 +85,8 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 	case seat.absent:
 		return seat.dropped(pb.Drop_REASON_NO_HAND_IN, "it missed an earlier deadline, and is expected again once it hands in on time")
 	case running && seat.hello != nil && !seat.last.HasTrainer:
-		return seat.dropped(pb.Drop_REASON_NO_HAND_IN, "no trainer has used it yet; it is expected from the step after its first hand-in")
+		seat.isNewcomer = seat.isNewcomer || !s.started()
+		return seat.dropped(pb.Drop_REASON_NO_HAND_IN, "no trainer has used it yet; it counts from its first hand-in that can still arrive in time")
 	}
 	return nil
 }
@@ -97,12 +94,9 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 // presumesGone runs the repair ahead of the verdict, where waiting for it would lengthen the round. Nothing
 // is decided on a presumption: a peer that only had a hiccup is back in before the step can end.
 func (s *stage) presumesGone(now time.Time, seat *seat) bool {
-	silent := seat.Unheard(now) > presumeAfter
-	// A wrong guess costs a second download. That is worth it if one is short, or if deaths are the usual cause of silence.
-	worthIt := s.repairTakes <= max(cheapRepair, seconds(s.seconds/2)) || s.mirroredAll
-	pressing := s.started() && seat.isMember() && worthIt && s.restTakes <= commit.SilentAfter-presumeAfter+s.repairTakes
-	switch {
-	case !seat.presumed && silent && pressing:
+	switch unheard := seat.Unheard(now); {
+	case !seat.presumed && unheard > presumeAfter && s.started() && seat.isMember() && s.isDue(now) &&
+		s.situation(now).Presumes(seat.index, s.churn.fatality(), (commit.SilentAfter-unheard).Seconds()):
 		seat.presumed, seat.presumedAt = true, now
 	case seat.presumed && seat.isMember() && seat.ReportedAt.After(seat.presumedAt):
 		seat.presumed = false

@@ -34,19 +34,20 @@ type seat struct {
 	reportedAlone bool     // another was dropped for a norm that only this peer found too large
 
 	handedInAt  time.Time
-	allowance   time.Duration // beyond the deadline
-	laggedWith  vector.Set    // seats
-	followed    uint64        // the serial in its last report
-	mirrored    bool          // its parts are copied to their chunks' mirrors
-	inherits    bool          // it owns chunks that it was the mirror of, and may have the only copy of some parts
-	relieved    bool          // it was in trouble as an owner, and owns nothing more in this step
+	laggedWith  vector.Set // seats
+	followed    uint64     // the serial in its last report
+	mirrored    bool       // its parts are copied to their chunks' mirrors
+	relieved    bool       // it was in trouble as an owner, and owns nothing more in this step
 	download    download
 	cutOff      *pb.Drop // why it can do no more while its cuts last
 	appealUntil time.Time
-	triedAt     time.Time // when its last retest began
-	doomedAt    time.Time // since when it has looked unable to make the deadline
-	cuts        int       // from how many
-	cutAt       time.Time // since when it has been cut from others
+	allowance   time.Duration // on top of the deadline
+	declinedAt  time.Time     // when the planner last thought about letting it in
+	isNewcomer  bool          // it was left out for having no trainer yet
+	triedAt     time.Time     // when its last retest began
+	doomedAt    time.Time     // since when it has looked unable to make the deadline
+	cuts        int           // from how many
+	cutAt       time.Time     // since when it has been cut from others
 
 	pace     *pb.Pace
 	sent     uint64 // the serial of the last schedule sent

@@ -17,7 +17,7 @@ func TestAGroupWhoseOnlyMemberComesLateHasFirstSlices(t *testing.T) {
 	}).stages[0]
 	s.slices = []allreduce.Slice{{Owner: 0, To: 4}}
 	s.start(now, now)
-	s.setSlices(now, []allreduce.Slice{{Owner: 1, To: 4}, {Group: 1, Owner: 1, To: 4}}, nil)
+	s.setLayout(now, allreduce.Overlay([]allreduce.Slice{{Owner: 1, To: 4}, {Group: 1, Owner: 1, To: 4}}, nil))
 	if first := s.receipt(now).FirstSlices; len(first) != 2 || first[0].Owner != 1 || first[1].Group != 1 {
 		t.Errorf("the first slices are %v", first)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -71,10 +72,12 @@ type attempt struct {
 	cutsAreRipe            bool
 	ownerlessAt            time.Time
 	pacedAt                time.Time
-	moves                  int
-	plannedSeconds         float64   // how long the step was to take, before it began
-	hurried                []float64 // by link: the rate that it is given in spite of its gauge
-	balancedAt             time.Time
+	plannedSeconds         float64       // how long the step was to take, before it began
+	hurried                []float64     // by link: the rate that it is given in spite of its gauge
+	foretold               time.Duration // how long the round was to take in all, when foretoldAfter members had died
+	foretoldAfter          int
+	outlook                forecast.Forecast // of the layout as it is
+	revisedAt              time.Time
 	uploadsTake            time.Duration // how long the parts that are left take
 	urgentTakes            time.Duration // in a retry: how long those and the means and the seeds' results take
 	restTakes, repairTakes time.Duration // how long the rest takes, and how long sending the result again would
@@ -96,6 +99,14 @@ func (s *stage) count(counts func(*seat) bool) (count int) {
 		}
 	}
 	return count
+}
+
+// seatOf is nil for a peer that has no seat in this step.
+func (s *stage) seatOf(id uint64) *seat {
+	if i := slices.IndexFunc(s.seats, func(seat *seat) bool { return seat.id == id }); i >= 0 {
+		return s.seats[i]
+	}
+	return nil
 }
 
 // open begins the step after the last receipt, under the plan in force for it.
@@ -145,7 +156,11 @@ func (s *stage) tick(now time.Time) {
 	s.callRoll(now)
 	if due {
 		s.settleCuts(now)
-		s.relieveStuck(now)
+	}
+	if s.started() && (due || s.outlook.Members == nil) {
+		situation := s.situation(now)
+		s.outlook = situation.Forecast(situation.Layout)
+		s.keepTime(now)
 	}
 	if s.started() {
 		s.blameUploads(now)
@@ -153,6 +168,7 @@ func (s *stage) tick(now time.Time) {
 	}
 	s.review(now)
 	s.reslice(now, due)
+	s.foretell(now)
 	retrying := s.round.IsRetrying()
 	if s.decide(now); s.decided || s.round.IsRetrying() != retrying {
 		return // if deciding dropped somebody, the slices are stale until the next tick
@@ -220,7 +236,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 		s.round.HandIn(seat.index, named)
 		seat.norm = h.Norm
 		if seat.contributes() != expected {
-			s.route()
+			s.reroute(now)
 		}
 	}
 	s.ballot.note(seat, h)

@@ -163,6 +163,6 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 	}
 	s.round.Resume(handover)
 	s.slices, s.mirrors = slices.Concat(schedule.Owners...), slices.Concat(schedule.Mirrors...)
-	s.inherited, s.balancedAt = true, now.Add(balanceEvery) // until it has heard how far they are, all seems unsent
-	s.route()
+	s.inherited, s.revisedAt = true, now.Add(reviseEvery) // until it has heard how far they are, all seems unsent
+	s.reroute(now)
 }

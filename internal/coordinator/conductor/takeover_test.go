@@ -102,7 +102,7 @@ func TestARoundClosesOnlyOnceItIsRecordedButCommitsWithout(t *testing.T) {
 func TestASuccessorKeepsTheTimeThatAMemberWasGiven(t *testing.T) {
 	s := newScript(t, mixedLinks...)
 	s.play(time.Second, waiting)
-	s.allow(s.seats[1], s.round.Due(1).Add(5*time.Second))
+	s.putOff(s.seats[1], s.round.Due(1).Add(5*time.Second))
 	s.play(time.Second, waiting)
 	s.takeOver()
 	s.play(paceEvery, waiting)

@@ -32,6 +32,7 @@ type volunteer struct {
 	seatedIn *stage
 
 	commit.Detector
+	health    health
 	backAt    time.Time // when its last quiet spell ended
 	wokeAt    time.Time // when the last one ended in which no peer heard it either
 	behindAt  time.Time // since when it has reported one and the same old schedule; zero if it does not

@@ -53,6 +53,7 @@ type Round struct {
 	Shares       map[string]float64 `json:"shares"`
 	SentMB       map[string]float64 `json:"sent_mb"`
 	WaitS        Figure             `json:"wait_s"`
+	ForecastS    Figure             `json:"forecast_s"`
 	DecidedS     Figure             `json:"decided_s"`
 	FloorS       Figure             `json:"floor_s"`
 	Ratio        Figure             `json:"ratio"`

@@ -174,6 +174,7 @@ func (r *round) row(floorS float64) Round {
 		return row
 	}
 	row.Plan, row.Attempts, row.Aborted = r.receipt.Plan, r.receipt.Attempt, r.receipt.Aborted
+	row.ForecastS = Figure(r.receipt.ForecastS)
 	for _, m := range r.receipt.Members {
 		row.Members = append(row.Members, m.Name)
 	}

@@ -88,7 +88,7 @@ var plantedBugs = []plantedBug{
 		{"../coordinator/conductor/volunteer.go", "*v.hello.Declared > 0", "*v.hello.Declared >= 0"},
 	}},
 	{"a moved slice leaves a gap", []edit{
-		{"../coordinator/conductor/move.go", "release(slice.To, end)", "release(slice.To+1, end)"},
+		{"planner/deal.go", "give(&piece, takers[i])", "give(&piece, takers[i])\n\t\t\t\tif d.Begun && piece.Chunks() > 1 {\n\t\t\t\t\tpiece.From++\n\t\t\t\t\tdue--\n\t\t\t\t}"},
 	}},
 	{"a straggler is waited for", []edit{
 		{"commit/clock.go", "r.startedAt.Add(r.deadline + r.peers[i].granted())", "r.startedAt.Add(2*r.deadline + r.peers[i].granted())"},

@@ -1,0 +1,122 @@
+package conductor
+
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/allreduce/planner"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
+)
+
+// A link that is not in the way carries this much.
+const boundless = 1e15
+
+// situation is the stage as the planner sees it. Its peers are the seats, in their order.
+func (s *stage) situation(now time.Time) planner.Situation {
+	network, guessed := s.network()
+	situation := planner.Situation{
+		Round: forecast.Round{
+			Network: network, Chunks: s.layout.Chunks(), ChunkBytes: s.bytes(1), Notice: commit.SilentAfter.Seconds(),
+			Layout: allreduce.Overlay(s.slices, s.mirrors), Retrying: s.round.IsRetrying(),
+		},
+		Guessed: guessed, MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices,
+		Begun: s.started() || s.inherited, LastCall: boundless,
+	}
+	var elapsed time.Duration
+	if s.started() {
+		elapsed, situation.LastCall = s.elapsed(now), s.round.LastCall().Sub(now).Seconds()
+	}
+	hazard := s.churn.hazard()
+	for _, seat := range s.seats {
+		peer := forecast.Peer{
+			Group: seat.group, Sends: seat.isMember() && seat.contributes(), Receives: seat.isMember(), Gone: seat.gone != nil,
+			Lagging: s.isHopeless(s.down(seat)), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard,
+		}
+		if !seat.Known() {
+			peer.ReadyIn = max(0, seat.lateBy-elapsed).Seconds()
+		}
+		situation.Peers, situation.Owning = append(situation.Peers, peer), append(situation.Owning, s.owning(now, seat))
+	}
+	situation.Flows = make([]forecast.Flow, len(s.flows))
+	for i, f := range s.flows {
+		situation.Flows[i] = forecast.Flow{
+			Path:    forecast.Path{From: f.from, To: f.to},
+			Parts:   forecast.Amount{All: s.bytes(f.parts), Left: s.bytes(min(f.parts, f.partsLeft()))},
+			Replies: forecast.Amount{All: s.bytes(f.results), Left: s.bytes(min(f.results, f.resultsLeft()))},
+		}
+	}
+	return situation
+}
+
+// However small the groups are, a member may send to this many owners.
+const mostOwners = 64
+
+func (s *stage) owning(now time.Time, seat *seat) planner.Owning {
+	switch {
+	case !s.mayOwn(seat):
+		return planner.Cannot
+	case !seat.aggregates() || seat.IsUnheard(now):
+		return planner.Keeps
+	}
+	return planner.Takes
+}
+
+// mayOwn reports whether a seat can keep the slices that it has.
+func (s *stage) mayOwn(seat *seat) bool { return seat.isActive() && seat.isFitToOwn() }
+
+func (s *seat) isFitToOwn() bool { return !s.full && !s.relieved && (s.aggregates() || s.hello == nil) }
+
+// network is all that the planner knows of the links, and for each whether it is a guess.
+func (s *stage) network() (n forecast.Network, guessed []bool) {
+	n = forecast.Network{Shared: make([]int, len(s.seats)), Paths: map[forecast.Path]int{}, Busy: make([]float64, 2*len(s.seats))}
+	add := func(links ...bandwidth.Link) (first int) {
+		for _, link := range links {
+			n.Rates, guessed = append(n.Rates, link.Likely), append(guessed, !link.Limited)
+		}
+		return len(n.Rates) - len(links)
+	}
+	seats, shared := make(map[uint64]int, len(s.seats)), map[int]int{}
+	for i, seat := range s.seats {
+		if seats[seat.id], _ = i, add(s.up(seat), s.down(seat)); seat.returning && !s.started() {
+			n.Busy[forecast.Downlink(i)] = float64(s.layout.Bytes()) / n.Rates[forecast.Downlink(i)] // it fetches the last result
+		}
+	}
+	for i, seat := range s.seats {
+		if name, up, down, ok := s.sharedLink(seat); ok {
+			if shared[name] == 0 {
+				shared[name] = add(up, down)
+			}
+			n.Shared[i] = shared[name]
+		}
+		for id, path := range s.paths(seat) {
+			if to, seated := seats[id]; seated && (path.Likely > 0 || s.cutsAreRipe) {
+				n.Paths[forecast.Path{From: i, To: to}] = add(path)
+			}
+		}
+		if len(s.slices) > 0 {
+			n.RoundTrip = max(n.RoundTrip, seat.roundTrip[s.seats[s.slices[0].Owner].id].Seconds())
+		}
+	}
+	return n, guessed
+}
+
+// neededRate is the slowest link that moves the vector within the deadline.
+func (s *stage) neededRate() float64 { return float64(s.layout.Bytes()) / s.deadline.Seconds() }
+
+// isHopeless reports whether a link is known to be far too slow for the deadline.
+func (s *stage) isHopeless(link bandwidth.Link) bool {
+	return link.Limited && doomMargin*link.Likely < s.neededRate()
+}
+
+func (s *stage) bytes(chunks int) float64 { return float64(chunks) * float64(s.layout.Size(0)) }
+
+// foretell keeps the forecast that the receipt will show, so that it can be held against the outcome.
+func (s *stage) foretell(now time.Time) {
+	dead := s.count(func(seat *seat) bool { return seat.gone != nil || (!seat.isMember() && seat.wasDroppedInRound()) })
+	if s.started() && len(s.slices) > 0 && (s.foretold == 0 || dead > s.foretoldAfter) {
+		situation := s.situation(now)
+		s.foretold, s.foretoldAfter = s.elapsed(now)+seconds(situation.Forecast(situation.Layout).End), dead
+	}
+}
