@@ -9,11 +9,11 @@ func (r *Round) CopyFrom(other *Round) {
 	r.peers = peers
 }
 
-// Anonymous is all that the round knows of a peer but for names, hashes, times and sets of seats.
+// Anonymous is all that the round knows of a peer but for names, hashes, times, and what it has reported of parts.
 type Anonymous struct {
 	State    State
 	Presence Presence
-	Flags    [15]bool
+	Flags    [14]bool
 	HandIn   uint8
 }
 
@@ -21,7 +21,7 @@ type Anonymous struct {
 func (r *Round) Anonymous(i int) (Anonymous, Result) {
 	p, result := &r.peers[i], r.peers[i].report.Result
 	return Anonymous{p.state, p.presence, [...]bool{
-		p.terms.Relieved, p.terms.Lagging, p.revoked, p.rejected, p.reported && p.served, p.owing, p.holds, p.unheard,
+		p.terms.Relieved, p.terms.Lagging, p.revoked, p.rejected, p.owing, p.holds, p.unheard,
 		p.served && p.state == Dropped, // a member's counts for nothing, as its drop is a retry
 		result.Whole, result.OnDisk, result.DiskFailed, result.Conflict, result.Tag != 0, i < r.seats,
 	}, uint8(p.HandIn)}, result

@@ -368,6 +368,7 @@ func (w *world) announce() {
 		}
 		s := &w.seats[i]
 		s.reported, s.lacked, s.copied, s.copyLacked = false, [mostSlices]bool{}, [mostSlices]bool{}, [mostSlices]bool{}
+		s.owing = s.owing && w.planned.owns(i)
 		s.lagging, s.reduced = s.lagging && !retrying, i == guest && (w.planned.owns(i) || (s.reduced && !retrying))
 		if retrying && s.arrived {
 			w.expectUntil(i, w.now+commit.RoundTrips) // a result may have spared it the sending

@@ -136,13 +136,11 @@ func (r *Round) Announce(now time.Time, owners, mirrors []allreduce.Slice) {
 	}
 	for i := range r.peers {
 		p := &r.peers[i]
-		p.report, p.reported, p.served = Report{}, false, p.served && !r.retrying
+		owns := slices.ContainsFunc(owners, func(slice allreduce.Slice) bool { return slice.Owner == i })
+		p.report, p.reported, p.owing, p.served = Report{}, false, p.owing && owns, owns || (p.served && !r.retrying)
 		if retried && p.state == Delivered {
 			r.excuse(p, now) // the last attempt's results may have stood in for parts that it now owes
 		}
-	}
-	for _, slice := range owners {
-		r.peers[slice.Owner].served = true
 	}
 	r.retrying, r.pieces = false, allreduce.Overlay(owners, mirrors)
 }
