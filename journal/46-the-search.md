@@ -8,6 +8,8 @@ The commit core is now 500 lines with no I/O, so on a small round every order of
 `TestSearch` in `internal/allreduce/commit` does that, breadth first. It drives the real `commit.Round` as the conductor's
 tick does. `scripts/search` runs it in full, and `scripts/search --plant` runs it once with each planted bug.
 
+This page describes the first search. [It has since grown](57-sealing-the-commit-core.md#the-search) to two slices, owners without a seat, and findings.
+
 ## The world
 
 Four members have one slice, with an owner and perhaps a mirror. A peer holds parts, a result that is named by the attempt

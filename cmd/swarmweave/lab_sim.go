@@ -41,6 +41,10 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	fmt.Printf("%d steps aborted by a tie, %d peers revoked to end one\n", s.Tied, s.Revoked)
 	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage, %d for another stage's sake, %d rollbacks\n",
 		s.Absurd, s.Shortfalls, s.Vetoed, s.Rollbacks)
+	if s.StormSteps > 0 {
+		fmt.Printf("%d steps of averaging in seeds with storms: %d of %d drops and %d of %d aborts were avoidable (not judged)\n",
+			s.StormSteps, s.AvoidableDrops, s.StormDrops, s.AvoidableAborts, s.StormAborts)
+	}
 	if s.Deaths > 0 {
 		fmt.Printf("%d deaths by attrition; wait / floor in their rounds: median %.2f, p99 %.2f, worst %.2f\n",
 			s.Deaths, s.WaitRatio(0.5), s.WaitRatio(0.99), s.WaitRatio(1))

@@ -37,7 +37,7 @@ var (
 		absurdInput,
 		arrival,
 		{"messages are repeated", func(w *world, _ *machine, until time.Duration) { w.echo = w.newSpell(until) }},
-		{"a few chunks are corrupted", func(w *world, _ *machine, until time.Duration) { w.corruption = spell{until, 0.02} }},
+		{"a few chunks are corrupted", func(w *world, _ *machine, until time.Duration) { w.corruption = spell{until, rareCorruption} }},
 		election,
 		stall,
 		{"the ledger is slow", func(w *world, _ *machine, until time.Duration) { w.ledger.slow = spell{w.outage(until), 0.7} }},
@@ -56,6 +56,8 @@ var (
 		zombie,
 	})
 )
+
+const rareCorruption = 0.02
 
 func (w *world) newSpell(until time.Duration) spell {
 	return spell{until, pick(w.dice, 0.02, 0.1, 0.4)}
@@ -93,12 +95,16 @@ func cut(w *world, m *machine, until time.Duration) {
 		if other != m && w.chance(share) {
 			sever(other.index, other.name)
 			m.pathsTroubled = true
-			other.struck = other.struck || share < 1
+			if share < 1 { // either end may be blamed
+				other.struck = true
+				other.hinder(until, 0)
+			}
 		}
 	}
 	if len(names) == 0 || w.chance(0.3) {
 		sever(coordinators, "coordinators")
 	}
+	m.hinder(until, 0)
 	w.say("FAULT", "... from %v (out: %v, in: %v)", names, out || !in, in)
 }
 
@@ -194,9 +200,10 @@ func loseCoordinator(w *world, _ *machine, until time.Duration) {
 // makeZombie elects a conductor that some peers cannot reach at first, while the old one carries on with them.
 func makeZombie(w *world, _ *machine, until time.Duration) {
 	w.takeOver(w.now, func(t *term) {
-		for i := range w.machines {
+		for i, m := range w.machines {
 			if w.chance(0.5) {
 				t.hiddenUntil[i] = until
+				m.hinder(until, 0)
 			}
 		}
 	})

@@ -218,6 +218,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	verdict := j.verdictBehind(r)
 	j.checkTime(verdict)
 	j.checkDrops(verdict)
+	j.countAvoidable(r)
 	if r.Aborted == verdict.Aborted {
 		j.checkAdmission(r)
 	}

@@ -67,4 +67,5 @@ func (t *Tally) add(other Tally) {
 	t.Simulated += other.Simulated
 	t.TrainingTally.add(other.TrainingTally)
 	t.AttritionTally.add(other.AttritionTally)
+	t.StormTally.add(other.StormTally)
 }

@@ -22,6 +22,7 @@ const (
 	mostMachines = 64
 	fewMachines  = 18
 	mostStages   = 3
+	bootWithin   = 200 * time.Millisecond // of the first peers
 	// A dead peer keeps its place for 30 s, and the plan that mends a stage may take as long again.
 	recoverWithin = 90 * time.Second
 )
@@ -46,6 +47,7 @@ type Tally struct {
 	Absurd, Shortfalls                                                   int // hand-ins that were left out, and steps with too little of their stage
 	TrainingTally
 	AttritionTally
+	StormTally
 }
 
 // A world is everything that one seed makes up.
@@ -148,7 +150,7 @@ func (w *world) populate(seed uint64) {
 	w.say("world", "%s: %d peers, %d stages, groups of up to %d, %d chunks of %d values in %v, a deadline of %v",
 		w.climate, peers, s.Stages, s.GroupMax, w.layout.Chunks(), w.layout.ChunkValues, w.layout.Codec, w.deadline())
 	for i := range peers {
-		w.after(w.upTo(200*time.Millisecond), w.newStarter(i).boot)
+		w.after(w.upTo(bootWithin), w.newStarter(i).boot)
 	}
 	w.elect()
 	if w.story == Attrition {

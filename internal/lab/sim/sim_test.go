@@ -24,7 +24,7 @@ func runSeeds(t *testing.T, story Story, count int) Summary {
 func TestSeeds(t *testing.T) {
 	t.Parallel()
 	summary := runSeeds(t, Averaging, *seeds)
-	if s := summary.Tally; s.Retried == 0 || s.Aborts == 0 || s.Takeovers == 0 || s.Fetched == 0 || s.Plans <= summary.Seeds {
+	if s := summary.Tally; s.Retried == 0 || s.Aborts == 0 || s.Takeovers == 0 || s.Fetched == 0 || s.StormDrops == 0 || s.Plans <= summary.Seeds {
 		t.Errorf("the seeds are too tame: %+v", s)
 	}
 }

@@ -131,6 +131,7 @@ func (w *world) strikeOne(m *machine, f fault, lasts time.Duration) {
 	w.say("FAULT", "%s, until %.3f", strings.Replace(f.name, "@", m.name, 1), until.Seconds())
 	m.struck = m.struck || strings.Contains(f.name, "@")
 	f.strike(w, m, until)
+	w.noteHandicaps()
 }
 
 // brewReplans has peers join, and meets the plans that follow with pauses and lost coordinators.
