@@ -123,6 +123,7 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 		receipt.Tie = tie
 	}
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)
+	s.took = s.elapsed(now)
 	s.decided = true
 	s.share(func(all *shared) { all.out.Receipts = append(all.out.Receipts, receipt) })
 }

@@ -73,6 +73,9 @@ func Merge(held, written *pb.RoundRecord) *pb.RoundRecord {
 
 func (s *stage) clock(now time.Time) *pb.Clock {
 	clock := s.round.Clock(now)
+	if s.decided {
+		clock.Elapsed = s.took // its receipt may wait for other stages', and a successor must have the time to decide again
+	}
 	message := &pb.Clock{Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, ElapsedMs: uint32(clock.Elapsed.Milliseconds())}
 	if slices.Max(clock.Granted) > 0 {
 		for _, granted := range clock.Granted {
@@ -83,7 +86,7 @@ func (s *stage) clock(now time.Time) *pb.Clock {
 }
 
 func (s *stage) toRecord() (news recorded) {
-	if s.decided || s.isStale() {
+	if s.isStale() {
 		return s.recorded
 	}
 	if s.round.IsFixed() {

@@ -61,8 +61,9 @@ type attempt struct {
 
 	firstHeldAt time.Time // since when some member has held the whole result
 	retriedAt   time.Time
-	decided     bool // a receipt is on its way into the ledger; nothing may change any more
-	rollsBack   bool // that receipt is a rollback
+	decided     bool          // a receipt is on its way into the ledger; nothing may change any more
+	took        time.Duration // until then
+	rollsBack   bool          // that receipt is a rollback
 
 	changed                bool // a new schedule must be announced
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first

@@ -110,3 +110,17 @@ func TestASuccessorKeepsTheTimeThatAMemberWasGiven(t *testing.T) {
 		t.Errorf("it has %v more than the others", more)
 	}
 }
+
+// In a pipeline a receipt waits for those of the other stages.
+func TestTheTimeForWhichAReceiptWaitedDoesNotCountUnderASuccessor(t *testing.T) {
+	s := newScript(t, mixedLinks...)
+	s.play(time.Second, waiting)
+	s.play(time.Second, s.holding)
+	s.checkAllCount()
+	s.outcome = nil
+	s.play(2*scriptedDeadline, s.holding)
+	s.takeOver()
+	s.play(time.Second, waiting)
+	s.play(time.Second, s.holding)
+	s.checkAllCount()
+}
