@@ -150,10 +150,14 @@ def in_one_process(swarm: swarmweave.LocalSwarm, mixed: bool) -> torch.Tensor:
         noted = [swarm.dir / member.name / f"step-{receipt.step}.json" for member in receipt.members]
         batches = [torch.tensor(batch) for path in noted for batch in json.loads(path.read_text())]
         optimizer.zero_grad()
+        mean_loss = 0.0
         for batch in batches:
             with torch.autocast("cpu", enabled=mixed):
-                loss = model(batch, labels=batch).loss
-            (loss * len(batch) / sum(map(len, batches))).backward()
+                loss = model(batch, labels=batch).loss * len(batch) / sum(map(len, batches))
+            loss.backward()
+            mean_loss += loss.item()
+        if receipt.loss is not None and abs(receipt.loss / mean_loss - 1) > 0.01:
+            raise SystemExit(f"The organiser was shown a loss of {receipt.loss} in place of {mean_loss}.")
         torch.nn.utils.clip_grad_norm_(model.parameters(), MAX_NORM)
         optimizer.step()
         scheduler.step()

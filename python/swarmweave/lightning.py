@@ -17,7 +17,7 @@ class Callback(lightning.Callback):
     optimizer: Optimizer
 
     def __init__(self, peer: Peer) -> None:
-        self.peer, self._samples = peer, 0
+        self.peer, self._samples, self._loss = peer, 0, 0.0
 
     def on_fit_start(self, trainer: lightning.Trainer, module: lightning.LightningModule) -> None:
         """Takes over all that a peer must repeat when it replays a step. No checkpoint's settings are loaded yet."""
@@ -44,7 +44,13 @@ class Callback(lightning.Callback):
     def on_train_batch_start(self, trainer: lightning.Trainer, module: Any, batch: Any, *_: Any) -> None:
         self._samples += extract_batch_size(batch)
 
+    def on_before_backward(self, trainer: lightning.Trainer, module: Any, loss: torch.Tensor) -> None:
+        """The loss comes divided by the number of batches in a step, and multiplied by any scaler's scale."""
+        scaler = getattr(trainer.precision_plugin, "scaler", None)
+        self._loss += loss.item() / (scaler.get_scale() if scaler else 1)
+
     def on_before_optimizer_step(self, *_: Any) -> None:
+        self.optimizer.loss, self._loss = self._loss, 0.0
         self.optimizer.weight, self._samples = self._samples, 0
 
     def on_train_batch_end(self, trainer: lightning.Trainer, *_: Any) -> None:

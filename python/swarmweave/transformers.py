@@ -46,7 +46,14 @@ class Trainer(transformers.Trainer):
         batches, tokens = super().get_batch_samples(*arguments, **settings)
         samples = sum(transformers.trainer_pt_utils.find_batch_size(batch) or 1 for batch in batches)
         optimizer.weight = float(samples if tokens is None else tokens)
+        optimizer.loss = None  # a scaler may have skipped the last step
         return batches, tokens
+
+    def training_step(self, *arguments: Any, **settings: Any) -> torch.Tensor:
+        loss: torch.Tensor = super().training_step(*arguments, **settings)  # this batch's part of the step's mean
+        optimizer = self.create_optimizer()
+        optimizer.loss = loss.detach() + (optimizer.loss or 0.0)
+        return loss
 
     def _get_train_sampler(self, *arguments: Any, **settings: Any) -> torch.utils.data.Sampler[int]:
         if self.args.train_sampling_strategy != "random":

@@ -24,6 +24,8 @@ class Optimizer(torch.optim.Optimizer):
 
     # A GradScaler then unscales the gradients before they are handed in, even for a fused optimizer.
     _step_supports_amp_scaling = False
+    # For the next `step`, if that is given none.
+    loss: torch.Tensor | float | None = None
 
     def __init__(
         self,
@@ -65,14 +67,14 @@ class Optimizer(torch.optim.Optimizer):
 
         Returns the step's receipt, or None if the step did not commit with this peer in it: the peer was late or its
         gradient had a NaN, or the step aborted. That is logged, and the model is current all the same.
-        A closure is called once, to compute the gradients. `loss`, or else the closure's, is shown to the organiser.
+        A closure is called once, to compute the gradients. `loss` is only shown to the organiser.
         """
         if closure is not None:
             if not callable(closure):
                 raise TypeError("give the weight by its name: step(weight=...)")
             with torch.enable_grad():
-                computed = closure()
-            loss = computed if loss is None and isinstance(computed, torch.Tensor | float) else loss
+                closure()
+        loss, self.loss = self.loss if loss is None else loss, None
         mean_loss = None if loss is None else torch.as_tensor(loss).detach().float().mean().item()
         receipt = self._replica.step(self.weight if weight is None else weight, mean_loss)
         self._replica.catch_up()
