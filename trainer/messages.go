@@ -62,6 +62,9 @@ const (
 	EventForward = "forward"
 	// EventBackward asks for the gradient of the stage's input. The trainer adds that of its weights to its sum.
 	EventBackward = "backward"
+	// EventLoss, in the first stage of a ring, asks for the gradient of the last stage's output. The trainer takes it
+	// through the model's end and the loss, and adds the gradient of its weights to its sum.
+	EventLoss = "loss"
 	// EventTrial asks for both passes on made-up data, of which nothing is kept or sent.
 	EventTrial = "trial"
 )
@@ -164,6 +167,8 @@ type Recipe struct {
 	ExtraValues uint64 `json:"extra_values,omitempty"`
 	// Settings say how an average changes the weights, in any words. A trainer that only averages has none.
 	Settings map[string]string `json:"settings,omitempty"`
+	// Ring, in the first stage of a pipeline, says that it has the model's end too, and so computes the loss.
+	Ring bool `json:"ring,omitempty"`
 }
 
 // A Tensor is one of a stage's parameters.

@@ -14,7 +14,7 @@ type labSimCommand struct {
 	Seed     uint64      `default:"1" help:"The first seed."`
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
-	Story    []sim.Story `enum:"averaging,training,rough,archive,beginning,ties,attrition" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, an archive with volunteers that are wiped, a beginning from first weights, ties between two replicas, and many deaths in long rounds."`
+	Story    []sim.Story `enum:"averaging,training,rough,archive,beginning,ties,ring,attrition" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, an archive with volunteers that are wiped, a beginning from first weights, ties between two replicas, a ring of stages, and many deaths in long rounds."`
 	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
 }
 

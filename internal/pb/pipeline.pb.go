@@ -33,8 +33,10 @@ type Pipeline struct {
 	// For comparison: as many microbatches for every peer of a stage, and peers placed by chance.
 	EqualMicrobatches bool `protobuf:"varint,3,opt,name=equal_microbatches,json=equalMicrobatches,proto3" json:"equal_microbatches,omitempty"`
 	RandomPlacement   bool `protobuf:"varint,4,opt,name=random_placement,json=randomPlacement,proto3" json:"random_placement,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last stage hands each microbatch on to the first, which computes the loss. The recipe decides this.
+	Ring          bool `protobuf:"varint,5,opt,name=ring,proto3" json:"ring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pipeline) Reset() {
@@ -91,6 +93,13 @@ func (x *Pipeline) GetEqualMicrobatches() bool {
 func (x *Pipeline) GetRandomPlacement() bool {
 	if x != nil {
 		return x.RandomPlacement
+	}
+	return false
+}
+
+func (x *Pipeline) GetRing() bool {
+	if x != nil {
+		return x.Ring
 	}
 	return false
 }
@@ -710,12 +719,13 @@ var File_swarmweave_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
-	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\"\xb3\x01\n" +
+	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\"\xc7\x01\n" +
 	"\bPipeline\x12\"\n" +
 	"\fmicrobatches\x18\x01 \x01(\rR\fmicrobatches\x12)\n" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
 	"\x12equal_microbatches\x18\x03 \x01(\bR\x11equalMicrobatches\x12)\n" +
-	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\"\xf1\x03\n" +
+	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
+	"\x04ring\x18\x05 \x01(\bR\x04ring\"\xf1\x03\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +

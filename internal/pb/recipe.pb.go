@@ -654,7 +654,9 @@ type Recipe_Stage struct {
 	// A stage that has any has a state, whose first weights the ledger names.
 	Settings map[string]string `protobuf:"bytes,4,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The name of the peer that gave it. The coordinator fills it in.
-	Author        string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	Author string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	// Only in the first stage of a pipeline: it has the model's end too, so the stages make a ring.
+	Ring          bool `protobuf:"varint,90,opt,name=ring,proto3" json:"ring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,19 +726,27 @@ func (x *Recipe_Stage) GetAuthor() string {
 	return ""
 }
 
+func (x *Recipe_Stage) GetRing() bool {
+	if x != nil {
+		return x.Ring
+	}
+	return false
+}
+
 var File_swarmweave_v1_recipe_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xcd\x02\n" +
+	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xe1\x02\n" +
 	"\x06Recipe\x123\n" +
-	"\x06stages\x18\x01 \x03(\v2\x1b.swarmweave.v1.Recipe.StageR\x06stages\x1a\x8d\x02\n" +
+	"\x06stages\x18\x01 \x03(\v2\x1b.swarmweave.v1.Recipe.StageR\x06stages\x1a\xa1\x02\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\x12!\n" +
 	"\fextra_values\x18\x03 \x01(\x04R\vextraValues\x12E\n" +
 	"\bsettings\x18\x04 \x03(\v2).swarmweave.v1.Recipe.Stage.SettingsEntryR\bsettings\x12\x16\n" +
-	"\x06author\x18\x05 \x01(\tR\x06author\x1a;\n" +
+	"\x06author\x18\x05 \x01(\tR\x06author\x12\x12\n" +
+	"\x04ring\x18Z \x01(\bR\x04ring\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"{\n" +

@@ -48,7 +48,7 @@ func (c *call) checkAccepted() error {
 func recipeMessage(stages []trainer.Recipe) *pb.Recipe {
 	recipe := &pb.Recipe{}
 	for _, given := range stages {
-		stage := &pb.Recipe_Stage{Stage: given.Stage, ExtraValues: given.ExtraValues, Settings: given.Settings}
+		stage := &pb.Recipe_Stage{Stage: given.Stage, ExtraValues: given.ExtraValues, Settings: given.Settings, Ring: given.Ring}
 		for _, t := range given.Tensors {
 			stage.Tensors = append(stage.Tensors, &pb.Tensor{Name: t.Name, Shape: t.Shape, Type: t.Type, Frozen: t.Frozen, BaseName: t.BaseName})
 		}

@@ -162,10 +162,7 @@ func (w *workbench) doTasks() error {
 		if err != nil || task == nil {
 			return err
 		}
-		event := trainer.EventForward
-		if task.Backward {
-			event = trainer.EventBackward
-		}
+		event := [...]string{station.Forward: trainer.EventForward, station.Backward: trainer.EventBackward, station.Loss: trainer.EventLoss}[task.Pass]
 		a := w.ask(event, trainer.Task{Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Microbatch: task.Microbatch, Forget: task.Forget}, task.Input)
 		if a.err != nil {
 			return a.err

@@ -5,6 +5,9 @@
 // closes the step. Package station is a peer's side. This package has the one rule that both use: who gets the
 // next microbatch.
 //
+// A model whose end shares weights with its start keeps both in the first stage, and its stages make a ring: a
+// microbatch goes on from the last stage to any peer of the first, which computes the loss and sends the gradient back.
+//
 // A microbatch is in one place at a time. Its sender gives it to somebody else only if the first receiver cannot
 // have all of it, or has handed it back. So no stage counts one twice, and the price is that a microbatch whose
 // fate is unknown is lost.
@@ -63,6 +66,9 @@ func IsPositive(figure float32) bool { return figure > 0 && figure <= math.MaxFl
 func Capacity(settings *pb.Pipeline, stage, stages int, computeS, link float64) (rate, serviceS float64) {
 	const leastS = 1e-4
 	boundaries := min(stage, 1) + min(stages-1-stage, 1)
+	if settings.Ring {
+		boundaries = 2
+	}
 	linkS := float64(boundaries) * float64(settings.ActivationBytes) / link
 	return 1 / max(computeS, linkS, leastS), max(computeS+linkS, leastS)
 }

@@ -247,3 +247,32 @@ func TestAProbeKeepsToTheVolunteersLimit(t *testing.T) {
 		t.Errorf("the first stage sent everything in %.1f s", tookS)
 	}
 }
+
+// In a ring of two, a neighbour is on both sides.
+func TestARingSharesItsLossesByCapacity(t *testing.T) {
+	for _, stages := range []int{2, 3} {
+		s := uneven(t, func(p *peer) { p.natted = p.computeS == 1 })
+		s = newSwarm(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 20_000, Ring: true}, s.stages[:stages])
+		s.wantAll(1.3 * microbatches / 14 * 4 / 3) // a loss takes a third as long as the other passes
+		losses := map[uint64]int{}
+		for microbatch := range uint64(microbatches) {
+			losses[s.counted[[3]uint64{s.plan, uint64(stages), microbatch}]]++
+		}
+		if fast, slow := s.stages[0][0], s.stages[0][3]; losses[0] > 0 || losses[fast.id] < 4*losses[slow.id] {
+			t.Errorf("%d stages: the losses by peer are %v", stages, losses)
+		}
+	}
+}
+
+func TestNoFaultInARingCostsMoreThanTimeAndMicrobatches(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := story(t, seed)
+			s.settings.Ring = true
+			if s.run(); len(s.counted) == 0 {
+				t.Error("nothing was ever finished")
+			}
+		})
+	}
+}

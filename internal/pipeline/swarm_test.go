@@ -232,37 +232,44 @@ func (s *swarm) carry(from *peer, hop uint64, f wire.Frame) {
 }
 
 // payload is what must cross the boundary before a stage.
-func (s *swarm) payload(task station.Task, stage int) []byte {
-	if stage == 0 || stage == len(s.stages) {
+func (s *swarm) payload(task station.Task, stage int, backward bool) []byte {
+	if stage == 0 || (stage == len(s.stages) && !s.settings.Ring) {
 		return nil
 	}
-	name, size := fmt.Appendf(nil, "%d %d %d %v;", task.Plan, task.Microbatch, stage, task.Backward), int(s.settings.ActivationBytes)
+	name, size := fmt.Appendf(nil, "%d %d %d %v;", task.Plan, task.Microbatch, stage, backward), int(s.settings.ActivationBytes)
 	return bytes.Repeat(name, size/len(name)+1)[:size]
 }
 
 func (s *swarm) train(p *peer, task station.Task) {
-	in, out, tookS, sitting := p.stage, p.stage+1, p.computeS/3, p.sitting
-	if task.Backward {
+	stage, backward := p.stage, task.Pass == station.Backward
+	in, out, tookS, sitting := stage, stage+1, p.computeS/3, p.sitting
+	if backward {
 		in, out, tookS = out, in, 2*tookS
+	} else if task.Pass == station.Loss { // it counts as a stage after the last
+		stage, in, out = len(s.stages), len(s.stages), len(s.stages)
 	}
 	for _, number := range task.Forget {
 		delete(p.kept, number)
 	}
-	if !bytes.Equal(task.Input, s.payload(task, in)) || p.kept[task.Microbatch] != task.Backward {
+	if !bytes.Equal(task.Input, s.payload(task, in, backward)) || (stage == p.stage && p.kept[task.Microbatch] != backward) {
 		s.t.Fatalf("peer %d got a wrong input, or a pass out of turn, for microbatch %d", p.id, task.Microbatch)
 	}
-	p.kept[task.Microbatch] = !task.Backward
+	if stage == p.stage {
+		p.kept[task.Microbatch] = !backward
+	}
 	s.at(p, seconds(tookS), func() {
 		if p.sitting != sitting {
 			return
 		}
-		if key := [3]uint64{task.Plan, uint64(p.stage), task.Microbatch}; task.Backward {
+		if key := [3]uint64{task.Plan, uint64(stage), task.Microbatch}; task.Pass != station.Forward {
 			if other := s.counted[key]; other != 0 {
 				s.t.Fatalf("peers %d and %d both counted microbatch %d", other, p.id, task.Microbatch)
 			}
-			s.counted[key], p.finished = p.id, p.finished+1
+			if s.counted[key] = p.id; backward {
+				p.finished++
+			}
 		}
-		p.station.Done(s.now, s.payload(task, out))
+		p.station.Done(s.now, s.payload(task, out, task.Pass != station.Forward))
 	})
 }
 

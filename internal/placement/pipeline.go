@@ -9,7 +9,7 @@ import (
 // boundariesAt is the number of neighbours that a stage has. Each costs its peers one activation up and one down
 // for every microbatch, so the ends of the pipeline are the place for fast computers on slow links.
 func (w Work) boundariesAt(position int) int {
-	return count(position > 0) + count(position < w.Stages-1)
+	return count(position > 0 || w.Ring) + count(position < w.Stages-1 || w.Ring)
 }
 
 // pipelineRate is the throughput that the peer has for activations.

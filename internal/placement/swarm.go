@@ -68,6 +68,7 @@ type Work struct {
 	StateBytes         float64 // what a peer must fetch, and hold, to serve a stage
 	ActivationBytes    float64 // per microbatch, across one boundary, each way
 	Microbatches       int     // 0: averaging only
+	Ring               bool    // the last stage hands them on to the first
 	ComputeS           float64 // one microbatch on one stage, forward and backward, at compute 1
 	// MovesAreFree says that no step has run yet, so that Replan may change any peer's stage.
 	MovesAreFree bool

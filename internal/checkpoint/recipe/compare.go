@@ -16,6 +16,9 @@ const mostListed = 4
 // compare says how a recipe differs from the one that came first in its stage, or is nil.
 func compare(theirs, first *pb.Recipe_Stage) error {
 	differences := append(compareTensors(theirs, first), compareSettings(theirs.Settings, first.Settings)...)
+	if theirs.Ring != first.Ring {
+		differences = append(differences, "it computes the loss in another stage")
+	}
 	if len(differences) == 0 {
 		differences = compareLayouts(theirs, first)
 	}

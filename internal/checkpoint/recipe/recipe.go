@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -52,16 +54,20 @@ func Missing(run *pb.Settings, recipe *pb.Recipe) (stages []uint32) {
 	return stages
 }
 
-// Values is the length of the run's vectors: what the organiser chose, or else the longest stage's, to which the
-// others are padded. It is 0 while that is not known.
-func Values(run *pb.Settings, recipe *pb.Recipe) (values uint64) {
+// Complete returns the settings with all that the recipe decides. It returns the same if the organiser chose the
+// length of the vectors, or while a stage has no recipe.
+func Complete(run *pb.Settings, recipe *pb.Recipe) *pb.Settings {
 	if run.Values > 0 || len(Missing(run, recipe)) > 0 {
-		return run.Values
+		return run
 	}
+	run = proto.CloneOf(run)
 	for _, stage := range recipe.Stages {
-		values = max(values, uint64(count(stage)))
+		run.Values = max(run.Values, uint64(count(stage)))
 	}
-	return values
+	if Of(recipe, 0).Ring {
+		run.Pipeline.Ring = true
+	}
+	return run
 }
 
 // fit says why a recipe cannot be the first of its stage, or is nil.
@@ -69,6 +75,9 @@ func fit(stage *pb.Recipe_Stage, run *pb.Settings) error {
 	switch values := count(stage); {
 	case stage.Stage >= run.Stages:
 		return fmt.Errorf("%s has a model for stage %d, but the run's last stage is %d", stage.Author, stage.Stage, run.Stages-1)
+	case stage.Ring && (stage.Stage > 0 || run.Stages == 1 || run.Pipeline.GetMicrobatches() == 0 || run.Values > 0):
+		return fmt.Errorf("%s has both ends of the model in stage %d: they belong in the first of several stages, "+
+			"in a run that was created with --microbatches and without --values", stage.Author, stage.Stage)
 	case values == float64(stage.ExtraValues):
 		return fmt.Errorf("%s has nothing to train in stage %d: give it a tensor that is not frozen", stage.Author, stage.Stage)
 	case values > allreduce.MaxValues:

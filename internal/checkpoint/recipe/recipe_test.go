@@ -37,6 +37,7 @@ func TestATrainerIsToldWhatDiffers(t *testing.T) {
 		`it lacks "b" []; it also has "c" []`:    func(s *pb.Recipe_Stage) { s.Tensors[1].Name = "c" },
 		`another order, with "b" before "w"`:     func(s *pb.Recipe_Stage) { slices.Reverse(s.Tensors) },
 		"has 8 values in place of 7":             func(s *pb.Recipe_Stage) { s.ExtraValues = 1 },
+		"it computes the loss in another stage":  func(s *pb.Recipe_Stage) { s.Ring = true },
 		"; and 1 more":                           func(s *pb.Recipe_Stage) { s.Tensors, s.Settings = nil, map[string]string{"eps": "1"} },
 	} {
 		if _, err := recipe.Merge(&pb.Settings{Stages: 1}, of("ada", unchanged), of("eve", change)); !strings.Contains(fmt.Sprint(err), want) {
@@ -68,12 +69,12 @@ func TestTheFirstRecipeMustFitTheRun(t *testing.T) {
 
 func TestTheLongestStageSetsTheVectorsLength(t *testing.T) {
 	run, first := &pb.Settings{Stages: 2}, of("ada", unchanged)
-	if missing := recipe.Missing(run, first); recipe.Values(run, first) != 0 || !slices.Equal(missing, []uint32{1}) {
-		t.Errorf("half a recipe has %d values, and lacks %v", recipe.Values(run, first), missing)
+	if missing := recipe.Missing(run, first); recipe.Complete(run, first).Values != 0 || !slices.Equal(missing, []uint32{1}) {
+		t.Errorf("half a recipe has %d values, and lacks %v", recipe.Complete(run, first).Values, missing)
 	}
 	whole, err := recipe.Merge(run, first, of("ben", func(s *pb.Recipe_Stage) { s.Stage, s.ExtraValues = 1, 2 }))
-	if err != nil || recipe.Values(run, whole) != 9 {
-		t.Errorf("the whole recipe has %d values (%v)", recipe.Values(run, whole), err)
+	if err != nil || recipe.Complete(run, whole).Values != 9 {
+		t.Errorf("the whole recipe has %d values (%v)", recipe.Complete(run, whole).Values, err)
 	}
 }
 

@@ -135,6 +135,7 @@ func (s *Survey) addPipeline(settings *pb.Pipeline, present []*volunteer, begun 
 		return // later replans see only the averaging, and so leave the stages as chance made them
 	}
 	s.work.Microbatches, s.work.ActivationBytes, s.work.ComputeS = int(settings.GetMicrobatches()), float64(settings.GetActivationBytes()), 1
+	s.work.Ring = settings.GetRing()
 	if timed > 0 {
 		s.work.ComputeS = sumS / timed
 	}

@@ -14,9 +14,17 @@ import (
 
 // What a gradient is made of: the right state, and microbatches of one plan that nobody else in the stage counts.
 
+// positions is how many stages a microbatch passes. The loss of a ring counts as one more.
+func (w *world) positions() int {
+	if w.settings.Pipeline.GetRing() {
+		return int(w.settings.Stages) + 1
+	}
+	return int(w.settings.Stages)
+}
+
 // cargo is what a microbatch must carry over the boundary before a stage.
 func (w *world) cargo(at pass, boundary int, backward bool) []byte {
-	if at.stage = boundary; boundary == 0 || boundary == int(w.settings.Stages) {
+	if at.stage = boundary; boundary == 0 || boundary == w.positions() {
 		return nil
 	}
 	return model{weights: xxhash.Sum64(fmt.Append(nil, at, backward))}.dump(int(w.settings.Pipeline.ActivationBytes))
@@ -24,20 +32,23 @@ func (w *world) cargo(at pass, boundary int, backward bool) []byte {
 
 // tasked checks a task as the trainer gets it, and returns its output.
 func (j *judge) tasked(p *peer, at pass, task station.Task) []byte {
+	backward := task.Pass == station.Backward
 	in, out := at.stage, at.stage+1
-	if task.Backward {
+	if backward {
 		in, out = out, in
+	} else if task.Pass == station.Loss {
+		out = in
 	}
-	if s := p.member.Schedule(); at.plan != s.Plan || at.stage != int(s.Stage) {
+	if s := p.member.Schedule(); at.plan != s.Plan || at.stage%int(j.w.settings.Stages) != int(s.Stage) {
 		j.violate(plansInOrder, "%s computes for stage %d of plan %d, having acknowledged stage %d of plan %d", p.name, at.stage, at.plan, s.Stage, s.Plan)
 	}
-	if !bytes.Equal(task.Input, j.w.cargo(at, in, task.Backward)) {
+	if !bytes.Equal(task.Input, j.w.cargo(at, in, backward)) {
 		j.violate(plansInOrder, "%s is given bytes that are not those of microbatch %d in step %d under plan %d", p.name, at.microbatch, at.step, at.plan)
 	}
-	if p.trainer.call.kept[at.microbatch] != task.Backward {
+	if task.Pass != station.Loss && p.trainer.call.kept[at.microbatch] != backward {
 		j.violate(countedOnce, "%s is given microbatch %d out of turn", p.name, at.microbatch)
 	}
-	return j.w.cargo(at, out, task.Backward)
+	return j.w.cargo(at, out, task.Pass != station.Forward)
 }
 
 // madeBy notes the call in which a hand-in was computed.
@@ -51,7 +62,11 @@ func (j *judge) madeBy(p *peer, c *call, named allreduce.Contribution) {
 
 // checkOrigins holds each member's gradient against the receipt that counts it.
 func (j *judge) checkOrigins(r *pb.Receipt) {
-	w, countedBy := j.w, map[uint64]uint64{}
+	w, countedBy := j.w, map[pass]uint64{}
+	visits := 1
+	if r.Stage == 0 {
+		visits += w.positions() - int(w.settings.Stages)
+	}
 	for _, m := range r.Members {
 		c, name := j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Weight}}], w.nameOf(m.Id)
 		if m.Weight == 0 {
@@ -60,18 +75,18 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 		if w.hasState() && c.model.weights != j.modelAfter(r.Stage, r.Step-1).weights {
 			j.violate(rightState, "%s is counted in step %d of stage %d, with a gradient of stage %d after step %d", name, r.Step, r.Stage, c.model.at.Stage, c.model.at.Step)
 		}
-		if w.isPipelined() && m.Weight != float64(len(c.finished)) {
+		if w.isPipelined() && m.Weight*float64(visits) != float64(len(c.finished)) {
 			j.violate(countedOnce, "%s has weight %g in step %d, but finished %d microbatches", name, m.Weight, r.Step, len(c.finished))
 		}
 		for _, at := range c.finished {
-			if at.plan != r.Plan || at.stage != int(r.Stage) {
+			if at.plan != r.Plan || at.stage%int(w.settings.Stages) != int(r.Stage) {
 				j.violate(plansInOrder, "%s is counted in stage %d under plan %d, with a microbatch of stage %d under plan %d", name, r.Stage, r.Plan, at.stage, at.plan)
 			}
-			if other, twice := countedBy[at.microbatch]; twice {
+			if other, twice := countedBy[at]; twice {
 				j.violate(countedOnce, "%s and %s both count microbatch %d of step %d", w.nameOf(other), name, at.microbatch, r.Step)
 			}
-			countedBy[at.microbatch] = m.Id
-			if at.stage++; at.stage < int(w.settings.Stages) && !j.finished[at] {
+			countedBy[at] = m.Id
+			if at.stage++; at.stage < w.positions() && !j.finished[at] {
 				j.violate(countedOnce, "%s counts microbatch %d of step %d, whose gradient the next stage never made", name, at.microbatch, r.Step)
 			}
 		}

@@ -11,6 +11,7 @@ type sitting struct {
 	seated, over bool
 	kept         map[uint64]bool // between their two passes
 	finished     []pass
+	losses       int
 	tally        station.Tally
 }
 
@@ -62,13 +63,21 @@ func (t *trainer) compute(task station.Task) {
 		delete(c.kept, microbatch)
 	}
 	at := pass{task.Plan, c.step, task.Stage, task.Microbatch}
+	if task.Pass == station.Loss {
+		at.stage = task.Stages
+	}
 	output := p.w.judge.tasked(p, at, task)
 	takes := p.computeTakes / 2
 	if p.w.now < p.habits.sluggishUntil {
 		takes *= 10
 	}
 	t.think(takes, func() {
-		if c.kept[task.Microbatch] = !task.Backward; task.Backward {
+		if task.Pass == station.Loss {
+			c.losses++
+		} else {
+			c.kept[task.Microbatch] = task.Pass == station.Forward
+		}
+		if task.Pass != station.Forward {
 			c.finished, p.w.judge.finished[at] = append(c.finished, at), true
 		}
 		p.station.Done(p.clock(), output)

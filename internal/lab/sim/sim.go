@@ -105,7 +105,7 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 }
 
 func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Ring: 90}
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, transcript: transcript, byID: map[uint64]*machine{}}
 	defer func() {
 		switch failure := recover().(type) {
@@ -195,6 +195,8 @@ func (w *world) chooseRun(seed uint64) int {
 	if w.isTraining() {
 		if peers += w.IntN(3); w.story == Ties {
 			peers = 2
+		} else if w.story == Ring {
+			peers = max(peers, 2)
 		}
 		w.chooseTraining(peers, seed)
 	}

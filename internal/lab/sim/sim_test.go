@@ -37,6 +37,14 @@ func TestTrainingSeeds(t *testing.T) {
 	}
 }
 
+func TestRingSeeds(t *testing.T) {
+	t.Parallel()
+	summary := runSeeds(t, Ring, *seeds/10)
+	if s := summary.TrainingTally; min(s.Microbatches, s.Moves, s.Vetoed) == 0 {
+		t.Errorf("the rings are too tame: %+v", s)
+	}
+}
+
 func TestArchiveSeeds(t *testing.T) {
 	t.Parallel()
 	summary := runSeeds(t, Archiving, *seeds/10)

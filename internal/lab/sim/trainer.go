@@ -211,7 +211,9 @@ func (t *trainer) handIn(c *call) {
 	p, w, step := t.peer, t.peer.w, c.step
 	data, weight := w.gradient(), pick(w.dice, 1, 32, 0.1+w.Float64(), 4096)
 	if w.isPipelined() {
-		weight = float64(c.tally.Finished)
+		if weight = float64(c.tally.Finished); w.settings.Pipeline.Ring && len(c.finished) > 0 && c.finished[0].stage%int(w.settings.Stages) == 0 {
+			weight = (weight + float64(c.losses)) / 2
+		}
 	} else if w.now < p.habits.weightlessUntil {
 		weight = 0
 	}

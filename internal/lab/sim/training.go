@@ -16,6 +16,8 @@ const (
 	Averaging Story = "averaging"
 	// Training has a pipeline, a state for each stage, or both, and faults that lie in wait for changes of plan.
 	Training Story = "training"
+	// Ring is a training story whose pipeline has the loss in its first stage.
+	Ring Story = "ring"
 	// Attrition has a larger stage and long rounds, in each of which 5 to 30% of the peers die.
 	Attrition Story = "attrition"
 )
@@ -77,9 +79,13 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 	if w.story == Ties {
 		w.settings.Stages = 1
 	}
-	if w.settings.Stages > 1 && w.chance(0.75) {
+	if w.story == Ring {
+		w.settings.Stages = max(2, w.settings.Stages)
+	}
+	if w.settings.Stages > 1 && (w.chance(0.75) || w.story == Ring) {
 		// With the largest chunks, an activation takes two frames.
 		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.chunkValues)}
+		w.settings.Pipeline.Ring = w.story == Ring
 	}
 	if !w.isPipelined() || w.chance(0.6) || w.story != Training {
 		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.chunkValues))
@@ -95,7 +101,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 }
 
 func (w *world) isTraining() bool {
-	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties
+	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring
 }
 
 func (w *world) isPipelined() bool { return w.settings.Pipeline != nil }

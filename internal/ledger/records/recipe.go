@@ -4,7 +4,6 @@ import (
 	"context"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -18,10 +17,8 @@ func (b *Book) Recipe(ctx context.Context) (*pb.Recipe, error) {
 // ChangeRecipe stores what change makes of the run's recipe, and returns it.
 func (b *Book) ChangeRecipe(ctx context.Context, change func(*pb.Recipe) *pb.Recipe) (*pb.Recipe, error) {
 	kept, err := update(ctx, b, recipeKey, change)
-	if settings := b.Settings(); err == nil && settings.Values == 0 && recipe.Values(settings, kept) > 0 {
-		settings = proto.CloneOf(settings)
-		settings.Values = recipe.Values(settings, kept)
-		b.settings.Store(settings)
+	if settings := b.Settings(); err == nil {
+		b.settings.CompareAndSwap(settings, recipe.Complete(settings, kept))
 	}
 	return kept, err
 }

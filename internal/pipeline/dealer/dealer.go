@@ -107,7 +107,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	asked := d.hear(stages)
 	nodes := d.nodes(stages)
 	if d.wiring == nil || (!d.begun && d.wiring.isStale(nodes)) {
-		d.wiring, tellAll = newWiring(nodes, d.Matched), true
+		d.wiring, tellAll = newWiring(nodes, d.Matched, d.Pipeline.Ring), true
 	}
 	news = d.wiring.mend(nodes)
 	if !d.begun && asked && mayBegin {

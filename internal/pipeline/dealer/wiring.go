@@ -37,19 +37,24 @@ type wiring struct {
 	known         map[uint64]node    // as of the last mending
 	wiredFor      map[uint64]float64 // each peer's rate then
 	relayed       map[uint64]int     // edges, by relay
+	// boundaries counts the stages that hand microbatches on. In a ring, the last hands them to the first.
+	boundaries int
 	// needsLaterStages is set once an edge has had a relay from a stage after its own two.
 	needsLaterStages bool
 }
 
-func newWiring(nodes [][]node, matched [][2]uint64) *wiring {
+func newWiring(nodes [][]node, matched [][2]uint64, ring bool) *wiring {
 	w := &wiring{before: map[uint64][]*edge{}, after: map[uint64][]*edge{}, wiredFor: map[uint64]float64{}, relayed: map[uint64]int{}}
+	if w.boundaries = len(nodes) - 1; ring {
+		w.boundaries++
+	}
 	stageOf := map[uint64]int{} // from 1, so that 0 is a peer that does not work
 	for stage, peers := range nodes {
 		for _, n := range working(peers) {
 			w.wiredFor[n.ID], stageOf[n.ID] = n.rate, stage+1
 		}
-		for layer := 0; stage > 0 && layer < layers; layer++ {
-			w.layOver(lineUp(nodes[stage-1], layer, false), lineUp(peers, layer, true))
+		for layer := 0; stage < w.boundaries && layer < layers; layer++ {
+			w.layOver(lineUp(peers, layer, false), lineUp(nodes[(stage+1)%len(nodes)], layer, true))
 		}
 	}
 	known := index(nodes)
@@ -135,8 +140,9 @@ func (w *wiring) isStale(nodes [][]node) bool {
 // It returns the peers that it has changed anything for.
 func (w *wiring) mend(nodes [][]node) (changed []uint64) {
 	w.known = index(nodes)
-	for stage := 1; stage < len(nodes); stage++ {
-		left, right := working(nodes[stage-1]), working(nodes[stage])
+	for stage := range w.boundaries {
+		left, right := working(nodes[stage]), working(nodes[(stage+1)%len(nodes)])
+		own := min(stage+2, len(nodes))
 		for _, n := range left {
 			for _, other := range w.recruits(n, w.after[n.ID], right) {
 				w.join(n, other)
@@ -151,7 +157,7 @@ func (w *wiring) mend(nodes [][]node) (changed []uint64) {
 		}
 		for _, n := range left {
 			for _, e := range w.after[n.ID] {
-				if w.mendRelay(e, nodes[:stage+1], nodes[stage+1:]) {
+				if w.mendRelay(e, nodes[:own], nodes[own:]) {
 					changed = append(changed, e.from, e.to)
 				}
 			}
@@ -171,7 +177,9 @@ func (w *wiring) recruits(n node, edges []*edge, others []node) []node {
 	if lacking <= 0 {
 		return nil
 	}
-	strangers := slices.DeleteFunc(slices.Clone(others), func(other node) bool { return w.joins(n.ID, other.ID) || w.joins(other.ID, n.ID) })
+	strangers := slices.DeleteFunc(slices.Clone(others), func(other node) bool {
+		return slices.ContainsFunc(edges, func(e *edge) bool { return e.otherEnd(n.ID) == other.ID })
+	})
 	draw := func(other node) float64 {
 		if !canMeet(n, other) {
 			return 1e60 / other.rate // after all that need no relay

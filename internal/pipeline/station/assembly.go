@@ -55,7 +55,7 @@ func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 		m := s.held[awaiting]
 		m.phase, m.data, m.to, n.urgent = backward, a.data, nil, true
 	} else {
-		s.take(&microbatch{number: f.Microbatch, data: a.data, from: n, ticket: ticket})
+		s.take(&microbatch{number: f.Microbatch, data: a.data, from: n, ticket: ticket, again: s.closesRing()})
 		n.answer(ticket, arrived)
 	}
 }
@@ -65,7 +65,7 @@ func (s *Station) isSwampedBy(n *neighbour) bool {
 	const fewest = 8
 	waiting := len(n.arriving)
 	for _, m := range s.held {
-		if m.phase < ahead && (m.from == n || m.from == nil) {
+		if m.phase < ahead && (m.from == n || m.from == nil) && m.again == s.closesRing() {
 			waiting++
 		}
 	}

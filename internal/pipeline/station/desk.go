@@ -8,9 +8,20 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
+// A Pass is a kind of task.
+type Pass int
+
+// The passes. Only the first stage of a ring has the last: it takes the last stage's output, and gives its gradient.
+const (
+	Forward Pass = iota
+	Backward
+	Loss
+	passes
+)
+
 // A Task is one pass for the trainer.
 type Task struct {
-	Backward      bool
+	Pass          Pass
 	Plan          uint64
 	Stage, Stages int
 	Microbatch    uint64
@@ -34,9 +45,9 @@ type desk struct {
 	idle bool   // the trainer takes no microbatches
 	sitting
 
-	passS   [2]float64 // forward and backward, as timed
-	steadyS float64    // both, over a longer time: a plan should not follow every stumble
-	timed   bool       // in this step
+	passS   [passes]float64 // as timed
+	steadyS float64         // all, over a longer time: a plan should not follow every stumble
+	timed   bool            // in this step
 }
 
 // A sitting is one trainer's work on one step. Its gradient goes with it.
@@ -47,7 +58,7 @@ type sitting struct {
 	worked    bool // it has had a task
 	void      bool // another plan has taken over its step
 	current   *microbatch
-	backward  bool
+	pass      Pass
 	begunAt   time.Time
 	forgotten []uint64
 	tally     Tally
@@ -74,24 +85,18 @@ func (d *desk) turn(course *pb.Course) {
 	d.void = d.void || (d.seated && d.step == course.Step && (d.worked || (d.hasState && d.stage != course.Stage)))
 	if !d.timed && d.step > 0 && d.step < course.Step {
 		// A peer that is too slow to be given anything would never show that it has recovered.
-		d.passS = [2]float64{d.passS[0] / 2, d.passS[1] / 2}
+		for pass := range passes {
+			d.passS[pass] /= 2
+		}
 	}
 	d.timed = false
-}
-
-// pass is an index into passS.
-func pass(backward bool) int {
-	if backward {
-		return 1
-	}
-	return 0
 }
 
 // computeS is the time for one microbatch. A task that is overdue shows a slowdown before it ends.
 func (d *desk) computeS(now time.Time) float64 {
 	const grace = 100 * time.Millisecond
-	total := d.passS[0] + d.passS[1]
-	if usualS := d.passS[pass(d.backward)]; d.current != nil && usualS > 0 {
+	total := d.passS[Forward] + d.passS[Backward] + d.passS[Loss]
+	if usualS := d.passS[d.pass]; d.current != nil && usualS > 0 {
 		total *= max(1, (now.Sub(d.begunAt)-grace).Seconds()/usualS)
 	}
 	return total
@@ -100,10 +105,10 @@ func (d *desk) computeS(now time.Time) float64 {
 // finish times and counts the current task, and returns its microbatch.
 func (d *desk) finish(now time.Time) *microbatch {
 	const memory, longMemory = 0.5, 0.95
-	m, tookS, which := d.current, now.Sub(d.begunAt).Seconds(), pass(d.backward)
-	d.passS[which] = memory*cmp.Or(d.passS[which], tookS) + (1-memory)*tookS
+	m, tookS := d.current, now.Sub(d.begunAt).Seconds()
+	d.passS[d.pass] = memory*cmp.Or(d.passS[d.pass], tookS) + (1-memory)*tookS
 	d.timed, d.current = true, nil
-	if d.backward {
+	if d.pass == Backward {
 		d.steadyS = longMemory*cmp.Or(d.steadyS, d.computeS(now)) + (1-longMemory)*d.computeS(now)
 		d.tally.Finished++
 		d.tally.Lost = slices.DeleteFunc(d.tally.Lost, func(number uint64) bool { return number == m.number })
@@ -114,7 +119,7 @@ func (d *desk) finish(now time.Time) *microbatch {
 // Trial tells the station how long its trainer took for one microbatch of made-up data. A trainer that
 // takes no microbatches took no time.
 func (s *Station) Trial(took time.Duration) {
-	s.desk.passS, s.desk.idle = [2]float64{took.Seconds() / 3, took.Seconds() * 2 / 3}, took == 0
+	s.desk.passS, s.desk.idle = [passes]float64{took.Seconds() / 3, took.Seconds() * 2 / 3}, took == 0
 	s.desk.steadyS = took.Seconds()
 }
 
@@ -167,9 +172,8 @@ func (s *Station) Task(now time.Time) *Task {
 	if s.course == nil || !d.serves(s.course) || d.current != nil {
 		return nil
 	}
-	// Activations go first: the later stages wait for them, while gradients can wait for the end.
 	for _, m := range s.held {
-		if m.needsTrainer() && (d.current == nil || m.phase < d.current.phase || (s.isLast() && m.phase == backward)) {
+		if m.needsTrainer() && (d.current == nil || s.rank(m) < s.rank(d.current)) {
 			d.current = m
 		}
 	}
@@ -178,11 +182,20 @@ func (s *Station) Task(now time.Time) *Task {
 		return nil
 	}
 	task := &Task{
-		Backward: m.phase == backward, Plan: s.course.Plan, Stage: int(s.course.Stage), Stages: int(s.course.Stages),
+		Pass: m.pass(), Plan: s.course.Plan, Stage: int(s.course.Stage), Stages: int(s.course.Stages),
 		Microbatch: m.number, Input: m.data, Forget: d.forgotten,
 	}
-	d.worked, d.backward, d.begunAt, d.forgotten = true, task.Backward, now, nil
+	d.worked, d.pass, d.begunAt, d.forgotten = true, task.Pass, now, nil
 	return task
+}
+
+// rank puts first what turns a microbatch round. Then come activations: the later stages wait for them, while
+// gradients can wait for the end.
+func (s *Station) rank(m *microbatch) int {
+	if m.again || (s.isLast() && m.phase == backward) {
+		return -1
+	}
+	return int(m.phase)
 }
 
 // Done takes the output of the task, and keeps it.
@@ -190,7 +203,7 @@ func (s *Station) Done(now time.Time, output []byte) {
 	m := s.desk.finish(now)
 	switch {
 	case !slices.Contains(s.held, m):
-	case s.desk.backward:
+	case s.desk.pass != Forward:
 		m.phase, m.data, m.parcel = returning, output, parcel{}
 		if m.from == nil {
 			s.release(m)

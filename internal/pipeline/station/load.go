@@ -16,15 +16,22 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 	shift := &pb.Shift{Idle: s.desk.idle, ComputeS: float32(s.desk.steadyS)}
 	if s.course != nil {
 		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
-		shift.Lost, shift.Settled, shift.Next, shift.Load = uint32(s.lost), uint32(s.settled), s.next, s.load(now)
+		shift.Lost, shift.Settled, shift.Next, shift.Load = uint32(s.lost), uint32(s.settled), s.next, s.load(now, false)
 	}
 	return shift
 }
 
-func (s *Station) load(now time.Time) *pb.Load {
+// load is that of the microbatches that have come round a ring again, or else that of the others.
+func (s *Station) load(now time.Time, again bool) *pb.Load {
 	rate, serviceS := s.capacity(now)
 	load := &pb.Load{Rate: float32(rate), ServiceS: float32(serviceS), Down: float32(s.access.down()), Taken: uint32(s.taken)}
+	if again {
+		load.Taken = uint32(s.takenAgain)
+	}
 	for _, m := range s.held {
+		if m.again != again {
+			continue
+		}
 		if m.phase < ahead {
 			load.Queued++
 		}
@@ -33,7 +40,7 @@ func (s *Station) load(now time.Time) *pb.Load {
 		}
 	}
 	// At first the next stage is taken on trust: asking it, and it the next, would take a round trip a stage.
-	onward := s.isLast() || now.Sub(s.begunAt) < quietAfter ||
+	onward := again || s.isLast() || now.Sub(s.begunAt) < quietAfter ||
 		slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.isOpen(now) })
 	load.Open = s.IsBusy() && s.desk.serves(s.course) && onward
 	return load

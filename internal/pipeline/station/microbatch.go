@@ -31,6 +31,8 @@ const (
 type microbatch struct {
 	number uint64
 	phase  phase
+	// again is set if it has come round a ring. Its one task, the loss, takes it from forward to returning.
+	again bool
 	// data is what the phase needs: the trainer's next input, or its last output.
 	data     []byte
 	takenAt  float64    // the station's rate then
@@ -44,9 +46,24 @@ type microbatch struct {
 // needsTrainer reports whether the microbatch waits for the trainer, or is with it.
 func (m *microbatch) needsTrainer() bool { return m.phase == forward || m.phase == backward }
 
+// pass is the one that a microbatch needs the trainer for.
+func (m *microbatch) pass() Pass {
+	switch {
+	case m.again:
+		return Loss
+	case m.phase == backward:
+		return Backward
+	}
+	return Forward
+}
+
 func (s *Station) take(m *microbatch) {
 	m.takenAt, _ = s.capacity(s.tickedAt)
-	s.held, s.taken = append(s.held, m), s.taken+1
+	if s.held = append(s.held, m); m.again {
+		s.takenAgain++
+	} else {
+		s.taken++
+	}
 }
 
 func (s *Station) release(m *microbatch) {
@@ -54,14 +71,14 @@ func (s *Station) release(m *microbatch) {
 	if m.phase > forward && m.phase < returning {
 		s.desk.forget(m.number)
 	}
-	if m.phase == returning {
+	if m.phase == returning && !m.again {
 		s.settled++
 	}
 }
 
 // lose gives a microbatch up for good. The earlier stages will not count it, but later ones may have.
 func (s *Station) lose(m *microbatch) {
-	if m.phase != returning {
+	if m.phase != returning && !m.again { // the peer that it was dealt to accounts for it
 		s.lost++
 		s.desk.lose(m.number)
 	}

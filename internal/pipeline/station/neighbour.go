@@ -96,8 +96,8 @@ func (s *Station) isGone(now time.Time, n *neighbour) bool {
 	return now.Sub(n.heardAt) > silentAfter
 }
 
-func (s *Station) neighbour(id uint64) *neighbour {
-	if i := slices.IndexFunc(s.neighbours, func(n *neighbour) bool { return n.id == id }); i >= 0 {
+func (s *Station) neighbour(id uint64, after bool) *neighbour {
+	if i := slices.IndexFunc(s.neighbours, func(n *neighbour) bool { return n.id == id && n.after == after }); i >= 0 {
 		return s.neighbours[i]
 	}
 	return nil
@@ -106,7 +106,7 @@ func (s *Station) neighbour(id uint64) *neighbour {
 // addNeighbours has no opposite within a step, since gradients must go back the way they came.
 func (s *Station) addNeighbours(now time.Time, neighbours []*pb.Course_Neighbour, after bool) {
 	for _, given := range neighbours {
-		n := s.neighbour(given.Id)
+		n := s.neighbour(given.Id, after)
 		if n == nil {
 			n = &neighbour{id: given.Id, after: after, heardAt: now, urgent: true}
 			s.neighbours = append(s.neighbours, n)

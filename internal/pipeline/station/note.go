@@ -18,6 +18,8 @@ const (
 	loadEvery = 300 * time.Millisecond
 	// A note written this long after a parcel's last chunk cannot overtake it.
 	overtakeWithin = 500 * time.Millisecond
+	// The Chunk of a note to a neighbour after.
+	goesForward = 1
 )
 
 // writeNote sends the neighbour a note, if one is due.
@@ -37,6 +39,9 @@ func (s *Station) writeNote(now time.Time, n *neighbour, load *pb.Load) {
 		}
 	}
 	f := s.frame(wire.Note, n)
+	if n.after {
+		f.Chunk = goesForward
+	}
 	f.Payload, _ = proto.Marshal(s.noteFor(n)) // it has no strings, so it cannot fail
 	s.letters = append(s.letters, Letter{n.hop, f})
 }

@@ -16,7 +16,7 @@ func TestANeighbourCannotBeginParcelsWithoutEnd(t *testing.T) {
 		Plan: 1, Step: 1, Stage: 1, Stages: 2, Life: 2, Before: []*pb.Course_Neighbour{{Id: 1, Hop: 1}},
 		Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: activationBytes},
 	})
-	n := s.neighbour(1)
+	n := s.neighbour(1, false)
 	s.meet(n, 1)
 	for ticket := range uint32(200) {
 		s.assemble(now, n, wire.Frame{Attempt: ticket + 1, Group: activationBytes, Payload: make([]byte, chunkBytes)})

@@ -46,6 +46,7 @@ type shift struct {
 	tickets              uint32
 	next                 uint64 // dealt microbatches below this have arrived
 	taken, lost, settled int
+	takenAgain           int // for their loss, in the first stage of a ring
 }
 
 // New returns a station that has heard nothing yet. Life tells this start of the peer from any other.
@@ -151,11 +152,11 @@ func (s *Station) Receive(now time.Time, hop uint64, f wire.Frame) (news bool) {
 		}
 		return true
 	}
-	switch n := s.neighbour(f.From); {
+	switch n := s.neighbour(f.From, f.Kind == wire.Gradient || (f.Kind == wire.Note && f.Chunk != goesForward)); {
 	case n == nil || (hop != n.id && hop != n.hop):
 	case f.Kind == wire.Note:
 		s.readNote(now, n, f.Payload)
-	case f.Name == s.life^n.life && n.after == (f.Kind == wire.Gradient):
+	case f.Name == s.life^n.life:
 		n.heardAt = now
 		s.assemble(now, n, f)
 		return n.arriving[f.Attempt] == nil
@@ -182,11 +183,14 @@ func (s *Station) Tick(now time.Time) {
 			s.withdraw(n, s.isGone(now, n))
 		}
 	}
-	load := s.load(now)
+	load := s.load(now, false)
 	if load.Open {
 		s.openAt = now
 	}
 	s.shed(now, load)
+	if s.closesRing() {
+		load = s.load(now, true) // only the stage before reads it
+	}
 	for _, n := range s.neighbours {
 		s.writeNote(now, n, load)
 	}
@@ -220,4 +224,10 @@ func (s *Station) Hops(visit func(id uint64, address string)) {
 // IsEmpty reports whether the station holds no microbatch.
 func (s *Station) IsEmpty() bool { return len(s.held) == 0 }
 
-func (s *Station) isLast() bool { return s.course.Stage+1 == s.course.Stages }
+// isLast reports whether microbatches go no further than this stage.
+func (s *Station) isLast() bool {
+	return s.course.Stage+1 == s.course.Stages && !s.course.Pipeline.Ring
+}
+
+// closesRing reports whether the microbatches that come from the stage before are here for their loss.
+func (s *Station) closesRing() bool { return s.course.Stage == 0 && s.course.Pipeline.Ring }

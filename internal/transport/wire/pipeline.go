@@ -9,7 +9,7 @@ const (
 	Activation Kind = iota + 128
 	// Gradient is a chunk of an activation's gradient on its way back.
 	Gradient
-	// Note is a pb.Note.
+	// Note is a pb.Note. Its Chunk is 1 if it goes forward, since in a ring of two a neighbour is on both sides.
 	Note
 )
 
