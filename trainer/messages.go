@@ -188,6 +188,8 @@ type Run struct {
 	Missing []uint32 `json:"missing,omitempty"`
 	// Values is the length of every stage's vector. While it is 0, no peer is placed: give the missing recipes.
 	Values uint64 `json:"values"`
+	// StageValues replaces it in a pipeline whose stages have lengths of their own. Values is then the longest.
+	StageValues []uint64 `json:"stage_values,omitempty"`
 }
 
 // A SketchPart is a few random projections of one kind of tensor in a state, which all trainers of a stage make alike.

@@ -36,7 +36,7 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, theirs *pb.Recipe) (*pb.R
 		return nil, status.Error(codes.FailedPrecondition, refusal.Error())
 	}
 	run := c.ledger.Settings()
-	return &pb.RecipeReply{Stages: run.Stages, Missing: recipe.Missing(run, kept), Values: run.Values}, nil
+	return &pb.RecipeReply{Stages: run.Stages, Missing: recipe.Missing(run, kept), Values: run.Values, StageValues: run.StageValues}, nil
 }
 
 // AgreeOnFirstWeights names a stage's first weights, after heeding what the request offers or fixes.

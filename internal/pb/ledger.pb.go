@@ -204,12 +204,14 @@ type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The length of a stage's vector, in float32 values. If it is 0, the recipe decides.
-	Values   uint64       `protobuf:"varint,2,opt,name=values,proto3" json:"values,omitempty"`
-	Weights  *WeightsFile `protobuf:"bytes,50,opt,name=weights,proto3" json:"weights,omitempty"`
-	Stages   uint32       `protobuf:"varint,3,opt,name=stages,proto3" json:"stages,omitempty"`
-	Pipeline *Pipeline    `protobuf:"bytes,30,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
-	GroupMin uint32       `protobuf:"varint,4,opt,name=group_min,json=groupMin,proto3" json:"group_min,omitempty"`
-	GroupMax uint32       `protobuf:"varint,5,opt,name=group_max,json=groupMax,proto3" json:"group_max,omitempty"`
+	Values uint64 `protobuf:"varint,2,opt,name=values,proto3" json:"values,omitempty"`
+	// In a pipeline whose recipe decides, each stage has a length of its own, and values is the longest.
+	StageValues []uint64     `protobuf:"varint,90,rep,packed,name=stage_values,json=stageValues,proto3" json:"stage_values,omitempty"`
+	Weights     *WeightsFile `protobuf:"bytes,50,opt,name=weights,proto3" json:"weights,omitempty"`
+	Stages      uint32       `protobuf:"varint,3,opt,name=stages,proto3" json:"stages,omitempty"`
+	Pipeline    *Pipeline    `protobuf:"bytes,30,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	GroupMin    uint32       `protobuf:"varint,4,opt,name=group_min,json=groupMin,proto3" json:"group_min,omitempty"`
+	GroupMax    uint32       `protobuf:"varint,5,opt,name=group_max,json=groupMax,proto3" json:"group_max,omitempty"`
 	// Counted from a stage's first hand-in.
 	DeadlineMs uint32 `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// The unweighted butterfly, for comparison.
@@ -264,6 +266,13 @@ func (x *Settings) GetValues() uint64 {
 		return x.Values
 	}
 	return 0
+}
+
+func (x *Settings) GetStageValues() []uint64 {
+	if x != nil {
+		return x.StageValues
+	}
+	return nil
 }
 
 func (x *Settings) GetWeights() *WeightsFile {
@@ -1368,10 +1377,11 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xb6\x03\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xd9\x03\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06values\x18\x02 \x01(\x04R\x06values\x124\n" +
+	"\x06values\x18\x02 \x01(\x04R\x06values\x12!\n" +
+	"\fstage_values\x18Z \x03(\x04R\vstageValues\x124\n" +
 	"\aweights\x182 \x01(\v2\x1a.swarmweave.v1.WeightsFileR\aweights\x12\x16\n" +
 	"\x06stages\x18\x03 \x01(\rR\x06stages\x123\n" +
 	"\bpipeline\x18\x1e \x01(\v2\x17.swarmweave.v1.PipelineR\bpipeline\x12\x1b\n" +

@@ -151,7 +151,9 @@ type RecipeReply struct {
 	// The stages that have no recipe yet.
 	Missing []uint32 `protobuf:"varint,2,rep,packed,name=missing,proto3" json:"missing,omitempty"`
 	// The length of the run's vectors, or 0 while it is not known.
-	Values        uint64 `protobuf:"varint,3,opt,name=values,proto3" json:"values,omitempty"`
+	Values uint64 `protobuf:"varint,3,opt,name=values,proto3" json:"values,omitempty"`
+	// If the stages have lengths of their own.
+	StageValues   []uint64 `protobuf:"varint,90,rep,packed,name=stage_values,json=stageValues,proto3" json:"stage_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *RecipeReply) GetValues() uint64 {
 		return x.Values
 	}
 	return 0
+}
+
+func (x *RecipeReply) GetStageValues() []uint64 {
+	if x != nil {
+		return x.StageValues
+	}
+	return nil
 }
 
 // FirstWeights name a stage's state of step 0.
@@ -755,11 +764,12 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x05shape\x18\x02 \x03(\x04R\x05shape\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x16\n" +
 	"\x06frozen\x18\x04 \x01(\bR\x06frozen\x12\x1b\n" +
-	"\tbase_name\x18\x05 \x01(\tR\bbaseName\"W\n" +
+	"\tbase_name\x18\x05 \x01(\tR\bbaseName\"z\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +
-	"\x06values\x18\x03 \x01(\x04R\x06values\"q\n" +
+	"\x06values\x18\x03 \x01(\x04R\x06values\x12!\n" +
+	"\fstage_values\x18Z \x03(\x04R\vstageValues\"q\n" +
 	"\fFirstWeights\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x14\n" +

@@ -73,6 +73,9 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 	done()
 	now := time.Now()
 	stale := c.bind()
+	if stale != nil {
+		err = nil // its length may have been right for the stage that the peer has left
+	}
 	if err != nil {
 		c.member.Refuse(now, c.Step, err)
 	} else if stale != nil || !c.member.HandIn(now, c.Step, input) {

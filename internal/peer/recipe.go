@@ -32,7 +32,7 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	if len(c.Recipe) > 0 {
 		c.refusal = ""
 	}
-	return trainer.Reply{Run: &trainer.Run{Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values}}, nil
+	return trainer.Reply{Run: &trainer.Run{Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues}}, nil
 }
 
 // checkAccepted fails any call of a trainer whose recipe was refused.

@@ -43,6 +43,7 @@ class Run(Message):
     stages: int
     values: int
     missing: Sequence[int] = ()
+    stage_values: Sequence[int] = ()  # in a pipeline, whose stages are not padded to the longest
 
 
 @dataclass(frozen=True)

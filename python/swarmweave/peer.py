@@ -160,6 +160,8 @@ class Peer:
         """Raises `WrongRecipe` unless the stages' recipes are the run's. A stage that has none takes this one."""
         self._checked_shapes = None
         run = Run.parse(self.client.call("recipe", recipe=stages)["run"])
+        if len(stages) == 1 and run.stage_values:  # that is the stage which it hands in for, until it checks another
+            self._values, self._spare_inputs = run.stage_values[stages[0]["stage"]], []
         if stages and run.values and self._awaited_peers:
             peers, self._awaited_peers = self._awaited_peers, 0
             self.wait_for(peers)

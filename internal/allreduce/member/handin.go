@@ -35,7 +35,11 @@ type Inspector struct {
 // Inspector returns the one for a step of a stage. Ask for it once the member has a schedule, and AwaitedReceipt
 // names none. With a lossy codec, its input must be handed in or discarded before the next is asked for.
 func (m *Member) Inspector(step uint64, stage uint32) Inspector {
-	return Inspector{m.step.Layout, m.step.Bounds, m.storage, m.feedback.due(step, stage)}
+	inspector := Inspector{m.step.Layout, m.step.Bounds, m.storage, m.feedback.due(step, stage)}
+	if due := inspector.feedback; due != nil && due.layout != inspector.layout {
+		inspector.feedback = nil // the peer has left that stage
+	}
+	return inspector
 }
 
 // Inspect checks a trainer's vector, encodes it and names it. It reads the whole vector, so call it without a lock.
@@ -103,7 +107,10 @@ type handIn struct {
 	refused string
 }
 
-var errInputChanged = errors.New("the input changed after it was handed in: leave it alone until the reply")
+var (
+	errInputChanged = errors.New("the input changed after it was handed in: leave it alone until the reply")
+	errOtherStage   = errors.New("the input has another stage's length: this peer has been moved")
+)
 
 // MeetTrainer notes that a trainer uses this peer, so that the stage may expect hand-ins from it.
 func (m *Member) MeetTrainer() { m.hasTrainer = true }

@@ -155,6 +155,10 @@ func (s *step) takeDuty() {
 // contribute puts this peer's own hand-in to work, unless the schedule counts one from an earlier life.
 func (s *step) contribute() {
 	s.input = nil
+	if h := s.member.handIns[s.Step]; h != nil && h.Weight > 0 && h.layout != s.Layout {
+		s.member.Withdraw(s.Step)
+		s.member.Refuse(h.at, s.Step, errOtherStage)
+	}
 	own := &s.parts[s.me]
 	if h := s.member.handIns[s.Step]; h != nil && h.Known() && (!own.Known() || own.Contribution == h.Contribution) {
 		s.input, own.Contribution = h, h.Contribution

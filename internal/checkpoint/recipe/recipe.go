@@ -61,11 +61,13 @@ func Complete(run *pb.Settings, recipe *pb.Recipe) *pb.Settings {
 		return run
 	}
 	run = proto.CloneOf(run)
-	for _, stage := range recipe.Stages {
-		run.Values = max(run.Values, uint64(count(stage)))
+	var lengths []uint64
+	for stage := range run.Stages {
+		lengths = append(lengths, uint64(count(Of(recipe, stage))))
 	}
-	if Of(recipe, 0).Ring {
-		run.Pipeline.Ring = true
+	// Without microbatches a trainer may hand in before it knows its next stage, so all are padded to one length.
+	if run.Values = slices.Max(lengths); run.Pipeline.GetMicrobatches() > 0 {
+		run.StageValues, run.Pipeline.Ring = lengths, Of(recipe, 0).Ring
 	}
 	return run
 }

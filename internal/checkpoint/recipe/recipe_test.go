@@ -99,3 +99,15 @@ func TestFirstWeightsGiveWayOnlyUntilTheyAreFixed(t *testing.T) {
 		}
 	}
 }
+
+func TestAPipelinesRecipeDecidesItsShape(t *testing.T) {
+	run, ring := &pb.Settings{Stages: 2, Pipeline: &pb.Pipeline{Microbatches: 4}}, of("ada", func(s *pb.Recipe_Stage) { s.Ring = true })
+	whole, err := recipe.Merge(run, ring, of("ben", func(s *pb.Recipe_Stage) { s.Stage, s.ExtraValues = 1, 2 }))
+	if got := recipe.Complete(run, whole); err != nil || !slices.Equal(got.StageValues, []uint64{7, 9}) || !got.Pipeline.Ring {
+		t.Errorf("got %v (%v)", got, err)
+	}
+	run.Values = 9 // which no recipe changes
+	if _, err := recipe.Merge(run, nil, ring); err == nil {
+		t.Error("a ring was accepted, but would never be wired")
+	}
+}

@@ -96,6 +96,9 @@ func New(now time.Time, config Config) *Conductor {
 	c.controls = c.newestPlan().GetControls()
 	for index := range int(config.Settings.Stages) {
 		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}, ports: map[int]*port{}, portLagged: map[portSide]int{}, troubledPaths: map[pair]*path{}}
+		if s.layout = c.layout; index < len(c.settings.StageValues) {
+			s.layout.Values = int(c.settings.StageValues[index])
+		}
 		if index < len(config.LastReceipts) {
 			s.last = config.LastReceipts[index]
 		}

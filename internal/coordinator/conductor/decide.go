@@ -131,7 +131,7 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
-		Values: s.settings.Values, Codec: s.settings.Codec, Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
+		Values: uint64(s.layout.Values), Codec: s.settings.Codec, Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
 		Sketch: s.reference(now), Rollbacks: s.last.GetRollbacks(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
 	}
 	if s.started() {

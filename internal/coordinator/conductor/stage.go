@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 const paceEvery = 250 * time.Millisecond
@@ -16,6 +17,7 @@ const paceEvery = 250 * time.Millisecond
 // A stage is one pipeline stage at its open step.
 type stage struct {
 	*Conductor
+	layout        vector.Layout // its own, where the conductor's is the longest stage's
 	index         int
 	last          *pb.Receipt
 	recentStarts  map[uint64]time.Time // by step
@@ -266,7 +268,7 @@ func (s *stage) announce(now time.Time) {
 	s.schedule = &pb.Schedule{
 		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut), Mirrors: s.messages(s.mirrors),
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
-		Attempt: s.round.Attempt(), Values: s.settings.Values, Codec: s.settings.Codec, Slices: cut, Pipelined: s.isPipelined(),
+		Attempt: s.round.Attempt(), Values: uint64(s.layout.Values), Codec: s.settings.Codec, Slices: cut, Pipelined: s.isPipelined(),
 		RunState: s.plan.Controls.GetState(),
 	}
 	s.share(func(all *shared) {

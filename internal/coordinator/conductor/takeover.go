@@ -119,7 +119,7 @@ func (s *stage) isOwn(m *pb.Schedule) bool {
 	if m.GetAttempt() > mostAttempts {
 		return false
 	}
-	if m == nil || m.Plan != s.plan.GetVersion() || int(m.Stage) != s.index || m.Step != s.step || m.Values != s.settings.Values || m.Codec != s.settings.Codec ||
+	if m == nil || m.Plan != s.plan.GetVersion() || int(m.Stage) != s.index || m.Step != s.step || m.Values != uint64(s.layout.Values) || m.Codec != s.settings.Codec ||
 		len(m.Seats) != len(s.seats) {
 		return false
 	}

@@ -135,8 +135,14 @@ func (p *peer) restore(files []*file) {
 		}
 		if f.snapshot != nil {
 			p.restoreSnapshot(f)
-		} else if fingerprint, err := vector.Scan(f, p.w.layout, func(int, []byte) error { return nil }); err == nil {
-			p.member.Restore(f.step, f, p.w.layout, fingerprint)
+			continue
+		}
+		layout := p.w.layout
+		if p.w.settings.StageValues != nil { // only its size tells, as on a real disk
+			layout = vector.Layout{Values: len(f.data) / vector.ValueBytes, ChunkValues: layout.Codec.Bytes(layout.ChunkValues) / vector.ValueBytes}
+		}
+		if fingerprint, err := vector.Scan(f, layout, func(int, []byte) error { return nil }); err == nil {
+			p.member.Restore(f.step, f, layout, fingerprint)
 		}
 	}
 	p.restored = true

@@ -122,7 +122,7 @@ func (j *judge) announced(t *term, s *pb.Schedule) {
 		}
 	}
 	if len(s.Slices) > 0 {
-		j.checkSlices(s.Slices, groups)
+		j.checkSlices(s.Stage, s.Slices, groups)
 	}
 	if s.Plan > uint64(len(j.w.ledger.plans)) {
 		j.violate(plansInOrder, "plan %d is announced before it is stored", s.Plan)
@@ -147,10 +147,10 @@ func (j *judge) checkRecordIsKept(s *pb.Schedule) {
 }
 
 // checkSlices takes the members, each with its group.
-func (j *judge) checkSlices(cut []*pb.Slice, groups map[uint64]uint32) {
+func (j *judge) checkSlices(stage uint32, cut []*pb.Slice, groups map[uint64]uint32) {
 	var owners [mostMachines * 4][]int // by group and chunk; lost IDs keep their groups for a while
 	for _, group := range groups {
-		owners[group] = make([]int, j.w.layout.Chunks())
+		owners[group] = make([]int, j.w.layoutOf(stage).Chunks())
 	}
 	for _, slice := range cut {
 		_, member := groups[slice.Owner]
@@ -235,7 +235,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	if w.tally.Commits++; r.Attempt > 1 {
 		w.tally.Retried++
 	}
-	j.checkSlices(r.Slices, j.checkMembers(r))
+	j.checkSlices(r.Stage, r.Slices, j.checkMembers(r))
 	j.checkAverage(r)
 	j.checkOrigins(r)
 	j.checkCopies(r)

@@ -113,7 +113,7 @@ func (j *judge) averageOf(r *pb.Receipt) []byte { return j.averages[stepKey{r.St
 // delivered checks the bytes that a trainer gets.
 func (j *judge) delivered(p *peer, r *pb.Receipt, data []byte, fetched bool) {
 	j.w.say(p.name, "gets the result of step %d", r.Step)
-	if !bytes.Equal(data, j.w.asFloats(j.averageOf(r))) {
+	if !bytes.Equal(data, j.w.asFloats(r.Stage, j.averageOf(r))) {
 		j.violate(rightAverage, "%s gets bytes for step %d that are not the receipt's average", p.name, r.Step)
 	}
 	if j.w.tally.Results++; fetched {

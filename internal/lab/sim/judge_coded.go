@@ -14,11 +14,11 @@ type feedback struct {
 func (w *world) codec() reference.Codec { return reference.Codecs[w.settings.Codec] }
 
 // asFloats is an average, if there is one, as a trainer gets it.
-func (w *world) asFloats(average []byte) []byte {
+func (w *world) asFloats(stage uint32, average []byte) []byte {
 	if average == nil || w.codec() == reference.Float32 {
 		return average
 	}
-	return w.codec().Plain(average, w.layout.Values)
+	return w.codec().Plain(average, w.layoutOf(stage).Values)
 }
 
 // recode works out what a hand-in must look like on the wire. It goes by the ledger, whatever the peer has heard.

@@ -117,7 +117,7 @@ func (j *judge) modelAfter(stage uint32, step uint64) model {
 	}
 	key := update{before.weights, &average[0]}
 	if _, known := j.updated[key]; !known {
-		j.updated[key] = before.after(step, j.w.asFloats(average))
+		j.updated[key] = before.after(step, j.w.asFloats(stage, average))
 	}
 	return j.updated[key]
 }

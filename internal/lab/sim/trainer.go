@@ -170,7 +170,7 @@ func (t *trainer) readMissed(step uint64) {
 func (t *trainer) collect(outcome *member.Outcome) bool {
 	p, c := t.peer, t.call
 	if result := outcome.Result(); result != nil {
-		if data, damaged := p.w.readBack(result); passes(result, damaged) {
+		if data, damaged := p.w.readBack(outcome.Receipt.Stage, result); passes(result, damaged) {
 			p.w.judge.delivered(p, outcome.Receipt, data, c.fetching)
 			if c.model.at != nil {
 				t.apply(outcome.Receipt, data, false)
@@ -193,12 +193,12 @@ func (t *trainer) collect(outcome *member.Outcome) bool {
 }
 
 // readBack returns a result as float32 values, which are good if no chunk is damaged.
-func (w *world) readBack(result *member.Result) (data []byte, damaged []int) {
+func (w *world) readBack(stage uint32, result *member.Result) (data []byte, damaged []int) {
 	if w.layout.Codec == vector.Float32 {
 		return result.File.(*file).data, result.Reading().Audit()
 	}
-	plain := make(memory, w.layout.Plain().Bytes())
-	damaged, _ = result.Reading().Decode(w.layout, plain) // memory cannot fail
+	plain := make(memory, w.layoutOf(stage).Plain().Bytes())
+	damaged, _ = result.Reading().Decode(w.layoutOf(stage), plain) // memory cannot fail
 	return plain, damaged
 }
 
@@ -209,7 +209,11 @@ func (m memory) WriteAt(b []byte, offset int64) (int, error) { return copy(m[off
 // handIn gives the member a fresh gradient.
 func (t *trainer) handIn(c *call) {
 	p, w, step := t.peer, t.peer.w, c.step
-	data, weight := w.gradient(), pick(w.dice, 1, 32, 0.1+w.Float64(), 4096)
+	stage := p.member.Schedule().Stage
+	if c.model.at != nil {
+		stage = c.model.at.Stage
+	}
+	data, weight := w.gradient(stage), pick(w.dice, 1, 32, 0.1+w.Float64(), 4096)
 	if w.isPipelined() {
 		if weight = float64(c.tally.Finished); w.settings.Pipeline.Ring && len(c.finished) > 0 && c.finished[0].stage%int(w.settings.Stages) == 0 {
 			weight = (weight + float64(c.losses)) / 2
@@ -222,7 +226,7 @@ func (t *trainer) handIn(c *call) {
 		weight, absurd = p.habits.absurdity.spoil(w, data, weight)
 	}
 	if w.now < p.habits.badUntil {
-		binary.LittleEndian.PutUint32(data[4*w.IntN(w.layout.Values):], math.Float32bits(float32(math.NaN())))
+		binary.LittleEndian.PutUint32(data[4*w.IntN(len(data)/4):], math.Float32bits(float32(math.NaN())))
 	}
 	if w.now > w.calmAt && step > w.judge.lastStormyRound {
 		t.backIn = cmp.Or(t.backIn, max(step, w.round))
@@ -231,17 +235,13 @@ func (t *trainer) handIn(c *call) {
 		}
 	}
 	p.member.MeetTrainer()
-	stage := p.member.Schedule().Stage
-	if c.model.at != nil {
-		stage = c.model.at.Stage
-	}
 	input, err := p.member.Inspector(step, stage).Inspect(bytes.NewReader(data), int64(len(data)), weight)
 	if c.model.at != nil {
 		input.Sketch = c.model.sketch()
 	}
 	bound := c.model.at == nil || p.holder.Bind(c.model.at, input.Sketch)
 	switch {
-	case err != nil:
+	case err != nil && bound:
 		w.say(p.name, "is refused for step %d: %v", step, err)
 		p.member.Refuse(p.clock(), step, err)
 	case bound && p.member.HandIn(p.clock(), step, input):
@@ -263,10 +263,10 @@ func (t *trainer) handIn(c *call) {
 
 // gradient has values of many sizes, so that the order of a sum shows in its bits. The first is always among the
 // larger, or a short vector's norm would be absurd beside another's by chance.
-func (w *world) gradient() []byte {
+func (w *world) gradient(stage uint32) []byte {
 	const signAndFraction, exponents, larger = 0x807fffff, 0x1f << 23, 0x1c << 23
 	data := make([]byte, 0, w.layout.Plain().Bytes())
-	for i := range w.layout.Values {
+	for i := range w.layoutOf(stage).Values {
 		bits := w.Uint32()
 		if i == 0 {
 			bits |= larger

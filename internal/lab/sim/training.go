@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // A Story is one of the runs that a seed makes up.
@@ -16,7 +17,7 @@ const (
 	Averaging Story = "averaging"
 	// Training has a pipeline, a state for each stage, or both, and faults that lie in wait for changes of plan.
 	Training Story = "training"
-	// Ring is a training story whose pipeline has the loss in its first stage.
+	// Ring is a training story whose pipeline has the loss in its first stage, and whose stages differ in length.
 	Ring Story = "ring"
 	// Attrition has a larger stage and long rounds, in each of which 5 to 30% of the peers die.
 	Attrition Story = "attrition"
@@ -85,7 +86,12 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 	if w.settings.Stages > 1 && (w.chance(0.75) || w.story == Ring) {
 		// With the largest chunks, an activation takes two frames.
 		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.chunkValues)}
-		w.settings.Pipeline.Ring = w.story == Ring
+	}
+	if w.story == Ring {
+		w.settings.Pipeline.Ring = true
+		for range w.settings.Stages {
+			w.settings.StageValues = append(w.settings.StageValues, 1+w.Uint64N(w.settings.Values))
+		}
 	}
 	if !w.isPipelined() || w.chance(0.6) || w.story != Training {
 		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.chunkValues))
@@ -105,6 +111,14 @@ func (w *world) isTraining() bool {
 }
 
 func (w *world) isPipelined() bool { return w.settings.Pipeline != nil }
+
+func (w *world) layoutOf(stage uint32) vector.Layout {
+	layout := w.layout
+	if lengths := w.settings.StageValues; lengths != nil {
+		layout.Values = int(lengths[stage])
+	}
+	return layout
+}
 
 func (w *world) hasState() bool { return w.stateBytes > 0 }
 
