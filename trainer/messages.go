@@ -205,6 +205,8 @@ type Task struct {
 	Plan   uint64 `json:"plan"`
 	Stage  int    `json:"stage"`
 	Stages int    `json:"stages"`
+	// Ring says that the first stage computes the loss, and not the last.
+	Ring bool `json:"ring,omitempty"`
 	// Microbatch, with the step, chooses the samples: the first stage reads their data, and the last their labels.
 	Microbatch uint64 `json:"microbatch"`
 	Bytes      int    `json:"bytes"`

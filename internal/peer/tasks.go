@@ -163,7 +163,9 @@ func (w *workbench) doTasks() error {
 			return err
 		}
 		event := [...]string{station.Forward: trainer.EventForward, station.Backward: trainer.EventBackward, station.Loss: trainer.EventLoss}[task.Pass]
-		a := w.ask(event, trainer.Task{Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Microbatch: task.Microbatch, Forget: task.Forget}, task.Input)
+		a := w.ask(event, trainer.Task{
+			Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Ring: task.Ring, Microbatch: task.Microbatch, Forget: task.Forget,
+		}, task.Input)
 		if a.err != nil {
 			return a.err
 		}

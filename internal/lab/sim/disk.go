@@ -139,7 +139,7 @@ func (p *peer) restore(files []*file) {
 		}
 		layout := p.w.layout
 		if p.w.settings.StageValues != nil { // only its size tells, as on a real disk
-			layout = vector.Layout{Values: len(f.data) / vector.ValueBytes, ChunkValues: layout.Codec.Bytes(layout.ChunkValues) / vector.ValueBytes}
+			layout = vector.Layout{Values: len(f.data) / vector.ValueBytes, ChunkValues: int(layout.Codec.Bytes(layout.ChunkValues)) / vector.ValueBytes}
 		}
 		if fingerprint, err := vector.Scan(f, layout, func(int, []byte) error { return nil }); err == nil {
 			p.member.Restore(f.step, f, layout, fingerprint)

@@ -24,6 +24,7 @@ type Task struct {
 	Pass          Pass
 	Plan          uint64
 	Stage, Stages int
+	Ring          bool
 	Microbatch    uint64
 	// Input is the activation, or the gradient of this stage's output. The first and last stages make their own.
 	Input []byte
@@ -183,7 +184,7 @@ func (s *Station) Task(now time.Time) *Task {
 	}
 	task := &Task{
 		Pass: m.pass(), Plan: s.course.Plan, Stage: int(s.course.Stage), Stages: int(s.course.Stages),
-		Microbatch: m.number, Input: m.data, Forget: d.forgotten,
+		Ring: s.course.Pipeline.Ring, Microbatch: m.number, Input: m.data, Forget: d.forgotten,
 	}
 	d.worked, d.pass, d.begunAt, d.forgotten = true, task.Pass, now, nil
 	return task
