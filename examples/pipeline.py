@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import statistics
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,7 +11,7 @@ from torch.nn.utils import parameters_to_vector, vector_to_parameters
 
 import language_model as lm
 import swarmweave
-from swarmweave.torch import Part, Stage, activation_bytes
+from swarmweave.torch import Part, Stage, activation_bytes, mean_loss
 from volunteers import Volunteers
 
 CUTS = [slice(0, 2), slice(2, 3), slice(3, 4), slice(4, 6)]
@@ -48,7 +47,7 @@ def train(peer: swarmweave.Peer, steps: int, notes: Path) -> None:
         weights = parameters_to_vector(module.parameters()).detach()
         work = stage.step()
         if work.losses and work.step % 10 == 0:
-            print(f"step {work.step}: loss {statistics.mean(work.losses):.3f} on {peer.dir.name}", flush=True)
+            print(f"step {work.step}: loss {mean_loss(work.losses):.3f} on {peer.dir.name}", flush=True)
         if work.receipt and stage.steps == work.step and stage.part.module is module:
             counted = int(sum(member.weight for member in work.receipt.members))
             note = Note(work.step, work.stage, work.microbatches, counted, weights, gradient_of(module))

@@ -86,6 +86,7 @@ class Receipt(Message):
     history: str
     learning_rate_factor: float
     loss: float | None = None
+    norm: float | None = None  # in a pipeline, that of the whole model's gradient
     aborted: str = ""
     rolled_back_to: int | None = None
 

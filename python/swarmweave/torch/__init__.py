@@ -1,8 +1,22 @@
 """Training with PyTorch: `Optimizer` for a whole model on every peer, `Stage` for a pipeline."""
 
+from . import causal_lm
+from .activations import activation_bytes
 from .optimizer import Optimizer
-from .part import Part
+from .part import Ends, Part
+from .passes import Loss, Work, mean_loss
 from .sampler import Sampler
-from .stage import Stage, Work, activation_bytes
+from .stage import Stage
 
-__all__ = ["Optimizer", "Part", "Sampler", "Stage", "Work", "activation_bytes"]
+__all__ = [
+    "Ends",
+    "Loss",
+    "Optimizer",
+    "Part",
+    "Sampler",
+    "Stage",
+    "Work",
+    "activation_bytes",
+    "causal_lm",
+    "mean_loss",
+]

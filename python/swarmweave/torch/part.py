@@ -9,8 +9,19 @@ from typing import IO, Any
 import torch
 from torch.overrides import TorchFunctionMode
 
+from ..errors import Error
 from . import checkpoint
 from .checkpoint import raw_bytes
+
+
+class Ends(torch.nn.Module):
+    """The first stage of a model whose end shares weights with its start. A weight can be in only one stage.
+
+    `forward` is the start. The last stage's output then comes back to `end`, and what that returns goes to the loss.
+    """
+
+    def end(self, activation: Any) -> Any:
+        raise NotImplementedError
 
 
 @dataclass
@@ -26,6 +37,8 @@ class Part:
     model: InitVar[torch.nn.Module | None] = None  # it is not kept, so the other stages' memory can be freed
 
     def __post_init__(self, model: torch.nn.Module | None) -> None:
+        if model is not None:
+            _refuse_ties(self.module, model)
         in_model = {} if model is None else {id(tensor): name for name, tensor in _tensors(model)}
         self._names = {name: in_model.get(id(tensor), name) for name, tensor in _tensors(self.module)}
         modules = [*([] if model is None else model.modules()), *self.module.modules()]
@@ -54,9 +67,13 @@ class Part:
         """The buffers that each peer moves with its own samples, such as batch norm's."""
         return [tensor for _, tensor in _tensors(self.module) if _is_statistic(tensor)]
 
-    def update(self, learning_rate_factor: float = 1.0) -> None:
-        """Steps with the gradients as they are."""
-        if self.max_grad_norm:
+    def update(self, learning_rate_factor: float = 1.0, norm: float | None = None) -> None:
+        """Steps with the gradients as they are. In a pipeline, `norm` is that of all the stages' together."""
+        if self.max_grad_norm and norm is not None:
+            for parameter in self.parameters().values():
+                if parameter.grad is not None:
+                    parameter.grad.mul_(min(1, self.max_grad_norm / (norm + 1e-6)))  # as clip_grad_norm_ does
+        elif self.max_grad_norm:
             torch.nn.utils.clip_grad_norm_(self.parameters().values(), self.max_grad_norm)
         with self._learning_rate_times(learning_rate_factor):
             if self.arithmetic:
@@ -123,6 +140,22 @@ def _tensors(module: torch.nn.Module) -> list[tuple[str, torch.Tensor]]:
             if tensor is not None and name not in owner._non_persistent_buffers_set:
                 found.setdefault(id(tensor), (f"{prefix}.{name}" if prefix else name, tensor))
     return list(found.values())
+
+
+def _refuse_ties(stage: torch.nn.Module, model: torch.nn.Module) -> None:
+    """Two stages would each have a copy of a weight that they share, and train it apart."""
+    own, owners = {id(parameter) for parameter in stage.parameters()}, set(stage.modules())
+    holders: dict[int, list[tuple[str, torch.nn.Module]]] = {}
+    for prefix, module in model.named_modules():
+        for name, parameter in module.named_parameters(prefix, recurse=False):
+            if id(parameter) in own:
+                holders.setdefault(id(parameter), []).append((name, module))
+    for tied in holders.values():
+        if len(tied) > 1 and any(module not in owners for _, module in tied):
+            raise Error(
+                f"{' and '.join(name for name, _ in tied)} are one weight, but not in one stage: "
+                "give the first stage both, with swarmweave.torch.Ends, or use swarmweave.torch.causal_lm.cut"
+            )
 
 
 def _is_statistic(tensor: torch.Tensor) -> bool:

@@ -18,7 +18,7 @@ from ..errors import Error
 from ..messages import Json
 from . import usage
 from .checkpoint import SWITCHES
-from .part import Part
+from .part import Ends, Part
 
 Settings = dict[str, str]
 
@@ -61,7 +61,8 @@ def describe(part: Part, stage: int) -> Json:
         for name, weight in part.weights().items()
     ]
     settings = _first_settings[part.optimizer]
-    return {"stage": stage, "tensors": tensors, "extra_values": usage.extra_values(part), "settings": settings}
+    described = {"stage": stage, "tensors": tensors, "extra_values": usage.extra_values(part), "settings": settings}
+    return described | {"ring": isinstance(part.module, Ends)}
 
 
 def describe_changed(part: Part, stage: int, settled: Dials) -> Json:

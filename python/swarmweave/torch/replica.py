@@ -152,7 +152,7 @@ class Replica:
             self._check_dials()
             usage.read_average(reply["result"], self.part)
             self.state = None
-            self.part.update(receipt.learning_rate_factor)
+            self.part.update(receipt.learning_rate_factor, receipt.norm)
             self._seal.renew()
         self._reach(State(receipt.stage, receipt.step, receipt.history))
         self._save_if_asked(reply)
