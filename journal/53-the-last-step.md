@@ -63,13 +63,24 @@ The simulator's `archive` story now rots the archive's files, and ends with ever
   now names the one snapshot.
 - **An archive that restarted on a full disk deleted its sound states**, as it could not sync them again (272, 380). Reading
   the daemon had shown the same bug there.
-- The judge first wanted the last step of a stage that had no peers, and had not taken it (195, 206).
+- **The archive kept a wrong state** (10347, 802233). A stage's only peer skipped a step in a replay, saved after an aborted step
+  by the new rule, and vouched for itself. For the first I let the judge look through aborted steps. The second showed that the
+  system was at fault, so the judge has its old rule back: after an abort, a lone word counts only if somebody parts or is stuck.
+- **A stage rolled back past results that the archive had** (10984). Damage had left a gap before them, so nobody asked it.
+  A stuck fetch now asks every archive.
+- **The last state was out of reach.** The one keeper that could be dialled had rounded differently (10725), so a parting peer
+  now needs only to be in the majority. Or no keeper could be dialled (901496), so a parting peer dials the archive.
+- My first fault for the archive's disk lasted no time, and so never struck. The ordinary bad disk hid that.
+- The judge first wanted the last step of a stage that had no peers, and had not taken it (195, 206, 20906).
 
 ## What is left
 
-- `internal/checkpoint` grew, by about 120 lines of 2,644. Parting replaces nothing: peers that stay up after their trainers
+- `internal/checkpoint` grew, by about 150 lines of 2,644. Parting replaces nothing: peers that stay up after their trainers
   have ended still need the archive to notice the rest.
 - With every state damaged and no peer left, the archive counts as one that has none, and so lets a stage go back to its first
   weights. `status` shows both the damage and the countdown. Stop the archive to prevent that.
+- After a wipe-out, a stage's one current replica has nothing vouched for while a dead peer still counts as a witness. If the
+  archive has also lost a result, a joiner has no other way in, and misses steps until then (700086, 701375, 701401). I first
+  blamed the choice of snapshot to offer, and changing that mended none of the three.
 - Nothing puts two damaged copies together, or finds a single flipped bit.
 - A trainer that skips its very last step, as that step's only member, is believed.

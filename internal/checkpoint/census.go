@@ -100,6 +100,9 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 	if leftUnchecked { // whoever takes over from a peer that has left is a second replica
 		replicas = max(replicas, vouchers)
 	}
+	if s.canWait(peers, last) {
+		replicas = max(replicas, vouchers)
+	}
 	s.vouchByVote(held, replicas)
 	s.vouchForLastMember(held, peers, last)
 	newestOf := map[uint64]uint64{} // by holder

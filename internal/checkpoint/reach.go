@@ -71,7 +71,7 @@ func (c Census) chooseCommon() {
 		}
 		var common []*pb.Source
 		for i := range c.stages {
-			if source := c.stages[i].trustedAt(first.Snapshot.Step); source != nil {
+			if source := c.stages[i].trustedAt(first.Snapshot.Step); source != nil && source.Holders[0].Address != "" {
 				common = append(common, source)
 			}
 		}
@@ -86,8 +86,8 @@ func (c Census) chooseCommon() {
 
 func (s *stock) trustedAt(step uint64) (best *pb.Source) {
 	for _, source := range s.sources {
-		fit := source.Snapshot.Step == step && IsVouched(source.Snapshot) && source.Holders[0].Address != ""
-		if fit && (best == nil || compareTrust(source, best) > 0) {
+		fit := source.Snapshot.Step == step && IsVouched(source.Snapshot)
+		if fit && (best == nil || cmp.Or(dialable(source.Holders[0].Address)-dialable(best.Holders[0].Address), compareTrust(source, best)) > 0) {
 			best = source
 		}
 	}

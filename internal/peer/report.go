@@ -160,6 +160,7 @@ func (p *Peer) part() {
 			p.log.Warn("the archive has not taken this peer's newest state. Keep this folder until the organiser has exported the model")
 			return
 		}
+		p.connect(time.Now(), p.state.Archives())
 		p.mu.Unlock()
 		time.Sleep(linePoll)
 		p.mu.Lock()

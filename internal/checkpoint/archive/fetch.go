@@ -188,7 +188,7 @@ func (a *Archive) abandon(s *stage, kind Kind) {
 func (a *Archive) ask(now time.Time, item *Item, work *Work) time.Duration {
 	var ids []uint64
 	for _, holder := range item.holders {
-		if holder.Address != "" {
+		if holder.Address != "" || item.holders[0].Address == "" { // those that part dial the archive
 			ids = append(ids, holder.Id)
 		}
 	}

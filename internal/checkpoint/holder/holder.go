@@ -171,6 +171,14 @@ func (h *Holder) Part(willing bool) { h.parting = willing }
 // IsParting reports whether it is willing, and has not been let go.
 func (h *Holder) IsParting() bool { return h.parting && h.stay && len(h.saved) > 0 }
 
+// Archives lists those that a parting peer should dial, as they may be unable to dial it.
+func (h *Holder) Archives() (ids []uint64) {
+	for _, archive := range h.advice.GetArchives() {
+		ids = append(ids, archive.Holder.GetId())
+	}
+	return ids
+}
+
 // NoteTrainer takes a trainer's word for the state that it has, which is nil if it has none.
 func (h *Holder) NoteTrainer(at *pb.Position) {
 	h.Use()

@@ -182,9 +182,6 @@ func (j *judge) wasSkippedAlone(stage uint32, step uint64) bool {
 
 // endsUnopposed ends a story if a snapshot is the very one that such a peer saved.
 func (j *judge) endsUnopposed(stage uint32, step uint64, data []byte) bool {
-	for j.w.ledger.receipt(int(stage), step).GetAborted() != "" {
-		step = j.stepBefore(stage, step) // whose state is the same
-	}
 	if !j.wasSkippedAlone(stage, step) {
 		return false
 	}
