@@ -61,6 +61,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Other people's training loops, and samples without repeats](65-frameworks.md)
 - [Strangers, hostile members and home routers](24-hostile-members.md)
 - [Absurd contributions, and steps with too little weight](44-safe-defaults.md)
+- [The organiser's controls, and the volunteer's one line](68-the-organisers-controls.md)
 - [Seeing it](30-seeing-it.md)
 
 ## Testing

@@ -143,6 +143,9 @@ type Status struct {
 	// HandedIn says that Step is under way here, and Progress how much of its average has arrived, from 0 to 1.
 	HandedIn bool    `json:"handed_in"`
 	Progress float64 `json:"progress"`
+	// CountedSteps are those with this peer in their average since it started, and CountedWeight is its weight in them all.
+	CountedSteps  uint64  `json:"counted_steps"`
+	CountedWeight float64 `json:"counted_weight"`
 	// Paused says that the organiser holds the run before Step, and Stopped that it has ended there.
 	Paused  bool `json:"paused"`
 	Stopped bool `json:"stopped"`

@@ -21,7 +21,8 @@ type commands struct {
 	Tethered bool   `help:"Stop, as on SIGTERM, when standard input ends: for a program that starts this one and may be killed."`
 
 	Demo          demoCommand          `cmd:"" help:"Watch a three-continent swarm average, with equal slices and with weighted ones."`
-	Peer          peerCommand          `cmd:"" help:"Volunteer this machine for a run."`
+	Volunteer     volunteerCommand     `cmd:"" help:"Volunteer this machine: join a run, and keep its training script running."`
+	Peer          peerCommand          `cmd:"" help:"Run only the peer, for a trainer that is started separately."`
 	Coordinator   coordinatorCommand   `cmd:"" help:"Run one of a run's coordinators."`
 	Archive       archiveCommand       `cmd:"" help:"Keep the organiser's own copy of every stage's state, from which new volunteers can go on."`
 	Export        exportCommand        `cmd:"" help:"Write an archive's newest model, and its optimizer's state, as safetensors files."`

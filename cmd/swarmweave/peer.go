@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -37,8 +38,13 @@ func (f volunteerFlags) name() (string, error) {
 }
 
 type peerCommand struct {
-	Invite string `arg:"" env:"SWARMWEAVE_INVITE" help:"The run's invite, from its organiser."`
+	Invite string `arg:"" env:"SWARMWEAVE_INVITE" help:"The run's invite, from its organiser. Other users of this machine can read an argument, but not the variable."`
+	peerFlags
+}
+
+type peerFlags struct {
 	volunteerFlags
+	Bind          net.IP   `placeholder:"IP" help:"Listen only at this address of the machine, and make all connections from it. The default is: any."`
 	AskRouter     bool     `default:"true" negatable:"" help:"Behind NAT, ask the router to forward a port (NAT-PMP or UPnP), so as to aggregate too."`
 	DeclaredMbit  *float32 `help:"A first guess at the link's speed. 0 means: send my data, but aggregate nothing."`
 	UpLimitMbit   float32  `help:"Never upload faster than this."`
@@ -51,34 +57,47 @@ type peerCommand struct {
 }
 
 func (c peerCommand) Run(ctx context.Context, log *slog.Logger, line *terminal.Line) error {
-	asDaemon(log)
-	config, err := c.config(log)
+	config, err := c.prepare(ctx, c.Invite, log)
 	if err != nil {
 		return err
 	}
+	return c.run(ctx, config, line)
+}
+
+// prepare makes this process a peer's, once.
+func (c peerFlags) prepare(ctx context.Context, invite string, log *slog.Logger) (peer.Config, error) {
+	config, err := c.config(invite, log)
+	if err != nil {
+		return config, err
+	}
+	asDaemon(log)
+	quick.Narrow(c.Cores)
+	debug.SetMemoryLimit(c.memoryBytes(heapPart))
+	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) }) // leaving may wait for the archive, which a second Ctrl-C cuts short
+	return config, nil
+}
+
+func (c peerFlags) run(ctx context.Context, config peer.Config, line *terminal.Line) error {
 	stopWatching, err := c.watch(ctx, line)
 	if err != nil {
 		return err
 	}
 	defer stopWatching()
-	quick.Narrow(c.Cores)
-	debug.SetMemoryLimit(c.memoryBytes(heapPart))
-	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) }) // leaving may wait for the archive, which a second Ctrl-C cuts short
 	return peer.Run(ctx, config)
 }
 
 // config checks the flags, and turns their units into bytes.
-func (c peerCommand) config(log *slog.Logger) (config peer.Config, err error) {
+func (c peerFlags) config(invite string, log *slog.Logger) (config peer.Config, err error) {
 	const mbit = 1e6 / 8
 	config = peer.Config{
-		Dir: c.Dir, Port: c.Port, AskRouter: c.AskRouter, Log: log,
+		Dir: c.Dir, Bind: c.Bind, Port: c.Port, AskRouter: c.AskRouter, Log: log,
 		UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit,
 		MemoryBytes: c.memoryBytes(chunksPart), DiskBytes: int64(c.DiskMB) * 1e6, StageMemoryBytes: c.StageMemoryMB * 1e6,
 	}
 	if c.DeclaredMbit != nil {
 		config.Declared = new(*c.DeclaredMbit * mbit)
 	}
-	if config.Invite, err = identity.ParseInvite(c.Invite); err != nil {
+	if config.Invite, err = identity.ParseInvite(invite); err != nil {
 		return config, err
 	}
 	if config.Name, err = c.name(); err != nil {
@@ -93,4 +112,4 @@ func (c peerCommand) config(log *slog.Logger) (config peer.Config, err error) {
 	return config, nil
 }
 
-func (c peerCommand) memoryBytes(part float64) int64 { return int64(part * 1e6 * float64(c.MemoryMB)) }
+func (c peerFlags) memoryBytes(part float64) int64 { return int64(part * 1e6 * float64(c.MemoryMB)) }

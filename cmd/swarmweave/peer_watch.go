@@ -14,7 +14,7 @@ import (
 
 // watch starts what looks at the peer, through its socket as a trainer would. A peer that runs with neither a
 // terminal nor --metrics pays nothing for either.
-func (c peerCommand) watch(ctx context.Context, line *terminal.Line) (stop func(), err error) {
+func (c peerFlags) watch(ctx context.Context, line *terminal.Line) (stop func(), err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	look := func() (trainer.Status, error) { return peerStatus(ctx, c.Dir) }
 	if c.Metrics != "" {

@@ -27,14 +27,14 @@ func (r *Record) describeControls(before, after *pb.Plan) (changes []string) {
 	was, is := before.GetControls(), after.GetControls()
 	if was.GetState() != is.GetState() {
 		changes = append(changes, map[pb.Controls_State]string{
-			pb.Controls_STATE_RUNNING: "resumed the run", pb.Controls_STATE_PAUSED: "paused the run", pb.Controls_STATE_STOPPED: "stopped the run",
+			pb.Controls_STATE_RUNNING: "resumed", pb.Controls_STATE_PAUSED: "paused", pb.Controls_STATE_STOPPED: "stopped",
 		}[is.GetState()])
 	}
 	if deadline := controls.Deadline(r.settings, after); deadline != controls.Deadline(r.settings, before) {
-		changes = append(changes, "set the deadline to "+Duration(deadline.Seconds()))
+		changes = append(changes, "deadline "+Duration(deadline.Seconds()))
 	}
 	if was.GetLearningRateFactor() != is.GetLearningRateFactor() {
-		changes = append(changes, fmt.Sprint("set the learning rate's factor to ", cmp.Or(is.GetLearningRateFactor(), 1)))
+		changes = append(changes, fmt.Sprint("learning rate × ", cmp.Or(is.GetLearningRateFactor(), 1)))
 	}
 	return changes
 }

@@ -86,7 +86,7 @@ func askAll(ctx context.Context, credentials *identity.Credentials, config Confi
 }
 
 func ask(ctx context.Context, address string, credentials *identity.Credentials, config Config) ([]byte, error) {
-	conn, err := control.Dial(address, credentials.DialCoordinator())
+	conn, err := control.DialFrom(config.Bind, address, credentials.DialCoordinator())
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func isolatedPeer(t *testing.T) *Peer {
 	cancel()
 	p := newPeer(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}, fuzzedCredentials, new(resultstore.Store), 0)
 	p.member = member.New(p.credentials.ID, vector.ChunkValues, noFiles{storage{p.results, 1 << 20}})
-	p.mesh, p.lines = link.New(ended, p.credentials, p), control.NewLines(ended, &p.running, p.credentials, p.config.Invite.Coordinators, p.obey)
+	p.mesh, p.lines = link.New(ended, p.credentials, p), control.NewLines(ended, &p.running, nil, p.credentials, p.config.Invite.Coordinators, p.obey)
 	p.openSnapshots()
 	t.Cleanup(p.running.Wait)
 	return p

@@ -67,6 +67,9 @@ func (p *Peer) flush(s *allreduce.Schedule, pace *pb.Pace) {
 func (p *Peer) decide(receipt *pb.Receipt) {
 	p.seen.Note(history.MarkOf(receipt))
 	if p.member.Outcome(receipt.Step) == nil {
+		if me := p.memberOf(receipt); me != nil {
+			p.countedSteps, p.countedWeight = p.countedSteps+1, p.countedWeight+me.Weight
+		}
 		p.member.Decide(receipt)
 		p.announce()
 	}

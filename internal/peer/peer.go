@@ -6,14 +6,15 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
@@ -34,6 +35,8 @@ type Config struct {
 	Dir       string
 	Name      string
 	Port      int
+	// Bind, unless it is nil, is the only address of the machine that the peer uses.
+	Bind net.IP
 	// AskRouter lets a peer behind NAT ask its router to forward a port.
 	AskRouter bool
 	// Declared is a first guess at the link, or nil. Zero means that the peer will not aggregate.
@@ -86,6 +89,9 @@ type Peer struct {
 	state     holdings
 	seen      history.Witness
 	stranded  bool // the ledger has lost a step that it has seen
+
+	countedSteps  uint64 // in this life
+	countedWeight float64
 }
 
 // Run is a peer from its start until ctx ends, when it leaves politely.
@@ -98,7 +104,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer api.Close()
-	listener, err := net.Listen("tcp", ":"+strconv.Itoa(config.Port))
+	listener, err := net.Listen("tcp", (&net.TCPAddr{IP: config.Bind, Port: config.Port}).String())
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return fmt.Errorf("this machine does not have the address %s: give --bind one that it has", config.Bind)
+	}
 	if err != nil {
 		return fmt.Errorf("cannot listen on port %d (stop what uses it, or choose another with --port): %w", config.Port, err)
 	}
@@ -141,8 +150,9 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	p.mesh = link.New(work, p.credentials, p)
+	p.mesh.Source = p.config.Bind
 	p.mesh.Limit(p.config.UpLimit, p.config.DownLimit)
-	p.lines = control.NewLines(work, &p.running, p.credentials, p.knownCoordinators(), p.obey)
+	p.lines = control.NewLines(work, &p.running, p.config.Bind, p.credentials, p.knownCoordinators(), p.obey)
 	p.running.Go(func() { p.mesh.Serve(listener) })
 	p.running.Go(func() { p.restore(work, kept) })
 	p.running.Go(func() { p.checkSnapshots(work, snapshots) })

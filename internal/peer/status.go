@@ -15,6 +15,7 @@ func (p *Peer) status() *trainer.Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	status := &trainer.Status{ID: identity.FormatID(p.credentials.ID), Name: p.credentials.Name, Reachable: p.address != ""}
+	status.CountedSteps, status.CountedWeight = p.countedSteps, p.countedWeight
 	status.Connected = time.Since(p.lines.LastOrderAt()) < outOfTouchAfter
 	if p.stranded {
 		status.Dropped = errStranded.Message

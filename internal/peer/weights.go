@@ -40,7 +40,7 @@ func (c *call) readWeights(stage uint32) (bool, error) {
 
 // readWeightsFrom uses a connection of its own, so that no order is queued behind the weights.
 func (c *call) readWeightsFrom(address string, stage uint32) error {
-	conn, err := control.Dial(address, c.credentials.DialCoordinator())
+	conn, err := control.DialFrom(c.config.Bind, address, c.credentials.DialCoordinator())
 	if err != nil {
 		return err
 	}

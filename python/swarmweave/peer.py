@@ -19,6 +19,7 @@ from .messages import Json, Receipt, Run, Status
 
 SOCKET = "peer.sock"
 DEFAULT_DIR = "swarmweave-peer"
+VOLUNTEERED = "SWARMWEAVE_PEER_DIR"  # the variable in which `swarmweave volunteer` names its peer's folder
 DEFAULT_TIMEOUT_S = 3600.0
 START_TIMEOUT_S = 60.0
 POLL_S = 0.05
@@ -67,7 +68,10 @@ class Peer:
 
         The invite defaults to $SWARMWEAVE_INVITE. The flags are those of `swarmweave peer`, such as `name="ada"`,
         `port=0` or `up_limit_mbit=20`. If it cannot start, `PeerGone` has its own words. Its log is `dir`/peer.log.
+        Under `swarmweave volunteer` it attaches to that command's peer instead, whose own flags hold.
         """
+        if volunteered := os.environ.get(VOLUNTEERED):
+            return cls.attach(volunteered, timeout_s=timeout_s)
         if not (invite := invite or os.environ.get("SWARMWEAVE_INVITE")):
             raise Error("a peer needs the run's invite: pass it, or set SWARMWEAVE_INVITE")
         if _answers(dir):
@@ -87,9 +91,9 @@ class Peer:
         return peer
 
     @classmethod
-    def attach(cls, dir: str | Path = DEFAULT_DIR, *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
+    def attach(cls, dir: str | Path | None = None, *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
         """Uses the peer that `swarmweave peer --dir DIR` runs, and leaves it running afterwards."""
-        peer = cls(dir, timeout_s)
+        peer = cls(dir or os.environ.get(VOLUNTEERED, DEFAULT_DIR), timeout_s)
         peer.status()
         return peer
 

@@ -47,7 +47,7 @@ func newVolunteer(c *crowd, l life, id uint64) *volunteer {
 func (v *volunteer) run(ctx context.Context, credentials *identity.Credentials) {
 	defer v.running.Wait()
 	v.mu.Lock()
-	v.lines = control.NewLines(ctx, &v.running, credentials, v.invite.Coordinators, func(order *pb.Order) { v.obey(ctx, order) })
+	v.lines = control.NewLines(ctx, &v.running, nil, credentials, v.invite.Coordinators, func(order *pb.Order) { v.obey(ctx, order) })
 	v.mu.Unlock()
 	for timer := time.NewTimer(0); ; {
 		select {

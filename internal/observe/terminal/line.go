@@ -90,8 +90,8 @@ func (l *Line) Follow(ctx context.Context, look func() (trainer.Status, error)) 
 		case !status.Joined:
 			l.show(activity(status))
 		default:
-			l.show(fmt.Sprintf("stage %d | step %d | share %s | %s | %s up, %s down Mbit/s",
-				status.Stage, status.Step, percent(status.Share), activity(status), observe.Figure(status.UpMbit), observe.Figure(status.DownMbit)))
+			l.show(fmt.Sprintf("stage %d | step %d | share %s | %s | %s up, %s down Mbit/s | steps given: %d",
+				status.Stage, status.Step, percent(status.Share), activity(status), observe.Figure(status.UpMbit), observe.Figure(status.DownMbit), status.CountedSteps))
 		}
 	}
 }

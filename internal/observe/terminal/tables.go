@@ -132,6 +132,7 @@ func Volunteer(to io.Writer, s trainer.Status) error {
 	if s.Joined {
 		t.row("Stage", fmt.Sprintf("%d, one of its %d peers under plan %d", s.Stage, s.StagePeers, s.Plan))
 		t.row("Step", s.Step)
+		t.row("Given", fmt.Sprintf("%d steps and %.0f samples since it started", s.CountedSteps, s.CountedWeight))
 		t.row("Share", percent(s.Share))
 		t.row("Link", fmt.Sprintf("%s Mbit/s up, %s down", observe.Figure(s.UpMbit), observe.Figure(s.DownMbit)))
 	}

@@ -261,7 +261,7 @@ func TestAWeightOverTheBound(t *testing.T) {
 	ctx, stop := context.WithCancel(s.ctx)
 	defer running.Wait()
 	defer stop()
-	lines := control.NewLines(ctx, &running, liar, []string{s.address}, func(order *pb.Order) {
+	lines := control.NewLines(ctx, &running, nil, liar, []string{s.address}, func(order *pb.Order) {
 		if order.Schedule != nil {
 			schedule.Store(order.Schedule)
 		}

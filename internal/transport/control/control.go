@@ -28,14 +28,19 @@ const (
 
 // Dial returns a client of the coordinator at an address.
 func Dial(address string, config *tls.Config) (*grpc.ClientConn, error) {
-	return dialWatched(address, config, func(net.Conn, time.Duration) {})
+	return DialFrom(nil, address, config)
+}
+
+// DialFrom is Dial from one address of this machine, or with nil from any.
+func DialFrom(source net.IP, address string, config *tls.Config) (*grpc.ClientConn, error) {
+	return dialWatched(source, address, config, func(net.Conn, time.Duration) {})
 }
 
 // dialWatched shows each new TCP connection to connected.
-func dialWatched(address string, config *tls.Config, connected func(conn net.Conn, took time.Duration)) (*grpc.ClientConn, error) {
+func dialWatched(source net.IP, address string, config *tls.Config, connected func(conn net.Conn, took time.Duration)) (*grpc.ClientConn, error) {
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		began := time.Now()
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		conn, err := link.Dialer(source, 0).DialContext(ctx, "tcp", address)
 		if err == nil {
 			link.Tune(conn)
 			connected(conn, time.Since(began))

@@ -37,6 +37,7 @@ type Lines struct {
 	Told chan struct{}
 
 	ctx         context.Context
+	source      net.IP
 	credentials *identity.Credentials
 	invited     []string
 	obey        func(*pb.Order)
@@ -67,10 +68,11 @@ type line struct {
 }
 
 // NewLines dials the coordinators of an invite, and passes the conductor's orders to obey until ctx ends.
-func NewLines(ctx context.Context, running *sync.WaitGroup, credentials *identity.Credentials, invited []string, obey func(*pb.Order)) *Lines {
+// The source is as for DialFrom.
+func NewLines(ctx context.Context, running *sync.WaitGroup, source net.IP, credentials *identity.Credentials, invited []string, obey func(*pb.Order)) *Lines {
 	l := &Lines{
 		Refused: make(chan error, 1), Told: make(chan struct{}, 1),
-		ctx: ctx, credentials: credentials, invited: invited, obey: obey, running: running, all: map[string]*line{},
+		ctx: ctx, source: source, credentials: credentials, invited: invited, obey: obey, running: running, all: map[string]*line{},
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -129,7 +131,7 @@ func (l *Lines) lose(line *line, err error) {
 
 // attend dials a line, and takes its orders until it breaks or goes quiet.
 func (l *Lines) attend(ctx context.Context, line *line) error {
-	conn, err := dialWatched(line.address, l.credentials.DialCoordinator(), func(conn net.Conn, took time.Duration) {
+	conn, err := dialWatched(l.source, line.address, l.credentials.DialCoordinator(), func(conn net.Conn, took time.Duration) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		line.conn, line.roundTrip = conn, took

@@ -64,9 +64,17 @@ func (m *Mesh) connect(now time.Time, n *neighbour) {
 	}
 }
 
+// Dialer dials from one address of this machine, or with nil from any.
+func Dialer(source net.IP, timeout time.Duration) *net.Dialer {
+	if source == nil {
+		return &net.Dialer{Timeout: timeout}
+	}
+	return &net.Dialer{Timeout: timeout, LocalAddr: &net.TCPAddr{IP: source}}
+}
+
 func (m *Mesh) dial(n *neighbour, address string) {
 	config := forLanes(m.credentials.DialPeer(n.id))
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(m.ctx, "tcp", address)
+	conn, err := Dialer(m.Source, dialTimeout).DialContext(m.ctx, "tcp", address)
 	var l *lane
 	if err == nil {
 		l, err = m.handshake(conn, func(c net.Conn) *tls.Conn { return tls.Client(c, config) })

@@ -4,6 +4,7 @@ package link
 
 import (
 	"context"
+	"net"
 	"sync"
 	"time"
 
@@ -37,6 +38,9 @@ type Wish struct {
 
 // A Mesh is one peer's connections to all others.
 type Mesh struct {
+	// Source, if it is set before the mesh is used, is the address from which it dials.
+	Source net.IP
+
 	credentials *identity.Credentials
 	handler     Handler
 	ctx         context.Context

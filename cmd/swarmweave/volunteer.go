@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/commonweal/swarmweave/internal/observe/terminal"
+	"github.com/commonweal/swarmweave/internal/volunteer"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+type volunteerCommand struct {
+	Script []string        `arg:"" passthrough:"partial" help:"The trainer's command, such as: python train.py. It finds the peer's folder in SWARMWEAVE_PEER_DIR."`
+	Invite string          `required:"" help:"The run's invite, from its organiser. Other users of this machine can read a flag, but not the variable."`
+	Hours  volunteer.Hours `placeholder:"FROM-TO" help:"Work only then, by this machine's clock: 22:00-07:00, or several with commas. The default is: always."`
+	peerFlags
+}
+
+func (c volunteerCommand) Run(ctx context.Context, log *slog.Logger, line *terminal.Line, cli *kong.Context) error {
+	config, err := c.prepare(ctx, c.Invite, log)
+	if err != nil {
+		return err
+	}
+	script, err := c.script()
+	if err != nil {
+		return err
+	}
+	script.Output = cli.Stderr
+	return volunteer.Volunteer{
+		Peer:   func(ctx context.Context) error { return c.run(ctx, config, line) },
+		Status: func(ctx context.Context) (trainer.Status, error) { return peerStatus(ctx, c.Dir) },
+		Train:  script.Run, Hours: c.Hours, Log: log,
+	}.Run(ctx)
+}
+
+func (c volunteerCommand) script() (script volunteer.Script, err error) {
+	if script.Command = c.Script; c.Script[0] == "--" {
+		script.Command = c.Script[1:]
+	}
+	if len(script.Command) == 0 {
+		return script, errors.New("give the trainer's command last, such as: python train.py")
+	}
+	if _, err := exec.LookPath(script.Command[0]); err != nil {
+		return script, fmt.Errorf("cannot start the trainer (%w): give its whole command, such as: python train.py", err)
+	}
+	dir, err := filepath.Abs(c.Dir)
+	// A script may print its environment, or send it to a logging service, and it has no need of the invite.
+	script.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "SWARMWEAVE_INVITE=") })
+	script.Env = append(script.Env, "SWARMWEAVE_PEER_DIR="+dir, "PYTHONUNBUFFERED=1")
+	return script, err
+}

@@ -1,0 +1,67 @@
+package volunteer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os/exec"
+	"runtime"
+	"time"
+)
+
+// goodbyeTakes is how long a script has to end after it is interrupted, in which it may still save a state.
+const goodbyeTakes = 30 * time.Second
+
+// A Script is a trainer in a process of its own.
+type Script struct {
+	Command []string
+	Env     []string
+	// Output gets all that it prints, in whole lines.
+	Output io.Writer
+}
+
+// Run interrupts the script when ctx ends, as Ctrl-C would. None of its processes is left when it returns.
+func (s Script) Run(ctx context.Context) error {
+	runtime.LockOSThread() // Linux kills the script when the thread that started it ends.
+	defer runtime.UnlockOSThread()
+	output := &lines{to: s.Output}
+	defer output.flush()
+	cmd := exec.CommandContext(ctx, s.Command[0], s.Command[1:]...)
+	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.WaitDelay, cmd.SysProcAttr = s.Env, output, output, goodbyeTakes, ownGroup()
+	cmd.Cancel = func() error { return interrupt(cmd.Process) }
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	defer killGroup(cmd.Process)
+	if err := cmd.Wait(); !errors.Is(err, exec.ErrWaitDelay) { // it only left a child behind
+		return err
+	}
+	return nil
+}
+
+// lines keeps a script's half-written line from running into the peer's log. Of a progress bar, which is redrawn
+// after a carriage return, it passes on the last drawing.
+type lines struct {
+	to      io.Writer
+	partial []byte
+}
+
+func (l *lines) Write(text []byte) (int, error) {
+	const longestLine = 64 << 10
+	for piece := range bytes.Lines(text) {
+		l.partial = append(l.partial, piece...)
+		l.partial = l.partial[1+bytes.LastIndexByte(bytes.TrimRight(l.partial, "\r\n"), '\r'):]
+		if bytes.HasSuffix(piece, []byte("\n")) || len(l.partial) > longestLine {
+			l.flush()
+		}
+	}
+	return len(text), nil
+}
+
+func (l *lines) flush() {
+	if len(l.partial) > 0 {
+		_, _ = l.to.Write(append(bytes.TrimRight(l.partial, "\r\n"), '\n')) // a log that fails must not end the script
+		l.partial = nil
+	}
+}

@@ -1,0 +1,140 @@
+package volunteer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+func hours(text string) (h Hours, err error) {
+	err = h.UnmarshalText([]byte(text))
+	return h, err
+}
+
+func TestHours(t *testing.T) {
+	for text, want := range map[string]int{"22:00-07:00": 9 * 60, "9:00-17:30, 17:00-18:00": 9 * 60, "23:59-24:00": 1, "00:00-24:00": 24 * 60} {
+		h, minutes := testkit.Must(hours(text)), 0
+		for minute := range 24 * 60 {
+			if h.Contain(time.Date(2030, 1, 1, 0, minute, 30, 0, time.UTC)) {
+				minutes++
+			}
+		}
+		if minutes != want {
+			t.Errorf("%s has %d minutes, want %d", text, minutes, want)
+		}
+	}
+	for _, text := range []string{"", "22-7", "22:00", "25:00-07:00", "night"} {
+		if _, err := hours(text); err == nil {
+			t.Errorf("%q was accepted", text)
+		}
+	}
+}
+
+// A machine notes when its made-up peer and trainer start and end.
+type machine struct {
+	Volunteer
+	mu     sync.Mutex
+	events []string
+	status trainer.Status
+}
+
+func newMachine(train func(context.Context) error) *machine {
+	m, began := &machine{}, time.Now()
+	note := func(event string) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.events = append(m.events, fmt.Sprint(event, " ", time.Since(began).Round(time.Second)))
+	}
+	m.Log = slog.New(slog.DiscardHandler)
+	m.Status = func(context.Context) (trainer.Status, error) { return m.status, nil }
+	m.Peer = func(ctx context.Context) error {
+		<-ctx.Done()
+		note("left")
+		return nil
+	}
+	m.Train = func(ctx context.Context) error {
+		note("trains")
+		return train(ctx)
+	}
+	return m
+}
+
+func (m *machine) want(t *testing.T, patience time.Duration, events ...string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := m.Run(ctx); err != nil || !slices.Equal(m.events, events) {
+		t.Errorf("got %q (%v), want %q", m.events, err, events)
+	}
+}
+
+func untilInterrupted(ctx context.Context) error {
+	<-ctx.Done()
+	time.Sleep(2 * time.Second)
+	return errors.New("interrupted")
+}
+
+func TestAMachineWorksOnlyInItsHours(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, now := newMachine(untilInterrupted), time.Now()
+		m.Hours = testkit.Must(hours(now.Add(time.Hour).Format("15:04-") + now.Add(2*time.Hour).Format("15:04")))
+		m.want(t, 25*time.Hour+time.Minute, "trains 1h0m0s", "left 2h0m2s", "trains 25h0m0s", "left 25h1m2s")
+	})
+}
+
+func TestATrainerThatFailsIsStartedAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		status trainer.Status
+		want   []string
+	}{
+		"ever later":                 {trainer.Status{}, []string{"trains 0s", "left 0s", "trains 1s", "left 1s", "trains 3s", "left 3s"}},
+		"at once if it had counted":  {trainer.Status{CountedSteps: 1}, []string{"trains 0s", "left 0s", "trains 1s", "left 1s", "trains 2s", "left 2s"}},
+		"but not if the run is over": {trainer.Status{Stopped: true}, []string{"trains 0s", "left 0s"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				exits := []error{errors.New("crash"), errors.New("crash"), nil}
+				m := newMachine(func(context.Context) (err error) {
+					err, exits = exits[0], exits[1:]
+					return err
+				})
+				m.status = c.status
+				m.want(t, time.Hour, c.want...)
+			})
+		})
+	}
+}
+
+func TestAPeerThatIsRefusedEndsItsTrainer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, revoked := newMachine(untilInterrupted), errors.New("revoked")
+		m.Peer = func(context.Context) error {
+			time.Sleep(time.Minute)
+			return revoked
+		}
+		if err := m.Run(t.Context()); !errors.Is(err, revoked) {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAScriptsOutputComesInWholeLines(t *testing.T) {
+	var out strings.Builder
+	l := &lines{to: &out}
+	for _, text := range []string{"a", "b\nc\r\n\n", "\r10%", "\r50%\r", "100%\n", "last"} {
+		testkit.Must(l.Write([]byte(text)))
+	}
+	if l.flush(); out.String() != "ab\nc\n\n100%\nlast\n" {
+		t.Errorf("got %q", &out)
+	}
+}
