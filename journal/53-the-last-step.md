@@ -60,7 +60,7 @@ The simulator's `archive` story now rots the archive's files, and ends with ever
 - **A lone member could not vouch for its last state**, in 10 of the first 97 stories. The dead keep their seats for 30 s, so
   the vote waited for a second replica. Its next hand-in would have been believed, so now its word is taken if nobody else answers.
 - My first rule for that counted the stage as one replica. A peer that had moved away overruled it (`archive` 405). The rule
-  now names the one snapshot.
+  now names the one snapshot, and holds after an aborted step too (1102826).
 - **An archive that restarted on a full disk deleted its sound states**, as it could not sync them again (272, 380). Reading
   the daemon had shown the same bug there.
 - **The archive kept a wrong state** (10347, 802233). A stage's only peer skipped a step in a replay, saved after an aborted step
@@ -72,6 +72,13 @@ The simulator's `archive` story now rots the archive's files, and ends with ever
   now needs only to be in the majority. Or no keeper could be dialled (901496), so a parting peer dials the archive.
 - My first fault for the archive's disk lasted no time, and so never struck. The ordinary bad disk hid that.
 - The judge first wanted the last step of a stage that had no peers, and had not taken it (195, 206, 20906).
+
+## What was measured
+
+`swarmweave lab sim --story archive --seed 1200000 --seeds 3000` had not been run before. Every story that reached its end had the
+last step in the archive, and 2,998 passed. In 1200864 a joiner misses a step, as below. In 1202615 a step goes by wrong weights,
+though a peer that was then wiped had shown the true ones. The simulator catches both bugs that were planted here, and
+`scripts/audit/run archive` held twice. How long parting takes with a large state, or over slow links, has not been measured.
 
 ## What is left
 

@@ -104,7 +104,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 		replicas = max(replicas, vouchers)
 	}
 	s.vouchByVote(held, replicas)
-	s.vouchForLastMember(held, peers, last)
+	s.vouchForLastReplica(held, peers, last)
 	newestOf := map[uint64]uint64{} // by holder
 	for _, h := range held {
 		if s.add(h.Snapshot, h.holder); IsVouched(h.Snapshot) {

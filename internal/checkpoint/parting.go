@@ -25,13 +25,16 @@ func isNeeded(parting holding, held []holding) bool {
 	return len(staying) < vouchers
 }
 
-// vouchForLastMember takes the word of a last step's only member, if it is parting and nobody else of the stage answers.
-// Its next hand-in would have been believed too. The vote cannot do that, as the dead keep their seats for a while.
-func (s *stock) vouchForLastMember(held []holding, peers []Peer, last *pb.Receipt) {
+// vouchForLastReplica takes a parting peer's word for the last step, if that had no other member and nobody else of the
+// stage answers. Its next hand-in would have been believed too. The vote cannot do that, as the dead keep their seats for a while.
+func (s *stock) vouchForLastReplica(held []holding, peers []Peer, last *pb.Receipt) {
 	for i, h := range held {
-		isOther := func(p Peer) bool { return p.ID != h.holder.ID && p.Stage == int(last.Stage) && !p.Silent }
-		if h.holder.Standing.Parting && h.Step == s.decided && len(last.GetMembers()) == 1 && last.Members[0].Id == h.holder.ID &&
-			!isDoubted(h.Snapshot) && !slices.ContainsFunc(peers, isOther) {
+		if !h.holder.Standing.Parting || h.Step != s.decided || isDoubted(h.Snapshot) || s.isDisputed(h.Snapshot) || len(last.GetTie()) > 0 {
+			continue
+		}
+		id := h.holder.ID
+		if !slices.ContainsFunc(last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id != id }) &&
+			!slices.ContainsFunc(peers, func(p Peer) bool { return p.ID != id && p.Stage == int(h.Stage) && !p.Silent }) {
 			held[i].Snapshot = WithSketch(h.Snapshot, nil)
 		}
 	}
