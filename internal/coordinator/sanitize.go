@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"crypto/hmac"
-	"math"
 	"net/netip"
 
 	"google.golang.org/protobuf/proto"
@@ -20,9 +19,6 @@ func (c *Coordinator) sanitize(from *session, report *pb.Report) {
 	const longestAddress = 64 // An IPv6 address may name an interface, at any length.
 	if _, err := netip.ParseAddrPort(report.Address); err != nil || len(report.Address) > longestAddress {
 		report.Address = ""
-	}
-	if loss := float64(report.HandIn.GetLoss()); math.IsNaN(loss) || math.IsInf(loss, 0) {
-		report.HandIn.Loss = nil // JSON could not carry the receipt to any trainer
 	}
 	// The work that these lists make grows faster than they do.
 	const longestList = 64

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"log/slog"
-	"math"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -28,15 +27,6 @@ func TestANewConductorBelievesOnlyASealedSchedule(t *testing.T) {
 		(&Coordinator{authority: authority, log: slog.New(slog.DiscardHandler)}).sanitize(&session{id: 1}, report)
 		if believed := report.Hello.Schedule != nil; believed != (name == "as it was") {
 			t.Errorf("%s: believed is %v", name, believed)
-		}
-	}
-}
-
-func TestALossThatIsNoNumberIsStruck(t *testing.T) {
-	for _, loss := range []float64{math.NaN(), math.Inf(-1)} {
-		report := &pb.Report{HandIn: &pb.HandIn{Loss: new(float32(loss))}}
-		if new(Coordinator).sanitize(&session{}, report); report.HandIn.Loss != nil {
-			t.Errorf("%v would go into a receipt", loss)
 		}
 	}
 }

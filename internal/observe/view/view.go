@@ -4,6 +4,7 @@ package view
 import (
 	"cmp"
 	"encoding/hex"
+	"math"
 	"strings"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -37,13 +38,13 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 	return receipt
 }
 
-// Loss is the weighted mean of those that a receipt's members gave, or nil.
+// Loss is the weighted mean of those that a receipt's members gave, or nil. It leaves out what JSON could not carry.
 func Loss(r *pb.Receipt) *float64 {
 	var mean, weight float64
 	for _, m := range r.Members {
-		if m.Loss != nil && m.Weight > 0 {
+		if loss := float64(m.GetLoss()); m.Loss != nil && m.Weight > 0 && math.Abs(loss) <= math.MaxFloat32 {
 			weight += m.Weight
-			mean += (float64(*m.Loss) - mean) * (m.Weight / weight) // a sum of products could overflow
+			mean += (loss - mean) * (m.Weight / weight) // a sum of products could overflow
 		}
 	}
 	if weight == 0 {
