@@ -93,9 +93,33 @@ func (f *fetch) add(ids []uint64) {
 	}
 }
 
-// Holders lists whom to ask for a result: first the keepers, then the owners, whose links are good and open.
-// An old receipt's members may be dead, and each would hold some chunks up, so those that the stage now hears go before all.
-func (m *Member) Holders(receipt *pb.Receipt) (ids []uint64) {
+// Holders lists whom to ask first for a result. Each that is asked holds some chunks up, so those that are known to be
+// silent are left out. If the stage hears none of the receipt's members, its other peers go first: they may have replayed the step.
+func (m *Member) Holders(receipt *pb.Receipt) []uint64 {
+	var heard, silent []uint64
+	if s := m.Schedule(); s != nil && s.Stage == receipt.Stage {
+		for _, seat := range s.Seats {
+			if seat.Drop.GetReason() == pb.Drop_REASON_SILENT {
+				silent = append(silent, seat.Id)
+			} else if seat.Id != m.id {
+				heard = append(heard, seat.Id)
+			}
+		}
+	}
+	members := m.othersIn(receipt)
+	first := slices.DeleteFunc(slices.Clone(members), func(id uint64) bool { return !slices.Contains(heard, id) })
+	if len(first) == 0 {
+		first = heard
+	}
+	ids := union(first, slices.DeleteFunc(slices.Clone(members), func(id uint64) bool { return slices.Contains(silent, id) }))
+	if len(ids) == 0 {
+		return members
+	}
+	return ids
+}
+
+// othersIn lists a receipt's other members: first the keepers, then the owners, whose links are good and open.
+func (m *Member) othersIn(receipt *pb.Receipt) (ids []uint64) {
 	owned := map[uint64]int{}
 	for _, slice := range receipt.Slices {
 		owned[slice.Owner] += int(slice.To - slice.From)
@@ -109,18 +133,8 @@ func (m *Member) Holders(receipt *pb.Receipt) (ids []uint64) {
 		}
 		return owned[member.Id]
 	}
-	heard := map[uint64]int{}
-	if s := m.Schedule(); s != nil {
-		for _, seat := range s.Seats {
-			if seat.Drop.GetReason() != pb.Drop_REASON_SILENT {
-				heard[seat.Id] = 1
-			}
-		}
-	}
 	members := slices.Clone(receipt.Members)
-	slices.SortStableFunc(members, func(a, b *pb.Receipt_Member) int {
-		return cmp.Or(cmp.Compare(heard[b.Id], heard[a.Id]), cmp.Compare(rank(b), rank(a)))
-	})
+	slices.SortStableFunc(members, func(a, b *pb.Receipt_Member) int { return cmp.Compare(rank(b), rank(a)) })
 	for _, member := range members {
 		if member.Id != m.id {
 			ids = append(ids, member.Id)
@@ -129,10 +143,10 @@ func (m *Member) Holders(receipt *pb.Receipt) (ids []uint64) {
 	return ids
 }
 
-// PossibleHolders is Holders and then the rest of the stage. One that the step did not count, but that has fetched
+// PossibleHolders is Holders, the silent, and the rest of the stage. One that the step did not count, but that has fetched
 // or replayed it since, may have the last copy.
 func (m *Member) PossibleHolders(receipt *pb.Receipt) []uint64 {
-	ids := m.Holders(receipt)
+	ids := union(m.Holders(receipt), m.othersIn(receipt))
 	if s := m.Schedule(); s != nil {
 		for _, seat := range s.Seats {
 			if seat.Id != m.id && !slices.Contains(ids, seat.Id) {
@@ -141,6 +155,11 @@ func (m *Member) PossibleHolders(receipt *pb.Receipt) []uint64 {
 		}
 	}
 	return ids
+}
+
+// union appends those of more that ids lacks.
+func union(ids, more []uint64) []uint64 {
+	return append(ids, slices.DeleteFunc(more, func(id uint64) bool { return slices.Contains(ids, id) })...)
 }
 
 // ask keeps a few holders busy.

@@ -40,6 +40,22 @@ func TestAStuckReplayAsksTheWholeStage(t *testing.T) {
 	}
 }
 
+func TestAFetchSpendsNoTimeOnHoldersThatAreKnownToBeSilent(t *testing.T) {
+	const me, silent, counted, newcomer, values = 1, 2, 3, 4, 1000
+	for want, members := range map[uint64][]*pb.Receipt_Member{counted: {{Id: silent}, {Id: counted}}, newcomer: {{Id: silent}}} {
+		now, m := time.Unix(1e9, 0), member.New(me, 1, unanswered{})
+		seats := []*pb.Seat{{Id: me}, {Id: silent, Drop: &pb.Drop{Reason: pb.Drop_REASON_SILENT}}, {Id: counted}, {Id: newcomer}}
+		m.Follow(now, &pb.Schedule{Serial: 1, Step: 3, Values: values, Seats: seats})
+		h := New(now, m, 1, unanswered{})
+		h.Use()
+		h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 2}}})
+		h.Learn(&pb.Receipt{Step: 2, Values: values, Digest: make([]byte, len(vector.Digest{})), Members: members})
+		if asked := testkit.Must(h.Next(now, &pb.Position{Step: 1})).Asked; slices.Contains(asked, silent) || !slices.Contains(asked, want) {
+			t.Errorf("of a result of %v, it asks %v", members, asked)
+		}
+	}
+}
+
 // Each dead holder that is asked keeps its chunks from the archive for a while, which made every result take 9 s.
 func TestAResultThatAnArchiveHasIsAskedOnlyOfTheLiving(t *testing.T) {
 	const me, dead, keeper, archive, values = 1, 2, 3, 4, 1000

@@ -156,9 +156,18 @@ func (j *judge) withoutDisputed(stage int, files []*file) []*file {
 		if tie == 0 || f.step > tie || f.snapshot.GetSketch() == nil {
 			return false
 		}
-		// The judge reads the receipt itself, or a holder that failed to would be excused.
-		elected := j.w.ledger.receipt(stage, f.step+1).GetSketch()
+		elected := j.electedAfter(stage, f.step)
 		isBorneOut := elected != nil && !drift.Between(f.snapshot.Sketch, elected).Drifted()
 		return !isBorneOut && !slices.ContainsFunc(files, isSecond)
 	})
+}
+
+// electedAfter returns the sketch that was elected for the state after a step, by the next step or by a later one
+// if only aborts lie between. The judge reads the receipts itself, or a holder that failed to would be excused.
+func (j *judge) electedAfter(stage int, step uint64) *pb.Sketch {
+	r := j.w.ledger.receipt(stage, step+1)
+	if r.GetSketch() == nil && r.GetAborted() != "" && r.Rollback() == nil {
+		return j.electedAfter(stage, step+1)
+	}
+	return r.GetSketch()
 }

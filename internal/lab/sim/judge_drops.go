@@ -11,14 +11,10 @@ import (
 // A peer that hands in again after the faults is a member within this many rounds.
 const backWithinRounds = 1
 
-// ranOutOnStormyClock reports whether a step's deadline is over because some trainer ran ahead into it during the faults,
-// or only because this one waited for a result whose keepers they had taken.
+// ranOutOnStormyClock reports whether a step's deadline is over because some trainer ran ahead into it during the faults.
 func (j *judge) ranOutOnStormyClock(p *peer, step uint64) bool {
 	clock := j.clocks[stepKey{p.member.Schedule().Stage, step}]
-	if clock == nil || j.w.now-clock.firstHeardAt <= j.w.deadline() {
-		return false
-	}
-	return clock.firstHeardAt < j.w.calmAt || span{clock.firstHeardAt, j.w.now}.outside(p.trainer.inVain) <= j.w.deadline()
+	return clock != nil && j.w.now-clock.firstHeardAt > j.w.deadline() && clock.firstHeardAt < j.w.calmAt
 }
 
 // isStillAbsent reports whether a step did not wait for a peer that has been absent since such a deadline.

@@ -5,6 +5,8 @@ import (
 	"flag"
 	"fmt"
 	"testing"
+
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 var (
@@ -86,7 +88,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		Attrition: {357, 544, 582, 629, 867},
 		Beginning: {557, 1500, 20513},
 		Ties:      {517},
-		Training:  {1902, 2642, 5332, 7145, 7156, 22212, 58747, 67221, 22416, 41344, 48687, 23490, 42251, 60680, 21235, 43710, 54219, 94054, 10276, 69848, 75016},
+		Training:  {1902, 2642, 5332, 7145, 7156, 22212, 58747, 67221, 22416, 41344, 48687, 23490, 42251, 60680, 21235, 43710, 54219, 94054, 10276, 69848, 75016, 38543},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(story, "/", seed), func(t *testing.T) {
@@ -96,6 +98,16 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestTheJudgeLooksPastAbortsForTheReceiptThatBearsASnapshotOut(t *testing.T) {
+	state, w := model{weights: 256}, &world{}
+	tie := &pb.Receipt{Step: 2, Aborted: "tie", Dropped: []*pb.Drop{{Reason: pb.Drop_REASON_DIVERGED}}}
+	w.ledger.receipts = [][]*pb.Receipt{{{Step: 1}, tie, {Step: 3, Sketch: state.sketch()}}}
+	j, saved := newJudge(w), &file{step: 1, snapshot: &pb.Snapshot{Sketch: state.sketch()}}
+	if len(j.withoutDisputed(0, []*file{saved})) == 0 {
+		t.Error("a stall would be excused, though step 3 vouches for the snapshot")
 	}
 }
 

@@ -38,7 +38,6 @@ type trainer struct {
 	recall   uint64 // a past step whose result it will ask for next
 	backIn   uint64 // the round in which it first handed in after the faults
 	onTimeIn uint64 // the same, but for hand-ins that the faults made late
-	inVain   []span // its waits for results whose keepers the faults had taken
 	busy     bool   // computing
 	life     int    // counts its restarts
 	model    model
@@ -51,7 +50,6 @@ type call struct {
 	handedIn  bool
 	readingAt time.Duration // when the receipt was last asked of the ledger
 	fetching  bool
-	fetchedAt time.Duration // when that began
 
 	model   model // on which its gradient is computed
 	beganAt time.Duration
@@ -179,14 +177,13 @@ func (t *trainer) collect(outcome *member.Outcome) bool {
 		}
 	}
 	if !c.fetching {
-		c.fetching, c.fetchedAt = true, p.w.now
+		c.fetching = true
 		p.w.say(p.name, "fetches the result of step %d", c.step)
 	}
 	_, stalled := p.member.Fetch(p.clock(), c.step)
 	p.settle()
 	if stalled > 2*time.Second && !p.w.judge.isWithinReach(p, outcome.Receipt) {
 		p.w.say(p.name, "gives up on the result of step %d, of which faults have left it no copy", c.step)
-		t.inVain = append(t.inVain, span{c.fetchedAt, p.w.now})
 		return true
 	}
 	return false
