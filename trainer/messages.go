@@ -54,6 +54,8 @@ const (
 	EventAccepted = "accepted"
 	// EventHolding says that the peer holds a whole result and waits for the commit.
 	EventHolding = "holding"
+	// EventNotice comes with a Notice, while a call to catch up goes on.
+	EventNotice = "notice"
 )
 
 // The events that carry a Task, which the trainer must answer.
@@ -77,6 +79,8 @@ type Reply struct {
 	Run    *Run    `json:"run,omitempty"`
 	Task   *Task   `json:"task,omitempty"`
 	Tally  *Tally  `json:"tally,omitempty"`
+	// Notice is something that the trainer's owner should read.
+	Notice string `json:"notice,omitempty"`
 	// HandIn names the data that counts for this step: the first that the peer accepted.
 	HandIn  string   `json:"hand_in,omitempty"`
 	Receipt *Receipt `json:"receipt,omitempty"`

@@ -197,10 +197,14 @@ func (c Census) stock(stage uint32) *stock {
 	return &stock{}
 }
 
-// HasOutgrown reports whether a stage began with first weights that the ledger names, and somebody has a later state.
-// A trainer's own first weights are then no way in.
-func (c Census) HasOutgrown(first *pb.Snapshot, stage uint32) bool {
-	return first != nil && first.Stage == stage && c.stock(stage).furthest > 0
+// LeavesBehind reports whether a peer has no way to a state that others of its stage have: its best way needs a result
+// that nobody gives it, or begins with its trainer's own first weights though the ledger names others.
+func (c Census) LeavesBehind(standing *pb.Standing, way Way, stage uint32) bool {
+	furthest := c.stock(stage).furthest
+	if way.Start == Scratch && standing.First != nil && standing.First.Stage == stage {
+		return furthest > 0
+	}
+	return way.isBlocked(standing) && furthest >= c.stock(stage).decided
 }
 
 // StateBytes is the size of a stage's state, or 0 if none has been saved.

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"math"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -32,8 +33,40 @@ type Lag struct {
 	Got float64
 	// HeadStart is how long it had been able to fetch when the stage's last step began. It may be negative.
 	HeadStart time.Duration
-	// Sourceless means that it has no state, can make none, and is offered none. Then no link is fast enough.
+	Attempts
+	// Sourceless means that nobody gives what it needs next. Then no link is fast enough.
 	Sourceless bool
+}
+
+// pace is the rate at which it may be hoped to catch up. Its holders may be slower than its link.
+func (l Lag) pace() float64 {
+	if l.Got > 0 && l.Bytes >= l.StateBytes { // a few results are over before they show a rate
+		return min(l.Down*benefitOfDoubt, l.Got)
+	}
+	return l.Down * benefitOfDoubt
+}
+
+// uploadS is the least that its hand-in takes. An uplink that has shown no limit is taken for no faster than the downlink.
+func (l Lag) uploadS() float64 {
+	if math.IsInf(l.Up, 1) {
+		return float64(l.ResultBytes) / (l.Down * benefitOfDoubt)
+	}
+	return float64(l.ResultBytes) / (l.Up * benefitOfDoubt)
+}
+
+// DeadlineNeeded is a deadline with which the peer would get in, or 0 if it may with this one.
+//
+// Only members get a result while it is made. So however long the steps wait, a peer comes no nearer than one result,
+// and must fetch that and hand in within one deadline. Estimates can say that it will not, and so can its attempts.
+func (l Lag) DeadlineNeeded(deadline time.Duration) time.Duration {
+	fetchS := benefitOfDoubt * float64(l.ResultBytes) / l.pace() // that benefit is worth one wait, but not the several that a state takes
+	isHopeless := l.Bytes > l.ResultBytes && !l.gaining && fetchS+benefitOfDoubt*l.uploadS() > deadline.Seconds()
+	if !isHopeless && l.lost < deadline/2 {
+		return 0
+	}
+	// Its uplink may never have been tried, and a member's upload may take the whole deadline.
+	neededS := max(fetchS, l.missedFetch.Seconds()) + max(benefitOfDoubt*l.uploadS(), deadline.Seconds())
+	return time.Duration(math.Ceil(benefitOfDoubt*neededS)) * time.Second
 }
 
 // Expected reports whether the step should count on the peer, and so wait for it as for any late hand-in.
@@ -41,26 +74,47 @@ type Lag struct {
 // No step waits for a peer that has not had the time to fetch the state, and then one whole step for the results.
 // But after that one must, or a link that is slower than the steps come would stay behind for ever.
 // It does so if the peer can then catch up and hand in within the deadline. If the state takes longer than that,
-// several steps must wait. They do so only for a peer that could keep up afterwards, and that has had twice the
+// several steps must wait. They do so only for a peer that could get in afterwards, and that has had twice the
 // time for the state, which is enough for any link that would have gained on the steps at a useful rate.
 func (l Lag) Expected(deadline time.Duration) bool {
-	if l.Sourceless {
+	if l.Sourceless || l.DeadlineNeeded(deadline) > 0 {
 		return false
 	}
-	if l.Bytes <= l.ResultBytes {
-		return true // as is any member that has just been given the last result
+	if l.Bytes <= l.ResultBytes || l.gaining {
+		return true // the first is true of any member that has just been given the last result
 	}
-	down := l.Down * benefitOfDoubt
-	pace := down
-	if l.Got > 0 && l.Bytes >= l.StateBytes { // a few results are over before they show a rate
-		pace = min(down, l.Got) // its holders may be slower than its link
-	}
-	hadTime := float64(l.StateBytes)/down < l.HeadStart.Seconds() || (l.HeadStart > -noticeTakes && l.StateBytes == 0)
-	left := deadline.Seconds() - float64(l.ResultBytes)/(l.Up*benefitOfDoubt) // for downloading
-	isStalled := 2*float64(max(l.WholeBytes, l.Bytes))/pace < l.HeadStart.Seconds()
-	return hadTime && (float64(l.Bytes)/pace < left || (isStalled && float64(l.ResultBytes)/pace < left))
+	hadTime := float64(l.StateBytes)/(l.Down*benefitOfDoubt) < l.HeadStart.Seconds() || (l.HeadStart > -noticeTakes && l.StateBytes == 0)
+	isStalled := 2*float64(max(l.WholeBytes, l.Bytes))/l.pace() < l.HeadStart.Seconds()
+	return hadTime && (float64(l.Bytes)/l.pace()+l.uploadS() < deadline.Seconds() || isStalled)
 }
 
-// HasGained reports whether a step brought a peer so much nearer to its stage that, though it missed the deadline,
-// the next step should wait for it again. So the waits end, with the peer in or left behind.
-func (l Lag) HasGained(bytesBefore uint64) bool { return l.Bytes+l.ResultBytes/2 < bytesBefore }
+// Attempts are what has come of the steps that waited for a peer since it was last a member.
+type Attempts struct {
+	// lagBytes is what it lacked when the last step ended. It is gaining if that step waited, and so brought it nearer.
+	lagBytes uint64
+	gaining  bool
+	// fetch is how far into the open step it has lacked something, and missedFetch the same for the last that it missed.
+	fetch, missedFetch time.Duration
+	// lost adds up those of all that it missed. So a peer that fetches quickly, and is late for other reasons, is not ruled out here.
+	lost time.Duration
+}
+
+// Observe takes what the peer lacks at some time into its stage's open step.
+func (a *Attempts) Observe(lagBytes uint64, into time.Duration) {
+	if lagBytes > 0 {
+		a.fetch = into
+	} else if a.fetch < a.missedFetch/2 {
+		a.lost, a.missedFetch = 0, 0 // its link has become faster
+	}
+}
+
+// EndStep takes a step that went without the peer, and whether it waited for the peer to come in.
+// It reports whether the peer has gained so much that the next should wait again. So the waits end, with the peer in or ruled out.
+func (a *Attempts) EndStep(lag Lag, waited bool) (gained bool) {
+	gained = lag.Bytes+lag.ResultBytes/2 < a.lagBytes
+	if waited && !gained && lag.Bytes == 0 {
+		a.lost, a.missedFetch = a.lost+a.fetch, a.fetch
+	}
+	a.lagBytes, a.gaining, a.fetch = lag.Bytes, gained && waited, 0
+	return gained
+}

@@ -43,6 +43,11 @@ type Way struct {
 	Step, Bytes uint64
 }
 
+// isBlocked reports whether the way leads through a result that nobody gives the peer.
+func (w Way) isBlocked(standing *pb.Standing) bool {
+	return standing.Stuck && w.Step <= standing.Trainer.GetStep()
+}
+
 // Cheapest returns the way that downloads least. The peer follows it, and the conductor judges the peer by it.
 //
 // It is asked again after every step. A link that brings results faster than the stage makes them keeps to the
@@ -78,7 +83,7 @@ func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
 	if len(ways) == 0 {
 		add(Scratch, nil, goal.Stage, 0, 0)
 	}
-	stuck := func(way Way) bool { return standing.Stuck && way.Step <= standing.Trainer.GetStep() }
+	stuck := func(way Way) bool { return way.isBlocked(standing) }
 	if open := slices.DeleteFunc(slices.Clone(ways), stuck); len(open) > 0 {
 		ways = open
 	}

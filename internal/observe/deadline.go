@@ -76,4 +76,22 @@ func (r *Record) missedDeadlines() (concerns []string) {
 	return concerns
 }
 
+// shutOut names the peers that cannot catch up within the deadline, and a deadline that would do for all of them.
+func (r *Record) shutOut() []string {
+	var names []string
+	var neededMs uint32
+	for _, stage := range r.glance.GetStages() {
+		for _, seat := range stage.Seats {
+			if ms := seat.Drop.GetDeadlineNeededMs(); ms > 0 {
+				names, neededMs = append(names, Printable(seat.Name)), max(neededMs, ms)
+			}
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%s, such as %s, cannot fetch a result and hand in within the deadline of %s, and so cannot get in. In a new run, --deadline %v would do.",
+		counted(len(names), "peer"), names[0], Duration(inSeconds(r.settings.DeadlineMs)), time.Duration(neededMs)*time.Millisecond)}
+}
+
 func isTooSlow(seat *pb.Glance_Seat) bool { return seat.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW }

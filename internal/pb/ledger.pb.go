@@ -681,13 +681,15 @@ func (x *Slice) GetTo() uint32 {
 
 // A Drop says why a peer is not in the average.
 type Drop struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Reason        Drop_Reason            `protobuf:"varint,3,opt,name=reason,proto3,enum=swarmweave.v1.Drop_Reason" json:"reason,omitempty"`
-	Detail        string                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Reason Drop_Reason            `protobuf:"varint,3,opt,name=reason,proto3,enum=swarmweave.v1.Drop_Reason" json:"reason,omitempty"`
+	Detail string                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	// For a peer that cannot catch up within the run's deadline: one that would do.
+	DeadlineNeededMs uint32 `protobuf:"varint,60,opt,name=deadline_needed_ms,json=deadlineNeededMs,proto3" json:"deadline_needed_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Drop) Reset() {
@@ -746,6 +748,13 @@ func (x *Drop) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Drop) GetDeadlineNeededMs() uint32 {
+	if x != nil {
+		return x.DeadlineNeededMs
+	}
+	return 0
 }
 
 // A Scale is the most that a stage's steps have had so far: see package admission.
@@ -1426,12 +1435,13 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\rR\x02to\"\x83\x03\n" +
+	"\x02to\x18\x04 \x01(\rR\x02to\"\xb1\x03\n" +
 	"\x04Drop\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x1a.swarmweave.v1.Drop.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x8a\x02\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12,\n" +
+	"\x12deadline_needed_ms\x18< \x01(\rR\x10deadlineNeededMs\"\x8a\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_SILENT\x10\x01\x12\x0f\n" +

@@ -28,6 +28,7 @@ type call struct {
 	emit    func(trainer.Reply)
 	began   time.Time
 	askedAt time.Time // when it last asked about first weights
+	notice  string    // what it has told the trainer, if anything
 }
 
 // run serves any request in which the trainer has no tasks to do.

@@ -29,6 +29,8 @@ func (c *call) catchUp() (trainer.Reply, error) {
 		leg, reading, err := c.awaitLeg()
 		switch {
 		case err != nil:
+		case leg.Move <= holder.Fetch:
+			c.emit(trainer.Reply{Event: trainer.EventNotice, Notice: c.notice})
 		case leg.Move == holder.Seal:
 			err = c.seal(leg.Snapshot)
 		case leg.Move == holder.Read:
@@ -54,7 +56,8 @@ func (c *call) catchUp() (trainer.Reply, error) {
 	}
 }
 
-// awaitLeg waits out any fetch. If the leg has a result, it also returns its reading.
+// awaitLeg waits out any fetch, unless there is a new notice for the trainer.
+// If the leg has a result, it also returns its reading.
 func (c *call) awaitLeg() (leg holder.Leg, reading member.Reading, err error) {
 	err = c.await(func(now time.Time) (done bool, err error) {
 		c.state.NoteStart(c.start())
@@ -64,9 +67,21 @@ func (c *call) awaitLeg() (leg holder.Leg, reading member.Reading, err error) {
 		if leg.Result != nil {
 			reading = leg.Result.Reading()
 		}
-		return leg.Move > holder.Fetch, c.explain(err)
+		return leg.Move > holder.Fetch || c.takeNotice(), c.explain(err)
 	})
 	return leg, reading, err
+}
+
+// takeNotice reports whether the peer has just learnt that it cannot catch up within the run's deadline.
+func (c *call) takeNotice() bool {
+	s := c.member.Schedule()
+	if s == nil || c.notice != "" {
+		return false
+	}
+	if seat, ok := s.Seat(c.credentials.ID); ok && s.Seats[seat].Drop.GetDeadlineNeededMs() > 0 {
+		c.notice = "this peer is left out: " + s.Seats[seat].Drop.Detail
+	}
+	return c.notice != ""
 }
 
 // noteLoad tells the holder if a leg replaces the trainer's state.

@@ -98,6 +98,23 @@ func (p Plan) StageOf() map[uint64]int {
 	return stageOf
 }
 
+// With returns a copy of the plan in which a peer is in the first group of a stage, and nowhere else.
+func (p Plan) With(id uint64, stage int) Plan {
+	with := Plan{Stages: make([][][]uint64, len(p.Stages))}
+	for s, groups := range p.Stages {
+		for _, group := range groups {
+			if rest := slices.DeleteFunc(slices.Clone(group), func(other uint64) bool { return other == id }); len(rest) > 0 {
+				with.Stages[s] = append(with.Stages[s], rest)
+			}
+		}
+	}
+	if len(with.Stages[stage]) == 0 {
+		with.Stages[stage] = [][]uint64{nil}
+	}
+	with.Stages[stage][0] = append(with.Stages[stage][0], id)
+	return with
+}
+
 // Moved lists the peers that are in both plans, but in different stages.
 func (p Plan) Moved(previous Plan) []uint64 {
 	var moved []uint64

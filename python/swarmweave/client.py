@@ -32,6 +32,7 @@ class Client:
         self.timeout_s = timeout_s
         self.last_words = last_words
         self.closed = False
+        self._notice = ""
 
     def call(self, op: str, do: Pass | None = None, **request: Any) -> Json:
         """Makes a request, has `do` answer any tasks, and returns the final reply or raises its error."""
@@ -39,6 +40,9 @@ class Client:
             line = _Line(self, op, connection)
             line.send(json.dumps({"op": op, **request}, allow_nan=False).encode() + b"\n")
             while "event" in (reply := line.read_reply()):
+                if reply.get("notice", self._notice) != self._notice:
+                    self._notice = reply["notice"]
+                    log.warning("%s", self._notice)
                 if do and (task := reply.get("task")):
                     output = do(reply["event"], task, line.read(task["bytes"]))
                     line.send(b'{"bytes": %d}\n' % len(output) + output)

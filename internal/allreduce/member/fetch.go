@@ -94,7 +94,7 @@ func (f *fetch) add(ids []uint64) {
 }
 
 // Holders lists whom to ask first for a result. Each that is asked holds some chunks up, so those that are known to be
-// silent are left out. If the stage hears none of the receipt's members, its other peers go first: they may have replayed the step.
+// silent are left out. If that leaves no member that the stage hears, its other peers go first: they may have replayed the step.
 func (m *Member) Holders(receipt *pb.Receipt) []uint64 {
 	var heard, silent []uint64
 	if s := m.Schedule(); s != nil && s.Stage == receipt.Stage {
@@ -108,10 +108,11 @@ func (m *Member) Holders(receipt *pb.Receipt) []uint64 {
 	}
 	members := m.othersIn(receipt)
 	first := slices.DeleteFunc(slices.Clone(members), func(id uint64) bool { return !slices.Contains(heard, id) })
-	if len(first) == 0 {
+	rest := slices.DeleteFunc(slices.Clone(members), func(id uint64) bool { return slices.Contains(silent, id) })
+	if len(first) == 0 && len(rest) < len(members) {
 		first = heard
 	}
-	ids := union(first, slices.DeleteFunc(slices.Clone(members), func(id uint64) bool { return slices.Contains(silent, id) }))
+	ids := union(first, rest)
 	if len(ids) == 0 {
 		return members
 	}

@@ -19,14 +19,13 @@ const (
 
 // A pursuit is a volunteer's progress towards its stage's state.
 type pursuit struct {
-	placed int // its stage in the newest plan, or -1
-	life   uint64
-	goal   *pb.Position
-	fetch  fetchTiming
-	behind bool      // by more than one result
-	since  time.Time // when it fell behind, or became able to do something about it
-	// lagBytes is what it lacked when its stage's last step ended.
-	lagBytes uint64
+	placed   int // its stage in the newest plan, or -1
+	life     uint64
+	goal     *pb.Position
+	fetch    fetchTiming
+	behind   bool      // by more than one result
+	since    time.Time // when it fell behind, or became able to do something about it
+	attempts checkpoint.Attempts
 }
 
 // takeCensus finds out who holds which snapshot. A run without state has no standings, and pays one loop.
@@ -78,10 +77,14 @@ func (c *Conductor) unheardReplicas() (peers []checkpoint.Peer) {
 func (c *Conductor) pursue(now time.Time, v *volunteer) {
 	p, was := &v.pursuit, v.pursuit
 	p.life, p.goal = v.last.Life, c.goalOf(v)
-	p.behind = p.goal != nil && c.lag(v, p.goal).Bytes > c.resultBytes()
+	if p.behind = false; p.goal != nil {
+		lagBytes := c.lag(v, p.goal).Bytes
+		p.behind = lagBytes > c.resultBytes()
+		p.attempts.Observe(lagBytes, now.Sub(c.stages[p.goal.Stage].openedAt))
+	}
 	switch {
 	case p.life != was.life:
-		p.since = v.ReportedAt.Add(-time.Duration(v.last.Standing.AgeMs) * time.Millisecond)
+		p.since, p.attempts = v.ReportedAt.Add(-time.Duration(v.last.Standing.AgeMs)*time.Millisecond), checkpoint.Attempts{}
 	case p.goal == nil:
 		return
 	case v.silence(now) != nil:
@@ -139,8 +142,8 @@ func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 	}
 	way := checkpoint.Cheapest(v.last.Standing, c.census.Advise(v.last.Standing, goal, c.resultBytes()))
 	lag := checkpoint.Lag{Bytes: way.Bytes, ResultBytes: c.resultBytes(), Up: limit(v.up), Down: cmp.Or(v.pursuit.fetch.down(), limit(v.down))}
-	lag.WholeBytes = c.census.StateBytes(goal.Stage)
-	lag.Sourceless = way.Start == checkpoint.Scratch && c.census.HasOutgrown(v.last.Standing.First, goal.Stage)
+	lag.WholeBytes, lag.Attempts = c.census.StateBytes(goal.Stage), v.pursuit.attempts
+	lag.Sourceless = c.census.LeavesBehind(v.last.Standing, way, goal.Stage)
 	if v.measured {
 		lag.Down = max(lag.Down, v.down.Sure())
 	}
@@ -167,15 +170,28 @@ func (s *stage) noteGain(seat *seat) {
 	if seat.last.GetStanding() == nil || !seat.isHome() {
 		return
 	}
-	lag := s.lag(seat.volunteer, s.position())
-	seat.absent = seat.absent && !lag.HasGained(seat.pursuit.lagBytes)
-	seat.pursuit.lagBytes = lag.Bytes
+	p, reason := &seat.pursuit, seat.drop.GetReason()
+	waited := seat.wasDroppedInRound() && (reason == pb.Drop_REASON_NO_HAND_IN || reason == pb.Drop_REASON_TOO_SLOW)
+	wasOut := slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id })
+	if seat.isMember() {
+		p.attempts = checkpoint.Attempts{}
+	} else if p.attempts.EndStep(s.lag(seat.volunteer, s.position()), waited && wasOut) {
+		seat.absent = false
+	}
+	seat.returning = seat.returning || (waited && wasOut) // slices would take the link that it needs to get in
 }
 
 func (s *stage) catchingUp(seat *seat) *pb.Drop {
-	return seat.dropped(pb.Drop_REASON_CATCHING_UP,
-		"it must fetch %.1f MB to have the stage's state; steps will wait for it once it has had the time, if its link can keep up within the deadline of %v",
-		float64(s.lag(seat.volunteer, s.position()).Bytes)/1e6, s.deadline)
+	lag := s.lag(seat.volunteer, s.position())
+	needed := lag.DeadlineNeeded(s.deadline)
+	if needed == 0 {
+		return seat.dropped(pb.Drop_REASON_CATCHING_UP,
+			"it must fetch %.1f MB to have the stage's state; steps will wait for it once it has had the time", float64(lag.Bytes)/1e6)
+	}
+	drop := seat.dropped(pb.Drop_REASON_CATCHING_UP, "to get in it must fetch one result and hand in within the deadline of %v, "+
+		"which its link has been too slow for, so no step waits for it; it needs a faster link, or a run in which --deadline %v would do", s.deadline, needed)
+	drop.DeadlineNeededMs = uint32(needed.Milliseconds())
+	return drop
 }
 
 // awaitsHolders gives a silent stage with a state one deadline to come back, as after a loss of power.

@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth/latency"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline"
@@ -29,6 +30,7 @@ type Survey struct {
 	swarm     placement.Swarm
 	work      placement.Work
 	previous  placement.Plan
+	start     placement.Plan // previous, with the peers that a tie needs in its stage
 	landmarks []uint64
 	samples   []latency.Sample
 	ports     map[uint64]placement.Port // by the peers behind them
@@ -81,6 +83,10 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		survey.add(v)
 		v.surveyedLandmarks = len(v.landmarks)
 	}
+	survey.start = survey.previous
+	for _, s := range c.stages {
+		survey.summon(s.index, s.last.GetTie())
+	}
 	survey.addPipeline(c.settings.Pipeline, present, c.hasBegun())
 	return survey
 }
@@ -97,7 +103,7 @@ func (s *Survey) add(v *volunteer) {
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
 		ID: v.id, Up: v.up.Sure(), Down: v.down.Sure(),
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless,
-		JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()) || (v.seat != nil && len(v.seat.stage.last.GetTie()) > 0),
+		JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()),
 	})
 	if v.seat != nil {
 		if p := v.seat.stage.ports[v.site]; p != nil {
@@ -114,6 +120,24 @@ func (s *Survey) add(v *volunteer) {
 	}
 	for other, roundTrip := range v.roundTrip {
 		s.samples = append(s.samples, latency.Sample{A: v.id, B: other, RTT: roundTrip})
+	}
+}
+
+// summon keeps the parties to a tie in its stage, or brings them back, and gives it a newcomer if there is one.
+// Only their votes can end it.
+func (s *Survey) summon(stage int, tie drift.Tie) {
+	if len(tie) == 0 {
+		return
+	}
+	stageOf, hasNewcomer := s.start.StageOf(), false
+	for i, peer := range s.swarm.Peers {
+		was, isPlaced := stageOf[peer.ID]
+		if _, isHolder := s.swarm.Holders[peer.ID]; !tie.Has(peer.ID) && (isPlaced || isHolder || hasNewcomer) {
+			continue
+		}
+		if s.swarm.Peers[i].JustMoved, hasNewcomer = true, hasNewcomer || !isPlaced; !isPlaced || was != stage {
+			s.start = s.start.With(peer.ID, stage)
+		}
 	}
 }
 
@@ -169,7 +193,7 @@ func (s *Survey) search() (placement.Plan, error) {
 	if s.random {
 		return placement.Random(s.swarm, s.work, 1)
 	}
-	plan, err := placement.Replan(s.previous, s.swarm, s.work, 1)
+	plan, err := placement.Replan(s.start, s.swarm, s.work, 1)
 	if err != nil || s.work.Microbatches == 0 {
 		return plan, err
 	}

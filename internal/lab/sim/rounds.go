@@ -47,8 +47,14 @@ func (w *world) watchRound() {
 // No plan can mend that if the other stages need their owners, or to keep their weights on two sites.
 func (w *world) findOwner(stage int) {
 	owns := func(id uint64) bool { return w.byID[id].mayOwn() && !w.byID[id].gone }
-	if w.now < max(w.calmAt, w.recruitedAt+5*time.Second) || len(w.machines) == fewMachines ||
-		slices.ContainsFunc(w.ledger.placed(stage, ^uint64(0)), owns) {
+	if !slices.ContainsFunc(w.ledger.placed(stage, ^uint64(0)), owns) {
+		w.recruit()
+	}
+}
+
+// recruit adds a volunteer that can aggregate, once the faults are over.
+func (w *world) recruit() {
+	if w.now < max(w.calmAt, w.recruitedAt+5*time.Second) || len(w.machines) == fewMachines {
 		return
 	}
 	m := w.newMachine()

@@ -29,7 +29,8 @@ func (t *trainer) spoil(step uint64, average []byte) []byte {
 	return binary.LittleEndian.AppendUint64(slices.Clip(average), p.id)
 }
 
-// endTie does what an organiser is told to when a tie recurs: it revokes the parties that are faulty or gone.
+// endTie does what an organiser is told to when a tie recurs. It revokes the parties that are faulty or gone,
+// and finds another volunteer if one has been moved to a stage that cannot spare it.
 func (w *world) endTie(r *pb.Receipt) {
 	if len(r.Tie) == 0 {
 		return
@@ -39,21 +40,29 @@ func (w *world) endTie(r *pb.Receipt) {
 		return
 	}
 	for _, party := range r.Tie {
-		m := w.byID[party.Id]
-		isGone := m.gone || m.id != party.Id
-		if slices.Contains(w.revoked, party.Id) || (!isGone && w.now >= m.habits.faultyUntil) {
-			continue
+		m, stage := w.byID[party.Id], w.ledger.stageOf(party.Id, r.Step, int(r.Stage))
+		// Rounding is a fault like any other once a replay adds it up to more than the tolerance.
+		isFaulty := w.now < m.habits.faultyUntil || (m.habits.roundsDifferently && w.judge.handedInAstray(r, func(id uint64) bool { return id == m.id }))
+		switch {
+		case slices.Contains(w.revoked, party.Id):
+		case m.gone || m.id != party.Id || isFaulty:
+			w.revoke(party.Id)
+		case stage != int(r.Stage) && len(w.ledger.placed(stage, r.Step)) == 1:
+			w.recruit()
 		}
-		w.say("world", "the organiser revokes %s", w.nameOf(party.Id))
-		w.tally.Revoked++
-		w.revoked = append(w.revoked, party.Id)
-		for _, t := range w.terms {
-			t.conductor.Revoke(party.Id)
-		}
-		if !isGone {
-			m.gone = true
-			m.stop()
-			w.after(max(0, w.calmAt-w.now), func() { w.findOwner(0) }) // nobody may be left to abort a step
-		}
+	}
+}
+
+func (w *world) revoke(id uint64) {
+	w.say("world", "the organiser revokes %s", w.nameOf(id))
+	w.tally.Revoked++
+	w.revoked = append(w.revoked, id)
+	for _, t := range w.terms {
+		t.conductor.Revoke(id)
+	}
+	if m := w.byID[id]; m.id == id && !m.gone {
+		m.gone = true
+		m.stop()
+		w.after(max(0, w.calmAt-w.now), func() { w.findOwner(0) }) // nobody may be left to abort a step
 	}
 }
