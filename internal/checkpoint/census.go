@@ -77,33 +77,20 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 	var held []holding
 	s.decided, s.rollbacks, s.reach = last.GetStep(), last.GetRollbacks(), takeReach(peers, stage, last)
 	s.disputed = last.GetDisputedStep()
-	placed, movedAway, leftUnchecked := 0, 0, false
+	placed := 0
 	for _, p := range peers {
 		if p.Stage == stage {
 			placed++
 			s.drifting = s.drifting || (p.Standing.Drifted && !p.Silent)
-		} else if int(p.Standing.Trainer.GetStage()) == stage && p.Standing.Trainer != nil {
-			movedAway++
 		}
-		leftUnchecked = leftUnchecked || (p.Stage != stage && !p.Archive && canBeChecked(p.Standing.Saved, stage))
 		for _, saved := range p.Standing.Saved {
 			if !p.Silent && int(saved.Stage) == stage && saved.Step <= s.decided && !s.rollbacks.Undid(saved.Step) {
 				held = append(held, holding{saved, p})
 			}
 		}
 	}
-	// A plan may just have moved some peers away, and a new conductor may not have heard them yet.
-	replicas := max(placed, len(last.GetMembers())+len(last.GetDropped()))
-	if last.GetAborted() != "" { // which lists no members
-		replicas = max(replicas, placed+movedAway)
-	}
-	if leftUnchecked { // whoever takes over from a peer that has left is a second replica
-		replicas = max(replicas, vouchers)
-	}
-	if s.canWait(peers, last) {
-		replicas = max(replicas, vouchers)
-	}
-	s.vouchByVote(held, replicas)
+	wasAlone := last.GetAborted() == "" && len(last.GetMembers())+len(last.GetDropped()) <= 1 // an abort lists no members
+	s.vouchByVote(held, func(p Peer) bool { return p.Stage == stage && placed == 1 && wasAlone })
 	s.vouchForLastReplica(held, peers, last)
 	newestOf := map[uint64]uint64{} // by holder
 	for _, h := range held {

@@ -61,7 +61,7 @@ func (l Lag) uploadS() float64 {
 func (l Lag) DeadlineNeeded(deadline time.Duration) time.Duration {
 	fetchS := benefitOfDoubt * float64(l.ResultBytes) / l.pace() // that benefit is worth one wait, but not the several that a state takes
 	isHopeless := l.Bytes > l.ResultBytes && !l.gaining && fetchS+benefitOfDoubt*l.uploadS() > deadline.Seconds()
-	if !isHopeless && l.lost < deadline/2 {
+	if !isHopeless && (l.lost < deadline/2 || deadline > l.missedDeadline) {
 		return 0
 	}
 	// Its uplink may never have been tried, and a member's upload may take the whole deadline.
@@ -97,6 +97,8 @@ type Attempts struct {
 	fetch, missedFetch time.Duration
 	// lost adds up those of all that it missed. So a peer that fetches quickly, and is late for other reasons, is not ruled out here.
 	lost time.Duration
+	// missedDeadline is the last that it missed. The organiser may have set a longer one since.
+	missedDeadline time.Duration
 }
 
 // Observe takes what the peer lacks at some time into its stage's open step.
@@ -110,10 +112,10 @@ func (a *Attempts) Observe(lagBytes uint64, into time.Duration) {
 
 // EndStep takes a step that went without the peer, and whether it waited for the peer to come in.
 // It reports whether the peer has gained so much that the next should wait again. So the waits end, with the peer in or ruled out.
-func (a *Attempts) EndStep(lag Lag, waited bool) (gained bool) {
+func (a *Attempts) EndStep(lag Lag, waited bool, deadline time.Duration) (gained bool) {
 	gained = lag.Bytes+lag.ResultBytes/2 < a.lagBytes
 	if waited && !gained && lag.Bytes == 0 {
-		a.lost, a.missedFetch = a.lost+a.fetch, a.fetch
+		a.lost, a.missedFetch, a.missedDeadline = a.lost+a.fetch, a.fetch, deadline
 	}
 	a.lagBytes, a.gaining, a.fetch = lag.Bytes, gained && waited, 0
 	return gained

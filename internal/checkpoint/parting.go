@@ -40,13 +40,6 @@ func (s *stock) vouchForLastReplica(held []holding, peers []Peer, last *pb.Recei
 	}
 }
 
-// canWait reports whether the states that were saved for an archive after an abort can wait for a second replica's word.
-// No receipt has checked the replay that led to them. They cannot wait if a trainer is stuck, or the run may be ending.
-func (s *stock) canWait(peers []Peer, last *pb.Receipt) bool {
-	return last.GetAborted() != "" && len(s.archives) > 0 && len(s.stuckAt) == 0 &&
-		!slices.ContainsFunc(peers, func(p Peer) bool { return p.Standing.Parting })
-}
-
 // detain notes the parting peers that an archive needs, and what it should take from them.
 func (s *stock) detain(held []holding) {
 	for _, h := range held {

@@ -160,3 +160,19 @@ func TestStepsWaitForAStateThatTakesLongerThanTheDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatHasMissedIsExpectedAgainWithAFasterLinkOrALongerDeadline(t *testing.T) {
+	const deadline = 8 * time.Second
+	lag := checkpoint.Lag{ResultBytes: resultBytes, Up: math.Inf(1), Down: math.Inf(1)}
+	for range 2 {
+		lag.Observe(resultBytes, deadline/2-time.Millisecond)
+		lag.EndStep(lag, true, deadline)
+	}
+	if lag.Expected(deadline) || !lag.Expected(lag.DeadlineNeeded(deadline)) {
+		t.Errorf("it is expected with %v, or not with %v", deadline, lag.DeadlineNeeded(deadline))
+	}
+	lag.Observe(resultBytes, time.Second)
+	if lag.Observe(0, time.Second); !lag.Expected(deadline) {
+		t.Error("it is not expected, though it now fetches in a second")
+	}
+}

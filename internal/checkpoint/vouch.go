@@ -32,17 +32,6 @@ func WithSketch(s *pb.Snapshot, sketch *pb.Sketch) *pb.Snapshot {
 	return copied
 }
 
-// canBeChecked reports whether a peer's snapshots of a stage include one that nobody has vouched for, and an older
-// one that is vouched for, from which another replica could compute the same step.
-func canBeChecked(saved []*pb.Snapshot, stage int) bool {
-	return slices.ContainsFunc(saved, func(s *pb.Snapshot) bool {
-		return int(s.Stage) == stage && !IsVouched(s) &&
-			slices.ContainsFunc(saved, func(older *pb.Snapshot) bool {
-				return older.Stage == s.Stage && older.Step < s.Step && IsVouched(older)
-			})
-	})
-}
-
 // A holding is one peer's copy of a snapshot.
 type holding struct {
 	*pb.Snapshot
@@ -50,7 +39,8 @@ type holding struct {
 }
 
 // vouchByVote lets the snapshots of one step vouch for each other, as the last step of a run has no next receipt.
-func (s *stock) vouchByVote(held []holding, replicas int) {
+// That takes two, or the one peer that is alone in a stage whose last step had no other.
+func (s *stock) vouchByVote(held []holding, isAlone func(Peer) bool) {
 	byStep := map[uint64][]*holding{}
 	for i := range held {
 		byStep[held[i].Step] = append(byStep[held[i].Step], &held[i])
@@ -61,9 +51,9 @@ func (s *stock) vouchByVote(held []holding, replicas int) {
 		for _, h := range voters {
 			votes = append(votes, h.Sketch)
 		}
-		needed := min(vouchers, replicas)
-		if slices.ContainsFunc(voters, func(h *holding) bool { return s.isDisputed(h.Snapshot) }) {
-			needed = vouchers // outlasting the other side does not win a tie
+		needed := vouchers
+		if len(voters) == 1 && isAlone(voters[0].holder) && !s.isDisputed(voters[0].Snapshot) { // outlasting the other side does not win a tie
+			needed = 1
 		}
 		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= needed && 2*len(camps[0]) > len(savers) {
 			reference := drift.Reference(votes, camps[0])

@@ -90,7 +90,7 @@ func (r *Record) shutOut() []string {
 	if len(names) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("%s, such as %s, cannot fetch a result and hand in within the deadline of %s, and so cannot get in. In a new run, --deadline %v would do.",
+	return []string{fmt.Sprintf("%s, such as %s, cannot fetch a result and hand in within the deadline of %s, and so cannot get in. `swarmweave set --deadline %v` would do.",
 		counted(len(names), "peer"), names[0], Duration(inSeconds(r.settings.DeadlineMs)), time.Duration(neededMs)*time.Millisecond)}
 }
 

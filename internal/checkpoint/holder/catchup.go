@@ -152,6 +152,7 @@ func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
 		return Leg{}, h.lost(at.Step)
 	}
 	if result := h.member.Find(at.Step, receipt.Digest); result != nil {
+		h.replica.replaying = at.Step
 		return Leg{Move: Apply, Receipt: receipt, Result: result, Save: h.isUnexported(receipt)}, nil
 	}
 	return h.fetchResult(now, receipt)

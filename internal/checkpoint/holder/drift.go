@@ -24,6 +24,8 @@ type replica struct {
 	loadedAt, judgedAt uint64
 	// sameAt is the last step at which the state was the reference itself.
 	sameAt uint64
+	// replaying is the last step whose result it was given to replay. It may not have said yet that it has.
+	replaying uint64
 	// loaded is the snapshot that the state came from, until a receipt has borne it out.
 	loaded *Snapshot
 	// opening is the same until the trainer speaks again. It must stay on disk meanwhile, though there are newer ones.
@@ -75,7 +77,7 @@ func (h *Holder) review() {
 			h.host.Vouch(s.File)
 		} else if at := h.trainer; gap.Diverged() && at != nil && at.Stage == s.Stage && h.replica.loadedAt < s.Step && s.Step <= at.Step {
 			// A trainer that replays steps hands nothing in, and a lone one's next hand-in would be believed.
-			h.replica.diverged, h.detour = true, detour{s.Stage, s.Step, at.Step}
+			h.replica.diverged, h.detour = true, detour{s.Stage, s.Step, max(at.Step, h.replica.replaying)}
 			h.replica.doubtSource()
 		}
 		return gap.Diverged()

@@ -63,10 +63,10 @@ func (c *Conductor) takeCensus(now time.Time) {
 }
 
 // unheardReplicas lists the placed peers whose standing is unknown, as it is to a new conductor.
-// Without them, a stage of several would pass for a stage of one, whose replica vouches for itself.
+// Without them, a stage of several would pass for a stage of one, for which one copy is enough.
 func (c *Conductor) unheardReplicas() (peers []checkpoint.Peer) {
 	for id, stage := range c.stageByID {
-		if v := c.volunteers[id]; v == nil || v.last == nil {
+		if v := c.volunteers[id]; v == nil || (v.hello == nil && v.last.GetStanding() == nil) {
 			peers = append(peers, checkpoint.Peer{ID: id, Stage: stage, Silent: true, Standing: &pb.Standing{}})
 		}
 	}
@@ -175,7 +175,7 @@ func (s *stage) noteGain(seat *seat) {
 	wasOut := slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id })
 	if seat.isMember() {
 		p.attempts = checkpoint.Attempts{}
-	} else if p.attempts.EndStep(s.lag(seat.volunteer, s.position()), waited && wasOut) {
+	} else if p.attempts.EndStep(s.lag(seat.volunteer, s.position()), waited && wasOut, s.deadline) {
 		seat.absent = false
 	}
 	seat.returning = seat.returning || (waited && wasOut) // slices would take the link that it needs to get in
@@ -189,7 +189,7 @@ func (s *stage) catchingUp(seat *seat) *pb.Drop {
 			"it must fetch %.1f MB to have the stage's state; steps will wait for it once it has had the time", float64(lag.Bytes)/1e6)
 	}
 	drop := seat.dropped(pb.Drop_REASON_CATCHING_UP, "to get in it must fetch one result and hand in within the deadline of %v, "+
-		"which its link has been too slow for, so no step waits for it; it needs a faster link, or a run in which --deadline %v would do", s.deadline, needed)
+		"which its link has been too slow for, so no step waits for it; it needs a faster link, or the organiser's `swarmweave set --deadline %v`", s.deadline, needed)
 	drop.DeadlineNeededMs = uint32(needed.Milliseconds())
 	return drop
 }

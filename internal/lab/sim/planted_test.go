@@ -183,7 +183,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"../checkpoint/drift/election.go", "if largest > second+toCome {", "if largest+second > 0 {"},
 	}},
 	{"a step's only member vouches for itself in a stage of several", []edit{
-		{"../checkpoint/census.go", "max(placed, len(last.GetMembers())+len(last.GetDropped()))", "max(1, len(last.GetMembers()))"},
+		{"../checkpoint/census.go", " && placed == 1 && wasAlone", " && (wasAlone || len(last.GetMembers()) == 1)"},
 	}},
 	{"a replica that was dropped has no vote", []edit{
 		{"../coordinator/conductor/drift.go", "sketch := b.sketches[seat]; sketch != nil {", "sketch := b.sketches[seat]; sketch != nil && (seat.isMember() || seat.rejected != nil) {"},
