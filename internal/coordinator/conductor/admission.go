@@ -38,8 +38,8 @@ func (s *stage) reject(now time.Time, seat *seat, why string) {
 func (s *stage) hasQuorum(now time.Time) bool {
 	overdue := s.elapsed(now) > s.deadline
 	err := s.admission().Shortfall(overdue)
-	if s.isTied(now) {
-		err = errors.New(s.tie(now).String())
+	if s.isTied() {
+		err = errors.New(s.tie().String())
 	}
 	if s.lacksQuorum = err != nil; s.lacksQuorum && overdue {
 		s.abort(now, err.Error())

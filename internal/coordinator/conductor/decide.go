@@ -46,7 +46,7 @@ func (s *stage) assess(now time.Time) bool {
 func (s *stage) whyHopeless(now time.Time) string {
 	switch {
 	case s.count((*seat).isMember) == 0:
-		if tie := s.tie(now); len(tie) > 0 {
+		if tie := s.tie(); len(tie) > 0 {
 			return tie.String()
 		}
 		tooSlow := func(seat *seat) bool { return seat.drop.Reason == pb.Drop_REASON_TOO_SLOW }
@@ -115,7 +115,7 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 	if s.proposal != nil && s.step >= s.proposal.FirstStep {
 		return // the step may be about to change plans
 	}
-	tie := s.tie(now)
+	tie := s.tie()
 	if receipt.DisputedStep = s.last.GetDisputedStep(); len(tie) > 0 {
 		receipt.DisputedStep = s.step
 	}
@@ -132,7 +132,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
 		Values: uint64(s.layout.Values), Codec: s.settings.Codec, Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
-		Sketch: s.reference(now), Rollbacks: s.last.GetRollbacks(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
+		Sketch: s.reference(), Rollbacks: s.last.GetRollbacks(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
 	}
 	if s.started() {
 		receipt.ElapsedMs, receipt.ForecastMs = uint32(s.elapsed(now).Milliseconds()), uint32(s.foretold.Milliseconds())

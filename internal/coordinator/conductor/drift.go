@@ -58,7 +58,7 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 	if s.countVotes(); !b.settled || len(b.votes) == 0 {
 		return false
 	}
-	if b.winner == nil && s.isTied(now) && s.elapsed(now) <= s.deadline {
+	if b.winner == nil && s.isTied() && s.elapsed(now) <= s.deadline {
 		return false // they have just recomputed, so only another voter can help
 	}
 	// After a takeover, a peer that handed in and was dropped may be a moment away.
@@ -120,22 +120,21 @@ func (s *stage) withRefused(tie drift.Tie) drift.Tie {
 }
 
 // isTied reports whether replicas have differed, and the votes do not settle it. A camp of two does. One vote does only
-// if the organiser has revoked all that could contradict it, or if it is a newcomer's and they are gone.
-func (s *stage) isTied(now time.Time) bool {
+// if the organiser has revoked all that could contradict it.
+func (s *stage) isTied() bool {
 	b, tie := &s.ballot, s.withRefused(s.last.GetTie())
 	if len(b.winner) != 1 {
 		return len(tie) > 0 && b.winner == nil
 	}
 	lone := b.voters[b.winner[0]].id
 	return s.withRefused(nil).Has(lone) || slices.ContainsFunc(tie, func(party *pb.Volunteer) bool {
-		isHere := slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.id == party.Id && seat.absence(now) == nil })
-		return party.Id != lone && !s.revoked[party.Id] && (isHere || tie.Has(lone))
+		return party.Id != lone && !s.revoked[party.Id]
 	})
 }
 
 // tie is what a step that aborts passes on to the next.
-func (s *stage) tie(now time.Time) drift.Tie {
-	if s.reference(now) != nil {
+func (s *stage) tie() drift.Tie {
+	if s.reference() != nil {
 		return nil
 	}
 	tie := s.withRefused(s.last.GetTie())
@@ -182,13 +181,13 @@ func (s *stage) awaitsSketch() bool {
 // reference is the sketch that the receipt records, by which snapshots are vouched for or thrown away. There is
 // none on one replica's word while another, which lately had the state too, has not been heard.
 // A stuck trainer is no such witness: it can show nothing until a snapshot is vouched for.
-func (s *stage) reference(now time.Time) *pb.Sketch {
+func (s *stage) reference() *pb.Sketch {
 	b := &s.ballot
 	unheard := func(seat *seat) bool {
 		at, stuck := seat.last.GetStanding().GetTrainer(), seat.last.GetStanding().GetStuck()
 		return b.sketches[seat] == nil && !seat.revoked && !stuck && at != nil && int(at.Stage) == s.index && at.Step+checkpoint.SaveEvery >= s.step
 	}
-	if b.winner == nil || s.isTied(now) || (len(b.winner) == 1 && slices.ContainsFunc(s.seats, unheard)) {
+	if b.winner == nil || s.isTied() || (len(b.winner) == 1 && slices.ContainsFunc(s.seats, unheard)) {
 		return nil
 	}
 	return drift.Reference(b.votes, b.winner)

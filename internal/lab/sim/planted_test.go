@@ -277,7 +277,7 @@ var plantedTieBugs = []plantedBug{
 		{"../coordinator/conductor/drift.go", "if len(b.winner) != 1 {", "if len(b.votes) != 1 {"},
 	}},
 	{"the side of a tie that is left alone wins", []edit{
-		{"../coordinator/conductor/drift.go", "(isHere || tie.Has(lone))", "isHere"},
+		{"../coordinator/conductor/drift.go", "party.Id != lone && !s.revoked[party.Id]", "party.Id == 0"},
 	}},
 }
 

@@ -64,6 +64,7 @@ type world struct {
 	stateBytes int
 	isLong     bool // enough for old results to go
 	skipped    []skip
+	tiedAt     [mostStages]time.Duration
 	revoked    []uint64
 	saveless   spell  // trainers skip the saves that they are asked for
 	activePlan uint64 // the newest that has been announced

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -29,25 +30,30 @@ func (t *trainer) spoil(step uint64, average []byte) []byte {
 	return binary.LittleEndian.AppendUint64(slices.Clip(average), p.id)
 }
 
-// endTie does what an organiser is told to when a tie recurs. It revokes the parties that are faulty or gone,
-// and finds another volunteer if one has been moved to a stage that cannot spare it.
+// endTie does what an organiser is told to when a tie recurs. It revokes the parties that are faulty, gone or cannot
+// recompute their state. It finds another volunteer if one has been moved to a stage that cannot spare it.
 func (w *world) endTie(r *pb.Receipt) {
 	if len(r.Tie) == 0 {
 		return
 	}
-	w.tally.Tied++
-	if len(w.ledger.receipt(int(r.Stage), r.Step-1).GetTie()) == 0 || (w.now < w.calmAt && (w.story != Ties || w.chance(0.7))) {
+	if w.tally.Tied++; len(w.ledger.receipt(int(r.Stage), r.Step-1).GetTie()) == 0 {
+		w.tiedAt[r.Stage] = w.now
 		return
 	}
+	if w.now < w.calmAt && (w.story != Ties || w.chance(0.7)) {
+		return
+	}
+	const planWithin = 40 * time.Second // by then the planner has brought back whom it could
+	isOld := w.now > w.tiedAt[r.Stage]+planWithin
 	for _, party := range r.Tie {
 		m, stage := w.byID[party.Id], w.ledger.stageOf(party.Id, r.Step, int(r.Stage))
 		// Rounding is a fault like any other once a replay adds it up to more than the tolerance.
 		isFaulty := w.now < m.habits.faultyUntil || (m.habits.roundsDifferently && w.judge.handedInAstray(r, func(id uint64) bool { return id == m.id }))
 		switch {
 		case slices.Contains(w.revoked, party.Id):
-		case m.gone || m.id != party.Id || isFaulty:
+		case m.gone || m.id != party.Id || isFaulty || (isOld && m.peer != nil && m.peer.holder.Standing(m.peer.clock()).GetStuck()):
 			w.revoke(party.Id)
-		case stage != int(r.Stage) && len(w.ledger.placed(stage, r.Step)) == 1:
+		case stage != int(r.Stage) && (isOld || len(w.ledger.placed(stage, r.Step)) == 1):
 			w.recruit()
 		}
 	}
