@@ -49,6 +49,7 @@ type peerFlags struct {
 	DeclaredMbit  *float32 `help:"A first guess at the link's speed. 0 means: send my data, but aggregate nothing."`
 	UpLimitMbit   float32  `help:"Never upload faster than this."`
 	DownLimitMbit float32  `help:"Never download faster than this."`
+	GiveWay       bool     `help:"When others in the house upload, leave them most of the line and not just half. The peer may then miss deadlines."`
 	MemoryMB      int64    `default:"1000" help:"The peer's memory, beyond the trainer's input and output. Chunks that do not fit go to disk."`
 	DiskMB        uint32   `help:"The most that the peer's folder may hold: at least 8 of the run's vectors (12 with a lossy codec), and 3 of its states besides. The default is: no limit."`
 	Cores         int      `default:"1" help:"Cores for averaging. One is enough for a link of 1 Gbit/s, and more cost more for each byte."`
@@ -91,7 +92,7 @@ func (c peerFlags) config(invite string, log *slog.Logger) (config peer.Config, 
 	const mbit = 1e6 / 8
 	config = peer.Config{
 		Dir: c.Dir, Bind: c.Bind, Port: c.Port, AskRouter: c.AskRouter, Log: log,
-		UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit,
+		UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, GiveWay: c.GiveWay,
 		MemoryBytes: c.memoryBytes(chunksPart), DiskBytes: int64(c.DiskMB) * 1e6, StageMemoryBytes: c.StageMemoryMB * 1e6,
 	}
 	if c.DeclaredMbit != nil {

@@ -45,6 +45,28 @@ func crossing(links, flows int, linksOf func(flow int) []int) [][]int {
 	return through
 }
 
+// A Division hands links out to one class of traffic after another.
+type Division struct {
+	Capacities []float64
+	Used       []float64 // by link
+}
+
+// Give shares what earlier classes have left of a part of each link. So that no class starves, it may always have a sliver.
+func (d *Division) Give(flows []Flow, part func(link int) float64) []float64 {
+	const sliver = 0.02
+	left := make([]float64, len(d.Capacities))
+	for link, capacity := range d.Capacities {
+		left[link] = max(part(link)*capacity-d.Used[link], sliver*capacity)
+	}
+	rates := Share(left, flows)
+	for i, rate := range rates {
+		for _, link := range flows[i].Links {
+			d.Used[link] += rate
+		}
+	}
+	return rates
+}
+
 // Share gives each flow a rate. The flows through the tightest link fill it and finish together; the others
 // share what is left in the same way. So the last flow ends as early as it can, and no link overflows.
 func Share(capacities []float64, flows []Flow) []float64 {

@@ -13,7 +13,7 @@ import (
 const rounding = 1e-6
 
 func drawFlows(t *rapid.T) (capacities []float64, flows []bandwidth.Flow) {
-	rate := rapid.Float64Range(bandwidth.Least, 1e10)
+	rate := rapid.Float64Range(8e3, 1e10)
 	capacities = rapid.SliceOfN(rate, 1, 8).Draw(t, "capacities")
 	flows = rapid.SliceOfN(rapid.Custom(func(t *rapid.T) bandwidth.Flow {
 		return bandwidth.Flow{

@@ -619,18 +619,26 @@ func (x *Schedule) GetMovedChunks() []byte {
 	return nil
 }
 
-// An Estimate is what is believed of a peer's access link, in bytes a second.
+// An Estimate is what is believed of a peer's links, in bytes a second. The peer keeps it for the next conductor.
 type Estimate struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Up       float32                `protobuf:"fixed32,1,opt,name=up,proto3" json:"up,omitempty"`
 	Down     float32                `protobuf:"fixed32,2,opt,name=down,proto3" json:"down,omitempty"`
 	Measured bool                   `protobuf:"varint,3,opt,name=measured,proto3" json:"measured,omitempty"`
-	// What the link has been seen to carry. The rates above include a raise that is only being tried.
+	// What the link has been seen to carry. Unless it has been full, the rates above are partly a guess.
 	ProvenUp   float32 `protobuf:"fixed32,4,opt,name=proven_up,json=provenUp,proto3" json:"proven_up,omitempty"`
 	ProvenDown float32 `protobuf:"fixed32,5,opt,name=proven_down,json=provenDown,proto3" json:"proven_down,omitempty"`
 	// The link has been full, so its figure is not just a lower bound.
-	UpFilled      bool `protobuf:"varint,6,opt,name=up_filled,json=upFilled,proto3" json:"up_filled,omitempty"`
-	DownFilled    bool `protobuf:"varint,7,opt,name=down_filled,json=downFilled,proto3" json:"down_filled,omitempty"`
+	UpFilled   bool `protobuf:"varint,6,opt,name=up_filled,json=upFilled,proto3" json:"up_filled,omitempty"`
+	DownFilled bool `protobuf:"varint,7,opt,name=down_filled,json=downFilled,proto3" json:"down_filled,omitempty"`
+	// The most that it has ever carried.
+	BestUp   float32 `protobuf:"fixed32,8,opt,name=best_up,json=bestUp,proto3" json:"best_up,omitempty"`
+	BestDown float32 `protobuf:"fixed32,9,opt,name=best_down,json=bestDown,proto3" json:"best_down,omitempty"`
+	// The peer's site, and the limits of the link in front of that. Zero is none.
+	Site          *uint32          `protobuf:"varint,10,opt,name=site,proto3,oneof" json:"site,omitempty"`
+	SharedUp      float32          `protobuf:"fixed32,11,opt,name=shared_up,json=sharedUp,proto3" json:"shared_up,omitempty"`
+	SharedDown    float32          `protobuf:"fixed32,12,opt,name=shared_down,json=sharedDown,proto3" json:"shared_down,omitempty"`
+	Paths         []*Estimate_Path `protobuf:"bytes,13,rep,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +722,48 @@ func (x *Estimate) GetDownFilled() bool {
 	return false
 }
 
+func (x *Estimate) GetBestUp() float32 {
+	if x != nil {
+		return x.BestUp
+	}
+	return 0
+}
+
+func (x *Estimate) GetBestDown() float32 {
+	if x != nil {
+		return x.BestDown
+	}
+	return 0
+}
+
+func (x *Estimate) GetSite() uint32 {
+	if x != nil && x.Site != nil {
+		return *x.Site
+	}
+	return 0
+}
+
+func (x *Estimate) GetSharedUp() float32 {
+	if x != nil {
+		return x.SharedUp
+	}
+	return 0
+}
+
+func (x *Estimate) GetSharedDown() float32 {
+	if x != nil {
+		return x.SharedDown
+	}
+	return 0
+}
+
+func (x *Estimate) GetPaths() []*Estimate_Path {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 // A Pace says how fast one peer sends to each other, in bytes a second.
 type Pace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -727,8 +777,6 @@ type Pace struct {
 	Busy bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
 	// The stage has nothing left to rehearse.
 	Ready bool `protobuf:"varint,6,opt,name=ready,proto3" json:"ready,omitempty"`
-	// The most that all flows and acknowledgements together may put on the uplink.
-	Budget float32 `protobuf:"fixed32,7,opt,name=budget,proto3" json:"budget,omitempty"`
 	// The conductor has so many peers that it wants no more reports while they are busy than while they are idle.
 	Crowded bool `protobuf:"varint,8,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// For an owner: the set of seats whose parts it is to copy to its mirrors.
@@ -809,13 +857,6 @@ func (x *Pace) GetReady() bool {
 		return x.Ready
 	}
 	return false
-}
-
-func (x *Pace) GetBudget() float32 {
-	if x != nil {
-		return x.Budget
-	}
-	return 0
 }
 
 func (x *Pace) GetCrowded() bool {
@@ -1310,6 +1351,7 @@ type Traffic struct {
 	DeliveredBytes uint64               `protobuf:"varint,2,opt,name=delivered_bytes,json=deliveredBytes,proto3" json:"delivered_bytes,omitempty"`
 	ReceivedBytes  uint64               `protobuf:"varint,3,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	Neighbours     []*Traffic_Neighbour `protobuf:"bytes,4,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
+	Uplink         *Traffic_Uplink      `protobuf:"bytes,5,opt,name=uplink,proto3" json:"uplink,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1368,6 +1410,13 @@ func (x *Traffic) GetReceivedBytes() uint64 {
 func (x *Traffic) GetNeighbours() []*Traffic_Neighbour {
 	if x != nil {
 		return x.Neighbours
+	}
+	return nil
+}
+
+func (x *Traffic) GetUplink() *Traffic_Uplink {
+	if x != nil {
+		return x.Uplink
 	}
 	return nil
 }
@@ -1733,11 +1782,64 @@ func (x *Report) GetLandmarksUs() map[string]uint32 {
 	return nil
 }
 
+type Estimate_Path struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	To            uint64                 `protobuf:"fixed64,1,opt,name=to,proto3" json:"to,omitempty"`
+	Limit         float32                `protobuf:"fixed32,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Estimate_Path) Reset() {
+	*x = Estimate_Path{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Estimate_Path) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Estimate_Path) ProtoMessage() {}
+
+func (x *Estimate_Path) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Estimate_Path.ProtoReflect.Descriptor instead.
+func (*Estimate_Path) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *Estimate_Path) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Estimate_Path) GetLimit() float32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 type Pace_Flow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seat  uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
-	Rate  float32                `protobuf:"fixed32,2,opt,name=rate,proto3" json:"rate,omitempty"`
-	// What the flow may take while the sender's other flows have nothing to send.
+	// The flow's part of the uplink is in proportion to this. The sender knows best what the uplink carries.
+	Rate float32 `protobuf:"fixed32,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	// The most that the links beyond the uplink have room for.
 	Ceiling float32 `protobuf:"fixed32,3,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// Send filler when there is no data, so that the links can be measured.
 	Filler bool   `protobuf:"varint,4,opt,name=filler,proto3" json:"filler,omitempty"`
@@ -1754,7 +1856,7 @@ type Pace_Flow struct {
 
 func (x *Pace_Flow) Reset() {
 	*x = Pace_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1868,7 @@ func (x *Pace_Flow) String() string {
 func (*Pace_Flow) ProtoMessage() {}
 
 func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1960,7 @@ type Progress_Flow struct {
 
 func (x *Progress_Flow) Reset() {
 	*x = Progress_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1972,7 @@ func (x *Progress_Flow) String() string {
 func (*Progress_Flow) ProtoMessage() {}
 
 func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,24 +2046,24 @@ func (x *Progress_Flow) GetCopiesMissing() uint32 {
 
 type Traffic_Neighbour struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seat          uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	ReceivedBytes uint32                 `protobuf:"varint,2,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
-	// The least time that a frame from the neighbour spent in queues.
-	LagMs *uint32 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
-	// The connections to the neighbour take no more bytes.
-	Stuck bool `protobuf:"varint,4,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	// The neighbour has not answered for seconds.
-	Unheard     bool   `protobuf:"varint,5,opt,name=unheard,proto3" json:"unheard,omitempty"`
-	RoundTripUs uint32 `protobuf:"varint,6,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
-	// What the neighbour has acknowledged. Unlike received_bytes, it does not wait for lost packets.
+	// Of the bytes for the neighbour: those that fell due, those that it acknowledged, and how long the oldest is overdue.
+	OfferedBytes   uint32 `protobuf:"varint,8,opt,name=offered_bytes,json=offeredBytes,proto3" json:"offered_bytes,omitempty"`
 	DeliveredBytes uint32 `protobuf:"varint,7,opt,name=delivered_bytes,json=deliveredBytes,proto3" json:"delivered_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	WaitedMs       uint32 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// The least time that a frame for the neighbour spent in queues, by its word.
+	LagMs *uint32 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
+	// The neighbour has not answered for seconds.
+	Unheard       bool   `protobuf:"varint,5,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	RoundTripUs   uint32 `protobuf:"varint,6,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Traffic_Neighbour) Reset() {
 	*x = Traffic_Neighbour{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2075,7 @@ func (x *Traffic_Neighbour) String() string {
 func (*Traffic_Neighbour) ProtoMessage() {}
 
 func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,9 +2091,9 @@ func (*Traffic_Neighbour) Descriptor() ([]byte, []int) {
 	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14, 0}
 }
 
-func (x *Traffic_Neighbour) GetSeat() uint32 {
+func (x *Traffic_Neighbour) GetId() uint64 {
 	if x != nil {
-		return x.Seat
+		return x.Id
 	}
 	return 0
 }
@@ -2003,18 +2105,32 @@ func (x *Traffic_Neighbour) GetReceivedBytes() uint32 {
 	return 0
 }
 
+func (x *Traffic_Neighbour) GetOfferedBytes() uint32 {
+	if x != nil {
+		return x.OfferedBytes
+	}
+	return 0
+}
+
+func (x *Traffic_Neighbour) GetDeliveredBytes() uint32 {
+	if x != nil {
+		return x.DeliveredBytes
+	}
+	return 0
+}
+
+func (x *Traffic_Neighbour) GetWaitedMs() uint32 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
 func (x *Traffic_Neighbour) GetLagMs() uint32 {
 	if x != nil && x.LagMs != nil {
 		return *x.LagMs
 	}
 	return 0
-}
-
-func (x *Traffic_Neighbour) GetStuck() bool {
-	if x != nil {
-		return x.Stuck
-	}
-	return false
 }
 
 func (x *Traffic_Neighbour) GetUnheard() bool {
@@ -2031,11 +2147,67 @@ func (x *Traffic_Neighbour) GetRoundTripUs() uint32 {
 	return 0
 }
 
-func (x *Traffic_Neighbour) GetDeliveredBytes() uint32 {
+// What the peer has found of its own uplink.
+type Traffic_Uplink struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Budget float32                `protobuf:"fixed32,1,opt,name=budget,proto3" json:"budget,omitempty"`
+	// The line holds the peer back.
+	Full bool `protobuf:"varint,2,opt,name=full,proto3" json:"full,omitempty"`
+	// Other traffic takes its share of it.
+	Shared        bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Traffic_Uplink) Reset() {
+	*x = Traffic_Uplink{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic_Uplink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic_Uplink) ProtoMessage() {}
+
+func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	if x != nil {
-		return x.DeliveredBytes
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic_Uplink.ProtoReflect.Descriptor instead.
+func (*Traffic_Uplink) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14, 1}
+}
+
+func (x *Traffic_Uplink) GetBudget() float32 {
+	if x != nil {
+		return x.Budget
 	}
 	return 0
+}
+
+func (x *Traffic_Uplink) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *Traffic_Uplink) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
 }
 
 var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
@@ -2088,7 +2260,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\trun_state\x18d \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\brunState\x12\x12\n" +
 	"\x04seal\x18( \x01(\fR\x04seal\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12!\n" +
-	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\"\xc6\x01\n" +
+	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\"\xbe\x03\n" +
 	"\bEstimate\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\x02R\x02up\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\x02R\x04down\x12\x1a\n" +
@@ -2098,15 +2270,26 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"provenDown\x12\x1b\n" +
 	"\tup_filled\x18\x06 \x01(\bR\bupFilled\x12\x1f\n" +
 	"\vdown_filled\x18\a \x01(\bR\n" +
-	"downFilled\"\x8b\x04\n" +
+	"downFilled\x12\x17\n" +
+	"\abest_up\x18\b \x01(\x02R\x06bestUp\x12\x1b\n" +
+	"\tbest_down\x18\t \x01(\x02R\bbestDown\x12\x17\n" +
+	"\x04site\x18\n" +
+	" \x01(\rH\x00R\x04site\x88\x01\x01\x12\x1b\n" +
+	"\tshared_up\x18\v \x01(\x02R\bsharedUp\x12\x1f\n" +
+	"\vshared_down\x18\f \x01(\x02R\n" +
+	"sharedDown\x122\n" +
+	"\x05paths\x18\r \x03(\v2\x1c.swarmweave.v1.Estimate.PathR\x05paths\x1a,\n" +
+	"\x04Path\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x02R\x05limitB\a\n" +
+	"\x05_site\"\xf3\x03\n" +
 	"\x04Pace\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12.\n" +
 	"\x05flows\x18\x02 \x03(\v2\x18.swarmweave.v1.Pace.FlowR\x05flows\x123\n" +
 	"\bestimate\x18\x03 \x01(\v2\x17.swarmweave.v1.EstimateR\bestimate\x12\x16\n" +
 	"\x06keeper\x18\x04 \x01(\bR\x06keeper\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12\x14\n" +
-	"\x05ready\x18\x06 \x01(\bR\x05ready\x12\x16\n" +
-	"\x06budget\x18\a \x01(\x02R\x06budget\x12\x18\n" +
+	"\x05ready\x18\x06 \x01(\bR\x05ready\x12\x18\n" +
 	"\acrowded\x18\b \x01(\bR\acrowded\x12%\n" +
 	"\x0emirrored_seats\x18\t \x01(\fR\rmirroredSeats\x12\x1d\n" +
 	"\n" +
@@ -2176,7 +2359,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05Norms\x12!\n" +
 	"\fpart_squares\x18\x01 \x03(\x01R\vpartSquares\x12%\n" +
 	"\x0eresult_squares\x18\x02 \x01(\x01R\rresultSquares\x12#\n" +
-	"\rlargest_chunk\x18\x03 \x01(\rR\flargestChunk\"\xa9\x03\n" +
+	"\rlargest_chunk\x18\x03 \x01(\rR\flargestChunk\"\xd6\x04\n" +
 	"\aTraffic\x12\x1f\n" +
 	"\vinterval_us\x18\x01 \x01(\rR\n" +
 	"intervalUs\x12'\n" +
@@ -2184,16 +2367,22 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12@\n" +
 	"\n" +
 	"neighbours\x18\x04 \x03(\v2 .swarmweave.v1.Traffic.NeighbourR\n" +
-	"neighbours\x1a\xea\x01\n" +
-	"\tNeighbour\x12\x12\n" +
-	"\x04seat\x18\x01 \x01(\rR\x04seat\x12%\n" +
-	"\x0ereceived_bytes\x18\x02 \x01(\rR\rreceivedBytes\x12\x1a\n" +
-	"\x06lag_ms\x18\x03 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x14\n" +
-	"\x05stuck\x18\x04 \x01(\bR\x05stuck\x12\x18\n" +
+	"neighbours\x125\n" +
+	"\x06uplink\x18\x05 \x01(\v2\x1d.swarmweave.v1.Traffic.UplinkR\x06uplink\x1a\x92\x02\n" +
+	"\tNeighbour\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
+	"\x0ereceived_bytes\x18\x02 \x01(\rR\rreceivedBytes\x12#\n" +
+	"\roffered_bytes\x18\b \x01(\rR\fofferedBytes\x12'\n" +
+	"\x0fdelivered_bytes\x18\a \x01(\rR\x0edeliveredBytes\x12\x1b\n" +
+	"\twaited_ms\x18\x04 \x01(\rR\bwaitedMs\x12\x1a\n" +
+	"\x06lag_ms\x18\x03 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x18\n" +
 	"\aunheard\x18\x05 \x01(\bR\aunheard\x12\"\n" +
-	"\rround_trip_us\x18\x06 \x01(\rR\vroundTripUs\x12'\n" +
-	"\x0fdelivered_bytes\x18\a \x01(\rR\x0edeliveredBytesB\t\n" +
-	"\a_lag_ms\"\xc6\x01\n" +
+	"\rround_trip_us\x18\x06 \x01(\rR\vroundTripUsB\t\n" +
+	"\a_lag_ms\x1aL\n" +
+	"\x06Uplink\x12\x16\n" +
+	"\x06budget\x18\x01 \x01(\x02R\x06budget\x12\x12\n" +
+	"\x04full\x18\x02 \x01(\bR\x04full\x12\x16\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\"\xc6\x01\n" +
 	"\x06HandIn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x15\n" +
@@ -2256,7 +2445,7 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_control_proto_rawDescData
 }
 
-var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*EnrolRequest)(nil),        // 0: swarmweave.v1.EnrolRequest
 	(*EnrolReply)(nil),          // 1: swarmweave.v1.EnrolReply
@@ -2276,92 +2465,96 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*HandIn)(nil),              // 15: swarmweave.v1.HandIn
 	(*Miss)(nil),                // 16: swarmweave.v1.Miss
 	(*Report)(nil),              // 17: swarmweave.v1.Report
-	(*Pace_Flow)(nil),           // 18: swarmweave.v1.Pace.Flow
-	(*Progress_Flow)(nil),       // 19: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil),   // 20: swarmweave.v1.Traffic.Neighbour
-	nil,                         // 21: swarmweave.v1.Report.LandmarksUsEntry
-	(*Mark)(nil),                // 22: swarmweave.v1.Mark
-	(*Drop)(nil),                // 23: swarmweave.v1.Drop
-	(Codec)(0),                  // 24: swarmweave.v1.Codec
-	(*Slice)(nil),               // 25: swarmweave.v1.Slice
-	(Controls_State)(0),         // 26: swarmweave.v1.Controls.State
-	(*Bounds)(nil),              // 27: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 28: swarmweave.v1.Receipt
-	(*Course)(nil),              // 29: swarmweave.v1.Course
-	(*Advice)(nil),              // 30: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 31: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 32: swarmweave.v1.Position
-	(*Sketch)(nil),              // 33: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 34: swarmweave.v1.Shift
-	(*Standing)(nil),            // 35: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 36: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 37: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 38: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 39: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 40: swarmweave.v1.DealRequest
-	(*RecipeReply)(nil),         // 41: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 42: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 43: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 44: swarmweave.v1.Dealt
-	(*Volunteer)(nil),           // 45: swarmweave.v1.Volunteer
+	(*Estimate_Path)(nil),       // 18: swarmweave.v1.Estimate.Path
+	(*Pace_Flow)(nil),           // 19: swarmweave.v1.Pace.Flow
+	(*Progress_Flow)(nil),       // 20: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil),   // 21: swarmweave.v1.Traffic.Neighbour
+	(*Traffic_Uplink)(nil),      // 22: swarmweave.v1.Traffic.Uplink
+	nil,                         // 23: swarmweave.v1.Report.LandmarksUsEntry
+	(*Mark)(nil),                // 24: swarmweave.v1.Mark
+	(*Drop)(nil),                // 25: swarmweave.v1.Drop
+	(Codec)(0),                  // 26: swarmweave.v1.Codec
+	(*Slice)(nil),               // 27: swarmweave.v1.Slice
+	(Controls_State)(0),         // 28: swarmweave.v1.Controls.State
+	(*Bounds)(nil),              // 29: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 30: swarmweave.v1.Receipt
+	(*Course)(nil),              // 31: swarmweave.v1.Course
+	(*Advice)(nil),              // 32: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 33: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 34: swarmweave.v1.Position
+	(*Sketch)(nil),              // 35: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 36: swarmweave.v1.Shift
+	(*Standing)(nil),            // 37: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 38: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 39: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 40: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 41: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 42: swarmweave.v1.DealRequest
+	(*RecipeReply)(nil),         // 43: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 44: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 45: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 46: swarmweave.v1.Dealt
+	(*Volunteer)(nil),           // 47: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	22, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
-	23, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	24, // 2: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
+	24, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
+	25, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	26, // 2: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
 	6,  // 3: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	25, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	25, // 5: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	26, // 6: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	27, // 7: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	18, // 8: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	8,  // 9: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	28, // 10: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	7,  // 11: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	29, // 12: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	9,  // 13: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	30, // 14: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	31, // 15: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	32, // 16: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 17: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 18: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	19, // 19: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	13, // 20: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	20, // 21: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	33, // 22: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	11, // 23: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	15, // 24: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	16, // 25: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	12, // 26: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	34, // 27: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	14, // 28: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	35, // 29: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	36, // 30: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	22, // 31: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	21, // 32: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 33: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 34: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	37, // 35: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	38, // 36: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	39, // 37: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	40, // 38: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	17, // 39: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 40: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 41: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 42: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 43: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	41, // 44: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	42, // 45: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	43, // 46: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	44, // 47: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	10, // 48: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	28, // 49: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	45, // 50: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	42, // [42:51] is the sub-list for method output_type
-	33, // [33:42] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	27, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	27, // 5: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	28, // 6: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	29, // 7: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	18, // 8: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	19, // 9: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	8,  // 10: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	30, // 11: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	7,  // 12: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	31, // 13: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	9,  // 14: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	32, // 15: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	33, // 16: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	34, // 17: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 18: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 19: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	20, // 20: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	13, // 21: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	21, // 22: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	22, // 23: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	35, // 24: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	11, // 25: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	15, // 26: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	16, // 27: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	12, // 28: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	36, // 29: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	14, // 30: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	37, // 31: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	38, // 32: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	24, // 33: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	23, // 34: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	0,  // 35: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 36: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	39, // 37: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	40, // 38: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	41, // 39: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	42, // 40: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	17, // 41: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 42: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 43: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 44: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 45: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	43, // 46: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	44, // 47: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	45, // 48: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	46, // 49: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	10, // 50: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	30, // 51: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	47, // 52: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	44, // [44:53] is the sub-list for method output_type
+	35, // [35:44] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -2375,17 +2568,18 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
+	file_swarmweave_v1_control_proto_msgTypes[8].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[10].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[15].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_control_proto_rawDesc), len(file_swarmweave_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

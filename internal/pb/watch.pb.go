@@ -188,7 +188,9 @@ type Glance_Link struct {
 	Bytes     uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	BytesLeft uint64                 `protobuf:"varint,3,opt,name=bytes_left,json=bytesLeft,proto3" json:"bytes_left,omitempty"`
 	// What a peer last reported it to carry.
-	UsedRate      uint64 `protobuf:"varint,4,opt,name=used_rate,json=usedRate,proto3" json:"used_rate,omitempty"`
+	UsedRate uint64 `protobuf:"varint,4,opt,name=used_rate,json=usedRate,proto3" json:"used_rate,omitempty"`
+	// Why it carries no more, if that is more than its line's speed. It reads after the peer's name.
+	Cause         string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *Glance_Link) GetUsedRate() uint64 {
 		return x.UsedRate
 	}
 	return 0
+}
+
+func (x *Glance_Link) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
 }
 
 type Glance_Seat struct {
@@ -578,7 +587,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x95\v\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xac\v\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -589,13 +598,14 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\awaiting\x18\x06 \x03(\v2\x1a.swarmweave.v1.Glance.SeatR\awaiting\x12+\n" +
 	"\x11microbatches_done\x18\a \x01(\rR\x10microbatchesDone\x126\n" +
 	"\aarchive\x18F \x01(\v2\x1c.swarmweave.v1.ArchiveGlanceR\aarchive\x12\"\n" +
-	"\fcoordinators\x18\b \x03(\tR\fcoordinators\x1al\n" +
+	"\fcoordinators\x18\b \x03(\tR\fcoordinators\x1a\x82\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x04R\x04rate\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1d\n" +
 	"\n" +
 	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x1b\n" +
-	"\tused_rate\x18\x04 \x01(\x04R\busedRate\x1a\xf2\x03\n" +
+	"\tused_rate\x18\x04 \x01(\x04R\busedRate\x12\x14\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\xf2\x03\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

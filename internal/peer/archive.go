@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,10 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-const (
-	// No round measures an archive's link, so without a limit it serves as fast as its connections allow.
-	archiveUplink = 10e9 / 8
-)
+const ()
 
 // An archivist is the part of a peer that only an archive has. It drives package archive.
 type archivist struct {
@@ -35,7 +31,6 @@ type archivist struct {
 func (p *Peer) newArchivist() *archivist {
 	a := &archivist{Peer: p, store: archivestore.Store{Dir: p.config.Dir}}
 	a.copies = archive.New(p.member, vector.ChunkValues, a)
-	p.sender.uplink = cmp.Or(float64(p.config.UpLimit), archiveUplink)
 	return a
 }
 

@@ -82,7 +82,7 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 		input.Discard()
 	} else if file != nil {
 		c.inputs[c.Step], file = file, nil
-		c.sender.planned.Begin(now, layout.Size(0))
+		c.sender.Start(now, layout.Size(0))
 	}
 	stands := c.member.HandedIn(c.Step)
 	c.settle()

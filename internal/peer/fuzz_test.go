@@ -90,8 +90,7 @@ func FuzzOrders(f *testing.F) {
 				p.member.Fetch(now, step-1)
 			}
 			p.member.Work()
-			p.sendPlanned(now)
-			p.sendSpare(now)
+			p.send(now)
 			p.station.Tick(now)
 			p.tick(now)
 			p.traffic(now, p.newReport(now))

@@ -21,7 +21,7 @@ func (p *Peer) Receive(from uint64, f wire.Frame) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	p.sender.received(now, len(f.Payload))
+	p.sender.Received(now, len(f.Payload))
 	p.member.Receive(now, from, f)
 	if f.Kind == wire.Want {
 		p.wantedAt = now
@@ -99,14 +99,18 @@ func (p *Peer) wishForFlows(wishes map[uint64]link.Wish, s *allreduce.Schedule) 
 		return
 	}
 	me, _ := s.Seat(p.credentials.ID)
+	rates := 0.0
+	for _, flow := range p.pace.Flows {
+		rates += float64(flow.Rate)
+	}
 	for _, flow := range p.pace.Flows {
 		if int(flow.Seat) >= len(s.Seats) {
 			continue
 		}
 		wish := wishFor(s.Seats[me], s.Seats[flow.Seat])
 		wish.Lanes, wish.PlannedRate, wish.Watch = int(flow.Lanes), float64(flow.Rate), p.pace.Busy
-		if p.pace.Estimate.GetMeasured() && p.sender.rates > 0 {
-			wish.Rate = p.sender.uplink * float64(flow.Rate) / p.sender.rates // as in a repair, which fills the uplink
+		if p.pace.Estimate.GetMeasured() && rates > 0 {
+			wish.Rate = p.sender.Budget() * float64(flow.Rate) / rates // as in a repair, which fills the uplink
 		}
 		wishes[s.Seats[flow.Seat].Id] = wish
 	}

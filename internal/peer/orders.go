@@ -49,7 +49,7 @@ func (p *Peer) followPace(now time.Time, s *allreduce.Schedule, pace *pb.Pace) {
 	p.flush(s, pace)
 	p.pace, p.pacedAt = pace, now
 	mine, _ := s.Seat(p.credentials.ID)
-	p.sender.follow(now, s, mine, pace)
+	p.sender.Follow(now, s.Seats, mine, pace)
 	p.member.Heed(now, pace)
 	ring(p.pumpBell)
 }

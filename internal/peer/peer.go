@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
@@ -42,6 +43,8 @@ type Config struct {
 	// Declared is a first guess at the link, or nil. Zero means that the peer will not aggregate.
 	Declared           *float32
 	UpLimit, DownLimit float32
+	// GiveWay leaves most of the uplink to other traffic, when there is any.
+	GiveWay bool
 	// MemoryBytes bounds the chunks kept for others; the rest goes to disk.
 	MemoryBytes int64
 	// DiskBytes bounds the peer's folder, unless it is 0.
@@ -70,7 +73,7 @@ type Peer struct {
 	mu      sync.Mutex // guards all that follows
 	member  *member.Member
 	changed chan struct{} // closed and replaced when a trainer's call may have news
-	sender  sender
+	sender  pacing.Sender
 	reporter
 	piping
 	coding
@@ -136,6 +139,7 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 	p.limitDisk()
 	p.piping = newPiping(credentials.ID, p.life)
 	p.station.Limit(config.UpLimit, config.DownLimit)
+	p.sender.Limit, p.sender.Uplink = float64(config.UpLimit), pacing.Uplink{Yields: config.GiveWay, FrameBytes: len(filler)}
 	if config.Authority != nil {
 		p.archivist = p.newArchivist()
 	}

@@ -90,16 +90,7 @@ func (p *Peer) sendMicrobatch(now time.Time, wake *time.Time) (sent bool) {
 	for _, f := range write.Frames {
 		batch.Add(f)
 	}
-	p.sender.usage.bytes += batch.Bytes()
+	p.sender.Charge(now, float64(batch.Bytes()))
 	p.mesh.Send(write.Hop, batch)
 	return true
-}
-
-// reportShift adds the station's account. The links' gauges are not shown the pipeline's traffic: they could see
-// its bytes but not its queues, and would believe in ever faster links.
-func (p *Peer) reportShift(now time.Time, report *pb.Report) {
-	report.Shift = p.station.Report(now)
-	if t := report.Traffic; t != nil && p.station.IsBusy() {
-		t.DeliveredBytes, t.ReceivedBytes = 0, 0
-	}
 }

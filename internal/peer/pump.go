@@ -21,17 +21,15 @@ func (p *Peer) pump(ctx context.Context) {
 		p.mu.Lock()
 		now := time.Now()
 		worked := p.member.Work()
-		sent, wake := p.sendPlanned(now)
-		served, wakeToServe := p.sendSpare(now)
+		sent, wake := p.send(now)
 		sent = p.sendMicrobatch(now, &wake) || sent
 		p.member.Stirred() // by the pump itself, which is awake
 		p.settle()
 		p.mu.Unlock()
-		if worked || sent || served {
+		if worked || sent {
 			continue
 		}
 		alarm.Set(now, wake)
-		alarm.Set(now, wakeToServe)
 		select {
 		case <-ctx.Done():
 		case <-p.pumpBell:
@@ -39,30 +37,18 @@ func (p *Peer) pump(ctx context.Context) {
 	}
 }
 
-func (p *Peer) sendPlanned(now time.Time) (sent bool, wake time.Time) {
-	able := func(to uint64) bool { return p.member.Owes(to) || p.sender.fills(now, to) }
-	return p.send(now, &p.sender.planned, able, func(to uint64, buffer []byte) (wire.Frame, bool) {
-		if f, ok := p.member.Next(now, to, buffer); ok || !p.sender.fills(now, to) {
-			return f, ok
-		}
-		return wire.Frame{Kind: wire.Filler, Payload: filler}, true
-	})
-}
-
-func (p *Peer) sendSpare(now time.Time) (sent bool, wake time.Time) {
-	p.sender.serve(now, p.member.Fetchers())
-	return p.send(now, &p.sender.spare, func(uint64) bool { return true }, p.member.NextKept)
-}
-
 // send makes the pacer's next write, or says when there may be one.
-func (p *Peer) send(now time.Time, pacer *pacing.Pacer, able func(uint64) bool, next func(uint64, []byte) (wire.Frame, bool)) (bool, time.Time) {
-	flow, wake := pacer.Next(now, func(to uint64) bool { return able(to) && p.mesh.CanSend(to) })
+func (p *Peer) send(now time.Time) (sent bool, wake time.Time) {
+	p.sender.Serve(now, p.member.Fetchers())
+	flow, wake := p.sender.Next(now, func(f *pacing.Flow) bool {
+		return (f.Fetch || p.member.Owes(f.To) || p.sender.Fills(now, f.To)) && p.mesh.CanSend(f.To)
+	})
 	if flow == nil {
 		return false, wake
 	}
 	batch := link.NewBatch()
 	for batch.Bytes() <= max(0, flow.WriteBytes()-len(filler)) {
-		f, ok := next(flow.To, batch.Buffer())
+		f, ok := p.nextFrame(now, flow, batch.Buffer())
 		if !ok {
 			break
 		}
@@ -72,10 +58,17 @@ func (p *Peer) send(now time.Time, pacer *pacing.Pacer, able func(uint64) bool, 
 		batch.Release()
 		return true, time.Time{}
 	}
-	pacer.Sent(now, flow, batch.Bytes())
-	if pacer != &p.sender.spare {
-		p.sender.usage.bytes += batch.Bytes()
-	}
+	p.sender.Sent(now, flow, batch.Bytes())
 	p.mesh.Send(flow.To, batch)
 	return true, time.Time{}
+}
+
+func (p *Peer) nextFrame(now time.Time, flow *pacing.Flow, buffer []byte) (wire.Frame, bool) {
+	if flow.Fetch {
+		return p.member.NextKept(flow.To, buffer)
+	}
+	if f, ok := p.member.Next(now, flow.To, buffer); ok || !p.sender.Fills(now, flow.To) {
+		return f, ok
+	}
+	return wire.Frame{Kind: wire.Filler, Payload: filler}, true
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/transport/link"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	firstReadings = 6
 	// The trainer needs the machine's memory between rounds.
 	releaseAfter = 5 * time.Second
+	// Pings and letters make less than this in one report.
+	chatterBytes = 2048
 	goodbyeTakes = 400 * time.Millisecond
 	// A parting peer gives up when nobody has asked for its files in this long. A second replica may first have to save.
 	partingPatience = time.Minute
@@ -69,7 +73,7 @@ func (p *Peer) report(ctx context.Context) {
 			p.tick(now)
 			report.Traffic = p.traffic(now, report)
 		}
-		p.reportShift(now, report)
+		report.Shift = p.station.Report(now)
 		timer.Reset(p.readAt.Add(every).Sub(now))
 		p.mu.Unlock()
 		p.lines.Send(report)
@@ -121,27 +125,32 @@ func (p *Peer) traffic(now time.Time, report *pb.Report) *pb.Traffic {
 	}
 	traffic := &pb.Traffic{IntervalUs: uint32(min(now.Sub(p.readAt), time.Hour).Microseconds())}
 	p.readAt = now
-	s := p.member.Schedule()
 	var acks uint64
+	var queues []time.Duration
 	for id, r := range p.mesh.Read(now, roundTrips) {
 		traffic.DeliveredBytes += r.DeliveredBytes + r.AckBytes
 		acks += r.AckBytes
 		traffic.ReceivedBytes += r.ReceivedBytes
-		if s == nil || (r.ReceivedBytes+r.DeliveredBytes == 0 && !r.Stuck && !r.Unheard && r.RoundTrip == 0) {
+		if r.DeliveredBytes > chatterBytes {
+			queues = append(queues, r.Queue)
+		} else if r.OfferedBytes <= chatterBytes && r.Waited < bandwidth.LongestQueue {
+			r.Reading = bandwidth.Reading{} // so few bytes say nothing of any rate
+		}
+		if r.Queue, r.AckBytes = 0, 0; r == (link.Reading{}) {
 			continue
 		}
-		if seat, ok := s.Seat(id); ok {
-			n := &pb.Traffic_Neighbour{
-				Seat: uint32(seat), ReceivedBytes: uint32(r.ReceivedBytes), Stuck: r.Stuck, Unheard: r.Unheard,
-				DeliveredBytes: uint32(r.DeliveredBytes), RoundTripUs: uint32(r.RoundTrip.Microseconds()),
-			}
-			if r.Timed {
-				n.LagMs = new(uint32(r.Lag.Milliseconds()))
-			}
-			traffic.Neighbours = append(traffic.Neighbours, n)
+		n := &pb.Traffic_Neighbour{
+			Id: id, ReceivedBytes: uint32(r.ReceivedBytes), OfferedBytes: uint32(r.OfferedBytes), DeliveredBytes: uint32(r.DeliveredBytes),
+			WaitedMs: uint32(r.Waited.Milliseconds()), Unheard: r.Unheard, RoundTripUs: uint32(r.RoundTrip.Microseconds()),
 		}
+		if r.Timed {
+			n.LagMs = new(uint32(r.Lag.Milliseconds()))
+		}
+		traffic.Neighbours = append(traffic.Neighbours, n)
 	}
-	p.sender.noteAcks(acks, traffic.ReceivedBytes)
+	p.sender.Observe(now, traffic, acks, queues)
+	p.log.Debug("steered", "uplink", &p.sender.Uplink)
+	ring(p.pumpBell)
 	return traffic
 }
 

@@ -60,10 +60,10 @@ func (r Round) Forecast(layout Layout) Forecast {
 // times is how long each link needs for some bytes of the flows that cross it.
 func (r *Round) times(flows []Flow, bytes func(*Flow) float64) []float64 {
 	times := make([]float64, len(r.Rates))
-	var room [mostCrossed]int
+	var room [MostCrossed]int
 	for i := range flows {
 		if f := &flows[i]; bytes(f) > 0 {
-			for _, link := range r.crossed(&room, f.From, f.To) {
+			for _, link := range r.Crossed(&room, f.From, f.To) {
 				times[link] += bytes(f) / r.Rates[link]
 			}
 		}
@@ -73,10 +73,10 @@ func (r *Round) times(flows []Flow, bytes func(*Flow) float64) []float64 {
 
 // upload finds when the parts arrive. All that cross a link share it, and so end together.
 func (f *Forecast) upload(flows []Flow, parts []float64) {
-	var room [mostCrossed]int
+	var room [MostCrossed]int
 	for _, flow := range flows {
 		if flow.Parts.Left > 0 {
-			links, m := f.round.crossed(&room, flow.From, flow.To), &f.Members[flow.From]
+			links, m := f.round.Crossed(&room, flow.From, flow.To), &f.Members[flow.From]
 			m.Sent = f.round.Peers[flow.From].ReadyIn + parts[Uplink(flow.From)]
 			m.Arrives = max(m.Arrives, m.Sent, slowest(links, parts))
 			f.Uploaded = max(f.Uploaded, m.Arrives)
@@ -93,12 +93,12 @@ func (f *Forecast) download(flows []Flow) {
 			begins = max(begins, p.ReadyIn)
 		}
 	}
-	var room [mostCrossed]int
+	var room [MostCrossed]int
 	for _, flow := range flows {
 		if flow.Replies.All == 0 || flow.To == Nobody {
 			continue
 		}
-		links, m := r.crossed(&room, flow.From, flow.To), &f.Members[flow.To]
+		links, m := r.Crossed(&room, flow.From, flow.To), &f.Members[flow.To]
 		again := slowest(links, f.Repeats)
 		if flow.Replies.Left > 0 {
 			m.Whole = max(m.Whole, slowest(links, f.Loads))
@@ -167,9 +167,9 @@ type Charge struct {
 func (r *Round) Charges(owner int, members []int, otherGroups int) []Charge {
 	hops := float64(otherGroups) * r.ChunkBytes
 	charges := []Charge{{Uplink(owner), r.takes(Uplink(owner), hops)}, {Downlink(owner), r.takes(Downlink(owner), hops)}}
-	var room [mostCrossed]int
+	var room [MostCrossed]int
 	charge := func(from, to int, chunks float64) {
-		for _, link := range r.crossed(&room, from, to) {
+		for _, link := range r.Crossed(&room, from, to) {
 			i := slices.IndexFunc(charges, func(c Charge) bool { return c.Link == link })
 			if i < 0 && link >= Uplink(len(r.Peers)) {
 				i, charges = len(charges), append(charges, Charge{Link: link})

@@ -22,11 +22,11 @@ type Network struct {
 	RoundTrip float64
 }
 
-// A flow crosses two access links, and may cross two shared links and a path.
-const mostCrossed = 5
+// MostCrossed is the links that one flow may cross: two access links, two shared links and a path.
+const MostCrossed = 5
 
-// crossed lists the links from one peer to another, in room. An end that is Nobody has none.
-func (n *Network) crossed(room *[mostCrossed]int, from, to int) []int {
+// Crossed lists the links from one peer to another, in room. An end that is Nobody has none.
+func (n *Network) Crossed(room *[MostCrossed]int, from, to int) []int {
 	switch {
 	case from == Nobody:
 		return append(room[:0], Downlink(to))

@@ -1,4 +1,4 @@
-// Package pacing decides which of a sender's flows goes next, and when. It is pure.
+// Package pacing decides how fast a sender may send, which of its flows goes next, and when. It is pure.
 //
 // The kernel can pace each connection at a fixed rate, but only on Linux, and a flow that has nothing to send
 // then wastes its part of the uplink. Here the flows share one budget, in proportion to their rates.
@@ -27,6 +27,8 @@ const (
 // A Flow is the traffic to one peer. Rates are in bytes a second, and above 0.
 type Flow struct {
 	To uint64
+	// Fetch says that it carries what the peer has asked for, and not the round's chunks.
+	Fetch bool
 	// Rate is its part of the budget, and Ceiling what it may take when others have nothing to send.
 	Rate, Ceiling float64
 	// Phase, from 0 to 1, is how far into its first frame's time the flow begins.
@@ -45,20 +47,25 @@ type Pacer struct {
 	budget  float64
 	readyAt time.Time
 	turn    float64
-	idle    bool // it had budget, and no flow that could use it
+	charged float64 // bytes, since the last sample
+	idle    bool    // it had budget, and no flow that could use it
 }
 
 // Set replaces the flows and the budget. Flows that go on keep their places in line.
 func (p *Pacer) Set(now time.Time, budget float64, flows []Flow) {
-	old := make(map[uint64]*Flow, len(p.flows))
+	type key struct {
+		to    uint64
+		fetch bool
+	}
+	old := make(map[key]*Flow, len(p.flows))
 	for _, f := range p.flows {
-		old[f.To] = f
+		old[key{f.To, f.Fetch}] = f
 	}
 	p.readyAt, p.budget = rescale(now, p.readyAt, p.budget/budget), budget
 	p.flows = slices.Grow(p.flows[:0], len(flows))
 	for _, f := range flows {
 		f.turn = p.turn
-		if was := old[f.To]; was != nil {
+		if was := old[key{f.To, f.Fetch}]; was != nil {
 			f.turn = p.turn + (was.turn-p.turn)*min(1, was.Rate/f.Rate)
 			f.readyAt = rescale(now, was.readyAt, was.Ceiling/f.Ceiling)
 		}
@@ -85,7 +92,7 @@ func rescale(now, until time.Time, factor float64) time.Time {
 
 // Next returns the flow that may send now, among those that are able to. If there is none, it returns when
 // to ask again, or the zero time if only a change in able can help.
-func (p *Pacer) Next(now time.Time, able func(to uint64) bool) (*Flow, time.Time) {
+func (p *Pacer) Next(now time.Time, able func(*Flow) bool) (*Flow, time.Time) {
 	if p.readyAt.After(now) {
 		p.idle = false
 		return nil, p.readyAt
@@ -98,10 +105,10 @@ func (p *Pacer) Next(now time.Time, able func(to uint64) bool) (*Flow, time.Time
 	for _, f := range p.flows {
 		switch {
 		case !f.readyAt.After(now):
-			if (next == nil || f.turn < next.turn) && able(f.To) {
+			if (next == nil || f.turn < next.turn) && able(f) {
 				next = f
 			}
-		case next == nil && (wake.IsZero() || f.readyAt.Before(wake)) && able(f.To):
+		case next == nil && (wake.IsZero() || f.readyAt.Before(wake)) && able(f):
 			wake = f.readyAt
 		}
 	}
@@ -121,7 +128,7 @@ func (p *Pacer) Sent(now time.Time, f *Flow, bytes int) {
 
 // Charge takes bytes out of the budget, whoever sent them.
 func (p *Pacer) Charge(now time.Time, bytes float64) {
-	if p.budget > 0 && p.readyAt.Sub(now) < mostDebt {
+	if p.charged += bytes; p.budget > 0 && p.readyAt.Sub(now) < mostDebt {
 		p.readyAt = later(p.readyAt, now.Add(-lateness)).Add(time.Duration(bytes / p.budget * float64(time.Second)))
 	}
 }

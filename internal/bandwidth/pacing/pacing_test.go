@@ -23,7 +23,7 @@ func newSender(budget float64, flows ...pacing.Flow) *sender {
 }
 
 // run returns the bytes that each flow sent.
-func (s *sender) run(d time.Duration, able func(uint64) bool) map[uint64]float64 {
+func (s *sender) run(d time.Duration, able func(*pacing.Flow) bool) map[uint64]float64 {
 	sent, end := map[uint64]float64{}, s.now.Add(d)
 	for s.now.Before(end) {
 		switch flow, wake := s.Next(s.now, able); {
@@ -40,9 +40,9 @@ func (s *sender) run(d time.Duration, able func(uint64) bool) map[uint64]float64
 	return sent
 }
 
-func all(uint64) bool { return true }
+func all(*pacing.Flow) bool { return true }
 
-func only(id uint64) func(uint64) bool { return func(to uint64) bool { return to == id } }
+func only(id uint64) func(*pacing.Flow) bool { return func(f *pacing.Flow) bool { return f.To == id } }
 
 func wantNear(t *testing.T, what string, got, want float64) {
 	t.Helper()

@@ -10,7 +10,7 @@ type shared struct {
 	mu         sync.Mutex
 	out        Output
 	serial     uint64
-	rehearsals int
+	rehearsals int // in seats
 }
 
 // inStages does the same work in some stages. Those that share a volunteer with another take turns.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/bandwidth/estimator"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -59,6 +60,9 @@ type Conductor struct {
 	// chunkValues is in float32 values, unlike the layout's.
 	chunkValues int
 
+	estimator   *estimator.Estimator
+	estimatedAt time.Time
+
 	volunteers   map[uint64]*volunteer
 	revoked      map[uint64]bool
 	stages       []*stage
@@ -90,12 +94,13 @@ func New(now time.Time, config Config) *Conductor {
 	c := &Conductor{
 		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: config.Plans, chunkValues: config.ChunkValues,
 		layout:     allreduce.LayoutOf(config.Settings, config.ChunkValues),
+		estimator:  estimator.New(now),
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
 	}
 	c.stageByID = placementOf(c.newestPlan()).StageOf()
 	c.controls = c.newestPlan().GetControls()
 	for index := range int(config.Settings.Stages) {
-		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}, ports: map[int]*port{}, portLagged: map[portSide]int{}, troubledPaths: map[pair]*path{}}
+		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}}
 		if s.layout = c.layout; index < len(c.settings.StageValues) {
 			s.layout.Values = int(c.settings.StageValues[index])
 		}
@@ -155,7 +160,11 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 		if v.hello == nil && v.seat != nil && a.Report.Hello != nil {
 			c.introducedAt = now
 		}
-		if v.hear(now, a.Report) {
+		if was := v.hello; v.hear(now, a.Report) {
+			if v.hello != nil && v.hello != was {
+				c.recall(now, v)
+			}
+			c.noteTraffic(now, v, a.Report.Traffic)
 			heard, c.heardAt = append(heard, v), now
 			moved = moved || (v.seat == nil && wentBack) || (v.seat != nil && v.seat.hasMovedOn())
 		}
@@ -193,6 +202,7 @@ func (c *Conductor) Tick(now time.Time) {
 	c.wake(now)
 	c.takeCensus(now)
 	c.beginTick(now)
+	c.estimate(now)
 	c.inStages(c.stages, func(s *stage) { s.tick(now) })
 	c.recordRounds(now)
 	c.runPipeline(now)
@@ -200,6 +210,7 @@ func (c *Conductor) Tick(now time.Time) {
 		switch v := c.volunteers[id]; {
 		case v.seat == nil && now.Sub(v.ReportedAt) > forgetAfter:
 			delete(c.volunteers, id)
+			c.estimator.Forget(id)
 		case now.Sub(v.orderedAt) >= c.remindEvery() && now.Sub(v.ReportedAt) < forgetAfter:
 			c.order(v, now, v.reminder(now))
 		}

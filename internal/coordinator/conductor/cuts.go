@@ -34,7 +34,7 @@ func (s *stage) findCuts(now time.Time) (cuts []ends, ripe bool) {
 	for _, seat := range s.seats {
 		seat.cutAt, seat.cuts = time.Time{}, 0
 		for id, path := range s.paths(seat) {
-			other := s.seatOf(id)
+			other := s.seatOf[id]
 			if path.Likely > 0 || other == nil {
 				continue
 			}
@@ -61,7 +61,7 @@ func (s *stage) isCut() bool {
 	if !s.cutsAreRipe {
 		return false
 	}
-	network, _ := s.network()
+	network := s.links()
 	return slices.ContainsFunc(s.flows, func(f *flow) bool {
 		return network.IsCut(f.from, f.to) && s.seats[f.from].isActive() && s.seats[f.to].isActive()
 	})

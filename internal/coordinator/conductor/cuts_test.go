@@ -52,16 +52,18 @@ func TestACutThatNoFlowCrossesCostsNobodyARoundThatHasBegun(t *testing.T) {
 			seat.hello, seat.last, seat.ReportedAt = &pb.Hello{}, &pb.Report{Plan: 1, Address: "open:7400"}, now
 		}
 		cut := s.seats[0]
-		cut.traffic = &pb.Traffic{Neighbours: []*pb.Traffic_Neighbour{{Seat: 1, Unheard: true}, {Seat: 2, Unheard: true}}}
+		unheard := []*pb.Traffic_Neighbour{{Id: s.seats[1].id, Unheard: true}, {Id: s.seats[2].id, Unheard: true}}
 		s.slices = []allreduce.Slice{{Owner: 5, To: s.layout.Chunks()}}
 		if crossed {
 			s.slices[0].Owner = cut.index
 		}
 		s.reroute(start)
 		s.start(start, start)
-		for _, at := range []time.Time{start, now} {
-			s.tickedAt = at
-			s.measure(at)
+		for at := start.Add(-2 * time.Second); !at.After(now); at = at.Add(paceEvery) {
+			for _, seat := range s.seats {
+				s.estimator.Hear(at, seat.id, &pb.Traffic{IntervalUs: 1, Neighbours: map[bool][]*pb.Traffic_Neighbour{true: unheard}[seat == cut]})
+			}
+			s.estimator.Tick(at)
 			s.settleCuts(at)
 		}
 		s.review(now)

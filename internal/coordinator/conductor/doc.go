@@ -8,13 +8,13 @@
 //
 // Start with Conductor, and then with stage.tick, which does these things in order:
 //
-//  1. Measure: turn the peers' reports into gauges (measure, suspects, links, ports, paths, rehearsal).
+//  1. Measure: give the estimator traffic to go by (model, rehearsal, probes).
 //  2. Call the roll: find who is gone and who is back (roll, returns, quarantine, state, cuts).
 //  3. Place the blame for what is late: a sender is dropped, an owner loses its slices, and a downloader is not
 //     waited for (deadline, downloads, blame). Then the round reviews its members (membership).
 //  4. Slice: give every chunk an owner and a mirror (slices, shares, move, mirrors).
 //  5. Decide: check the hand-ins, and commit or abort (admission, drift, bounds, decide, keepers).
-//  6. Pace: give every flow its rate (flows, pace, rates), and use what is left (spare, standins, probes).
+//  6. Pace: give every flow its rate (flows, links, pace, rates, standins).
 //
 // Around the rounds are the plans (plans, survey), the microbatches (pipeline), the archives, the start of an epoch
 // (takeover), and the sharing of the conductor's own time among stages (turns, abreast).

@@ -26,7 +26,7 @@ type flow struct {
 	stalled              bool      // at some time in this step, nothing arrived for a while though both ends were awake
 	standsInFor          []uint32  // the seats whose results it carries too
 	filler               bool
-	rate, ownRate        float64 // with and without what it is given of the spare room
+	rate                 float64
 }
 
 func (f *flow) size() int   { return f.parts + f.results }
@@ -61,7 +61,7 @@ func (s *stage) route(now time.Time, layout forecast.Layout) {
 	}
 	for _, old := range s.flows {
 		if f := flows.find(old.from, old.to); f != nil {
-			f.rate, f.ownRate, f.stalled, f.copies = old.rate, old.ownRate, old.stalled, old.copies
+			f.rate, f.stalled, f.copies = old.rate, old.stalled, old.copies
 		}
 	}
 	s.slices, s.mirrors = layout.Slices()

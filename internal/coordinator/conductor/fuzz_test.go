@@ -53,7 +53,9 @@ func (p *puppet) report() *pb.Report {
 		r.Hello = &pb.Hello{Schedule: s, Estimate: p.pace.GetEstimate()}
 	}
 	for seat := range uint32(len(s.GetSeats())) {
-		r.Traffic.Neighbours = append(r.Traffic.Neighbours, &pb.Traffic_Neighbour{Seat: seat, ReceivedBytes: 50_000, LagMs: new(uint32(1)), RoundTripUs: 9000})
+		r.Traffic.Neighbours = append(r.Traffic.Neighbours, &pb.Traffic_Neighbour{
+			Id: s.Seats[seat].GetId(), ReceivedBytes: 50_000, OfferedBytes: 60_000, DeliveredBytes: 50_000, WaitedMs: 1, LagMs: new(uint32(1)), RoundTripUs: 9000,
+		})
 		r.Progress.Flows = append(r.Progress.Flows, &pb.Progress_Flow{
 			Seat: seat, PartsUnsent: 1, ResultsUnsent: 1, PartsMissing: 1, ResultsMissing: 1, CopiesUnsent: 1, CopiesMissing: 1,
 		})

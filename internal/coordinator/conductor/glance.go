@@ -20,7 +20,7 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 	}
 	for _, v := range c.volunteers {
 		if v.seat == nil && v.hello != nil {
-			glance.Waiting = append(glance.Waiting, v.glance(now))
+			glance.Waiting = append(glance.Waiting, c.glanceAtPeer(now, v))
 		}
 	}
 	if c.dealer != nil && c.dealer.IsRunning() {
@@ -35,9 +35,10 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 	return glance
 }
 
-func (v *volunteer) glance(now time.Time) *pb.Glance_Seat {
+func (c *Conductor) glanceAtPeer(now time.Time, v *volunteer) *pb.Glance_Seat {
+	up, down := c.estimator.Up(v.id), c.estimator.Down(v.id)
 	seat := &pb.Glance_Seat{
-		Id: v.id, Name: v.name, Up: glanceAt(v.up), Down: glanceAt(v.down), Measured: v.measured || v.up.Found() || v.down.Found(),
+		Id: v.id, Name: v.name, Up: glanceAt(up), Down: glanceAt(down), Measured: v.measured || up.Limited || down.Limited,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Silent: v.last.GetLeaving() || now.Sub(v.ReportedAt) > commit.SilentAfter,
 	}
 	if intervalUs := uint64(v.traffic.GetIntervalUs()); intervalUs > 0 && now.Sub(v.trafficAt) < commit.QuietAfter {
@@ -49,15 +50,11 @@ func (v *volunteer) glance(now time.Time) *pb.Glance_Seat {
 	return seat
 }
 
-// glanceAt shows what a link has proved, if it has ever been full. Any other has proved only what was asked of it.
-func glanceAt(gauge *bandwidth.Gauge) *pb.Glance_Link {
-	switch {
-	case gauge == nil:
+func glanceAt(link bandwidth.Link) *pb.Glance_Link {
+	if link.Likely > boundless {
 		return &pb.Glance_Link{}
-	case gauge.Found():
-		return &pb.Glance_Link{Rate: uint64(gauge.Sure())}
 	}
-	return &pb.Glance_Link{Rate: uint64(min(gauge.Rate(), boundless))}
+	return &pb.Glance_Link{Rate: uint64(link.Likely)}
 }
 
 func (s *stage) glance(now time.Time) *pb.Glance_Stage {
@@ -68,11 +65,11 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	}
 	portOf := map[int]uint32{}
 	for _, seat := range s.seats {
-		if p := s.ports[seat.site]; p != nil && portOf[seat.site] == 0 {
-			glance.Ports = append(glance.Ports, &pb.Glance_Port{Up: glanceAt(p.up), Down: glanceAt(p.down)})
+		if up, down, ok := s.sharedLink(seat); ok && portOf[seat.site] == 0 {
+			glance.Ports = append(glance.Ports, &pb.Glance_Port{Up: glanceAt(up), Down: glanceAt(down)})
 			portOf[seat.site] = uint32(len(glance.Ports))
 		}
-		g := seat.glance(now)
+		g := s.glanceAtPeer(now, seat.volunteer)
 		g.Group, g.Port, g.Contributes, g.Drop = uint32(seat.group), portOf[seat.site], seat.contributes(), seat.drop
 		if s.started() && seat.Known() {
 			g.HandedInMs = new(intoRound(seat.handedInAt))

@@ -39,7 +39,7 @@ func (s *stage) appointKeepers(now time.Time) {
 		}
 	}
 	worth := func(seat *seat) float64 {
-		worth := seat.up.Sure()
+		worth := s.up(seat).Likely
 		if seat.address() == "" {
 			worth /= 1000
 		}

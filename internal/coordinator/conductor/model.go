@@ -1,100 +1,111 @@
 package conductor
 
 import (
+	"context"
 	"iter"
-	"math"
+	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// Policy reads what is believed of the links here, and never changes it. It may only ask for a probe.
+// Policy reads what the estimator believes of the links here, and never changes it. It may only ask for a probe.
 
-func (s *stage) up(seat *seat) bandwidth.Link   { return s.believe(seat.up, bandwidth.Line) }
-func (s *stage) down(seat *seat) bandwidth.Link { return s.believe(seat.down, bandwidth.Line) }
+func (s *stage) up(seat *seat) bandwidth.Link   { return s.estimator.Up(seat.id) }
+func (s *stage) down(seat *seat) bandwidth.Link { return s.estimator.Down(seat.id) }
 
-// sharedLink returns the link that a peer shares with its site, if one has been found.
-func (s *stage) sharedLink(seat *seat) (name int, up, down bandwidth.Link, ok bool) {
-	p := s.ports[seat.site]
-	if p == nil {
-		return 0, up, down, false
+// sharedLink returns the stage's part of the link that a peer shares with its site, if one has been found.
+func (s *stage) sharedLink(seat *seat) (up, down bandwidth.Link, ok bool) {
+	up, down, peers := s.estimator.Shared(seat.site)
+	if !up.Limited && !down.Limited {
+		return up, down, false
 	}
-	return seat.site, s.believe(p.up, bandwidth.Shared), s.believe(p.down, bandwidth.Shared), true
+	here := 0
+	for _, other := range s.seats {
+		if other.site == seat.site {
+			here++
+		}
+	}
+	part := float64(here) / float64(max(here, peers))
+	for _, link := range [...]*bandwidth.Link{&up, &down} {
+		link.Proven, link.Likely, link.Pace = part*link.Proven, part*link.Likely, part*link.Pace
+	}
+	return up, down, true
 }
 
 // paths lists the paths from a peer that have a limit of their own, by the ID at their other end.
 func (s *stage) paths(seat *seat) iter.Seq2[uint64, bandwidth.Link] {
-	return func(yield func(uint64, bandwidth.Link) bool) {
-		for _, other := range s.seats {
-			both, p := s.troubledPaths[pair{min(seat.id, other.id), max(seat.id, other.id)}], s.troubledPaths[pair{seat.id, other.id}]
-			if both != nil && !both.cutAt.IsZero() {
-				if !yield(other.id, bandwidth.Link{Limited: true, Full: true, Age: s.tickedAt.Sub(both.cutAt), Cause: bandwidth.Cut}) {
-					return
+	return s.estimator.Paths(seat.id)
+}
+
+// estimate lets the estimator weigh the reports, as often as they come.
+func (c *Conductor) estimate(now time.Time) {
+	if now.Sub(c.estimatedAt) >= c.reportEvery()-TickEvery/2 {
+		c.estimatedAt = now
+		c.estimator.Tick(now)
+		if c.log.Enabled(context.Background(), slog.LevelDebug) {
+			c.logEstimates()
+		}
+	}
+}
+
+func (c *Conductor) logEstimates() {
+	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
+		if v := c.volunteers[id]; v.traffic.GetDeliveredBytes()+v.traffic.GetReceivedBytes() > 0 {
+			var paths []any
+			for to, path := range c.estimator.Paths(id) {
+				if other := c.volunteers[to]; other != nil {
+					paths = append(paths, other.name, path)
 				}
-			} else if p != nil && p.gauge != nil && !yield(other.id, s.believe(p.gauge, bandwidth.ThinPath)) {
-				return
 			}
+			up, down, _ := c.estimator.Shared(v.site)
+			c.log.Debug("estimated", "peer", v.name, "up", c.estimator.Up(id), "down", c.estimator.Down(id), "site_up", up, "site_down", down, slog.Group("to", paths...))
 		}
 	}
 }
 
-func (s *stage) believe(g *bandwidth.Gauge, cause bandwidth.Cause) bandwidth.Link {
-	if g == nil {
-		return bandwidth.Link{Likely: math.Inf(1)}
+// noteTraffic passes on what a peer has seen of its neighbours.
+func (c *Conductor) noteTraffic(now time.Time, v *volunteer, traffic *pb.Traffic) {
+	c.estimator.Hear(now, v.id, traffic)
+	if traffic != nil && v.pursuit.behind {
+		v.pursuit.fetch.observe(1e6 * float64(traffic.ReceivedBytes) / float64(max(1, traffic.IntervalUs)))
 	}
-	link := bandwidth.Link{Proven: g.Sustained(), Likely: s.planned(g), Limited: g.Found() || cause != bandwidth.Line, Full: g.WasFull(s.tickedAt)}
-	switch {
-	case g.IsFallen():
-		link.Cause = bandwidth.Fallen
-	case link.Limited:
-		link.Cause = cause
-	default:
-		link.Likely = max(link.Likely, presumed(g, s.slowestFound()))
-	}
-	return link
-}
-
-// probe asks whether a link can carry a rate. Ask at every tick, for as long as the answer matters.
-func (s *stage) probe(now time.Time, seat *seat, _ way, _ float64) { seat.askedAt = now }
-
-func (s *seat) isAsked(now time.Time) bool { return s.quarantined || now.Sub(s.askedAt) < time.Second }
-
-// planned is the rate at which slices count on a link. A mistake in the first rehearsal costs nothing, so it may be bold.
-func (s *stage) planned(g *bandwidth.Gauge) float64 {
-	switch {
-	case g == nil:
-		return math.Inf(1)
-	case s.isExploring():
-		return g.Rate()
-	}
-	return g.Sure()
-}
-
-// presumed is the least that a link is taken to carry.
-func presumed(g *bandwidth.Gauge, slowestFound float64) float64 {
-	if g.Found() {
-		return 0
-	}
-	return min(g.Rate(), slowestFound)
-}
-
-// slowestFound is the least limit that any member's link has been found to have, but no less than the deadline needs.
-func (s *stage) slowestFound() float64 {
-	slowest := boundless
-	for _, seat := range s.seats {
-		for _, g := range [...]*bandwidth.Gauge{seat.up, seat.down} {
-			if seat.isActive() && g.Found() {
-				slowest = min(slowest, g.Sure())
-			}
+	for _, n := range traffic.GetNeighbours() {
+		if n.GetReceivedBytes() == 0 && n.GetRoundTripUs() == 0 {
+			continue
+		}
+		other := c.volunteers[n.Id]
+		if other != nil && n.ReceivedBytes > 0 {
+			other.OverheardAt = latest(other.OverheardAt, now.Add(-paceEvery))
+		}
+		if other != nil && other != v && n.RoundTripUs > 0 {
+			v.roundTrip[n.Id] = time.Duration(n.RoundTripUs) * time.Microsecond
 		}
 	}
-	if slowest == boundless {
-		return s.neededRate()
-	}
-	return max(slowest, s.neededRate())
 }
 
-// isTrickle reports whether a link is known to be far too slow for the deadline.
-func (s *stage) isTrickle(g *bandwidth.Gauge) bool {
-	return g.Found() && doomMargin*g.Rate() < s.neededRate()
+// recall takes what an earlier conductor knew of a peer's links.
+func (c *Conductor) recall(now time.Time, v *volunteer) {
+	if e := v.hello.Estimate; e != nil && e.Site != nil && v.site < 0 {
+		c.place(v, int(*e.Site))
+	}
+	v.measured = v.measured || v.hello.Estimate.GetMeasured()
+	c.estimator.Introduce(now, v.id, v.hello)
+}
+
+// remember returns what a peer is to keep for the next.
+func (c *Conductor) remember(v *volunteer) *pb.Estimate {
+	e := c.estimator.Remember(v.id)
+	if e.Measured = v.measured; v.site >= 0 {
+		e.Site = new(uint32(v.site))
+	}
+	return e
+}
+
+func (c *Conductor) place(v *volunteer, site int) {
+	v.site = site
+	c.estimator.Place(v.id, site)
 }

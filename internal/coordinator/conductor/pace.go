@@ -1,32 +1,31 @@
 package conductor
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 const (
-	// A flow may take this many times its rate when its sender has nothing else to send.
-	mostBoost  = 4
-	nearlyFull = 0.9
 	// One connection carries this much per round trip with stock socket buffers.
 	laneBytes = 1.5e6
 	mostLanes = 8
 )
 
 // demand is what the flows have left to move. Nothing is set aside for peers that nobody hears.
-func (s *stage) demand(now time.Time, flows []*flow) []bandwidth.Flow {
+func (s *stage) demand(now time.Time, links links, flows []*flow) []bandwidth.Flow {
 	idle, done := make([]bool, len(s.seats)), make([]bool, len(s.seats))
 	for i, seat := range s.seats {
 		idle[i], done[i] = seat.gone != nil || seat.IsUnheard(now), seat.holds() && !s.round.IsRetrying()
 	}
-	demand, room := make([]bandwidth.Flow, len(flows)), make([]int, len(flows)*mostCrossed)
+	demand, room := make([]bandwidth.Flow, len(flows)), make([][forecast.MostCrossed]int, len(flows))
 	for i, f := range flows {
-		demand[i].Links = s.numbered.appendCrossed(room[i*mostCrossed:][:0], s.seats[f.from], s.seats[f.to])
+		demand[i].Links = links.Crossed(&room[i], f.from, f.to)
 		if !idle[f.from] && !idle[f.to] && !done[f.to] {
 			demand[i].Bytes = s.left(f)
 		}
@@ -42,12 +41,10 @@ func (s *stage) setPace(now time.Time) {
 	s.pacedAt = now
 	s.appointKeepers(now)
 	links := s.links()
-	flows := slices.Concat(s.flows, s.retests(now))
-	demand := s.demand(now, flows)
-	s.forecast(now, links, demand[:len(s.flows)])
-	s.setRates(now, links, flows, demand)
-	s.offer(links, flows)
-	s.writePaces(now, flows, demand)
+	demand := s.demand(now, links, s.flows)
+	s.forecast(now, links, demand)
+	pacing, flows := s.setRates(now, links, demand)
+	s.writePaces(now, flows, pacing.ceilings(flows))
 	for _, seat := range s.seats {
 		if seat.isHome() && seat.hello != nil && (seat.pace.Busy || seat.sent != s.schedule.Serial) {
 			s.order(seat.volunteer, now, seat.order(now))
@@ -57,14 +54,17 @@ func (s *stage) setPace(now time.Time) {
 
 // forecast works out how long the uploads and the rest of the step take, the whole of it, and a second download.
 func (s *stage) forecast(now time.Time, links links, demand []bandwidth.Flow) {
-	flows, capacities := slices.Clone(demand), links.capacities()
+	flows, capacities := slices.Clone(demand), slices.Clone(links.Rates)
 	for _, seat := range s.seats {
-		if s.isTrickle(seat.down) && !s.owns(seat) {
-			capacities[downlink(seat.index)] = boundless // nobody waits for it
+		if s.isHopeless(links.down(seat.index)) && !s.owns(seat) {
+			capacities[forecast.Downlink(seat.index)] = boundless // nobody waits for it
 		}
 		if seat.gone != nil || seat.IsUnheard(now) {
-			capacities[uplink(seat.index)], capacities[downlink(seat.index)] = boundless, boundless // its gauges have fallen with it
+			capacities[forecast.Uplink(seat.index)], capacities[forecast.Downlink(seat.index)] = boundless, boundless // it moves nothing
 		}
+	}
+	for _, link := range links.Paths {
+		capacities[link] = cmp.Or(capacities[link], boundless) // nothing waits for a cut
 	}
 	takes := func(bytes func(i int) float64) float64 {
 		for i := range flows {
@@ -74,41 +74,25 @@ func (s *stage) forecast(now time.Time, links links, demand []bandwidth.Flow) {
 	}
 	s.uploadsTake = seconds(takes(func(i int) float64 { return min(demand[i].Bytes, s.bytes(s.flows[i].partsLeft())) }))
 	s.restTakes = seconds(takes(func(i int) float64 { return demand[i].Bytes }))
-	if s.round.Attempt() > 1 {
-		s.nameSeeds()
-		s.urgentTakes = seconds(takes(func(i int) float64 { return min(demand[i].Bytes, s.urgentBytes(s.flows[i])) }))
-	}
 	s.seconds = takes(func(i int) float64 { return s.bytes(s.flows[i].size()) })
 	s.repairTakes = seconds(takes(func(i int) float64 { return s.bytes(s.flows[i].results) }))
 }
 
-func (s *stage) writePaces(now time.Time, flows []*flow, demand []bandwidth.Flow) {
+func (s *stage) writePaces(now time.Time, flows []*flow, ceilings []float64) {
 	busy := s.started() || s.rehearsing() || len(flows) > len(s.flows)
 	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
 	mirrored, all := s.mirroredSeats(now), s.mirroredAll
 	for _, seat := range s.seats {
 		seat.pace = &pb.Pace{
 			MirroredSeats: mirrored, MirrorAll: all, Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,
-			Budget: float32(seat.up.PaceAtLeast(max(s.leastPace(seat), at(s.hurried, uplink(seat.index))))),
-			Estimate: &pb.Estimate{
-				Up: float32(seat.up.Rate()), Down: float32(seat.down.Rate()), Measured: seat.measured,
-				ProvenUp: float32(seat.up.Proven()), ProvenDown: float32(seat.down.Proven()),
-				UpFilled: seat.up.Found(), DownFilled: seat.down.Found(),
-			},
+			Estimate: s.remember(seat.volunteer),
 		}
 	}
 	lanes, paced := s.lanes(flows), make([]pb.Pace_Flow, len(flows))
 	for i, f := range flows {
-		boost := 1.0
-		if s.loads[uplink(f.from)] > nearlyFull {
-			boost = mostBoost
-		}
-		for _, link := range demand[i].Links[1:] {
-			boost = min(boost, 1/s.loads[link])
-		}
 		paced[i] = pb.Pace_Flow{
-			Seat: uint32(f.to), Rate: float32(f.rate), Ceiling: float32(f.rate * max(1, boost)), Flush: s.seats[f.to].flush,
-			Filler: f.filler || s.rehearsing(), Lanes: lanes[f.sorted()],
+			Seat: uint32(f.to), Rate: float32(f.rate), Ceiling: float32(ceilings[i]), Flush: s.seats[f.to].flush,
+			Filler: f.filler, Lanes: lanes[f.sorted()],
 			StandInFor: f.standsInFor, StandsIn: f.back != nil && f.back.standsInFor != nil,
 		}
 		pace := s.seats[f.from].pace
@@ -116,38 +100,19 @@ func (s *stage) writePaces(now time.Time, flows []*flow, demand []bandwidth.Flow
 	}
 }
 
-// offer notes the rate that each link is being asked for, if its flows can keep that up for a while.
-func (s *stage) offer(links links, flows []*flow) {
-	const lastsSeconds = 0.5
-	s.offered = make([]float64, len(links.gauges))
-	unsent := make([]float64, len(links.gauges))
-	for _, f := range flows {
-		for _, link := range links.crossed(s.seats[f.from], s.seats[f.to]) {
-			s.offered[link] += f.rate
-			if f.filler || s.rehearsing() {
-				unsent[link] = boundless
-			} else if s.started() {
-				unsent[link] += s.left(f)
+// lanes counts the connections that each pair of seats needs, where one will not do. More are tried on a slow path,
+// whose limit may be that of one connection.
+func (s *stage) lanes(flows []*flow) map[ends]uint32 {
+	lanes := map[ends]uint32{}
+	for _, seat := range s.seats {
+		for id := range s.estimator.Troubles(seat.id) {
+			if to := s.seatOf[id]; to != nil {
+				lanes[ends{seat.index, to.index}.sorted()] = 3
 			}
 		}
 	}
-	for link, rate := range s.offered {
-		if unsent[link] < lastsSeconds*rate {
-			s.offered[link] = 0
-		}
-	}
-}
-
-// lanes counts the connections that each pair of seats needs, where one will not do.
-func (s *stage) lanes(flows []*flow) map[ends]uint32 {
-	lanes := map[ends]uint32{}
 	for _, f := range flows {
-		from, to := s.seats[f.from], s.seats[f.to]
-		needed := math.Ceil(f.rate * from.roundTrip[to.id].Seconds() / laneBytes)
-		if p := s.troubledPaths[pair{from.id, to.id}]; p != nil {
-			needed += float64(p.extraLanes)
-		}
-		if needed > 1 {
+		if needed := math.Ceil(f.rate * s.seats[f.from].roundTrip[s.seats[f.to].id].Seconds() / laneBytes); needed > 1 {
 			lanes[f.sorted()] = max(lanes[f.sorted()], uint32(min(needed, mostLanes)))
 		}
 	}

@@ -79,7 +79,7 @@ func (c *Conductor) endStepForRollback(now time.Time) {
 
 func (c *Conductor) describe(now time.Time, v *volunteer) dealer.Peer {
 	return dealer.Peer{
-		ID: v.id, Life: v.last.GetLife(), Address: v.address(), Site: v.site, Link: min(v.up.Sure(), v.down.Sure()),
+		ID: v.id, Life: v.last.GetLife(), Address: v.address(), Site: v.site, Link: min(c.estimator.Up(v.id).Likely, c.estimator.Down(v.id).Likely),
 		Present: v.silence(now) == nil, Quiet: v.IsQuiet(now), Excused: v.quarantined || !c.hasMemory(v), Shift: v.last.GetShift(),
 	}
 }

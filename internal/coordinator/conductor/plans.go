@@ -94,7 +94,7 @@ func (c *Conductor) PlanStored(now time.Time) {
 	oldest := plan.FirstStep
 	for _, s := range c.stages {
 		if oldest = min(oldest, s.step); s.step >= plan.FirstStep {
-			s.endRehearsal(now)
+			s.endRehearsal()
 			s.open(now)
 		}
 	}

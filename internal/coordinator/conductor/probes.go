@@ -6,106 +6,157 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
-// A round that waits on slow uplinks never fills its other links, yet a second download needs all that they can carry.
-// So a link that may be faster than is known, and would hold that download up, is probed with filler while the uploads go on.
+// A probe offers a link filler, so that the estimator has something to go by. Policy asks for some. The pacer adds
+// those that a second download would need, and those that tell which end of a slow flow is at fault.
 
 const (
-	probeFor     = 4 * time.Second
-	probeEvery   = 5 * time.Minute
+	probeFor = 4 * time.Second
+	// A limit that no traffic has met for this long may have gone.
+	staleAfter = 5 * time.Minute
+	// So many links at a time are probed for a second download, each through so many partners.
 	probesAtOnce = 3
 )
 
-// A probe is when one began, and what its link had been proven to carry then.
+// A probe is the last on one link.
 type probe struct {
-	at   time.Time
-	from float64
+	rate             float64
+	beganAt, askedAt time.Time
 }
 
-// isDue reports whether another may follow: soon, if this one taught something.
-func (p probe) isDue(now time.Time, proven float64) bool {
-	const gain = 1.25
-	return now.Sub(p.at) > probeEvery || (now.Sub(p.at) > probeFor+commit.RoundTrips && proven > gain*p.from)
+func (p *probe) isOn(now time.Time) bool {
+	return now.Sub(p.beganAt) < probeFor && now.Sub(p.askedAt) < 2*paceEvery
 }
 
-// isProbed reports whether a link is being overfilled on purpose, or has just been.
-func (v *volunteer) isProbed(now time.Time, way way) bool {
-	return now.Sub(v.probes[way].at) < probeFor+commit.RoundTrips
-}
-
-// probedLinks begins and ends probes, and returns the links that have one.
-func (s *stage) probedLinks(now time.Time) (probed []int) {
-	if !s.started() {
-		return nil
+// probe asks whether a link can carry a rate. Ask at every tick, for as long as the answer matters.
+func (s *stage) probe(now time.Time, seat *seat, way way, rate float64) {
+	if [...]func(uint64) bandwidth.Link{s.estimator.Up, s.estimator.Down}[way](seat.id).Proven < rate {
+		s.fill(now, seat, way, rate)
 	}
-	usefulUp, usefulDown := s.usefulRates()
-	var waiting []int
-	for link, gauge := range s.numbered.gauges[:2*len(s.seats)] {
-		seat, way := s.access(link)
-		needed := s.uploadsTake >= 2*probeFor && seat.isActive() && s.needsProbe(now, seat, way, [2]float64{outbound: usefulUp, inbound: usefulDown}[way])
-		switch since := now.Sub(seat.probes[way].at); {
-		case since < probeFor && needed:
-			probed = append(probed, link)
-		case since < probeFor+2*paceEvery:
-			gauge.Relax()
-		case needed && seat.probes[way].isDue(now, gauge.Proven()):
-			waiting = append(waiting, link)
-		}
-	}
-	slices.SortStableFunc(waiting, func(a, b int) int {
-		return cmp.Compare(s.numbered.gauges[a].Proven(), s.numbered.gauges[b].Proven())
-	})
-	for _, link := range waiting[:max(0, min(len(waiting), probesAtOnce-len(probed)))] {
-		seat, way := s.access(link)
-		seat.probes[way], probed = probe{now, s.numbered.gauges[link].Proven()}, append(probed, link)
-		s.numbered.gauges[link].Probe(now)
-	}
-	return probed
 }
 
-// usefulRates are those beyond which it is not worth knowing more of an owner's uplink, or of any downlink.
-func (s *stage) usefulRates() (up, down float64) {
-	var limits []float64
+// fill keeps a probe on, but for a rest in long rounds.
+func (s *stage) fill(now time.Time, seat *seat, way way, rate float64) {
+	p := &seat.probes[way]
+	if now.Sub(p.beganAt) > max(probeFor, seconds(s.seconds/3)) || p.beganAt.Before(s.openedAt) {
+		p.beganAt = now
+	}
+	p.rate, p.askedAt = rate, now
+}
+
+// probeDoubts compares a flow that is too slow for the deadline with others from and to its ends.
+func (s *stage) probeDoubts(now time.Time) {
 	for _, seat := range s.seats {
-		if up = max(up, seat.up.Proven()/2); seat.isActive() && seat.down.Found() {
-			limits = append(limits, seat.down.Rate())
-		}
-	}
-	if s.repairTakes.Seconds() > s.seconds/4 {
-		up = boundless // a late death is dear, so every owner counts
-	}
-	if len(limits) == 0 {
-		return up, boundless
-	}
-	slices.Sort(limits)
-	return up, limits[len(limits)/2] // not the lowest, which may have been found in a bad moment
-}
-
-func (s *stage) needsProbe(now time.Time, seat *seat, way way, useful float64) bool {
-	const clearly = 0.8
-	switch {
-	case way == outbound:
-		return seat.aggregates() && seat.State() > commit.Uploading && !seat.up.Found() && seat.up.Proven() < useful
-	case seat.down.Found():
-		return seat.down.Rate() < clearly*useful && !seat.down.WasFull(now)
-	case seat.aggregates():
-		useful = max(useful, seat.up.Proven())
-	}
-	return seat.down.Proven() < useful
-}
-
-// probes fill a link through the flows that it shares with owners, the stronger the more.
-func (s *stage) probes(probed []int) (wants []want) {
-	for _, link := range probed {
-		seat, way := s.access(link)
-		for _, f := range s.flowsFrom(seat.index) {
-			if other := s.seats[f.to]; f.back != nil && f.back.results > 0 && s.mayOwn(other) {
-				through := [2]*flow{outbound: f, inbound: f.back}[way]
-				through.filler = true
-				wants = append(wants, s.want(through, min(other.up.Sure(), other.down.Sure()), boundless))
+		for id, unclear := range s.estimator.Troubles(seat.id) {
+			if to := s.seatOf[id]; to != nil && unclear && s.started() {
+				s.fill(now, seat, outbound, s.neededRate())
+				s.fill(now, to, inbound, s.neededRate())
 			}
 		}
 	}
-	return wants
+}
+
+// probeForRepairs uses a round that waits on slow uplinks. It never fills its other links, yet a second download needs
+// all that they can carry. The links that have waited longest go first, and of those the ones that have shown least.
+func (s *stage) probeForRepairs(now time.Time, links links) {
+	if !s.started() || s.uploadsTake < 2*probeFor {
+		return
+	}
+	useful := s.usefulRates(links)
+	var waiting []int
+	for i, link := range links.all[:2*len(s.seats)] {
+		seat, way := s.seats[i/2], way(i%2)
+		rate := useful[way]
+		if way == inbound && seat.aggregates() {
+			rate = max(rate, links.up(seat.index).Proven)
+		}
+		matters := way == inbound || (seat.aggregates() && seat.State() > commit.Uploading)
+		if unknown := !link.Limited || link.Age > staleAfter; seat.isActive() && matters && unknown && link.Proven < rate {
+			waiting = append(waiting, i)
+		}
+	}
+	turn := func(i int) time.Time {
+		if p := s.seats[i/2].probes[i%2]; !p.isOn(now) {
+			return p.beganAt.Add(probeFor)
+		}
+		return time.Time{}
+	}
+	slices.SortStableFunc(waiting, func(a, b int) int {
+		return cmp.Or(turn(a).Compare(turn(b)), cmp.Compare(links.all[a].Proven, links.all[b].Proven))
+	})
+	for _, i := range waiting[:min(len(waiting), probesAtOnce)] {
+		s.fill(now, s.seats[i/2], way(i%2), links.all[i].Pace)
+	}
+}
+
+// usefulRates are, by way, those beyond which it is not worth knowing more of an owner's uplink, or of any downlink.
+func (s *stage) usefulRates(links links) (useful [2]float64) {
+	var limits []float64
+	for _, seat := range s.seats {
+		useful[outbound] = max(useful[outbound], links.up(seat.index).Proven/2)
+		if down := links.down(seat.index); seat.isActive() && down.Limited {
+			limits = append(limits, down.Likely)
+		}
+	}
+	if s.repairTakes.Seconds() > s.seconds/4 {
+		useful[outbound] = boundless // a late death is dear, so every owner counts
+	}
+	slices.Sort(limits)
+	useful[inbound] = append(limits, boundless)[len(limits)/2] // not the lowest, which may have been found in a bad moment
+	return useful
+}
+
+// fillers has each probe fill its link through the strongest owners, and returns the flows that this adds to the round's.
+func (s *stage) fillers(now time.Time, links links) (added []*flow, wants []want) {
+	s.probeDoubts(now)
+	s.probeForRepairs(now, links)
+	between := func(from, to *seat) *flow {
+		f := s.flowBetween(from.index, to.index)
+		if i := slices.IndexFunc(added, func(f *flow) bool { return f.ends == ends{from.index, to.index} }); i >= 0 {
+			f = added[i]
+		} else if f == nil {
+			f = &flow{ends: ends{from.index, to.index}}
+			added = append(added, f)
+		}
+		return f
+	}
+	connect := func(from, to *seat, weight, most float64) {
+		between(to, from) // whichever can dial must know of it
+		f := between(from, to)
+		f.filler, wants = true, append(wants, want{f, weight, most})
+	}
+	strength := func(seat *seat) float64 {
+		return min(links.up(seat.index).Likely, links.down(seat.index).Likely)
+	}
+	strongest := slices.SortedStableFunc(slices.Values(s.seats), func(a, b *seat) int { return cmp.Compare(strength(b), strength(a)) })
+	for i := range 2 * len(s.seats) {
+		seat, way := s.seats[i/2], way(i%2)
+		p, partners := &seat.probes[way], 0
+		neighbourly := s.rehearsing() && seat.site >= 0 && way == outbound
+		if (!p.isOn(now) && !neighbourly) || seat.IsUnheard(now) {
+			continue
+		}
+		for j := range strongest {
+			other := strongest[j]
+			if neighbourly { // the round's own flows may all cross a shared link, which would pass for each peer's own
+				other = s.seats[(seat.index+j)%len(s.seats)]
+			}
+			if other == seat || !other.isActive() || other.address()+seat.address() == "" || (neighbourly && other.site != seat.site) {
+				continue
+			}
+			if neighbourly {
+				connect(seat, other, 1, boundless)
+			} else if way == outbound {
+				connect(seat, other, strength(other), 2*p.rate)
+			} else {
+				connect(other, seat, strength(other), 2*p.rate)
+			}
+			if partners++; partners > probesAtOnce {
+				break
+			}
+		}
+	}
+	return added, wants
 }

@@ -1,231 +1,173 @@
 package conductor
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
+// The links go to one class of traffic after another:
+//
+//  1. what every flow needs to end with the round, and its parts to be in time;
+//  2. parts and means, which are safe the sooner they arrive;
+//  3. stand-ins, and copies for mirrors;
+//  4. results, which mostly wait for the slowest parts, but not in a second download;
+//  5. filler.
+
 const (
-	// Flows with room run this many times faster than the round needs: a contribution that is safe early
-	// survives its peer. Much faster would only fill queues.
-	eagerness = 1.5
-	// Flows that are there to measure run as fast as a repair would like to.
-	curiosity = 12
-	// A flow with room aims to finish within this part of the time that the slowest needs.
-	ahead = 0.7
-	// The round keeps this part of a link, whatever is given to copies, probes and stand-ins.
-	leastLeft = 0.1
-	// The flows of a link that the round waits for weigh this many times as much as the rest.
-	criticalWeight = 16
+	// Flows with room run this many times faster than the round needs. More would only fill queues.
+	eagerness = 3
+	// They fill this part of a link. Frames from many senders arrive at random, and queue long before it is full.
+	eagerPart = 0.85
+	// A flow may take this many times its rate when its sender's uplink turns out to have more.
+	mostBoost = 4
 )
 
-func (s *stage) setRates(now time.Time, links links, flows []*flow, demand []bandwidth.Flow) {
-	rest, extras := s.restTakes.Seconds(), s.shareSpare(now, links, demand)
-	capacities := s.allowances(links, demand)
-	s.hurry(now, links, demand, capacities)
-	s.loads = make([]float64, len(capacities))
-	for _, extra := range extras {
-		for _, link := range extra.Links {
-			s.loads[link] += extra.given / capacities[link]
-		}
+// A want is what one flow would carry besides its own bytes.
+type want struct {
+	*flow
+	bytes, most float64
+}
+
+// A pacing is the division of a stage's links at one moment.
+type pacing struct {
+	bandwidth.Division
+	links links
+}
+
+// give adds a class's rates to its flows'.
+func (p *pacing) give(wants []want, part func(link int) float64) {
+	flows, room := make([]bandwidth.Flow, len(wants)), make([][forecast.MostCrossed]int, len(wants))
+	for i, w := range wants {
+		flows[i] = bandwidth.Flow{Links: p.links.Crossed(&room[i], w.from, w.to), Bytes: w.bytes, Most: w.most}
 	}
-	left := slices.Clone(capacities)
-	for link, needed := range links.seconds(demand) {
-		if s.loads[link] > 0 {
-			left[link] *= max(1-s.loads[link], min(1, needed/rest/bandwidth.Headroom), leastLeft)
-		}
+	for i, rate := range p.Give(flows, part) {
+		wants[i].rate += rate
 	}
-	slowest, safeWithin, critical := s.slowestPace(now), s.safeWithin(now), s.criticalLinks(links, demand)
-	for i, f := range flows {
-		speed, d := float64(eagerness), &demand[i]
-		if (s.rehearsing() && !s.isPipelined()) || s.seats[f.from].isUnproven() || s.seats[f.to].isUnproven() {
-			speed = curiosity
+}
+
+// setRates gives each flow its rate, and returns them all, with those that only carry filler.
+func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*pacing, []*flow) {
+	for _, f := range s.flows {
+		f.rate, f.filler, f.standsInFor = 0, s.rehearsing(), nil
+	}
+	added, fillers := s.fillers(now, links)
+	p := &pacing{links: links, Division: bandwidth.Division{Capacities: s.allowances(now, links), Used: make([]float64, len(links.all))}}
+	hurried := s.round.Attempt() > 1 || (s.rehearsing() && !s.isPipelined())
+	whole := func(int) float64 { return 1 }
+	eager := func(link int) float64 {
+		// A sender keeps its own queue short, and a link that has fallen must be filled to show that it is back.
+		if hurried || (link < 2*len(s.seats) && link%2 == 0) || links.all[link].Cause == bandwidth.Fallen {
+			return 1
 		}
-		if critical[uplink(f.from)] || critical[downlink(f.to)] {
-			d.Bytes *= criticalWeight
-		} else if d.Bytes > 0 && s.started() {
-			d.Bytes += s.haste(now, f, safeWithin)
-		}
+		return eagerPart
+	}
+	// One link that has come to seem very slow must not hold the others back.
+	rest, round := s.restTakes.Seconds(), min(s.seconds, s.deadline.Seconds()/2)
+	var needs, urgent, results []want
+	for i, f := range s.flows {
 		// Even a flow that seems done keeps a trickle: its last frames may have to be sent again.
-		d.Bytes = max(d.Bytes, s.bytes(f.size()+1)/100)
-		d.Most = max(d.Bytes/(ahead*min(rest, slowest)), speed*s.bytes(f.size()+1)/min(s.seconds, slowest))
-	}
-	for i, rate := range bandwidth.Share(left, demand) {
-		flows[i].rate, flows[i].ownRate = rate, rate
-		for _, link := range demand[i].Links {
-			s.loads[link] += rate / capacities[link]
+		size := s.bytes(f.size() + 1)
+		left, early := max(demand[i].Bytes, size/100), min(demand[i].Bytes, s.urgentBytes(f))
+		needs = append(needs, want{f, left, max(left/min(rest, round), early/s.timeLeft(now, f.from))})
+		most := eagerness * size / round
+		if hurried || s.isUnproven(links, f.from) || s.isUnproven(links, f.to) {
+			most = boundless
+		}
+		if early > 0 {
+			urgent = append(urgent, want{f, early, min(most, eagerness*early/paceEvery.Seconds())})
+		} else {
+			results = append(results, want{f, left, min(most/2, size/paceEvery.Seconds())})
 		}
 	}
-	for _, extra := range extras {
-		extra.rate += extra.given
+	if s.rehearsing() {
+		p.give(fillers, func(int) float64 { return 0.2 }) // the rest is filler too, and would leave nothing
 	}
+	p.give(needs, whole)
+	p.give(urgent, eager)
+	p.give(slices.Concat(s.standIns(now), s.copies()), eager)
+	p.give(results, eager)
+	p.give(fillers, whole)
+	return p, slices.Concat(s.flows, added)
 }
 
-// safeWithin is the time, in seconds, within which the members with room should upload the rest. One that dies before
-// then is noticed, and everybody downloads the result again, before the slowest upload is over.
-func (s *stage) safeWithin(now time.Time) float64 {
-	if !s.hasSlack {
-		return math.Inf(1)
-	}
-	within := max(s.seconds-(s.repairTakes+commit.SilentAfter).Seconds(), s.seconds/3)
-	if s.started() {
-		within -= s.elapsed(now).Seconds()
-	}
-	return max(within, commit.RoundTrips.Seconds())
-}
-
-// criticalLinks are the slow members' links for which a round with slack waits. No haste elsewhere may take from them.
-func (s *stage) criticalLinks(links links, demand []bandwidth.Flow) []bool {
-	const nearly = 0.85
-	critical, owns := make([]bool, len(links.gauges)), make([]bool, len(s.seats))
-	for _, slice := range s.slices {
-		owns[slice.Owner] = true
-	}
-	for link, needed := range links.seconds(demand)[:2*len(s.seats)] {
-		seat, way := s.access(link)
-		critical[link] = s.hasSlack && !owns[seat.index] && needed > nearly*[2]time.Duration{outbound: s.uploadsTake, inbound: s.restTakes}[way].Seconds()
-	}
-	return critical
-}
-
-// nameSeeds picks the members that get the result first in a retry, so that they can soon keep it on disk and serve
-// the rest: the keepers and each group's strongest owners, if their downlinks are much faster than the slowest.
-func (s *stage) nameSeeds() {
-	const seedsPerGroup, fasterBy = 2, 4
-	seeds := make([]int, s.groups)
-	for _, seat := range slices.SortedStableFunc(slices.Values(s.seats), func(a, b *seat) int { return cmp.Compare(b.up.Sure(), a.up.Sure()) }) {
-		fast := fasterBy*float64(s.layout.Bytes())/seat.down.Sure() < s.repairTakes.Seconds()
-		if seat.seed = fast && s.mayOwn(seat) && !s.round.IsSettled() && (seat.keeper || seeds[seat.group] < seedsPerGroup); seat.seed {
-			seeds[seat.group]++
+// allowances says how much may be put on each link. No member's estimate can make it late: its links are offered
+// what the deadline needs, and what a probe asks, until they have just been found not to carry that.
+func (s *stage) allowances(now time.Time, links links) []float64 {
+	const margin = 1.25
+	allowances := make([]float64, len(links.all))
+	for i, link := range links.all {
+		if allowances[i] = min(link.Pace, boundless); link.Cause == bandwidth.ThinPath && !link.Full {
+			allowances[i] *= 2 // only one flow pays if that is too much
 		}
+		if i >= 2*len(s.seats) {
+			continue
+		}
+		seat, least := s.seats[i/2], 0.0
+		if p := &seat.probes[i%2]; p.isOn(now) && link.Limited {
+			least = min(p.rate, 2*max(link.Pace, s.neededRate()))
+		}
+		if seat.isActive() && !link.Full {
+			least = max(least, s.neededRate())
+		}
+		allowances[i] = max(allowances[i], margin*least)
 	}
+	return allowances
 }
 
-// urgentBytes are those that others wait for in a retry: parts, means, and the results for seeds.
-func (s *stage) urgentBytes(f *flow) float64 {
-	results := f.results - f.resultsSent
-	if !s.seats[f.to].seed {
-		results = min(results, f.means)
-	}
-	return s.bytes(f.parts - f.partsSent + results)
-}
-
-// slowestPace bounds the time over which flows with room are spread. One link that has come to seem very slow
-// must not hold the others back, least of all near the deadline.
-func (s *stage) slowestPace(now time.Time) float64 {
-	const partOfTimeLeft = 1.0 / 3
+// timeLeft is the time, in seconds, within which a member's parts should have left: half of what it has.
+func (s *stage) timeLeft(now time.Time, seat int) float64 {
 	if !s.started() {
-		s.plannedSeconds = s.seconds
-		return s.deadline.Seconds() * partOfTimeLeft
+		return s.deadline.Seconds() / 2
 	}
-	s.plannedSeconds = cmp.Or(s.plannedSeconds, s.seconds) // an earlier conductor began the round
-	left := (s.deadline - s.elapsed(now)).Seconds()
-	return max(paceEvery.Seconds(), min(s.plannedSeconds, left*partOfTimeLeft))
+	return max(paceEvery, s.round.Due(seat).Sub(now)/2).Seconds()
 }
 
-// allowances says how much of each link the flows may have. A link is filled to the brim only if the round
-// needs that: its estimate may be a little high, and an overflow costs far more than going slower.
-func (s *stage) allowances(links links, demand []bandwidth.Flow) []float64 {
-	const leastPart, slack = 0.8, 1.04
-	capacities := links.capacities()
-	needs, left := bandwidth.Seconds(capacities, demand), paceEvery.Seconds()
-	for link, gauge := range links.gauges[:len(needs)-len(links.paths)] {
-		if gauge != nil && gauge.Found() && !s.isTrickle(gauge) { // a mere guess must not slow the others down
-			left = max(left, needs[link])
-		}
-	}
-	for link, needed := range needs {
-		seat, _ := s.access(link)
-		trying := s.rehearsing() || (seat != nil && (seat.isUnproven() || seat.quarantined))
-		if (s.round.Attempt() > 1 || s.mirroredAll) && s.isUplink(link) && seat.State() == commit.Uploading {
-			continue // until its parts are out, its death would cost another retry
-		}
-		if !trying {
-			capacities[link] *= min(1, max(leastPart, slack*needed/left))
-		}
-	}
-	for link, gauge := range links.gauges[:2*len(s.seats)] {
-		seat, _ := s.access(link)
-		least := s.leastPace(seat)
-		capacities[link] = max(capacities[link], min(least, gauge.PaceAtLeast(least)))
-	}
-	for _, link := range links.paths {
-		capacities[link] = boundless // a slow path only shapes the slices; one flow cannot overflow it, as TCP paces that
-	}
-	return capacities
+// urgentBytes are those that others wait for: parts and means.
+func (s *stage) urgentBytes(f *flow) float64 {
+	return s.bytes(f.partsLeft() + min(f.results-f.resultsSent, f.means))
 }
 
-// leastPace is what a member is sent and may send, whatever its gauges say. An estimate that is too low must
-// not make itself true and get the member dropped.
-func (s *stage) leastPace(seat *seat) float64 {
-	const margin = 1.15
-	switch {
-	case seat.quarantined && !seat.isMember():
-		return retestMargin * s.neededRate()
-	case s.started() && seat.isActive():
-		return margin * s.neededRate()
-	}
-	return 0
+// isUnproven reports whether a peer's links may well be much faster than is believed.
+func (s *stage) isUnproven(links links, seat int) bool {
+	return !s.seats[seat].measured || links.up(seat).Cause == bandwidth.Fallen || links.down(seat).Cause == bandwidth.Fallen
 }
 
-// haste is a flow's extra weight, in bytes. What is urgent in a retry should end as early as it can, and not with the
-// whole second download. And our own pace must never be what makes a member late.
-func (s *stage) haste(now time.Time, f *flow, safeWithin float64) float64 {
-	const leeway, partOfTimeLeft, tail = 1.25, 0.5, 0.03
-	weight := func(bytes, withinSeconds float64) float64 {
-		if bytes > 0 {
-			bytes = max(bytes, tail*s.bytes(f.size())) // a rate that shrank with the bytes would never finish them
+// copies are sent within about a second of their parts' arrival.
+func (s *stage) copies() (wants []want) {
+	for _, f := range s.flows {
+		if f.copies > 0 && s.seats[f.from].isActive() && !s.round.IsSettled() {
+			wants = append(wants, want{f, s.bytes(f.copies), s.bytes(f.copies) / time.Second.Seconds()})
 		}
-		return bytes * max(0, s.restTakes.Seconds()/max(withinSeconds, paceEvery.Seconds())-1)
 	}
-	parts := s.bytes(f.parts - f.partsSent)
-	if s.round.Attempt() > 1 {
-		return weight(parts, min(safeWithin, s.uploadsTake.Seconds())) + weight(s.urgentBytes(f)-parts, leeway*s.urgentTakes.Seconds())
-	}
-	return weight(parts, min(safeWithin, max(s.uploadsTake.Seconds(), partOfTimeLeft*s.round.Due(f.from).Sub(now).Seconds())))
+	return wants
 }
 
-// hurry stops trusting low estimates once a third of a step's time is gone, if it is far behind its plan or would
-// end near the deadline. Each link is then given what it needs to finish well before that, and TCP is left to find out
-// whether it can.
-func (s *stage) hurry(now time.Time, links links, demand []bandwidth.Flow, capacities []float64) {
-	s.hurried = nil
-	within, elapsed := s.slowestPace(now), s.elapsed(now)
-	behind := elapsed.Seconds() > 1.5*s.plannedSeconds+1 && now.Sub(s.retriedAt) > s.repairTakes*3/2
-	pressed := (s.uploadsTake > paceEvery && elapsed+s.uploadsTake > s.deadline*9/10) || now.Add(s.restTakes).After(s.round.HardEnd())
-	if !s.started() || elapsed < s.deadline/3 || (!behind && !pressed) {
-		return
+// ceilings lets the flows of each full uplink share the room that their other links have left.
+func (p *pacing) ceilings(flows []*flow) []float64 {
+	const full = 0.9
+	isHeld := func(f *flow) bool {
+		return p.Used[forecast.Uplink(f.from)] > full*p.Capacities[forecast.Uplink(f.from)]
 	}
-	s.hurried = make([]float64, len(capacities))
-	downloadWithin := max(within, s.round.HardEnd().Sub(now).Seconds()/3)
-	for i, flow := range demand[:len(s.flows)] {
-		parts := min(flow.Bytes, s.bytes(s.flows[i].partsLeft()))
-		for _, link := range flow.Links {
-			s.hurried[link] += parts/within + (flow.Bytes-parts)/min(downloadWithin, s.plannedSeconds)
-		}
-	}
-	for link, gauge := range links.gauges {
-		if gauge != nil {
-			s.hurried[link] = gauge.Doubted(s.hurried[link])
-			capacities[link] = max(capacities[link], s.hurried[link])
-		}
-	}
-}
-
-// urge prepares for a repair in a stage that waits on slow uplinks. Its plain rounds never fill the other
-// links, so their estimates may be far too low for the second download.
-func (s *stage) urge(now time.Time) {
-	const slack = 0.6
-	if s.repairTakes.Seconds() < slack*s.seconds {
-		for _, seat := range s.seats {
-			if seat.down.Urge(now); s.owns(seat) {
-				seat.up.Urge(now)
+	held, ceilings, room := make([]float64, len(p.Used)), make([]float64, len(flows)), new([forecast.MostCrossed]int)
+	for _, f := range flows {
+		if isHeld(f) {
+			for _, link := range p.links.Crossed(room, f.from, f.to) {
+				held[link] += f.rate
 			}
 		}
 	}
+	for i, f := range flows {
+		boost := 1.0
+		if isHeld(f) && f.rate > 0 {
+			boost = mostBoost
+			for _, link := range p.links.Crossed(room, f.from, f.to)[1:] {
+				boost = min(boost, 1+max(0, p.Capacities[link]-p.Used[link])/held[link])
+			}
+		}
+		ceilings[i] = boost * f.rate
+	}
+	return ceilings
 }

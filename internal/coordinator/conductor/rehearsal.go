@@ -6,14 +6,14 @@ import (
 )
 
 const (
-	// A rehearsal waits for newcomers to stop arriving, and ends when the gauges have been steady for a while.
+	// A rehearsal waits for newcomers to stop arriving, and ends when the estimates have been steady for a while.
 	rehearseAfter    = time.Second
 	steadyFor        = 2500 * time.Millisecond
 	longestRehearsal = 15 * time.Second
 	// Filler that is still in the sockets needs this long to get out of the first round's way.
 	drainFor = 1500 * time.Millisecond
-	// Stages share sites and coordinators, and would measure each other.
-	rehearsalsAtOnce = 2
+	// Filler at full speed keeps the coordinators busy too, so stages take turns once this many peers rehearse.
+	rehearsersAtOnce = 128
 	// But however many there are, they take no more turns than this.
 	rehearsalTurns = 8
 )
@@ -22,15 +22,13 @@ const (
 // links as the rounds will use them, and leaves the connections warm.
 type rehearsal struct {
 	rehearsalBeganAt time.Time // zero while there is none
+	rehearsedSeats   int
 	rehearsedPlan    uint64
 	rehearsedAt      time.Time
 	lastIdle         time.Duration // how long the stage waited for its last round to begin
 }
 
 func (s *stage) rehearsing() bool { return !s.rehearsalBeganAt.IsZero() }
-
-// isExploring reports whether the slices are cut to learn about the links. Between steps, a round may begin on them at any moment.
-func (s *stage) isExploring() bool { return s.rehearsing() && s.last == nil }
 
 func (s *stage) isRehearsed() bool {
 	return !s.rehearsing() && (s.last != nil || s.started() || s.rehearsedPlan == s.plan.Version)
@@ -40,25 +38,15 @@ func (s *stage) isRehearsed() bool {
 // whenever the stage has stood idle with a peer that was never measured.
 func (s *stage) rehearse(now time.Time) {
 	if s.started() || s.isPiping() {
-		s.endRehearsal(now)
+		s.endRehearsal()
 		return
 	}
 	if s.rehearsing() {
-		for _, seat := range s.seats {
-			// An owner's downlink fills only as its slice grows, and its slice only as its downlink is proven.
-			// Few lines are slower down than up, so the uplink breaks the circle.
-			seat.down.Expect(now, seat.up.Proven())
-		}
-		gauges, leaping := s.links().gauges, 0
-		for _, gauge := range gauges {
-			if gauge != nil && now.Sub(gauge.LeaptAt()) < steadyFor {
-				leaping++
-			}
-		}
-		steady := now.Sub(latest(s.rehearsalBeganAt, s.openedAt)) > steadyFor && leaping <= len(gauges)/50
+		learning := s.count(func(seat *seat) bool { return now.Sub(s.estimator.LearntAt(seat.id)) < steadyFor })
+		steady := now.Sub(latest(s.rehearsalBeganAt, s.openedAt)) > steadyFor && learning <= len(s.seats)/20
 		if steady || now.Sub(s.rehearsalBeganAt) > s.longestRehearsal() {
 			s.log.Info("rehearsed", "stage", s.index, "plan", s.plan.Version, "took", now.Sub(s.rehearsalBeganAt))
-			s.endRehearsal(now)
+			s.endRehearsal()
 			s.finishRehearsal(now)
 		}
 		return
@@ -68,8 +56,8 @@ func (s *stage) rehearse(now time.Time) {
 	hasTime := s.last == nil || max(idle, s.lastIdle) > rehearseAfter+steadyFor+drainFor // one that is cut short only delays the round
 	if (unmeasured || !s.isRehearsed()) && idle > rehearseAfter && hasTime {
 		s.share(func(all *shared) {
-			if all.rehearsals < max(rehearsalsAtOnce, len(s.stages)/rehearsalTurns) {
-				all.rehearsals, s.rehearsalBeganAt = all.rehearsals+1, now
+			if all.rehearsals < max(rehearsersAtOnce, len(s.volunteers)/rehearsalTurns) {
+				all.rehearsals, s.rehearsedSeats, s.rehearsalBeganAt = all.rehearsals+len(s.seats), len(s.seats), now
 			}
 		})
 	}
@@ -87,22 +75,12 @@ func (s *stage) longestRehearsal() time.Duration {
 	return longestRehearsal / 3
 }
 
-func (s *stage) endRehearsal(now time.Time) {
+func (s *stage) endRehearsal() {
 	if !s.rehearsing() {
 		return
 	}
-	// One that is cut short has shown next to nothing, which must not be taken for all that the links can carry.
-	const leastToLearnFrom = 1500 * time.Millisecond
-	took := now.Sub(s.rehearsalBeganAt)
-	s.share(func(all *shared) { all.rehearsals-- })
-	if s.rehearsalBeganAt = (time.Time{}); took < leastToLearnFrom {
-		return
-	}
-	for _, gauge := range s.links().gauges {
-		if gauge != nil {
-			gauge.Settle()
-		}
-	}
+	s.share(func(all *shared) { all.rehearsals -= s.rehearsedSeats })
+	s.rehearsalBeganAt = time.Time{}
 }
 
 // finishRehearsal takes the figures of a rehearsal that ran its course.
@@ -111,7 +89,7 @@ func (s *stage) finishRehearsal(now time.Time) {
 	for _, seat := range s.seats {
 		if seat.isActive() && seat.hello != nil {
 			seat.measured = true
-			seat.quarantined = seat.contributes() && s.isTrickle(seat.up)
+			seat.quarantined = seat.contributes() && s.isHopeless(s.up(seat))
 		}
 	}
 }

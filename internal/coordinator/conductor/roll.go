@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -108,7 +109,7 @@ func (s *stage) presumesGone(now time.Time, seat *seat) bool {
 // It may carry on unheard under a schedule that it has, but it cannot follow a new one.
 func (s *stage) isLeftBehind(now time.Time, seat *seat) bool {
 	mute := seat.Unreported(now) > commit.SilentAfter && !seat.patient
-	swamped := now.Sub(latest(seat.up.FellAt(), seat.down.FellAt())) < commit.MuteAfter
+	swamped := hasJustFallen(s.up(seat)) || hasJustFallen(s.down(seat))
 	return mute && !swamped && (seat.progress == nil || !seat.Known())
 }
 
@@ -144,3 +145,5 @@ func (s *stage) spareTheMute(now time.Time) {
 		seat.patient = mute > manyMute && isMute(seat) && now.Sub(seat.ReportedAt) < s.deadline
 	}
 }
+
+func hasJustFallen(link bandwidth.Link) bool { return link.Cause == bandwidth.Fallen && link.Full }

@@ -23,7 +23,6 @@ type seat struct {
 	presumedAt time.Time
 	presumed   bool // it is treated as gone, though it has not been silent for long enough to be sure
 	keeper     bool
-	seed       bool         // in a retry, it gets the result before the others
 	full       bool         // it has no room for parts
 	progress   *pb.Progress // under the current schedule
 	progressAt time.Time    // when it last reported any
@@ -44,7 +43,6 @@ type seat struct {
 	allowance   time.Duration // on top of the deadline
 	declinedAt  time.Time     // when the planner last thought about letting it in
 	isNewcomer  bool          // it was left out for having no trainer yet
-	triedAt     time.Time     // when its last retest began
 	doomedAt    time.Time     // since when it has looked unable to make the deadline
 	cuts        int           // from how many
 	cutAt       time.Time     // since when it has been cut from others
@@ -82,11 +80,6 @@ func (s *seat) contributes() bool {
 		return s.Weight() > 0
 	}
 	return !s.weightless
-}
-
-// isSeated reports whether the peer's latest report numbers the seats as this stage does.
-func (s *seat) isSeated() bool {
-	return s.last != nil && s.last.Plan == s.stage.plan.Version && int(s.last.Stage) == s.stage.index
 }
 
 // handIn is what the peer's latest report says of this step, or nil. Nothing is heard of a step that is paused.

@@ -15,14 +15,17 @@ const boundless = 1e15
 
 // situation is the stage as the planner sees it. Its peers are the seats, in their order.
 func (s *stage) situation(now time.Time) planner.Situation {
-	network, guessed := s.network()
+	links := s.links()
 	situation := planner.Situation{
 		Round: forecast.Round{
-			Network: network, Chunks: s.layout.Chunks(), ChunkBytes: s.bytes(1), Notice: commit.SilentAfter.Seconds(),
+			Network: links.Network, Chunks: s.layout.Chunks(), ChunkBytes: s.bytes(1), Notice: commit.SilentAfter.Seconds(),
 			Layout: allreduce.Overlay(s.slices, s.mirrors), Retrying: s.round.IsRetrying(),
 		},
-		Guessed: guessed, MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices,
+		MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices,
 		Begun: s.started() || s.inherited, LastCall: boundless,
+	}
+	for _, link := range links.all {
+		situation.Guessed = append(situation.Guessed, !link.Limited)
 	}
 	var elapsed time.Duration
 	if s.started() {
@@ -67,40 +70,6 @@ func (s *stage) owning(now time.Time, seat *seat) planner.Owning {
 func (s *stage) mayOwn(seat *seat) bool { return seat.isActive() && seat.isFitToOwn() }
 
 func (s *seat) isFitToOwn() bool { return !s.full && !s.relieved && (s.aggregates() || s.hello == nil) }
-
-// network is all that the planner knows of the links, and for each whether it is a guess.
-func (s *stage) network() (n forecast.Network, guessed []bool) {
-	n = forecast.Network{Shared: make([]int, len(s.seats)), Paths: map[forecast.Path]int{}, Busy: make([]float64, 2*len(s.seats))}
-	add := func(links ...bandwidth.Link) (first int) {
-		for _, link := range links {
-			n.Rates, guessed = append(n.Rates, link.Likely), append(guessed, !link.Limited)
-		}
-		return len(n.Rates) - len(links)
-	}
-	seats, shared := make(map[uint64]int, len(s.seats)), map[int]int{}
-	for i, seat := range s.seats {
-		if seats[seat.id], _ = i, add(s.up(seat), s.down(seat)); seat.returning && !s.started() {
-			n.Busy[forecast.Downlink(i)] = float64(s.layout.Bytes()) / n.Rates[forecast.Downlink(i)] // it fetches the last result
-		}
-	}
-	for i, seat := range s.seats {
-		if name, up, down, ok := s.sharedLink(seat); ok {
-			if shared[name] == 0 {
-				shared[name] = add(up, down)
-			}
-			n.Shared[i] = shared[name]
-		}
-		for id, path := range s.paths(seat) {
-			if to, seated := seats[id]; seated && (path.Likely > 0 || s.cutsAreRipe) {
-				n.Paths[forecast.Path{From: i, To: to}] = add(path)
-			}
-		}
-		if len(s.slices) > 0 {
-			n.RoundTrip = max(n.RoundTrip, seat.roundTrip[s.seats[s.slices[0].Owner].id].Seconds())
-		}
-	}
-	return n, guessed
-}
 
 // neededRate is the slowest link that moves the vector within the deadline.
 func (s *stage) neededRate() float64 { return float64(s.layout.Bytes()) / s.deadline.Seconds() }

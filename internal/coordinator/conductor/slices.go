@@ -59,12 +59,6 @@ func (s *stage) reslice(now time.Time, due bool) {
 		s.ownerlessAt = time.Time{}
 		s.adoptCopies(plan)
 	}
-	if !s.started() && plan.Layout != nil {
-		s.hasSlack = true
-		for _, piece := range plan.Layout {
-			s.hasSlack = s.hasSlack && plan.Members[piece.Owner].Served < 0.75*plan.End
-		}
-	}
 	s.setLayout(now, plan.Layout)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -17,22 +18,16 @@ const paceEvery = 250 * time.Millisecond
 // A stage is one pipeline stage at its open step.
 type stage struct {
 	*Conductor
-	layout        vector.Layout // its own, where the conductor's is the longest stage's
-	index         int
-	last          *pb.Receipt
-	recentStarts  map[uint64]time.Time // by step
-	recovering    bool
-	postponed     bool                // others are paced first
-	entangled     bool                // one of its volunteers has a seat in another stage too
-	heard         []*seat             // whose reports it has yet to take in
-	reported      []*pb.Progress_Flow // by seat: scratch for noteProgress
-	ports         map[int]*port       // by site
-	portLagged    map[portSide]int    // for how many samples in a row
-	troubledPaths map[pair]*path
-	numbered      links     // as of the last call to links
-	loads         []float64 // by link: the part of its pace that flows were given
-	offered       []float64 // by link: the rate asked of it
-	churn         churn
+	layout       vector.Layout // its own, where the conductor's is the longest stage's
+	index        int
+	last         *pb.Receipt
+	recentStarts map[uint64]time.Time // by step
+	recovering   bool
+	postponed    bool                // others are paced first
+	entangled    bool                // one of its volunteers has a seat in another stage too
+	heard        []*seat             // whose reports it has yet to take in
+	reported     []*pb.Progress_Flow // by seat: scratch for noteProgress
+	churn        churn
 	rehearsal
 
 	attempt
@@ -45,6 +40,7 @@ type attempt struct {
 	deadline time.Duration
 	openedAt time.Time
 	seats    []*seat
+	seatOf   map[uint64]*seat // by ID
 	groups   int
 	round    *commit.Round
 	ballot   ballot
@@ -71,18 +67,14 @@ type attempt struct {
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
 	inherited              bool // the slices are an earlier conductor's, and bytes may be moving along them
 	mirroredAll            bool // owners have been told to copy everybody's parts
-	hasSlack               bool // the round waits on slow links, and its owners have room
 	cutsAreRipe            bool
 	ownerlessAt            time.Time
 	pacedAt                time.Time
-	plannedSeconds         float64       // how long the step was to take, before it began
-	hurried                []float64     // by link: the rate that it is given in spite of its gauge
 	foretold               time.Duration // how long the round was to take in all, when foretoldAfter members had died
 	foretoldAfter          int
 	outlook                forecast.Forecast // of the layout as it is
 	revisedAt              time.Time
 	uploadsTake            time.Duration // how long the parts that are left take
-	urgentTakes            time.Duration // in a retry: how long those and the means and the seeds' results take
 	restTakes, repairTakes time.Duration // how long the rest takes, and how long sending the result again would
 	seconds                float64       // how long the whole step takes, by the estimates
 }
@@ -102,14 +94,6 @@ func (s *stage) count(counts func(*seat) bool) (count int) {
 		}
 	}
 	return count
-}
-
-// seatOf is nil for a peer that has no seat in this step.
-func (s *stage) seatOf(id uint64) *seat {
-	if i := slices.IndexFunc(s.seats, func(seat *seat) bool { return seat.id == id }); i >= 0 {
-		return s.seats[i]
-	}
-	return nil
 }
 
 // open begins the step after the last receipt, under the plan in force for it.
@@ -135,13 +119,14 @@ func (s *stage) open(now time.Time) {
 		}
 	}
 	s.round = commit.New(s.plan.Version, step, s.deadline, seats)
+	s.seatOf = make(map[uint64]*seat, len(s.seats))
 	for i, seat := range s.seats {
+		s.seatOf[seat.id] = seat
 		seat.Peer = s.round.Peer(i)
 		if seat.hello != nil && now.Sub(latest(seat.ReportedAt, seat.OverheardAt)) < commit.SilentAfter-heartbeatEvery {
 			seat.SparedAt = now
 		}
 	}
-	s.tryLinks(now)
 }
 
 func (s *stage) tick(now time.Time) {
@@ -153,7 +138,6 @@ func (s *stage) tick(now time.Time) {
 	}
 	due := s.isDue(now)
 	if due {
-		s.measure(now)
 		s.rehearse(now)
 	}
 	s.callRoll(now)
@@ -199,14 +183,9 @@ func (s *stage) hearAll(now time.Time) {
 
 // hear takes in a seat's latest report.
 func (s *stage) hear(now time.Time, seat *seat) {
-	if seat.isSeated() {
-		for _, n := range seat.last.Traffic.GetNeighbours() {
-			if int(n.Seat) < len(s.seats) && n.ReceivedBytes > 0 {
-				s.seats[n.Seat].overhear(now.Add(-paceEvery))
-			}
-			if int(n.Seat) < len(s.seats) && s.started() && (n.Stuck || time.Duration(n.GetLagMs())*time.Millisecond > pathLag) {
-				seat.lagsWith(s.seats[n.Seat])
-			}
+	for _, n := range seat.last.Traffic.GetNeighbours() {
+		if s.started() && n != nil && bandwidth.Lag(n) > paceEvery && s.seatOf[n.Id] != nil {
+			seat.lagsWith(s.seatOf[n.Id])
 		}
 	}
 	if s.recovering || s.decided {
@@ -254,7 +233,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 func (s *stage) start(now, at time.Time) {
 	s.round.Start(at)
 	s.firstSlices, s.lastIdle = s.messages(s.slices), at.Sub(s.openedAt)
-	s.endRehearsal(now)
+	s.endRehearsal()
 }
 
 // announce tells the stage's peers the current schedule.
@@ -284,7 +263,6 @@ func (s *stage) announce(now time.Time) {
 // beginRetry forgets the last attempt's results.
 func (s *stage) beginRetry(now time.Time) {
 	s.retriedAt = now
-	s.urge(now)
 	for _, f := range s.flows {
 		f.resultsSent = 0
 	}

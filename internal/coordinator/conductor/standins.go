@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 )
 
 // Slices are cut for the uploads, and a round ends with its slowest flow. So once somebody holds the whole result, it
@@ -41,7 +39,7 @@ func (s *stage) standIns(now time.Time) (wants []want) {
 		bestWorth := 0.0
 		for _, f := range s.flowsFrom(seat.index) {
 			holder := s.seats[f.to]
-			worth := holder.up.Sure() / float64(1+served[f.to])
+			worth := s.up(holder).Likely / float64(1+served[f.to])
 			switch {
 			case f.back == nil || !canServe(holder) || (holder == d.standIn && stalled):
 				continue
@@ -75,26 +73,23 @@ func (s *stage) standIn(f *flow, idle float64) want {
 		}
 	}
 	bytes := s.bytes(int(min(progress.ResultsMissing, uint32(s.layout.Chunks()))))
-	w := s.want(f, bytes, min(idle, bytes/paceEvery.Seconds()))
-	// The downlink's room was measured. By the pace it has none, if it is all given to flows that are stuck.
-	w.Links = slices.DeleteFunc(w.Links, func(link int) bool { return link == downlink(f.to) })
-	return w
+	return want{f, bytes, min(idle, bytes/paceEvery.Seconds())}
 }
 
 // idleDownlink is the rate that the owners leave unused on the link of a member that lacks results, or 0 if that is little.
 func (s *stage) idleDownlink(now time.Time, seat *seat) float64 {
 	const filled, worthUsing = 0.9, 0.25
-	if seat.progress.GetResultsMissing() == 0 || !seat.hasFreshTraffic(now) || now.Sub(seat.jammedAt[inbound]) < commit.QuietAfter {
+	if seat.progress.GetResultsMissing() == 0 || now.Sub(seat.trafficAt) > 2*s.reportEvery() {
 		return 0
 	}
 	received := float64(seat.traffic.ReceivedBytes)
 	for _, n := range seat.traffic.Neighbours {
-		if standIn := seat.download.standIn; standIn != nil && int(n.GetSeat()) == standIn.index {
+		if standIn := seat.download.standIn; standIn != nil && n.GetId() == standIn.id {
 			received -= float64(n.GetReceivedBytes())
 		}
 	}
-	idle := filled*seat.down.Sure() - received/(float64(max(1, seat.traffic.IntervalUs))/1e6)
-	if idle < worthUsing*seat.down.Sure() {
+	idle := filled*s.down(seat).Likely - received/(float64(max(1, seat.traffic.IntervalUs))/1e6)
+	if idle < worthUsing*s.down(seat).Likely {
 		return 0
 	}
 	return idle

@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -45,7 +44,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		}
 		v.pursuit.placed = stage
 		peers = append(peers, checkpoint.Peer{
-			ID: v.id, Address: v.address(), Up: v.up.Sure(), Stage: stage, Silent: !v.serves(now), Standing: v.last.Standing,
+			ID: v.id, Address: v.address(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now), Standing: v.last.Standing,
 		})
 	}
 	last := make([]*pb.Receipt, len(c.stages))
@@ -134,19 +133,16 @@ func (c *Conductor) advise(v *volunteer) *pb.Advice {
 }
 
 func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
-	limit := func(g *bandwidth.Gauge) float64 {
-		if g.Found() {
-			return g.Rate()
+	limit := func(link bandwidth.Link) float64 {
+		if link.Limited {
+			return link.Likely
 		}
 		return math.Inf(1)
 	}
 	way := checkpoint.Cheapest(v.last.Standing, c.census.Advise(v.last.Standing, goal, c.resultBytes()))
-	lag := checkpoint.Lag{Bytes: way.Bytes, ResultBytes: c.resultBytes(), Up: limit(v.up), Down: cmp.Or(v.pursuit.fetch.down(), limit(v.down))}
+	lag := checkpoint.Lag{Bytes: way.Bytes, ResultBytes: c.resultBytes(), Up: limit(c.estimator.Up(v.id)), Down: limit(c.estimator.Down(v.id))}
 	lag.WholeBytes, lag.Attempts = c.census.StateBytes(goal.Stage), v.pursuit.attempts
 	lag.Sourceless = c.census.LeavesBehind(v.last.Standing, way, goal.Stage)
-	if v.measured {
-		lag.Down = max(lag.Down, v.down.Sure())
-	}
 	if way.Start == checkpoint.Holders {
 		lag.StateBytes, lag.Got = way.Source.Snapshot.SizeBytes, v.pursuit.fetch.got()
 	}

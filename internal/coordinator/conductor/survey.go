@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/bandwidth/estimator"
 	"github.com/commonweal/swarmweave/internal/bandwidth/latency"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
@@ -80,7 +81,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	survey.work.MovesAreFree = trial
 	survey.swarm.Holders = c.census.Holders()
 	for _, v := range present {
-		survey.add(v)
+		survey.add(v, c.estimator)
 		v.surveyedLandmarks = len(v.landmarks)
 	}
 	survey.start = survey.previous
@@ -99,16 +100,14 @@ func (c *Conductor) work() placement.Work {
 	}
 }
 
-func (s *Survey) add(v *volunteer) {
+func (s *Survey) add(v *volunteer, links *estimator.Estimator) {
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
-		ID: v.id, Up: v.up.Sure(), Down: v.down.Sure(),
+		ID: v.id, Up: links.Up(v.id).Likely, Down: links.Down(v.id).Likely,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless,
 		JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()),
 	})
-	if v.seat != nil {
-		if p := v.seat.stage.ports[v.site]; p != nil {
-			s.ports[v.id] = placement.Port{Up: min(boundless, v.seat.stage.planned(p.up)), Down: min(boundless, v.seat.stage.planned(p.down))}
-		}
+	if up, down, _ := links.Shared(v.site); up.Limited || down.Limited {
+		s.ports[v.id] = placement.Port{Up: min(boundless, up.Likely), Down: min(boundless, down.Likely)}
 	}
 	for _, address := range slices.Sorted(maps.Keys(v.landmarks)) {
 		hash := fnv.New64()
@@ -212,15 +211,34 @@ func (c *Conductor) notePrediction(survey *Survey) {
 	}
 }
 
-// noteSites names each site after one of its peers, so that the name outlasts the survey.
+// noteSites keeps for each site the name that its peers had, so that what is known of its link outlasts any one of
+// them. A site that is new, or has split off, is named after its first peer.
 func (c *Conductor) noteSites(peers []placement.Peer) {
-	names := map[int]int{}
+	type renaming struct{ site, name int }
+	votes := map[renaming]int{}
+	var renamings []renaming
 	for _, peer := range peers {
-		if _, named := names[peer.Site]; !named {
-			names[peer.Site] = int(peer.ID >> 33)
+		if v := c.volunteers[peer.ID]; v != nil && v.site >= 0 {
+			votes[renaming{peer.Site, v.site}]++
+			renamings = append(renamings, renaming{peer.Site, v.site})
 		}
-		if v := c.volunteers[peer.ID]; v != nil {
-			v.site = names[peer.Site]
+	}
+	slices.SortStableFunc(renamings, func(a, b renaming) int { return votes[b] - votes[a] })
+	for _, peer := range peers {
+		renamings = append(renamings, renaming{peer.Site, int(peer.ID >> 33)})
+	}
+	names, taken := map[int]int{}, map[int]bool{}
+	for _, r := range renamings {
+		if _, named := names[r.site]; !named && !taken[r.name] {
+			names[r.site], taken[r.name] = r.name, true
+		}
+	}
+	for _, peer := range peers {
+		if name, named := names[peer.Site]; c.volunteers[peer.ID] != nil {
+			if !named {
+				name = -1
+			}
+			c.place(c.volunteers[peer.ID], name)
 		}
 	}
 }

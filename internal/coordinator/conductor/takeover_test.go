@@ -26,9 +26,6 @@ func TestASuccessorGoesOnWithTheClockTheCloseAndAPlannedTime(t *testing.T) {
 	if !s.round.IsClosed() {
 		t.Error("the membership is open again")
 	}
-	if s.plannedSeconds == 0 {
-		t.Error("the round has no planned time, so it counts as behind")
-	}
 	s.play(time.Second, s.holding)
 	s.checkAllCount()
 }

@@ -58,7 +58,9 @@ func (v *volunteer) report(now time.Time) (r *pb.Report, next time.Time) {
 // addHello claims a link that is measured already, as there is nothing to measure it with.
 func (v *volunteer) addHello(r *pb.Report) {
 	link := v.access()
-	r.Hello = &pb.Hello{Estimate: &pb.Estimate{Up: link.up * bytesPerMbit, Down: link.down * bytesPerMbit, Measured: true}}
+	r.Hello = &pb.Hello{Estimate: &pb.Estimate{
+		ProvenUp: link.up * bytesPerMbit, ProvenDown: link.down * bytesPerMbit, UpFilled: true, DownFilled: true, Measured: true,
+	}}
 	if v.scene != nil {
 		r.Hello.Schedule = v.scene.Schedule.Schedule
 	}
@@ -116,7 +118,7 @@ func (v *volunteer) traffic(now time.Time) *pb.Traffic {
 			return
 		}
 		bytes := uint32((theirs + mine) * float64(s.Layout.Size(0)) * interval.Seconds() / v.Transfer.Seconds())
-		n := &pb.Traffic_Neighbour{Seat: seat, ReceivedBytes: bytes, DeliveredBytes: bytes, LagMs: new(uint32(1))}
+		n := &pb.Traffic_Neighbour{Id: s.Seats[seat].Id, ReceivedBytes: bytes, OfferedBytes: bytes, DeliveredBytes: bytes, LagMs: new(uint32(1))}
 		if v.readings%roundTripsEvery == 2 {
 			n.RoundTripUs = v.roundTripUs(int(seat))
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
@@ -11,7 +12,6 @@ import (
 // These follow package link.
 const (
 	windowFrames   = 8
-	stuckAfter     = 300 * time.Millisecond
 	unheardAfter   = 3 * time.Second
 	abandonedAfter = 4 * time.Second
 	fullLinkLag    = 50 * time.Millisecond
@@ -19,25 +19,27 @@ const (
 
 // A lane is a peer's connection to one neighbour, and its meter.
 type lane struct {
-	inFlight    int
-	broken      bool // frames from the neighbour were lost, and the member has yet to be told
-	answeredAt  time.Duration
-	unblockedAt time.Duration
+	inFlight   int
+	broken     bool // frames from the neighbour were lost, and the member has yet to be told
+	answeredAt time.Duration
 
 	resets    int    // what was sent before the last one is void
 	flushedIn uint64 // the step
 
-	deliveredBytes, receivedBytes uint32
-	lag                           time.Duration
+	meter         bandwidth.Meter
+	delivered     uint64            // all bytes so far
+	cutBytes      uint64            // those that a cut has swallowed. They are overdue until the neighbour answers again.
+	filled        bandwidth.Reading // by filler, since the last reading
+	receivedBytes uint32
+	lag           *uint32 // the least of the frames sent, in ms
 
 	lastArrival, leastDelay time.Duration // of frames on rough lines
 }
 
-func (l *lane) note(bytes int, lag time.Duration) {
-	if l.receivedBytes == 0 || lag < l.lag {
-		l.lag = lag
+func (l *lane) noteLag(lag time.Duration) {
+	if ms := uint32(lag.Milliseconds()); l.lag == nil || ms < *l.lag {
+		l.lag = &ms
 	}
-	l.receivedBytes += uint32(bytes)
 }
 
 // isAnswered reports whether a ping would come back.
@@ -60,7 +62,8 @@ func (p *peer) receive(from *peer, sent *parcel) {
 	if err != nil {
 		panic(err)
 	}
-	p.lanes[from.index].note(len(sent.bytes), sent.lag)
+	p.lanes[from.index].receivedBytes += uint32(len(sent.bytes))
+	sent.lane.noteLag(sent.lag)
 	if f.Kind.IsPipeline() {
 		p.station.Receive(p.clock(), from.id, f)
 	} else {
@@ -77,9 +80,6 @@ func (p *peer) receive(from *peer, sent *parcel) {
 func (p *peer) tendLanes() {
 	for _, m := range p.w.machines {
 		lane := &p.lanes[m.index]
-		if lane.inFlight < windowFrames {
-			lane.unblockedAt = p.w.now
-		}
 		if m == p.machine || !p.isAnswered(m.peer) {
 			continue
 		}
@@ -87,6 +87,7 @@ func (p *peer) tendLanes() {
 			p.member.Lost(m.id)
 		}
 		lane.answeredAt, lane.broken = p.w.now, false
+		lane.delivered, lane.cutBytes = lane.delivered+lane.cutBytes, 0
 	}
 }
 
@@ -116,11 +117,13 @@ func (p *peer) fill(interval time.Duration) {
 		if load > 1 {
 			rate, lag = rate/load, time.Duration(min(load*load, 20)*float64(fullLinkLag))
 		}
-		bytes := int(rate * interval.Seconds())
-		p.lanes[to.index].deliveredBytes += uint32(bytes)
-		filler := &parcel{lane: &p.lanes[to.index], lag: lag}
+		lane, bytes := &p.lanes[to.index], rate*interval.Seconds()
+		lane.filled = bandwidth.Reading{OfferedBytes: uint64(bytes * max(1, load)), DeliveredBytes: uint64(bytes)}
+		filler := &parcel{lane: lane, lag: lag}
 		p.roughen(to.peer, filler)
-		to.peer.lanes[p.index].note(bytes, filler.lag)
+		lane.noteLag(filler.lag)
+		to.peer.lanes[p.index].receivedBytes += uint32(bytes)
+		p.sender.Note(bytes * max(1, load))
 	}
 }
 
@@ -128,40 +131,46 @@ func (p *peer) fillerRate(to *machine) float64 {
 	if p == nil || p.w.now > p.fillUntil || p.filler[to.index] == 0 || !p.isAnswered(to.peer) {
 		return 0
 	}
-	return p.filler[to.index]
+	return p.filler[to.index] * min(1, p.sender.Budget()/p.fillerSum)
 }
 
 // traffic reads the meters.
 func (p *peer) traffic(interval time.Duration) *pb.Traffic {
 	t := &pb.Traffic{IntervalUs: uint32(interval.Microseconds())}
-	if s := p.member.Schedule(); s != nil {
-		for i, seat := range s.Seats {
-			if n := p.neighbour(i, seat); n != nil {
-				t.Neighbours = append(t.Neighbours, n)
+	var queues []time.Duration
+	for _, m := range p.w.machines {
+		if n := p.neighbour(m); n != nil {
+			if n.LagMs != nil {
+				queues = append(queues, bandwidth.Lag(n))
 			}
+			t.Neighbours = append(t.Neighbours, n)
+			t.ReceivedBytes += uint64(n.ReceivedBytes)
+			t.DeliveredBytes += uint64(n.DeliveredBytes)
 		}
 	}
-	for i := range p.w.machines {
-		t.ReceivedBytes += uint64(p.lanes[i].receivedBytes)
-		t.DeliveredBytes += uint64(p.lanes[i].deliveredBytes)
-		p.lanes[i].receivedBytes, p.lanes[i].deliveredBytes = 0, 0
-	}
+	p.sender.Observe(p.clock(), t, 0, queues)
 	return t
 }
 
-func (p *peer) neighbour(index int, seat *pb.Seat) *pb.Traffic_Neighbour {
-	m := p.w.byID[seat.Id]
-	if m == p.machine || m.id != seat.Id {
-		return nil
+func (p *peer) neighbour(m *machine) *pb.Traffic_Neighbour {
+	lane, roundTrip := &p.lanes[m.index], 2*(p.delay+m.delay)
+	// A frame counts as delivered as it arrives, half a round trip before its acknowledgement would.
+	r := lane.meter.Read(p.clock(), roundTrip/2, lane.delivered)
+	if lane.inFlight >= windowFrames { // so it was offered more than it took
+		r.OfferedBytes = max(r.OfferedBytes, 2*r.DeliveredBytes)
 	}
-	lane := &p.lanes[m.index]
-	stuck, unheard := p.w.now-lane.unblockedAt > stuckAfter, (p.open || m.open) && p.w.now-lane.answeredAt > unheardAfter
-	if lane.receivedBytes+lane.deliveredBytes == 0 && !stuck && !unheard {
-		return nil
+	n := &pb.Traffic_Neighbour{
+		Id: m.id, ReceivedBytes: lane.receivedBytes, WaitedMs: uint32(r.Waited.Milliseconds()), LagMs: lane.lag,
+		OfferedBytes: uint32(r.OfferedBytes + lane.filled.OfferedBytes), DeliveredBytes: uint32(r.DeliveredBytes + lane.filled.DeliveredBytes),
 	}
-	n := &pb.Traffic_Neighbour{Seat: uint32(index), ReceivedBytes: lane.receivedBytes, DeliveredBytes: lane.deliveredBytes, Stuck: stuck, Unheard: unheard}
-	if lane.receivedBytes > 0 {
-		n.LagMs, n.RoundTripUs = new(uint32(lane.lag.Milliseconds())), uint32(2*(p.delay+m.delay).Microseconds())
+	if s := p.member.Schedule(); s != nil && m != p.machine && (p.open || m.open) && p.w.now-lane.answeredAt > unheardAfter {
+		_, n.Unheard = s.Seat(m.id)
+	}
+	lane.receivedBytes, lane.lag, lane.filled = 0, nil, bandwidth.Reading{}
+	if n.ReceivedBytes > 0 {
+		n.RoundTripUs = uint32(roundTrip.Microseconds())
+	} else if n.OfferedBytes+n.DeliveredBytes+n.WaitedMs == 0 && !n.Unheard {
+		return nil
 	}
 	return n
 }

@@ -121,18 +121,18 @@ func (p *peer) transmit(id uint64, f wire.Frame) {
 		sent.bytes[len(sent.bytes)-1-w.IntN(len(f.Payload))] ^= 1 << w.IntN(8)
 	}
 	lane.inFlight++
+	lane.meter.Wrote(p.clock(), len(sent.bytes))
 	landed := false
-	land := func() {
+	land := func(count *uint64) {
 		if !landed {
-			landed = true
+			landed, *count = true, *count+uint64(len(sent.bytes))
 			lane.inFlight--
 			p.wake()
 		}
 	}
 	arrive := func() {
 		to.cross(&to.down, sent, func() {
-			if land(); !to.dead && !sent.isVoid() {
-				lane.deliveredBytes += uint32(len(sent.bytes))
+			if land(&lane.delivered); !to.dead && !sent.isVoid() {
 				to.soon(p.roughen(to, sent), func() { to.receive(p, sent) })
 			}
 		})
@@ -140,9 +140,9 @@ func (p *peer) transmit(id uint64, f wire.Frame) {
 	p.cross(&p.up, sent, func() {
 		if p.dead || w.isCut(p.index, to.index) {
 			to.lanes[p.index].broken = true
-			land()
+			land(&lane.cutBytes)
 		} else if w.travel(p.delay+to.delay, arrive) {
-			land() // and nobody is told
+			land(&lane.delivered) // and nobody is told
 		}
 	})
 }

@@ -46,7 +46,8 @@ type peer struct {
 	pace      *pb.Pace
 	startedAt time.Duration
 
-	pacer     pacing.Pacer
+	sender    pacing.Sender
+	fillerSum float64
 	pumpAt    time.Duration // of the earliest pump on the agenda, or never
 	pumping   bool
 	lanes     [mostMachines]lane
@@ -66,6 +67,7 @@ func (m *machine) boot() {
 	}
 	p := &peer{machine: m, process: w.newProcess(), id: m.id, life: w.Uint64() | 1, pumpAt: never, readAt: w.now, startedAt: w.now}
 	p.member, p.trainer = member.New(m.id, w.chunkValues, m), trainer{peer: p}
+	p.sender.Uplink.FrameBytes = max(w.layout.Size(0), 1000)
 	p.station, p.holder = station.New(m.id, p.life), holder.New(p.clock(), p.member, w.chunkValues, p)
 	if w.isPipelined() && w.chance(0.8) {
 		p.station.Trial(m.computeTakes)
@@ -76,7 +78,7 @@ func (m *machine) boot() {
 	m.peer = p
 	w.say(m.name, "starts (can be dialled: %v, may own: %v)", m.open, m.mayOwn())
 	for i := range p.lanes {
-		p.lanes[i].answeredAt, p.lanes[i].unblockedAt = w.now, w.now
+		p.lanes[i].answeredAt = w.now
 	}
 	for _, other := range w.machines {
 		if other.peer != nil && other != m && w.now > time.Second {
@@ -139,9 +141,6 @@ func (p *peer) report(traffic *pb.Traffic) {
 	if p.archivist != nil {
 		report.Archive = p.archivist.summary()
 	}
-	if traffic != nil && p.station.IsBusy() {
-		traffic.DeliveredBytes, traffic.ReceivedBytes = 0, 0
-	}
 	if digest := report.Progress.GetDigest(); len(digest) > 0 && p.w.now < p.garblingUntil && p.hasWitness() {
 		binary.LittleEndian.PutUint64(digest, p.w.Uint64())
 	}
@@ -193,19 +192,19 @@ func (p *peer) obey(from *term, order *pb.Order) {
 
 func (p *peer) follow(pace *pb.Pace, s *pb.Schedule) {
 	p.pace, p.filler, p.fillUntil = pace, [mostMachines]float64{}, p.w.now+fillerLease
-	flows := make([]pacing.Flow, len(pace.Flows))
-	for i, flow := range pace.Flows {
-		p.w.judge.paced(flow)
-		flows[i] = pacing.Flow{To: s.Seats[flow.Seat].Id, Rate: max(1, float64(flow.Rate)), Ceiling: max(1, float64(flow.Ceiling))}
-		if flow.Flush {
-			p.flush(p.w.running(flows[i].To), s.Step)
+	p.fillerSum = 0
+	for _, flow := range pace.Flows {
+		to := s.Seats[flow.Seat].Id
+		if p.w.judge.paced(flow); flow.Flush {
+			p.flush(p.w.running(to), s.Step)
 		}
 		if flow.Filler {
-			p.filler[p.w.byID[flows[i].To].index] = flows[i].Rate
+			p.filler[p.w.byID[to].index] = float64(flow.Ceiling)
+			p.fillerSum += float64(flow.Ceiling)
 		}
 	}
 	p.member.Heed(p.clock(), pace)
-	p.pacer.Set(p.clock(), max(1, float64(pace.Budget)), flows)
+	p.sender.Follow(p.clock(), s.Seats, 0, pace)
 	p.wake()
 }
 

@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
+)
 
 func (p *peer) wake() { p.pumpIn(0) }
 
@@ -29,12 +33,13 @@ func (p *peer) pump() {
 			p.transmit(to, f)
 		}
 	}
-	able := func(to uint64) bool { return p.member.Owes(to) && p.canSend(to) }
-	flow, wake := p.pacer.Next(now, able)
-	for ; flow != nil; flow, wake = p.pacer.Next(now, able) {
+	able := func(f *pacing.Flow) bool { return p.member.Owes(f.To) && p.canSend(f.To) }
+	flow, wake := p.sender.Next(now, able)
+	for ; flow != nil; flow, wake = p.sender.Next(now, able) {
 		if f, ok := p.member.Next(now, flow.To, nil); ok {
-			// Only the payload is charged, as a real frame's head is next to nothing beside it.
-			p.pacer.Sent(now, flow, len(f.Payload))
+			// Only the payload is charged to the flow, as a real frame's head is next to nothing beside it.
+			p.sender.Sent(now, flow, len(f.Payload))
+			p.sender.Charge(now, float64(len(f.AppendHead(nil))))
 			p.transmit(flow.To, f)
 		}
 	}

@@ -243,6 +243,7 @@ func (t *trainer) handIn(c *call) {
 		p.member.Refuse(p.clock(), step, err)
 	case bound && p.member.HandIn(p.clock(), step, input):
 		w.say(p.name, "hands in %016x for step %d, with weight %g", input.HandIn, step, weight)
+		p.sender.Start(p.clock(), 0)
 		w.judge.handedIn(p, step, input.Contribution, data)
 		w.judge.offered(p, step, input.Contribution, absurd)
 		w.judge.madeBy(p, c, input.Contribution)

@@ -10,7 +10,7 @@ import (
 const (
 	bufferBytes = vector.ChunkValues*vector.ValueBytes + 2048
 	// What a frame's header, head and two TLS records add to its payload, near enough.
-	frameOverheadBytes = 82
+	frameOverheadBytes = 86
 )
 
 var (

@@ -6,23 +6,24 @@ import (
 )
 
 // Flows are paced already, so a connection's congestion control should only stay out of the way. Neither kind
-// always does. CUBIC takes a stray loss for congestion, and starts small after a pause: that starves a thick flow.
-// BBR allows only two round trips' worth in flight, which starves a short path with any queue. It also stalls
-// every ten seconds and spreads a frame out at its own pace, so a slow uplink cannot be kept full.
+// always does. Reno takes a stray loss for congestion, and starts small after a pause: that starves a thick flow.
+// BBR allows only two of its shortest round trips in flight, which starves a flow that meets any longer delay: on a short
+// path, on a line with jitter, or behind somebody else's queue. It also stalls every ten seconds and spreads a frame out
+// at its own pace, so a slow uplink cannot be kept full. CUBIC is Reno here, but that it takes jitter for a queue.
 const (
 	shortPath = 30 * time.Millisecond
-	// A thin flow needs no more than this in flight, which CUBIC allows even at 0.1% loss.
+	// A thin flow needs no more than this in flight, which Reno allows even at 0.1% loss.
 	thinBytes = 48 << 10
-	// BBR gets this long to show what a restart has done.
+	// A connection gets this long to show what a restart has done.
 	restartEvery = time.Second
 )
 
 // A congestion is one connection's congestion control.
 type congestion struct {
 	conn        net.Conn
-	cubic       bool // suits it
-	hasBBR      bool // which a system may refuse, even where it suits
+	reno        bool
 	restartedAt time.Time
+	timeout     time.Duration // the longest
 }
 
 // Tune sets a TCP connection up for paced frames, as far as the system allows: without that things are only slower.
@@ -32,19 +33,20 @@ func tune(conn net.Conn) congestion {
 	setOptions(conn)
 	roundTrip, _ := RoundTrip(conn)
 	c := congestion{conn: conn}
-	c.use(suitsCubic(false, roundTrip, 0, Wish{}))
+	c.bound(roundTrip)
+	c.use(suitsReno(false, kernelInfo{roundTrip: roundTrip}, Wish{}))
 	return c
 }
 
-// suitsCubic reports whether a connection should use CUBIC rather than BBR. A thin flow takes to it between rounds,
+// suitsReno reports whether a connection should use Reno rather than BBR. A thin flow takes to it between rounds,
 // and leaves it at once if it thickens or falls behind.
-func suitsCubic(was bool, roundTrip time.Duration, unsentBytes int, wish Wish) bool {
-	switch inFlight := wish.Rate * roundTrip.Seconds(); {
-	case roundTrip == 0:
+func suitsReno(was bool, seen kernelInfo, wish Wish) bool {
+	switch inFlight := wish.Rate * seen.roundTrip.Seconds(); {
+	case seen.roundTrip == 0:
 		return was
-	case roundTrip < shortPath:
+	case seen.roundTrip < shortPath || seen.lately > 2*seen.roundTrip || (was && seen.lately > seen.roundTrip*3/2):
 		return true
-	case unsentBytes > thinBytes || inFlight > 2*thinBytes:
+	case seen.unsentBytes > thinBytes || inFlight > 2*thinBytes:
 		return false
 	default:
 		return was || (inFlight > 0 && inFlight < thinBytes && !wish.Watch)
@@ -53,26 +55,36 @@ func suitsCubic(was bool, roundTrip time.Duration, unsentBytes int, wish Wish) b
 
 // suit changes the congestion control if the flow calls for that.
 func (c *congestion) suit(seen kernelInfo, wish Wish) {
-	if cubic := suitsCubic(c.cubic, seen.roundTrip, seen.unsentBytes, wish); cubic != c.cubic {
-		c.use(cubic)
+	c.bound(seen.lately)
+	if reno := suitsReno(c.reno, seen, wish); reno != c.reno {
+		c.use(reno)
 	}
 }
 
-func (c *congestion) use(cubic bool) {
-	c.cubic, c.hasBBR = cubic, false
-	if !cubic {
-		c.hasBBR = setCongestionControl(c.conn, "bbr")
-	} else if !setCongestionControl(c.conn, "cubic") {
-		setCongestionControl(c.conn, "reno") // which every user may have
+// bound has the connection carry on within a second of a hiccup, instead of backing off. Behind a long queue it must
+// wait longer, or it would take every packet for lost.
+func (c *congestion) bound(roundTrip time.Duration) {
+	if timeout := (2 * roundTrip).Truncate(time.Second) + time.Second; timeout != c.timeout {
+		c.timeout = timeout
+		setLongestTimeout(c.conn, timeout)
 	}
 }
 
-// restart has BBR find its path's rate anew, by doubling. Left alone it gains a quarter in eight round trips,
-// and after heavy loss it takes the path for a policed one and gains nothing in 48.
-func (c *congestion) restart(now time.Time) {
-	if c.hasBBR && now.Sub(c.restartedAt) > restartEvery {
-		c.restartedAt = now
+// use starts either kind afresh, so that it finds its path's rate by doubling. Beginning BBR is what makes a connection
+// forget its losses. A system that refuses BBR is left with Reno, which every user may have.
+func (c *congestion) use(reno bool) {
+	setCongestionControl(c.conn, "reno")
+	setCongestionControl(c.conn, "bbr")
+	if c.reno = reno; reno {
 		setCongestionControl(c.conn, "reno")
-		c.use(false)
+	}
+}
+
+// restart is for a connection with a stale idea of its path. Left alone, Reno gains a packet in each round trip. BBR gains
+// a quarter in eight, and after heavy loss it takes the path for a policed one and gains nothing in 48.
+func (c *congestion) restart(now time.Time) {
+	if now.Sub(c.restartedAt) > restartEvery {
+		c.restartedAt = now
+		c.use(c.reno)
 	}
 }

@@ -25,7 +25,7 @@ func TestARestartLeavesTheKernelWithTheKindItHad(t *testing.T) {
 		before := inKernel()
 		now = now.Add(2 * restartEvery)
 		c.restart(now)
-		if after := inKernel(); after != before || c.hasBBR != (after == "bbr") {
+		if after := inKernel(); after != before || (c.reno && after != "reno") {
 			t.Errorf("it had %s and has %s, and believes %+v", before, after, c)
 		}
 	}

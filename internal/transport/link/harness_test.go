@@ -129,7 +129,7 @@ func part(chunk int) wire.Frame {
 }
 
 func header(kind byte, size int) []byte {
-	return binary.LittleEndian.AppendUint64(nil, uint64(kind)|uint64(size)<<8)
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, uint64(kind)|uint64(size)<<8), noEcho)
 }
 
 // onLane is a frame as a lane carries it.

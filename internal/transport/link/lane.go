@@ -12,13 +12,14 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
-// On a lane, each frame follows a header: its type, its length in three bytes, and the sender's clock.
+// On a lane, each frame follows a header: its type, its length in three bytes, the sender's clock, and an echo: see meter.
 const (
 	dataFrame = iota
 	pingFrame
 	pongFrame // its header echoes the ping's clock
+	echoFrame // it has nothing but its echo
 
-	headerBytes  = 8
+	headerBytes  = 12
 	largestFrame = 2 << 20
 )
 
@@ -31,7 +32,7 @@ const (
 	mostLetters = 32
 )
 
-// A letter is a small frame, a ping or a pong. It goes out between batches, and is lost if too many wait.
+// A letter is a small frame, a ping, a pong or an echo. It goes out between batches, and is lost if too many wait.
 type letter struct {
 	kind  byte
 	stamp uint32
@@ -146,7 +147,7 @@ func (l *lane) writeBatch(batch *Batch) error {
 	batch.Release()
 	err := l.socket.uncork()
 	if err == nil {
-		l.busySince.Store(0)
+		l.meter.noteWrite(time.Since(l.mesh.born) - time.Duration(l.busySince.Swap(0)))
 	}
 	if l.awaited.Swap(false) {
 		l.mesh.handler.Writable()
@@ -164,6 +165,7 @@ func (l *lane) put(kind byte, stamp uint32, f *wire.Frame) {
 	size := len(l.head) - headerBytes + len(f.Payload)
 	binary.LittleEndian.PutUint32(l.head, uint32(kind)|uint32(size)<<8)
 	binary.LittleEndian.PutUint32(l.head[4:], stamp)
+	binary.LittleEndian.PutUint32(l.head[8:], l.meter.echo())
 	// A corked socket cannot fail, and a closed one fails again in uncork.
 	_, _ = l.tls.Write(l.head)
 	_, _ = l.tls.Write(f.Payload)
@@ -179,17 +181,22 @@ func (l *lane) read() {
 		}
 		now := time.Now()
 		size, stamp := int(binary.LittleEndian.Uint32(header[:])>>8), binary.LittleEndian.Uint32(header[4:])
+		echoUs := binary.LittleEndian.Uint32(header[8:])
 		switch elapsedUs := l.mesh.stamp(now) - stamp; {
 		case header[0] == dataFrame && size <= largestFrame:
-			l.meter.noteTransit(now, elapsedUs)
+			if l.meter.noteHeader(now, elapsedUs, echoUs) {
+				l.enqueue(letter{kind: echoFrame})
+			}
 			if !l.readFrame(size) {
 				return
 			}
 		case header[0] == pingFrame && size == 0:
-			l.meter.noteTransit(now, elapsedUs)
+			l.meter.noteHeader(now, elapsedUs, echoUs)
 			l.enqueue(letter{kind: pongFrame, stamp: stamp})
 		case header[0] == pongFrame && size == 0:
-			l.meter.noteRoundTrip(time.Duration(elapsedUs) * time.Microsecond)
+			l.meter.noteAnswer(time.Duration(elapsedUs)*time.Microsecond, echoUs)
+		case header[0] == echoFrame && size == 0:
+			l.meter.noteAnswer(0, echoUs)
 		default:
 			return
 		}

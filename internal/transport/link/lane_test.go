@@ -14,7 +14,7 @@ import (
 // FuzzLane is what a member of the run may write on a lane.
 func FuzzLane(f *testing.F) {
 	small := onLane(wire.Frame{Kind: wire.Have, Payload: []byte("sets")})
-	f.Add(slices.Concat(header(pingFrame, 0), small, header(pongFrame, 0), small))
+	f.Add(slices.Concat(header(pingFrame, 0), small, header(pongFrame, 0), header(echoFrame, 0), small))
 	f.Add(header(dataFrame, largestFrame))
 	reader, writer := testkit.Must(authority.NewPeer("reader")), testkit.Must(authority.NewPeer("writer"))
 	accept, dial := reader.AcceptRun(), writer.DialPeer(reader.ID)
@@ -27,7 +27,9 @@ func FuzzLane(f *testing.F) {
 			_, _ = tls.Client(far, dial).Write(stream) // the lane may hang up first
 		})
 		handler := &inbox{}
-		newLane(New(t.Context(), reader, handler), near, func(c net.Conn) *tls.Conn { return tls.Server(c, accept) }).read()
+		l := newLane(New(t.Context(), reader, handler), near, func(c net.Conn) *tls.Conn { return tls.Server(c, accept) })
+		l.meter.baseline = &baseline{}
+		l.read()
 		writing.Wait()
 
 		size := 0

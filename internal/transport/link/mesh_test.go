@@ -27,9 +27,23 @@ func TestFramesCrossOneConnectionBothWaysInOrder(t *testing.T) {
 		if !reflect.DeepEqual(to.await(from.id, 3), want) {
 			t.Error("the frames changed")
 		}
-		if r := to.Read(time.Now(), true)[from.id]; r.ReceivedBytes < 3*16<<10 || !r.Timed {
+		if r := to.Read(time.Now(), true)[from.id]; r.ReceivedBytes < 3*16<<10 {
 			t.Errorf("the receiver reads %+v", r)
 		}
+	}
+}
+
+func TestASenderHearsHowLongItsFramesQueuedThoughNothingElseComesBack(t *testing.T) {
+	a, b := newNode(t), newNode(t)
+	a.connectTo(b, 1)
+	time.Sleep(echoWithin)
+	a.Read(time.Now(), false) // the first ping's echo
+	for chunk, began := 0, time.Now(); !a.Read(time.Now(), false)[b.id].Timed; chunk++ {
+		if time.Since(began) > 10*time.Second {
+			t.Fatal("no echo comes")
+		}
+		a.sendTo(b.id, part(chunk))
+		time.Sleep(echoWithin / 4)
 	}
 }
 

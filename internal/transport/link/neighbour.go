@@ -22,6 +22,7 @@ type neighbour struct {
 	letters   []wire.Frame // waiting for a lane
 	lost      bool         // frames may have gone missing, and the handler has not been told
 	roundTrip time.Duration
+	baseline  baseline
 
 	wish      Wish
 	wishedAt  time.Time // the last time
@@ -101,6 +102,7 @@ func (m *Mesh) admit(l *lane) (n *neighbour, admitted bool) {
 	for _, oldest := range n.lanes[:max(0, len(n.lanes)+1-mostLanes)] {
 		oldest.close()
 	}
+	l.meter.baseline = &n.baseline
 	n.lanes, n.awaitedAt = append(n.lanes, l), time.Time{}
 	for _, letter := range n.letters {
 		l.post(letter)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/quick"
 )
 
@@ -24,6 +25,9 @@ type socket struct {
 
 	mu     sync.Mutex
 	corked *[]byte // what is gathered, or nil
+
+	sentMu sync.Mutex // not mu, which a write holds for as long as it waits
+	sent   bandwidth.Meter
 }
 
 func newSocket(conn net.Conn, born time.Time) *socket {
@@ -44,12 +48,31 @@ func (s *socket) heardAt() time.Time { return s.born.Add(time.Duration(s.lastRea
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.written.Add(uint64(len(b)))
 	if s.corked == nil {
-		return s.Conn.Write(b)
+		return s.write(b)
 	}
 	*s.corked = append(*s.corked, b...)
 	return len(b), nil
+}
+
+func (s *socket) write(b []byte) (int, error) {
+	s.written.Add(uint64(len(b)))
+	s.sentMu.Lock()
+	s.sent.Wrote(time.Now(), len(b))
+	s.sentMu.Unlock()
+	return s.Conn.Write(b)
+}
+
+func (s *socket) isIdle() bool {
+	s.sentMu.Lock()
+	defer s.sentMu.Unlock()
+	return s.sent.IsIdle()
+}
+
+func (s *socket) read(now time.Time, roundTrip time.Duration, delivered uint64) bandwidth.Reading {
+	s.sentMu.Lock()
+	defer s.sentMu.Unlock()
+	return s.sent.Read(now, roundTrip, delivered)
 }
 
 // cork gathers all writes until uncork.
@@ -62,7 +85,7 @@ func (s *socket) cork() {
 func (s *socket) uncork() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, err := s.Conn.Write(*s.corked)
+	_, err := s.write(*s.corked)
 	giveBuffer(s.corked)
 	s.corked = nil
 	return err
@@ -83,8 +106,9 @@ type kernelInfo struct {
 	deliveredBytes uint64 // that the other end has acknowledged
 	ackBytes       uint64 // of the packets that only acknowledged
 	unsentBytes    int
-	roundTrip      time.Duration
-	pace           float64 // what it allows itself, in bytes a second; 0 while it has a loss to mend
+	roundTrip      time.Duration // the shortest
+	lately         time.Duration // the round trip as it is now
+	pace           float64       // what it allows itself, in bytes a second; 0 while it has a loss to mend
 }
 
 // holdsBack reports whether the connection has a stale idea of its path, and would be the tail of the round.

@@ -11,17 +11,18 @@ import (
 )
 
 func setOptions(conn net.Conn) {
-	const (
-		tcpRTOMaxMs = 44 // the option's number, since Linux 6.15
-		unsentBytes = 64 << 10
-	)
+	const unsentBytes = 64 << 10
 	control(conn, func(fd int) {
 		// Bytes that wait in the kernel cannot be taken back when a slice moves.
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
-		// After a hiccup, carry on within a second instead of backing off.
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMaxMs, 1000)
 	})
+}
+
+// setLongestTimeout bounds how far the connection backs off.
+func setLongestTimeout(conn net.Conn, timeout time.Duration) {
+	const tcpRTOMaxMs = 44 // the option's number, since Linux 6.15
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMaxMs, int(timeout.Milliseconds())) })
 }
 
 // setCongestionControl reports whether the system has one of that name, and lets this user have it.
@@ -39,6 +40,7 @@ func inspect(conn net.Conn) (info kernelInfo, ok bool) {
 				ackBytes:       ackPacketBytes * uint64(tcp.Segs_out-tcp.Data_segs_out),
 				unsentBytes:    int(tcp.Notsent_bytes),
 				roundTrip:      time.Duration(tcp.Min_rtt) * time.Microsecond,
+				lately:         time.Duration(tcp.Rtt) * time.Microsecond,
 			}, true
 			if tcp.Lost == 0 {
 				info.pace = float64(tcp.Pacing_rate)

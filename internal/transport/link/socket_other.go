@@ -2,7 +2,10 @@
 
 package link
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // The defaults have to do on this system, and it says nothing of a connection.
 
@@ -11,3 +14,5 @@ func setOptions(net.Conn) {}
 func setCongestionControl(net.Conn, string) bool { return false }
 
 func inspect(net.Conn) (kernelInfo, bool) { return kernelInfo{}, false }
+
+func setLongestTimeout(net.Conn, time.Duration) {}

@@ -1,0 +1,187 @@
+package estimator
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth"
+)
+
+const (
+	// A link is full when the bytes that it has fallen behind by would take this long, besides any delay that stood before.
+	// It takes more to believe that it carries far less than it has, or that a path is thin.
+	fullBacklog, fallenBacklog = 60 * time.Millisecond, 500 * time.Millisecond
+	// It counts as full for this long afterwards.
+	fullFor = 4 * time.Second
+	// Flows are paced at this part of a limit, so that no queue stands.
+	headroom = 0.985
+	// A limit is tried again by this much at first, and then by twice as much at each step.
+	firstStep = 0.025
+	// A new pace takes this long to reach the senders and show in their reports.
+	settleTime = 750 * time.Millisecond
+	// The rest between trials doubles, up to this, for as long as they find the same limit.
+	longestRest = 16 * time.Second
+)
+
+// A sample is what all flows across one link did at one moment. Its figures are rates.
+type sample struct {
+	delivered float64
+	// undelivered is what was offered beyond that, by the flows whose delay is put down to this link.
+	undelivered float64
+	queue       time.Duration
+}
+
+// A gauge holds the belief about one direction of one link. Any traffic can raise it, but only bytes that were
+// offered and not delivered can lower it.
+type gauge struct {
+	proven, limit float64 // the limit is 0 until one is found
+	found         float64 // the limit as it was last found
+	best          float64 // the most that it has carried, which tells a fall from a slow line
+	mean, spread  float64 // of the limits found
+	fullAt        time.Time
+	learntAt      time.Time // when the belief last changed by much
+	learnt        float64   // and to what
+
+	recent [4]float64 // the last rates delivered, newest first
+	jam    jam
+	trial  trial
+
+	evidence // of the tick in progress
+}
+
+// A jam is a spell in which a link falls behind.
+type jam struct {
+	since, movedAt time.Time
+	queue          time.Duration // at first
+	backlog        float64       // in bytes
+	rates          []float64     // from each delivery to the next, since a slow link has none in most samples
+}
+
+// A trial offers a link more than its limit, because a paced sender never sees that there is more.
+type trial struct {
+	excess float64
+	queue  time.Duration // as it was before
+	rest   time.Duration
+	nextAt time.Time
+}
+
+// observe takes the link's next sample. A jam must last for patience to be believed.
+func (g *gauge) observe(now time.Time, interval time.Duration, s sample, patience time.Duration) {
+	g.recent = [4]float64{s.delivered, g.recent[0], g.recent[1], g.recent[2]}
+	if rate := g.jam.observe(now, interval, s); rate > 0 && now.Sub(g.jam.since) >= patience && g.isFullAt(rate, patience) {
+		g.find(now, rate)
+		g.jam.backlog, g.jammedAt = 0, now
+	} else if carried := g.carried(); carried > g.proven {
+		if g.proven = carried; g.limit > 0 {
+			g.limit = max(g.limit, carried)
+		}
+	}
+	g.try(now, s.queue)
+	if g.best = max(g.best, g.proven); math.Abs(g.proven-g.learnt) > g.learnt/5 {
+		g.learnt, g.learntAt = g.proven, now
+	}
+}
+
+// isFullAt reports whether a jam at some rate has left enough undelivered.
+func (g *gauge) isFullAt(rate float64, patience time.Duration) bool {
+	needed := fullBacklog + g.jam.queue
+	if rate < 0.8*g.proven || patience == pathPatience {
+		needed = fallenBacklog
+	}
+	return g.jam.backlog > rate*needed.Seconds()
+}
+
+// carried is the mean of the last second, but no more than a burst of late acknowledgements could fake.
+func (g *gauge) carried() float64 {
+	r := g.recent
+	return min((r[0]+r[1]+r[2]+r[3])/4, 1.1*min(r[0]+r[1], r[2]+r[3])/2)
+}
+
+// observe returns what the link carries if it is full, or 0.
+func (j *jam) observe(now time.Time, interval time.Duration, s sample) float64 {
+	if j.backlog += s.undelivered * interval.Seconds(); s.queue <= crowded || j.backlog < 0 {
+		*j = jam{rates: j.rates[:0]}
+		return 0
+	}
+	if j.since.IsZero() { // the link may have fallen in the middle of this sample
+		j.since, j.movedAt, j.queue = now, now, min(s.queue, swamped)
+		return 0
+	}
+	if s.delivered == 0 {
+		return 0
+	}
+	latest := s.delivered * interval.Seconds() / now.Sub(j.movedAt).Seconds()
+	j.rates, j.movedAt = append(j.rates[max(0, len(j.rates)-3):], latest), now
+	// Far lower rates than the rest are those of a stall, or of connections that are still gathering speed.
+	var sum, count float64
+	for _, rate := range j.rates {
+		if rate > 0.6*slices.Max(j.rates) {
+			sum, count = sum+rate, count+1
+		}
+	}
+	if rate := sum / count; count >= 2 && len(j.rates) >= 3 && s.undelivered > 0 {
+		return rate
+	}
+	return 0
+}
+
+// find takes what the link carried while it was full.
+func (g *gauge) find(now time.Time, rate float64) {
+	const same, gain, slowGain = 0.1, 0.3, 0.05
+	change := math.Abs(rate-g.limit) / max(rate, g.limit)
+	if change > same {
+		g.limit, g.trial.rest = rate, 0
+	}
+	if g.trial.excess > 0 || g.trial.rest == 0 {
+		g.trial.rest = min(max(time.Second, 2*g.trial.rest), longestRest)
+	}
+	if g.limit += gain * (rate - g.limit); g.isFallen() {
+		g.trial.rest = min(g.trial.rest, fullFor) // it may be back at any moment
+	}
+	if rate < g.mean/3 || rate > 3*g.mean {
+		g.mean, g.spread = rate, 0
+	}
+	g.mean += slowGain * (rate - g.mean)
+	g.spread += slowGain * (math.Abs(rate-g.mean)/g.mean - g.spread)
+	g.found = g.limit
+	g.proven, g.fullAt, g.trial.excess, g.trial.nextAt = g.limit, now, 0, now.Add(g.trial.rest)
+}
+
+// try raises the pace of a link that carries all that it is given. A queue that grows ends the trial before packets
+// are lost, but takes nothing from the limit.
+func (g *gauge) try(now time.Time, queue time.Duration) {
+	const filled = 0.9
+	switch t := &g.trial; {
+	case t.excess > 0 && queue > t.queue+2*crowded:
+		t.rest = min(max(time.Second, 2*t.rest), longestRest)
+		t.excess, t.nextAt = 0, now.Add(t.rest)
+	case g.limit == 0 || now.Before(t.nextAt):
+	case g.recent[0]+g.recent[1] < 2*filled*g.limit:
+		t.excess = 0
+	case t.excess == 0:
+		t.excess, t.queue, t.nextAt = firstStep+g.spread, queue, now.Add(settleTime)
+	case g.recent[0] > filled*g.limit*(1+t.excess/2):
+		t.excess, t.nextAt = min(1, 2*t.excess), now.Add(settleTime)
+	}
+}
+
+func (g *gauge) isFallen() bool { return g.limit > 0 && g.limit < g.best/2 }
+
+// isAtLimit reports whether a rate is about all that the link is known to carry.
+func (g *gauge) isAtLimit(rate float64) bool { return g.limit > 0 && rate > 0.8*g.limit }
+
+// link describes the gauge. If it has no limit yet, it is like the others, and may have twice what it has carried.
+func (g *gauge) link(now time.Time, others float64, cause bandwidth.Cause) bandwidth.Link {
+	if g.limit == 0 {
+		return bandwidth.Link{Proven: g.proven, Likely: max(g.proven, others), Pace: max(2*g.proven, g.recent[0]+g.recent[1], others)}
+	}
+	if g.isFallen() && cause == bandwidth.Line {
+		cause = bandwidth.Fallen
+	}
+	age := now.Sub(g.fullAt)
+	return bandwidth.Link{
+		Proven: g.proven, Likely: g.limit, Pace: g.limit * (headroom + g.trial.excess),
+		Limited: true, Full: age < fullFor, Spread: g.spread, Age: age, Cause: cause,
+	}
+}

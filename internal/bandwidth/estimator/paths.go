@@ -1,0 +1,119 @@
+package estimator
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth"
+)
+
+const (
+	// One connection is often in trouble for a moment, so a path is believed thin or cut only after this long.
+	pathPatience = 2 * time.Second
+	// A limit that no traffic has borne out for this long is forgotten, as no slice may ever test it again.
+	forgetPathAfter = 5 * time.Minute
+)
+
+// A path is the way from one peer to another. It is kept only once a flow has been slow for no link's fault.
+type path struct {
+	gauge
+	to          *peer
+	usedAt      time.Time // when it last gave trouble, or carried about its limit
+	hasAlibi    bool      // both ends have been clear during its present jam
+	standsSince time.Time // since when nothing has got through; zero if something does
+	stands      bool      // in the tick in progress
+}
+
+func (p *peer) pathTo(to *peer) *path {
+	if i, found := p.findPath(to); found {
+		return p.paths[i]
+	}
+	return nil
+}
+
+func (p *peer) findPath(to *peer) (int, bool) {
+	return slices.BinarySearchFunc(p.paths, to.id, func(path *path, id uint64) int { return cmp.Compare(path.to.id, id) })
+}
+
+func (p *peer) trouble(now time.Time, to *peer) *path {
+	i, found := p.findPath(to)
+	if !found {
+		p.paths = slices.Insert(p.paths, i, &path{to: to})
+	}
+	p.paths[i].to, p.paths[i].usedAt = to, now
+	return p.paths[i]
+}
+
+// explains reports whether a flow's delay is known to be the path's. Otherwise the flows on thin paths, which end
+// last, would be the only witnesses to their ends.
+func (p *path) explains(f *flow) bool {
+	return p != nil && f.lag > crowded && f.delivered > 0 && ((p.hasAlibi && f.lag > swamped) || p.isAtLimit(f.delivered))
+}
+
+// notePath puts down to a flow's path what no link answers for.
+func notePath(now time.Time, f *flow) {
+	p := f.from.pathTo(f.to)
+	if f.culprit == nil || f.rest > max(f.share, swamped) {
+		clear := !slices.ContainsFunc(f.links, func(g *gauge) bool { return g.isJammed(now) }) // or it has lost packets there
+		if p == nil && f.rest > swamped && clear {
+			p = f.from.trouble(now, f.to)
+		}
+		if f.culprit = nil; p != nil && clear {
+			p.queue, p.undelivered = f.rest, f.offered-f.delivered
+			p.hasAlibi = p.hasAlibi || f.hasAlibi
+		}
+	}
+	if p != nil {
+		p.delivered = f.delivered
+	}
+}
+
+// observePaths ends a tick for the paths from one peer.
+func (p *peer) observePaths(now time.Time, interval time.Duration) {
+	p.paths = slices.DeleteFunc(p.paths, func(path *path) bool {
+		if path.observe(now, interval, path.sample, pathPatience); path.queue > crowded || path.isAtLimit(path.delivered) {
+			path.usedAt = now
+		}
+		if path.proven > 1.5*path.found {
+			path.limit = 0 // it was the connection that was in trouble
+		}
+		if path.stands && !p.isShaken(now) && !path.to.isShaken(now) {
+			path.standsSince = cmp.Or(path.standsSince, now)
+		} else {
+			path.standsSince = time.Time{}
+		}
+		path.hasAlibi = path.hasAlibi && path.queue > crowded
+		path.sample, path.stands = sample{}, false
+		return now.Sub(path.usedAt) > forgetPathAfter || (path.limit == 0 && now.Sub(path.usedAt) > fullFor)
+	})
+}
+
+// Paths lists the paths from a peer that have a limit of their own, by the ID at their other end. A cut has a limit of 0.
+func (e *Estimator) Paths(from uint64) iter.Seq2[uint64, bandwidth.Link] {
+	return func(yield func(uint64, bandwidth.Link) bool) {
+		for _, p := range e.peer(from).paths {
+			link := p.link(e.now, 0, bandwidth.ThinPath)
+			if !p.standsSince.IsZero() {
+				link = bandwidth.Link{Limited: true, Full: true, Age: e.now.Sub(p.standsSince), Cause: bandwidth.Cut}
+			}
+			if link.Limited && !yield(p.to.id, link) {
+				return
+			}
+		}
+	}
+}
+
+// Troubles lists the peers to which a flow from this one is slow, or has been. With each it says whether the fault
+// may still lie with either end, for want of other flows to compare it with.
+func (e *Estimator) Troubles(from uint64) iter.Seq2[uint64, bool] {
+	return func(yield func(uint64, bool) bool) {
+		for _, p := range e.peer(from).paths {
+			jammed := !p.jam.since.IsZero() && e.now.Sub(p.jam.since) >= settleTime
+			if (jammed || p.limit > 0) && !yield(p.to.id, jammed && !p.hasAlibi) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package pacing
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	// Filler stops by itself if the conductor stops asking for it.
+	fillerLease = 1500 * time.Millisecond
+	// Peers that fetch get the uplink that the round leaves, and at least this part.
+	fetchShare = 0.15
+)
+
+// A Sender divides one peer's uplink. It finds the budget by itself. The conductor gives each flow of the round a
+// weight, and a ceiling for the links that the sender cannot see.
+type Sender struct {
+	Pacer
+	Uplink Uplink
+	// Limit is the volunteer's own ceiling, or 0.
+	Limit float64
+
+	planned   []Flow
+	fetchers  []uint64
+	filling   map[uint64]bool
+	fillUntil time.Time
+	proven    float64 // what the conductor has seen the uplink carry
+	ackShare  float64 // of each byte received, what acknowledging it costs the uplink
+}
+
+// Follow takes the conductor's pace.
+func (s *Sender) Follow(now time.Time, seats []*pb.Seat, mine int, pace *pb.Pace) {
+	s.planned, s.filling, s.fillUntil = s.planned[:0], map[uint64]bool{}, now.Add(fillerLease)
+	for _, flow := range pace.Flows {
+		if int(flow.Seat) < len(seats) {
+			to := seats[flow.Seat].Id
+			s.planned = append(s.planned, Flow{To: to, Rate: positive(flow.Rate), Ceiling: positive(flow.Ceiling), Phase: allreduce.Turn(mine + int(flow.Seat))})
+			if flow.Filler {
+				s.filling[to] = true
+			}
+		}
+	}
+	if s.proven = positive(pace.Estimate.GetProvenUp()); s.Uplink.usual == 0 && pace.Estimate != nil {
+		s.Uplink.Raise(positive(pace.Estimate.Up))
+	}
+	s.set(now)
+}
+
+func positive(rate float32) float64 {
+	if rate > 1 { // and so not NaN
+		return min(float64(rate), 1e11)
+	}
+	return 1
+}
+
+// Serve says who fetches from this peer.
+func (s *Sender) Serve(now time.Time, fetchers []uint64) {
+	if !slices.Equal(fetchers, s.fetchers) {
+		s.fetchers = fetchers
+		s.set(now)
+	}
+}
+
+// Start begins a round. The last flows of the one before may have been held up elsewhere, and taken for a slow uplink.
+func (s *Sender) Start(now time.Time, frameBytes int) {
+	s.Uplink.Raise(s.proven)
+	s.set(now)
+	s.Begin(now, frameBytes)
+}
+
+// Budget is what all flows and acknowledgements together may put on the uplink.
+func (s *Sender) Budget() float64 {
+	const headroom = 0.985 // below the limiter, which is only a backstop
+	return min(s.Uplink.Budget(), cmp.Or(headroom*s.Limit, math.Inf(1)))
+}
+
+func (s *Sender) set(now time.Time) {
+	if s.Uplink.rate == 0 {
+		s.Uplink.Raise(bandwidth.FirstGuess)
+	}
+	budget, flows := s.Budget(), slices.Clip(s.planned)
+	for _, id := range s.fetchers {
+		flows = append(flows, Flow{To: id, Fetch: true, Rate: fetchShare * budget / float64(len(s.fetchers)), Ceiling: budget})
+	}
+	s.Set(now, budget, flows)
+}
+
+// Fills reports whether a neighbour is to get filler when there is no data for it.
+func (s *Sender) Fills(now time.Time, to uint64) bool {
+	return s.filling[to] && now.Before(s.fillUntil)
+}
+
+// Received makes room for acknowledgements: a line that is ten times as fast down spends a fifth of its uplink on them.
+func (s *Sender) Received(now time.Time, bytes int) { s.Charge(now, s.ackShare*float64(bytes)) }
+
+// Note counts bytes that were sent within the budget, but not through the pacer.
+func (s *Sender) Note(bytes float64) { s.charged += bytes }
+
+// Observe steers the uplink by what the connections have seen, and adds the outcome to that report.
+// It also takes the bytes that only acknowledged others, and how long each flow's packets queued.
+func (s *Sender) Observe(now time.Time, t *pb.Traffic, ackBytes uint64, queues []time.Duration) {
+	const enoughBytes, mostShare, binding = 64 << 10, 0.05, 0.85
+	if t.ReceivedBytes > enoughBytes {
+		s.ackShare += (min(float64(ackBytes)/float64(t.ReceivedBytes), mostShare) - s.ackShare) / 4
+	}
+	sample := s.sample(t, ackBytes)
+	if slices.Sort(queues); len(queues) > 0 {
+		sample.Queue = queues[min(2, len(queues)/6)].Seconds()
+	}
+	sample.Binding = s.charged > binding*s.Budget()*sample.Interval.Seconds()
+	s.charged = 0
+	s.Uplink.Observe(now, sample)
+	s.set(now)
+	t.Uplink = &pb.Traffic_Uplink{Budget: float32(s.Budget()), Full: s.Uplink.IsFull(now), Shared: s.Uplink.IsShared()}
+}
+
+// sample sums up the flows, but for those that are held up far longer than the rest. They wait for some other link.
+func (s *Sender) sample(t *pb.Traffic, ackBytes uint64) Sample {
+	const longerMs = 100
+	var waits []uint32
+	for _, n := range t.Neighbours {
+		if n.OfferedBytes > 0 || n.WaitedMs > 0 {
+			waits = append(waits, n.WaitedMs)
+		}
+	}
+	slices.Sort(waits)
+	common := append(waits, 0)[len(waits)/3]
+	offered, delivered := float64(ackBytes), float64(ackBytes)
+	for _, n := range t.Neighbours {
+		if delivered += float64(n.DeliveredBytes); n.WaitedMs <= 2*common+longerMs {
+			offered += float64(n.OfferedBytes)
+		} else {
+			offered += float64(n.DeliveredBytes)
+		}
+	}
+	interval := time.Duration(max(1, t.IntervalUs)) * time.Microsecond
+	return Sample{
+		Interval: interval, Offered: offered / interval.Seconds(), Delivered: delivered / interval.Seconds(),
+		Waited: float64(common) / 1e3, Witnessed: len(waits) > 2,
+	}
+}

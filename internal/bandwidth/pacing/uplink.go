@@ -1,0 +1,217 @@
+package pacing
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+)
+
+// A sender steers its own uplink, since it has the evidence first. It speeds up until a short queue stands, so that
+// the line is never idle. Bytes that go undelivered set the rate back to what the line carries. A delay alone only
+// trims the pace, and is put to a test: if sending less brings no more bytes out than go in, the queue is not ours.
+// Then it is jitter or a longer route, and is ignored; or, if the line has also slowed, it is somebody else's traffic.
+
+const (
+	// The budget is at least so many frames a second, or most samples would have none. Below that, TCP must do.
+	leastFrames = 8
+	// The queue to hold, in seconds, on a line whose delay is steady. It is longer than a busy receiver's delays.
+	shortQueue = 0.012
+	// A line that delivers less than this part of what it is offered is full.
+	keepingUp = 0.88
+	// Bytes that are overdue by this many seconds more than the queue explains are waiting to be sent again.
+	lossWait = 0.1
+	// A queue is tested by trimming this much. At most twice as much is ever trimmed.
+	testTrim = 0.15
+	// Against other traffic a sender takes this part of its line, or the smaller if it is to give way.
+	fairShare, yieldedShare = 0.55, 0.15
+	// It takes this many samples to tell that there is some, or that it has gone.
+	spell = 6
+	// It then tries the whole line again after this long, since the queue may have been something else.
+	shareFor = 12 * time.Second
+)
+
+// A Sample is what an uplink did in one interval. Its figures are rates.
+type Sample struct {
+	Interval           time.Duration
+	Offered, Delivered float64
+	// In seconds, and common to most flows: the queueing in the network, and how long their oldest bytes are overdue.
+	Queue, Waited float64
+	// Binding says that the sender had more than its budget allowed. Witnessed says that it had several flows.
+	Binding, Witnessed bool
+}
+
+// An Uplink is one sender's belief about its own line.
+type Uplink struct {
+	// Yields makes it give way to other traffic, and not take a fair share.
+	Yields     bool
+	FrameBytes int
+
+	rate, usual float64 // what it carries for us now, and when it is ours alone
+	budget      float64
+	step        float64 // by which the rate grows
+	trim        float64
+	trimmed     int // samples in a row
+
+	// In seconds: the lag that is no queue of ours, the same when the line is ours alone, and how much it jumps about.
+	base, calm, noise float64
+	lastRise          float64
+
+	window              []Sample // the last few, while the line is busy
+	crowding            int      // rises while the line is slow and yet has a queue, and falls while it is not
+	fullAt, sharedUntil time.Time
+}
+
+// Raise has the rate begin at no less than the line is known to carry.
+func (u *Uplink) Raise(rate float64) {
+	if u.rate == 0 {
+		u.step = 1
+	}
+	if rate > u.rate && u.sharedUntil.IsZero() {
+		u.rate, u.budget, u.trim = rate, rate, 0
+	}
+}
+
+// Budget is what may be put on the line now.
+func (u *Uplink) Budget() float64 { return max(float64(leastFrames*u.FrameBytes), u.budget) }
+
+// IsShared reports whether other traffic takes its share of the line.
+func (u *Uplink) IsShared() bool { return !u.sharedUntil.IsZero() }
+
+// IsFull reports whether the line holds the sender back.
+func (u *Uplink) IsFull(now time.Time) bool {
+	const lately = 3 * time.Second
+	return len(u.window) > 1 && u.window[len(u.window)-1].Binding && u.step < testTrim && now.Sub(u.fullAt) < lately
+}
+
+// LogValue shows rates in Mbit/s, and delays in ms.
+func (u *Uplink) LogValue() slog.Value {
+	var last Sample
+	if len(u.window) > 0 {
+		last = u.window[len(u.window)-1]
+	}
+	return slog.StringValue(fmt.Sprintf("delivered %.1f of %.1f, waited %.0f, lag %.0f over %.0f±%.0f, budget %.1f of %.1f, usually %.1f, shared %v",
+		8e-6*last.Delivered, 8e-6*last.Offered, 1e3*last.Waited, 1e3*last.Queue, 1e3*u.base, 1e3*u.noise, 8e-6*u.budget, 8e-6*u.rate, 8e-6*u.usual, u.IsShared()))
+}
+
+// mean is over the latest samples.
+func (u *Uplink) mean(samples int) (offered, delivered float64) {
+	latest := u.window[max(0, len(u.window)-samples):]
+	for _, s := range latest {
+		offered, delivered = offered+s.Offered, delivered+s.Delivered
+	}
+	return offered / float64(len(latest)), delivered / float64(len(latest))
+}
+
+// Observe takes the next sample.
+func (u *Uplink) Observe(now time.Time, s Sample) {
+	const windowSamples = 4
+	behind := s.Witnessed && s.Waited > lossWait && s.Delivered < keepingUp*s.Offered
+	if s.Delivered == 0 || (!s.Binding && !behind) {
+		u.window, u.trimmed = u.window[:0], 0 // a stall, or a sender with little to send, says nothing of the line
+		return
+	}
+	u.window = append(u.window[max(0, len(u.window)+1-windowSamples):], s)
+	if len(u.window) == 1 {
+		return // connections that have been idle are still gathering speed
+	}
+	last := u.window[len(u.window)-2]
+	u.noteLag(s.Queue, last.Queue)
+	offered, delivered := u.mean(2)
+	losing := s.Waited > 2*s.Queue+lossWait
+	if losing { // the buffer holds no more than this, however rough the line has seemed
+		u.noise = min(u.noise, max(0, (s.Queue-u.base)/2-shortQueue)/3+u.noise/2)
+	}
+	target := shortQueue + 3*u.noise
+	if u.IsShared() {
+		u.share(now, delivered, s.Queue < u.calm+target)
+		return
+	}
+	if len(u.window) == windowSamples {
+		const doubt, forget = 0.97, 0.0005
+		offered, delivered := u.mean(windowSamples)
+		u.rate, u.usual = max(u.rate, doubt*delivered), max(u.usual*(1-forget), min(offered, delivered))
+	}
+	if gathering := s.Delivered > last.Delivered/keepingUp; delivered < keepingUp*offered && s.Delivered < s.Offered && !gathering {
+		u.rate, u.step, u.trim, u.trimmed, u.fullAt = min(u.rate, delivered), 0, max(u.trim, testTrim/3), 0, now
+	}
+	switch {
+	case s.Queue-u.base > target:
+		u.drain(now, s, target, delivered)
+	case losing: // packets are lost before any queue shows it, as by a policer
+		u.rate, u.step, u.trim, u.fullAt = min(u.rate, max(delivered, keepingUp*u.rate)), 0, testTrim/2, now
+	default:
+		u.grow(s, target)
+	}
+	// A mistake here is cheap: a queue of our own goes as soon as we take only a share.
+	if u.crowding = max(0, u.crowding-1); delivered < keepingUp*u.usual && s.Queue > u.calm+target {
+		u.crowding += 2
+	}
+	if u.crowding > spell {
+		u.sharedUntil, u.step, u.trim = now.Add(shareFor), 0, 0
+	}
+	// What is too much or too little in the queue is made up within a second.
+	u.budget = u.rate * max(1-2*testTrim, 1-u.trim+target+u.base-s.Queue)
+}
+
+// noteLag counts as noise only a change that is undone at once. A queue grows and shrinks steadily.
+func (u *Uplink) noteLag(lag, last float64) {
+	rise, jump := lag-last, 0.0
+	if rise*u.lastRise < 0 {
+		jump = min(math.Abs(rise), math.Abs(u.lastRise), 2*u.noise+shortQueue)
+	}
+	u.noise, u.lastRise, u.base = u.noise+(2*jump-u.noise)/16, rise, min(u.base, lag)
+}
+
+// grow speeds up ever faster. It begins the more boldly, the rougher the line is, and the more it has carried before.
+func (u *Uplink) grow(s Sample, target float64) {
+	u.rate *= 1 - min(u.trim, testTrim/2)/2 // the queue has gone, so it was ours
+	u.trim, u.trimmed = 0, 0
+	if s.Delivered > keepingUp*u.usual {
+		u.calm = u.base
+	}
+	faster := 1.5
+	if s.Queue-u.base > 0.6*target {
+		faster = 1.1
+	}
+	u.step = min(1, max(faster*u.step, 0.002+u.noise+max(0, keepingUp-u.rate/max(u.usual, u.rate))/20))
+	next := max(u.rate, min(u.rate*(1+u.step), (1.5+2*u.step)*s.Delivered))
+	if !u.fullAt.IsZero() && u.rate < 0.97*u.usual && next > 0.97*u.usual {
+		next, u.step = 0.97*u.usual, 0 // stop first where the limit used to be
+	}
+	u.rate = next
+}
+
+// drain trims the pace ever more, until the queue goes or has been shown not to be ours.
+func (u *Uplink) drain(now time.Time, s Sample, target, carried float64) {
+	if u.step > 0 { // the last few steps were too many
+		_, steady := u.mean(4)
+		u.rate = min(u.rate, max(0.99*carried, steady, u.rate/(1+3*u.step)))
+	}
+	u.step, u.trimmed, u.fullAt = 0, u.trimmed+1, now
+	u.trim = min(2*testTrim, u.trim+(s.Queue-u.base-target)*s.Interval.Seconds()/2+0.003*float64(u.trimmed))
+	offered, delivered := u.mean(3)
+	if u.trimmed < 4 || offered > (1-testTrim)*u.rate || delivered > offered+(u.rate-offered)/3 {
+		return
+	}
+	u.base, u.trim, u.trimmed = s.Queue-target/2, 0, 0
+}
+
+// share holds the rate at our part of the line, whatever the delay, for as long as the other traffic's queue stands.
+func (u *Uplink) share(now time.Time, delivered float64, calm bool) {
+	part := fairShare
+	if u.Yields {
+		part = yieldedShare
+	}
+	if u.crowding--; !calm {
+		u.crowding = spell
+	}
+	u.rate, u.fullAt = min(part*u.usual, delivered/keepingUp), now
+	if u.crowding == 0 || (now.After(u.sharedUntil) && !u.Yields) {
+		if u.rate < keepingUp*part*u.usual {
+			u.usual *= keepingUp // it may be the line that has slowed
+		}
+		u.rate, u.crowding, u.sharedUntil = min(0.97*u.usual, 2*u.rate), 0, time.Time{}
+	}
+	u.budget = u.rate
+}
