@@ -65,7 +65,7 @@ func (l links) explain(round *Round, t *Timeline) *Pace {
 	}
 	switch {
 	case round.WaitS < usual*pace.NeedS+latencyS:
-	case slices.ContainsFunc(t.Events, func(event Event) bool { return event.Kind == "takeover" }):
+	case t.hasTakeover():
 		return &Pace{Kind: "takeover", Text: "a coordinator to take over as conductor", Advice: "The last one's log says why it stopped."}
 	case round.Attempts > 1:
 		return repairAfter(t.Events)
@@ -93,7 +93,7 @@ func (l links) latest(lanes []*Lane) (pace *Pace) {
 		if need := rounded(lateS + l.ownS(seat)); lateS > noticedS && (pace == nil || need > pace.NeedS) {
 			pace = &Pace{Kind: "trainer", Who: whoIs(seat.Id, seat.Name), NeedS: need}
 			pace.Text = fmt.Sprintf("the trainer of %s, which handed in %s after the first", pace.Name, Duration(lateS))
-			pace.Advice = "Give it a smaller batch, or the run a shorter deadline."
+			pace.Advice = "Give it a smaller batch, or the run a global batch or a shorter deadline."
 		}
 	}
 	return pace

@@ -200,6 +200,7 @@ func chunksIn(cut []*pb.Slice) float32 {
 
 // close completes the timeline from the receipt, and the round from the timeline.
 func (t *Timeline) close(round *Round, receipt *pb.Receipt) {
+	t.noteLastHandIns(receipt)
 	t.WaitS = round.WaitS
 	for _, drop := range receipt.Dropped {
 		if i := slices.IndexFunc(t.Lanes, func(lane *Lane) bool { return lane.id == drop.Id }); i >= 0 {
@@ -218,6 +219,24 @@ func (t *Timeline) close(round *Round, receipt *pb.Receipt) {
 		round.Pace = links.explain(round, t)
 	}
 	t.Round, t.Open, t.stage = *round, false, nil
+}
+
+// noteLastHandIns dates those that came after the last glance. On fast links, the round ends as soon as they have come.
+func (t *Timeline) noteLastHandIns(receipt *pb.Receipt) {
+	sawFirst := slices.ContainsFunc(t.Lanes, func(lane *Lane) bool { return lane.HandedInS != nil && *lane.HandedInS == 0 })
+	if !sawFirst || t.hasTakeover() {
+		return
+	}
+	for _, lane := range t.Lanes {
+		counted := func(member *pb.Receipt_Member) bool { return member.Id == lane.id }
+		if lane.HandedInS == nil && slices.ContainsFunc(receipt.Members, counted) {
+			lane.HandedInS = new(t.WaitS)
+		}
+	}
+}
+
+func (t *Timeline) hasTakeover() bool {
+	return slices.ContainsFunc(t.Events, func(event Event) bool { return event.Kind == "takeover" })
 }
 
 // Timeline returns a round in detail, or nil if it is not kept.

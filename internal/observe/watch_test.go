@@ -45,6 +45,12 @@ func TestWhatSetsThePace(t *testing.T) {
 			seat(r, 5).HandedInMs = new(uint32(60_000))
 			r.Work(6)
 		}},
+		{"a trainer that ends the round between two glances", "trainer", "peer-0-9", "handed in 60 s after", func(r *staged.Run) {
+			for i := range 9 {
+				seat(r, i).HandedInMs = new(uint32(0))
+			}
+			r.Work(60)
+		}},
 		{"a repair", "repair", "peer-0-6", "38 s into the round", func(r *staged.Run) {
 			r.Work(38)
 			r.Drop(0, 6, "it died")
