@@ -59,6 +59,8 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [One recipe, and first weights that nobody has to reproduce](41-one-recipe.md)
 - [Honest trainers that were turned away](52-honest-trainers.md)
 - [Other people's training loops, and samples without repeats](65-frameworks.md)
+- [Overlap and local steps](66-overlap-and-local-steps.md)
+- [A global batch with nobody in charge](67-a-global-batch.md)
 - [Strangers, hostile members and home routers](24-hostile-members.md)
 - [Absurd contributions, and steps with too little weight](44-safe-defaults.md)
 - [The organiser's controls, and the volunteer's one line](68-the-organisers-controls.md)

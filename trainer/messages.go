@@ -144,6 +144,8 @@ type Status struct {
 	DownMbit  float64 `json:"down_mbit"`
 	// Connected says that the peer has heard a conductor lately.
 	Connected bool `json:"connected"`
+	// Begun says that some peer has handed in for Step, so that its deadline runs.
+	Begun bool `json:"begun"`
 	// HandedIn says that Step is under way here, and Progress how much of its average has arrived, from 0 to 1.
 	HandedIn bool    `json:"handed_in"`
 	Progress float64 `json:"progress"`

@@ -782,7 +782,9 @@ type Pace struct {
 	// For an owner: the set of seats whose parts it is to copy to its mirrors.
 	MirroredSeats []byte `protobuf:"bytes,9,opt,name=mirrored_seats,json=mirroredSeats,proto3" json:"mirrored_seats,omitempty"`
 	// And after those, everybody else's.
-	MirrorAll     bool `protobuf:"varint,11,opt,name=mirror_all,json=mirrorAll,proto3" json:"mirror_all,omitempty"`
+	MirrorAll bool `protobuf:"varint,11,opt,name=mirror_all,json=mirrorAll,proto3" json:"mirror_all,omitempty"`
+	// Somebody has handed in for the step, so its deadline runs.
+	Begun         bool `protobuf:"varint,110,opt,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +878,13 @@ func (x *Pace) GetMirroredSeats() []byte {
 func (x *Pace) GetMirrorAll() bool {
 	if x != nil {
 		return x.MirrorAll
+	}
+	return false
+}
+
+func (x *Pace) GetBegun() bool {
+	if x != nil {
+		return x.Begun
 	}
 	return false
 }
@@ -2282,7 +2291,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Path\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x02R\x05limitB\a\n" +
-	"\x05_site\"\xf3\x03\n" +
+	"\x05_site\"\x89\x04\n" +
 	"\x04Pace\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12.\n" +
 	"\x05flows\x18\x02 \x03(\v2\x18.swarmweave.v1.Pace.FlowR\x05flows\x123\n" +
@@ -2293,7 +2302,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\acrowded\x18\b \x01(\bR\acrowded\x12%\n" +
 	"\x0emirrored_seats\x18\t \x01(\fR\rmirroredSeats\x12\x1d\n" +
 	"\n" +
-	"mirror_all\x18\v \x01(\bR\tmirrorAll\x1a\xcb\x01\n" +
+	"mirror_all\x18\v \x01(\bR\tmirrorAll\x12\x14\n" +
+	"\x05begun\x18n \x01(\bR\x05begun\x1a\xcb\x01\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x18\n" +

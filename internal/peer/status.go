@@ -31,6 +31,7 @@ func (p *Peer) status() *trainer.Status {
 	if p.member.IsPast(s.Step) {
 		status.Step++
 	} else {
+		status.Begun = p.pace.GetBegun() && p.pace.Serial == s.Serial
 		mine, _ := s.Seat(p.credentials.ID)
 		status.HandedIn, status.Progress, status.Dropped = p.member.HandedIn(s.Step) != 0, p.member.Arrived(), s.Seats[mine].Drop.GetDetail()
 	}

@@ -27,6 +27,7 @@ LARGEST_LOSS = 1e38  # it travels as a float32
 
 # One array or tensor, or a list, tuple or dict of them.
 Tensors = TypeVar("Tensors")
+Result = TypeVar("Result")
 
 
 @dataclass(frozen=True)
@@ -146,18 +147,8 @@ class Peer:
         self, tensors: Tensors, weight: float = 1.0, *, out: Tensors | None = None, step: int = 0
     ) -> futures.Future[Average[Tensors]]:
         """Like `average`, but returns once the tensors are copied. They may then be changed; `out` may not."""
-        finish = self._prepare(tensors, weight, out, step)
-        future: futures.Future[Average[Tensors]] = futures.Future()
-        future.set_running_or_notify_cancel()
+        future = in_background(self._prepare(tensors, weight, out, step))
         self._pending = [future]
-
-        def run() -> None:
-            try:
-                future.set_result(finish())
-            except BaseException as error:
-                future.set_exception(error)
-
-        threading.Thread(target=run, daemon=True).start()  # an executor's thread would hold up the exit after Ctrl-C
         return future
 
     def check_recipe(self, *stages: Json) -> Run:
@@ -250,6 +241,20 @@ class Peer:
                 raise Timeout(f"the peer has waited {self.client.timeout_s:g} s for {what}: see its log. {status}")
             time.sleep(POLL_S)
         return status
+
+
+def in_background(call: Callable[[], Result]) -> futures.Future[Result]:
+    future: futures.Future[Result] = futures.Future()
+    future.set_running_or_notify_cancel()
+
+    def run() -> None:
+        try:
+            future.set_result(call())
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()  # an executor's thread would hold up the exit after Ctrl-C
+    return future
 
 
 def _answers(dir: str | Path, within_s: float = 1) -> bool:

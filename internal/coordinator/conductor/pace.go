@@ -85,7 +85,7 @@ func (s *stage) writePaces(now time.Time, flows []*flow, ceilings []float64) {
 	for _, seat := range s.seats {
 		seat.pace = &pb.Pace{
 			MirroredSeats: mirrored, MirrorAll: all, Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,
-			Estimate: s.remember(seat.volunteer),
+			Begun: s.started(), Estimate: s.remember(seat.volunteer),
 		}
 	}
 	lanes, paced := s.lanes(flows), make([]pb.Pace_Flow, len(flows))

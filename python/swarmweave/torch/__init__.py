@@ -1,7 +1,8 @@
-"""Training with PyTorch: `Optimizer` for a whole model on every peer, `Stage` for a pipeline."""
+"""Training with PyTorch: `Optimizer` or `DiLoCo` for a whole model on every peer, `Stage` for a pipeline."""
 
 from . import causal_lm
 from .activations import activation_bytes
+from .diloco import DiLoCo
 from .optimizer import Optimizer
 from .part import Ends, Part
 from .passes import Loss, Work, mean_loss
@@ -9,6 +10,7 @@ from .sampler import Sampler
 from .stage import Stage
 
 __all__ = [
+    "DiLoCo",
     "Ends",
     "Loss",
     "Optimizer",

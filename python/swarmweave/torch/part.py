@@ -46,6 +46,8 @@ class Part:
         # The coarsest type in which the run's first update computed. It is saved, so that every replica has the same.
         self.arithmetic: str | None = None
         self.max_grad_norm: float | None = None
+        self.settings: dict[str, object] = {}  # whatever else the recipe is to hold
+        self.figures: list[float] = []  # numbers that are averaged along with the gradients
 
     def weights(self) -> dict[str, torch.Tensor]:
         """Names all parameters, frozen ones too, and persistent buffers. The optimizer's come first, in its order."""

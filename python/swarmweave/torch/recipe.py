@@ -60,7 +60,8 @@ def describe(part: Part, stage: int) -> Json:
         | ({"base_name": WRAPPERS.sub("", name)} if WRAPPERS.search(name) else {})
         for name, weight in part.weights().items()
     ]
-    settings = _first_settings[part.optimizer]
+    others = part.settings | {"max_grad_norm": part.max_grad_norm or None}
+    settings = _first_settings[part.optimizer] | {name: _text(v) for name, v in others.items() if v is not None}
     described = {"stage": stage, "tensors": tensors, "extra_values": usage.extra_values(part), "settings": settings}
     return described | {"ring": isinstance(part.module, Ends)}
 
@@ -94,8 +95,6 @@ def _check_usable(part: Part) -> None:
 def _settings(part: Part) -> Iterator[tuple[str, str]]:
     yield "optimizer", type(part.optimizer).__name__
     yield from _groups(part)
-    if part.max_grad_norm:
-        yield "max_grad_norm", _text(float(part.max_grad_norm))
     if len(part.optimizer.param_groups) > 1:
         names = {id(weight): name for name, weight in part.weights().items()}
         for index, group in enumerate(part.optimizer.param_groups):

@@ -1,8 +1,10 @@
 """Keeps a module's weights equal to its stage's. Both wrappers are built on this."""
 
+import contextlib
 import logging
 import time
 from collections.abc import Callable
+from concurrent import futures
 from dataclasses import dataclass
 from typing import Any
 
@@ -10,7 +12,7 @@ from .. import vectors
 from ..client import Pass
 from ..errors import Aborted, BadInput, Dropped, Error, NotSaved, Stale, Timeout, Unavailable
 from ..messages import Json, Receipt
-from ..peer import Peer
+from ..peer import Peer, in_background
 from . import recipe, usage
 from .part import Part
 from .seal import Seal
@@ -40,6 +42,8 @@ class Replica:
         self.peer, self._build = peer, build
         # None while the part holds no whole state, as after an interrupted update. Catching up then loads one.
         self.state: State | None = None
+        self.under_way: futures.Future[Json] | None = None  # between `begin` and `finish`
+        self.answered_at = 0.0  # when the last average arrived, on the monotonic clock
         self._settled: recipe.Dials | None = None  # as the last load or update left them
         self._unavailable_since: float | None = None
         self._last_warning = ""
@@ -50,6 +54,11 @@ class Replica:
         while self.state is None:
             self.catch_up()
         return self.state
+
+    @property
+    def next_step(self) -> int:
+        """The step that the next hand-in is for."""
+        return self.current().step + (2 if self.under_way else 1)
 
     def call(self, op: str, do: Pass | None = None, **request: Any) -> Json:
         """Makes a request that names the state and its history, so that the peer can refuse one of a lost step."""
@@ -79,11 +88,30 @@ class Replica:
 
         Catch up before the next gradient is computed.
         """
+        return self._conclude(lambda: self._pack(weight, loss)())
+
+    def begin(self, weight: float, loss: float | None) -> None:
+        """Is the first half of `step`. The gradients may then change. Call `finish` before any other method."""
+        self.verify()
+        if self.state:
+            self.under_way = in_background(self._pack(weight, loss))
+        else:
+            self.catch_up()
+
+    def finish(self) -> Receipt | None:
+        """Is the second half of `step`."""
+        if not (under_way := self.under_way):
+            return None
+        futures.wait([under_way])
+        self.under_way = None
+        return self._conclude(under_way.result)
+
+    def _conclude(self, average: Callable[[], Json]) -> Receipt | None:
         try:
             self.verify()
             if self.state:
                 self._reloads = 0
-                return self._apply(self._average(self.state.step + 1, weight, loss))
+                return self._apply(average())
         except (Aborted, Dropped, Stale, Unavailable) as error:
             self.tolerate(error)
         self.catch_up()
@@ -121,13 +149,22 @@ class Replica:
                 raise Timeout(f"no step for {self.peer.client.timeout_s:g} s: {error}") from error
             time.sleep(1)
 
-    def _average(self, step: int, weight: float, loss: float | None) -> Json:
-        with self.peer.packed(usage.to_average(self.part), weight, loss) as hand_in:
-            try:
-                return self.call("average", step=step, sketch=self._seal.sketch, **hand_in)
-            except BadInput as error:
-                self.peer.client.call("result", step=step)  # or the trainer would compute it again
-                raise Dropped(f"this peer's gradient is left out: {error}") from error
+    def _pack(self, weight: float, loss: float | None) -> Callable[[], Json]:
+        """Copies the gradients, and returns the call that hands them in and waits for the average."""
+        step, sketch, holding = self.next_step, self._seal.sketch, contextlib.ExitStack()
+        hand_in = holding.enter_context(self.peer.packed(usage.to_average(self.part), weight, loss))
+
+        def average() -> Json:
+            with holding:
+                try:
+                    reply = self.call("average", step=step, sketch=sketch, **hand_in)
+                except BadInput as error:
+                    self.peer.client.call("result", step=step)  # or the trainer would compute it again
+                    raise Dropped(f"this peer's gradient is left out: {error}") from error
+            self.answered_at = time.monotonic()
+            return reply
+
+        return average
 
     def _load(self, reply: Json) -> None:
         state = State(reply["state"]["stage"], reply["state"]["step"], reply.get("history", ""))

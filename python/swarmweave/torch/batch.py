@@ -1,0 +1,117 @@
+"""Gathers a peer's batches into hand-ins: for a global batch, and for computing while a round is under way."""
+
+import time
+from collections.abc import Callable
+
+import torch
+
+from ..messages import Receipt, Status
+from .passes import Loss, mean_loss
+from .replica import Replica
+
+BYTES_PER_VALUE = {"bfloat16": 2, "int8": 1}
+
+
+class Pace:
+    """Says when to hand in, so that all uploads end together and carry the global batch between them.
+
+    Nobody is in charge. Two figures are averaged with the gradients, and from them each peer finds the same time.
+    """
+
+    FIGURES = 2
+
+    def __init__(self, target: float) -> None:
+        self.target = target
+        # From a step's result to the end of the next step's uploads, and when that is. Both are unknown to a newcomer.
+        self._span_s: float | None = None
+        self.due_at: float | None = None
+
+    def figures(self, compute_s: float, upload_s: float) -> list[float]:
+        """The first is this peer's speed over its weight, so its weighted average is the same of the whole swarm."""
+        return [1 / compute_s, compute_s + upload_s if self._span_s is None else self._span_s]
+
+    def follow(self, figures: list[float], total_weight: float, result_at: float) -> None:
+        """Lengthens the last step by the time in which the swarm would have computed what that lacked."""
+        speed, span_s = figures[0] * total_weight, figures[1]
+        self._span_s = max(0, span_s + (self.target - total_weight) / speed) if speed > 0 else 0
+        self.due_at = result_at + self._span_s
+
+    def forget(self) -> None:
+        self._span_s = self.due_at = None
+
+
+class Gatherer:
+    """Sums gradients until they are due. With no `target`, each is due at once."""
+
+    def __init__(self, replica: Replica, target: float | None, overlap_until: int) -> None:
+        self._replica, self._overlap_until = replica, overlap_until
+        self._pace = Pace(target) if target else None
+        self._resumed_at = time.monotonic()
+        self._clear()
+
+    def step(self, weight: float, loss: float | None) -> Receipt | None:
+        """Adds the part's gradients. Returns the receipt of the last step that this applied, if it counted the peer."""
+        replica, receipt, batch_s = self._replica, None, time.monotonic() - self._resumed_at
+        self._add(weight, loss, batch_s)
+        if replica.under_way and (replica.under_way.done() or self._is_full()):
+            receipt = self._conclude(replica.finish)
+        if self._compute_s and not replica.under_way and self._is_due(status := replica.peer.status(), batch_s):
+            total, loss = self._give(status)
+            if replica.next_step < self._overlap_until:
+                replica.begin(total, loss)
+            else:
+                receipt = self._conclude(lambda: replica.step(total, loss))
+        self._resumed_at = time.monotonic()
+        return receipt
+
+    def _is_full(self) -> bool:
+        return not self._pace or self._weight >= self._pace.target
+
+    def _is_due(self, status: Status, batch_s: float) -> bool:
+        if not self._pace or self._is_full() or status.step > self._replica.next_step:
+            return True
+        if self._pace.due_at is None:
+            return status.begun  # to go first would start the deadline for everybody
+        return time.monotonic() + batch_s + _upload_s(status) > self._pace.due_at
+
+    def _conclude(self, decide: Callable[[], Receipt | None]) -> Receipt | None:
+        step = self._replica.current().step + 1
+        receipt = decide()
+        self._replica.catch_up()
+        if not (in_step := self._replica.current().step == step):
+            self._clear()  # no gradient is more than one step old
+        if self._pace and receipt and in_step:
+            total = sum(member.weight for member in receipt.members)
+            self._pace.follow(self._replica.part.figures, total, self._replica.answered_at)
+        elif self._pace:
+            self._pace.forget()
+        return receipt
+
+    def _clear(self) -> None:
+        self._sums: dict[str, torch.Tensor] = {}
+        self._losses: list[Loss] = []
+        self._weight = self._compute_s = 0.0
+
+    def _add(self, weight: float, loss: float | None, batch_s: float) -> None:
+        self._losses += [] if loss is None else [Loss(loss, weight)]
+        self._weight, self._compute_s = self._weight + weight, self._compute_s + batch_s
+        for name, parameter in self._replica.part.parameters().items():
+            if weight and parameter.grad is not None:
+                if name not in self._sums:
+                    self._sums[name] = torch.zeros_like(parameter, dtype=torch.float32)
+                self._sums[name].add_(parameter.grad, alpha=weight)
+
+    def _give(self, status: Status) -> tuple[float, float | None]:
+        """Puts the mean gradients into the part, and returns their weight and their mean loss."""
+        part, weight, loss = self._replica.part, self._weight, mean_loss(self._losses)
+        for name, parameter in part.parameters().items():
+            parameter.grad = self._sums[name].div_(weight).to(parameter.dtype) if name in self._sums else None
+        if self._pace:
+            part.figures = self._pace.figures(self._compute_s, _upload_s(status))
+        self._clear()
+        return weight, loss
+
+
+def _upload_s(status: Status) -> float:
+    megabits = status.values * BYTES_PER_VALUE.get(status.codec, 4) * 8 / 1e6
+    return megabits / status.up_mbit if status.up_mbit else 0

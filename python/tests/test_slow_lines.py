@@ -1,0 +1,214 @@
+"""Overlap, a global batch and local steps each give what one process gets from the samples that the receipts count."""
+
+import collections
+import copy
+import itertools
+import random
+import threading
+import time
+
+import pytest
+import torch
+from torch import nn
+
+import swarmweave
+from swarmweave.torch import DiLoCo, Optimizer
+from swarmweave.torch.batch import Pace
+
+LAST = 14
+SAMPLES = torch.randn(10_000, 2, 4, generator=torch.Generator().manual_seed(0))
+
+
+def new_model(seed=0):
+    model, generator = nn.Sequential(nn.Linear(4, 8), nn.Tanh(), nn.Linear(8, 4)), torch.Generator().manual_seed(seed)
+    for parameter in model.parameters():
+        nn.init.normal_(parameter, std=0.5, generator=generator)
+    model.spare = nn.Parameter(torch.ones(2))
+    return model
+
+
+def loss_of(model, sample):
+    return (model(SAMPLES[sample]) - SAMPLES[sample].flip(1)).square().mean()
+
+
+def adam(model):
+    return torch.optim.AdamW(model.parameters(), lr=0.01, eps=1e-3, weight_decay=0.1)
+
+
+def assert_same(models, reference):
+    for model in models:
+        torch.testing.assert_close(model.state_dict(), models[0].state_dict(), rtol=0, atol=0)
+        torch.testing.assert_close(model.state_dict(), reference.state_dict(), rtol=0, atol=1e-5)
+
+
+def with_a_late_join(swarm, together, peers, train):
+    """Calls `train(peer, seed, pause)` for the peers, and for one that joins once they have paused in step 4."""
+    paused, joined = threading.Event(), threading.Event()
+
+    def pause(step, receipt):
+        if receipt and "cai" in [member.name for member in receipt.members]:
+            joined.set()
+        elif step >= 4 and receipt:
+            paused.set()
+            joined.wait(1.5)
+
+    def late():
+        assert paused.wait(120)
+        return train(swarm.add_peer("cai", timeout_s=120), 1, pause)
+
+    return together(lambda do: do(), [*(lambda peer=peer: train(peer, 0, pause) for peer in peers), late])
+
+
+def counted(swarm):
+    return collections.Counter(member.name for receipt in swarm.receipts() for member in receipt.members)
+
+
+@pytest.mark.parametrize(("global_batch", "overlap_until"), [(None, LAST), (24, 0), (24, LAST)])
+def test_gathered_gradients_count_once_and_are_at_most_one_step_old(swarm_of, together, global_batch, overlap_until):
+    swarm, *peers = swarm_of(None, "ada", "ben", deadline="4s")
+    samples, batches = itertools.count(), collections.defaultdict(list)
+
+    def train(peer, seed, pause):
+        model, name = new_model(seed), peer.dir.name
+        optimizer = Optimizer(peer, model, adam(model), global_batch=global_batch, overlap_until=overlap_until)
+        while optimizer.steps < LAST:
+            batches[name, optimizer.next_step].append((sample := next(samples), optimizer.steps))
+            optimizer.zero_grad()
+            loss_of(model, sample).backward()
+            time.sleep(0.1 if name == "ben" else 0.01)
+            while name == "ben" and optimizer.steps >= 8 and peer.status().step < 12:  # he sleeps through some steps
+                time.sleep(0.1)
+            receipt = optimizer.step()
+            pause(optimizer.steps, receipt)
+        return model
+
+    models = with_a_late_join(swarm, together, peers, train)
+    alone = new_model()
+    optimizer, states, weights, ages = adam(alone), [new_model()], collections.Counter(), set()
+    for receipt in swarm.receipts():
+        assert all(member.weight == len(batches[member.name, receipt.step]) for member in receipt.members)
+        used = [batch for member in receipt.members for batch in batches[member.name, receipt.step]]
+        weights.update({member.name: member.weight for member in receipt.members})
+        optimizer.zero_grad()
+        for sample, on in used:
+            ages.add(receipt.step - 1 - on)
+            own = torch.autograd.grad(loss_of(states[on], sample), list(states[on].parameters())[1:])
+            for parameter, gradient in zip(list(alone.parameters())[1:], own, strict=True):
+                parameter.grad = gradient / len(used) + (0 if parameter.grad is None else parameter.grad)
+        optimizer.step()
+        states.append(copy.deepcopy(alone))
+    assert len(states) == LAST + 1
+    assert_same(models, alone)
+    assert ages == ({0, 1} if overlap_until else {0})
+    assert weights["cai"] > 0
+    assert counted(swarm)["ben"] < LAST
+    assert not global_batch or weights["ada"] > 2 * weights["ben"]
+
+
+@pytest.mark.parametrize("codec", ["float32", "bfloat16", "int8"])
+def test_the_figures_of_a_global_batch_survive_every_codec(swarm_of, monkeypatch, codec):
+    _, ada = swarm_of(None, "ada", codec=codec)
+    monkeypatch.setattr(Pace, "figures", lambda *_: [0.003, 4000.0])
+    model = new_model()
+    optimizer = Optimizer(ada, model, adam(model), global_batch=1)
+    loss_of(model, 0).backward()
+    assert optimizer.step()
+    assert optimizer.part.figures == pytest.approx([0.003, 4000], rel=0.02)
+    assert model.spare.grad is None
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_pace_finds_the_global_batch_again_when_half_the_peers_leave(seed):
+    draw, target = random.Random(seed), 4000
+    peers = [(Pace(target), draw.uniform(0.1, 1), draw.uniform(1, 30)) for _ in range(16)]
+    totals = []
+    for step in range(12):
+        present = peers[: 16 if step < 6 else 8]
+        batches = [max(1, ((pace.due_at or 5) - upload_s) // batch_s) for pace, batch_s, upload_s in present]
+        figures = [pace.figures(n * batch_s, up) for (pace, batch_s, up), n in zip(present, batches, strict=True)]
+        totals.append(total := sum(batches))
+        average = [sum(n * own[i] for n, own in zip(batches, figures, strict=True)) / total for i in range(2)]
+        for pace, *_ in present:
+            pace.follow(average, total, result_at=0)
+    assert totals[2:6] + totals[7:] == pytest.approx([target] * 9, rel=0.02)
+
+
+def diloco_optimizers(model):
+    inner = adam(model)
+    outer = torch.optim.SGD(model.parameters(), lr=0.7, momentum=0.9, nesterov=True)
+    return inner, outer, torch.optim.lr_scheduler.LinearLR(inner, 0.1, total_iters=30)
+
+
+@pytest.mark.filterwarnings("ignore:Detected call of")
+@pytest.mark.parametrize("overlap_until", [0, LAST])
+def test_local_steps_match_a_plain_diloco_through_a_late_join_and_a_mishap(swarm_of, together, overlap_until):
+    swarm, *peers = swarm_of(None, "ada", "ben")
+    samples, phases = itertools.count(), collections.defaultdict(list)
+
+    def train(peer, seed, pause):
+        model, name = new_model(seed), peer.dir.name
+        inner, outer, scheduler = diloco_optimizers(model)
+        optimizer, spoilt = DiLoCo(peer, model, inner, outer, scheduler, local_steps=3, overlap_until=overlap_until), 0
+        while optimizer.steps < LAST:
+            phases[name, optimizer.next_step].append((sample := next(samples), optimizer.steps))
+            if name == "ben" and optimizer.steps >= 10 and not spoilt:
+                spoilt = outer.state[model[0].bias]["momentum_buffer"].add_(1).numel()
+            optimizer.zero_grad()
+            loss_of(model, sample).backward()
+            receipt = optimizer.step()
+            pause(optimizer.steps, receipt)
+        return model
+
+    models = with_a_late_join(swarm, together, peers, train)
+
+    shared = new_model()
+    outer, states, changes = diloco_optimizers(shared)[1], [new_model()], {}
+    workers = {name: (model := new_model(), *diloco_optimizers(model)) for name in ("ada", "ben", "cai")}
+    for receipt in swarm.receipts():
+        for name, (model, inner, _, scheduler) in workers.items():
+            for index, (sample, on) in enumerate(phases[name, receipt.step]):
+                if index % 3 == 0:  # after a mishap, the local steps are taken again
+                    model.load_state_dict(states[on].state_dict())
+                    for parameter, change in zip(model.parameters(), changes.get((name, on + 1), []), strict=False):
+                        parameter.data -= change if on + 1 < receipt.step else 0
+                    start = copy.deepcopy(model)
+                    while scheduler.last_epoch < 3 * (receipt.step - 1):
+                        scheduler.step()
+                inner.zero_grad()
+                loss_of(model, sample).backward()
+                inner.step()
+                scheduler.step()
+                pairs = zip(start.parameters(), model.parameters(), strict=True)
+                changes[name, receipt.step] = [before.data - after.data for before, after in pairs]
+        total = sum(member.weight for member in receipt.members)
+        for index, parameter in enumerate(shared.parameters()):
+            parameter.grad = sum(m.weight / total * changes[m.name, receipt.step][index] for m in receipt.members)
+        outer.step()
+        states.append(copy.deepcopy(shared))
+    assert len(states) == LAST + 1
+    assert_same(models, shared)
+    assert counted(swarm)["cai"] > 0
+
+
+def test_local_steps_and_their_settings_are_in_the_recipe(swarm_of):
+    _, ada, eve = swarm_of(None, "ada", "eve")
+    DiLoCo(ada, model := new_model(), *diloco_optimizers(model), local_steps=3)
+    _, outer, _ = diloco_optimizers(model := new_model())
+    with pytest.raises(swarmweave.WrongRecipe, match="local_steps is 4 in place of 3"):
+        DiLoCo(eve, model, *diloco_optimizers(model), local_steps=4)
+    with pytest.raises(swarmweave.WrongRecipe, match=r"inner\.optimizer is SGD in place of AdamW"):
+        DiLoCo(eve, model, torch.optim.SGD(model.parameters()), outer, local_steps=3)
+
+
+def test_status_names_a_slow_trainer(swarm_of, together):
+    swarm, *peers = swarm_of(None, "ada", "ben", "eve")
+
+    def train(peer):
+        optimizer = Optimizer(peer, model := new_model(), adam(model))
+        while optimizer.steps < 2:
+            loss_of(model, ord(peer.dir.name[0])).backward()
+            time.sleep(5 if peer.dir.name == "eve" else 0)
+            optimizer.step()
+
+    together(train, peers)
+    assert "the trainer of eve" in swarmweave.daemon.run("status", dir=swarm.dir / "coordinator-0")
