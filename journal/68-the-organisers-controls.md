@@ -31,6 +31,14 @@ mean nothing with several groups, and make each saved state depend on when its t
 step's factor, the trainer applies it around that one update, and the receipt's history covers it. A trainer that replays
 five steps across two changes and a failover ends on the same bytes as one that took them, and as one process.
 
+**Under faults.** A throwaway script ran five PyTorch trainers and three coordinators for 150 s at a time, and at random
+paused, resumed, set, killed the leader, replaced a volunteer or had a trainer sleep; also in the middle of a pause. Two runs
+were data-parallel, and five were pipelines of two stages. In all seven, with 98 pauses and 50 kills, replicas agreed after every
+step, no paused step was decided, and every receipt had the factor that the command had announced for it. Six ended with every trainer on the announced last step.
+In the other, a stage lost all its volunteers, and there was no archive. The likely cause showed in a later run, in which the script spared a stage's last
+replica: peers that have left keep their seats for a while, so newcomers went to the other stage, and left one against five. That is not mended.
+The simulator has no story with controls.
+
 ## The loss, and who gave what
 
 The loss goes with the hand-in into the receipt, so every coordinator has it, and a restart loses only the older part of the curve.
