@@ -11,8 +11,6 @@ const mostLosses = 500
 
 // Learning is how the training itself goes. Its samples are the weights of the first stage's hand-ins.
 type Learning struct {
-	// Unit is what a weight of 1 stands for: "samples", or in a pipeline "microbatches".
-	Unit string `json:"unit"`
 	// Samples are those of the rounds that the record has seen.
 	Samples     float64 `json:"samples"`
 	SamplesPerS float64 `json:"samples_per_s"`
@@ -40,10 +38,7 @@ func (r *Record) learn(round *Round, receipt *pb.Receipt) {
 }
 
 func (r *Record) learning(verdict string) Learning {
-	learning := Learning{Unit: "samples", Samples: r.samples, Losses: slices.Clone(r.lossCurve)}
-	if r.settings.Pipeline.GetMicrobatches() > 0 {
-		learning.Unit = "microbatches"
-	}
+	learning := Learning{Samples: r.samples, Losses: slices.Clone(r.lossCurve)}
 	if verdict == Healthy || verdict == Strained {
 		learning.SamplesPerS = r.samplesPerS()
 	}

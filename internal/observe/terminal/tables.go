@@ -41,7 +41,7 @@ func Run(to io.Writer, o observe.Overview) error {
 		fmt.Fprintf(to, "The loss was %.4g in step %d.\n", losses[len(losses)-1].Loss, losses[len(losses)-1].Step)
 	}
 	if l := o.Learning; l.SamplesPerS > 0 {
-		fmt.Fprintf(to, "It trains on %s %s a second.\n", observe.Figure(l.SamplesPerS), l.Unit)
+		fmt.Fprintf(to, "It trains on %s samples a second.\n", observe.Figure(l.SamplesPerS))
 	}
 	if p := o.Pacing; p != nil {
 		fmt.Fprintf(to, "Step %d waited for stage %d: %s.\n%s\n", p.Step, p.Stage, p.Pace.Text, p.Pace.Advice)

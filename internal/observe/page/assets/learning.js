@@ -1,13 +1,12 @@
 // How the training goes, and who has given what to it.
 
 const lossText = loss => String(+loss.toPrecision(4));
-const capitalised = word => word[0].toUpperCase() + word.slice(1);
 
-function learningTiles({learning: {losses, unit, samples_per_s}, learning_rate_factor}) {
+function learningTiles({learning: {losses, samples_per_s}, learning_rate_factor}) {
   const last = losses?.at(-1);
   return [
     tile("Loss", last ? lossText(last.loss) : "–", last ? `in step ${last.step}` : "no trainer has given one"),
-    tile(`${capitalised(unit)} a second`, samples_per_s ? figure(samples_per_s) : "–", "over the last few steps"),
+    tile("Samples a second", samples_per_s ? figure(samples_per_s) : "–", "by the trainers' weights"),
     learning_rate_factor !== 1 && tile("Learning rate", `× ${learning_rate_factor}`, "set by the organiser"),
   ];
 }
@@ -22,13 +21,13 @@ function lossCard({learning: {losses}}) {
     h("div.caption.ends", h("span", `Step ${first}`), h("span", `Step ${last}`)));
 }
 
-function contributionsView(run, contributions) {
-  const mostRows = 1000, {unit} = run.learning;
+function contributionsView(contributions) {
+  const mostRows = 1000;
   if (contributions.length === 0) return card("Contributions", "", nothing("No step has been counted yet."));
   const row = (given, i) => h("tr", h("td.number", i + 1), h("td", peerLink(given)),
     [given.steps.toLocaleString("en"), figure(given.samples), shareText(given.share), figure(given.aggregated)].map(cell => h("td.number", cell)));
   return card(`What ${counted(contributions.length, "volunteer")} gave`, "Since the run began. It may be a few steps behind.",
-    table([h("th.number", "#"), h("th", "Name"), ["Steps", capitalised(unit), "Of all", "Vectors aggregated"].map(text => h("th.number", text))],
+    table([h("th.number", "#"), h("th", "Name"), ["Steps", "Samples", "Of all", "Vectors aggregated"].map(text => h("th.number", text))],
       contributions.slice(0, mostRows).map(row)),
     contributions.length > mostRows && nothing("`swarmweave contributions` lists the rest."));
 }

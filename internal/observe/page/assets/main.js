@@ -20,7 +20,7 @@ async function view(run) {
     }
     case "peers": return ["peers", peersView(await ask("peers"))];
     case "peer": return ["peers", peerView(await ask(`peer/${encodeURIComponent(first || 0)}`))];
-    case "contributions": return ["contributions", contributionsView(run, await ask("contributions"))];
+    case "contributions": return ["contributions", contributionsView(await ask("contributions"))];
     case "plans": return ["plans", plansView(await ask("plans"))];
     default: return ["overview", overviewView(run)];
   }
