@@ -21,12 +21,14 @@ func (s *step) isUnauthorised(seat int, f wire.Frame) bool {
 // squares has the sum of each chunk's squares, for the chunks of one vector that were seen.
 type squares map[int]float64
 
-// needsNorms reports whether the run bounds norms, or is a pipeline, whose receipts have the norm of the results.
-func (s *step) needsNorms() bool { return s.Bounds.GetNorm() > 0 || s.Pipelined }
+func (s *step) boundsNorms() bool { return s.Bounds.GetNorm() > 0 }
 
-// measure notes a chunk, if the run needs norms.
+// measuresResult is true in a pipeline too, whose receipts have the norm of the results.
+func (s *step) measuresResult() bool { return s.boundsNorms() || s.Pipelined }
+
+// measure notes a chunk.
 func (s *step) measure(of *squares, chunk int, data []byte) {
-	if _, seen := (*of)[chunk]; seen || !s.needsNorms() {
+	if _, seen := (*of)[chunk]; seen {
 		return
 	}
 	if *of == nil {
@@ -37,13 +39,16 @@ func (s *step) measure(of *squares, chunk int, data []byte) {
 
 // norms are reported with a whole result. They cover only the chunks that this peer now owns, so none counts twice.
 func (s *step) norms() *pb.Norms {
-	if !s.needsNorms() {
+	if !s.measuresResult() {
 		return nil
 	}
-	t := &pb.Norms{PartSquares: make([]float64, len(s.Seats))}
-	for _, duty := range s.dutyOrder {
-		for _, seat := range s.Members[duty.group] {
-			t.PartSquares[seat] += s.parts[seat].squares[duty.chunk]
+	t := &pb.Norms{}
+	if s.boundsNorms() {
+		t.PartSquares = make([]float64, len(s.Seats))
+		for _, duty := range s.dutyOrder {
+			for _, seat := range s.Members[duty.group] {
+				t.PartSquares[seat] += s.parts[seat].squares[duty.chunk]
+			}
 		}
 	}
 	largest := 0.0

@@ -47,7 +47,9 @@ func (s *step) reduce(group, chunk int) bool {
 			return false
 		}
 		s.mean.Add(part, held.Weight)
-		s.measure(&s.parts[seat].squares, chunk, part)
+		if s.boundsNorms() {
+			s.measure(&s.parts[seat].squares, chunk, part)
+		}
 		total += held.Weight
 	}
 	if s.scratch = s.scratch[:0]; total > 0 {
@@ -164,7 +166,9 @@ func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 		return false
 	}
 	delete(s.resultSquares, chunk) // it may have been here before, with other bytes
-	s.measure(&s.resultSquares, chunk, data)
+	if s.measuresResult() {
+		s.measure(&s.resultSquares, chunk, data)
+	}
 	for group, duty := range s.duty {
 		if duty.Has(chunk) {
 			s.member.stirred = true
