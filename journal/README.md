@@ -37,6 +37,8 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Inferring round trips and sites](12-inferring-round-trips.md)
 - [Microbatches](13-the-pipeline.md)
 - [Measuring the pipeline](14-measuring-the-pipeline.md)
+- [Every stage applies a step, or none does](69-all-stages-or-none.md)
+- [A pipeline from a Hugging Face model](70-hugging-face-pipelines.md)
 - [A stage's state](16-stage-state.md)
 - [Drift: each hand-in shows its weights](42-drift.md)
 - [Checking all that a state holds](51-all-that-a-state-holds.md)
