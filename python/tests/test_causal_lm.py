@@ -103,6 +103,13 @@ def test_stages_are_cut_by_cost():
         causal_lm.cut(make(), 0, 8)
 
 
+@pytest.mark.parametrize("tied", [False, True])
+def test_a_frozen_head_is_no_stage_by_itself(tied):
+    model = make(**LLAMA | {"vocab_size": 2000}, tie_word_embeddings=tied).requires_grad_(False)
+    model.model.layers.requires_grad_()
+    assert all(any(p.requires_grad for p in module.parameters()) for module in cut_all(model, 3))
+
+
 def test_the_other_stages_weights_are_freed():
     model = make()
     weights = [weakref.ref(parameter) for parameter in model.parameters()]

@@ -108,7 +108,11 @@ class _Anatomy:
     def costs(self, ring: bool) -> tuple[int, ...]:
         """Counts the weights by which each token is multiplied in the start, each layer and the end."""
         layers = [sum(p.numel() for p in layer.parameters()) for layer in self.layers]
-        end = sum(p.numel() for p in self.model.parameters() if id(p) in self.end)
+        ends = [p for p in self.model.parameters() if id(p) in self.end]
+        end = sum(p.numel() for p in ends)
+        if not any(p.requires_grad for p in ends):  # as under LoRA. A stage must train something, so it takes a layer
+            layers[0 if ring else -1] += end
+            end = 0
         return (end, *layers, 0) if ring else (0, *layers, end)  # looking an embedding up costs nothing
 
 
