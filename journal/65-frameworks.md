@@ -17,7 +17,7 @@ the framework: clipping, the scheduler, the count of steps, and loading a checkp
 
 For `Trainer` a callback comes too late: by `on_train_begin` a resume has changed the rate that the recipe records,
 and accelerate has kept a reference to the unwrapped `step` for float16. So it is a subclass that wraps in
-`create_optimizer`. It overrides two private methods, and Lightning's counter is not public either. The tests pin the versions.
+`create_optimizer`. It uses two private methods and two private counters, and Lightning's counter is not public either. The tests pin the versions.
 
 ## Dealing
 
@@ -46,3 +46,6 @@ all with different batch sizes. The figure is the distance from one process, ove
 We first ran it only in mixed precision, and all three passed. In float32 accelerate was 3.7e-3 away. After a resume the
 last replayed average stayed in `.grad`, and a loop that clears gradients after its step added its next batch to that.
 Rounding in bfloat16 is as large as this bug was, so the test now runs in float32.
+
+Setting `global_step` was not enough either. `Trainer` divides the losses that it has summed by the steps since its last log,
+so one that joined after step 6 logged a loss of 0.79 in place of 5.5.

@@ -24,7 +24,7 @@ class Trainer(transformers.Trainer):
             raise Error("a peer serves one process: start a peer and a trainer for each device")
         self.args.ignore_data_skip = True  # the samples that come after a resume are new anyway
         self.peer = peer
-        self._follower = _Follower()
+        self._follower = _Follower(self)
         self.add_callback(self._follower)
 
     def create_optimizer(self, *arguments: Any, **settings: Any) -> Optimizer:
@@ -70,10 +70,19 @@ class _Follower(transformers.TrainerCallback):
 
     optimizer: Optimizer | None = None
 
-    def on_train_begin(self, args: Any, state: Any, control: Any, **_: Any) -> None:
-        assert self.optimizer
-        state.global_step = self.optimizer.steps
+    def __init__(self, trainer: Trainer) -> None:
+        self._trainer = trainer
 
-    def on_optimizer_step(self, args: Any, state: Any, control: Any, **_: Any) -> None:
+    def on_train_begin(self, *_: Any, **__: Any) -> None:
+        self._follow(yet_to_count=0)
+
+    def on_optimizer_step(self, *_: Any, **__: Any) -> None:
+        self._follow(yet_to_count=1)
+
+    def _follow(self, yet_to_count: int) -> None:
+        """The trainer divides its summed losses by the steps since two marks, so those must move along."""
         assert self.optimizer
-        state.global_step = self.optimizer.steps - 1  # the trainer adds one
+        jump = self.optimizer.steps - yet_to_count - self._trainer.state.global_step
+        self._trainer.state.global_step += jump
+        self._trainer._globalstep_last_logged += jump
+        self._trainer._initial_global_step += jump

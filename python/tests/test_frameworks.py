@@ -53,3 +53,58 @@ def test_an_old_checkpoint_gives_way_to_the_runs_state(swarm_of):
     torch.testing.assert_close(optimizer.state_dict()["state"], checkpoints[-1][1]["state"], rtol=0, atol=0)
     assert model.weight.grad is None
     assert optimizer.scheduler.get_last_lr() == [0.001 / 8]
+
+
+def test_a_trainer_that_joins_logs_its_own_losses_and_takes_no_step_past_the_end(swarm_of, tmp_path):
+    import transformers
+
+    import frameworks
+    from swarmweave.transformers import Trainer
+
+    class Leave(transformers.TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            control.should_training_stop |= state.global_step == 6
+
+    def train():
+        args = transformers.TrainingArguments(tmp_path, max_steps=8, logging_steps=1, use_cpu=True, save_strategy="no")
+        trainer = Trainer(frameworks.new_model(0), args, train_dataset=frameworks.DATA, callbacks=[Leave], peer=ada)
+        trainer.train()
+        return {entry["step"]: entry["loss"] for entry in trainer.state.log_history if "loss" in entry}
+
+    swarm, ada = swarm_of(None, "ada")
+    first, late, too_late = train(), train(), train()
+    assert late == pytest.approx({7: first[6], 8: first[6]}, rel=0.1)
+    assert (too_late, len(swarm.receipts())) == ({}, 8)
+
+
+def test_lightning_clips_the_average_by_value_and_declines_a_schedule_of_epochs(swarm_of):
+    import lightning
+
+    from swarmweave import Error
+    from swarmweave.lightning import Callback
+
+    class Module(lightning.LightningModule):
+        def __init__(self, interval):
+            super().__init__()
+            self.weight, self.interval = torch.nn.Parameter(torch.zeros(2)), interval
+
+        def training_step(self, batch):
+            return (self.weight * batch).sum()
+
+        def configure_optimizers(self):
+            optimizer = torch.optim.SGD(self.parameters(), lr=1)
+            return [optimizer], [
+                {"scheduler": torch.optim.lr_scheduler.StepLR(optimizer, 9), "interval": self.interval}
+            ]
+
+    def fit(module):
+        clipping = {"gradient_clip_val": 1, "gradient_clip_algorithm": "value"}
+        quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+        trainer = lightning.Trainer(max_steps=2, callbacks=[Callback(ada)], accelerator="cpu", **clipping, **quiet)
+        trainer.fit(module, torch.utils.data.DataLoader(torch.tensor([[5, 0.5]] * 3)))
+        return module.weight.tolist()
+
+    _, ada = swarm_of(None, "ada")
+    with pytest.raises(Error, match='"interval": "step"'):
+        fit(Module("epoch"))
+    assert fit(Module("step")) == fit(Module("step")) == [-2, -1]  # the second comes when the run is over
