@@ -14,9 +14,11 @@ type Receipt struct {
 	Members     []Member `json:"members"`
 	Slices      []Slice  `json:"slices"`
 	FirstSlices []Slice  `json:"first_slices"`
-	Dropped     []Drop   `json:"dropped,omitempty"`
-	Digest      string   `json:"digest"`
-	Aborted     string   `json:"aborted,omitempty"`
+	// Guests are the peers of other stages that own some of those slices.
+	Guests  []Guest `json:"guests,omitempty"`
+	Dropped []Drop  `json:"dropped,omitempty"`
+	Digest  string  `json:"digest"`
+	Aborted string  `json:"aborted,omitempty"`
 	// Rollbacks are all that the stage has had so far. The model has none of the steps that they gave up.
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
 	ElapsedS  float64    `json:"elapsed_s"`
@@ -54,6 +56,12 @@ type Slice struct {
 	Owner string `json:"owner"` // an ID
 	From  uint64 `json:"from"`
 	To    uint64 `json:"to"`
+}
+
+// A Guest is no member. It has only reduced a slice.
+type Guest struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
 }
 
 // A Drop says why a peer is not in an average.

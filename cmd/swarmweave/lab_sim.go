@@ -14,7 +14,7 @@ type labSimCommand struct {
 	Seed     uint64      `default:"1" help:"The first seed."`
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
-	Story    []sim.Story `enum:"averaging,training,rough,archive,beginning,ties,ring,attrition" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, an archive with volunteers that are wiped, a beginning from first weights, ties between two replicas, a ring of stages, and many deaths in long rounds."`
+	Story    []sim.Story `enum:"averaging,training,rough,archive,beginning,ties,ring,guests,attrition" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, an archive with volunteers that are wiped, a beginning from first weights, ties between two replicas, a ring of stages, stages that borrow their owners, and many deaths in long rounds."`
 	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
 }
 
@@ -33,8 +33,8 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	for _, failure := range s.Failures {
 		fmt.Printf("seed %d fails in %s %v\n", failure.Seed, failure.Story, failure.Violation)
 	}
-	fmt.Printf("%d of %d seeds passed: %.1f simulated hours, %d faults, %d takeovers, %d plans, %d commits (%d after a retry), %d aborts, %d results (%d fetched)\n",
-		s.Seeds-len(s.Failures), s.Seeds, s.Simulated.Hours(), s.Faults, s.Takeovers, s.Plans, s.Commits, s.Retried, s.Aborts, s.Results, s.Fetched)
+	fmt.Printf("%d of %d seeds passed: %.1f simulated hours, %d faults, %d takeovers, %d plans, %d commits (%d after a retry), %d aborts, %d results (%d fetched), %d guests\n",
+		s.Seeds-len(s.Failures), s.Seeds, s.Simulated.Hours(), s.Faults, s.Takeovers, s.Plans, s.Commits, s.Retried, s.Aborts, s.Results, s.Fetched, s.Guests)
 	fmt.Printf("%d microbatches, %d loads of a state, %d steps replayed, %d moves, %d pauses across a plan, %d plans that lost their conductor, %d states destroyed by faults\n",
 		s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Ruined)
 	fmt.Printf("%d hand-ins refused as diverged, %d reloads for rounding, %d skipped steps that nobody was there to outvote\n", s.Refusals, s.Reloads, s.Unopposed)

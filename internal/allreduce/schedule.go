@@ -73,7 +73,7 @@ func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
 		for len(s.Members) <= int(seat.Group) {
 			s.Members = append(s.Members, nil)
 		}
-		if seat.Drop == nil {
+		if s.IsMember(i) {
 			s.Members[seat.Group] = append(s.Members[seat.Group], i)
 		}
 	}
@@ -97,7 +97,7 @@ func (s *Schedule) readSlices(messages []*pb.Slice) ([][]Slice, error) {
 	groups, ends := make([][]Slice, len(s.Members)), make([]uint32, len(s.Members))
 	for _, m := range messages {
 		owner, seated := s.seats[m.GetOwner()]
-		if !seated || !s.IsMember(owner) || int(m.Group) >= len(groups) || m.From < ends[m.Group] || m.From >= m.To || int(m.To) > s.Layout.Chunks() {
+		if !seated || !s.Works(owner) || int(m.Group) >= len(groups) || m.From < ends[m.Group] || m.From >= m.To || int(m.To) > s.Layout.Chunks() {
 			return nil, fmt.Errorf("schedule with a bad slice %v", m)
 		}
 		groups[m.Group], ends[m.Group] = append(groups[m.Group], Slice{int(m.Group), owner, int(m.From), int(m.To)}), m.To
@@ -117,6 +117,17 @@ func Covers(slices []Slice, chunks int) bool {
 	return next == chunks
 }
 
+// LargestOwner returns the seat that has a group's largest slice, if it has any. Every member of the group has dialled it.
+func LargestOwner(slices []Slice, group int) (seat int, ok bool) {
+	largest := 0
+	for _, slice := range slices {
+		if slice.Group == group && slice.Chunks() > largest {
+			seat, largest = slice.Owner, slice.Chunks()
+		}
+	}
+	return seat, largest > 0
+}
+
 // Seat finds a peer.
 func (s *Schedule) Seat(id uint64) (seat int, ok bool) {
 	seat, ok = s.seats[id]
@@ -124,7 +135,18 @@ func (s *Schedule) Seat(id uint64) (seat int, ok bool) {
 }
 
 // IsMember reports whether the seat is in this attempt.
-func (s *Schedule) IsMember(seat int) bool { return s.Seats[seat].Drop == nil }
+func (s *Schedule) IsMember(seat int) bool { return s.Works(seat) && !s.Seats[seat].Guest }
+
+// Works reports whether the seat is a member, or a guest that may own.
+func (s *Schedule) Works(seat int) bool { return s.Seats[seat].Drop == nil }
+
+// Placed counts the seats that the plan has filled. The guests' follow them.
+func (s *Schedule) Placed() int {
+	if first := slices.IndexFunc(s.Seats, (*pb.Seat).GetGuest); first >= 0 {
+		return first
+	}
+	return len(s.Seats)
+}
 
 // GroupOf returns a seat's group.
 func (s *Schedule) GroupOf(seat int) int { return int(s.Seats[seat].Group) }
@@ -141,7 +163,7 @@ func (s *Schedule) Owner(group, chunk int) int {
 // SameAttempt reports whether results made under one schedule are good under the other.
 func (s *Schedule) SameAttempt(other *Schedule) bool {
 	return s.Plan == other.Plan && s.Step == other.Step && s.Attempt == other.Attempt &&
-		slices.EqualFunc(s.Members, other.Members, slices.Equal)
+		slices.Equal(slices.Concat(s.Members...), slices.Concat(other.Members...))
 }
 
 // Newer reports whether a supersedes b. The step counts before the serial, since a peer that changes

@@ -20,7 +20,9 @@ type Peer struct {
 	ID uint64
 	// Address is empty if nothing can dial the peer.
 	Address string
-	Up      float64
+	// Relay is then an owner that the peer has dialled, or nil.
+	Relay *pb.Source_Holder
+	Up    float64
 	// Stage is where it is placed, or -1.
 	Stage    int
 	Silent   bool

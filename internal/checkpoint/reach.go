@@ -60,7 +60,9 @@ func (s *stock) isLost() bool {
 	return s.furthest < s.decided && slices.Contains(s.stuckAt, s.furthest)
 }
 
-func (p Peer) holder() *pb.Source_Holder { return &pb.Source_Holder{Id: p.ID, Address: p.Address} }
+func (p Peer) holder() *pb.Source_Holder {
+	return &pb.Source_Holder{Id: p.ID, Address: p.Address, Relay: p.Relay}
+}
 
 // chooseCommon finds the newest step of which every stage has a snapshot that an archive could take.
 func (c Census) chooseCommon() {

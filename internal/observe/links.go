@@ -17,7 +17,7 @@ type links struct {
 }
 
 func newLinks(stage *pb.Glance_Stage, vectorBytes uint64) links {
-	idle := func(seat *pb.Glance_Seat) bool { return seat.Drop != nil || seat.Silent }
+	idle := func(seat *pb.Glance_Seat) bool { return seat.Drop != nil || seat.Silent || seat.Guest }
 	return links{slices.DeleteFunc(slices.Clone(stage.Seats), idle), stage.Ports, float64(vectorBytes)}
 }
 

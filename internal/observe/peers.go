@@ -103,8 +103,10 @@ func (r *Record) seePeers(now time.Time) {
 		shares := sharesOf(stage.Slices)
 		for _, seat := range stage.Seats {
 			p := r.peer(seat.Id, seat.Name)
-			p.Stage, p.Group, p.Share = index, int(seat.Group), shares[seat.Id]
-			p.see(now, seat, Member)
+			if p.Share += shares[seat.Id]; !seat.Guest {
+				p.Stage, p.Group = index, int(seat.Group)
+				p.see(now, seat, Member)
+			}
 		}
 	}
 	r.forgetDeparted()

@@ -1,6 +1,8 @@
 package observe
 
 import (
+	"slices"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -23,7 +25,7 @@ type Stage struct {
 func (r *Record) stage(index int, glance *pb.Glance_Stage) Stage {
 	links := newLinks(glance, r.glance.VectorBytes)
 	stage := Stage{
-		Step: glance.Step, Phase: "idle", Seats: len(glance.Seats), Members: len(links.seats), Owners: len(sharesOf(glance.Slices)),
+		Step: glance.Step, Phase: "idle", Seats: len(slices.DeleteFunc(slices.Clone(glance.Seats), (*pb.Glance_Seat).GetGuest)), Members: len(links.seats), Owners: len(sharesOf(glance.Slices)),
 		Slowest: links.slowest(), NeedsS: links.needsS(), Last: r.latest[index],
 	}
 	switch {

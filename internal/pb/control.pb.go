@@ -355,6 +355,9 @@ type Seat struct {
 	// Zero until the conductor has heard of it.
 	HandIn uint64  `protobuf:"fixed64,6,opt,name=hand_in,json=handIn,proto3" json:"hand_in,omitempty"`
 	Weight float64 `protobuf:"fixed64,7,opt,name=weight,proto3" json:"weight,omitempty"`
+	// A guest is a peer of another stage that may own and mirror here. It is no member, and is alone with the other
+	// guests in a group of their own. Guests follow the plan's seats, and are only ever added within a step.
+	Guest bool `protobuf:"varint,8,opt,name=guest,proto3" json:"guest,omitempty"`
 	// That of the hand-in.
 	Norm          float32 `protobuf:"fixed32,80,opt,name=norm,proto3" json:"norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -438,6 +441,13 @@ func (x *Seat) GetWeight() float64 {
 		return x.Weight
 	}
 	return 0
+}
+
+func (x *Seat) GetGuest() bool {
+	if x != nil {
+		return x.Guest
+	}
+	return false
 }
 
 func (x *Seat) GetNorm() float32 {
@@ -889,6 +899,68 @@ func (x *Pace) GetBegun() bool {
 	return false
 }
 
+// A Duty is a guest's orders from one stage.
+type Duty struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stage uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	// Absent if the guest has reported that it follows the latest.
+	Schedule      *Schedule `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Pace          *Pace     `protobuf:"bytes,3,opt,name=pace,proto3" json:"pace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Duty) Reset() {
+	*x = Duty{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Duty) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Duty) ProtoMessage() {}
+
+func (x *Duty) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Duty.ProtoReflect.Descriptor instead.
+func (*Duty) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Duty) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *Duty) GetSchedule() *Schedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+func (x *Duty) GetPace() *Pace {
+	if x != nil {
+		return x.Pace
+	}
+	return nil
+}
+
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero in the heartbeat of a coordinator that does not conduct.
@@ -899,8 +971,10 @@ type Order struct {
 	Schedule  *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	Course    *Course   `protobuf:"bytes,30,opt,name=course,proto3" json:"course,omitempty"`
 	Pace      *Pace     `protobuf:"bytes,5,opt,name=pace,proto3" json:"pace,omitempty"`
-	Relayed   bool      `protobuf:"varint,6,opt,name=relayed,proto3" json:"relayed,omitempty"`
-	Advice    *Advice   `protobuf:"bytes,20,opt,name=advice,proto3" json:"advice,omitempty"`
+	// All the stages in which the peer is a guest.
+	Duties  []*Duty `protobuf:"bytes,11,rep,name=duties,proto3" json:"duties,omitempty"`
+	Relayed bool    `protobuf:"varint,6,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Advice  *Advice `protobuf:"bytes,20,opt,name=advice,proto3" json:"advice,omitempty"`
 	// For an archive, by stage.
 	ArchiveAdvice []*ArchiveAdvice `protobuf:"bytes,70,rep,name=archive_advice,json=archiveAdvice,proto3" json:"archive_advice,omitempty"`
 	// The peer should part before it leaves, as an archive may need its state. Absent while a new conductor cannot tell.
@@ -925,7 +999,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1011,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1024,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Order) GetEpoch() uint64 {
@@ -991,6 +1065,13 @@ func (x *Order) GetCourse() *Course {
 func (x *Order) GetPace() *Pace {
 	if x != nil {
 		return x.Pace
+	}
+	return nil
+}
+
+func (x *Order) GetDuties() []*Duty {
+	if x != nil {
+		return x.Duties
 	}
 	return nil
 }
@@ -1097,7 +1178,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1190,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1203,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hello) GetDeclared() float32 {
@@ -1191,7 +1272,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1284,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1297,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Progress) GetFlows() []*Progress_Flow {
@@ -1303,7 +1384,7 @@ type Norms struct {
 
 func (x *Norms) Reset() {
 	*x = Norms{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1396,7 @@ func (x *Norms) String() string {
 func (*Norms) ProtoMessage() {}
 
 func (x *Norms) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1409,7 @@ func (x *Norms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Norms.ProtoReflect.Descriptor instead.
 func (*Norms) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Norms) GetPartSquares() []float64 {
@@ -1367,7 +1448,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1460,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1473,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Traffic) GetIntervalUs() uint32 {
@@ -1450,7 +1531,7 @@ type HandIn struct {
 
 func (x *HandIn) Reset() {
 	*x = HandIn{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1543,7 @@ func (x *HandIn) String() string {
 func (*HandIn) ProtoMessage() {}
 
 func (x *HandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1556,7 @@ func (x *HandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandIn.ProtoReflect.Descriptor instead.
 func (*HandIn) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HandIn) GetId() uint64 {
@@ -1538,7 +1619,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1631,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1644,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Miss) GetStep() uint64 {
@@ -1596,8 +1677,10 @@ type Report struct {
 	HandIn   *HandIn   `protobuf:"bytes,7,opt,name=hand_in,json=handIn,proto3" json:"hand_in,omitempty"`
 	Miss     *Miss     `protobuf:"bytes,16,opt,name=miss,proto3" json:"miss,omitempty"`
 	Progress *Progress `protobuf:"bytes,8,opt,name=progress,proto3" json:"progress,omitempty"`
-	Shift    *Shift    `protobuf:"bytes,30,opt,name=shift,proto3" json:"shift,omitempty"`
-	Traffic  *Traffic  `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// For each stage in which the peer is a guest: the schedule that it follows there, and its progress.
+	Duties  []*Report `protobuf:"bytes,17,rep,name=duties,proto3" json:"duties,omitempty"`
+	Shift   *Shift    `protobuf:"bytes,30,opt,name=shift,proto3" json:"shift,omitempty"`
+	Traffic *Traffic  `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// A trainer has handed something in during this life.
 	HasTrainer bool `protobuf:"varint,10,opt,name=has_trainer,json=hasTrainer,proto3" json:"has_trainer,omitempty"`
 	Leaving    bool `protobuf:"varint,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
@@ -1616,7 +1699,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1711,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1724,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Report) GetLife() uint64 {
@@ -1728,6 +1811,13 @@ func (x *Report) GetProgress() *Progress {
 	return nil
 }
 
+func (x *Report) GetDuties() []*Report {
+	if x != nil {
+		return x.Duties
+	}
+	return nil
+}
+
 func (x *Report) GetShift() *Shift {
 	if x != nil {
 		return x.Shift
@@ -1801,7 +1891,7 @@ type Estimate_Path struct {
 
 func (x *Estimate_Path) Reset() {
 	*x = Estimate_Path{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1903,7 @@ func (x *Estimate_Path) String() string {
 func (*Estimate_Path) ProtoMessage() {}
 
 func (x *Estimate_Path) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1955,7 @@ type Pace_Flow struct {
 
 func (x *Pace_Flow) Reset() {
 	*x = Pace_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1967,7 @@ func (x *Pace_Flow) String() string {
 func (*Pace_Flow) ProtoMessage() {}
 
 func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2059,7 @@ type Progress_Flow struct {
 
 func (x *Progress_Flow) Reset() {
 	*x = Progress_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2071,7 @@ func (x *Progress_Flow) String() string {
 func (*Progress_Flow) ProtoMessage() {}
 
 func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2084,7 @@ func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Flow.ProtoReflect.Descriptor instead.
 func (*Progress_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Progress_Flow) GetSeat() uint32 {
@@ -2072,7 +2162,7 @@ type Traffic_Neighbour struct {
 
 func (x *Traffic_Neighbour) Reset() {
 	*x = Traffic_Neighbour{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2174,7 @@ func (x *Traffic_Neighbour) String() string {
 func (*Traffic_Neighbour) ProtoMessage() {}
 
 func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2187,7 @@ func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Neighbour.ProtoReflect.Descriptor instead.
 func (*Traffic_Neighbour) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Traffic_Neighbour) GetId() uint64 {
@@ -2170,7 +2260,7 @@ type Traffic_Uplink struct {
 
 func (x *Traffic_Uplink) Reset() {
 	*x = Traffic_Uplink{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2272,7 @@ func (x *Traffic_Uplink) String() string {
 func (*Traffic_Uplink) ProtoMessage() {}
 
 func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2285,7 @@ func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Uplink.ProtoReflect.Descriptor instead.
 func (*Traffic_Uplink) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14, 1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *Traffic_Uplink) GetBudget() float32 {
@@ -2242,7 +2332,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04last\x18\x05 \x01(\bR\x04last\"I\n" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12$\n" +
-	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xc8\x01\n" +
+	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xde\x01\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2250,7 +2340,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05group\x18\x04 \x01(\rR\x05group\x12'\n" +
 	"\x04drop\x18\x05 \x01(\v2\x13.swarmweave.v1.DropR\x04drop\x12\x17\n" +
 	"\ahand_in\x18\x06 \x01(\x06R\x06handIn\x12\x16\n" +
-	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x12\n" +
+	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x14\n" +
+	"\x05guest\x18\b \x01(\bR\x05guest\x12\x12\n" +
 	"\x04norm\x18P \x01(\x02R\x04norm\"\x9d\x04\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2313,14 +2404,19 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05flush\x18\x06 \x01(\bR\x05flush\x12 \n" +
 	"\fstand_in_for\x18\a \x03(\rR\n" +
 	"standInFor\x12\x1b\n" +
-	"\tstands_in\x18\b \x01(\bR\bstandsIn\"\xc0\x05\n" +
+	"\tstands_in\x18\b \x01(\bR\bstandsIn\"z\n" +
+	"\x04Duty\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
+	"\bschedule\x18\x02 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12'\n" +
+	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xed\x05\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +
 	"\areceipt\x18\x03 \x01(\v2\x16.swarmweave.v1.ReceiptR\areceipt\x123\n" +
 	"\bschedule\x18\x04 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12-\n" +
 	"\x06course\x18\x1e \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x12'\n" +
-	"\x04pace\x18\x05 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\x12\x18\n" +
+	"\x04pace\x18\x05 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\x12+\n" +
+	"\x06duties\x18\v \x03(\v2\x13.swarmweave.v1.DutyR\x06duties\x12\x18\n" +
 	"\arelayed\x18\x06 \x01(\bR\arelayed\x12-\n" +
 	"\x06advice\x18\x14 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12C\n" +
 	"\x0earchive_advice\x18F \x03(\v2\x1c.swarmweave.v1.ArchiveAdviceR\rarchiveAdvice\x12\x17\n" +
@@ -2404,7 +2500,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05_loss\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xc8\x06\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xf7\x06\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -2417,7 +2513,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04step\x18\x0f \x01(\x04R\x04step\x12.\n" +
 	"\ahand_in\x18\a \x01(\v2\x15.swarmweave.v1.HandInR\x06handIn\x12'\n" +
 	"\x04miss\x18\x10 \x01(\v2\x13.swarmweave.v1.MissR\x04miss\x123\n" +
-	"\bprogress\x18\b \x01(\v2\x17.swarmweave.v1.ProgressR\bprogress\x12*\n" +
+	"\bprogress\x18\b \x01(\v2\x17.swarmweave.v1.ProgressR\bprogress\x12-\n" +
+	"\x06duties\x18\x11 \x03(\v2\x15.swarmweave.v1.ReportR\x06duties\x12*\n" +
 	"\x05shift\x18\x1e \x01(\v2\x14.swarmweave.v1.ShiftR\x05shift\x120\n" +
 	"\atraffic\x18\t \x01(\v2\x16.swarmweave.v1.TrafficR\atraffic\x12\x1f\n" +
 	"\vhas_trainer\x18\n" +
@@ -2455,7 +2552,7 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_control_proto_rawDescData
 }
 
-var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*EnrolRequest)(nil),        // 0: swarmweave.v1.EnrolRequest
 	(*EnrolReply)(nil),          // 1: swarmweave.v1.EnrolReply
@@ -2467,104 +2564,109 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Schedule)(nil),            // 7: swarmweave.v1.Schedule
 	(*Estimate)(nil),            // 8: swarmweave.v1.Estimate
 	(*Pace)(nil),                // 9: swarmweave.v1.Pace
-	(*Order)(nil),               // 10: swarmweave.v1.Order
-	(*Hello)(nil),               // 11: swarmweave.v1.Hello
-	(*Progress)(nil),            // 12: swarmweave.v1.Progress
-	(*Norms)(nil),               // 13: swarmweave.v1.Norms
-	(*Traffic)(nil),             // 14: swarmweave.v1.Traffic
-	(*HandIn)(nil),              // 15: swarmweave.v1.HandIn
-	(*Miss)(nil),                // 16: swarmweave.v1.Miss
-	(*Report)(nil),              // 17: swarmweave.v1.Report
-	(*Estimate_Path)(nil),       // 18: swarmweave.v1.Estimate.Path
-	(*Pace_Flow)(nil),           // 19: swarmweave.v1.Pace.Flow
-	(*Progress_Flow)(nil),       // 20: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil),   // 21: swarmweave.v1.Traffic.Neighbour
-	(*Traffic_Uplink)(nil),      // 22: swarmweave.v1.Traffic.Uplink
-	nil,                         // 23: swarmweave.v1.Report.LandmarksUsEntry
-	(*Mark)(nil),                // 24: swarmweave.v1.Mark
-	(*Drop)(nil),                // 25: swarmweave.v1.Drop
-	(Codec)(0),                  // 26: swarmweave.v1.Codec
-	(*Slice)(nil),               // 27: swarmweave.v1.Slice
-	(Controls_State)(0),         // 28: swarmweave.v1.Controls.State
-	(*Bounds)(nil),              // 29: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 30: swarmweave.v1.Receipt
-	(*Course)(nil),              // 31: swarmweave.v1.Course
-	(*Advice)(nil),              // 32: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 33: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 34: swarmweave.v1.Position
-	(*Sketch)(nil),              // 35: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 36: swarmweave.v1.Shift
-	(*Standing)(nil),            // 37: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 38: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 39: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 40: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 41: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 42: swarmweave.v1.DealRequest
-	(*RecipeReply)(nil),         // 43: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 44: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 45: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 46: swarmweave.v1.Dealt
-	(*Volunteer)(nil),           // 47: swarmweave.v1.Volunteer
+	(*Duty)(nil),                // 10: swarmweave.v1.Duty
+	(*Order)(nil),               // 11: swarmweave.v1.Order
+	(*Hello)(nil),               // 12: swarmweave.v1.Hello
+	(*Progress)(nil),            // 13: swarmweave.v1.Progress
+	(*Norms)(nil),               // 14: swarmweave.v1.Norms
+	(*Traffic)(nil),             // 15: swarmweave.v1.Traffic
+	(*HandIn)(nil),              // 16: swarmweave.v1.HandIn
+	(*Miss)(nil),                // 17: swarmweave.v1.Miss
+	(*Report)(nil),              // 18: swarmweave.v1.Report
+	(*Estimate_Path)(nil),       // 19: swarmweave.v1.Estimate.Path
+	(*Pace_Flow)(nil),           // 20: swarmweave.v1.Pace.Flow
+	(*Progress_Flow)(nil),       // 21: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil),   // 22: swarmweave.v1.Traffic.Neighbour
+	(*Traffic_Uplink)(nil),      // 23: swarmweave.v1.Traffic.Uplink
+	nil,                         // 24: swarmweave.v1.Report.LandmarksUsEntry
+	(*Mark)(nil),                // 25: swarmweave.v1.Mark
+	(*Drop)(nil),                // 26: swarmweave.v1.Drop
+	(Codec)(0),                  // 27: swarmweave.v1.Codec
+	(*Slice)(nil),               // 28: swarmweave.v1.Slice
+	(Controls_State)(0),         // 29: swarmweave.v1.Controls.State
+	(*Bounds)(nil),              // 30: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 31: swarmweave.v1.Receipt
+	(*Course)(nil),              // 32: swarmweave.v1.Course
+	(*Advice)(nil),              // 33: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 34: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 35: swarmweave.v1.Position
+	(*Sketch)(nil),              // 36: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 37: swarmweave.v1.Shift
+	(*Standing)(nil),            // 38: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 39: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 40: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 41: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 42: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 43: swarmweave.v1.DealRequest
+	(*RecipeReply)(nil),         // 44: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 45: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 46: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 47: swarmweave.v1.Dealt
+	(*Volunteer)(nil),           // 48: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	24, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
-	25, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	26, // 2: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
+	25, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
+	26, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	27, // 2: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
 	6,  // 3: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	27, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	27, // 5: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	28, // 6: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	29, // 7: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	18, // 8: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	19, // 9: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	28, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	28, // 5: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	29, // 6: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	30, // 7: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	19, // 8: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	20, // 9: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
 	8,  // 10: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	30, // 11: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	7,  // 12: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	31, // 13: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	9,  // 14: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	32, // 15: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	33, // 16: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	34, // 17: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 18: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 19: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	20, // 20: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	13, // 21: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	21, // 22: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	22, // 23: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	35, // 24: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	11, // 25: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	15, // 26: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	16, // 27: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	12, // 28: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	36, // 29: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	14, // 30: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	37, // 31: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	38, // 32: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	24, // 33: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	23, // 34: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 35: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 36: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	39, // 37: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	40, // 38: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	41, // 39: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	42, // 40: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	17, // 41: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 42: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 43: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 44: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 45: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	43, // 46: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	44, // 47: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	45, // 48: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	46, // 49: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	10, // 50: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	30, // 51: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	47, // 52: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	44, // [44:53] is the sub-list for method output_type
-	35, // [35:44] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	7,  // 11: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
+	9,  // 12: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
+	31, // 13: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	7,  // 14: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	32, // 15: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	9,  // 16: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	10, // 17: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	33, // 18: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	34, // 19: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	35, // 20: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 21: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 22: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	21, // 23: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	14, // 24: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	22, // 25: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	23, // 26: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	36, // 27: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	12, // 28: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	16, // 29: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	17, // 30: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	13, // 31: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	18, // 32: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	37, // 33: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	15, // 34: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	38, // 35: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	39, // 36: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	25, // 37: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	24, // 38: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	0,  // 39: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 40: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	40, // 41: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	41, // 42: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	42, // 43: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	43, // 44: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	18, // 45: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 46: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 47: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 48: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 49: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	44, // 50: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	45, // 51: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	46, // 52: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	47, // 53: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	11, // 54: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	31, // 55: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	48, // 56: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	48, // [48:57] is the sub-list for method output_type
+	39, // [39:48] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -2579,17 +2681,17 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_control_proto_msgTypes[8].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[10].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[15].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[21].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[12].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[16].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_control_proto_rawDesc), len(file_swarmweave_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -835,7 +835,9 @@ type Receipt struct {
 	// The slices with which the first attempt began.
 	FirstSlices []*Slice `protobuf:"bytes,9,rep,name=first_slices,json=firstSlices,proto3" json:"first_slices,omitempty"`
 	Dropped     []*Drop  `protobuf:"bytes,10,rep,name=dropped,proto3" json:"dropped,omitempty"`
-	Digest      []byte   `protobuf:"bytes,11,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The peers of other stages that own or have owned some of those slices, with only their IDs and names.
+	Guests []*Receipt_Member `protobuf:"bytes,17,rep,name=guests,proto3" json:"guests,omitempty"`
+	Digest []byte            `protobuf:"bytes,11,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Names the membership under which the result was made.
 	Tag uint64 `protobuf:"fixed64,12,opt,name=tag,proto3" json:"tag,omitempty"`
 	// That of the plan's controls.
@@ -966,6 +968,13 @@ func (x *Receipt) GetFirstSlices() []*Slice {
 func (x *Receipt) GetDropped() []*Drop {
 	if x != nil {
 		return x.Dropped
+	}
+	return nil
+}
+
+func (x *Receipt) GetGuests() []*Receipt_Member {
+	if x != nil {
+		return x.Guests
 	}
 	return nil
 }
@@ -1459,7 +1468,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xa4\b\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xdb\b\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1472,7 +1481,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06slices\x18\b \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x127\n" +
 	"\ffirst_slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\vfirstSlices\x12-\n" +
 	"\adropped\x18\n" +
-	" \x03(\v2\x13.swarmweave.v1.DropR\adropped\x12\x16\n" +
+	" \x03(\v2\x13.swarmweave.v1.DropR\adropped\x125\n" +
+	"\x06guests\x18\x11 \x03(\v2\x1d.swarmweave.v1.Receipt.MemberR\x06guests\x12\x16\n" +
 	"\x06digest\x18\v \x01(\fR\x06digest\x12\x10\n" +
 	"\x03tag\x18\f \x01(\x06R\x03tag\x120\n" +
 	"\x14learning_rate_factor\x18d \x01(\x01R\x12learningRateFactor\x12\x18\n" +
@@ -1566,17 +1576,18 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	8,  // 10: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	8,  // 11: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	9,  // 12: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	19, // 13: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	20, // 14: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 15: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	10, // 16: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	16, // 17: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	13, // 18: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 13: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	19, // 14: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	20, // 15: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 16: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	10, // 17: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	16, // 18: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	13, // 19: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

@@ -644,9 +644,11 @@ func (x *Advice) GetTied() bool {
 }
 
 type Source_Holder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// For a holder that nothing can dial: an owner of its stage, through which it can be asked.
+	Relay         *Source_Holder `protobuf:"bytes,3,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +697,13 @@ func (x *Source_Holder) GetAddress() string {
 	return ""
 }
 
+func (x *Source_Holder) GetRelay() *Source_Holder {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
 var File_swarmweave_v1_state_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_state_proto_rawDesc = "" +
@@ -730,13 +739,14 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"movedAfter\x12\x18\n" +
 	"\adrifted\x18< \x01(\bR\adrifted\x12-\n" +
 	"\x05first\x182 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05first\x12\x18\n" +
-	"\aparting\x18H \x01(\bR\aparting\"\xa9\x01\n" +
+	"\aparting\x18H \x01(\bR\aparting\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
-	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1a2\n" +
+	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +
 	"\x06Holder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"W\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x122\n" +
+	"\x05relay\x18\x03 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x05relay\"W\n" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\"\xa6\x03\n" +
@@ -793,11 +803,12 @@ var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	5,  // 11: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
 	3,  // 12: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
 	5,  // 13: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 14: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }

@@ -275,9 +275,11 @@ type Glance_Seat struct {
 	// Its place in the stage's ports, plus one. Zero if it has none.
 	Port uint32 `protobuf:"varint,11,opt,name=port,proto3" json:"port,omitempty"`
 	// Times count from the stage's first hand-in.
-	HandedInMs       *uint32 `protobuf:"varint,12,opt,name=handed_in_ms,json=handedInMs,proto3,oneof" json:"handed_in_ms,omitempty"`
-	DroppedMs        uint32  `protobuf:"varint,13,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
-	Drop             *Drop   `protobuf:"bytes,14,opt,name=drop,proto3" json:"drop,omitempty"`
+	HandedInMs *uint32 `protobuf:"varint,12,opt,name=handed_in_ms,json=handedInMs,proto3,oneof" json:"handed_in_ms,omitempty"`
+	DroppedMs  uint32  `protobuf:"varint,13,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
+	Drop       *Drop   `protobuf:"bytes,14,opt,name=drop,proto3" json:"drop,omitempty"`
+	// It is of another stage, and only owns or mirrors here.
+	Guest            bool    `protobuf:"varint,20,opt,name=guest,proto3" json:"guest,omitempty"`
 	MicrobatchesPerS float32 `protobuf:"fixed32,15,opt,name=microbatches_per_s,json=microbatchesPerS,proto3" json:"microbatches_per_s,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -409,6 +411,13 @@ func (x *Glance_Seat) GetDrop() *Drop {
 		return x.Drop
 	}
 	return nil
+}
+
+func (x *Glance_Seat) GetGuest() bool {
+	if x != nil {
+		return x.Guest
+	}
+	return false
 }
 
 func (x *Glance_Seat) GetMicrobatchesPerS() float32 {
@@ -587,7 +596,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xac\v\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xc2\v\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -605,7 +614,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x1b\n" +
 	"\tused_rate\x18\x04 \x01(\x04R\busedRate\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\xf2\x03\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\x88\x04\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -625,7 +634,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"handedInMs\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"dropped_ms\x18\r \x01(\rR\tdroppedMs\x12'\n" +
-	"\x04drop\x18\x0e \x01(\v2\x13.swarmweave.v1.DropR\x04drop\x12,\n" +
+	"\x04drop\x18\x0e \x01(\v2\x13.swarmweave.v1.DropR\x04drop\x12\x14\n" +
+	"\x05guest\x18\x14 \x01(\bR\x05guest\x12,\n" +
 	"\x12microbatches_per_s\x18\x0f \x01(\x02R\x10microbatchesPerSB\x0f\n" +
 	"\r_handed_in_ms\x1ab\n" +
 	"\x04Port\x12*\n" +

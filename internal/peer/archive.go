@@ -15,8 +15,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-const ()
-
 // An archivist is the part of a peer that only an archive has. It drives package archive.
 type archivist struct {
 	*Peer

@@ -60,9 +60,13 @@ func (p *Peer) tend(now time.Time) {
 			delete(p.fetching, id)
 		}
 	}
-	if s := p.member.Schedule(); s != nil {
+	for _, s := range p.member.Schedules() {
 		p.wishForSeats(wishes, s)
-		p.wishForFlows(wishes, s)
+	}
+	for s, pace := range p.member.Paces() {
+		p.wishForFlows(wishes, s, pace)
+	}
+	if p.member.Schedule() != nil {
 		p.wishForNeighbours(wishes)
 	}
 	p.mesh.Tend(now, wishes)
@@ -77,7 +81,7 @@ func isAway(seat *pb.Seat) bool {
 	return seat.Drop.GetReason() == pb.Drop_REASON_SILENT || seat.Drop.GetReason() == pb.Drop_REASON_LEFT
 }
 
-// wishForSeats adds the peer's group, and the owners that other groups have or may get.
+// wishForSeats adds the peer's group and its guests, and the owners that other groups have or may get.
 func (p *Peer) wishForSeats(wishes map[uint64]link.Wish, s *allreduce.Schedule) {
 	me, _ := s.Seat(p.credentials.ID)
 	mine := s.Seats[me]
@@ -85,7 +89,7 @@ func (p *Peer) wishForSeats(wishes map[uint64]link.Wish, s *allreduce.Schedule) 
 	// Nobody dials a peer that is away. If it waited for them to, it would report a cut on its return.
 	dialled := open && !isAway(mine)
 	for i, seat := range s.Seats {
-		sameGroup := s.GroupOf(i) == s.GroupOf(me) && (dialled || seat.Address != "")
+		sameGroup := (s.GroupOf(i) == s.GroupOf(me) || seat.Guest || mine.Guest) && (dialled || seat.Address != "")
 		coOwner := open && seat.Address != "" && len(s.Seats) <= meshedSeats
 		if i != me && !isAway(seat) && (sameGroup || coOwner) {
 			wishes[seat.Id] = wishFor(mine, seat)
@@ -94,22 +98,19 @@ func (p *Peer) wishForSeats(wishes map[uint64]link.Wish, s *allreduce.Schedule) 
 }
 
 // wishForFlows adds what the pace has this peer send, and how fast.
-func (p *Peer) wishForFlows(wishes map[uint64]link.Wish, s *allreduce.Schedule) {
-	if p.pace.GetSerial() != s.Serial {
-		return
-	}
+func (p *Peer) wishForFlows(wishes map[uint64]link.Wish, s *allreduce.Schedule, pace *pb.Pace) {
 	me, _ := s.Seat(p.credentials.ID)
 	rates := 0.0
-	for _, flow := range p.pace.Flows {
+	for _, flow := range pace.Flows {
 		rates += float64(flow.Rate)
 	}
-	for _, flow := range p.pace.Flows {
+	for _, flow := range pace.Flows {
 		if int(flow.Seat) >= len(s.Seats) {
 			continue
 		}
 		wish := wishFor(s.Seats[me], s.Seats[flow.Seat])
-		wish.Lanes, wish.PlannedRate, wish.Watch = int(flow.Lanes), float64(flow.Rate), p.pace.Busy
-		if p.pace.Estimate.GetMeasured() && rates > 0 {
+		wish.Lanes, wish.PlannedRate, wish.Watch = int(flow.Lanes), float64(flow.Rate), pace.Busy
+		if pace.Estimate.GetMeasured() && rates > 0 {
 			wish.Rate = p.sender.Budget() * float64(flow.Rate) / rates // as in a repair, which fills the uplink
 		}
 		wishes[s.Seats[flow.Seat].Id] = wish

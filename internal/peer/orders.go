@@ -6,6 +6,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // obey takes an order from the conductor.
@@ -32,8 +33,17 @@ func (p *Peer) obey(order *pb.Order) {
 	if followed {
 		p.noteSchedule()
 	}
+	paced := false
 	if s := p.member.Schedule(); s != nil && order.Pace != nil && order.Epoch == s.Epoch && order.Pace.Serial == s.Serial {
-		p.followPace(now, s, order.Pace)
+		p.heedPace(now, order.Pace)
+		paced = true
+	}
+	if order.Epoch != 0 && p.member.Serve(now, order.Duties) {
+		followed = true
+		ring(p.reportBell)
+	}
+	if paced || len(order.Duties) > 0 {
+		p.followPaces(now)
 	}
 	p.steer(now, order)
 	if followed {
@@ -42,15 +52,19 @@ func (p *Peer) obey(order *pb.Order) {
 	p.settle()
 }
 
-func (p *Peer) followPace(now time.Time, s *allreduce.Schedule, pace *pb.Pace) {
+func (p *Peer) heedPace(now time.Time, pace *pb.Pace) {
 	if pace.Busy && !p.pace.GetBusy() {
 		ring(p.reportBell)
 	}
-	p.flush(s, pace)
 	p.pace, p.pacedAt = pace, now
-	mine, _ := s.Seat(p.credentials.ID)
-	p.sender.Follow(now, s.Seats, mine, pace)
 	p.member.Heed(now, pace)
+}
+
+func (p *Peer) followPaces(now time.Time) {
+	for s, pace := range p.member.Paces() {
+		p.flush(s, pace)
+	}
+	p.sender.Follow(now, p.credentials.ID, p.member.Paces())
 	ring(p.pumpBell)
 }
 
@@ -67,7 +81,7 @@ func (p *Peer) flush(s *allreduce.Schedule, pace *pb.Pace) {
 func (p *Peer) decide(receipt *pb.Receipt) {
 	p.seen.Note(history.MarkOf(receipt))
 	if p.member.Outcome(receipt.Step) == nil {
-		if me := p.memberOf(receipt); me != nil {
+		if me := p.memberOf(receipt); me != nil && vector.ValidWeight(me.Weight) {
 			p.countedSteps, p.countedWeight = p.countedSteps+1, p.countedWeight+me.Weight
 		}
 		p.member.Decide(receipt)

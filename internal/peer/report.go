@@ -62,7 +62,7 @@ func (p *Peer) report(ctx context.Context) {
 			return
 		}
 		now, every := time.Now(), reportIdle
-		if s := p.member.Schedule(); p.pace.GetBusy() || p.station.IsBusy() || (s != nil && p.member.HandedIn(s.Step) != 0) {
+		if s := p.member.Schedule(); p.member.IsBusy() || p.station.IsBusy() || (s != nil && p.member.HandedIn(s.Step) != 0) {
 			every, p.busyAt = reportBusy, now
 		}
 		if p.pace.GetCrowded() {

@@ -102,7 +102,9 @@ func (p *Peer) heed(order *pb.Order) {
 	}
 	for _, source := range append([]*pb.Source{order.Advice.Fresh}, order.Advice.Sources...) {
 		for _, h := range source.GetHolders() {
-			p.addresses[h.Id] = h.Address
+			if p.addresses[h.Id] = h.Address; h.Relay != nil {
+				p.addresses[h.Relay.Id] = h.Relay.Address
+			}
 		}
 	}
 	for _, archive := range order.Advice.Archives {

@@ -57,6 +57,9 @@ func (r Round) Forecast(layout Layout) Forecast {
 	return f
 }
 
+// Floor is when the round would end if its owners' links were boundless.
+func (f *Forecast) Floor() float64 { return f.round.Forecast(f.layout.Unowned()).End }
+
 // times is how long each link needs for some bytes of the flows that cross it.
 func (r *Round) times(flows []Flow, bytes func(*Flow) float64) []float64 {
 	times := make([]float64, len(r.Rates))

@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"iter"
+	"slices"
 	"sort"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -22,6 +23,15 @@ func (l Layout) Slices() (owners, mirrors []allreduce.Slice) {
 		}
 	}
 	return owners, mirrors
+}
+
+// Unowned is the layout with Nobody for every owner and mirror.
+func (l Layout) Unowned() Layout {
+	l = slices.Clone(l)
+	for i := range l {
+		l[i].Owner, l[i].Mirror = Nobody, Nobody
+	}
+	return l
 }
 
 // extended makes one slice of neighbours with one owner, or each move would lengthen the schedule.

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -172,7 +173,7 @@ func (a *cache) receive(now time.Time, from uint64, f wire.Frame) {
 		return
 	}
 	for _, o := range a.fetching(f.Step, f.Name) {
-		a.takeAnswer(now, o, from, f)
+		a.takeAnswer(now, o, cmp.Or(f.From, from), f)
 	}
 }
 

@@ -61,7 +61,7 @@ func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []ui
 	f.batch = c.inflow.batch(now, c, min(len(f.holders), holdersAtOnce))
 	m.cache.inflow.chunksPerS = c.inflow.chunksPerS
 	m.cache.ask(now, &c.Outcome)
-	return f.busy(), now.Sub(f.gainedAt)
+	return m.asked(f), now.Sub(f.gainedAt)
 }
 
 // An inflow is how fast copies have been arriving.

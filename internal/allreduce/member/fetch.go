@@ -66,13 +66,14 @@ func (m *Member) Fetch(now time.Time, step uint64) (holders []uint64, stalled ti
 		o.fetch.add(m.PossibleHolders(o.Receipt))
 	}
 	m.cache.ask(now, o)
-	return o.fetch.busy(), now.Sub(o.fetch.gainedAt)
+	return m.asked(o.fetch), now.Sub(o.fetch.gainedAt)
 }
 
-func (f *fetch) busy() (holders []uint64) {
+// asked lists the peers from which a fetch awaits chunks.
+func (m *Member) asked(f *fetch) (holders []uint64) {
 	for _, h := range f.holders {
 		if len(h.asked) > 0 {
-			holders = append(holders, h.id)
+			holders = append(holders, m.WayTo(h.id))
 		}
 	}
 	return holders
@@ -150,7 +151,7 @@ func (m *Member) PossibleHolders(receipt *pb.Receipt) []uint64 {
 	ids := union(m.Holders(receipt), m.othersIn(receipt))
 	if s := m.Schedule(); s != nil {
 		for _, seat := range s.Seats {
-			if seat.Id != m.id && !slices.Contains(ids, seat.Id) {
+			if seat.Id != m.id && !seat.Guest && !slices.Contains(ids, seat.Id) {
 				ids = append(ids, seat.Id)
 			}
 		}
@@ -196,7 +197,7 @@ func (a *cache) ask(now time.Time, o *Outcome) {
 				h.heardAt = now
 			}
 			batch := h.assign(first, min(first+f.batch, chunks), taken)
-			a.member.post(h.id, wire.Frame{Kind: wire.Want, Step: o.Receipt.Step, Chunk: uint32(first), Name: f.name, Payload: batch.Append(nil)})
+			a.member.want(h.id, wire.Frame{Kind: wire.Want, Step: o.Receipt.Step, Chunk: uint32(first), Name: f.name, Payload: batch.Append(nil)})
 			first += f.batch
 		}
 	}

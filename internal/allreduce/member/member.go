@@ -3,6 +3,7 @@
 package member
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -35,14 +36,20 @@ type Member struct {
 	earlyBytes int
 	lostFrom   map[uint64]bool // peers whose frames went missing before there was a step to tell
 
+	guests []*guest // its duties in other stages
+	pace   *pb.Pace // the last that it heeded, whose flows name the seats of paced
+	paced  *allreduce.Schedule
+
 	cache   cache
+	through map[uint64]uint64   // relays, by holder
+	relayed map[uint64]*relayed // by the fetcher
 	letters []Letter
 	stirred bool
 }
 
 // New returns a member that has heard nothing yet.
 func New(id uint64, chunkValues int, storage Storage) *Member {
-	m := &Member{id: id, chunkValues: chunkValues, storage: storage, handIns: map[uint64]*handIn{}, lostFrom: map[uint64]bool{}}
+	m := &Member{id: id, chunkValues: chunkValues, storage: storage, handIns: map[uint64]*handIn{}, lostFrom: map[uint64]bool{}, relayed: map[uint64]*relayed{}}
 	m.cache = cache{
 		member: m, outcomes: map[uint64]*Outcome{}, wanted: map[uint64][]*request{},
 		keepAfter: math.MaxUint64, budgetBytes: keptBudgetBytes,
@@ -75,7 +82,7 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 	if !seated {
 		return false
 	}
-	if old == nil || old.Plan != schedule.Plan || old.Step != schedule.Step || !sameSeats(old, schedule) {
+	if old == nil || old.Plan != schedule.Plan || old.Step != schedule.Step || !keepsSeats(old, schedule) {
 		m.leaveStep()
 		m.step = newStep(now, m, schedule, me)
 		m.forgetHandIns()
@@ -83,8 +90,8 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 	}
 	m.step.follow(schedule)
 	for _, seat := range schedule.Seats {
-		// Whatever was sent to an earlier life of this peer is lost too.
-		if m.lostFrom[seat.Id] || (old == nil && seat.HandIn != 0) {
+		// Whatever was sent to an earlier life of this peer is lost too. A guest is new to most steps, and leaves that to its reminders.
+		if m.lostFrom[seat.Id] || (old == nil && seat.HandIn != 0 && !schedule.Seats[me].Guest) {
 			m.Lost(seat.Id)
 		}
 	}
@@ -93,9 +100,10 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 	return true
 }
 
-func sameSeats(a, b *allreduce.Schedule) bool {
-	return a.Layout == b.Layout &&
-		slices.EqualFunc(a.Seats, b.Seats, func(x, y *pb.Seat) bool { return x.Id == y.Id && x.Group == y.Group })
+// keepsSeats reports whether the next schedule has all the seats of the last, in their places.
+func keepsSeats(last, next *allreduce.Schedule) bool {
+	return last.Layout == next.Layout && last.Stage == next.Stage && len(last.Seats) <= len(next.Seats) &&
+		slices.EqualFunc(last.Seats, next.Seats[:len(last.Seats)], func(x, y *pb.Seat) bool { return x.Id == y.Id && x.Group == y.Group })
 }
 
 func (m *Member) leaveStep() {
@@ -114,6 +122,9 @@ func (m *Member) open() *step {
 
 // Lost says that frames from a peer may have gone missing, as when a connection broke.
 func (m *Member) Lost(from uint64) {
+	for _, g := range m.guests {
+		g.Lost(from)
+	}
 	if s := m.open(); s == nil {
 		m.lostFrom[from] = true
 	} else if seat, ok := s.Seat(from); ok {
@@ -124,13 +135,16 @@ func (m *Member) Lost(from uint64) {
 // Work reduces one chunk, and reports whether there was one. Chunks wait for it so that no call takes long.
 func (m *Member) Work() bool {
 	s := m.open()
-	return s != nil && s.work()
+	return (s != nil && s.work()) || slices.ContainsFunc(m.guests, (*guest).Work)
 }
 
 // Stirred reports whether Work, Next or NextKept may have something new since the last call.
 func (m *Member) Stirred() bool {
 	s := m.open()
 	stirred := m.stirred || (s != nil && len(s.tasks) > 0)
+	for _, g := range m.guests {
+		stirred = g.Stirred() || stirred
+	}
 	m.stirred = false
 	return stirred
 }
@@ -138,13 +152,20 @@ func (m *Member) Stirred() bool {
 // Owes reports whether Next may have a frame for the peer.
 func (m *Member) Owes(to uint64) bool {
 	stream := m.streamTo(to)
-	return stream != nil && stream.owes()
+	return (stream != nil && stream.owes()) || slices.ContainsFunc(m.guests, func(g *guest) bool { return g.Owes(to) })
 }
 
 // Next returns the next frame of the round for a peer. Its payload is appended to buffer.
 func (m *Member) Next(now time.Time, to uint64, buffer []byte) (wire.Frame, bool) {
 	if stream := m.streamTo(to); stream != nil {
-		return m.step.next(now, stream, buffer)
+		if f, ok := m.step.next(now, stream, buffer); ok {
+			return f, true
+		}
+	}
+	for _, g := range m.guests {
+		if f, ok := g.Next(now, to, buffer); ok {
+			return f, true
+		}
 	}
 	return wire.Frame{}, false
 }
@@ -164,12 +185,19 @@ func (m *Member) Tick(now time.Time) {
 		s.remind(now)
 	}
 	m.cache.tick(now)
+	maps.DeleteFunc(m.relayed, func(_ uint64, r *relayed) bool { return now.Sub(r.queuedAt) > holderPatience })
+	for _, g := range m.guests {
+		g.Tick(now)
+	}
 }
 
 // Letters returns, once, the frames that are to be posted.
 func (m *Member) Letters() []Letter {
 	letters := m.letters
 	m.letters = nil
+	for _, g := range m.guests {
+		letters = append(letters, g.Letters()...)
+	}
 	return letters
 }
 
@@ -181,6 +209,11 @@ func (m *Member) post(to uint64, f wire.Frame) {
 // Report fills in what the conductor needs to know of the round.
 func (m *Member) Report(now time.Time, report *pb.Report) {
 	report.HasTrainer = m.hasTrainer
+	for _, g := range m.guests {
+		duty := &pb.Report{}
+		g.Report(now, duty)
+		report.Duties = append(report.Duties, duty)
+	}
 	s := m.step
 	if s == nil {
 		return

@@ -16,11 +16,13 @@ func (s *step) progress() *pb.Progress {
 		p.Tag, p.ResultsMissing = r.tag, uint32(r.missing)
 		if r.whole() {
 			p.Digest, p.OnDisk, p.DiskFailed = slices.Clone(r.digest[:]), r.OnDisk, r.DiskFailed
+		}
+		if r.whole() || (s.Seats[s.me].Guest && !slices.ContainsFunc(s.dutyOrder, func(t task) bool { return !r.have.Has(t.chunk) })) {
 			p.Norms = s.norms()
 		}
 	}
 	for seat, stream := range s.streams {
-		if stream == nil || !s.IsMember(seat) {
+		if stream == nil || !s.Works(seat) {
 			continue
 		}
 		parts, results := s.unsent(stream)

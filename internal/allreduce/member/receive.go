@@ -25,12 +25,14 @@ func (m *Member) Receive(now time.Time, from uint64, f wire.Frame) {
 	switch f.Kind {
 	case wire.Filler:
 	case wire.Want, wire.Kept, wire.Lack:
-		m.cache.receive(now, from, f)
+		m.receiveFetch(now, from, f)
 	default:
-		switch s := m.step; {
+		switch s, g := m.step, m.guestIn(f.Stage); {
+		case g != nil && f.Plan == g.step.Plan && f.Step == g.step.Step:
+			g.Receive(now, from, f)
 		case s == nil || s.isBefore(f):
 			m.keepEarly(from, f)
-		case !s.over && f.Plan == s.Plan && f.Step == s.Step:
+		case !s.over && f.Plan == s.Plan && f.Stage == s.Stage && f.Step == s.Step:
 			s.receive(now, from, f)
 		}
 	}
@@ -60,6 +62,9 @@ func (m *Member) receiveEarly(now time.Time) {
 
 // isBefore reports whether a frame belongs to a schedule that has not arrived yet.
 func (s *step) isBefore(f wire.Frame) bool {
+	if f.Stage != s.Stage {
+		return f.Step+recentSteps > s.Step // the peer is about to be moved there, or to be its guest
+	}
 	if f.Plan != s.Plan || f.Step != s.Step {
 		return f.Plan >= s.Plan && f.Step >= s.Step
 	}
@@ -92,7 +97,7 @@ func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
 	if chunk >= s.Layout.Chunks() || len(f.Payload) != sizeBytes || f.Name == 0 {
 		return
 	}
-	current := f.Attempt == s.Attempt && s.IsMember(seat) && s.IsMember(s.me)
+	current := f.Attempt == s.Attempt && s.Works(seat) && s.Works(s.me)
 	switch group := int(f.Group); {
 	case (f.Kind == wire.Part || f.Kind == wire.Copy) && allreduce.CheckWeight(s.Bounds, f.Weight) != nil:
 	case f.Kind == wire.Part:

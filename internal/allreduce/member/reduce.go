@@ -82,7 +82,7 @@ func (s *step) ownPart(chunk int, buffer []byte) ([]byte, bool) {
 	return part, ok
 }
 
-func (s *step) meanKey(group, chunk int) Key { return Key{len(s.Seats) + group, chunk} }
+func meanKey(group, chunk int) Key { return Key{-1 - group, chunk} }
 
 func (s *step) keepMean(group, chunk int, named allreduce.Contribution, data []byte) bool {
 	held := &s.means[group]
@@ -93,7 +93,7 @@ func (s *step) keepMean(group, chunk int, named allreduce.Contribution, data []b
 		s.conflict = true
 		return false
 	}
-	if held.chunks.Has(chunk) || !s.put(s.meanKey(group, chunk), data, vector.Checksum(data)) {
+	if held.chunks.Has(chunk) || !s.put(meanKey(group, chunk), data, vector.Checksum(data)) {
 		return false
 	}
 	held.chunks.Add(chunk)
@@ -102,7 +102,7 @@ func (s *step) keepMean(group, chunk int, named allreduce.Contribution, data []b
 
 // groupMean reads a chunk of a group's mean. If the part store has lost it, it is made or sent again.
 func (s *step) groupMean(group, chunk int) ([]byte, bool) {
-	mean, ok := s.store.Get(s.meanKey(group, chunk))
+	mean, ok := s.store.Get(meanKey(group, chunk))
 	if ok {
 		return mean, true
 	}

@@ -24,7 +24,7 @@ func (s *step) tell(seat int, kind wire.Kind) {
 	}
 	held := s.parts[seat]
 	s.member.post(s.Seats[seat].Id, wire.Frame{
-		Kind: kind, Plan: s.Plan, Step: s.Step, Attempt: s.Attempt, Name: held.HandIn,
+		Kind: kind, Plan: s.Plan, Stage: s.Stage, Step: s.Step, Attempt: s.Attempt, Name: held.HandIn,
 		Payload: s.finished().Append(held.chunks.Append(nil)),
 	})
 }
@@ -67,12 +67,12 @@ func (s *step) remindOf(now time.Time, stream *stream) {
 // remind is the net under every other recovery: whatever was lost, wherever, its receiver asks again.
 func (s *step) remind(now time.Time) {
 	s.tasks, s.lostTasks = append(s.tasks, s.lostTasks...), nil
-	if !s.IsMember(s.me) || s.member.handIns[s.Step] == nil {
+	if !s.Works(s.me) || !s.hasBegun() {
 		s.begun = now
 		return
 	}
 	for seat, stream := range s.streams {
-		if stream == nil || !s.IsMember(seat) {
+		if stream == nil || !s.Works(seat) {
 			continue
 		}
 		patience := remindAfter << min(stream.reminders, 1)
@@ -84,4 +84,12 @@ func (s *step) remind(now time.Time) {
 	if len(s.tasks) == 0 && now.Sub(s.sweptAt) > remindAfter {
 		s.tasks, s.sweptAt = slices.Clone(s.dutyOrder), now // chunks that storage failed are tried again
 	}
+}
+
+// hasBegun reports whether this peer should be hearing from its neighbours. A guest has no hand-in of its own to go by.
+func (s *step) hasBegun() bool {
+	if s.Seats[s.me].Guest {
+		return s.member.pace.GetBusy()
+	}
+	return s.member.handIns[s.Step] != nil
 }

@@ -28,7 +28,7 @@ func (s *step) next(now time.Time, stream *stream, buffer []byte) (f wire.Frame,
 		}
 	}
 	if ok {
-		f.Plan, f.Step, f.Attempt = s.Plan, s.Step, s.Attempt
+		f.Plan, f.Stage, f.Step, f.Attempt = s.Plan, s.Stage, s.Step, s.Attempt
 	}
 	if ok && f.Kind != wire.Copy {
 		stream.sentAt = now

@@ -12,6 +12,8 @@ import (
 const (
 	// A fetcher has no more than this many requests with one holder.
 	requestsPerPeer = 8
+	// A relay brings those of several.
+	mostRequests = 4 * requestsPerPeer
 	// One that has asked for nothing in this long is gone, or will ask again.
 	requestLease = 30 * time.Second
 )
@@ -19,22 +21,24 @@ const (
 // A request is the chunks of a result that a fetcher has asked for, and not yet been sent.
 type request struct {
 	result *Result
+	back   wire.Routing // how the answer finds a fetcher behind a relay
 	chunks []int
 	madeAt time.Time
 }
 
 func (a *cache) takeRequest(now time.Time, from uint64, f wire.Frame) {
+	back := wire.Routing{From: f.To, To: f.From}
 	named := func(r *Result) bool { return r != nil && r.step == f.Step && r.whole() && r.digest.Short() == f.Name }
 	result := a.member.Holding() // the receipt may reach the fetcher first
 	if kept := a.find(named); kept != nil {
 		result = kept
 	}
 	if !named(result) {
-		a.member.post(from, wire.Frame{Kind: wire.Lack, Step: f.Step, Name: f.Name})
+		a.member.post(from, wire.Frame{Kind: wire.Lack, Step: f.Step, Name: f.Name, Routing: back})
 		return
 	}
 	set, _, _ := vector.ParseSet(f.Payload)
-	r := &request{result: result, madeAt: now}
+	r := &request{result: result, back: back, madeAt: now}
 	for i := range batchChunks {
 		if set.Has(i) {
 			r.chunks = append(r.chunks, int(f.Chunk)+i)
@@ -42,19 +46,24 @@ func (a *cache) takeRequest(now time.Time, from uint64, f wire.Frame) {
 	}
 	a.member.stirred = true
 	requests := append(a.wanted[from], r)
-	a.wanted[from] = requests[max(0, len(requests)-requestsPerPeer):]
+	a.wanted[from] = requests[max(0, len(requests)-mostRequests):]
 }
 
 // Fetchers lists the peers that wait for kept chunks.
 func (m *Member) Fetchers() []uint64 {
-	if len(m.cache.wanted) == 0 {
+	if len(m.cache.wanted)+len(m.relayed) == 0 {
 		return nil
 	}
-	return slices.Sorted(maps.Keys(m.cache.wanted))
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(m.cache.wanted)), maps.Keys(m.relayed))
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // NextKept returns the next chunk that a peer has asked for. Its payload is appended to buffer.
 func (m *Member) NextKept(to uint64, buffer []byte) (wire.Frame, bool) {
+	if f, ok := m.nextRelayed(to); ok {
+		return f, true
+	}
 	a := &m.cache
 	for ; len(a.wanted[to]) > 0; a.wanted[to] = a.wanted[to][1:] {
 		for r := a.wanted[to][0]; len(r.chunks) > 0; {
@@ -63,7 +72,7 @@ func (m *Member) NextKept(to uint64, buffer []byte) (wire.Frame, bool) {
 			if data, ok := r.result.chunk(chunk, buffer); ok {
 				return wire.Frame{
 					Kind: wire.Kept, Step: r.result.step, Chunk: uint32(chunk), Name: r.result.digest.Short(),
-					Payload: data, Checksum: r.result.fingerprint.Checksum(chunk),
+					Routing: r.back, Payload: data, Checksum: r.result.fingerprint.Checksum(chunk),
 				}, true
 			}
 		}

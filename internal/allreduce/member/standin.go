@@ -14,6 +14,7 @@ const remindStandInAfter = time.Second
 // Heed follows what a pace of the current schedule says besides rates: whose parts this peer is to copy, whose
 // results it is to send in their place, and from whom it may take results that they do not own.
 func (m *Member) Heed(now time.Time, pace *pb.Pace) {
+	m.pace, m.paced = pace, m.Schedule()
 	s := m.open()
 	if s == nil {
 		return

@@ -70,6 +70,9 @@ func (s *step) follow(schedule *allreduce.Schedule) {
 	if s.over {
 		return
 	}
+	s.parts = append(s.parts, make([]pile, len(schedule.Seats)-len(s.parts))...) // guests may have been added
+	s.streams = append(s.streams, make([]*stream, len(schedule.Seats)-len(s.streams))...)
+	s.means = append(s.means, make([]pile, len(schedule.Members)-len(s.means))...)
 	sameAttempt := old != schedule && old.SameAttempt(schedule)
 	if !sameAttempt {
 		s.beginAttempt()
@@ -92,7 +95,7 @@ func (s *step) follow(schedule *allreduce.Schedule) {
 	moved := !slices.EqualFunc(old.Owners, schedule.Owners, slices.Equal)
 	if moved && ((sameAttempt && s.result != nil) || s.ownsAnyOf(mirrored)) {
 		for seat, stream := range s.streams {
-			if stream != nil && schedule.IsMember(seat) {
+			if stream != nil && schedule.Works(seat) {
 				s.tell(seat, wire.Have) // so that the results and the copies that are here are not moved again
 			}
 		}

@@ -57,7 +57,7 @@ func (s *step) routeAll() {
 		}
 	}
 	s.routeMirrors()
-	if !s.IsMember(s.me) {
+	if !s.Works(s.me) {
 		return
 	}
 	for _, slice := range s.Owners[s.GroupOf(s.me)] {
@@ -88,7 +88,7 @@ func (s *step) routeAll() {
 // route queues all that is ready for one neighbour. What it already has is skipped when its turn comes.
 func (s *step) route(stream *stream) {
 	stream.partQueue, stream.replyQueue, s.member.stirred = nil, nil, true
-	if !s.IsMember(s.me) || !s.IsMember(stream.seat) {
+	if !s.Works(s.me) || !s.Works(stream.seat) {
 		return
 	}
 	for _, slice := range s.Owners[s.GroupOf(s.me)] {
@@ -116,7 +116,7 @@ func (s *step) route(stream *stream) {
 func (s *step) abstain(stream *stream) {
 	if !stream.abstained {
 		s.member.post(s.Seats[stream.seat].Id, wire.Frame{
-			Kind: wire.Part, Plan: s.Plan, Step: s.Step, Attempt: s.Attempt, Chunk: uint32(stream.partQueue[0]), Name: s.input.HandIn,
+			Kind: wire.Part, Plan: s.Plan, Stage: s.Stage, Step: s.Step, Attempt: s.Attempt, Chunk: uint32(stream.partQueue[0]), Name: s.input.HandIn,
 		})
 	}
 	stream.abstained, stream.partQueue = true, nil

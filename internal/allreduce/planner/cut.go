@@ -17,7 +17,9 @@ import (
 func (s Situation) Cut() Plan {
 	s.Layout, s.Flows = nil, nil
 	if s.Equal {
-		return s.best(s.linked(slicing.Equal))
+		if equal := s.linked(slicing.Equal); equal != nil {
+			return s.best(equal)
+		}
 	}
 	return s.best(s.linked(slicing.Solve), s.deal(s.covered(nil), s.takers()))
 }
@@ -37,9 +39,12 @@ func (s *Situation) takers() (peers []int) {
 	if uncut := slices.DeleteFunc(slices.Clone(peers), isCut); len(uncut) > 0 {
 		peers = uncut
 	}
-	strength := func(i int) float64 { return min(s.Rates[forecast.Uplink(i)], s.Rates[forecast.Downlink(i)]) }
-	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(strength(b), strength(a)) })
+	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(s.strength(b), s.strength(a)) })
 	return peers[:min(len(peers), s.MostOwners)]
+}
+
+func (s *Situation) strength(peer int) float64 {
+	return min(s.Rates[forecast.Uplink(peer)], s.Rates[forecast.Downlink(peer)])
 }
 
 // covered gives a layout just the groups that have members. One that it lacked is owned by Nobody.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -17,8 +18,8 @@ func (s *Situation) priceOfOne(plan Plan) float64 {
 	return max(leastPrice, plan.End/float64(max(1, members)))
 }
 
-// plan is the best from here on, whether the round has begun or not.
-func (s Situation) plan() Plan {
+// Best is the best plan from here on, whether the round has begun or not.
+func (s Situation) Best() Plan {
 	if s.Begun {
 		return s.Revise()
 	}
@@ -32,6 +33,17 @@ func (s Situation) Losing(peers ...int) Situation {
 		s.Owning[i] = Cannot
 	}
 	return s
+}
+
+// Unheard returns the situation in which the owners that have not been heard for a moment are dead.
+func (s Situation) Unheard() Situation {
+	var unheard []int
+	for i, owning := range s.Owning {
+		if owning == Keeps {
+			unheard = append(unheard, i)
+		}
+	}
+	return s.Losing(unheard...)
 }
 
 // Slack is how long a second result can be put off for nothing, as it would still be whole when the last part arrives.
@@ -58,20 +70,17 @@ func (s Situation) Admits(peer int, sends bool, owning Owning, due float64, hasC
 	return after.Members[peer].Sent <= due && (hasClaim || after.End <= before.End+s.priceOfOne(before))
 }
 
-// Severs returns those of some suspects that the round had better do without, because of cuts. Two peers that have lost
+// Severs returns the peers that the round had better do without, because of cuts. Two peers that have lost
 // each other can both stay, if neither owns anything that the other needs. That is worth much if either may be to blame,
 // and no more than its weight for a peer that is cut from several.
-func (s Situation) Severs(suspects []int) (severed []int) {
+func (s Situation) Severs() (severed []int) {
 	if s.Layout != nil && !math.IsInf(s.Keep().End, 1) {
 		return nil
 	}
-	cuts := s.cuts()
-	ofOne := func(i int) bool {
-		return len(slices.DeleteFunc(slices.Clone(cuts), func(p forecast.Path) bool { return p.From != i && p.To != i })) == 1
-	}
-	best, toBlame := s.plan(), slices.DeleteFunc(slices.Clone(suspects), ofOne)
+	suspects, toBlame := s.cover(s.cuts())
+	best := s.Best()
 	if len(toBlame) > 0 {
-		without := s.Losing(toBlame...).plan()
+		without := s.Losing(toBlame...).Best()
 		if without.Cost += float64(len(toBlame)) * s.priceOfOne(without); !best.isPossible() || (without.isPossible() && without.Cost < best.Cost) {
 			best, severed = without, toBlame
 		}
@@ -83,3 +92,36 @@ func (s Situation) Severs(suspects []int) (severed []int) {
 }
 
 func (p Plan) isPossible() bool { return p.Layout != nil && !math.IsInf(p.End, 1) }
+
+// cover picks few peers that between them have an end of every cut, and says which of them have several. Among equals it
+// picks one that is no member, then the one that is cut from the most who are already out, and then the slowest.
+func (s *Situation) cover(cuts []forecast.Path) (picked, withSeveral []int) {
+	all := make([]int, len(s.Peers))
+	for path, link := range s.Paths {
+		if s.Rates[link] == 0 {
+			all[path.From]++
+		}
+	}
+	isMember := func(i int) bool { return s.Peers[i].Receives }
+	for len(cuts) > 0 {
+		counts, worst := make([]int, len(s.Peers)), cuts[0].From
+		for _, cut := range cuts {
+			counts[cut.From]++
+			counts[cut.To]++
+		}
+		for i, count := range counts {
+			if count == counts[worst] && isMember(i) != isMember(worst) {
+				if isMember(worst) {
+					worst = i
+				}
+			} else if cmp.Or(count-counts[worst], all[i]-all[worst], cmp.Compare(s.strength(worst), s.strength(i))) > 0 {
+				worst = i
+			}
+		}
+		if picked = append(picked, worst); counts[worst] > 1 {
+			withSeveral = append(withSeveral, worst)
+		}
+		cuts = slices.DeleteFunc(cuts, func(cut forecast.Path) bool { return cut.From == worst || cut.To == worst })
+	}
+	return picked, withSeveral
+}

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 )
 
@@ -115,7 +116,17 @@ func cheaper(a, b Plan) Plan {
 	return a
 }
 
-// gains reports whether a change is worth making in mid-round.
-func gains(from, to Plan) bool {
-	return to.Layout != nil && to.Cost+worthSeconds < from.Cost*(1-worthShare)
+// Beats reports whether a change from another plan to this one is worth making.
+func (p Plan) Beats(other Plan) bool {
+	return p.Layout != nil && (other.Layout == nil || isWorth(p.Cost, other.Cost))
+}
+
+func isWorth(seconds, inPlaceOf float64) bool { return seconds+worthSeconds < inPlaceOf*(1-worthShare) }
+
+// WantsOwners reports whether enough owners from elsewhere could beat the plan.
+func (p Plan) WantsOwners() bool { return p.Layout == nil || isWorth(p.Floor(), p.End) }
+
+// Uses reports whether the plan has a peer own or mirror anything.
+func (p Plan) Uses(peer int) bool {
+	return slices.ContainsFunc(p.Layout, func(piece allreduce.Piece) bool { return piece.Owner == peer || piece.Mirror == peer })
 }

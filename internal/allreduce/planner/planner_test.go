@@ -168,7 +168,7 @@ func TestACutMemberIsKeptUnlessMuchOfTheVectorWouldChangeHands(t *testing.T) {
 				s.sever(suspect, other)
 			}
 		}
-		if severed := s.Severs(c.suspects); (len(severed) == 0) != c.kept {
+		if severed := s.Severs(); (len(severed) == 0) != c.kept {
 			t.Errorf("%s: %v are severed", name, severed)
 		}
 	}

@@ -18,7 +18,7 @@ func (s Situation) Revise() Plan {
 	}
 	hopeful := s.hopeful()
 	atBest := hopeful.price(plan.Layout)
-	if better := s.lighten(atBest); gains(plan, better) && gains(atBest, hopeful.price(better.Layout)) {
+	if better := s.lighten(atBest); better.Beats(plan) && hopeful.price(better.Layout).Beats(atBest) {
 		return better
 	}
 	return plan
@@ -61,7 +61,7 @@ func (s *Situation) lighten(plan Plan) (best Plan) {
 	if math.IsInf(plan.End, 1) {
 		best = s.best(s.linked(slicing.Solve))
 	}
-	own, latest := s.Forecast(unowned(plan.Layout)), 0.0
+	own, latest := s.Forecast(plan.Layout.Unowned()), 0.0
 	for _, m := range plan.Members {
 		latest = max(latest, min(m.Served, 2*s.LastCall))
 	}
@@ -88,12 +88,4 @@ func shed(plan Plan, own []float64, level float64) (next forecast.Layout) {
 		next = append(next, slices.DeleteFunc([]allreduce.Piece{piece, freed}, func(p allreduce.Piece) bool { return p.Chunks() == 0 })...)
 	}
 	return next
-}
-
-func unowned(layout forecast.Layout) forecast.Layout {
-	layout = slices.Clone(layout)
-	for i, piece := range layout {
-		layout[i] = free(piece.Slice)
-	}
-	return layout
 }

@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -34,20 +35,29 @@ type Sender struct {
 	ackShare  float64 // of each byte received, what acknowledging it costs the uplink
 }
 
-// Follow takes the conductor's pace.
-func (s *Sender) Follow(now time.Time, seats []*pb.Seat, mine int, pace *pb.Pace) {
+// Follow takes the conductor's paces: one for each stage in which the peer with this ID has flows.
+func (s *Sender) Follow(now time.Time, id uint64, paces iter.Seq2[*allreduce.Schedule, *pb.Pace]) {
 	s.planned, s.filling, s.fillUntil = s.planned[:0], map[uint64]bool{}, now.Add(fillerLease)
-	for _, flow := range pace.Flows {
-		if int(flow.Seat) < len(seats) {
-			to := seats[flow.Seat].Id
-			s.planned = append(s.planned, Flow{To: to, Rate: positive(flow.Rate), Ceiling: positive(flow.Ceiling), Phase: allreduce.Turn(mine + int(flow.Seat))})
+	for schedule, pace := range paces {
+		mine, _ := schedule.Seat(id)
+		earlier := len(s.planned)
+		for _, flow := range pace.Flows {
+			if int(flow.Seat) >= len(schedule.Seats) {
+				continue
+			}
+			f := Flow{To: schedule.Seats[flow.Seat].Id, Rate: positive(flow.Rate), Ceiling: positive(flow.Ceiling), Phase: allreduce.Turn(mine + int(flow.Seat))}
+			if i := slices.IndexFunc(s.planned[:earlier], func(other Flow) bool { return other.To == f.To }); i >= 0 {
+				s.planned[i].Rate, s.planned[i].Ceiling = s.planned[i].Rate+f.Rate, s.planned[i].Ceiling+f.Ceiling
+			} else {
+				s.planned = append(s.planned, f)
+			}
 			if flow.Filler {
-				s.filling[to] = true
+				s.filling[f.To] = true
 			}
 		}
-	}
-	if s.proven = positive(pace.Estimate.GetProvenUp()); s.Uplink.usual == 0 && pace.Estimate != nil {
-		s.Uplink.Raise(positive(pace.Estimate.Up))
+		if s.proven = positive(pace.Estimate.GetProvenUp()); s.Uplink.usual == 0 && pace.Estimate != nil {
+			s.Uplink.Raise(positive(pace.Estimate.Up))
+		}
 	}
 	s.set(now)
 }

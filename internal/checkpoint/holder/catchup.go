@@ -119,9 +119,13 @@ func (h *Holder) fetchSnapshot(now time.Time, source *pb.Source) (Leg, error) {
 		h.fetching = h.Hold(wanted, file, vector.NewFingerprint(h.layout(wanted.SizeBytes)), nil)
 	}
 	var holders []uint64
+	relays := map[uint64]uint64{}
 	for _, holder := range source.Holders {
-		holders = append(holders, holder.Id)
+		if holders = append(holders, holder.Id); !h.host.CanReach(holder.Id) && holder.Relay.GetId() != h.member.ID() {
+			relays[holder.Id] = holder.Relay.GetId()
+		}
 	}
+	h.member.Relay(relays)
 	leg, stalled := h.fetch(now, h.fetching.Copy, holders)
 	if stalled > giveUpAfter {
 		return leg, errors.New("no holder of the stage's state answers, or this disk is full; check both, and ask again")
@@ -130,7 +134,7 @@ func (h *Holder) fetchSnapshot(now time.Time, source *pb.Source) (Leg, error) {
 }
 
 func (h *Holder) fetch(now time.Time, wanted *member.Copy, holders []uint64) (Leg, time.Duration) {
-	asked, stalled := h.member.FetchCopy(now, wanted, slices.DeleteFunc(holders, func(id uint64) bool { return !h.host.CanReach(id) }))
+	asked, stalled := h.member.FetchCopy(now, wanted, slices.DeleteFunc(holders, func(id uint64) bool { return !h.host.CanReach(h.member.WayTo(id)) }))
 	return Leg{Move: Fetch, Asked: asked}, stalled
 }
 

@@ -24,9 +24,11 @@ func (s *stage) isWithinBounds(now time.Time) bool {
 		return true
 	}
 	var reporters []*seat
-	for _, seat := range s.seats {
-		if seat.isActive() && len(seat.progress.GetNorms().GetPartSquares()) == len(s.seats) {
+	for _, seat := range s.peers {
+		if seat.works() && len(seat.progress.GetNorms().GetPartSquares()) == len(s.peers) {
 			reporters = append(reporters, seat)
+		} else if seat.guest && s.canReceive(now, seat) && s.owns(seat) && seat.progress.GetResultsMissing() < uint32(s.layout.Chunks()) {
+			return false // its report of what it has measured is on its way
 		}
 	}
 	for _, member := range s.seats {
@@ -85,7 +87,7 @@ func (s *stage) checkNorm(squares float64) error {
 func (s *stage) ownersOf(chunk int) (names []string) {
 	for _, slice := range s.slices {
 		if slice.From <= chunk && chunk < slice.To {
-			names = append(names, s.seats[slice.Owner].name)
+			names = append(names, s.peers[slice.Owner].name)
 		}
 	}
 	return names

@@ -128,7 +128,7 @@ func (c *Conductor) Drain() Output {
 
 func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
-	order.Course = c.courseOf(v)
+	order.Course, order.Duties = c.courseOf(v), v.duties(now)
 	order.Advice, order.Stay = c.advise(v), c.stay(now, v)
 	order.Waiting = c.waitingFor(v)
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })
@@ -176,9 +176,11 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 	for _, v := range heard {
 		if v.hello == nil {
 			c.order(v, now, &pb.Order{})
-		} else if v.seat != nil {
-			s := v.seat.stage
-			if s.heard = append(s.heard, v.seat); len(s.heard) == 1 {
+			continue
+		}
+		for _, place := range v.places() {
+			s := place.stage
+			if s.heard = append(s.heard, place); len(s.heard) == 1 {
 				stages = append(stages, s)
 			}
 		}
@@ -203,12 +205,13 @@ func (c *Conductor) Tick(now time.Time) {
 	c.takeCensus(now)
 	c.beginTick(now)
 	c.estimate(now)
+	c.invite(now, c.stages)
 	c.inStages(c.stages, func(s *stage) { s.tick(now) })
 	c.recordRounds(now)
 	c.runPipeline(now)
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
 		switch v := c.volunteers[id]; {
-		case v.seat == nil && now.Sub(v.ReportedAt) > forgetAfter:
+		case len(v.places()) == 0 && now.Sub(v.ReportedAt) > forgetAfter:
 			delete(c.volunteers, id)
 			c.estimator.Forget(id)
 		case now.Sub(v.orderedAt) >= c.remindEvery() && now.Sub(v.ReportedAt) < forgetAfter:
@@ -244,6 +247,7 @@ func (c *Conductor) Stored(now time.Time, receipts ...*pb.Receipt) {
 	}
 	c.rehome()
 	c.takeTurns(now, stages)
+	c.invite(now, stages)
 	c.inStages(stages, func(s *stage) { s.tick(now) })
 }
 
@@ -267,10 +271,13 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 // while, and finishes its last step under the old plan first.
 func (c *Conductor) rehome() {
 	for _, v := range c.volunteers {
-		v.seat, v.seatedIn = nil, nil
+		v.seat, v.seatedIn, v.visits = nil, nil, nil
 	}
 	for _, s := range c.stages {
-		s.entangled = false
+		s.entangled = len(s.guests()) > 0
+		for _, guest := range s.guests() {
+			guest.visits = append(guest.visits, guest)
+		}
 		for _, seat := range s.seats {
 			if other := seat.seatedIn; other != nil {
 				s.entangled, other.entangled = true, true

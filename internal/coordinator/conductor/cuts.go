@@ -14,24 +14,20 @@ const cutPatience = 500 * time.Millisecond
 // settleCuts deals with peers that the conductor hears but that do not hear each other. Those that the planner would
 // rather do without count as gone, which drops only the ones whose parts are still needed.
 func (s *stage) settleCuts(now time.Time) {
-	cuts, ripe := s.findCuts(now)
-	if !ripe || s.round.IsSettled() {
+	if s.findCuts(now); !s.cutsAreRipe || s.round.IsSettled() {
 		return
 	}
-	if s.isCut() {
-		s.log.Info("cut", "stage", s.index, "step", s.step, "pairs", s.describe(cuts))
-	}
-	for _, i := range s.situation(now).Severs(s.cover(cuts)) {
-		seat := s.seats[i]
+	for _, i := range s.situation(now).Severs() {
+		seat := s.peers[i]
 		seat.cutOff = seat.dropped(pb.Drop_REASON_CUT_OFF, "it cannot reach %d peers of its stage: check its firewall and route", seat.cuts)
 		seat.gone, seat.appealUntil = seat.cutOff, now.Add(commit.SilentAfter) // a link that has just slowed leaves pings unanswered too
 	}
 }
 
-// findCuts lists the cut pairs of active members, and reports whether the list has stopped growing, or has had long enough to.
-func (s *stage) findCuts(now time.Time) (cuts []ends, ripe bool) {
-	ripe, overripe := true, false
-	for _, seat := range s.seats {
+// findCuts notes who is cut from whom. Cuts are ripe once they have stopped spreading, or have had long enough to.
+func (s *stage) findCuts(now time.Time) {
+	found, ripe, overripe := false, true, false
+	for _, seat := range s.peers {
 		seat.cutAt, seat.cuts = time.Time{}, 0
 		for id, path := range s.paths(seat) {
 			other := s.seatOf[id]
@@ -39,12 +35,12 @@ func (s *stage) findCuts(now time.Time) (cuts []ends, ripe bool) {
 				continue
 			}
 			since := now.Add(-path.Age)
-			if seat.cuts++; other.isActive() {
+			if seat.cuts++; other.works() {
 				seat.cutAt = since
 			}
-			if seat.isActive() && other.isActive() && seat.index < other.index {
+			if seat.works() && other.works() && seat.index < other.index {
 				alive := seat.ReportedAt.After(since) && other.ReportedAt.After(since) // or it is a death
-				cuts, ripe = append(cuts, ends{seat.index, other.index}), ripe && alive && path.Age >= cutPatience
+				found, ripe = true, ripe && alive && path.Age >= cutPatience
 				overripe = overripe || (alive && path.Age >= 3*cutPatience)
 			}
 		}
@@ -52,8 +48,7 @@ func (s *stage) findCuts(now time.Time) (cuts []ends, ripe bool) {
 			seat.cutOff = nil
 		}
 	}
-	s.cutsAreRipe = (ripe || overripe) && len(cuts) > 0
-	return cuts, s.cutsAreRipe
+	s.cutsAreRipe = (ripe || overripe) && found
 }
 
 // isCut reports whether some flow has a cut in its way.
@@ -63,6 +58,6 @@ func (s *stage) isCut() bool {
 	}
 	network := s.links()
 	return slices.ContainsFunc(s.flows, func(f *flow) bool {
-		return network.IsCut(f.from, f.to) && s.seats[f.from].isActive() && s.seats[f.to].isActive()
+		return network.IsCut(f.from, f.to) && s.peers[f.from].works() && s.peers[f.to].works()
 	})
 }

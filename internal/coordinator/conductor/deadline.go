@@ -43,13 +43,13 @@ func (s *stage) putOff(seat *seat, until time.Time) {
 
 // punctual says, by seat, whether a member is on time with the parts for the owners that can take them.
 func (s *stage) punctual(now time.Time) []bool {
-	owed, punctual := make([]int, len(s.seats)), make([]bool, len(s.seats))
+	owed, punctual := make([]int, len(s.peers)), make([]bool, len(s.peers))
 	for _, f := range s.flows {
-		if s.canReceive(now, s.seats[f.to]) {
+		if s.canReceive(now, s.peers[f.to]) {
 			owed[f.from] += f.parts - f.partsSent
 		}
 	}
-	for i, seat := range s.seats {
+	for i, seat := range s.peers {
 		left := max(0, s.round.Due(i).Sub(now)) + commit.RoundTrips/2
 		punctual[i] = seat.doomedAt.IsZero() && s.bytes(owed[i])/max(s.up(seat).Likely, s.neededRate()) <= left.Seconds()
 	}
@@ -58,9 +58,9 @@ func (s *stage) punctual(now time.Time) []bool {
 
 // heldUp says, by seat, whether a member's parts wait for something other than its own uplink.
 func (s *stage) heldUp(now time.Time) []bool {
-	held := make([]bool, len(s.seats))
+	held := make([]bool, len(s.peers))
 	for _, f := range s.flows {
-		held[f.from] = held[f.from] || (f.partsLeft() > 0 && !s.canReceive(now, s.seats[f.to]))
+		held[f.from] = held[f.from] || (f.partsLeft() > 0 && !s.canReceive(now, s.peers[f.to]))
 	}
 	for i, m := range s.outlook.Members {
 		held[i] = held[i] || m.Arrives-m.Sent > commit.RoundTrips.Seconds()/2
@@ -75,7 +75,7 @@ func (s *stage) hasTimeToMove(now time.Time) bool {
 // reprieve gives every member the time to say how far it has come.
 func (s *stage) reprieve(now time.Time) {
 	s.round.OutOfTouch(now)
-	for _, seat := range s.seats {
+	for _, seat := range s.peers {
 		seat.download.restart()
 	}
 }
@@ -85,7 +85,7 @@ func (s *stage) keepTime(now time.Time) {
 	punctual := s.punctual(now)
 	var doomed []int
 	for i, held := range s.heldUp(now) {
-		seat := s.seats[i]
+		seat := s.peers[i]
 		if held {
 			s.allow(now, seat, 0, punctual[i])
 		}
@@ -99,8 +99,8 @@ func (s *stage) keepTime(now time.Time) {
 	}
 	for _, i := range doomed {
 		if s.round.Drop(now, i, now.Add(seconds(s.outlook.Members[i].Sent))) {
-			s.noteSlow(now, s.seats[i])
-			s.seats[i].appealUntil = s.seats[i].doomedAt.Add(appealFor)
+			s.noteSlow(now, s.peers[i])
+			s.peers[i].appealUntil = s.peers[i].doomedAt.Add(appealFor)
 		}
 	}
 }
@@ -123,56 +123,12 @@ func (s *stage) isDoomed(now time.Time, seat *seat) bool {
 
 // withoutTheDoomed keeps uploads that will never end from hiding what the others could gain.
 func (s *stage) withoutTheDoomed(situation planner.Situation) planner.Situation {
-	for i, seat := range s.seats {
+	for i, seat := range s.peers {
 		if !seat.doomedAt.IsZero() {
 			situation.Round = situation.Change([]int{i}, func(p *forecast.Peer) { p.Sends = false })
 		}
 	}
 	return situation
-}
-
-// blameUploads is for what the forecast has missed. The round itself drops those whose parts are overdue, so where an
-// owner is the likelier cause, that owner loses its slices and they get the time to send again.
-func (s *stage) blameUploads(now time.Time) {
-	late := s.lateUploads(now)
-	if len(late) == 0 || !s.hasTimeToMove(now) {
-		return
-	}
-	s.log.Info("parts are overdue", "stage", s.index, "step", s.step, "flows", s.describe(late))
-	blamed := s.cover(late)
-	for _, f := range late {
-		// One that has been in trouble as an owner, and is now late as a sender, gets no more benefit of the doubt.
-		twice := s.seats[f.from].relieved && slices.Contains(blamed, f.from)
-		if f.from != f.to && slices.Contains(blamed, f.to) && !twice {
-			s.relieve(s.seats[f.to])
-		}
-	}
-}
-
-// lateUploads lists the flows whose parts are overdue.
-func (s *stage) lateUploads(now time.Time) (late []ends) {
-	if s.round.IsSettled() {
-		return nil
-	}
-	for _, owner := range s.seats {
-		for _, f := range owner.progress.GetFlows() {
-			if from := s.seats[f.Seat]; f.PartsMissing > 0 && from.isActive() && from.Known() && s.canReceive(now, owner) && now.After(s.round.Due(from.index)) {
-				late = append(late, s.blameUpload(now, from, owner))
-			}
-		}
-	}
-	return late
-}
-
-// blameUpload returns the ends that may be to blame for overdue parts: not the owner, if they set out too late,
-// or their sender's uplink is too slow, or it is quiet or has just been.
-func (s *stage) blameUpload(now time.Time, from, owner *seat) ends {
-	needed := commit.RoundTrips + seconds(float64(s.layout.Bytes())/s.up(from).Likely)
-	shaky := from.IsQuiet(now) || now.Sub(from.backAt) < commit.SilentAfter
-	if shaky || s.up(from).Likely < s.neededRate() || s.elapsed(from.handedInAt) > max(s.deadline-needed, s.deadline/10) {
-		return ends{from.index, from.index}
-	}
-	return ends{from.index, owner.index}
 }
 
 // canMeetDeadline reports whether the uplink has shown that it could move the vector in time.

@@ -61,9 +61,9 @@ func (s *stage) whyHopeless(now time.Time) string {
 		return ""
 	}
 	// An owner may yet come back, but not be admitted after the deadline.
-	tooLate := s.elapsed(now) > s.deadline && s.count(func(seat *seat) bool { return seat.isMember() && seat.aggregates() }) == 0
+	tooLate := s.elapsed(now) > s.deadline && !slices.ContainsFunc(s.peers, func(seat *seat) bool { return (seat.isMember() || seat.guest) && seat.aggregates() })
 	if tooLate || (now.Sub(latest(s.ownerlessAt, s.round.StartedAt())) > commit.SilentAfter && !s.awaitsOwner(now)) {
-		return "no peer can aggregate: the stage needs one that others can dial (open its port) and that does not declare 0 Mbit/s"
+		return "no peer can aggregate: the run needs one that others can dial (open its port) and that does not declare 0 Mbit/s"
 	}
 	return ""
 }
@@ -148,5 +148,6 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 			Unconfirmed: !holds, OnDisk: onDisk, Loss: cmp.Or(seat.handIn(), &pb.HandIn{}).Loss,
 		})
 	}
+	receipt.Guests = s.namedGuests(receipt)
 	return receipt
 }

@@ -52,17 +52,10 @@ func (s *stage) blameDownloads(now time.Time) {
 	if settled || len(overdue) == 0 {
 		return
 	}
-	late, means := s.lateDownloads(overdue)
-	if len(late) > 0 {
-		s.log.Info("results are overdue", "stage", s.index, "step", s.step, "flows", s.describe(late))
-	}
-	for _, index := range s.cover(late) {
-		if means || slices.ContainsFunc(late, func(f ends) bool { return f.from == index && f.to != index }) {
-			if s.hasTimeToMove(now) {
-				s.relieve(s.seats[index])
-			}
-		} else {
-			s.seats[index].download.lagging = true
+	waits, means := s.lateDownloads(overdue)
+	for _, member := range s.blameOwners(now, waits, s.down) {
+		if member.download.lagging = !means; means && !member.relieved && s.hasTimeToMove(now) {
+			s.relieve(member)
 		}
 	}
 }
@@ -85,27 +78,27 @@ func (s *stage) awaitedBy(seat *seat) int {
 // An owner that is quiet is about to be found gone, or to come back.
 func (s *stage) areOwnersReady(now time.Time) bool {
 	return len(s.slices) > 0 && !slices.ContainsFunc(s.slices, func(slice allreduce.Slice) bool {
-		owner := s.seats[slice.Owner]
-		return !s.canReceive(now, owner) || owner.progress == nil || owner.owing || !owner.Known()
+		owner := s.peers[slice.Owner]
+		return !s.canReceive(now, owner) || owner.progress == nil || owner.owing || (!owner.guest && !owner.Known())
 	})
 }
 
 // lateDownloads goes by what members lack, since a sender's buffers can hold all that it has sent. While any means
 // are under way, only they count: the results wait for them.
-func (s *stage) lateDownloads(overdue []*seat) (late []ends, means bool) {
+func (s *stage) lateDownloads(overdue []*seat) (late []wait, means bool) {
 	lacksMeans := func(f *pb.Progress_Flow) bool { return f.MeansMissing > 0 }
-	means = slices.ContainsFunc(s.seats, func(seat *seat) bool {
-		return seat.isActive() && slices.ContainsFunc(seat.progress.GetFlows(), lacksMeans)
+	means = slices.ContainsFunc(s.peers, func(seat *seat) bool {
+		return seat.works() && slices.ContainsFunc(seat.progress.GetFlows(), lacksMeans)
 	})
 	for _, seat := range overdue {
 		before := len(late)
 		for _, f := range seat.progress.GetFlows() {
 			if lacksMeans(f) || (!means && f.ResultsMissing > 0) {
-				late = append(late, ends{int(f.Seat), seat.index})
+				late = append(late, wait{seat, s.peers[f.Seat]})
 			}
 		}
 		if len(late) == before && !means {
-			late = append(late, ends{seat.index, seat.index})
+			late = append(late, wait{seat, seat})
 		}
 	}
 	return late, means

@@ -12,6 +12,12 @@ import (
 // A flow has stalled when none of what it has sent arrives for this long.
 const stalledAfter = 1500 * time.Millisecond
 
+// ends are the peers at the two ends of a flow.
+type ends struct{ from, to int }
+
+// sorted is the same for a flow and the one that comes back.
+func (e ends) sorted() ends { return ends{min(e.from, e.to), max(e.from, e.to)} }
+
 // A flow is what one seat owes another in the current attempt, in chunks.
 type flow struct {
 	ends
@@ -47,7 +53,7 @@ func (f *flow) resultsLeft() int { return max(f.results-f.resultsSent, f.missing
 
 // route changes to a layout, and works out its flows and how far each has come already.
 func (s *stage) route(now time.Time, layout forecast.Layout) {
-	round, flows := s.situation(now).Round, newPairs[flow](len(s.seats))
+	round, flows := s.situation(now).Round, newPairs[flow](len(s.peers))
 	chunks := func(bytes float64) int { return int(math.Round(bytes / s.bytes(1))) }
 	for _, routed := range round.Route(layout) {
 		f := flows.find(routed.From, routed.To)
@@ -89,23 +95,23 @@ func (s *stage) flowBetween(from, to int) *flow {
 
 // noteProgress takes in a report made under the current schedule.
 func (s *stage) noteProgress(now time.Time, seat *seat) {
-	p, first := seat.last.Progress, seat.progress == nil
+	p, first := seat.report().Progress, seat.progress == nil
 	if p.ResultsMissing < seat.progress.GetResultsMissing() {
 		seat.download.advancedAt = now
 	}
 	seat.progress, seat.progressAt, seat.owing, seat.full = p, now, false, seat.full || p.PartsFull
-	s.reported = slices.Grow(s.reported[:0], len(s.seats))[:len(s.seats)]
+	s.reported = slices.Grow(s.reported[:0], len(s.peers))[:len(s.peers)]
 	reported := s.reported
 	clear(reported)
 	sound := p.Flows[:0] // one for each seat: the list is passed on to stand-ins
 	for _, f := range p.Flows {
-		if f != nil && int(f.Seat) < len(s.seats) && reported[f.Seat] == nil {
+		if f != nil && int(f.Seat) < len(s.peers) && reported[f.Seat] == nil {
 			reported[f.Seat], sound = f, append(sound, f)
 			seat.owing = seat.owing || f.PartsMissing > 0
 		}
 	}
 	p.Flows = sound
-	if s.round.Report(seat.index, evidenceIn(p)); !seat.isMember() {
+	if s.round.Report(seat.index, evidenceIn(p)); !seat.isMember() && !seat.guest {
 		return
 	}
 	again := 0
@@ -117,7 +123,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 			if missing <= back.unsent() || missing < back.missing || back.arrivedAt.IsZero() {
 				back.arrivedAt = now
 			}
-			if from := s.seats[back.from]; !from.IsQuiet(now) && now.Sub(latest(back.arrivedAt, from.backAt, seat.backAt)) > stalledAfter {
+			if from := s.peers[back.from]; !from.IsQuiet(now) && now.Sub(latest(back.arrivedAt, from.backAt, seat.backAt)) > stalledAfter {
 				back.stalled = true
 			}
 			back.missing, back.partsMissing = missing, int(r.GetPartsMissing())
@@ -134,7 +140,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 
 // owedParts counts, by seat, the chunks of its own that have yet to arrive.
 func (s *stage) owedParts() []int {
-	owed := make([]int, len(s.seats))
+	owed := make([]int, len(s.peers))
 	for _, f := range s.flows {
 		owed[f.from] += f.partsLeft()
 	}

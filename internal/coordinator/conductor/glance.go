@@ -64,17 +64,17 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 		glance.ElapsedMs = new(intoRound(now))
 	}
 	portOf := map[int]uint32{}
-	for _, seat := range s.seats {
+	for _, seat := range s.peers {
 		if up, down, ok := s.sharedLink(seat); ok && portOf[seat.site] == 0 {
 			glance.Ports = append(glance.Ports, &pb.Glance_Port{Up: glanceAt(up), Down: glanceAt(down)})
 			portOf[seat.site] = uint32(len(glance.Ports))
 		}
 		g := s.glanceAtPeer(now, seat.volunteer)
 		g.Group, g.Port, g.Contributes, g.Drop = uint32(seat.group), portOf[seat.site], seat.contributes(), seat.drop
-		if s.started() && seat.Known() {
+		if g.Guest = seat.guest; s.started() && seat.Known() {
 			g.HandedInMs = new(intoRound(seat.handedInAt))
 		}
-		if s.started() && !seat.isMember() {
+		if s.started() && seat.drop != nil {
 			g.DroppedMs = intoRound(seat.droppedAt)
 		}
 		glance.Seats = append(glance.Seats, g)

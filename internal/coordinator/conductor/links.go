@@ -30,14 +30,17 @@ func (l *links) add(links ...bandwidth.Link) (first int) {
 }
 
 func (s *stage) links() links {
-	l := links{Network: forecast.Network{Shared: make([]int, len(s.seats)), Paths: map[forecast.Path]int{}, Busy: make([]float64, 2*len(s.seats))}}
-	for i, seat := range s.seats {
-		if l.add(s.up(seat), s.down(seat)); seat.returning && !s.started() {
-			l.Busy[forecast.Downlink(i)] = float64(s.layout.Bytes()) / l.down(i).Likely // it fetches the last result
+	l := links{Network: forecast.Network{Shared: make([]int, len(s.peers)), Paths: map[forecast.Path]int{}}}
+	for i, seat := range s.peers {
+		l.add(s.up(seat), s.down(seat))
+		busy := s.burdenElsewhere(seat, true)
+		if seat.returning && !s.started() {
+			busy[inbound] += float64(s.layout.Bytes()) // it fetches the last result
 		}
+		l.Busy = append(l.Busy, busy[outbound]/l.up(i).Likely, busy[inbound]/l.down(i).Likely)
 	}
 	shared := map[int]int{}
-	for i, seat := range s.seats {
+	for i, seat := range s.peers {
 		if shared[seat.site] == 0 {
 			if up, down, ok := s.sharedLink(seat); ok {
 				shared[seat.site] = l.add(up, down)
@@ -50,7 +53,7 @@ func (s *stage) links() links {
 			}
 		}
 		if len(s.slices) > 0 {
-			l.RoundTrip = max(l.RoundTrip, seat.roundTrip[s.seats[s.slices[0].Owner].id].Seconds())
+			l.RoundTrip = max(l.RoundTrip, seat.roundTrip[s.peers[s.slices[0].Owner].id].Seconds())
 		}
 	}
 	return l

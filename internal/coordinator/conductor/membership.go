@@ -12,12 +12,12 @@ import (
 
 // review has the round drop whom it must, and fix its membership if it can.
 func (s *stage) review(now time.Time) {
-	for i, seat := range s.seats {
+	for i, seat := range s.peers {
 		s.round.Observe(i, seat.presence(now))
 		s.round.Propose(i, s.terms(seat))
 	}
 	for _, drop := range s.round.Review(now, s.lacksQuorum || s.awaitsVerdict(now)) {
-		switch seat := s.seats[drop.Member]; {
+		switch seat := s.peers[drop.Member]; {
 		case seat.gone != nil:
 			s.noteDrop(now, seat, seat.gone)
 		case drop.Cause == commit.NoHandIn:

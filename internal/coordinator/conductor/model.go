@@ -24,7 +24,7 @@ func (s *stage) sharedLink(seat *seat) (up, down bandwidth.Link, ok bool) {
 		return up, down, false
 	}
 	here := 0
-	for _, other := range s.seats {
+	for _, other := range s.peers {
 		if other.site == seat.site {
 			here++
 		}

@@ -19,8 +19,8 @@ const (
 
 // demand is what the flows have left to move. Nothing is set aside for peers that nobody hears.
 func (s *stage) demand(now time.Time, links links, flows []*flow) []bandwidth.Flow {
-	idle, done := make([]bool, len(s.seats)), make([]bool, len(s.seats))
-	for i, seat := range s.seats {
+	idle, done := make([]bool, len(s.peers)), make([]bool, len(s.peers))
+	for i, seat := range s.peers {
 		idle[i], done[i] = seat.gone != nil || seat.IsUnheard(now), seat.holds() && !s.round.IsRetrying()
 	}
 	demand, room := make([]bandwidth.Flow, len(flows)), make([][forecast.MostCrossed]int, len(flows))
@@ -36,7 +36,7 @@ func (s *stage) demand(now time.Time, links links, flows []*flow) []bandwidth.Fl
 // setPace shares the links among the flows, and tells every peer its rates.
 func (s *stage) setPace(now time.Time) {
 	if s.started() {
-		s.churn.pass(min(now.Sub(s.pacedAt), time.Second), len(s.seats))
+		s.churn.pass(min(now.Sub(s.pacedAt), time.Second), len(s.peers))
 	}
 	s.pacedAt = now
 	s.appointKeepers(now)
@@ -45,9 +45,9 @@ func (s *stage) setPace(now time.Time) {
 	s.forecast(now, links, demand)
 	pacing, flows := s.setRates(now, links, demand)
 	s.writePaces(now, flows, pacing.ceilings(flows))
-	for _, seat := range s.seats {
-		if seat.isHome() && seat.hello != nil && (seat.pace.Busy || seat.sent != s.schedule.Serial) {
-			s.order(seat.volunteer, now, seat.order(now))
+	for _, seat := range s.peers {
+		if (seat.isHome() || seat.guest) && seat.hello != nil && (seat.pace.Busy || seat.sent != s.schedule.Serial) {
+			s.order(seat.volunteer, now, seat.reminder(now))
 		}
 	}
 }
@@ -55,7 +55,7 @@ func (s *stage) setPace(now time.Time) {
 // forecast works out how long the uploads and the rest of the step take, the whole of it, and a second download.
 func (s *stage) forecast(now time.Time, links links, demand []bandwidth.Flow) {
 	flows, capacities := slices.Clone(demand), slices.Clone(links.Rates)
-	for _, seat := range s.seats {
+	for _, seat := range s.peers {
 		if s.isHopeless(links.down(seat.index)) && !s.owns(seat) {
 			capacities[forecast.Downlink(seat.index)] = boundless // nobody waits for it
 		}
@@ -82,7 +82,7 @@ func (s *stage) writePaces(now time.Time, flows []*flow, ceilings []float64) {
 	busy := s.started() || s.rehearsing() || len(flows) > len(s.flows)
 	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
 	mirrored, all := s.mirroredSeats(now), s.mirroredAll
-	for _, seat := range s.seats {
+	for _, seat := range s.peers {
 		seat.pace = &pb.Pace{
 			MirroredSeats: mirrored, MirrorAll: all, Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,
 			Begun: s.started(), Estimate: s.remember(seat.volunteer),
@@ -91,11 +91,11 @@ func (s *stage) writePaces(now time.Time, flows []*flow, ceilings []float64) {
 	lanes, paced := s.lanes(flows), make([]pb.Pace_Flow, len(flows))
 	for i, f := range flows {
 		paced[i] = pb.Pace_Flow{
-			Seat: uint32(f.to), Rate: float32(f.rate), Ceiling: float32(ceilings[i]), Flush: s.seats[f.to].flush,
+			Seat: uint32(f.to), Rate: float32(f.rate), Ceiling: float32(ceilings[i]), Flush: s.peers[f.to].flush,
 			Filler: f.filler, Lanes: lanes[f.sorted()],
 			StandInFor: f.standsInFor, StandsIn: f.back != nil && f.back.standsInFor != nil,
 		}
-		pace := s.seats[f.from].pace
+		pace := s.peers[f.from].pace
 		pace.Flows = append(pace.Flows, &paced[i])
 	}
 }
@@ -104,7 +104,7 @@ func (s *stage) writePaces(now time.Time, flows []*flow, ceilings []float64) {
 // whose limit may be that of one connection.
 func (s *stage) lanes(flows []*flow) map[ends]uint32 {
 	lanes := map[ends]uint32{}
-	for _, seat := range s.seats {
+	for _, seat := range s.peers {
 		for id := range s.estimator.Troubles(seat.id) {
 			if to := s.seatOf[id]; to != nil {
 				lanes[ends{seat.index, to.index}.sorted()] = 3
@@ -112,7 +112,7 @@ func (s *stage) lanes(flows []*flow) map[ends]uint32 {
 		}
 	}
 	for _, f := range flows {
-		if needed := math.Ceil(f.rate * s.seats[f.from].roundTrip[s.seats[f.to].id].Seconds() / laneBytes); needed > 1 {
+		if needed := math.Ceil(f.rate * s.peers[f.from].roundTrip[s.peers[f.to].id].Seconds() / laneBytes); needed > 1 {
 			lanes[f.sorted()] = max(lanes[f.sorted()], uint32(min(needed, mostLanes)))
 		}
 	}

@@ -48,7 +48,7 @@ func (s *stage) fill(now time.Time, seat *seat, way way, rate float64) {
 
 // probeDoubts compares a flow that is too slow for the deadline with others from and to its ends.
 func (s *stage) probeDoubts(now time.Time) {
-	for _, seat := range s.seats {
+	for _, seat := range s.peers {
 		for id, unclear := range s.estimator.Troubles(seat.id) {
 			if to := s.seatOf[id]; to != nil && unclear && s.started() {
 				s.fill(now, seat, outbound, s.neededRate())
@@ -66,8 +66,8 @@ func (s *stage) probeForRepairs(now time.Time, links links) {
 	}
 	useful := s.usefulRates(links)
 	var waiting []int
-	for i, link := range links.all[:2*len(s.seats)] {
-		seat, way := s.seats[i/2], way(i%2)
+	for i, link := range links.all[:2*len(s.peers)] {
+		seat, way := s.peers[i/2], way(i%2)
 		rate := useful[way]
 		if way == inbound && seat.aggregates() {
 			rate = max(rate, links.up(seat.index).Proven)
@@ -78,7 +78,7 @@ func (s *stage) probeForRepairs(now time.Time, links links) {
 		}
 	}
 	turn := func(i int) time.Time {
-		if p := s.seats[i/2].probes[i%2]; !p.isOn(now) {
+		if p := s.peers[i/2].probes[i%2]; !p.isOn(now) {
 			return p.beganAt.Add(probeFor)
 		}
 		return time.Time{}
@@ -87,14 +87,14 @@ func (s *stage) probeForRepairs(now time.Time, links links) {
 		return cmp.Or(turn(a).Compare(turn(b)), cmp.Compare(links.all[a].Proven, links.all[b].Proven))
 	})
 	for _, i := range waiting[:min(len(waiting), probesAtOnce)] {
-		s.fill(now, s.seats[i/2], way(i%2), links.all[i].Pace)
+		s.fill(now, s.peers[i/2], way(i%2), links.all[i].Pace)
 	}
 }
 
 // usefulRates are, by way, those beyond which it is not worth knowing more of an owner's uplink, or of any downlink.
 func (s *stage) usefulRates(links links) (useful [2]float64) {
 	var limits []float64
-	for _, seat := range s.seats {
+	for _, seat := range s.peers {
 		useful[outbound] = max(useful[outbound], links.up(seat.index).Proven/2)
 		if down := links.down(seat.index); seat.isActive() && down.Limited {
 			limits = append(limits, down.Likely)
@@ -130,9 +130,9 @@ func (s *stage) fillers(now time.Time, links links) (added []*flow, wants []want
 	strength := func(seat *seat) float64 {
 		return min(links.up(seat.index).Likely, links.down(seat.index).Likely)
 	}
-	strongest := slices.SortedStableFunc(slices.Values(s.seats), func(a, b *seat) int { return cmp.Compare(strength(b), strength(a)) })
-	for i := range 2 * len(s.seats) {
-		seat, way := s.seats[i/2], way(i%2)
+	strongest := slices.SortedStableFunc(slices.Values(s.peers), func(a, b *seat) int { return cmp.Compare(strength(b), strength(a)) })
+	for i := range 2 * len(s.peers) {
+		seat, way := s.peers[i/2], way(i%2)
 		p, partners := &seat.probes[way], 0
 		neighbourly := s.rehearsing() && seat.site >= 0 && way == outbound
 		if (!p.isOn(now) && !neighbourly) || seat.IsUnheard(now) {
@@ -141,9 +141,9 @@ func (s *stage) fillers(now time.Time, links links) (added []*flow, wants []want
 		for j := range strongest {
 			other := strongest[j]
 			if neighbourly { // the round's own flows may all cross a shared link, which would pass for each peer's own
-				other = s.seats[(seat.index+j)%len(s.seats)]
+				other = s.peers[(seat.index+j)%len(s.peers)]
 			}
-			if other == seat || !other.isActive() || other.address()+seat.address() == "" || (neighbourly && other.site != seat.site) {
+			if other == seat || !other.works() || other.address()+seat.address() == "" || (neighbourly && other.site != seat.site) {
 				continue
 			}
 			if neighbourly {

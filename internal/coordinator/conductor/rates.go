@@ -59,7 +59,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	whole := func(int) float64 { return 1 }
 	eager := func(link int) float64 {
 		// A sender keeps its own queue short, and a link that has fallen must be filled to show that it is back.
-		if hurried || (link < 2*len(s.seats) && link%2 == 0) || links.all[link].Cause == bandwidth.Fallen {
+		if hurried || (link < 2*len(s.peers) && link%2 == 0) || links.all[link].Cause == bandwidth.Fallen {
 			return 1
 		}
 		return eagerPart
@@ -102,17 +102,17 @@ func (s *stage) allowances(now time.Time, links links) []float64 {
 		if allowances[i] = min(link.Pace, boundless); link.Cause == bandwidth.ThinPath && !link.Full {
 			allowances[i] *= 2 // only one flow pays if that is too much
 		}
-		if i >= 2*len(s.seats) {
+		if i >= 2*len(s.peers) {
 			continue
 		}
-		seat, least := s.seats[i/2], 0.0
+		seat, least := s.peers[i/2], 0.0
 		if p := &seat.probes[i%2]; p.isOn(now) && link.Limited {
 			least = min(p.rate, 2*max(link.Pace, s.neededRate()))
 		}
-		if seat.isActive() && !link.Full {
+		if seat.works() && !link.Full {
 			least = max(least, s.neededRate())
 		}
-		allowances[i] = max(allowances[i], margin*least)
+		allowances[i] = max(allowances[i], margin*least) * s.partOf(seat, way(i%2))
 	}
 	return allowances
 }
@@ -132,13 +132,13 @@ func (s *stage) urgentBytes(f *flow) float64 {
 
 // isUnproven reports whether a peer's links may well be much faster than is believed.
 func (s *stage) isUnproven(links links, seat int) bool {
-	return !s.seats[seat].measured || links.up(seat).Cause == bandwidth.Fallen || links.down(seat).Cause == bandwidth.Fallen
+	return !s.peers[seat].measured || links.up(seat).Cause == bandwidth.Fallen || links.down(seat).Cause == bandwidth.Fallen
 }
 
 // copies are sent within about a second of their parts' arrival.
 func (s *stage) copies() (wants []want) {
 	for _, f := range s.flows {
-		if f.copies > 0 && s.seats[f.from].isActive() && !s.round.IsSettled() {
+		if f.copies > 0 && s.peers[f.from].works() && !s.round.IsSettled() {
 			wants = append(wants, want{f, s.bytes(f.copies), s.bytes(f.copies) / time.Second.Seconds()})
 		}
 	}

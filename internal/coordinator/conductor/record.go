@@ -102,7 +102,7 @@ func (s *stage) membership() *pb.Membership {
 		Epoch: schedule.Epoch, Serial: schedule.Serial, Plan: schedule.Plan, Stage: schedule.Stage, Step: schedule.Step, Attempt: schedule.Attempt,
 		Values: schedule.Values, Codec: schedule.Codec, Slices: schedule.Slices, Mirrors: schedule.Mirrors,
 	}}
-	for _, seat := range s.seats {
+	for _, seat := range s.peers {
 		m.Schedule.Seats = append(m.Schedule.Seats, seat.message())
 	}
 	s.countVotes()

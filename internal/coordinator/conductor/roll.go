@@ -96,10 +96,10 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 // is decided on a presumption: a peer that only had a hiccup is back in before the step can end.
 func (s *stage) presumesGone(now time.Time, seat *seat) bool {
 	switch unheard := seat.Unheard(now); {
-	case !seat.presumed && unheard > presumeAfter && s.started() && seat.isMember() && s.isDue(now) &&
+	case !seat.presumed && unheard > presumeAfter && s.started() && (seat.isMember() || seat.guest) && s.isDue(now) &&
 		s.situation(now).Presumes(seat.index, s.churn.fatality(), (commit.SilentAfter-unheard).Seconds()):
 		seat.presumed, seat.presumedAt = true, now
-	case seat.presumed && seat.isMember() && seat.ReportedAt.After(seat.presumedAt):
+	case seat.presumed && (seat.isMember() || seat.guest) && seat.ReportedAt.After(seat.presumedAt):
 		seat.presumed = false
 	}
 	return seat.presumed && !seat.ReportedAt.After(seat.presumedAt)

@@ -6,7 +6,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // A seat is one volunteer's place in the open step.
@@ -15,6 +14,7 @@ type seat struct {
 	commit.Peer
 	stage        *stage
 	index, group int
+	guest        bool // see guests.go
 
 	drop       *pb.Drop // why it is not a member
 	droppedAt  time.Time
@@ -33,10 +33,10 @@ type seat struct {
 	reportedAlone bool     // another was dropped for a norm that only this peer found too large
 
 	handedInAt  time.Time
-	laggedWith  vector.Set // seats
-	followed    uint64     // the serial in its last report
-	mirrored    bool       // its parts are copied to their chunks' mirrors
-	relieved    bool       // it was in trouble as an owner, and owns nothing more in this step
+	excused     bool   // an owner has been relieved for what may have been its own fault
+	followed    uint64 // the serial in its last report
+	mirrored    bool   // its parts are copied to their chunks' mirrors
+	relieved    bool   // it was in trouble as an owner, and owns nothing more in this step
 	download    download
 	cutOff      *pb.Drop // why it can do no more while its cuts last
 	appealUntil time.Time
@@ -53,10 +53,13 @@ type seat struct {
 	toldLife uint64 // the life in which it was sent the last receipt
 }
 
-func (s *seat) isMember() bool { return s.State() != commit.Dropped }
+func (s *seat) isMember() bool { return !s.guest && s.State() != commit.Dropped }
 
 // isActive reports whether the seat is a member that still works.
 func (s *seat) isActive() bool { return s.isMember() && s.gone == nil }
+
+// works reports whether the seat is such a member, or a guest that does.
+func (s *seat) works() bool { return (s.guest || s.isMember()) && s.gone == nil }
 
 func (s *seat) isHome() bool { return s.seat == s }
 
@@ -96,13 +99,14 @@ func (s *seat) handIn() *pb.HandIn {
 func (s *seat) message() *pb.Seat {
 	return &pb.Seat{
 		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
+		Guest: s.guest,
 	}
 }
 
 // order returns the seat's pace, with the schedule and the last receipt if it may lack them.
 func (s *seat) order(now time.Time) *pb.Order {
 	order, schedule := &pb.Order{Pace: s.pace}, s.stage.schedule
-	behind := s.last.GetEpoch() != schedule.GetEpoch() || s.last.GetSerial() != schedule.GetSerial()
+	behind := s.report().GetEpoch() != schedule.GetEpoch() || s.report().GetSerial() != schedule.GetSerial()
 	newLife := s.toldLife != s.last.GetLife()
 	if behind && (newLife || s.sent != schedule.GetSerial() || now.Sub(s.sentAt) > 2*heartbeatEvery) {
 		order.Schedule = schedule

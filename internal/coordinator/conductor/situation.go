@@ -32,12 +32,12 @@ func (s *stage) situation(now time.Time) planner.Situation {
 		elapsed, situation.LastCall = s.elapsed(now), s.round.LastCall().Sub(now).Seconds()
 	}
 	hazard := s.churn.hazard()
-	for _, seat := range s.seats {
+	for _, seat := range s.peers {
 		peer := forecast.Peer{
 			Group: seat.group, Sends: seat.isMember() && seat.contributes(), Receives: seat.isMember(), Gone: seat.gone != nil,
 			Lagging: s.isHopeless(s.down(seat)), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard,
 		}
-		if !seat.Known() {
+		if seat.isMember() && !seat.Known() {
 			peer.ReadyIn = max(0, seat.lateBy-elapsed).Seconds()
 		}
 		situation.Peers, situation.Owning = append(situation.Peers, peer), append(situation.Owning, s.owning(now, seat))
@@ -67,7 +67,7 @@ func (s *stage) owning(now time.Time, seat *seat) planner.Owning {
 }
 
 // mayOwn reports whether a seat can keep the slices that it has.
-func (s *stage) mayOwn(seat *seat) bool { return seat.isActive() && seat.isFitToOwn() }
+func (s *stage) mayOwn(seat *seat) bool { return seat.works() && seat.isFitToOwn() }
 
 func (s *seat) isFitToOwn() bool { return !s.full && !s.relieved && (s.aggregates() || s.hello == nil) }
 

@@ -23,15 +23,7 @@ func (s *stage) owns(seat *seat) bool {
 
 // hasOrphans reports whether some of the slices have an owner that cannot keep them.
 func (s *stage) hasOrphans(list []allreduce.Slice) bool {
-	return slices.ContainsFunc(list, func(slice allreduce.Slice) bool { return !s.mayOwn(s.seats[slice.Owner]) })
-}
-
-// mirrorOf is nil if a piece has no mirror that could take it over.
-func (s *stage) mirrorOf(piece allreduce.Piece) *seat {
-	if piece.Mirror == allreduce.NoMirror || piece.Mirror == piece.Owner || !s.mayOwn(s.seats[piece.Mirror]) {
-		return nil
-	}
-	return s.seats[piece.Mirror]
+	return slices.ContainsFunc(list, func(slice allreduce.Slice) bool { return !s.mayOwn(s.peers[slice.Owner]) })
 }
 
 // reslice asks the planner who should own what: afresh before the first hand-in, and after it from how far the bytes have come.
@@ -40,18 +32,19 @@ func (s *stage) reslice(now time.Time, due bool) {
 	if settled && (!orphaned || s.restTakes <= commit.RoundTrips || !s.hasTimeToMove(now)) {
 		return // stand-ins will do for what is left
 	}
-	broken := s.round.IsRetrying() || orphaned || s.hasOrphans(s.mirrors) || (len(s.slices) == 0 && (due || s.ownerlessAt.IsZero()))
+	broken := s.round.IsRetrying() || orphaned || s.hasOrphans(s.mirrors) || (len(s.slices) == 0 && (due || s.changed || s.ownerlessAt.IsZero()))
 	var plan planner.Plan
 	switch begun := s.started() || s.inherited; {
 	case !begun && (broken || s.changed || (due && (s.rehearsing() || s.isCut()))):
 		plan = s.situation(now).Cut()
-	case begun && !settled && (broken || (due && now.Sub(s.revisedAt) >= reviseEvery)) && s.hasTimeToMove(now):
+	case begun && !settled && (broken || ((due || s.changed) && now.Sub(s.revisedAt) >= reviseEvery)) && s.hasTimeToMove(now):
 		plan, s.revisedAt = s.withoutTheDoomed(s.situation(now)).Revise(), now
 	case broken:
 		plan = s.situation(now).Mend()
 	default:
 		return
 	}
+	s.wantsGuests = plan.WantsOwners() || slices.ContainsFunc(s.slices, func(slice allreduce.Slice) bool { return s.peers[slice.Owner].IsUnheard(now) })
 	if plan.Layout == nil && (settled || (!broken && s.started())) {
 		return
 	}
@@ -100,7 +93,7 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 	s.route(now, layout)
 	for i, owed := range s.owedParts() {
 		if again := max(0, owed-before[i]); again > 0 || held[i] {
-			s.allow(now, s.seats[i], again, punctual[i])
+			s.allow(now, s.peers[i], again, punctual[i])
 		}
 	}
 	if moved {
@@ -116,12 +109,4 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 	s.firstSlices = append(s.firstSlices, slices.DeleteFunc(s.messages(s.slices), func(slice *pb.Slice) bool {
 		return slices.ContainsFunc(s.firstSlices, func(first *pb.Slice) bool { return first.Group == slice.Group })
 	})...)
-}
-
-// relieve is all that trouble as an owner costs a member: its slices. The last owner keeps them, or the step would abort.
-func (s *stage) relieve(seat *seat) {
-	if !seat.relieved && (!s.mayOwn(seat) || s.count(s.mayOwn) > 1) {
-		s.log.Info("relieved of its slices", "stage", s.index, "step", s.step, "peer", seat.name)
-		seat.relieved, seat.flush = true, true
-	}
 }

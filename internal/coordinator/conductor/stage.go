@@ -7,7 +7,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
-	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -28,6 +27,8 @@ type stage struct {
 	heard        []*seat             // whose reports it has yet to take in
 	reported     []*pb.Progress_Flow // by seat: scratch for noteProgress
 	churn        churn
+	wantsGuests  bool              // more owners would gain it time, or did in its last step
+	firstBurdens map[uint64]burden // by ID, as its last round began
 	rehearsal
 
 	attempt
@@ -40,6 +41,7 @@ type attempt struct {
 	deadline time.Duration
 	openedAt time.Time
 	seats    []*seat
+	peers    []*seat          // the seats, and then any guests
 	seatOf   map[uint64]*seat // by ID
 	groups   int
 	round    *commit.Round
@@ -73,6 +75,7 @@ type attempt struct {
 	foretold               time.Duration // how long the round was to take in all, when foretoldAfter members had died
 	foretoldAfter          int
 	outlook                forecast.Forecast // of the layout as it is
+	invitedAt              time.Time
 	revisedAt              time.Time
 	uploadsTake            time.Duration // how long the parts that are left take
 	restTakes, repairTakes time.Duration // how long the rest takes, and how long sending the result again would
@@ -103,6 +106,7 @@ func (s *stage) open(now time.Time) {
 	if step == s.step { // a new plan changes the seats, but not the state that the step is computed on
 		shown = ballot{earliest: s.ballot.earliest, news: true}
 	}
+	s.wantsGuests = s.wantsGuests || len(s.guests()) > 0
 	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true, ballot: shown}
 	s.deadline = controls.Deadline(s.settings, s.plan)
 	s.round = commit.New(s.plan.GetVersion(), step, s.deadline, nil)
@@ -118,7 +122,7 @@ func (s *stage) open(now time.Time) {
 			seats = append(seats, commit.Seat{ID: id, Group: group})
 		}
 	}
-	s.round = commit.New(s.plan.Version, step, s.deadline, seats)
+	s.peers, s.round = slices.Clip(s.seats), commit.New(s.plan.Version, step, s.deadline, seats)
 	s.seatOf = make(map[uint64]*seat, len(s.seats))
 	for i, seat := range s.seats {
 		s.seatOf[seat.id] = seat
@@ -141,6 +145,7 @@ func (s *stage) tick(now time.Time) {
 		s.rehearse(now)
 	}
 	s.callRoll(now)
+	s.callGuests(now)
 	if due {
 		s.settleCuts(now)
 	}
@@ -183,17 +188,18 @@ func (s *stage) hearAll(now time.Time) {
 
 // hear takes in a seat's latest report.
 func (s *stage) hear(now time.Time, seat *seat) {
-	for _, n := range seat.last.Traffic.GetNeighbours() {
-		if s.started() && n != nil && bandwidth.Lag(n) > paceEvery && s.seatOf[n.Id] != nil {
-			seat.lagsWith(s.seatOf[n.Id])
-		}
-	}
 	if s.recovering || s.decided {
+		return
+	}
+	follows := s.schedule != nil && seat.report().GetEpoch() == s.epoch && seat.report().Serial == s.schedule.Serial
+	if seat.guest {
+		if follows && seat.report().Progress != nil {
+			s.noteProgress(now, seat)
+		}
 		return
 	}
 	s.noteHandIn(now, seat)
 	s.noteMiss(now, seat)
-	follows := s.schedule != nil && seat.last.Epoch == s.epoch && seat.last.Serial == s.schedule.Serial
 	if !follows && s.schedule != nil && (seat.behindAt.IsZero() || seat.last.Serial != seat.followed) {
 		seat.behindAt = now // one that trails a changing schedule still hears
 	}
@@ -233,6 +239,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 func (s *stage) start(now, at time.Time) {
 	s.round.Start(at)
 	s.firstSlices, s.lastIdle = s.messages(s.slices), at.Sub(s.openedAt)
+	s.noteBurdens()
 	s.endRehearsal()
 }
 
@@ -254,7 +261,7 @@ func (s *stage) announce(now time.Time) {
 		all.serial++
 		s.schedule.Serial = all.serial
 	})
-	for _, seat := range s.seats {
+	for _, seat := range s.peers {
 		seat.progress = nil
 		s.schedule.Seats = append(s.schedule.Seats, seat.message())
 	}
@@ -274,7 +281,7 @@ func (s *stage) beginRetry(now time.Time) {
 func (s *stage) messages(list []allreduce.Slice) []*pb.Slice {
 	messages := make([]*pb.Slice, len(list))
 	for i, slice := range list {
-		messages[i] = &pb.Slice{Group: uint32(slice.Group), Owner: s.seats[slice.Owner].id, From: uint32(slice.From), To: uint32(slice.To)}
+		messages[i] = &pb.Slice{Group: uint32(slice.Group), Owner: s.peers[slice.Owner].id, From: uint32(slice.From), To: uint32(slice.To)}
 	}
 	return messages
 }

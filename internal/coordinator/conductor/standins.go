@@ -20,15 +20,15 @@ const (
 // standIns gives a stand-in to each member that waits for results though its downlink has room.
 func (s *stage) standIns(now time.Time) (wants []want) {
 	canServe := func(seat *seat) bool { return seat.isActive() && !seat.IsQuiet(now) && seat.holds() }
-	if !slices.ContainsFunc(s.seats, canServe) {
+	if !slices.ContainsFunc(s.peers, canServe) {
 		s.firstHeldAt = time.Time{}
 		return nil
 	}
 	if s.firstHeldAt = cmp.Or(s.firstHeldAt, now); now.Sub(s.firstHeldAt) < standInAfter {
 		return nil
 	}
-	served := make([]int, len(s.seats))
-	for _, seat := range s.seats {
+	served := make([]int, len(s.peers))
+	for _, seat := range s.peers {
 		idle, d := s.idleDownlink(now, seat), &seat.download
 		if !seat.isActive() || idle == 0 {
 			d.standIn = nil
@@ -38,7 +38,7 @@ func (s *stage) standIns(now time.Time) (wants []want) {
 		var best *flow
 		bestWorth := 0.0
 		for _, f := range s.flowsFrom(seat.index) {
-			holder := s.seats[f.to]
+			holder := s.peers[f.to]
 			worth := s.up(holder).Likely / float64(1+served[f.to])
 			switch {
 			case f.back == nil || !canServe(holder) || (holder == d.standIn && stalled):
@@ -56,8 +56,8 @@ func (s *stage) standIns(now time.Time) (wants []want) {
 			d.standIn = nil
 			continue
 		}
-		if served[best.from]++; d.standIn != s.seats[best.from] {
-			d.standIn, d.standInAt = s.seats[best.from], now
+		if served[best.from]++; d.standIn != s.peers[best.from] {
+			d.standIn, d.standInAt = s.peers[best.from], now
 		}
 		wants = append(wants, s.standIn(best, idle))
 	}
@@ -66,7 +66,7 @@ func (s *stage) standIns(now time.Time) (wants []want) {
 
 // standIn has a flow carry the results of all the owners that its receiver waits for.
 func (s *stage) standIn(f *flow, idle float64) want {
-	progress := s.seats[f.to].progress
+	progress := s.peers[f.to].progress
 	for _, late := range progress.Flows {
 		if late.ResultsMissing > 0 || late.MeansMissing > 0 {
 			f.standsInFor = append(f.standsInFor, late.Seat)

@@ -44,7 +44,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		}
 		v.pursuit.placed = stage
 		peers = append(peers, checkpoint.Peer{
-			ID: v.id, Address: v.address(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now), Standing: v.last.Standing,
+			ID: v.id, Address: v.address(), Relay: v.relay(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now), Standing: v.last.Standing,
 		})
 	}
 	last := make([]*pb.Receipt, len(c.stages))

@@ -120,7 +120,7 @@ func (s *stage) isOwn(m *pb.Schedule) bool {
 		return false
 	}
 	if m == nil || m.Plan != s.plan.GetVersion() || int(m.Stage) != s.index || m.Step != s.step || m.Values != uint64(s.layout.Values) || m.Codec != s.settings.Codec ||
-		len(m.Seats) != len(s.seats) {
+		len(m.Seats) < len(s.seats) {
 		return false
 	}
 	for i, seat := range s.seats {
@@ -162,6 +162,13 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 		}
 	}
 	s.round.Resume(handover)
+	for _, guest := range schedule.Seats[len(s.seats):] {
+		v := s.volunteer(now, guest.Id)
+		if v.last == nil {
+			v.name, v.last = guest.Name, &pb.Report{Address: guest.Address}
+		}
+		s.enlist(now, v)
+	}
 	s.slices, s.mirrors = slices.Concat(schedule.Owners...), slices.Concat(schedule.Mirrors...)
 	s.inherited, s.revisedAt = true, now.Add(reviseEvery) // until it has heard how far they are, all seems unsent
 	s.reroute(now)

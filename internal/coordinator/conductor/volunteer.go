@@ -17,11 +17,12 @@ const (
 
 // A volunteer is what the conductor knows of one peer, across steps and plans.
 type volunteer struct {
-	id    uint64
-	name  string
-	hello *pb.Hello  // nil until it has introduced itself in this life
-	last  *pb.Report // nil until it has reported
-	seat  *seat      // nil until a plan in force places it
+	id     uint64
+	name   string
+	hello  *pb.Hello  // nil until it has introduced itself in this life
+	last   *pb.Report // nil until it has reported
+	seat   *seat      // nil until a plan in force places it
+	visits []*seat    // its places as a guest
 	// lastWords has the last report of each of its latest lives before this one. One that comes late is no new restart.
 	lastWords []*pb.Report
 	// seatedIn is one of the stages in which it has a seat, even one that it has left behind.

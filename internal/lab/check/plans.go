@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/commonweal/swarmweave/trainer"
+
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
@@ -100,8 +102,9 @@ func (r *round) checkPlacement() {
 		}
 	}
 	for _, s := range slices.Concat(r.receipt.FirstSlices, r.receipt.Slices) {
-		if at, placed := p.seats[s.Owner]; !placed || at.stage != r.stage {
-			r.violate(MixedPlans, "%s owns a slice, but plan %d does not put it in this stage", r.ownerName(s), p.version)
+		at, placed := p.seats[s.Owner]
+		if guest := slices.ContainsFunc(r.receipt.Guests, func(g trainer.Guest) bool { return g.ID == s.Owner }); guest == (placed && at.stage == r.stage) {
+			r.violate(MixedPlans, "%s owns a slice, and must be either in this stage of plan %d or named as a guest", r.ownerName(s), p.version)
 		}
 	}
 }

@@ -109,7 +109,7 @@ func (s Swarm) kinds() []*kind {
 // TransferS minimises, over all shares, the time that the busiest link, path or port needs.
 func (s Swarm) TransferS() (float64, error) {
 	kinds := s.kinds()
-	b := newButterfly(kinds)
+	b := newButterfly(kinds, s.Stages)
 	b.limitLinks()
 	b.limitPaths(s.Network)
 	for name, port := range s.Network.SharedLinks {
@@ -133,7 +133,8 @@ type owned struct {
 	times float64
 }
 
-func newButterfly(kinds []*kind) *butterfly {
+// A peer may own for other stages than its own, so its share of the average stage may be as many vectors as there are stages.
+func newButterfly(kinds []*kind, stages int) *butterfly {
 	b := &butterfly{program: program{variables: 1}, kinds: kinds, unitMbit: math.Inf(1)}
 	atMostAll, atLeastAll := limit{bound: 1}, limit{bound: -1}
 	for _, k := range kinds {
@@ -141,7 +142,7 @@ func newButterfly(kinds []*kind) *butterfly {
 		if k.mayOwn {
 			k.column = b.variables
 			b.variables++
-			b.limits = append(b.limits, limit{[]term{{k.column, 1}}, k.count})
+			b.limits = append(b.limits, limit{[]term{{k.column, 1}}, k.count * float64(stages)})
 			atMostAll.terms = append(atMostAll.terms, term{k.column, 1})
 			atLeastAll.terms = append(atLeastAll.terms, term{k.column, -1})
 		}

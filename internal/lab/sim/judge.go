@@ -115,14 +115,19 @@ func (j *judge) announced(t *term, s *pb.Schedule) {
 	j.w.say(t.name, "announces %s", j.w.describeSchedule(s))
 	j.schedules[[2]uint64{s.Epoch, uint64(s.Stage)}] = s
 	j.checkRecordIsKept(s)
-	groups := map[uint64]uint32{}
+	groups, guests := map[uint64]uint32{}, []uint64(nil)
 	for _, seat := range s.Seats {
-		if seat.Drop == nil {
+		if seat.Drop == nil && seat.Guest {
+			guests = append(guests, seat.Id)
+		} else if seat.Drop == nil {
 			groups[seat.Id] = seat.Group
+		}
+		if seat.Guest && s.Plan == j.w.ledger.planFor(s.Step).Version && slices.Contains(j.w.ledger.placed(int(s.Stage), s.Step), seat.Id) {
+			j.violate(plansInOrder, "%s is a guest in its own stage", j.w.nameOf(seat.Id))
 		}
 	}
 	if len(s.Slices) > 0 {
-		j.checkSlices(s.Stage, s.Slices, groups)
+		j.checkSlices(s.Stage, s.Slices, groups, guests)
 	}
 	if s.Plan > uint64(len(j.w.ledger.plans)) {
 		j.violate(plansInOrder, "plan %d is announced before it is stored", s.Plan)
@@ -137,7 +142,7 @@ func (j *judge) checkRecordIsKept(s *pb.Schedule) {
 		if was.Stage != s.Stage || was.Step != s.Step || was.Plan != s.Plan || was.Epoch >= s.Epoch {
 			continue
 		}
-		for i, seat := range was.Seats {
+		for i, seat := range slices.DeleteFunc(slices.Clone(was.Seats), (*pb.Seat).GetGuest) {
 			is := s.Seats[i]
 			if s.Attempt < was.Attempt || (seat.HandIn != 0 && seat.HandIn != is.HandIn) || (s.Attempt == was.Attempt && (seat.Drop == nil) != (is.Drop == nil)) {
 				j.violate(recordKept, "attempt %d of step %d was recorded with %v, and attempt %d has %v", was.Attempt, s.Step, seat, s.Attempt, is)
@@ -146,15 +151,15 @@ func (j *judge) checkRecordIsKept(s *pb.Schedule) {
 	}
 }
 
-// checkSlices takes the members, each with its group.
-func (j *judge) checkSlices(stage uint32, cut []*pb.Slice, groups map[uint64]uint32) {
+// checkSlices takes the members, each with its group, and the guests.
+func (j *judge) checkSlices(stage uint32, cut []*pb.Slice, groups map[uint64]uint32, guests []uint64) {
 	var owners [mostMachines * 4][]int // by group and chunk; lost IDs keep their groups for a while
 	for _, group := range groups {
 		owners[group] = make([]int, j.w.layoutOf(stage).Chunks())
 	}
 	for _, slice := range cut {
 		_, member := groups[slice.Owner]
-		if !member || !j.w.byID[slice.Owner].mayOwn() || int(slice.To) > len(owners[slice.Group]) {
+		if (!member && !slices.Contains(guests, slice.Owner)) || !j.w.byID[slice.Owner].mayOwn() || int(slice.To) > len(owners[slice.Group]) {
 			j.violate(slicesCover, "%s must not own [%d, %d) of group %d", j.w.nameOf(slice.Owner), slice.From, slice.To, slice.Group)
 		}
 		for chunk := slice.From; chunk < slice.To; chunk++ {
@@ -188,8 +193,14 @@ func (j *judge) followed(p *peer, before *allreduce.Schedule) {
 }
 
 func (j *judge) sent(p *peer, f wire.Frame) {
-	if (f.Kind <= wire.Result || f.From == p.id) && f.Plan != p.member.Schedule().Plan {
-		j.violate(plansInOrder, "%s acts under plan %d, having acknowledged %d", p.name, f.Plan, p.member.Schedule().Plan)
+	followed := p.member.Schedule()
+	for _, s := range p.member.Schedules() {
+		if f.Kind <= wire.Result && f.Stage == s.Stage && (followed == nil || followed.Stage != s.Stage || f.Plan == s.Plan) {
+			followed = s // a guest is bound by the plan of the stage that it serves
+		}
+	}
+	if (f.Kind <= wire.Result || (f.Kind.IsPipeline() && f.From == p.id)) && f.Plan != followed.Plan {
+		j.violate(plansInOrder, "%s acts under plan %d, having acknowledged %d", p.name, f.Plan, followed.Plan)
 	}
 	if j.w.climate != elections || f.Kind != wire.Part {
 		return
@@ -228,14 +239,18 @@ func (j *judge) decided(r *pb.Receipt) {
 	}
 	if r.Aborted != "" {
 		w.tally.Aborts++
-		w.findOwner(int(r.Stage))
+		w.findOwner()
 		w.endTie(r)
 		return
 	}
 	if w.tally.Commits++; r.Attempt > 1 {
 		w.tally.Retried++
 	}
-	j.checkSlices(r.Stage, r.Slices, j.checkMembers(r))
+	var guests []uint64
+	for _, guest := range r.Guests {
+		guests, w.tally.Guests = append(guests, guest.Id), w.tally.Guests+1
+	}
+	j.checkSlices(r.Stage, r.Slices, j.checkMembers(r), guests)
 	j.checkAverage(r)
 	j.checkOrigins(r)
 	j.checkCopies(r)

@@ -90,11 +90,11 @@ func (j *judge) isStillCutOff(r *pb.Receipt, id, from uint64) bool {
 }
 
 // couldCommit reports whether a round had all that it needs among the peers that no fault may have hindered:
-// an owner, and the disks.
+// the disks, and an owner in any stage.
 func (j *judge) couldCommit(r *pb.Receipt) bool {
 	w := j.w
 	placed := w.ledger.placed(int(r.Stage), r.Step)
 	sound := slices.DeleteFunc(slices.Clone(placed), func(id uint64) bool { return w.byID[id].struck && w.climate != hiccups })
 	return (len(sound) >= min(copiesOnDisk, len(placed)) || w.climate == stragglers) &&
-		slices.ContainsFunc(sound, func(id uint64) bool { return w.byID[id].mayOwn() })
+		slices.ContainsFunc(w.machines, func(m *machine) bool { return m.mayOwn() && (!m.struck || w.climate == hiccups) })
 }

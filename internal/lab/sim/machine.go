@@ -45,6 +45,8 @@ func (w *world) newMachine() *machine {
 	m.down.rate = m.up.rate * pick(w.dice, 1.0, 1, 5)
 	switch {
 	case m.isNeeded():
+	case w.story == Guests:
+		m.open = w.chance(0.1)
 	case w.chance(0.15):
 		m.open = false
 	case w.chance(0.15):
@@ -64,7 +66,9 @@ func (w *world) newMachine() *machine {
 	return m
 }
 
-func (m *machine) isNeeded() bool { return m.index < int(m.w.settings.Stages) }
+func (m *machine) isNeeded() bool {
+	return m.index == 0 || (m.index < int(m.w.settings.Stages) && m.w.story != Guests)
+}
 
 func (m *machine) mayOwn() bool { return m.open && (m.declared == nil || *m.declared > 0) }
 

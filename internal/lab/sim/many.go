@@ -63,6 +63,7 @@ func (t *Tally) add(other Tally) {
 	t.Plans += other.Plans
 	t.Takeovers += other.Takeovers
 	t.Results += other.Results
+	t.Guests += other.Guests
 	t.Fetched += other.Fetched
 	t.Simulated += other.Simulated
 	t.TrainingTally.add(other.TrainingTally)

@@ -113,7 +113,7 @@ func (p *peer) tick() {
 	p.trainer.poll()
 	p.report(p.traffic(interval))
 	every := reportIdle
-	if s := p.member.Schedule(); p.pace.GetBusy() || p.station.IsBusy() || (s != nil && p.member.HandedIn(s.Step) != 0) {
+	if s := p.member.Schedule(); p.member.IsBusy() || p.station.IsBusy() || (s != nil && p.member.HandedIn(s.Step) != 0) {
 		every = reportBusy
 	}
 	p.soon(every, p.tick)
@@ -181,8 +181,16 @@ func (p *peer) obey(from *term, order *pb.Order) {
 		p.w.judge.followed(p, before)
 		p.ring()
 	}
+	paced := false
 	if s := p.member.Schedule(); s != nil && order.Epoch == s.Epoch && order.Pace.GetSerial() == s.Serial {
-		p.follow(order.Pace, s.Schedule)
+		p.pace, paced = order.Pace, true
+		p.member.Heed(p.clock(), order.Pace)
+	}
+	if p.member.Serve(p.clock(), order.Duties) {
+		p.ring()
+	}
+	if paced || len(order.Duties) > 0 {
+		p.followPaces()
 	}
 	p.station.Steer(p.clock(), order.Course, p.member)
 	p.station.Measure(p.pace.GetEstimate())
@@ -190,21 +198,21 @@ func (p *peer) obey(from *term, order *pb.Order) {
 	p.trainer.poll()
 }
 
-func (p *peer) follow(pace *pb.Pace, s *pb.Schedule) {
-	p.pace, p.filler, p.fillUntil = pace, [mostMachines]float64{}, p.w.now+fillerLease
-	p.fillerSum = 0
-	for _, flow := range pace.Flows {
-		to := s.Seats[flow.Seat].Id
-		if p.w.judge.paced(flow); flow.Flush {
-			p.flush(p.w.running(to), s.Step)
-		}
-		if flow.Filler {
-			p.filler[p.w.byID[to].index] = float64(flow.Ceiling)
-			p.fillerSum += float64(flow.Ceiling)
+func (p *peer) followPaces() {
+	p.filler, p.fillerSum, p.fillUntil = [mostMachines]float64{}, 0, p.w.now+fillerLease
+	for s, pace := range p.member.Paces() {
+		for _, flow := range pace.Flows {
+			to := s.Seats[flow.Seat].Id
+			if p.w.judge.paced(flow); flow.Flush {
+				p.flush(p.w.running(to), s.Step)
+			}
+			if flow.Filler {
+				p.filler[p.w.byID[to].index] += float64(flow.Ceiling)
+				p.fillerSum += float64(flow.Ceiling)
+			}
 		}
 	}
-	p.member.Heed(p.clock(), pace)
-	p.sender.Follow(p.clock(), s.Seats, 0, pace)
+	p.sender.Follow(p.clock(), p.id, p.member.Paces())
 	p.wake()
 }
 

@@ -43,11 +43,9 @@ func (w *world) watchRound() {
 	w.after(200*time.Millisecond+w.upTo(time.Second), w.openRound)
 }
 
-// findOwner does what an organiser is told to when a stage has only peers that cannot aggregate.
-// No plan can mend that if the other stages need their owners, or to keep their weights on two sites.
-func (w *world) findOwner(stage int) {
-	owns := func(id uint64) bool { return w.byID[id].mayOwn() && !w.byID[id].gone }
-	if !slices.ContainsFunc(w.ledger.placed(stage, ^uint64(0)), owns) {
+// findOwner does what an organiser is told to when the whole run has only peers that cannot aggregate.
+func (w *world) findOwner() {
+	if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.mayOwn() && !m.gone && m != w.archive }) {
 		w.recruit()
 	}
 }

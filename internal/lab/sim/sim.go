@@ -44,6 +44,7 @@ type Result struct {
 type Tally struct {
 	Faults, Commits, Retried, Aborts, Plans, Takeovers, Results, Fetched int
 	Simulated                                                            time.Duration
+	Guests                                                               int // owners from other stages, by the receipts
 	Absurd, Shortfalls                                                   int // hand-ins that were left out, and steps with too little of their stage
 	TrainingTally
 	AttritionTally
@@ -106,7 +107,7 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 }
 
 func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Ring: 90}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Ring: 90}
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, transcript: transcript, byID: map[uint64]*machine{}}
 	defer func() {
 		switch failure := recover().(type) {
@@ -181,6 +182,9 @@ func (w *world) chooseRun(seed uint64) int {
 	if peers > 1 && w.chance(0.25) {
 		stages = min(peers, pick(w.dice, 2, 2, mostStages))
 	}
+	if w.story == Guests {
+		peers, stages = max(peers, 2*mostStages), pick(w.dice, 2, mostStages)
+	}
 	w.chunkValues = pick(w.dice, 2, 2, 2, 2, 16, 16, 16, 128, 128, 1024)
 	w.layout = vector.Layout{ChunkValues: w.chunkValues}.Coded(codec)
 	w.layout.Values = 1 + w.IntN(pick(w.dice, 3, 12, 24)*w.layout.ChunkValues)
@@ -200,6 +204,9 @@ func (w *world) chooseRun(seed uint64) int {
 			peers = max(peers, 2)
 		}
 		w.chooseTraining(peers, seed)
+	}
+	if w.story == Guests && seed%2 == 0 {
+		w.stateBytes, w.climate = 4*(2+w.IntN(w.layout.Values)), pick(w.dice, stormy, hiccups)
 	}
 	if w.climate == hiccups {
 		w.settings.DeadlineMs = 10000

@@ -47,6 +47,14 @@ func TestRingSeeds(t *testing.T) {
 	}
 }
 
+func TestGuestSeeds(t *testing.T) {
+	t.Parallel()
+	summary := runSeeds(t, Guests, *seeds/5)
+	if s := summary.Tally; s.Guests < s.Commits/4 || s.Loads == 0 {
+		t.Errorf("too few stages had guests: %+v", s)
+	}
+}
+
 func TestArchiveSeeds(t *testing.T) {
 	t.Parallel()
 	summary := runSeeds(t, Archiving, *seeds/10)

@@ -69,6 +69,6 @@ func (w *world) revoke(id uint64) {
 	if m := w.byID[id]; m.id == id && !m.gone {
 		m.gone = true
 		m.stop()
-		w.after(max(0, w.calmAt-w.now), func() { w.findOwner(0) }) // nobody may be left to abort a step
+		w.after(max(0, w.calmAt-w.now), w.findOwner) // nobody may be left to abort a step
 	}
 }

@@ -19,6 +19,9 @@ const (
 	Training Story = "training"
 	// Ring is a training story whose pipeline has the loss in its first stage, and whose stages differ in length.
 	Ring Story = "ring"
+	// Guests has several stages, and so few peers that can be dialled that some stage must borrow its owners.
+	// In every other seed the stages have states, which must then be fetched through a relay.
+	Guests Story = "guests"
 	// Attrition has a larger stage and long rounds, in each of which 5 to 30% of the peers die.
 	Attrition Story = "attrition"
 )

@@ -56,6 +56,9 @@ func (l lines) addReceipt(receipt *pb.Receipt) {
 	for _, member := range receipt.Members {
 		l.add(&pb.Account_Line{Id: member.Id, Name: member.Name, Steps: 1, Weight: member.Weight})
 	}
+	for _, guest := range receipt.Guests {
+		l.add(&pb.Account_Line{Id: guest.Id, Name: guest.Name})
+	}
 	var chunks uint32
 	for _, slice := range receipt.Slices {
 		chunks = max(chunks, slice.To)

@@ -23,6 +23,9 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		Digest: hex.EncodeToString(r.Digest), Aborted: r.Aborted, ElapsedS: float64(r.ElapsedMs) / 1000, ForecastS: float64(r.ForecastMs) / 1000,
 		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1), Loss: Loss(r),
 	}
+	for _, g := range r.Guests {
+		receipt.Guests = append(receipt.Guests, trainer.Guest{ID: identity.FormatID(g.Id), Name: g.Name})
+	}
 	for _, m := range r.Members {
 		receipt.Members = append(receipt.Members, trainer.Member{
 			ID: identity.FormatID(m.Id), Name: m.Name, Group: int(m.Group), HandIn: identity.FormatID(m.HandIn),

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -88,6 +89,11 @@ func MergeOrders(older, newer *pb.Order) *pb.Order {
 		newer.Schedule = cmp.Or(newer.Schedule, older.Schedule)
 		newer.Course = cmp.Or(newer.Course, older.Course)
 		newer.Pace = cmp.Or(newer.Pace, older.Pace)
+		for _, duty := range newer.Duties {
+			if i := slices.IndexFunc(older.Duties, func(d *pb.Duty) bool { return d.Stage == duty.Stage }); i >= 0 {
+				duty.Schedule = cmp.Or(duty.Schedule, older.Duties[i].Schedule)
+			}
+		}
 	}
 	return newer
 }

@@ -25,7 +25,7 @@ type Routing struct {
 const routingBytes = 3 * 8
 
 func (f *Frame) appendRouting(b []byte) []byte {
-	if f.Kind.IsPipeline() {
+	if f.Kind.IsPipeline() || f.Kind.IsFetch() {
 		for _, n := range [...]uint64{f.From, f.To, f.Microbatch} {
 			b = binary.LittleEndian.AppendUint64(b, n)
 		}
@@ -35,7 +35,7 @@ func (f *Frame) appendRouting(b []byte) []byte {
 
 // parseRest reads the routing, if the frame has any, and the payload.
 func (f *Frame) parseRest(b []byte) (Frame, error) {
-	if f.Kind.IsPipeline() {
+	if f.Kind.IsPipeline() || f.Kind.IsFetch() {
 		if len(b) < routingBytes {
 			return Frame{}, ErrMalformed
 		}
