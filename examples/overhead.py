@@ -1,12 +1,15 @@
-"""Measures what the checks of a replica's state cost a trainer.
+"""Measures what checking and saving its state cost a trainer, in time, memory and disk.
 
-It trains alone, as no step is shorter than a lone trainer's on loopback. In a real run the shares are smaller.
+The links are loopback, so a step is as short as it can be. In a real run the shares of a step are smaller.
 """
 
 import argparse
 import contextlib
+import functools
+import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -16,21 +19,24 @@ import language_model as lm
 import swarmweave
 import swarmweave.torch
 from swarmweave.torch import sketch
+from swarmweave.torch.saver import Saver
 from swarmweave.torch.seal import Seal
+from volunteers import Volunteers
+
+LINK_MBIT = 2000
 
 
-def wide(width: int, blocks: int) -> nn.Sequential:
-    layers = (nn.TransformerEncoderLayer(width, 8, 4 * width, dropout=0, batch_first=True) for _ in range(blocks))
-    return nn.Sequential(lm.Embedding(), nn.Linear(lm.WIDTH, width), *layers, nn.Linear(width, lm.BYTES))
+def wide(width: int, blocks: int, *, frozen: bool = False) -> nn.Sequential:
+    layers = [nn.TransformerEncoderLayer(width, 8, 4 * width, dropout=0, batch_first=True) for _ in range(blocks)]
+    base = nn.Sequential(*layers).requires_grad_(not frozen)
+    return nn.Sequential(lm.Embedding(), nn.Linear(lm.WIDTH, width), base, nn.Linear(width, lm.BYTES))
 
 
-def on_a_frozen_base() -> nn.Sequential:
-    model = wide(512, 6)
-    model[2:-1].requires_grad_(False)
-    return model
-
-
-MODELS: dict[str, Callable[[], nn.Module]] = {"small": lm.build, "frozen": on_a_frozen_base}
+MODELS: dict[str, Callable[[], nn.Module]] = {
+    "small": lm.build,
+    "frozen": functools.partial(wide, 512, 6, frozen=True),
+    "large": functools.partial(wide, 1024, 8),
+}
 
 
 class Stopwatch:
@@ -58,33 +64,75 @@ def timing_checks(watch: Stopwatch) -> Iterator[None]:
         yield
 
 
-def measure(name: str, steps: int, samples: int) -> None:
-    model, checks = MODELS[name](), Stopwatch()
-    with swarmweave.LocalSwarm() as swarm:
-        optimizer = swarmweave.torch.Optimizer(swarm.add_peer("ada"), model, lm.optimizer(model))
+def occupied(files: Iterable[Path]) -> int:
+    blocks = {}
+    for file in files:
+        with contextlib.suppress(OSError):  # it has just been deleted
+            found = file.stat()
+            blocks[found.st_ino] = found.st_blocks
+    return 512 * sum(blocks.values())
 
-        def train(last_step: int) -> None:
-            while optimizer.steps < last_step:
-                inputs, labels = lm.batch(samples, optimizer.steps)
-                optimizer.zero_grad()
-                lm.loss(model(inputs), labels).backward()
-                optimizer.step(weight=samples)
 
-        train(2)
-        with timing_checks(checks):
-            began = time.perf_counter()
-            train(2 + steps)
-            seconds = time.perf_counter() - began
-    trained, frozen = (sum(p.numel() for p in model.parameters() if p.requires_grad == on) for on in (True, False))
-    print(f"{name}: {trained:,} trained and {frozen:,} frozen values")
-    print(f"  a step of {samples * lm.CONTEXT} tokens takes {seconds / steps:.2f} s")
-    print(f"  the checks take {1000 * checks.seconds / steps:.1f} ms, or {checks.seconds / seconds:.2%}")
+def in_memory_files() -> int:
+    """A state is handed to the peer in a file that is memory, and so is each gradient. This works on Linux."""
+    files = []
+    for link in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(OSError):
+            files += [link] if link.readlink().name.startswith("memfd:") else []
+    return occupied(files)
+
+
+def train(peer: swarmweave.Peer, name: str, steps: int, samples: int) -> str:
+    model, checks, saving = MODELS[name](), Stopwatch(), Stopwatch()
+    optimizer = swarmweave.torch.Optimizer(peer, model, lm.optimizer(model))
+    most_memory = most_disk = 0
+
+    def run(last_step: int) -> None:
+        while optimizer.steps < last_step:
+            inputs, labels = lm.batch(samples, optimizer.steps, peer.dir.name)
+            optimizer.zero_grad()
+            lm.loss(model(inputs), labels).backward()
+            optimizer.step(weight=samples)
+
+    def watch() -> None:
+        nonlocal most_memory, most_disk
+        while True:
+            most_memory, most_disk = max(most_memory, in_memory_files()), max(most_disk, occupied(peer.dir.rglob("*")))
+            time.sleep(0.05)
+
+    run(2)
+    threading.Thread(target=watch, daemon=True).start()
+    with timing_checks(checks), saving.timing(Saver, "start", "before_update"):
+        began = time.perf_counter()
+        run(2 + steps)
+        seconds = time.perf_counter() - began
+    peer.finish_save()
+    gradient = 4 * peer.status().values
+    state = max(file.stat().st_size for file in (peer.dir / "state").iterdir())
+    return (
+        f"a step takes {seconds / steps:.2f} s, of which checks {checks.seconds / seconds:.2%} and saving "
+        f"{saving.seconds / seconds:.2%}. In states of {state / 1e6:.0f} MB, saving takes "
+        f"{(most_memory - gradient) / state:.2f} of memory, and the peer's folder {most_disk / state:.2f}."
+    )
+
+
+def measure(name: str, peers: int, steps: int, samples: int) -> None:
+    weights = list(MODELS[name]().parameters())
+    trained, frozen = (sum(w.numel() for w in weights if w.requires_grad == on) for on in (True, False))
+    print(f"{trained:,} trained and {frozen:,} frozen values, {samples * lm.CONTEXT} tokens a step on each peer")
+    with swarmweave.LocalSwarm(deadline="5m") as swarm, Volunteers(swarm) as volunteers:
+        for index in range(peers):
+            volunteers.join(f"peer-{index}", up_limit_mbit=LINK_MBIT, down_limit_mbit=LINK_MBIT)
+            volunteers.train(f"peer-{index}", train, name, steps, samples, together=peers)
+        for peer, figures in volunteers.results().items():
+            print(f"{peer}: {figures}")
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("model", choices=MODELS)
-    parser.add_argument("--steps", type=int, default=32)
+    parser.add_argument("--peers", type=int, default=3)
+    parser.add_argument("--steps", type=int, default=16)
     parser.add_argument("--samples", type=int, default=32, help=f"in a step, of {lm.CONTEXT} tokens each")
     flags = parser.parse_args()
-    measure(flags.model, flags.steps, flags.samples)
+    measure(flags.model, flags.peers, flags.steps, flags.samples)

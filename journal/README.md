@@ -42,6 +42,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [A stage's state](16-stage-state.md)
 - [Drift: each hand-in shows its weights](42-drift.md)
 - [Checking all that a state holds](51-all-that-a-state-holds.md)
+- [Saving in the background](64-saving-in-the-background.md)
 - [The archive, and the steps that it lacks](43-the-archive.md)
 - [The last step of a run, and an archive whose disk goes bad](53-the-last-step.md)
 

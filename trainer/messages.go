@@ -98,6 +98,8 @@ type Reply struct {
 	Current bool `json:"current,omitempty"`
 	// Save asks for the state that comes of applying Result, or that the trainer is told to start afresh.
 	Save bool `json:"save,omitempty"`
+	// SaveMayWait says that this state is needed only if no other step follows soon. Saving it at once is never wrong.
+	SaveMayWait bool `json:"save_may_wait,omitempty"`
 }
 
 // The codes of an Error.

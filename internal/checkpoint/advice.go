@@ -25,6 +25,13 @@ func WantsSave(receipt *pb.Receipt, id uint64) bool {
 
 // Advise tells a peer what it can fetch on its way to the goal, and what it must keep for others.
 func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uint64) *pb.Advice {
+	advice := c.advise(standing, goal, resultBytes)
+	c.economise(advice, standing)
+	return advice
+}
+
+// advise is all that an archive is told. It does not economise, as its older snapshots are what mends a damaged one.
+func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uint64) *pb.Advice {
 	own := c.stock(goal.Stage)
 	advice := &pb.Advice{Goal: goal, ResultBytes: resultBytes, SafeStep: own.safeStep, Rollbacks: own.rollbacks, Archives: own.archives}
 	advice.SaveWanted = len(own.stuckAt) > 0 && slices.Max(own.stuckAt) >= own.newest.GetSnapshot().GetStep()
@@ -70,16 +77,26 @@ func shortlist(source *pb.Source) *pb.Source {
 }
 
 func (c Census) isSpare(saved *pb.Snapshot, standing *pb.Standing, goal *pb.Position) bool {
-	newer, vouched := 0, false
+	if c.isWanted(saved) {
+		return false
+	}
+	newer, vouched := countNewer(saved, standing)
+	return (newer >= keptSnapshots && (vouched || !IsVouched(saved))) || (saved.Stage != goal.Stage && saved.Step < c.stock(saved.Stage).safeStep)
+}
+
+// isWanted reports whether a snapshot is offered, or is being fetched.
+func (c Census) isWanted(saved *pb.Snapshot) bool {
+	stock := c.stock(saved.Stage)
+	return Same(saved, stock.offer.GetSnapshot()) || Same(saved, stock.common.GetSnapshot()) ||
+		slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) })
+}
+
+// countNewer counts a peer's later snapshots of the same stage, and says whether any of them is vouched for.
+func countNewer(saved *pb.Snapshot, standing *pb.Standing) (newer int, vouched bool) {
 	for _, other := range standing.Saved {
 		if other.Stage == saved.Stage && other.Step > saved.Step {
 			newer, vouched = newer+1, vouched || IsVouched(other)
 		}
 	}
-	stock := c.stock(saved.Stage)
-	if Same(saved, stock.offer.GetSnapshot()) || Same(saved, stock.common.GetSnapshot()) ||
-		slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) }) {
-		return false
-	}
-	return (newer >= keptSnapshots && (vouched || !IsVouched(saved))) || (saved.Stage != goal.Stage && saved.Step < stock.safeStep)
+	return newer, vouched
 }

@@ -51,7 +51,7 @@ func (a *Archives) Hear(now time.Time, id uint64, report *pb.Report, census Cens
 		if stages := report.Archive.Stages; stage < len(stages) {
 			standing = stages[stage]
 		}
-		advice := census.Advise(standing, &pb.Position{Stage: uint32(stage), Step: s.decided}, resultBytes)
+		advice := census.advise(standing, &pb.Position{Stage: uint32(stage), Step: s.decided}, resultBytes)
 		all = append(all, &pb.ArchiveAdvice{Advice: advice, Common: s.common, Peers: s.peers, Parting: s.parting})
 	}
 	return all

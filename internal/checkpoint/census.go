@@ -39,18 +39,20 @@ type Census struct {
 
 // A stock is the snapshots of one stage.
 type stock struct {
-	sources   []*pb.Source // each with all its holders, the best first
-	doubted   []*pb.Source // by any of their holders
-	offer     *pb.Source
-	newest    *pb.Source
-	safeStep  uint64 // enough disks have a snapshot that contains it
-	decided   uint64
-	disputed  uint64 // the last step in which replicas differed and none won
-	drifting  bool   // a replica waits for a fresh snapshot
-	rollbacks Rollbacks
-	common    *pb.Source // of a step that all stages have
-	parting   *pb.Source // the newest that would leave with the detained
-	detained  []uint64
+	sources    []*pb.Source // each with all its holders, the best first
+	doubted    []*pb.Source // by any of their holders
+	offer      *pb.Source
+	newest     *pb.Source
+	safeStep   uint64 // enough disks have a snapshot that contains it
+	safeCopies int    // how many are enough
+	decided    uint64
+	disputed   uint64 // the last step in which replicas differed and none won
+	drifting   bool   // a replica waits for a fresh snapshot
+	awaited    bool   // somebody needs results from before the safe step
+	rollbacks  Rollbacks
+	common     *pb.Source // of a step that all stages have
+	parting    *pb.Source // the newest that would leave with the detained
+	detained   []uint64
 	reach
 }
 
@@ -101,9 +103,10 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 		}
 	}
 	newest := slices.Sorted(maps.Values(newestOf))
-	if copies := max(1, min(SafeCopies, placed)); len(newest) >= copies {
-		s.safeStep = newest[len(newest)-copies]
+	if s.safeCopies = max(1, min(SafeCopies, placed)); len(newest) >= s.safeCopies {
+		s.safeStep = newest[len(newest)-s.safeCopies]
 	}
+	s.awaited = isAnyBehind(peers, stage, s.safeStep)
 	s.choose()
 	s.detain(held)
 	s.furthest = max(s.furthest, s.newest.GetSnapshot().GetStep())

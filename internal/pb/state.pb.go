@@ -538,7 +538,11 @@ type Advice struct {
 	// What a peer that has drifted should fetch, beside its work.
 	Fresh *Source `protobuf:"bytes,60,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// The stage's replicas are tied, so only a state that comes from an agreed one may be shown.
-	Tied          bool `protobuf:"varint,61,opt,name=tied,proto3" json:"tied,omitempty"`
+	Tied bool `protobuf:"varint,61,opt,name=tied,proto3" json:"tied,omitempty"`
+	// For a large state: how many steps may pass between a keeper's snapshots.
+	SaveEvery uint64 `protobuf:"varint,110,opt,name=save_every,json=saveEvery,proto3" json:"save_every,omitempty"`
+	// For a large state, while nobody is behind: how many results that a safe snapshot contains are worth keeping.
+	MostResults   uint64 `protobuf:"varint,111,opt,name=most_results,json=mostResults,proto3" json:"most_results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +645,20 @@ func (x *Advice) GetTied() bool {
 		return x.Tied
 	}
 	return false
+}
+
+func (x *Advice) GetSaveEvery() uint64 {
+	if x != nil {
+		return x.SaveEvery
+	}
+	return 0
+}
+
+func (x *Advice) GetMostResults() uint64 {
+	if x != nil {
+		return x.MostResults
+	}
+	return 0
 }
 
 type Source_Holder struct {
@@ -749,7 +767,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x05relay\x18\x03 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x05relay\"W\n" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\x04R\x04step\"\xa6\x03\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\"\xe8\x03\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
@@ -761,7 +779,10 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\tsafe_step\x18\x04 \x01(\x04R\bsafeStep\x12-\n" +
 	"\x05spare\x18\x05 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05spare\x12+\n" +
 	"\x05fresh\x18< \x01(\v2\x15.swarmweave.v1.SourceR\x05fresh\x12\x12\n" +
-	"\x04tied\x18= \x01(\bR\x04tiedB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x04tied\x18= \x01(\bR\x04tied\x12\x1d\n" +
+	"\n" +
+	"save_every\x18n \x01(\x04R\tsaveEvery\x12!\n" +
+	"\fmost_results\x18o \x01(\x04R\vmostResultsB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_state_proto_rawDescOnce sync.Once

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
-	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
 	"github.com/commonweal/swarmweave/internal/observe/view"
@@ -42,7 +41,8 @@ func (c *call) catchUp() (trainer.Reply, error) {
 				return reply, err
 			}
 		case leg.Move == holder.Apply && leg.Result != nil:
-			reply := trainer.Reply{Receipt: view.Receipt(leg.Receipt), Save: leg.Save || checkpoint.WantsSave(leg.Receipt, c.credentials.ID)}
+			reply := trainer.Reply{Receipt: view.Receipt(leg.Receipt), Save: leg.Save}
+			c.askForSave(&reply, leg.Receipt)
 			if reply.Result, err = c.deliver(leg.Receipt, leg.Result, reading); reply.Result != "" {
 				return reply, nil
 			}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
-	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/quick"
@@ -48,7 +47,9 @@ func (c *call) awaitOutcome(handIn string) (trainer.Reply, error) {
 		return reply, c.leftOut(receipt)
 	}
 	reply.Result, err = c.awaitResult(receipt)
-	reply.Save = c.State != nil && checkpoint.WantsSave(receipt, c.credentials.ID)
+	if c.State != nil {
+		c.askForSave(&reply, receipt)
+	}
 	return reply, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -131,6 +132,15 @@ func sketchOf(parts []trainer.SketchPart) *pb.Sketch {
 		sketch.Parts = append(sketch.Parts, &pb.Sketch_Part{Name: part.Name, Tolerance: part.Tolerance, Values: part.Values})
 	}
 	return sketch
+}
+
+// askForSave has a reply ask for the state that comes of a step, if this peer should have it and it is not asked for already.
+func (p *Peer) askForSave(reply *trainer.Reply, receipt *pb.Receipt) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !reply.Save && checkpoint.WantsSave(receipt, p.credentials.ID) {
+		reply.Save, reply.SaveMayWait = true, p.state.SaveMayWait(receipt.Step)
+	}
 }
 
 // save keeps the trainer's state, and replies once it is on disk.

@@ -49,6 +49,8 @@ class Peer:
     def __init__(self, dir: str | Path, timeout_s: float, daemon: Daemon | None = None) -> None:
         self.dir, self.daemon = Path(dir), daemon
         self.client = Client(self.dir / SOCKET, timeout_s, daemon.last_words if daemon else lambda: "")
+        # Waits for a state that is being saved in the background, which may be the run's last.
+        self.finish_save: Callable[[], None] = lambda: None
         self._spare_inputs: list[vectors.Input] = []
         self._checked_shapes: Json | None = None
         self._awaited_peers = 0  # by a `wait_for` that came before the recipe
@@ -103,6 +105,7 @@ class Peer:
 
         If the run's archive still needs the peer's last state, that waits until it has been copied.
         """
+        self.finish_save()
         self.client.closed = True
         if self.daemon:
             self.daemon.stop()

@@ -11,6 +11,8 @@ from typing import IO, Any
 
 import numpy as np
 
+from . import devices
+
 # Named tensors: numpy arrays or torch tensors, by the name that an error should give them.
 Named = Mapping[str, Any]
 
@@ -83,7 +85,7 @@ def _places(tensors: Named, vector: Any) -> Iterator[tuple[Any, Any]]:
 
 def _copy(source: Any, to: Any) -> None:
     if _is_torch(to):
-        to.detach().copy_(source.detach())
+        devices.copy(source, to)
     else:
         to[...] = source
 

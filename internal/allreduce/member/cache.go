@@ -32,6 +32,7 @@ type cache struct {
 	inflow      inflow
 	keepAfter   uint64   // the results of later steps stay, however old
 	budgetBytes int64    // for the results that are kept for others
+	mostSteps   uint64   // likewise, or 0
 	followed    []uint64 // the last few steps that the member was in
 }
 
@@ -128,6 +129,9 @@ func (m *Member) KeepWithin(budgetBytes int64) {
 	m.cache.budgetBytes = min(budgetBytes, keptBudgetBytes)
 }
 
+// KeepAtMost does the same by their number. With 0 there is no such limit.
+func (m *Member) KeepAtMost(steps uint64) { m.cache.mostSteps = min(steps, keptSteps) }
+
 // prune bounds the cache. A result that is being fetched, or was lately, stays. So do those of the member's
 // own last steps: after a move to a stage that is ahead they look old, but its trainer has yet to read them.
 func (a *cache) prune() {
@@ -142,7 +146,7 @@ func (a *cache) prune() {
 	}
 	a.remove(func(r *Result) bool {
 		if r.OnDisk {
-			return !keep(r.step, max(recentSteps, min(keptSteps, a.budgetBytes/r.layout.Bytes())))
+			return !keep(r.step, max(recentSteps, min(cmp.Or(int64(a.mostSteps), keptSteps), a.budgetBytes/r.layout.Bytes())))
 		}
 		return !keep(r.step, recentSteps)
 	})

@@ -159,6 +159,7 @@ func (h *Holder) Heed(order *pb.Order) bool {
 	}
 	h.advice = advice
 	h.member.KeepAfter(h.keepAfter(advice.SafeStep))
+	h.member.KeepAtMost(advice.MostResults)
 	h.drop(func(s *Snapshot) bool {
 		return s != h.replica.opening && slices.ContainsFunc(advice.Spare, func(spare *pb.Snapshot) bool { return checkpoint.Same(spare, s.Snapshot) })
 	})
@@ -178,6 +179,9 @@ func (h *Holder) Archives() (ids []uint64) {
 	}
 	return ids
 }
+
+// SaveMayWait reports whether a keeper needs a step's state only if the run rests or ends there.
+func (h *Holder) SaveMayWait(step uint64) bool { return checkpoint.SaveMayWait(step, h.advice) }
 
 // NoteTrainer takes a trainer's word for the state that it has, which is nil if it has none.
 func (h *Holder) NoteTrainer(at *pb.Position) {

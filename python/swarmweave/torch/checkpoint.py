@@ -9,7 +9,7 @@ import json
 import logging
 import struct
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import IO, Any
 
 import numpy as np
@@ -18,6 +18,7 @@ from safetensors import SafetensorError, safe_open
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from .. import devices
 from ..errors import Error
 
 Tensors = dict[str, torch.Tensor]
@@ -44,10 +45,10 @@ DTYPES = {
 }
 
 
-def save(
+def begin_save(
     file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None, arithmetic: str | None
-) -> None:
-    """Writes the weights, which must include all that the optimizer has, and the state of their training."""
+) -> Callable[[], None]:
+    """Writes the weights, which must include the optimizer's. Returns what writes the state of their training."""
     tensors, names, saved = dict(weights), _names_in(optimizer, weights), optimizer.state_dict()
     groups = [
         {key: group[key] for key in group.keys() - SWITCHES} | {"params": [names[i] for i in group["params"]]}
@@ -67,11 +68,13 @@ def save(
         name: json.dumps(_encode(value, f"settings/{name}", tensors), sort_keys=True)
         for name, value in training.items()
     }
-    write(file, tensors, metadata)
+    places = _write_header(file, tensors, metadata)
+    _write(file, places, weights)
+    return lambda: _write(file, places, {name: tensor for name, tensor in tensors.items() if name not in weights})
 
 
 def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> str | None:
-    """Reads what `save` wrote, and returns its arithmetic. The file may hold other stages too, or only weights."""
+    """Reads what was saved, and returns its arithmetic. The file may hold other stages too, or only weights."""
     try:
         file: Any = safe_open(path, framework="pt")
     except SafetensorError as error:
@@ -90,9 +93,10 @@ def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRSchedul
     return arithmetic
 
 
-def write(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str]) -> None:
-    """Writes a safetensors file. The library would hold two copies in memory, and promises no order of the bytes."""
-    names = sorted(tensors, key=lambda name: (-tensors[name].element_size(), name))  # which aligns every tensor
+def _write_header(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str]) -> dict[str, int]:
+    """Returns where each tensor goes. The library would hold two copies in memory, and promises no order."""
+    # Larger types come first, which aligns every tensor, and within a type the weights, whose names have no slash.
+    names = sorted(tensors, key=lambda name: (-tensors[name].element_size(), "/" in name, name))
     header: dict[str, Any] = {"__metadata__": {"format": "pt", **metadata}}
     end = 0
     for name in names:
@@ -103,13 +107,26 @@ def write(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str]) -> Non
         header[name] = {"dtype": DTYPES[tensor.dtype], "shape": list(tensor.shape), "data_offsets": [start, end]}
     text = json.dumps(header, sort_keys=True, separators=(",", ":")).encode()
     text += b" " * (-len(text) % 8)
+    file.seek(0)
     file.write(struct.pack("<Q", len(text)) + text)
-    for name in names:
-        file.write(raw_bytes(tensors[name]))
+    return {name: 8 + len(text) + header[name]["data_offsets"][0] for name in names}
+
+
+def _write(file: IO[bytes], places: dict[str, int], tensors: Tensors) -> None:
+    for name in sorted(tensors, key=places.__getitem__):
+        file.seek(places[name])
+        for piece in devices.pieces(tensors[name].detach()):
+            file.write(raw_bytes(piece))
+    file.flush()
 
 
 def raw_bytes(tensor: torch.Tensor) -> memoryview:
-    return tensor.detach().cpu().contiguous().reshape(-1).view(torch.uint8).numpy().data
+    if tensor.is_cpu:
+        return tensor.detach().contiguous().view(-1).view(torch.uint8).numpy().data
+    data = np.empty(tensor.nbytes, np.uint8)
+    if tensor.nbytes:
+        devices.copy(tensor, to=torch.from_numpy(data).view(tensor.dtype).view(tensor.shape))
+    return data.data
 
 
 def _names_in(optimizer: Optimizer, weights: Tensors) -> list[str]:
@@ -133,16 +150,21 @@ def _load_weights(file: Any, weights: Tensors) -> None:
         if (shape := file.get_slice(name).get_shape()) != list(weight.shape):
             raise Error(f"\"{name}\" is {shape} in the stage's state, not {list(weight.shape)}: build the run's model")
     for name, weight in weights.items():
-        weight.detach().copy_(file.get_tensor(name))
+        devices.copy(file.get_tensor(name), to=weight)
 
 
 def _load_optimizer(file: Any, saved: dict[str, Any], optimizer: Optimizer, names: list[str]) -> None:
     indices = {name: index for index, name in enumerate(names)}
     state = {indices[name]: values for name, values in saved.get("state", {}).items()}
+    parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
+    optimizer.state.clear()  # or the device would need room for two
     for tensor in file.keys():  # noqa: SIM118, as the file is no dict
         name, _, key = tensor.removeprefix("optimizer/").rpartition("/")
         if name in indices:
-            state.setdefault(indices[name], {})[key] = file.get_tensor(tensor).clone()  # or it would map the file
+            mapped = file.get_tensor(tensor)
+            value = torch.empty_like(mapped, device=parameters[indices[name]].device if mapped.dim() else "cpu")
+            devices.copy(mapped, to=value)
+            state.setdefault(indices[name], {})[key] = value
     groups = [group | {"params": [indices[name] for name in group["params"]]} for group in saved.get("groups", [])]
     own = optimizer.state_dict()["param_groups"]
     merged = [ours | theirs for ours, theirs in zip(own, groups or own, strict=True)]

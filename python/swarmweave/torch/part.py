@@ -2,7 +2,7 @@
 
 import contextlib
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import InitVar, dataclass
 from typing import IO, Any
 
@@ -116,7 +116,11 @@ class Part:
         return digest.hexdigest()[:32]
 
     def save(self, file: IO[bytes]) -> None:
-        checkpoint.save(file, self.weights(), self.optimizer, self.scheduler, self.arithmetic)
+        self.begin_save(file)()
+
+    def begin_save(self, file: IO[bytes]) -> Callable[[], None]:
+        """Writes the weights, and returns a function that writes the optimizer's state."""
+        return checkpoint.begin_save(file, self.weights(), self.optimizer, self.scheduler, self.arithmetic)
 
     def load(self, path: str) -> None:
         self.arithmetic = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)

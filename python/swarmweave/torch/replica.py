@@ -10,11 +10,12 @@ from typing import Any
 
 from .. import vectors
 from ..client import Pass
-from ..errors import Aborted, BadInput, Dropped, Error, NotSaved, Stale, Timeout, Unavailable
+from ..errors import Aborted, BadInput, Dropped, Error, Stale, Timeout, Unavailable
 from ..messages import Json, Receipt
 from ..peer import Peer, in_background
 from . import recipe, usage
 from .part import Part
+from .saver import Saver
 from .seal import Seal
 
 log = logging.getLogger("swarmweave")
@@ -31,6 +32,9 @@ class State:
     step: int
     history: str
 
+    def fields(self) -> Json:
+        return {"state": {"stage": self.stage, "step": self.step}, "history": self.history}
+
 
 class Replica:
     """Follows a stage's state: the loop of docs/local-api.md. `build` makes a stage's part, with any weights."""
@@ -39,7 +43,7 @@ class Replica:
     _seal: Seal
 
     def __init__(self, peer: Peer, build: Callable[[int], Part]) -> None:
-        self.peer, self._build = peer, build
+        self.peer, self._build, self._saver = peer, build, Saver(peer)
         # None while the part holds no whole state, as after an interrupted update. Catching up then loads one.
         self.state: State | None = None
         self.under_way: futures.Future[Json] | None = None  # between `begin` and `finish`
@@ -62,9 +66,7 @@ class Replica:
 
     def call(self, op: str, do: Pass | None = None, **request: Any) -> Json:
         """Makes a request that names the state and its history, so that the peer can refuse one of a lost step."""
-        if state := self.state:
-            request |= {"state": {"stage": state.stage, "step": state.step}, "history": state.history}
-        return self.peer.client.call(op, do, **request)
+        return self.peer.client.call(op, do, **request, **(self.state.fields() if self.state else {}))
 
     def catch_up(self) -> None:
         """Loads states and applies missed steps until the next gradient would count."""
@@ -169,13 +171,15 @@ class Replica:
     def _load(self, reply: Json) -> None:
         state = State(reply["state"]["stage"], reply["state"]["step"], reply.get("history", ""))
         self.state, path = None, reply["state"].get("path")
+        self.peer.finish_save()  # it may still be reading the part
+        vars(self).pop("_seal", None)  # which would keep the old state in memory beside the new
         self.part = self._build(state.stage)
         self.peer.check_recipe(recipe.describe(self.part, state.stage))
         if path:
             self.part.load(path)
         if reply.get("save"):
             # Another trainer's weights may come first, so the state stays None until the peer gives the stage's.
-            self._save(state={"stage": state.stage, "step": 0})
+            self._offer_first(state.stage)
             return
         log.info("has the state of stage %d after step %d", state.stage, state.step)
         self._seal = Seal(self.part)
@@ -188,6 +192,7 @@ class Replica:
         if not receipt.aborted:
             self._check_dials()
             usage.read_average(reply["result"], self.part)
+            self._saver.before_update()
             self.state = None
             self.part.update(receipt.learning_rate_factor, receipt.norm)
             self._seal.renew()
@@ -196,22 +201,21 @@ class Replica:
         return receipt
 
     def _save_if_asked(self, reply: Json) -> None:
-        if not reply.get("save"):
-            return
+        if reply.get("save"):
+            self._save(may_wait=reply.get("save_may_wait", False))
+
+    def _save(self, may_wait: bool) -> None:
         self._give_up_if(self._seal.check_save())
-        try:
-            if self.state:
-                self._save(sketch=self._seal.sketch)
-        except NotSaved as error:
-            log.warning("%s", error)  # other peers save too, and results are kept until they have
+        if self.state:
+            request = self.state.fields() | {"sketch": self._seal.sketch}
+            self._saver.start(self.part, self._seal, request, may_wait=may_wait)
 
     def _reach(self, state: State) -> None:
         self.state, self._settled = state, recipe.dials(self.part)
         self._unavailable_since, self._last_warning = None, ""
 
-    def _save(self, **request: Any) -> None:
+    def _offer_first(self, stage: int) -> None:
         file, path = vectors.memory_file()
         with file:
             self.part.save(file)
-            file.flush()
-            self.call("save", input=path, **request)
+            self.call("save", input=path, state={"stage": stage, "step": 0})

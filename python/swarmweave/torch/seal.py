@@ -31,7 +31,7 @@ class Seal:
     def renew(self) -> None:
         """Follows an update."""
         self._kinds = sketch.kinds(self._part)
-        self._trained = fingerprint(itertools.chain(*self._kinds.values()))
+        self._trained = _fingerprints(self._kinds)
         self.__dict__.pop("sketch", None)
 
     @cached_property
@@ -44,7 +44,7 @@ class Seal:
         rows, expected = next(self._stripes)
         if fingerprint(self._part.frozen(), rows) != expected:
             return FROZEN
-        if fingerprint(itertools.chain(*sketch.kinds(self._part).values())) != self._trained:
+        if _fingerprints(sketch.kinds(self._part)) != self._trained:
             return "a weight or the optimizer's state"
         return None
 
@@ -55,6 +55,18 @@ class Seal:
         if any(statistic.isnan().any() for statistic in self._part.statistics()):
             return "a running statistic, which is now NaN,"
         return None
+
+    def is_optimizer_intact(self) -> bool:
+        """Reads only tensors, so it may run beside the training loop."""
+        return fingerprint(_of_the_optimizer(self._kinds)) == self._trained[1]
+
+
+def _fingerprints(kinds: sketch.Kinds) -> tuple[bytes, bytes]:
+    return fingerprint(kinds["weights"]), fingerprint(_of_the_optimizer(kinds))
+
+
+def _of_the_optimizer(kinds: sketch.Kinds) -> list[torch.Tensor]:
+    return [tensor for kind, tensors in kinds.items() if kind != "weights" for tensor in tensors]
 
 
 @torch.no_grad()

@@ -13,6 +13,7 @@ from torch._utils import _flatten_dense_tensors
 from torch.utils._pytree import tree_leaves
 
 from ..messages import Json
+from .checkpoint import raw_bytes
 from .part import Part
 
 # With this many, a sketch's distance is within a factor of two of the true one 999 times in 1000.
@@ -82,8 +83,8 @@ def project(tensors: Iterable[torch.Tensor]) -> np.ndarray:
     blocks = (block for joined in join_small(tensors) for block in joined.split(BLOCK))
     sums = [_add_rows(block, index) for index, block in enumerate(blocks)]
     for block_sum in sums:  # only now, so that a GPU is not waited for after each block
-        columns += block_sum.cpu().numpy()
-    mixing = _factors("columns", VALUES * COLUMNS, torch.device("cpu")).view(VALUES, COLUMNS).numpy()
+        columns += np.frombuffer(raw_bytes(block_sum), np.float32)
+    mixing = _random("columns", VALUES * COLUMNS).reshape(VALUES, COLUMNS)
     return np.asarray((mixing * columns).sum(axis=1))
 
 
@@ -122,9 +123,14 @@ def _add_rows(block: torch.Tensor, index: int) -> torch.Tensor:
 
 @functools.cache
 def _factors(name: str, count: int, device: torch.device) -> torch.Tensor:
+    return torch.from_numpy(_random(name, count)).to(device)
+
+
+@functools.cache
+def _random(name: str, count: int) -> np.ndarray:
     """Random numbers of either sign, and of sizes from 0.5 to 1.5: mere signs would let equal rows cancel.
 
     They come from a hash, since no generator of torch's gives the same numbers on every device and version.
     """
     uniform = np.frombuffer(hashlib.shake_128(name.encode()).digest(2 * count), "<i2").astype(np.float32) / 2**15
-    return torch.from_numpy(uniform + np.copysign(np.float32(0.5), uniform)).to(device)
+    return np.asarray(uniform + np.copysign(np.float32(0.5), uniform))

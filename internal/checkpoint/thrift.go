@@ -1,0 +1,58 @@
+package checkpoint
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A smaller state costs too little to be worth sparing, and its steps may come faster than a joiner can name it.
+const largeBytes = 256 << 20
+
+// economise keeps a peer's disk to about three large states: the last snapshot, the one being written, and results
+// that weigh as much as a third. Replaying those never downloads more than fetching the state would.
+func (c Census) economise(advice *pb.Advice, standing *pb.Standing) {
+	s := c.stock(advice.Goal.Stage)
+	stateBytes := s.newest.GetSnapshot().GetSizeBytes()
+	if stateBytes < largeBytes {
+		return
+	}
+	results := max(stateBytes/max(advice.ResultBytes, 1), 2) - 1 // another is always on its way
+	// With a power of two, stages of different sizes still have snapshots of the same steps.
+	advice.SaveEvery = min(uint64(1)<<(bits.Len64(results)-1), SaveEvery)
+	if len(c.stages) > 1 {
+		return // another stage's loss may take this one back to before its safe step
+	}
+	if !s.awaited {
+		advice.MostResults = advice.SaveEvery
+	}
+	for _, saved := range standing.Saved {
+		newer, vouched := countNewer(saved, standing)
+		isReplaced := vouched || (newer > 0 && s.safeCopies >= vouchers) // a lone replica's word may yet be checked
+		if isReplaced && saved.Stage == advice.Goal.Stage && saved.Step < s.safeStep && !c.isWanted(saved) && !slices.Contains(advice.Spare, saved) {
+			advice.Spare = append(advice.Spare, saved)
+		}
+	}
+}
+
+// SaveMayWait reports whether a step's state is needed only if the run rests or ends there. The advice may be nil.
+func SaveMayWait(step uint64, advice *pb.Advice) bool {
+	return advice.GetSaveEvery() > 0 && step%advice.SaveEvery != 0
+}
+
+// isAnyBehind reports whether somebody who answers is on the way from a state that is older than the safe one.
+func isAnyBehind(peers []Peer, stage int, safeStep uint64) bool {
+	return slices.ContainsFunc(peers, func(p Peer) bool {
+		begun, furthest := false, uint64(0)
+		if at := p.Standing.Trainer; at != nil && int(at.Stage) == stage {
+			begun, furthest = true, at.Step
+		}
+		for _, s := range slices.Concat(p.Standing.Saved, []*pb.Snapshot{p.Standing.Fetching}) {
+			if s != nil && int(s.Stage) == stage {
+				begun, furthest = true, max(furthest, s.Step)
+			}
+		}
+		return begun && furthest < safeStep && !p.Silent && (p.Stage == stage || p.Stage < 0)
+	})
+}

@@ -1,0 +1,76 @@
+package checkpoint_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const largeBytes = 1200 << 20
+
+func large(step uint64) *pb.Snapshot {
+	return &pb.Snapshot{Step: step, Digest: []byte{byte(step)}, SizeBytes: largeBytes}
+}
+
+func adviseFirst(resultBytes uint64, peers ...checkpoint.Peer) *pb.Advice {
+	standing := peers[0].Standing
+	return checkpoint.Take(peers, []*pb.Receipt{{Step: 10}}).Advise(standing, &pb.Position{Step: 10}, resultBytes)
+}
+
+func TestALargeStateIsSavedOnceItsResultsWeighAsMuch(t *testing.T) {
+	for resultsPerState, want := range map[uint64]uint64{1: 1, 2: 1, 3: 2, 6: 4, 12: 8, 100: checkpoint.SaveEvery} {
+		advice := adviseFirst(largeBytes/resultsPerState, holder(1, large(10)))
+		if advice.SaveEvery != want || checkpoint.SaveMayWait(checkpoint.SaveEvery, advice) || checkpoint.SaveMayWait(1, advice) != (want > 1) {
+			t.Errorf("a state of %d results is saved every %d steps, want %d", resultsPerState, advice.SaveEvery, want)
+		}
+	}
+	if checkpoint.SaveMayWait(1, adviseFirst(1, holder(1, snapshot(0, 10, "small")))) {
+		t.Error("a small state is not saved in every step")
+	}
+}
+
+func TestALargeSnapshotGoesOnceThreeDisksHaveANewerOne(t *testing.T) {
+	old := large(8)
+	for holders, want := range map[uint64][]*pb.Snapshot{2: nil, 3: {old}} {
+		peers := []checkpoint.Peer{holder(1, old, large(10)), holder(2, large(10)), holder(3, large(4+2*holders))}
+		if spare := adviseFirst(largeBytes/3, peers...).Spare; !slices.Equal(spare, want) {
+			t.Errorf("with %d holders of the newer one, %v are spare", holders, spare)
+		}
+	}
+}
+
+func TestALoneReplicaKeepsALargeSnapshotUntilAReceiptVouchesForTheNext(t *testing.T) {
+	unvouched := checkpoint.WithSketch(large(10), &pb.Sketch{Parts: []*pb.Sketch_Part{{Values: []float32{1}}}})
+	for newer, want := range map[*pb.Snapshot]int{unvouched: 0, large(10): 1} {
+		if spare := adviseFirst(largeBytes/3, holder(1, large(8), newer)).Spare; len(spare) != want {
+			t.Errorf("beside %v, %v are spare", newer, spare)
+		}
+	}
+}
+
+func TestAPipelineKeepsWhatARollbackMayNeed(t *testing.T) {
+	keeper := holder(1, large(8), large(10))
+	if advice := advise(keeper.Standing, 0, keeper, holder(2, large(10)), holder(3, large(10))); advice.Spare != nil || advice.MostResults != 0 {
+		t.Errorf("%v are spare, and the limit on results is %d", advice.Spare, advice.MostResults)
+	}
+}
+
+func TestResultsAreKeptForThoseWhoAreBehind(t *testing.T) {
+	for name, test := range map[string]struct {
+		other checkpoint.Peer
+		want  uint64
+	}{
+		"a current trainer": {checkpoint.Peer{Standing: &pb.Standing{Trainer: &pb.Position{Step: 10}}}, 2},
+		"a fetch":           {checkpoint.Peer{Standing: &pb.Standing{Fetching: large(8)}}, 0},
+		"a load":            {holder(0, large(8)), 0},
+		"a replay":          {checkpoint.Peer{Standing: &pb.Standing{Trainer: &pb.Position{Step: 9}}}, 0},
+		"a silent peer":     {checkpoint.Peer{Silent: true, Standing: &pb.Standing{Fetching: large(8)}}, 2},
+	} {
+		advice := adviseFirst(largeBytes/3, holder(1, large(10)), holder(2, large(10)), holder(3, large(10)), test.other)
+		if advice.MostResults != test.want {
+			t.Errorf("beside %s, the limit on results is %d, want %d", name, advice.MostResults, test.want)
+		}
+	}
+}
