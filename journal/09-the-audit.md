@@ -374,7 +374,7 @@ Somebody who wrote none of them read these changes, and ran the seeds that had l
   promise gives it that result, and the third demands that it is dropped. But the new rule was **too loose**: one such
   wait excused any lateness. Now the hand-in must have been on time but for the wait. Nor was the result destroyed, as we had
   thought: the archive and another peer had it. A fetch asks the receipt's members for 3 s before it turns to the rest of the stage,
-  even if all are known to be silent. That breaks no promise, but it wastes time, and is not mended.
+  even if all are known to be silent. That breaks no promise, but it wastes time. It has [since been mended](54-ties-and-joiners.md), and the excuse is gone.
 - **A conductor that is replaced before it hears a stage never led it** (`a053039`). This stands. In `training` 22416 the faults
   hide a stage's only peer for the whole of a term of 15 s. The old rule would have excused that time had the peer got through in its
   last instant. The excuse ends with the term, and covers no stage that the conductor has heard once.
@@ -431,4 +431,4 @@ Somebody who wrote none of them read three more changes to tests. No bug was pla
   rule before it excused too. `archive` 22582 still passes.
 - **The judge reads the receipt after a disputed snapshot** (`9ff9058`). This is right, and stricter, and uses the holder's own bound
   on drift. But **it leaves a gap**. A holder looks past aborted steps for a receipt with a sketch, and the judge reads only the very
-  next one. A holder that failed to look further would still be excused for a stall.
+  next one. A holder that failed to look further would still be excused for a stall. The judge [now reads on](54-ties-and-joiners.md).

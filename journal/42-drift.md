@@ -56,7 +56,7 @@ that. Nothing waits for this: bytes leave at the hand-in as before, and a refusa
 - **Not the last receipt.** Its sketch is of the state before, and the optimizer is opaque, so it predicts nothing.
 - **In a tie, everybody recomputes.** Seniority would pick the wrong one of two half the time. But a mishap does not
   recur: both load the last vouched state, replay one or two steps, and agree. That costs one aborted step. A fault that does
-  recur ties again, and then the first seat wins, since a stage must have one model.
+  recur ties again, and at first the first seat then won. That was wrong: [now the stage waits](54-ties-and-joiners.md).
 - **A saved state is in doubt until something vouches for it**: the next receipt's sketch, or most of those who saved the
   same step. Until then it is not offered, and no result is thrown away on its account. The archive takes only vouched
   states. It has no optimizer, so it cannot vote on a newer one.
