@@ -46,5 +46,5 @@ Two things stood in the way: the file has no adapters, and PEFT renames the tens
 `python examples/optimizers.py` tries the 15 optimizers and 16 schedulers of torch 2.16, each for 50 steps. One peer is
 limited to scalar kernels in torch and to AVX2 in its libraries, and one joins at step 17. In float32, and again with
 `--dtype bfloat16`, 28 trained with no refusal and three were declined. The replicas ended within 1e-7 of each other in
-float32 and 8e-5 in bfloat16, but for Muon, at 1e-5 and 1e-3. This model is too small to show the refusals that Muon had
+float32 and 8e-5 in bfloat16, but for Muon, at up to 4e-5 and 1e-3. This model is too small to show the refusals that Muon had
 met elsewhere, which the sketch's tolerance had to mend.

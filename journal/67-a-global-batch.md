@@ -41,6 +41,7 @@ gradients, and a target of 300 batches. The figures are of steps 5 to 12.
 | Equal batches | 18% | 22.6 s | 296 |
 | A global batch | 65% | 6.3 s | 295 to 305 |
 | With overlap, three runs | 93% in each | 4.5 to 4.6 s | 277 to 338 |
+| The same once more, under the new estimator and pacer | 96% | 4.6 s | 274 to 387 |
 
 This shows the scheduling, and no more. A batch is a sleep. The links are loopback held to each peer's own limit, with no
 delay or loss, and other work kept the machine's 32 cores full. It has not been run behind the lab's links or with
