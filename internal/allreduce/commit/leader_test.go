@@ -13,7 +13,8 @@ import (
 
 const (
 	// With this deadline, there is time for two rounds of sending again, and so there are few times to tell apart.
-	searchDeadline = 2 * time.Second
+	// With a shorter one, the core's margin would hide a hard end that grows too fast with the deadline.
+	searchDeadline = 2200 * time.Millisecond
 	// An honest planner allows this long for sending parts again.
 	resendTakes = commit.RoundTrips
 )
