@@ -23,7 +23,7 @@ var plantedBugs = []struct{ name, file, sound, buggy, breaks string }{
 	{"a lagging download is waited for", "decide.go", "!p.holds && !p.terms.Lagging }", "!p.holds }", "until the hard end"},
 	{"the hard end is too late", "clock.go", "r.deadline*3/2", "r.deadline*2", "past its due time|still open"},
 	{"extensions have no limit", "clock.go", "-max(time.Second, r.deadline/8)", "time.Hour", "past its due time"},
-	{"time to send again is not given", "clock.go", "max(p.grace, p.terms.Allowance)", "p.grace", "not known to be late"},
+	{"time to send again is not given", "clock.go", "max(p.grace, p.terms.Allowance)", "p.grace", "not known to be late|nothing was ever wrong"},
 	{"a retry gives no time to hear of it", "round.go", "retried && p.state == Delivered", "false", "not known to be late"},
 	{"a pause counts", "clock.go", "r.startedAt.Add(gap), to", "r.startedAt, to", "not known to be late"},
 	{"a leader may claim to have been paused while it led", "clock.go", "latest(from, r.ledAt)", "from", "clock is put back"},
@@ -41,7 +41,8 @@ var plantedBugs = []struct{ name, file, sound, buggy, breaks string }{
 	{"an owner's own parts are safe without a mirror", "uploads.go", "u.exposed.Add(piece.Owner)", "", "a single failure"},
 	{"a mirror is taken to have what it lacks", "uploads.go", "u.exposed.AddAll(mirror.report.LacksCopies)", "", "a single failure"},
 	{"a mirror is taken to copy what it has not been told to", "uploads.go", " || !mirror.report.Copies.Has(i)", "", "a single failure"},
-	{"one owner's report stands for all slices", "uploads.go", "u.complete && owner.reported", "!r.retrying && owner.reported", "a single failure|past its due time|not known to be late"},
+	{"one owner's report stands for all slices", "uploads.go", "u.complete && owner.reported", "!r.retrying && owner.reported", "has yet to arrive|past its due time"},
+	{"only the last slice's copies count", "uploads.go", "u.exposed.AddAll(mirror.report.LacksCopies)", "u.exposed = append(vector.Set{}, mirror.report.LacksCopies...)", "a single failure"},
 	{"a sender is blamed for an owner that cannot receive", "uploads.go", "; owner.serves() && owner.presence == Present {", "; true {", "not known to be late"},
 	{"the planner may admit after the close", "proposals.go", "p.state != Dropped || r.fixed ||", "p.state != Dropped ||", "into a closed membership"},
 	{"one holder is enough to close", "membership.go", "r.holders() >= 2", "r.holders() >= 1", "a single failure"},
@@ -55,6 +56,16 @@ var plantedBugs = []struct{ name, file, sound, buggy, breaks string }{
 	{"the ledger does not fence", "takeover_test.go", "if epoch == l.epoch {", "if true {", "second outcome"},
 }
 
+// These bugs show only in a large scope, so the search goes straight there.
+var shownBy = map[string]string{
+	"a mirror is taken to have what it lacks":                "fair with mirrors, one fault",
+	"a mirror is taken to copy what it has not been told to": "fair with mirrors, two faults",
+	"one owner's report stands for all slices":               "hostile, two slices",
+	"only the last slice's copies count":                     "two slices with mirrors",
+	"a small stage waits for a full disk":                    "fair, two faults",
+	"a successor takes unheard holders for none":             "fair, two faults",
+}
+
 // TestPlantedBugs always sees that each bug can still be planted. With -plant it sees that each is found, and logs the trace.
 func TestPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
@@ -63,7 +74,7 @@ func TestPlantedBugs(t *testing.T) {
 			if !*plant {
 				return
 			}
-			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-failfast", "-timeout", "1h", "-run", "^TestSearch$", ".", "-full")
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-failfast", "-timeout", "1h", "-run", "^TestSearch$/"+shownBy[bug.name], ".", "-full")
 			output, err := run.CombinedOutput()
 			if !regexp.MustCompile("broken promise: .*(" + bug.breaks + ")").Match(output) {
 				t.Fatalf("the search does not find %q (%v):\n%s", bug.breaks, err, output)

@@ -121,6 +121,9 @@ func (w *world) checkReview(verdicts [size]verdict) {
 	}
 	if w.round.IsFixed() && !w.closure.closed {
 		w.say("the core closes the membership")
+		if w.count(func(i name) bool { return !w.seats[i].arrived }) > 0 && w.count(func(i name) bool { return w.seats[i].holds }) == 0 {
+			w.breaks("the membership closes while some part has yet to arrive")
+		}
 		w.noteClosure()
 	}
 }
