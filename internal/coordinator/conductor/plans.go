@@ -92,8 +92,12 @@ func (c *Conductor) PlanStored(now time.Time) {
 	c.plans, c.proposal, c.stageByID = append(c.plans, plan), nil, placementOf(plan).StageOf()
 	c.log.Info("planned", "version", plan.Version, "first_step", plan.FirstStep, "peers", len(c.stageByID))
 	oldest := plan.FirstStep
+	var begun []*stage // while the plan was being stored
 	for _, s := range c.stages {
 		if oldest = min(oldest, s.step); s.step >= plan.FirstStep {
+			if s.started() && !controls.Halts(plan) {
+				begun = append(begun, s)
+			}
 			s.endRehearsal()
 			s.open(now)
 		}
@@ -106,6 +110,11 @@ func (c *Conductor) PlanStored(now time.Time) {
 	}
 	c.rehome()
 	c.Tick(now)
+	for _, s := range begun {
+		if len(s.seats) > 0 && !s.started() {
+			s.start(now, now) // the round must end, even if those who began it never hand in again
+		}
+	}
 }
 
 func placementOf(plan *pb.Plan) placement.Plan {

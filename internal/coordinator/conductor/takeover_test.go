@@ -121,3 +121,17 @@ func TestTheTimeForWhichAReceiptWaitedDoesNotCountUnderASuccessor(t *testing.T) 
 	s.play(time.Second, s.holding)
 	s.checkAllCount()
 }
+
+func TestARoundThatBeganWhileItsPlanWasReplacedStillEnds(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.proposal = &pb.Plan{Version: 2, FirstStep: 1, Stages: s.plan.Stages}
+	s.play(time.Second, waiting)
+	for _, p := range s.peers {
+		p.idle = true
+	}
+	s.play(paceEvery, waiting)
+	s.PlanStored(s.now)
+	if s.play(2*scriptedDeadline, waiting); s.outcome == nil {
+		t.Error("the step is undecided")
+	}
+}
