@@ -47,6 +47,15 @@ oldest hand-in's age stands in, under the same rule, so a liar gains 1.5 s at mo
 
 We did not build one key for each stage, with its clock and membership together. At 10,000 peers that is 250 writes and 2 MB a second.
 
+On 20,000 fresh averaging seeds from 2000000, two aborted for mere elections before, and none after.
+
+## Two more ways to lose the clock
+
+- In a pipeline a receipt waits for the other stages'. The recorded clock ran on meanwhile, so a successor could find a
+  committed round past its hard end. It now stops at the decision.
+- A round may begin while a plan for its step is being stored. The plan opened the step anew, without its clock. If those who had
+  handed in were then wiped, the round never ended (archive seeds 702894, 802153 and 900636). It now goes on under the new plan.
+
 ## A lost hand-in is still part of its stage
 
 Averaging seed 602125 committed a weight of 64 without 8,224, and training seed 32493 committed 49.8%. We first suspected the

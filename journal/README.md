@@ -12,6 +12,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [The last flow](36-the-last-flow.md)
 - [Membership closes once](47-membership-closes-once.md)
 - [What must outlive a leader](55-the-round-record.md)
+- [Sealing the commit core, and what storms cost](57-sealing-the-commit-core.md)
 - [Mirrors, or sending again](48-mirrors.md)
 - [The last download](49-the-last-download.md)
 - [Paced from the plan, or driven by credits](31-plan-or-credits.md)
