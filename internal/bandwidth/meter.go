@@ -39,8 +39,10 @@ func (m *Meter) Wrote(now time.Time, bytes int) {
 // IsIdle reports whether the last reading accounted for all that has been written.
 func (m *Meter) IsIdle() bool { return len(m.writes) == 0 }
 
-// Read takes the count of all bytes acknowledged so far.
-func (m *Meter) Read(now time.Time, roundTrip time.Duration, delivered uint64) (r Reading) {
+// Read takes the count of all bytes acknowledged so far. If the connection had no room all the while, wanted is
+// what the sender would have written.
+func (m *Meter) Read(now time.Time, roundTrip time.Duration, delivered, wanted uint64) (r Reading) {
+	const noticeable = 30 * time.Millisecond
 	offered, due := m.offered, now.Add(-roundTrip)
 	delivered = min(max(delivered, m.delivered), m.written)
 	for _, w := range m.writes {
@@ -52,6 +54,9 @@ func (m *Meter) Read(now time.Time, roundTrip time.Duration, delivered uint64) (
 	}
 	offered = max(offered, m.offered, delivered)
 	r.OfferedBytes, r.DeliveredBytes = offered-m.offered, delivered-m.delivered
+	if r.Waited > noticeable { // or else only its window holds it back
+		r.OfferedBytes = max(r.OfferedBytes, wanted)
+	}
 	if r.Waited > LongestQueue {
 		r.OfferedBytes = max(r.OfferedBytes, 2*r.DeliveredBytes+1)
 	}

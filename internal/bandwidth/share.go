@@ -51,12 +51,11 @@ type Division struct {
 	Used       []float64 // by link
 }
 
-// Give shares what earlier classes have left of a part of each link. So that no class starves, it may always have a sliver.
-func (d *Division) Give(flows []Flow, part func(link int) float64) []float64 {
-	const sliver = 0.02
+// Give shares what earlier classes have left of a part of each link. The class may have the least part in any case.
+func (d *Division) Give(flows []Flow, part func(link int) float64, least float64) []float64 {
 	left := make([]float64, len(d.Capacities))
 	for link, capacity := range d.Capacities {
-		left[link] = max(part(link)*capacity-d.Used[link], sliver*capacity)
+		left[link] = max(part(link)*capacity-d.Used[link], least*capacity)
 	}
 	rates := Share(left, flows)
 	for i, rate := range rates {

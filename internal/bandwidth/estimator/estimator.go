@@ -179,7 +179,7 @@ func (e *Estimator) gather(now time.Time) {
 		f := &e.flows[i]
 		testifies := f.lag >= 0 && !f.from.pathTo(f.to).explains(f)
 		for _, g := range f.links {
-			if g.delivered += f.delivered; testifies {
+			if g.offered, g.delivered = g.offered+f.offered, g.delivered+f.delivered; testifies {
 				g.hear(f)
 			}
 		}
@@ -229,7 +229,7 @@ func (p *peer) heedUplink(now time.Time) {
 			own += f.delivered
 		}
 	}
-	if rate := (g.delivered + g.recent[0]) / 2; p.traffic.GetUplink().GetFull() && own > g.delivered/2 && min(g.delivered, g.recent[0]) > 0.6*max(rate, sane(p.traffic.Uplink.Budget)) {
+	if rate := (g.delivered + g.recent[0]) / 2; p.traffic.GetUplink().GetFull() && own > g.delivered/2 && min(g.delivered, g.recent[0]) > 0.88*max(rate, sane(p.traffic.Uplink.Budget)) {
 		g.find(now, rate)
 	}
 }

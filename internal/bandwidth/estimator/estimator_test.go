@@ -157,7 +157,7 @@ func TestASharedLinkOutlivesItsPeersAndItsEstimator(t *testing.T) {
 	if up, down, _ := next.Shared(site); up.Likely != 8*rate || down.Limited || len(s.limits()) > 0 {
 		t.Errorf("it has %+v and %+v, and the other limits are %v", up, down, s.limits())
 	}
-	if was, is := s.Down(2), next.Down(2); is.Limited || is.Proven != was.Proven {
+	if was, is := s.Down(2), next.Down(2); is.Limited || float32(is.Proven) != float32(was.Proven) {
 		t.Errorf("the lower bound %+v has become %+v", was, is)
 	}
 }

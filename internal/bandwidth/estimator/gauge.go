@@ -26,7 +26,7 @@ const (
 
 // A sample is what all flows across one link did at one moment. Its figures are rates.
 type sample struct {
-	delivered float64
+	offered, delivered float64
 	// undelivered is what was offered beyond that, by the flows whose delay is put down to this link.
 	undelivered float64
 	queue       time.Duration
@@ -40,10 +40,11 @@ type gauge struct {
 	best          float64 // the most that it has carried, which tells a fall from a slow line
 	mean, spread  float64 // of the limits found
 	fullAt        time.Time
-	learntAt      time.Time // when the belief last changed by much
+	learntAt      time.Time // when that last rose by much
 	learnt        float64   // and to what
 
 	recent [4]float64 // the last rates delivered, newest first
+	smooth float64    // the same over a few seconds
 	jam    jam
 	trial  trial
 
@@ -69,17 +70,16 @@ type trial struct {
 // observe takes the link's next sample. A jam must last for patience to be believed.
 func (g *gauge) observe(now time.Time, interval time.Duration, s sample, patience time.Duration) {
 	g.recent = [4]float64{s.delivered, g.recent[0], g.recent[1], g.recent[2]}
+	g.smooth += (min(s.delivered, s.offered) - g.smooth) / 8
 	if rate := g.jam.observe(now, interval, s); rate > 0 && now.Sub(g.jam.since) >= patience && g.isFullAt(rate, patience) {
 		g.find(now, rate)
 		g.jam.backlog, g.jammedAt = 0, now
-	} else if carried := g.carried(); carried > g.proven {
-		if g.proven = carried; g.limit > 0 {
-			g.limit = max(g.limit, carried)
-		}
+	} else if g.proven = max(g.proven, g.carried()); g.limit > 0 {
+		g.limit = g.proven
 	}
 	g.try(now, s.queue)
-	if g.best = max(g.best, g.proven); math.Abs(g.proven-g.learnt) > g.learnt/5 {
-		g.learnt, g.learntAt = g.proven, now
+	if g.best = max(g.best, g.proven); g.best > 1.2*g.learnt {
+		g.learnt, g.learntAt = g.best, now
 	}
 }
 
@@ -92,10 +92,12 @@ func (g *gauge) isFullAt(rate float64, patience time.Duration) bool {
 	return g.jam.backlog > rate*needed.Seconds()
 }
 
-// carried is the mean of the last second, but no more than a burst of late acknowledgements could fake.
+// carried is what the link has lately kept up. The most of many noisy figures is too high, so the mean of
+// one second counts for less, and for no more than a burst of late acknowledgements could fake.
 func (g *gauge) carried() float64 {
+	const doubt = 0.93
 	r := g.recent
-	return min((r[0]+r[1]+r[2]+r[3])/4, 1.1*min(r[0]+r[1], r[2]+r[3])/2)
+	return max(g.smooth, min(doubt*(r[0]+r[1]+r[2]+r[3])/4, min(r[0]+r[1], r[2]+r[3])/2))
 }
 
 // observe returns what the link carries if it is full, or 0.
@@ -144,7 +146,7 @@ func (g *gauge) find(now time.Time, rate float64) {
 	}
 	g.mean += slowGain * (rate - g.mean)
 	g.spread += slowGain * (math.Abs(rate-g.mean)/g.mean - g.spread)
-	g.found = g.limit
+	g.found, g.smooth = g.limit, min(g.smooth, g.limit)
 	g.proven, g.fullAt, g.trial.excess, g.trial.nextAt = g.limit, now, 0, now.Add(g.trial.rest)
 }
 

@@ -39,13 +39,13 @@ func (e *Estimator) Shared(name int) (up, down bandwidth.Link, peers int) {
 
 var nowhere site
 
-// LearntAt is when the belief about any of a peer's links last changed by much.
+// LearntAt is when any of a peer's links last carried much more than it had, or a new limit was found on one of its paths.
 func (e *Estimator) LearntAt(id uint64) time.Time {
 	p := e.peer(id)
 	at := later(p.up.learntAt, p.down.learntAt)
 	for _, path := range p.paths {
 		if path.limit > 0 {
-			at = later(at, path.learntAt)
+			at = later(at, path.foundAt)
 		}
 	}
 	return at

@@ -20,6 +20,7 @@ const (
 type path struct {
 	gauge
 	to          *peer
+	foundAt     time.Time // when its limit was first found
 	usedAt      time.Time // when it last gave trouble, or carried about its limit
 	hasAlibi    bool      // both ends have been clear during its present jam
 	standsSince time.Time // since when nothing has got through; zero if something does
@@ -66,7 +67,7 @@ func notePath(now time.Time, f *flow) {
 		}
 	}
 	if p != nil {
-		p.delivered = f.delivered
+		p.offered, p.delivered = f.offered, f.delivered
 	}
 }
 
@@ -76,8 +77,8 @@ func (p *peer) observePaths(now time.Time, interval time.Duration) {
 		if path.observe(now, interval, path.sample, pathPatience); path.queue > crowded || path.isAtLimit(path.delivered) {
 			path.usedAt = now
 		}
-		if path.proven > 1.5*path.found {
-			path.limit = 0 // it was the connection that was in trouble
+		if path.proven > 1.5*path.found { // it has no limit, or it was the connection that was in trouble
+			path.limit, path.foundAt = 0, now
 		}
 		if path.stands && !p.isShaken(now) && !path.to.isShaken(now) {
 			path.standsSince = cmp.Or(path.standsSince, now)

@@ -115,7 +115,7 @@ func (s *Sender) Note(bytes float64) { s.charged += bytes }
 // Observe steers the uplink by what the connections have seen, and adds the outcome to that report.
 // It also takes the bytes that only acknowledged others, and how long each flow's packets queued.
 func (s *Sender) Observe(now time.Time, t *pb.Traffic, ackBytes uint64, queues []time.Duration) {
-	const enoughBytes, mostShare, binding = 64 << 10, 0.05, 0.85
+	const enoughBytes, mostShare = 64 << 10, 0.05
 	if t.ReceivedBytes > enoughBytes {
 		s.ackShare += (min(float64(ackBytes)/float64(t.ReceivedBytes), mostShare) - s.ackShare) / 4
 	}
@@ -123,7 +123,7 @@ func (s *Sender) Observe(now time.Time, t *pb.Traffic, ackBytes uint64, queues [
 	if slices.Sort(queues); len(queues) > 0 {
 		sample.Queue = queues[min(2, len(queues)/6)].Seconds()
 	}
-	sample.Binding = s.charged > binding*s.Budget()*sample.Interval.Seconds()
+	sample.Spent = s.charged / s.Budget() / sample.Interval.Seconds()
 	s.charged = 0
 	s.Uplink.Observe(now, sample)
 	s.set(now)

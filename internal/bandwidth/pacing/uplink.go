@@ -37,8 +37,10 @@ type Sample struct {
 	Offered, Delivered float64
 	// In seconds, and common to most flows: the queueing in the network, and how long their oldest bytes are overdue.
 	Queue, Waited float64
-	// Binding says that the sender had more than its budget allowed. Witnessed says that it had several flows.
-	Binding, Witnessed bool
+	// Spent is the part of its budget that the sender had bytes and room for.
+	Spent float64
+	// Witnessed says that it had several flows.
+	Witnessed bool
 }
 
 // An Uplink is one sender's belief about its own line.
@@ -81,7 +83,7 @@ func (u *Uplink) IsShared() bool { return !u.sharedUntil.IsZero() }
 // IsFull reports whether the line holds the sender back.
 func (u *Uplink) IsFull(now time.Time) bool {
 	const lately = 3 * time.Second
-	return len(u.window) > 1 && u.window[len(u.window)-1].Binding && u.step < testTrim && now.Sub(u.fullAt) < lately
+	return len(u.window) > 1 && u.window[len(u.window)-1].Spent > keepingUp && u.step < testTrim && now.Sub(u.fullAt) < lately
 }
 
 // LogValue shows rates in Mbit/s, and delays in ms.
@@ -107,7 +109,7 @@ func (u *Uplink) mean(samples int) (offered, delivered float64) {
 func (u *Uplink) Observe(now time.Time, s Sample) {
 	const windowSamples = 4
 	behind := s.Witnessed && s.Waited > lossWait && s.Delivered < keepingUp*s.Offered
-	if s.Delivered == 0 || (!s.Binding && !behind) {
+	if s.Delivered == 0 || (s.Spent < 0.7 && !behind) {
 		u.window, u.trimmed = u.window[:0], 0 // a stall, or a sender with little to send, says nothing of the line
 		return
 	}
@@ -120,9 +122,9 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 	offered, delivered := u.mean(2)
 	losing := s.Waited > 2*s.Queue+lossWait
 	if losing { // the buffer holds no more than this, however rough the line has seemed
-		u.noise = min(u.noise, max(0, (s.Queue-u.base)/2-shortQueue)/3+u.noise/2)
+		u.noise = min(u.noise, (s.Queue-u.base)/20+u.noise/2)
 	}
-	target := shortQueue + 3*u.noise
+	target := max(shortQueue, 5*u.noise)
 	if u.IsShared() {
 		u.share(now, delivered, s.Queue < u.calm+target)
 		return
@@ -170,11 +172,14 @@ func (u *Uplink) grow(s Sample, target float64) {
 	if s.Delivered > keepingUp*u.usual {
 		u.calm = u.base
 	}
+	if s.Spent+u.window[len(u.window)-2].Spent < 2*0.95 {
+		return // a budget that is not used up has not been put to the test
+	}
 	faster := 1.5
 	if s.Queue-u.base > 0.6*target {
 		faster = 1.1
 	}
-	u.step = min(1, max(faster*u.step, 0.002+u.noise+max(0, keepingUp-u.rate/max(u.usual, u.rate))/20))
+	u.step = min(1, max(faster*u.step, 0.0004+(target-shortQueue)/4+max(0, 0.95-u.rate/max(u.usual, u.rate))/15))
 	next := max(u.rate, min(u.rate*(1+u.step), (1.5+2*u.step)*s.Delivered))
 	if !u.fullAt.IsZero() && u.rate < 0.97*u.usual && next > 0.97*u.usual {
 		next, u.step = 0.97*u.usual, 0 // stop first where the limit used to be
@@ -189,7 +194,7 @@ func (u *Uplink) drain(now time.Time, s Sample, target, carried float64) {
 		u.rate = min(u.rate, max(0.99*carried, steady, u.rate/(1+3*u.step)))
 	}
 	u.step, u.trimmed, u.fullAt = 0, u.trimmed+1, now
-	u.trim = min(2*testTrim, u.trim+(s.Queue-u.base-target)*s.Interval.Seconds()/2+0.003*float64(u.trimmed))
+	u.trim = min(2*testTrim, u.trim+(s.Queue-u.base-target)*s.Interval.Seconds()/2+0.001*float64(u.trimmed))
 	offered, delivered := u.mean(3)
 	if u.trimmed < 4 || offered > (1-testTrim)*u.rate || delivered > offered+(u.rate-offered)/3 {
 		return

@@ -21,6 +21,8 @@ const (
 	eagerness = 3
 	// They fill this part of a link. Frames from many senders arrive at random, and queue long before it is full.
 	eagerPart = 0.85
+	// Copies and probes get this part even of a full link. The parts of the dead are few, and cannot be sent again.
+	sliver = 0.02
 	// A flow may take this many times its rate when its sender's uplink turns out to have more.
 	mostBoost = 4
 )
@@ -38,12 +40,12 @@ type pacing struct {
 }
 
 // give adds a class's rates to its flows'.
-func (p *pacing) give(wants []want, part func(link int) float64) {
+func (p *pacing) give(wants []want, part func(link int) float64, least float64) {
 	flows, room := make([]bandwidth.Flow, len(wants)), make([][forecast.MostCrossed]int, len(wants))
 	for i, w := range wants {
 		flows[i] = bandwidth.Flow{Links: p.links.Crossed(&room[i], w.from, w.to), Bytes: w.bytes, Most: w.most}
 	}
-	for i, rate := range p.Give(flows, part) {
+	for i, rate := range p.Give(flows, part, least) {
 		wants[i].rate += rate
 	}
 }
@@ -58,8 +60,8 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	hurried := s.round.Attempt() > 1 || (s.rehearsing() && !s.isPipelined())
 	whole := func(int) float64 { return 1 }
 	eager := func(link int) float64 {
-		// A sender keeps its own queue short, and a link that has fallen must be filled to show that it is back.
-		if hurried || (link < 2*len(s.peers) && link%2 == 0) || links.all[link].Cause == bandwidth.Fallen {
+		// Only by being filled can a link show that it has more.
+		if l := links.all[link]; hurried || !l.Limited || l.Cause == bandwidth.Fallen {
 			return 1
 		}
 		return eagerPart
@@ -83,13 +85,18 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 		}
 	}
 	if s.rehearsing() {
-		p.give(fillers, func(int) float64 { return 0.2 }) // the rest is filler too, and would leave nothing
+		p.give(fillers, func(int) float64 { return 0.2 }, 0) // the rest is filler too, and would leave nothing
 	}
-	p.give(needs, whole)
-	p.give(urgent, eager)
-	p.give(slices.Concat(s.standIns(now), s.copies()), eager)
-	p.give(results, eager)
-	p.give(fillers, whole)
+	p.give(needs, whole, 0)
+	p.give(urgent, func(link int) float64 {
+		if link < 2*len(s.peers) && way(link%2) == outbound {
+			return 1 // a sender keeps its own queue short
+		}
+		return eager(link)
+	}, 0)
+	p.give(slices.Concat(s.standIns(now), s.copies()), eager, sliver)
+	p.give(results, eager, 0)
+	p.give(fillers, whole, sliver)
 	return p, slices.Concat(s.flows, added)
 }
 
@@ -99,8 +106,8 @@ func (s *stage) allowances(now time.Time, links links) []float64 {
 	const margin = 1.25
 	allowances := make([]float64, len(links.all))
 	for i, link := range links.all {
-		if allowances[i] = min(link.Pace, boundless); link.Cause == bandwidth.ThinPath && !link.Full {
-			allowances[i] *= 2 // only one flow pays if that is too much
+		if allowances[i] = min(link.Pace, boundless); link.Cause == bandwidth.Shared && s.rehearsing() {
+			allowances[i] *= eagerPart // its queue would hide what the links behind it can carry
 		}
 		if i >= 2*len(s.peers) {
 			continue

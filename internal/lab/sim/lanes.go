@@ -28,6 +28,7 @@ type lane struct {
 
 	meter         bandwidth.Meter
 	delivered     uint64            // all bytes so far
+	read          uint64            // the same, at the last reading
 	cutBytes      uint64            // those that a cut has swallowed. They are overdue until the neighbour answers again.
 	filled        bandwidth.Reading // by filler, since the last reading
 	receivedBytes uint32
@@ -154,11 +155,13 @@ func (p *peer) traffic(interval time.Duration) *pb.Traffic {
 
 func (p *peer) neighbour(m *machine) *pb.Traffic_Neighbour {
 	lane, roundTrip := &p.lanes[m.index], 2*(p.delay+m.delay)
-	// A frame counts as delivered as it arrives, half a round trip before its acknowledgement would.
-	r := lane.meter.Read(p.clock(), roundTrip/2, lane.delivered)
-	if lane.inFlight >= windowFrames { // so it was offered more than it took
-		r.OfferedBytes = max(r.OfferedBytes, 2*r.DeliveredBytes)
+	wanted := uint64(0)
+	if lane.inFlight >= windowFrames {
+		wanted = 2 * (lane.delivered - lane.read)
 	}
+	// A frame counts as delivered as it arrives, half a round trip before its acknowledgement would.
+	r := lane.meter.Read(p.clock(), roundTrip/2, lane.delivered, wanted)
+	lane.read = lane.delivered
 	n := &pb.Traffic_Neighbour{
 		Id: m.id, ReceivedBytes: lane.receivedBytes, WaitedMs: uint32(r.Waited.Milliseconds()), LagMs: lane.lag,
 		OfferedBytes: uint32(r.OfferedBytes + lane.filled.OfferedBytes), DeliveredBytes: uint32(r.DeliveredBytes + lane.filled.DeliveredBytes),

@@ -47,8 +47,8 @@ type meter struct {
 	inboundSince      time.Time
 	blocked           time.Duration // for how long writes have waited since the last reading
 
-	readAt         time.Time
-	received, acks uint64 // at the last reading
+	readAt                        time.Time
+	received, acks, lastDelivered uint64 // at the last reading
 }
 
 type least struct {
@@ -171,13 +171,15 @@ func (l *lane) measure(now time.Time, shortest time.Duration, plannedRate float6
 		if info.holdsBack(plannedRate) {
 			s.congestion.restart(now)
 		}
-		sent, acks := s.read(now, m.roundTrip, info.deliveredBytes), max(info.ackBytes, m.acks)
-		if m.blocked > interval*9/10 { // so it was offered more than it took
-			sent.OfferedBytes = max(sent.OfferedBytes, uint64(cmp.Or(plannedRate*interval.Seconds(), 2*float64(sent.DeliveredBytes))))
+		wanted := 0.0
+		if m.blocked > interval*9/10 {
+			wanted = cmp.Or(plannedRate*interval.Seconds(), 2*float64(m.lastDelivered)) // a fetch has no plan
 		}
+		sent, acks := s.read(now, m.roundTrip, info.deliveredBytes, uint64(wanted)), max(info.ackBytes, m.acks)
 		if queue := m.queue(info, shortest); sent.DeliveredBytes > 0 && (r.DeliveredBytes == 0 || queue < r.Queue) {
 			r.Queue = queue
 		}
+		m.lastDelivered = sent.DeliveredBytes
 		r.OfferedBytes += sent.OfferedBytes
 		r.DeliveredBytes += sent.DeliveredBytes
 		r.Waited = max(r.Waited, sent.Waited)

@@ -69,10 +69,10 @@ func (s *socket) isIdle() bool {
 	return s.sent.IsIdle()
 }
 
-func (s *socket) read(now time.Time, roundTrip time.Duration, delivered uint64) bandwidth.Reading {
+func (s *socket) read(now time.Time, roundTrip time.Duration, delivered, wanted uint64) bandwidth.Reading {
 	s.sentMu.Lock()
 	defer s.sentMu.Unlock()
-	return s.sent.Read(now, roundTrip, delivered)
+	return s.sent.Read(now, roundTrip, delivered, wanted)
 }
 
 // cork gathers all writes until uncork.
