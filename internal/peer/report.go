@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/transport/link"
@@ -125,18 +126,17 @@ func (p *Peer) traffic(now time.Time, report *pb.Report) *pb.Traffic {
 	}
 	traffic := &pb.Traffic{IntervalUs: uint32(min(now.Sub(p.readAt), time.Hour).Microseconds())}
 	p.readAt = now
-	var acks uint64
-	var queues []time.Duration
+	var seen pacing.Seen
 	for id, r := range p.mesh.Read(now, roundTrips) {
 		traffic.DeliveredBytes += r.DeliveredBytes + r.AckBytes
-		acks += r.AckBytes
+		seen.AckBytes, seen.LostBytes = seen.AckBytes+r.AckBytes, seen.LostBytes+r.LostBytes
 		traffic.ReceivedBytes += r.ReceivedBytes
 		if r.DeliveredBytes > chatterBytes {
-			queues = append(queues, r.Queue)
+			seen.Queues = append(seen.Queues, r.Queue)
 		} else if r.OfferedBytes <= chatterBytes && r.Waited < bandwidth.LongestQueue {
 			r.Reading = bandwidth.Reading{} // so few bytes say nothing of any rate
 		}
-		if r.Queue, r.AckBytes = 0, 0; r == (link.Reading{}) {
+		if r.Queue, r.AckBytes, r.LostBytes = 0, 0, 0; r == (link.Reading{}) {
 			continue
 		}
 		n := &pb.Traffic_Neighbour{
@@ -148,7 +148,7 @@ func (p *Peer) traffic(now time.Time, report *pb.Report) *pb.Traffic {
 		}
 		traffic.Neighbours = append(traffic.Neighbours, n)
 	}
-	p.sender.Observe(now, traffic, acks, queues)
+	p.sender.Observe(now, traffic, seen)
 	p.log.Debug("steered", "uplink", &p.sender.Uplink)
 	ring(p.pumpBell)
 	return traffic

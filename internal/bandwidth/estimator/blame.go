@@ -94,10 +94,14 @@ func (e *Estimator) blame(links []*gauge) {
 			if g.isAtLimit(g.delivered) {
 				g.weight *= 3
 			}
-			if g == &g.witnesses[0].from.up {
+			first := g.witnesses[0]
+			if g == &first.from.up {
 				g.weight *= 2
 			}
-			suspects = append(suspects, g)
+			// If all that cross a shared link have one end in common, it is that end.
+			if g == &first.from.up || g == &first.to.down || g.isCrossedByMany() {
+				suspects = append(suspects, g)
+			}
 		}
 	}
 	slices.SortStableFunc(suspects, func(a, b *gauge) int { return cmp.Compare(b.weight, a.weight) })
@@ -106,6 +110,29 @@ func (e *Estimator) blame(links []*gauge) {
 			g.convict(common, typical)
 		}
 	}
+	for _, g := range links {
+		if g.queue == 0 && g.isAtItsBest() {
+			g.convict(2*crowded, time.Hour)
+		}
+	}
+}
+
+func (g *gauge) isCrossedByMany() bool {
+	first := g.witnesses[0]
+	return slices.ContainsFunc(g.witnesses, func(f *flow) bool { return f.from != first.from && f.lag > crowded }) &&
+		slices.ContainsFunc(g.witnesses, func(f *flow) bool { return f.to != first.to && f.lag > crowded })
+}
+
+// isAtItsBest reports whether a link carries as much as it ever has, and most of that for several flows that want more.
+// It is full then, even if no queue shows, as when their connections find its rate and wait with the rest.
+func (g *gauge) isAtItsBest() bool {
+	held, rate := 0, 0.0
+	for _, f := range g.witnesses {
+		if !f.excused && f.rest > crowded && f.offered > f.delivered {
+			held, rate = held+1, rate+f.delivered
+		}
+	}
+	return held >= several && rate > 0.7*max(g.delivered, g.best)
 }
 
 // convict takes a link's queue out of its flows' delays.

@@ -155,6 +155,13 @@ func (e *Estimator) Tick(now time.Time) {
 		}
 	}
 	for _, p := range e.order {
+		p.heedSite(now)
+	}
+	for _, s := range e.sites {
+		s.up.doubt()
+		s.down.doubt()
+	}
+	for _, p := range e.order {
 		p.observePaths(now, interval)
 	}
 	e.typicalUp, e.typicalDown = e.typical(func(p *peer) *gauge { return &p.up }), e.typical(func(p *peer) *gauge { return &p.down })
@@ -179,7 +186,7 @@ func (e *Estimator) gather(now time.Time) {
 		f := &e.flows[i]
 		testifies := f.lag >= 0 && !f.from.pathTo(f.to).explains(f)
 		for _, g := range f.links {
-			if g.offered, g.delivered = g.offered+f.offered, g.delivered+f.delivered; testifies {
+			if g.delivered += f.delivered; testifies {
 				g.hear(f)
 			}
 		}
@@ -231,6 +238,22 @@ func (p *peer) heedUplink(now time.Time) {
 	}
 	if rate := (g.delivered + g.recent[0]) / 2; p.traffic.GetUplink().GetFull() && own > g.delivered/2 && min(g.delivered, g.recent[0]) > 0.88*max(rate, sane(p.traffic.Uplink.Budget)) {
 		g.find(now, rate)
+	}
+}
+
+// heedSite takes back what was put down to a peer's own link before its site's was found, and may have been that.
+func (p *peer) heedSite(now time.Time) {
+	if p.site == nil {
+		return
+	}
+	for _, way := range [...][2]*gauge{{&p.up, &p.site.up}, {&p.down, &p.site.down}} {
+		own, shared := way[0], way[1]
+		if shared.fullAt == now && own.best < shared.limit/2 && own.queue <= crowded {
+			own.limit = 0
+		}
+		if shared.queue > crowded && shared.isAtLimit(shared.delivered) {
+			shared.jammedAt = now // among so many connections, a few always starve
+		}
 	}
 }
 

@@ -26,7 +26,7 @@ const (
 
 // A sample is what all flows across one link did at one moment. Its figures are rates.
 type sample struct {
-	offered, delivered float64
+	delivered float64
 	// undelivered is what was offered beyond that, by the flows whose delay is put down to this link.
 	undelivered float64
 	queue       time.Duration
@@ -70,7 +70,7 @@ type trial struct {
 // observe takes the link's next sample. A jam must last for patience to be believed.
 func (g *gauge) observe(now time.Time, interval time.Duration, s sample, patience time.Duration) {
 	g.recent = [4]float64{s.delivered, g.recent[0], g.recent[1], g.recent[2]}
-	g.smooth += (min(s.delivered, s.offered) - g.smooth) / 8
+	g.smooth += (s.delivered - g.smooth) / 8
 	if rate := g.jam.observe(now, interval, s); rate > 0 && now.Sub(g.jam.since) >= patience && g.isFullAt(rate, patience) {
 		g.find(now, rate)
 		g.jam.backlog, g.jammedAt = 0, now
@@ -168,7 +168,15 @@ func (g *gauge) try(now time.Time, queue time.Duration) {
 	}
 }
 
-func (g *gauge) isFallen() bool { return g.limit > 0 && g.limit < g.best/2 }
+// doubt gives up a limit that has been far exceeded, for a link that need not exist at all. It reports whether there is none.
+func (g *gauge) doubt() bool {
+	if g.proven > 1.5*g.found {
+		g.limit = 0
+	}
+	return g.limit == 0
+}
+
+func (g *gauge) isFallen() bool { return g.limit > 0 && g.found < g.best/2 && g.limit < 0.85*g.best }
 
 // isAtLimit reports whether a rate is about all that the link is known to carry.
 func (g *gauge) isAtLimit(rate float64) bool { return g.limit > 0 && rate > 0.8*g.limit }
@@ -181,9 +189,19 @@ func (g *gauge) link(now time.Time, others float64, cause bandwidth.Cause) bandw
 	if g.isFallen() && cause == bandwidth.Line {
 		cause = bandwidth.Fallen
 	}
-	age := now.Sub(g.fullAt)
+	age, drain := now.Sub(g.fullAt), 0.0
+	if age < settleTime {
+		drain = min(0.25, g.queue.Seconds()) // what it has fallen behind by
+	}
+	likely, pace := g.limit, g.limit*(headroom+g.trial.excess-drain)
+	if age > fullFor {
+		likely = max(likely, g.mean) // a limit that wanders is not where it was last seen
+	}
+	if g.limit > 1.15*g.found { // the limit has gone, and the link may be as fast as it once was
+		likely = max(likely, min(g.best, 2*g.limit))
+	}
 	return bandwidth.Link{
-		Proven: g.proven, Likely: g.limit, Pace: g.limit * (headroom + g.trial.excess),
+		Proven: g.proven, Likely: likely, Pace: max(pace, (headroom-drain)*likely),
 		Limited: true, Full: age < fullFor, Spread: g.spread, Age: age, Cause: cause,
 	}
 }

@@ -67,7 +67,7 @@ func notePath(now time.Time, f *flow) {
 		}
 	}
 	if p != nil {
-		p.offered, p.delivered = f.offered, f.delivered
+		p.delivered = f.delivered
 	}
 }
 
@@ -77,8 +77,8 @@ func (p *peer) observePaths(now time.Time, interval time.Duration) {
 		if path.observe(now, interval, path.sample, pathPatience); path.queue > crowded || path.isAtLimit(path.delivered) {
 			path.usedAt = now
 		}
-		if path.proven > 1.5*path.found { // it has no limit, or it was the connection that was in trouble
-			path.limit, path.foundAt = 0, now
+		if path.doubt() {
+			path.foundAt = now
 		}
 		if path.stands && !p.isShaken(now) && !path.to.isShaken(now) {
 			path.standsSince = cmp.Or(path.standsSince, now)

@@ -31,8 +31,9 @@ type Sender struct {
 	fetchers  []uint64
 	filling   map[uint64]bool
 	fillUntil time.Time
-	proven    float64 // what the conductor has seen the uplink carry
-	ackShare  float64 // of each byte received, what acknowledging it costs the uplink
+	clogged   map[uint64]bool // the flows that are too far behind to be given filler
+	proven    float64         // what the conductor has seen the uplink carry
+	ackShare  float64         // of each byte received, what acknowledging it costs the uplink
 }
 
 // Follow takes the conductor's paces: one for each stage in which the peer with this ID has flows.
@@ -55,6 +56,7 @@ func (s *Sender) Follow(now time.Time, id uint64, paces iter.Seq2[*allreduce.Sch
 				s.filling[f.To] = true
 			}
 		}
+		s.Uplink.Confirmed = pace.Estimate.GetUpFilled()
 		if s.proven = positive(pace.Estimate.GetProvenUp()); s.Uplink.usual == 0 && pace.Estimate != nil {
 			s.Uplink.Raise(positive(pace.Estimate.Up))
 		}
@@ -103,7 +105,7 @@ func (s *Sender) set(now time.Time) {
 
 // Fills reports whether a neighbour is to get filler when there is no data for it.
 func (s *Sender) Fills(now time.Time, to uint64) bool {
-	return s.filling[to] && now.Before(s.fillUntil)
+	return s.filling[to] && !s.clogged[to] && now.Before(s.fillUntil)
 }
 
 // Received makes room for acknowledgements: a line that is ten times as fast down spends a fifth of its uplink on them.
@@ -112,22 +114,52 @@ func (s *Sender) Received(now time.Time, bytes int) { s.Charge(now, s.ackShare*f
 // Note counts bytes that were sent within the budget, but not through the pacer.
 func (s *Sender) Note(bytes float64) { s.charged += bytes }
 
+// Seen is what the connections know beyond what is reported.
+type Seen struct {
+	// Bytes that only acknowledged others, and bytes that had to be sent again.
+	AckBytes, LostBytes uint64
+	// Queues has, for each flow, how long its packets waited in the network.
+	Queues []time.Duration
+}
+
 // Observe steers the uplink by what the connections have seen, and adds the outcome to that report.
-// It also takes the bytes that only acknowledged others, and how long each flow's packets queued.
-func (s *Sender) Observe(now time.Time, t *pb.Traffic, ackBytes uint64, queues []time.Duration) {
+func (s *Sender) Observe(now time.Time, t *pb.Traffic, seen Seen) {
 	const enoughBytes, mostShare = 64 << 10, 0.05
 	if t.ReceivedBytes > enoughBytes {
-		s.ackShare += (min(float64(ackBytes)/float64(t.ReceivedBytes), mostShare) - s.ackShare) / 4
+		s.ackShare += (min(float64(seen.AckBytes)/float64(t.ReceivedBytes), mostShare) - s.ackShare) / 4
 	}
-	sample := s.sample(t, ackBytes)
-	if slices.Sort(queues); len(queues) > 0 {
-		sample.Queue = queues[min(2, len(queues)/6)].Seconds()
+	s.noteClogs(t)
+	sample := s.sample(t, seen.AckBytes)
+	sample.Lost = float64(seen.LostBytes) / sample.Interval.Seconds()
+	if slices.Sort(seen.Queues); len(seen.Queues) > 0 {
+		sample.Queue = seen.Queues[min(2, len(seen.Queues)/6)].Seconds()
 	}
 	sample.Spent = s.charged / s.Budget() / sample.Interval.Seconds()
 	s.charged = 0
 	s.Uplink.Observe(now, sample)
 	s.set(now)
 	t.Uplink = &pb.Traffic_Uplink{Budget: float32(s.Budget()), Full: s.Uplink.IsFull(now), Shared: s.Uplink.IsShared()}
+}
+
+// noteClogs keeps filler from piling up in the sockets, where it would be in the way for seconds. It still counts as offered.
+func (s *Sender) noteClogs(t *pb.Traffic) {
+	const cloggedMs = 400
+	was := s.clogged
+	s.clogged = nil
+	for _, n := range t.Neighbours {
+		if !s.filling[n.Id] {
+			continue
+		}
+		if was[n.Id] {
+			n.OfferedBytes = max(n.OfferedBytes, 2*n.DeliveredBytes)
+		}
+		if float64(n.WaitedMs) > cloggedMs+1e3*s.Uplink.base {
+			if s.clogged == nil {
+				s.clogged = map[uint64]bool{}
+			}
+			s.clogged[n.Id] = true
+		}
+	}
 }
 
 // sample sums up the flows, but for those that are held up far longer than the rest. They wait for some other link.

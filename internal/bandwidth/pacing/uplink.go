@@ -19,8 +19,10 @@ const (
 	shortQueue = 0.012
 	// A line that delivers less than this part of what it is offered is full.
 	keepingUp = 0.88
-	// Bytes that are overdue by this many seconds more than the queue explains are waiting to be sent again.
+	// Bytes that are overdue by this many seconds are in trouble.
 	lossWait = 0.1
+	// Losing this part of its bytes is more than bad luck.
+	someLoss = 0.03
 	// A queue is tested by trimming this much. At most twice as much is ever trimmed.
 	testTrim = 0.15
 	// Against other traffic a sender takes this part of its line, or the smaller if it is to give way.
@@ -33,8 +35,8 @@ const (
 
 // A Sample is what an uplink did in one interval. Its figures are rates.
 type Sample struct {
-	Interval           time.Duration
-	Offered, Delivered float64
+	Interval                 time.Duration
+	Offered, Delivered, Lost float64
 	// In seconds, and common to most flows: the queueing in the network, and how long their oldest bytes are overdue.
 	Queue, Waited float64
 	// Spent is the part of its budget that the sender had bytes and room for.
@@ -48,6 +50,8 @@ type Uplink struct {
 	// Yields makes it give way to other traffic, and not take a fair share.
 	Yields     bool
 	FrameBytes int
+	// Confirmed says that the conductor, which sees all links, agrees that it is this one that has been full.
+	Confirmed bool
 
 	rate, usual float64 // what it carries for us now, and when it is ours alone
 	budget      float64
@@ -92,8 +96,8 @@ func (u *Uplink) LogValue() slog.Value {
 	if len(u.window) > 0 {
 		last = u.window[len(u.window)-1]
 	}
-	return slog.StringValue(fmt.Sprintf("delivered %.1f of %.1f, waited %.0f, lag %.0f over %.0f±%.0f, budget %.1f of %.1f, usually %.1f, shared %v",
-		8e-6*last.Delivered, 8e-6*last.Offered, 1e3*last.Waited, 1e3*last.Queue, 1e3*u.base, 1e3*u.noise, 8e-6*u.budget, 8e-6*u.rate, 8e-6*u.usual, u.IsShared()))
+	return slog.StringValue(fmt.Sprintf("delivered %.1f of %.1f, lost %.1f, waited %.0f, lag %.0f over %.0f±%.0f, budget %.1f of %.1f, usually %.1f, shared %v",
+		8e-6*last.Delivered, 8e-6*last.Offered, 8e-6*last.Lost, 1e3*last.Waited, 1e3*last.Queue, 1e3*u.base, 1e3*u.noise, 8e-6*u.budget, 8e-6*u.rate, 8e-6*u.usual, u.IsShared()))
 }
 
 // mean is over the latest samples.
@@ -120,7 +124,7 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 	last := u.window[len(u.window)-2]
 	u.noteLag(s.Queue, last.Queue)
 	offered, delivered := u.mean(2)
-	losing := s.Waited > 2*s.Queue+lossWait
+	losing := s.Waited > lossWait && s.Lost+last.Lost > 2*someLoss*delivered
 	if losing { // the buffer holds no more than this, however rough the line has seemed
 		u.noise = min(u.noise, (s.Queue-u.base)/20+u.noise/2)
 	}
@@ -134,11 +138,13 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 		offered, delivered := u.mean(windowSamples)
 		u.rate, u.usual = max(u.rate, doubt*delivered), max(u.usual*(1-forget), min(offered, delivered))
 	}
-	if gathering := s.Delivered > last.Delivered/keepingUp; delivered < keepingUp*offered && s.Delivered < s.Offered && !gathering {
+	// Connections that are gathering speed fall behind too, but they lose nothing and make no queue.
+	queued := s.Queue-u.base > target
+	if delivered < keepingUp*min(offered, s.Offered) && (losing || queued) {
 		u.rate, u.step, u.trim, u.trimmed, u.fullAt = min(u.rate, delivered), 0, max(u.trim, testTrim/3), 0, now
 	}
 	switch {
-	case s.Queue-u.base > target:
+	case queued:
 		u.drain(now, s, target, delivered)
 	case losing: // packets are lost before any queue shows it, as by a policer
 		u.rate, u.step, u.trim, u.fullAt = min(u.rate, max(delivered, keepingUp*u.rate)), 0, testTrim/2, now
@@ -146,7 +152,7 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 		u.grow(s, target)
 	}
 	// A mistake here is cheap: a queue of our own goes as soon as we take only a share.
-	if u.crowding = max(0, u.crowding-1); delivered < keepingUp*u.usual && s.Queue > u.calm+target {
+	if u.crowding = max(0, u.crowding-1); u.rate < keepingUp*u.usual && s.Queue > u.calm+target {
 		u.crowding += 2
 	}
 	if u.crowding > spell {
@@ -175,13 +181,16 @@ func (u *Uplink) grow(s Sample, target float64) {
 	if s.Spent+u.window[len(u.window)-2].Spent < 2*0.95 {
 		return // a budget that is not used up has not been put to the test
 	}
-	faster := 1.5
+	faster := 1.6
 	if s.Queue-u.base > 0.6*target {
 		faster = 1.1
 	}
 	u.step = min(1, max(faster*u.step, 0.0004+(target-shortQueue)/4+max(0, 0.95-u.rate/max(u.usual, u.rate))/15))
+	if !u.Confirmed {
+		u.step = max(u.step, testTrim/2)
+	}
 	next := max(u.rate, min(u.rate*(1+u.step), (1.5+2*u.step)*s.Delivered))
-	if !u.fullAt.IsZero() && u.rate < 0.97*u.usual && next > 0.97*u.usual {
+	if u.Confirmed && u.rate < 0.97*u.usual && next > 0.97*u.usual {
 		next, u.step = 0.97*u.usual, 0 // stop first where the limit used to be
 	}
 	u.rate = next

@@ -55,6 +55,11 @@ func (s *stage) setPace(now time.Time) {
 // forecast works out how long the uploads and the rest of the step take, the whole of it, and a second download.
 func (s *stage) forecast(now time.Time, links links, demand []bandwidth.Flow) {
 	flows, capacities := slices.Clone(demand), slices.Clone(links.Rates)
+	for i, link := range links.all {
+		if link.Limited {
+			capacities[i] = max(link.Likely, link.Pace) // or no trial would ever be put to the test
+		}
+	}
 	for _, seat := range s.peers {
 		if s.isHopeless(links.down(seat.index)) && !s.owns(seat) {
 			capacities[forecast.Downlink(seat.index)] = boundless // nobody waits for it

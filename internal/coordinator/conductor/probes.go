@@ -23,6 +23,7 @@ const (
 // A probe is the last on one link.
 type probe struct {
 	rate             float64
+	from             float64 // what the link had proven before
 	beganAt, askedAt time.Time
 }
 
@@ -32,16 +33,29 @@ func (p *probe) isOn(now time.Time) bool {
 
 // probe asks whether a link can carry a rate. Ask at every tick, for as long as the answer matters.
 func (s *stage) probe(now time.Time, seat *seat, way way, rate float64) {
-	if [...]func(uint64) bandwidth.Link{s.estimator.Up, s.estimator.Down}[way](seat.id).Proven < rate {
+	if s.access(seat, way).Proven < rate {
 		s.fill(now, seat, way, rate)
 	}
+}
+
+func (s *stage) access(seat *seat, way way) bandwidth.Link {
+	if way == outbound {
+		return s.up(seat)
+	}
+	return s.down(seat)
+}
+
+// isWorthRepeating reports whether the probe is still on, or has taught something, or is long ago.
+func (p *probe) isWorthRepeating(now time.Time, link bandwidth.Link) bool {
+	const gain = 1.25
+	return now.Sub(p.beganAt) < probeFor || link.Proven > gain*p.from || now.Sub(p.beganAt) > staleAfter
 }
 
 // fill keeps a probe on, but for a rest in long rounds.
 func (s *stage) fill(now time.Time, seat *seat, way way, rate float64) {
 	p := &seat.probes[way]
 	if now.Sub(p.beganAt) > max(probeFor, seconds(s.seconds/3)) || p.beganAt.Before(s.openedAt) {
-		p.beganAt = now
+		p.beganAt, p.from = now, s.access(seat, way).Proven
 	}
 	p.rate, p.askedAt = rate, now
 }
@@ -59,12 +73,13 @@ func (s *stage) probeDoubts(now time.Time) {
 }
 
 // probeForRepairs uses a round that waits on slow uplinks. It never fills its other links, yet a second download needs
-// all that they can carry. The links that have waited longest go first, and of those the ones that have shown least.
+// all that they can carry. A link that has fallen is probed in any round, as it gets no slices with which to show that it
+// is back. The links that have waited longest go first, and of those the ones that have shown least.
 func (s *stage) probeForRepairs(now time.Time, links links) {
-	if !s.started() || s.uploadsTake < 2*probeFor {
+	if !s.started() {
 		return
 	}
-	useful := s.usefulRates(links)
+	hasTime, useful := s.uploadsTake >= 2*probeFor, s.usefulRates(links)
 	var waiting []int
 	for i, link := range links.all[:2*len(s.peers)] {
 		seat, way := s.peers[i/2], way(i%2)
@@ -73,7 +88,9 @@ func (s *stage) probeForRepairs(now time.Time, links links) {
 			rate = max(rate, links.up(seat.index).Proven)
 		}
 		matters := way == inbound || (seat.aggregates() && seat.State() > commit.Uploading)
-		if unknown := !link.Limited || link.Age > staleAfter; seat.isActive() && matters && unknown && link.Proven < rate {
+		unknown := (!link.Limited || link.Age > staleAfter) && link.Proven < rate && seat.probes[way].isWorthRepeating(now, link)
+		mayBeBack := link.Cause == bandwidth.Fallen && !link.Full && i < len(s.outlook.Loads) && s.outlook.Loads[i] < s.outlook.End/2
+		if seat.isActive() && (mayBeBack || (hasTime && matters && unknown)) {
 			waiting = append(waiting, i)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
@@ -17,7 +18,8 @@ import (
 //  5. filler.
 
 const (
-	// Flows with room run this many times faster than the round needs. More would only fill queues.
+	// Flows with room run this many times faster than the round needs. More would only fill queues, and so would
+	// haste in a round that is over before a death could be noticed.
 	eagerness = 3
 	// They fill this part of a link. Frames from many senders arrive at random, and queue long before it is full.
 	eagerPart = 0.85
@@ -73,27 +75,22 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 		// Even a flow that seems done keeps a trickle: its last frames may have to be sent again.
 		size := s.bytes(f.size() + 1)
 		left, early := max(demand[i].Bytes, size/100), min(demand[i].Bytes, s.urgentBytes(f))
-		needs = append(needs, want{f, left, max(left/min(rest, round), early/s.timeLeft(now, f.from))})
-		most := eagerness * size / round
-		if hurried || s.isUnproven(links, f.from) || s.isUnproven(links, f.to) {
+		needs = append(needs, want{f, left, max(left/min(rest, round), early/min(s.uploadsTake.Seconds(), s.timeLeft(now, f.from)))})
+		most := size / max(round/eagerness, min(round*eagerPart, commit.SilentAfter.Seconds()))
+		if most -= size / round; hurried || s.isUnproven(links, f.from) || s.isUnproven(links, f.to) {
 			most = boundless
 		}
 		if early > 0 {
 			urgent = append(urgent, want{f, early, min(most, eagerness*early/paceEvery.Seconds())})
 		} else {
-			results = append(results, want{f, left, min(most/2, size/paceEvery.Seconds())})
+			results = append(results, want{f, left, min(most, size/paceEvery.Seconds())})
 		}
 	}
 	if s.rehearsing() {
 		p.give(fillers, func(int) float64 { return 0.2 }, 0) // the rest is filler too, and would leave nothing
 	}
 	p.give(needs, whole, 0)
-	p.give(urgent, func(link int) float64 {
-		if link < 2*len(s.peers) && way(link%2) == outbound {
-			return 1 // a sender keeps its own queue short
-		}
-		return eager(link)
-	}, 0)
+	p.give(urgent, eager, 0)
 	p.give(slices.Concat(s.standIns(now), s.copies()), eager, sliver)
 	p.give(results, eager, 0)
 	p.give(fillers, whole, sliver)
@@ -101,7 +98,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 }
 
 // allowances says how much may be put on each link. No member's estimate can make it late: its links are offered
-// what the deadline needs, and what a probe asks, until they have just been found not to carry that.
+// what the deadline needs, unless they have just been found not to carry that.
 func (s *stage) allowances(now time.Time, links links) []float64 {
 	const margin = 1.25
 	allowances := make([]float64, len(links.all))
@@ -113,11 +110,8 @@ func (s *stage) allowances(now time.Time, links links) []float64 {
 			continue
 		}
 		seat, least := s.peers[i/2], 0.0
-		if p := &seat.probes[i%2]; p.isOn(now) && link.Limited {
-			least = min(p.rate, 2*max(link.Pace, s.neededRate()))
-		}
-		if seat.works() && !link.Full {
-			least = max(least, s.neededRate())
+		if (seat.works() || seat.probes[i%2].isOn(now)) && !link.Full {
+			least = s.neededRate()
 		}
 		allowances[i] = max(allowances[i], margin*least) * s.partOf(seat, way(i%2))
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
@@ -149,7 +150,7 @@ func (p *peer) traffic(interval time.Duration) *pb.Traffic {
 			t.DeliveredBytes += uint64(n.DeliveredBytes)
 		}
 	}
-	p.sender.Observe(p.clock(), t, 0, queues)
+	p.sender.Observe(p.clock(), t, pacing.Seen{Queues: queues})
 	return t
 }
 

@@ -47,8 +47,8 @@ type meter struct {
 	inboundSince      time.Time
 	blocked           time.Duration // for how long writes have waited since the last reading
 
-	readAt                        time.Time
-	received, acks, lastDelivered uint64 // at the last reading
+	readAt                              time.Time
+	received, acks, lost, lastDelivered uint64 // at the last reading
 }
 
 type least struct {
@@ -111,7 +111,7 @@ func (m *meter) noteAnswer(roundTrip time.Duration, echoUs uint32) {
 // A Reading is what one neighbour's lanes saw since the last one.
 type Reading struct {
 	bandwidth.Reading
-	ReceivedBytes, AckBytes uint64
+	ReceivedBytes, AckBytes, LostBytes uint64
 	// Lag is the least time that a frame for the neighbour spent in queues, if Timed.
 	Lag   time.Duration
 	Timed bool
@@ -185,7 +185,8 @@ func (l *lane) measure(now time.Time, shortest time.Duration, plannedRate float6
 		r.Waited = max(r.Waited, sent.Waited)
 		r.ReceivedBytes += received - m.received
 		r.AckBytes += acks - m.acks
-		m.received, m.acks = received, acks
+		r.LostBytes += max(info.lostBytes, m.lost) - m.lost
+		m.received, m.acks, m.lost = received, acks, max(info.lostBytes, m.lost)
 	}
 	if m.outbound.timed && (!r.Timed || m.outbound.lag < r.Lag) {
 		r.Lag, r.Timed = m.outbound.lag, true

@@ -105,6 +105,7 @@ func (s *socket) inspect() kernelInfo {
 type kernelInfo struct {
 	deliveredBytes uint64 // that the other end has acknowledged
 	ackBytes       uint64 // of the packets that only acknowledged
+	lostBytes      uint64 // that were sent again
 	unsentBytes    int
 	roundTrip      time.Duration // the shortest
 	lately         time.Duration // the round trip as it is now
