@@ -29,7 +29,8 @@ const (
 	fairShare, yieldedShare = 0.55, 0.15
 	// It takes this many samples to tell that there is some, or that it has gone.
 	spell = 6
-	// It then tries the whole line again after this long, since the queue may have been something else.
+	// It then tries the whole line again after this long, since the queue may have been something else. A long one hardly is,
+	// and is believed for up to five times as long.
 	shareFor = 12 * time.Second
 )
 
@@ -64,7 +65,8 @@ type Uplink struct {
 	lastRise          float64
 
 	window              []Sample // the last few, while the line is busy
-	crowding            int      // rises while the line is slow and yet has a queue, and falls while it is not
+	gotShare            bool
+	crowding            int // rises while the line is slow and yet has a queue, and falls while it is not
 	fullAt, sharedUntil time.Time
 }
 
@@ -130,7 +132,7 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 	}
 	target := max(shortQueue, 5*u.noise)
 	if u.IsShared() {
-		u.share(now, delivered, s.Queue < u.calm+target)
+		u.share(now, s, delivered, target)
 		return
 	}
 	if len(u.window) == windowSamples {
@@ -156,7 +158,7 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 		u.crowding += 2
 	}
 	if u.crowding > spell {
-		u.sharedUntil, u.step, u.trim = now.Add(shareFor), 0, 0
+		u.sharedUntil, u.step, u.trim, u.gotShare = now.Add(time.Duration(float64(shareFor)*(1+4*min(s.Queue, 1)))), 0, 0, false
 	}
 	// What is too much or too little in the queue is made up within a second.
 	u.budget = u.rate * max(1-2*testTrim, 1-u.trim+target+u.base-s.Queue)
@@ -212,18 +214,21 @@ func (u *Uplink) drain(now time.Time, s Sample, target, carried float64) {
 }
 
 // share holds the rate at our part of the line, whatever the delay, for as long as the other traffic's queue stands.
-func (u *Uplink) share(now time.Time, delivered float64, calm bool) {
+func (u *Uplink) share(now time.Time, s Sample, delivered, target float64) {
 	part := fairShare
 	if u.Yields {
 		part = yieldedShare
 	}
-	if u.crowding--; !calm {
+	if u.crowding--; s.Queue > u.calm+target {
 		u.crowding = spell
 	}
-	u.rate, u.fullAt = min(part*u.usual, delivered/keepingUp), now
+	u.rate, u.fullAt, u.gotShare = min(part*u.usual, (1+testTrim)*u.rate), now, u.gotShare || delivered > 0.95*part*u.usual
+	if s.Waited > 2*s.Queue+3*lossWait { // the line does not have that much for us
+		u.rate = min(u.rate, delivered)
+	}
 	if u.crowding == 0 || (now.After(u.sharedUntil) && !u.Yields) {
-		if u.rate < keepingUp*part*u.usual {
-			u.usual *= keepingUp // it may be the line that has slowed
+		if !u.gotShare && u.crowding > 0 {
+			u.usual *= 1 - 2*testTrim // it may be the line that has slowed
 		}
 		u.rate, u.crowding, u.sharedUntil = min(0.97*u.usual, 2*u.rate), 0, time.Time{}
 	}
