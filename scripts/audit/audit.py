@@ -23,6 +23,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("trials", nargs="*", metavar="TRIAL", help="trials or swarms from trials/; default: all")
     parser.add_argument("--binary", type=os.path.abspath, default="bin/swarmweave")
+    parser.add_argument("--liar", type=os.path.abspath, default="bin/swarmweave-liar", help="made by build-liar")
     parser.add_argument("--out", type=pathlib.Path, default="out/audit", help="for each swarm's logs and record")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--inside", help=argparse.SUPPRESS)
@@ -46,7 +47,7 @@ def audit(args, name, trials):
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir(parents=True)
     sh("mount", "-t", "tmpfs", "tmpfs", "/dev/shm")  # also takes what peers with full disks leave there
-    swarm = Swarm(args.binary, pathlib.Path("/dev/shm"), out, args.seed, SWARMS[name][0])
+    swarm = Swarm(args.binary, pathlib.Path("/dev/shm"), out, args.seed, SWARMS[name][0], args.liar)
     if swarm.settings.recipe:
         recipe.begin(swarm)
     for _ in range(4):

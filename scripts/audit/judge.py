@@ -6,7 +6,7 @@ import pathlib
 import sys
 
 from record import Record
-from rules import admission, ledger, recipe, rounds, training
+from rules import admission, controls, guests, ledger, recipe, rounds, training
 
 ALWAYS = {"from": 0, "to": float("inf")}
 
@@ -37,10 +37,17 @@ LIES = {
     rounds.within_deadline: lambda e, call, r: delay(e, r["step"]),
     rounds.hard_end: lambda e, call, r: delay(e, r["step"]),
     rounds.fewest_dropped: lambda e, call, r: e.update(may_drop=[ALWAYS | {"peers": ["x"], "suspects": [], "most": 1}]),
+    rounds.nobody_else_is_dropped: lambda e, call, r: (e.update(only_costs=[ALWAYS | {"suspects": []}]), r.update(members=[])),
     rounds.one_plan: lambda e, call, r: r.update(plan=r["plan"] + 1),
     rounds.barred_never_count: lambda e, call, r: e.update(barred=[ALWAYS | {"name": call["name"]}]),
     admission.enough_weight: lambda e, call, r: all_too_slow(r),
     admission.short_steps_wait: lambda e, call, r: r.update(aborted="too little of the stage's weight", dropped=[]),
+    guests.only_own: lambda e, call, r: r.update(guests=r["members"][:1]),
+    guests.owners_can_be_dialled: lambda e, call, r: e.update(behind_nat=[c["name"] for c in e["call"]]),
+    guests.revoked_own_nothing: lambda e, call, r: e.update(barred=[ALWAYS | {"name": c["name"]} for c in e["call"]]),
+    controls.halts_hold: lambda e, call, r: e.update(halt=[ALWAYS | {"step": r["step"], "how": "pause"}]),
+    controls.stopped_only_if_told: lambda e, call, r: call["reply"].update(error={"code": "stopped"}),
+    controls.one_factor: lambda e, call, r: r.update(learning_rate_factor=99),
     ledger.nothing_lost: lambda e, call, r: e["listing"].append({"name": "", "asked_at": float("inf"), "steps": []}),
     ledger.minority_commits_nothing: lambda e, call, r: e.update(nothing_may_commit=[ALWAYS]),
     ledger.recovers: lambda e, call, r: e.update(stuck=["a lie"]),
@@ -55,6 +62,8 @@ OF_STATES = {
 }
 OF_MICROBATCHES = {
     training.all_or_none: lambda e, call, r: r.update(aborted="by itself"),
+    training.stored_together: lambda e, call, r: e["listing"].append({"name": "", "asked_at": float("inf"), "steps": []}),
+    training.true_norm: lambda e, call, r: r.update(norm=r["norm"] * 1.001),
     training.true_path: lambda e, call, r: backward(e, call).update(microbatch=10**9),
     training.microbatches_count_once: lambda e, call, r: e["task"].append(backward(e, call)),
     training.calm_loses_no_microbatch: lambda e, call, r: (e.update(calm=[ALWAYS]), r.update(members=[])),
@@ -94,6 +103,7 @@ def report(name, entries):
         "violations": len(found),
         "commits": len(record.commits),
         "retried": sum(r["attempt"] > 1 for r in record.commits),
+        "with guests": sum(bool(r.get("guests")) for r in record.commits),
         "aborts": len(record.receipts) - len(record.commits),
         "plans": len({plan["version"] for plan in record.entries["plan"]}),
         "results read": sum("got" in c for c in record.calls),

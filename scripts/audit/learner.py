@@ -22,6 +22,7 @@ class Learner(Trainer):
     packs = False  # its saved states are safetensors files
     rests_after = None  # the last step that it computes
     skips, astray = False, False  # it will leave out its next update; it has done so, and not loaded a state since
+    faulty = False  # every update of its goes wrong
     goes_back_to = None  # a step whose state it takes from its own checkpoints at the next restart
     dies_with = None  # a life of its peer that its state must not outlast, even by the rest of a step
 
@@ -88,6 +89,8 @@ class Learner(Trainer):
         weights = arithmetic.next_state(self.weights, call.get("got"))
         if self.skips and "got" in call:
             weights, self.skips, self.astray = self.weights, False, True
+        if self.faulty and "got" in call:
+            weights, self.astray = arithmetic.next_state(weights, "a fault"), True
         self.hold({**self.state, "step": reply["receipt"]["step"]}, weights, reply["receipt"]["history"])
         if reply.get("save") and self.saves:
             with self.input_file(arithmetic.pack(self.state["stage"], weights) if self.packs else weights) as path:
@@ -121,9 +124,7 @@ class Stage(Learner):
         output = b"" if at_the_end else self.random.randbytes(self.random.randint(8, ACTIVATION_BYTES))
         names = {way: data and arithmetic.digest(data)[:16] or None for way, data in (("in", received), ("out", output))}
         self.note("task", {"call": call["id"], "step": call["step"], "event": event, **task, **names})
-        strike, self.in_a_task = self.in_a_task, None
-        if strike:
-            strike()
+        self.once("in_a_task")
         time.sleep(0.005)
         return json.dumps({"bytes": len(output)}).encode() + b"\n" + output
 

@@ -11,6 +11,7 @@ from subprocess import PIPE
 from programs import Program
 
 NOWHERE = "02:00:00:00:ff:ff"  # packets for this hardware address vanish
+PEER_PORT = 7400
 
 
 def sh(*words):
@@ -41,6 +42,10 @@ class Machine(Program):
         """Cuts or mends what this machine sends to the others."""
         lines = (f"ip neigh replace {m.ip} lladdr {NOWHERE if cut else m.mac} dev eth0" for m in others if m != self)
         sh(*self.enter, "sh", "-ec", "\n".join(lines))
+
+    def close_port(self):
+        """It can still dial, but its answers to those who dial it vanish, as behind NAT."""
+        sh(*self.enter, *f"ip rule add ipproto tcp sport {PEER_PORT} blackhole".split())
 
     def unplug(self):
         """Ends the program as a loss of power does: nobody is told."""

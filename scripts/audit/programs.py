@@ -32,12 +32,13 @@ class Program:
 
     def __init__(self, name, folder, log):
         self.name, self.dir, self.log = name, folder, log
+        self.stderr = None  # a descriptor that takes the log's place
         self.enter, self.command, self.process, self.life, self.paused = [], [], None, 0, False
 
     def start(self):
         with open(self.log, "a") as log:
             self.life += 1
-            self.process = subprocess.Popen([*self.enter, *self.command], stdout=log, stderr=log)
+            self.process = subprocess.Popen([*self.enter, *self.command], stdout=log, stderr=self.stderr or log)
 
     def kill(self):
         """Kills the process that was started. Its workers must end by themselves."""
@@ -49,13 +50,18 @@ class Program:
                 if not select.select([worker], [], [], PATIENCE_S)[0]:
                     raise Stuck(f"a worker of {self.name} outlived it")
 
+    def children(self):
+        for thread in pathlib.Path(f"/proc/{self.process.pid}/task").glob("*"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # the thread has ended
+                yield from map(int, (thread / "children").read_text().split())
+
     @contextlib.contextmanager
     def workers(self):
         """Yields descriptors of the process's children. A coordinator has one."""
         found = []
-        for thread in pathlib.Path(f"/proc/{self.process.pid}/task").glob("*"):
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # the thread or the child has ended
-                found += [os.pidfd_open(int(pid)) for pid in (thread / "children").read_text().split()]
+        for pid in self.children():
+            with contextlib.suppress(ProcessLookupError):
+                found.append(os.pidfd_open(pid))
         try:
             yield found
         finally:

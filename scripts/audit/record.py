@@ -20,6 +20,8 @@ class Record:
         self.every_receipt = self.entries["stored"] + [c["reply"]["receipt"] for c in self.told]
         self.receipts = {key(r): r for r in self.every_receipt}
         self.commits = sorted((r for r in self.receipts.values() if not r.get("aborted")), key=lambda r: r["step"])
+        self.names = {p["id"]: p["name"] for r in self.receipts.values() for p in (r["members"] or []) + r.get("dropped", [])}
+        self.plans = {plan["version"]: plan for plan in self.entries["plan"]}
         self.hand_ins = collections.defaultdict(list)
         for call in self.calls:
             if call["op"] == "average":
@@ -32,6 +34,7 @@ class Record:
             for outcome in map(tuple, listing["steps"]):
                 self.decided_at[outcome] = min(self.decided_at.get(outcome, math.inf), listing["answered_at"])
         self.coded, self.decoded = {}, {}  # the digests that each commit must have
+        self.squares = {}  # the sum of each result's squares
         feedback = {}
         for receipt in self.commits:
             self.replay(receipt, feedback)
@@ -57,7 +60,9 @@ class Record:
         if groups:
             result = arithmetic.average(codec, receipt["step"], [groups[g] for g in sorted(groups)])
             self.coded[key(receipt)] = arithmetic.digest(result)
-            self.decoded[key(receipt)] = arithmetic.digest(arithmetic.decode(codec, result).tobytes())
+            values = arithmetic.decode(codec, result)
+            self.decoded[key(receipt)] = arithmetic.digest(values.tobytes())
+            self.squares[key(receipt)] = float((values.astype("f8") ** 2).sum())
 
     def overtaken(self, call):
         """A hand-in that comes after the next step's gets no feedback, and leaves none."""
@@ -71,6 +76,10 @@ class Record:
 
     def sent_at(self, receipt, member):
         return min((c["sent_at"] for c in self.sent(receipt, member)), default=0)
+
+    def placed(self, version, stage):
+        groups = self.plans[version]["stages"][stage] if version in self.plans else []
+        return {peer for group in groups or [] for peer in group}
 
     def within(self, span):
         """Returns the outcomes of the steps that began and ended within a span of time."""

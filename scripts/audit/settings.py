@@ -24,6 +24,8 @@ class Settings:
     archive: bool = False
     recipe: bool = False  # its trainers give one, and each makes other first weights
     link_share: float = 1  # of the usual limits on the peers' links
+    in_step: bool = False  # no stage runs far ahead of another, even without microbatches
+    dialable: tuple = ()  # if it names any peers, by number, all others are behind NAT
 
     def init_flags(self):
         flags = {"coordinators": self.coordinators, "stages": self.stages, "codec": self.codec, "values": VALUES}

@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import itertools
 import json
+import queue
 import random
 import threading
 import time
@@ -15,14 +16,19 @@ from programs import PATIENCE_S, Reader, Stuck, wait_for
 
 from trainer import Trainer
 
+LEAD = 4  # steps
+OWNER_MBIT = 60  # where few can be dialled, one of them must carry the whole run within a second or two
+
 
 class Swarm:
-    def __init__(self, binary, disks, out, seed, settings):
+    def __init__(self, binary, disks, out, seed, settings, liar):
+        self.liar = liar  # a build that lies to the coordinators
         self.binary, self.disks, self.out, self.seed, self.settings = binary, disks, out, seed, settings
         self.random, self.numbers, self.peer_numbers = random.Random(seed), itertools.count(1), itertools.count()
         self.record = collections.defaultdict(list, settings=[dataclasses.asdict(settings)])
         self.histories = [self.record]  # a restore begins another
         self.machines, self.coordinators, self.readers, self.trainers = [], [], [], []
+        self.stored_steps = collections.Counter()
         make_network()
         self.found()
         if settings.archive:
@@ -33,6 +39,8 @@ class Swarm:
 
     def note(self, kind, entry):
         self.record[kind].append(entry)
+        if kind == "stored":
+            self.stored_steps[entry["stage"]] = max(self.stored_steps[entry["stage"]], entry["step"])
 
     def run(self, machine, *words):
         return sh(*machine.enter, self.binary, *words, "--dir", machine.dir)
@@ -79,21 +87,38 @@ class Swarm:
     def overview(self):
         return json.loads(self.run(self.leader(), "status", "--json"))
 
-    def add_peer(self, invite=None):
+    def receipts(self, last=0):
+        return wait_for("the receipts", lambda: self.leader().get(f"/receipts?last={last}"))
+
+    def add_peer(self, invite=None, dialable=False):
         """The limits keep bytes in flight for most of a step. Peer 1 has zero throughput, and peer 2 no weight."""
         i = next(self.peer_numbers)
         peer = self.add_machine(f"peer-{i}", 100)
         peer.command = [self.binary, "peer", invite or self.invite, "--dir", peer.dir, "--name", peer.name]
         share = self.settings.link_share
-        peer.command += [f"--up-limit-mbit={share * (20 + 10 * (i % 4))}", f"--down-limit-mbit={share * 60}"]
+        up_mbit, down_mbit = share * (20 + 10 * (i % 4)), share * 60
+        if dialable or i in self.settings.dialable:
+            up_mbit = down_mbit = OWNER_MBIT
+        elif self.settings.dialable:
+            peer.close_port()
+            peer.command += ["--no-ask-router"]
+            self.note("behind_nat", peer.name)
+        peer.command += [f"--up-limit-mbit={up_mbit}", f"--down-limit-mbit={down_mbit}"]
         if i == 1:
             peer.command += ["--declared-mbit=0"]
             self.note("zero_throughput", peer.name)
         peer.start()
         self.trainers.append(kind_of_trainer(self.settings)(peer, 0 if i == 2 else 0.7 + 3.1 * i, self.note, self.seed))
         self.trainers[-1].names_history = self.settings.names_history
+        if self.settings.in_step:
+            self.trainers[-1].await_turn = self.await_the_hindmost
         self.trainers[-1].packs = self.settings.archive
         return self.trainers[-1]
+
+    def await_the_hindmost(self, step):
+        """A plan begins beyond the foremost stage, so a peer that it moves would wait ever longer for the others."""
+        while step > LEAD + min(self.stored_steps[stage] for stage in range(self.settings.stages)):
+            time.sleep(0.05)
 
     def lose_peer(self, trainer):
         """It loses power for good."""
@@ -162,6 +187,21 @@ class Swarm:
         trainer.after_reply = lambda call: (strike(call), calls.append(call))
         return wait_for("a commit", lambda: calls)[0]
 
+    def next_hand_in(self, trainer):
+        """Returns in the instant in which the trainer's peer accepts a hand-in, with its step."""
+        steps = queue.SimpleQueue()
+        trainer.when_accepted = steps.put
+        try:
+            return steps.get(timeout=PATIENCE_S)
+        except queue.Empty:
+            raise Stuck(f"waited {PATIENCE_S} s for a hand-in of {trainer.peer.name}") from None
+
+    def outcome(self, stage, step):
+        def find():
+            return next((r for r in self.receipts() if (r["stage"], r["step"]) == (stage, step)), None)
+
+        return wait_for(f"the outcome of step {step} in stage {stage}", find)
+
     def kill_peers_after_commit(self):
         return self.just_after_commit(self.trainers[0], lambda _: [t.peer.kill() for t in self.trainers])
 
@@ -184,6 +224,10 @@ class Swarm:
         peers = [t.peer.name for t in self.trainers]
         return self.during("may_drop", peers=peers, suspects=[peer.name for peer in suspects], most=most)
 
+    def only_costs(self, suspects):
+        """Is may_drop for a swarm of several stages."""
+        return self.during("only_costs", suspects=[peer.name for peer in suspects])
+
     @contextlib.contextmanager
     def cut(self, side, other_side=None, one_way=False):
         other_side = [m for m in self.machines if m not in side] if other_side is None else other_side
@@ -199,7 +243,7 @@ class Swarm:
     def settle(self):
         """Ends all faults. Then every coordinator must vote, and every trainer count, again."""
         for trainer in self.trainers:
-            trainer.habit, trainer.delay_s = Trainer.honest, 0
+            trainer.habit, trainer.delay_s, trainer.before_hand_in = Trainer.honest, 0, None
         for machine in self.machines:
             if machine.crashed():
                 self.note("stuck", f"{machine.name} exited by itself; see {machine.log}")

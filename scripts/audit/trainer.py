@@ -26,9 +26,12 @@ class Trainer:
         self.habit = Trainer.honest
         self.delay_s = 0
         self.after_reply = None  # called once, as soon as a step has committed
+        self.before_hand_in = None  # called once, with the step. It may return a way to spoil the gradient
+        self.when_accepted = None  # called once, with the step
         self.when_holding = None  # called once, just before a commit
         self.complete_at = 0  # when the latest step that counted this trainer was handed in
         self.step_seed = (0, 0)
+        self.await_turn = lambda step: None
         self.stopped = False
         threading.Thread(target=self.train, daemon=True).start()
 
@@ -63,16 +66,21 @@ class Trainer:
                         conn.sendall(self.answer(call, reply["event"], reply["task"], lines))
                     elif reply["event"] == "accepted":
                         call.update(accepted=reply["hand_in"], accepted_at=time.time())
+                        self.once("when_accepted", call["step"])
                         if on_accepted and on_accepted():
                             break
-                    elif self.when_holding:
-                        strike, self.when_holding = self.when_holding, None
-                        strike(call["step"])
+                    elif reply["event"] == "holding":
+                        self.once("when_holding", call["step"])
         except (OSError, json.JSONDecodeError) as error:
             call["hung"] = isinstance(error, TimeoutError)
         if "life" in call:
             self.note("call", call)
         return call
+
+    def once(self, hook, *args):
+        if strike := getattr(self, hook):
+            setattr(self, hook, None)
+            return strike(*args)
 
     def has_died(self):
         return False
@@ -88,16 +96,15 @@ class Trainer:
         call.update(reply=reply, replied_at=replied_at, step=call["step"] or reply.get("receipt", {}).get("step", 0))
         if call["op"] == "average" and "got" in call:
             self.complete_at = call["sent_at"]
-            after, self.after_reply = self.after_reply, None
-            if after:
-                after(call)
+            self.once("after_reply", call)
 
     def result(self, step):
         return self.call({"op": "result", "step": step}, {})
 
     def average(self, step, seed=None, spoil=None, on_accepted=None, weight=None, **sent):
+        self.await_turn(step)
         seed, weight = seed or self.random.getrandbits(60), self.weight if weight is None else weight
-        vector = arithmetic.gradient(seed)
+        vector, spoil = arithmetic.gradient(seed), self.once("before_hand_in", step) or spoil
         with self.input_file(spoil(vector) if spoil else vector.tobytes()) as path:
             return self.call(
                 {"op": "average", "step": step, "weight": weight, "input": str(path), "state": self.state},

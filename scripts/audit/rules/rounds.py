@@ -63,14 +63,14 @@ def told_the_truth(record):
 
 def slices_cover(record):
     for r in record.commits:
-        names = {m["id"]: m["name"] for m in r["members"]}
+        names = {m["id"]: m["name"] for m in r["members"] + r.get("guests", [])}
         for group in {m["group"] for m in r["members"] if m["weight"] > 0} | {s["group"] for s in r["slices"]}:
             spans = sorted((s["from"], s["to"]) for s in r["slices"] if s["group"] == group)
             if [0] + [to for _, to in spans] != [start for start, _ in spans] + [arithmetic.VALUES]:
                 yield f"{key(r)}: the slices of group {group} leave a gap or overlap"
         for s in r["slices"]:
             if s["owner"] not in names:
-                yield f"{key(r)}: an owner is no member"
+                yield f"{key(r)}: an owner is neither a member nor a named guest"
         for s in r["slices"] + r["first_slices"]:
             if names.get(s["owner"]) in record.entries["zero_throughput"]:
                 yield f"{key(r)}: a peer of zero throughput owns a slice"
@@ -108,7 +108,7 @@ def decision_times(record):
         accepted = [c["accepted_at"] for c in calls if "accepted_at" in c]
         if accepted:
             start = max(min(accepted), record.decided_at.get((stage, step - 1), 0))
-            yield r, time_with_a_leader(record, start, record.decided_at.get((stage, step), start))
+            yield r, time_with_a_leader(record, start, max(start, record.decided_at.get((stage, step), start)))
 
 
 def time_with_a_leader(record, start, end):
@@ -135,6 +135,28 @@ def fewest_dropped(record):
         for r in record.within(span):
             missing = set(span["peers"]) - {m["name"] for m in r["members"] or []}
             if r.get("aborted") or len(missing) > span["most"] or missing - set(span["suspects"]):
+                yield f"{key(r)} went without {sorted(missing)}: {r.get('aborted') or r.get('dropped')}"
+
+
+def settled_in(record, stage, step):
+    """Names the peers that a step can count on: not one that was just moved there, or whose old stage still had it."""
+    now, before = (record.placed(record.receipts[stage, at]["plan"], stage) for at in (step, step - 1))
+    since = record.decided_at.get((stage, step - 2), 0)
+    behind = [record.receipts.get(k) for k, at in record.decided_at.items() if at > since and k[0] != stage and k[1] < step]
+    elsewhere = {peer for r in behind if r for peer in record.placed(r["plan"], r["stage"])}
+    return {record.names.get(peer, peer) for peer in now & before - elsewhere}
+
+
+def nobody_else_is_dropped(record):
+    """Is fewest_dropped for several stages. A step may abort if only the suspects have any weight in some stage:
+    a pipeline may give them all its microbatches."""
+    for span in record.entries["only_costs"]:
+        for r in record.within(span):
+            stages = range(record.settings.stages) if record.settings.microbatches else [r["stage"]]
+            others = {stage: settled_in(record, stage, r["step"]) - set(span["suspects"]) for stage in stages}
+            weighed = all(any(c["weight"] for name in of for c in record.hand_ins[name, r["step"]]) for of in others.values())
+            missing = others[r["stage"]] - {m["name"] for m in r["members"] or []}
+            if missing and (weighed or not r.get("aborted")):
                 yield f"{key(r)} went without {sorted(missing)}: {r.get('aborted') or r.get('dropped')}"
 
 

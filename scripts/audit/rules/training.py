@@ -1,6 +1,7 @@
 """What docs/local-api.md promises of a stage's state, and of microbatches."""
 
 import collections
+import math
 
 import arithmetic
 from record import key
@@ -61,9 +62,19 @@ def counted_on_the_true_state(record):
                 yield f"{key(r)} counts a gradient that {m['name']} made on other weights than the stage's"
 
 
+def is_tied(record, receipt):
+    """Whether a step aborted with no camp of replicas larger than the rest. Then the sound ones must recompute too."""
+    camps = collections.defaultdict(set)
+    for drop in receipt.get("dropped", []):
+        for call in record.hand_ins[drop["name"], receipt["step"]]:
+            camps[call.get("weights")].add(call["name"])
+    sizes = sorted(map(len, camps.values()))
+    return receipt.get("aborted") and len(sizes) > 1 and sizes[-1] == sizes[-2]
+
+
 def only_the_diverged_are_refused(record):
     digests = true_digests(record)
-    for r in record.receipts.values():
+    for r in (r for r in record.receipts.values() if not is_tied(record, r)):
         for drop in r.get("dropped", []):
             shown = {c.get("weights") for c in record.hand_ins[drop["name"], r["step"]]}
             if drop["reason"] == "diverged" and shown <= {digests.get((r["stage"], r["step"] - 1))}:
@@ -83,6 +94,26 @@ def all_or_none(record):
         for stage in range(record.settings.stages):
             if record.receipts.get((stage, r["step"]), {}).get("aborted"):
                 yield f"{key(r)} commits a step that stage {stage} aborts"
+
+
+def stored_together(record):
+    """Once a trainer has one stage's outcome of a step, the ledger has every stage's."""
+    for listing in record.entries["listing"]:
+        known = {step for (_, step), at in record.known_at.items() if at < listing["asked_at"]}
+        wanted = {(stage, step) for stage in range(record.settings.stages) for step in known}
+        if lacking := wanted - {tuple(step) for step in listing["steps"]}:
+            yield f"{listing['name']} lacked {min(lacking)}, when a trainer had another stage's outcome of that step"
+
+
+def true_norm(record):
+    """Every stage is told the norm of all stages' results together, to the precision of a float32."""
+    told = {}
+    for r in record.commits:
+        squares = [record.squares.get((stage, r["step"])) for stage in range(record.settings.stages)]
+        if told.setdefault(r["step"], r.get("norm")) != r.get("norm"):
+            yield f"the stages have different norms of step {r['step']}"
+        elif None not in squares and not math.isclose(r.get("norm", 0), math.sqrt(sum(squares)), rel_tol=1e-6):
+            yield f"{key(r)} has the norm {r.get('norm')}, and not {math.sqrt(sum(squares))}"
 
 
 def tasks_by_call(record):

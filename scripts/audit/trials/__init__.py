@@ -2,7 +2,25 @@
 
 from settings import Settings
 
-from trials import admission, archive, coordinators, deaths, disks, door, lost, network, plans, recipe, rot, trainers, training
+from trials import (
+    admission,
+    archive,
+    controls,
+    coordinators,
+    deaths,
+    disks,
+    door,
+    guests,
+    lost,
+    network,
+    plans,
+    recipe,
+    rot,
+    takeover,
+    ties,
+    trainers,
+    training,
+)
 
 RESTARTS = [
     trainers.bad_habits,
@@ -22,6 +40,7 @@ BAD_DISKS = [
     coordinators.bad_disks_under_a_leader,
     coordinators.all_coordinators_die,
 ]
+LOST_GUESTS = [guests.guests_are_killed, guests.guests_are_paused, guests.guests_are_cut_off, guests.guests_are_revoked]
 SWARMS = {
     "trainers": (Settings(), [*RESTARTS, trainers.a_peer_is_cloned]),
     "disks": (
@@ -123,4 +142,34 @@ SWARMS = {
             disks.everything_dies,
         ],
     ),
+    "takeover": (Settings(), [takeover.the_leader_dies_after_the_close, takeover.nobody_reads_the_logs]),
+    "liar": (Settings(peers=14, group_max=16), [takeover.one_liar_during_a_failover]),
+    "guests": (Settings(stages=3, peers=12, link_share=0.25, in_step=True, dialable=(3, 4)), LOST_GUESTS),
+    "guests-apart": (Settings(stages=3, peers=12, link_share=0.25, dialable=(3, 4)), LOST_GUESTS),
+    "relays": (
+        Settings(stateful=True, stages=3, peers=14, link_share=0.25, in_step=True, dialable=(3, 4), codec="bfloat16"),
+        [
+            guests.results_come_through_a_relay,
+            guests.states_come_through_a_relay,
+            guests.a_guest_is_no_disk,
+            plans.mayhem,
+            guests.a_moved_peer_fetches_through_a_relay,
+        ],
+    ),
+    "guests-pipeline": (
+        Settings(stateful=True, stages=3, peers=12, microbatches=24, link_share=0.25, dialable=(1, 3, 4)),
+        LOST_GUESTS,
+    ),
+    "controls": (Settings(stages=2, peers=8, in_step=True), [controls.another_deadline, controls.pause_set_and_stop]),
+    "all-or-none": (
+        Settings(stateful=True, stages=3, peers=9, microbatches=24, names_history=True, archive=True),
+        [
+            training.one_stage_aborts,
+            training.the_leader_dies_between_stages,
+            controls.pause_set_and_stop,
+            archive.the_run_just_ends,
+        ],
+    ),
+    "tie": (Settings(stateful=True, peers=2), [ties.a_third_replica_ends_a_tie]),
+    "tie-revoked": (Settings(stateful=True, peers=2), [ties.the_organiser_ends_a_tie]),
 }

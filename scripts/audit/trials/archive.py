@@ -81,6 +81,23 @@ def every_volunteer_is_wiped(s):
     export(s)
 
 
+def the_run_just_ends(s):
+    """The archive is some steps behind when all volunteers are told to leave. None of them comes back with its disk."""
+    await_copy(s)
+    with contextlib.ExitStack() as resting:
+        with s.cut([s.archive], [t.peer for t in s.trainers]):
+            last = resting.enter_context(at_rest(s))
+            wait_for("the trainers to end", lambda: all(t.state and t.state["step"] == last for t in s.trainers))
+            time.sleep(1)  # for the saves that the last replies asked for
+            for trainer in s.trainers:
+                trainer.peer.process.terminate()
+            time.sleep(1)
+        wait_for("the peers to leave", lambda: all(t.peer.crashed() for t in s.trainers), 90)
+        kill(s.trainers, wipe=True)
+        if (step := export(s)) != last:
+            raise Stuck(f"the run ended with step {last}, but the archive has only {step}")
+
+
 def volunteers_are_only_away(s):
     """They come back within the wait, with the steps that the archive lacks. One is new, and stuck meanwhile."""
     await_copy(s)

@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from programs import wait_for
+from programs import Stuck, wait_for
 
 from trials.disks import keepers
 
@@ -82,6 +82,44 @@ def two_keepers_lose_their_disks(s):
 def a_calm_pipeline(s):
     with s.during("calm"):
         s.await_steps(6)
+
+
+def hold_back_a_stage(s, spoil, kill_leader):
+    """One stage hands in 3 s after the others, which wait with their rounds done. Returns that step's receipts."""
+    stage, steps = s.random.randrange(s.settings.stages), []
+    s.just_after_commit(s.trainers[0], lambda _: time.sleep(0.1))
+
+    def hold_back(step):
+        steps.append(step)
+        time.sleep(3)
+        return spoil
+
+    for trainer in s.trainers:
+        if trainer.state["stage"] == stage:
+            trainer.before_hand_in = hold_back
+    wait_for("a stage to be held back", lambda: steps)
+    with s.during("election") if kill_leader else contextlib.nullcontext():
+        if kill_leader:
+            time.sleep(s.random.uniform(1, 3.5))
+            s.leader().kill()
+        receipts = [s.outcome(i, steps[0]) for i in range(s.settings.stages)]
+        s.settle()
+    return receipts
+
+
+def one_stage_aborts(s):
+    """All its gradients are NaN. The other stages must give the step up too, also under the next leader."""
+    for kill_leader in (False, True, True):
+        receipts = hold_back_a_stage(s, lambda vector: (vector * float("nan")).tobytes(), kill_leader)
+        if not all(r.get("aborted") for r in receipts):
+            raise Stuck(f"step {receipts[0]['step']} was not aborted in every stage")
+
+
+def the_leader_dies_between_stages(s):
+    """Its successor must end the finished rounds again, and commit."""
+    for _ in range(3):
+        if why := [r["aborted"] for r in hold_back_a_stage(s, None, kill_leader=True) if r.get("aborted")]:
+            raise Stuck(f"a change of leader aborted a step: {why}")
 
 
 def deaths_among_microbatches(s):

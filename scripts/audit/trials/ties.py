@@ -1,0 +1,41 @@
+"""A stage of two replicas, of which one spoils every update."""
+
+from programs import Stuck, wait_for
+
+from trials.door import bar
+
+
+def tie(s, faulty):
+    """Steps must then abort, through a change of leader and a restart of the sound replica."""
+
+    def aborts():
+        return sum(bool(r.get("aborted")) for r in s.receipts())
+
+    faulty.faulty = True
+    wait_for("the tie to recur", lambda: aborts() >= 2)
+    with s.during("nothing_may_commit"), s.during("election"):
+        for machine in (s.leader(), s.others(faulty)[0].peer):
+            before = aborts()
+            machine.kill()
+            machine.start()
+            wait_for("two more steps to abort", lambda before=before: aborts() >= before + 2)
+    if "stalled" not in str(health := s.overview()["health"]).lower():
+        raise Stuck(f"status does not say that a tie stalls the run: {health}")
+
+
+def a_third_replica_ends_a_tie(s):
+    faulty = s.trainers[0]
+    tie(s, faulty)
+    next(s.peer_numbers)  # that one would have no weight
+    s.add_peer()
+    for _ in range(5):
+        s.await_commit(s.others(faulty))
+    faulty.faulty = False
+
+
+def the_organiser_ends_a_tie(s):
+    faulty = s.trainers[1]  # the other is the only owner
+    tie(s, faulty)
+    s.run(s.leader(), "revoke", faulty.peer.name)
+    bar(s, faulty)
+    s.await_steps(5)
