@@ -2,6 +2,7 @@ package conductor_test
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,5 +33,31 @@ func TestANewcomerIsSurveyedAgainWhenItHasTimedAnotherCoordinator(t *testing.T) 
 	one, two := map[string]uint32{"near": 5000}, map[string]uint32{"near": 5000, "far": 150_000}
 	if got := [4]bool{isSurveyed(one), isSurveyed(one), isSurveyed(two), isSurveyed(two)}; got != [4]bool{true, false, true, false} {
 		t.Errorf("surveyed %v, want only on joining and on the second landmark", got)
+	}
+}
+
+func TestANewcomerTakesThePlaceOfAPeerThatHasLeft(t *testing.T) {
+	for leaver := range uint64(4) {
+		now := time.Unix(1e9, 0)
+		pair := func(ids ...uint64) *pb.Plan_Stage { return &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: ids}}} }
+		c := conductor.New(now, conductor.Config{
+			Settings:    &pb.Settings{Values: 1000, Stages: 2, GroupMin: 16, GroupMax: 64, DeadlineMs: 120_000},
+			ChunkValues: vector.ChunkValues, Epoch: 1, Log: slog.New(slog.DiscardHandler),
+			Plans: []*pb.Plan{{Version: 1, FirstStep: 1, Stages: []*pb.Plan_Stage{pair(1, 2), pair(3, 4)}}},
+		})
+		for number := range uint64(50) {
+			now = now.Add(100 * time.Millisecond)
+			for i := range uint64(5) {
+				report := &pb.Report{Life: 1, Number: number + 1, Address: "open:7400", Hello: &pb.Hello{}, Leaving: i == leaver}
+				c.Hear(now, conductor.Arrival{ID: i + 1, Report: report})
+			}
+			c.Tick(now)
+		}
+		survey := c.Survey(now)
+		testkit.Check(t, survey.Place())
+		plan := c.Propose(survey)
+		if peers := plan.Stages[leaver/2].Groups[0].Peers; !slices.Contains(peers, 5) || slices.Contains(peers, leaver+1) {
+			t.Errorf("after %d has left and 5 has come, the stages are %v", leaver+1, plan.Stages)
+		}
 	}
 }

@@ -60,6 +60,10 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		if wasPlaced {
 			stays = now.Sub(latest(v.ReportedAt, v.ExcusedAt)) < forgetAfter && !v.revoked
 		}
+		if stays && v.last.GetLeaving() { // its seat must not keep a newcomer from its stage, but one receipt should say that it left
+			changed = changed || v.returning
+			continue
+		}
 		if changed = changed || stays != wasPlaced; stays {
 			present, sighted = append(present, v), sighted || len(v.landmarks) > v.surveyedLandmarks
 		}
