@@ -2,6 +2,8 @@ package peer
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
@@ -33,7 +35,7 @@ func (c *call) catchUp() (trainer.Reply, error) {
 		case leg.Move == holder.Seal:
 			err = c.seal(leg.Snapshot)
 		case leg.Move == holder.Read:
-			err = c.readStep(leg.At)
+			err = c.readSteps(leg.At, leg.UpTo)
 		case leg.Move == holder.Ask:
 			err = c.askAboutFirst(leg.Request)
 		case leg.Move == holder.Initialise:
@@ -136,16 +138,24 @@ func (c *call) seal(whole *holder.Snapshot) error {
 	return nil
 }
 
-// readStep tells the holder what the ledger has of a step. If that is nothing, it waits a moment.
-func (c *call) readStep(at *pb.Position) error {
-	receipt, err := c.askLedger(&pb.OutcomeRequest{Stage: at.Stage, Step: at.Step, Exact: true})
+// readSteps tells the holder what the ledger has of some steps. If it has nothing of the first, it waits a moment.
+func (c *call) readSteps(from *pb.Position, upTo uint64) error {
+	receipts, errs := make([]*pb.Receipt, upTo-from.Step+1), make([]error, upTo-from.Step+1)
+	var asking sync.WaitGroup
+	for i := range receipts {
+		asking.Go(func() {
+			receipts[i], errs[i] = c.askLedger(&pb.OutcomeRequest{Stage: from.Stage, Step: from.Step + uint64(i), Exact: true})
+		})
+	}
+	asking.Wait()
+	found := receipts[0].GetStep() == from.Step && receipts[0].GetStage() == from.Stage
 	var lost error
 	c.mu.Lock()
-	if c.state.Learn(receipt); isTooOld(err) {
-		lost = c.state.Miss(at.Step)
+	if c.state.Learn(slices.DeleteFunc(receipts, func(r *pb.Receipt) bool { return r == nil })...); isTooOld(errs[0]) {
+		lost = c.state.Miss(from.Step)
 	}
 	c.mu.Unlock()
-	if lost != nil || (receipt.GetStep() == at.Step && receipt.GetStage() == at.Stage) {
+	if lost != nil || found {
 		return c.explain(lost)
 	}
 	return c.awaitNews()

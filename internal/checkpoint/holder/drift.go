@@ -61,7 +61,7 @@ func (h *Holder) Loaded(s *Snapshot) {
 func (h *Holder) review() {
 	h.replica.diverged = h.replica.diverged || !h.mayVote()
 	if r := &h.replica; r.sketch != nil {
-		if receipt := h.receiptAfter(r.sketchedAt.Stage, r.sketchedAt.Step); receipt != nil {
+		if receipt := h.receiptOf(r.sketchedAt.Stage, r.sketchedAt.Step+1); receipt != nil {
 			r.judge(receipt, h.member.ID())
 		}
 	}
@@ -137,22 +137,11 @@ func (h *Holder) referenceFor(s *pb.Snapshot) *pb.Sketch {
 	}
 	for step := s.Step; ; step++ {
 		// An aborted step changes no state, unless it rolls back, so the next one's reference is as good.
-		receipt := h.receiptAfter(s.Stage, step)
+		receipt := h.receiptOf(s.Stage, step+1)
 		if receipt.GetSketch() != nil || receipt.GetAborted() == "" || receipt.Rollback() != nil {
 			return receipt.GetSketch()
 		}
 	}
-}
-
-// receiptAfter returns the receipt of the step that is computed on a stage's state, if it is at hand.
-func (h *Holder) receiptAfter(stage uint32, step uint64) *pb.Receipt {
-	if o := h.member.Outcome(step + 1); o != nil && o.Receipt.Stage == stage {
-		return o.Receipt
-	}
-	if h.receipt.GetStep() == step+1 && h.receipt.Stage == stage {
-		return h.receipt
-	}
-	return nil
 }
 
 // position is the state that the trainer can be counted on to have, given the one that it names.

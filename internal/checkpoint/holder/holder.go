@@ -40,13 +40,10 @@ type Holder struct {
 	bornAt      time.Time
 	inUse       bool // the disk had snapshots, or a trainer has spoken of a state
 
-	saved     []*Snapshot
-	fetching  *Snapshot
-	receipt   *pb.Receipt  // the last that was read from the ledger
-	replay    *member.Copy // the last result that was fetched
-	askAround bool         // for that result, as its fetch was stuck
-	heldBytes int64        // of that result, when it was last asked for
-	advice    *pb.Advice
+	saved    []*Snapshot
+	fetching *Snapshot
+	replay   replay
+	advice   *pb.Advice
 
 	trainer    *pb.Position
 	replica    replica

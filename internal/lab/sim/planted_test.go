@@ -170,7 +170,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"../checkpoint/holder/holder.go", "s.Step == step && (s.Stage != at.Stage || !h.mayVote()) {", "s == nil {"},
 	}},
 	{"a moved peer replays its old stage's result", []edit{
-		{"../checkpoint/holder/catchup.go", "o.Receipt.Stage == at.Stage {\n\t\treceipt = o.Receipt", "true {\n\t\treceipt, at.Stage = o.Receipt, o.Receipt.Stage"},
+		{"../checkpoint/holder/replay.go", "o != nil && o.Receipt.Stage == stage {", "o != nil {"},
 	}},
 	{"results go before any snapshot contains them", []edit{
 		{"member/cache.go", " || step > a.keepAfter", ""},
@@ -212,7 +212,7 @@ var plantedArchiveBugs = []plantedBug{
 	}},
 	{"a trainer keeps the steps that were given up", []edit{
 		{"../checkpoint/way.go", " && !rollbacks.Undid(step) {", " {"},
-		{"../checkpoint/holder/catchup.go", "receipt.Rollback().ToStep != from:", "receipt.Rollback().ToStep > from:"},
+		{"../checkpoint/holder/replay.go", "receipt.Rollback().ToStep != from:", "receipt.Rollback().ToStep > from:"},
 	}},
 	{"a stage never rolls back", []edit{
 		{"../checkpoint/archives.go", "if len(s.archives) > 0 {", "if false {"},

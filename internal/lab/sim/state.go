@@ -72,7 +72,7 @@ func (t *trainer) catchUp() bool {
 		}
 		return leg.Move == holder.Train
 	case holder.Read:
-		t.readStep(leg.At)
+		t.readSteps(leg.At, leg.UpTo)
 		return false
 	case holder.Ask:
 		if w.story == Beginning {
@@ -112,11 +112,17 @@ func passes(result *member.Result, damaged []int) bool {
 	return len(damaged) == 0
 }
 
-// readStep asks a coordinator for the receipt of a step that the trainer must replay.
-func (t *trainer) readStep(at *pb.Position) {
+// readSteps asks a coordinator for the receipts of steps that the trainer must replay.
+func (t *trainer) readSteps(from *pb.Position, upTo uint64) {
 	p := t.peer
-	if receipt := p.w.ledger.receipt(int(at.Stage), at.Step); receipt != nil && p.reachesLedger() {
-		t.think(p.held()+2*p.delay, func() { p.holder.Learn(receipt) })
+	var receipts []*pb.Receipt
+	for step := from.Step; step <= upTo; step++ {
+		if receipt := p.w.ledger.receipt(int(from.Stage), step); receipt != nil {
+			receipts = append(receipts, receipt)
+		}
+	}
+	if len(receipts) > 0 && p.reachesLedger() {
+		t.think(p.held()+2*p.delay, func() { p.holder.Learn(receipts...) })
 	}
 }
 

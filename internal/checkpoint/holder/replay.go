@@ -1,0 +1,189 @@
+package holder
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// The conductor prices a way by its bytes, so a replay must not spend round trips on each step.
+const (
+	receiptsAtOnce = checkpoint.SaveEvery
+	// Small results are fetched side by side, up to about what one request for a large one brings.
+	chunksAtOnce, mostAtOnce = 32, 8
+)
+
+// A replay is what has been gathered of the steps that a trainer has missed.
+type replay struct {
+	receipts  []*pb.Receipt // the last that were read from the ledger
+	results   []*member.Copy
+	next      *member.Copy // the one that the trainer waits for
+	askAround bool         // for it, as its fetch was stuck
+	heldBytes int64        // of it, when it was last asked for
+}
+
+func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
+	from := at.Step - 1
+	at.Step = checkpoint.Rollbacks(h.advice.Rollbacks).Next(from)
+	receipt := h.receiptOf(at.Stage, at.Step)
+	switch {
+	case receipt == nil:
+		return Leg{Move: Read, At: at, UpTo: min(max(at.Step, h.advice.Goal.Step), at.Step+receiptsAtOnce-1)}, nil
+	case receipt.Rollback() != nil && receipt.Rollback().ToStep != from:
+		return Leg{}, nil // the advice is older than the receipt, and the next will say that this state leads nowhere
+	case receipt.Aborted != "":
+		return Leg{Move: Apply, Receipt: receipt, Save: h.isUnexported(receipt)}, nil
+	case len(receipt.Digest) != len(vector.Digest{}):
+		return Leg{}, h.lost(at.Step)
+	}
+	if result := h.member.Find(at.Step, receipt.Digest); result != nil {
+		h.replica.replaying = at.Step
+		return Leg{Move: Apply, Receipt: receipt, Result: result, Save: h.isUnexported(receipt)}, nil
+	}
+	return h.fetchResult(now, receipt)
+}
+
+// fetchResult goes on with the result that the trainer needs next, and with those that may come beside it.
+func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
+	r, window := &h.replay, h.window(receipt)
+	r.results = slices.DeleteFunc(r.results, func(c *member.Copy) bool {
+		if slices.ContainsFunc(window, func(wanted *pb.Receipt) bool { return isResultOf(c, wanted) }) {
+			return false
+		}
+		h.member.DropCopy(c)
+		return true
+	})
+	next, err := h.copyOf(receipt)
+	if err != nil {
+		return Leg{}, fmt.Errorf("%w (%w)", ErrNoRoom, err)
+	}
+	if next != r.next {
+		r.next, r.askAround = next, false
+	}
+	leg, stalled := h.fetch(now, next, h.holdersOf(receipt))
+	// The step is passed over if there is a snapshot that contains it. Only a chunk ends that, not a pause in asking.
+	held := next.HeldBytes()
+	h.stuck, r.heldBytes = stalled > member.StuckAfter || (h.stuck && held == r.heldBytes), held
+	if r.askAround = r.askAround || h.stuck; stalled > giveUpAfter {
+		return leg, h.lost(receipt.Step)
+	}
+	for _, later := range window[1:] {
+		if h.stuck || h.member.Find(later.Step, later.Digest) != nil {
+			continue
+		}
+		if c, err := h.copyOf(later); err == nil { // or it fails in its turn
+			also, _ := h.fetch(now, c, h.holdersOf(later))
+			leg.Asked = append(leg.Asked, also.Asked...)
+		}
+	}
+	return leg, nil
+}
+
+// window returns a receipt, and those after it whose results are fetched at the same time.
+func (h *Holder) window(first *pb.Receipt) []*pb.Receipt {
+	size := min(mostAtOnce, chunksAtOnce/allreduce.LayoutOf(first, h.chunkValues).Chunks())
+	window := []*pb.Receipt{first}
+	for r := first; len(window) < size; {
+		if r = h.receiptOf(r.Stage, checkpoint.Rollbacks(h.advice.Rollbacks).Next(r.Step)); r == nil {
+			break
+		}
+		if len(r.Digest) == len(vector.Digest{}) {
+			window = append(window, r)
+		}
+	}
+	return window
+}
+
+// copyOf returns the copy into which a result is fetched.
+func (h *Holder) copyOf(receipt *pb.Receipt) (*member.Copy, error) {
+	if i := slices.IndexFunc(h.replay.results, func(c *member.Copy) bool { return isResultOf(c, receipt) }); i >= 0 {
+		return h.replay.results[i], nil
+	}
+	layout := allreduce.LayoutOf(receipt, h.chunkValues)
+	file, err := h.host.NewResult(receipt.Step, layout.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	c := h.member.AddCopy(receipt.Step, vector.Digest(receipt.Digest), file, layout, vector.NewFingerprint(layout), nil)
+	h.replay.results = append(h.replay.results, c)
+	return c, nil
+}
+
+func isResultOf(c *member.Copy, receipt *pb.Receipt) bool {
+	return c.Receipt.Step == receipt.Step && bytes.Equal(c.Receipt.Digest, receipt.Digest)
+}
+
+// isUnexported reports whether a step is the stage's last, and nobody offers the archive its state.
+// The run may end with it. Its keepers may be gone, or too few to vouch for each other, and an aborted step has none.
+// But in a tie, those of one side must not vouch for each other before the other side has saved.
+func (h *Holder) isUnexported(r *pb.Receipt) bool {
+	return r.Step == h.advice.Goal.Step && len(h.advice.Archives) > 0 && len(r.Tie) == 0 &&
+		!slices.ContainsFunc(h.advice.Sources, func(source *pb.Source) bool { return source.Snapshot.GetStep() == r.Step })
+}
+
+// holdersOf lists whom to ask for a result. The receipt's members may all be dead, and each that is asked holds some
+// chunks up. So beside an archive that has it, only those are asked whom the conductor now hears.
+func (h *Holder) holdersOf(receipt *pb.Receipt) (ids []uint64) {
+	for _, archive := range h.advice.Archives {
+		if archive.Step >= receipt.Step || h.replay.askAround { // damage may have left a gap before the result
+			ids = append(ids, archive.Holder.GetId())
+		}
+	}
+	if h.replay.askAround {
+		return append(ids, h.member.PossibleHolders(receipt)...)
+	}
+	members := h.member.Holders(receipt)
+	if len(ids) == 0 {
+		return members
+	}
+	for _, source := range h.advice.Sources {
+		for _, heard := range source.Holders {
+			if slices.Contains(members, heard.Id) {
+				ids = append(ids, heard.Id)
+			}
+		}
+	}
+	return ids
+}
+
+// Learn takes the receipts that a Read has found. Those of the last Read stay, for the snapshots that are still being saved.
+func (h *Holder) Learn(receipts ...*pb.Receipt) {
+	all := append(h.replay.receipts, receipts...)
+	h.replay.receipts = all[max(0, len(all)-2*receiptsAtOnce):]
+}
+
+// receiptOf returns a step's receipt, if it is at hand.
+func (h *Holder) receiptOf(stage uint32, step uint64) *pb.Receipt {
+	if o := h.member.Outcome(step); o != nil && o.Receipt.Stage == stage {
+		return o.Receipt
+	}
+	if i := slices.IndexFunc(h.replay.receipts, func(r *pb.Receipt) bool { return r.Stage == stage && r.Step == step }); i >= 0 {
+		return h.replay.receipts[i]
+	}
+	return nil
+}
+
+// Miss says that the ledger no longer has the first receipt that a Read asked for. It fails if no other way was found since.
+func (h *Holder) Miss(step uint64) error {
+	if h.stuck {
+		return h.lost(step)
+	}
+	h.stuck = true
+	return nil
+}
+
+func (h *Holder) lost(step uint64) error {
+	otherwise := "have the organiser run `swarmweave archive` so that the stage rolls back"
+	if len(h.advice.Archives) > 0 {
+		otherwise = "wait until the stage rolls back, which the organiser's `swarmweave status` counts down"
+	}
+	return fmt.Errorf("no peer that answers has the result of step %d, or a state that contains it and that no other replica has disputed; "+
+		"bring back the stage's peers with their disks, or %s, and ask again", step, otherwise)
+}
