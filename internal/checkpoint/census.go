@@ -189,19 +189,14 @@ func (c Census) stock(stage uint32) *stock {
 	return &stock{}
 }
 
-// LeavesBehind reports whether a peer has no way to a state that others of its stage have: its best way needs a result
+// leavesBehind reports whether a peer has no way to a state that others of its stage have: its best way needs a result
 // that nobody gives it, or begins with its trainer's own first weights though the ledger names others.
-func (c Census) LeavesBehind(standing *pb.Standing, way Way, stage uint32) bool {
+func (c Census) leavesBehind(standing *pb.Standing, way Way, stage uint32) bool {
 	furthest := c.stock(stage).furthest
 	if way.Start == Scratch && standing.First != nil && standing.First.Stage == stage {
 		return furthest > 0
 	}
 	return way.isBlocked(standing) && furthest >= c.stock(stage).decided
-}
-
-// StateBytes is the size of a stage's state, or 0 if none has been saved.
-func (c Census) StateBytes(stage uint32) uint64 {
-	return c.stock(stage).newest.GetSnapshot().GetSizeBytes()
 }
 
 // LargestBytes is the size of the largest stage's state, or 0 if none has been saved.

@@ -36,6 +36,21 @@ type Lag struct {
 	Attempts
 	// Sourceless means that nobody gives what it needs next. Then no link is fast enough.
 	Sourceless bool
+	// RolledBack means that the stage's last step took the state from all its trainers at once, so none has had a head start.
+	RolledBack bool
+}
+
+// Lag returns what a census knows of a peer's lag, which is nothing of its link or its past.
+func (c Census) Lag(standing *pb.Standing, goal *pb.Position, resultBytes uint64) Lag {
+	s, way := c.stock(goal.Stage), Cheapest(standing, c.Advise(standing, goal, resultBytes))
+	lag := Lag{
+		Bytes: way.Bytes, ResultBytes: resultBytes, WholeBytes: s.newest.GetSnapshot().GetSizeBytes(),
+		Sourceless: c.leavesBehind(standing, way, goal.Stage), RolledBack: s.rollbacks.Undid(goal.Step - 1),
+	}
+	if way.Start == Holders {
+		lag.StateBytes = way.Source.Snapshot.SizeBytes
+	}
+	return lag
 }
 
 // pace is the rate at which it may be hoped to catch up. Its holders may be slower than its link.
@@ -85,7 +100,7 @@ func (l Lag) Expected(deadline time.Duration) bool {
 	}
 	hadTime := float64(l.StateBytes)/(l.Down*benefitOfDoubt) < l.HeadStart.Seconds() || (l.HeadStart > -noticeTakes && l.StateBytes == 0)
 	isStalled := 2*float64(max(l.WholeBytes, l.Bytes))/l.pace() < l.HeadStart.Seconds()
-	return hadTime && (float64(l.Bytes)/l.pace()+l.uploadS() < deadline.Seconds() || isStalled)
+	return (hadTime || l.RolledBack) && (float64(l.Bytes)/l.pace()+l.uploadS() < deadline.Seconds() || isStalled)
 }
 
 // Attempts are what has come of the steps that waited for a peer since it was last a member.

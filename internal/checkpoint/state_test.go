@@ -176,3 +176,15 @@ func TestAPeerThatHasMissedIsExpectedAgainWithAFasterLinkOrALongerDeadline(t *te
 		t.Error("it is not expected, though it now fetches in a second")
 	}
 }
+
+func TestTheStepAfterARollbackWaitsForThoseWhoReload(t *testing.T) {
+	last := &pb.Receipt{Step: 9, Aborted: "rolled back", Rollbacks: []*pb.Rollback{{ToStep: 6, AtStep: 9}}}
+	standing := &pb.Standing{Trainer: &pb.Position{Step: 8}}
+	for step, expected := range map[uint64]bool{9: true, 10: false} {
+		last.Step = step
+		lag := checkpoint.Take([]checkpoint.Peer{holder(1, snapshot(0, 5, "old"))}, []*pb.Receipt{last}).Lag(standing, &pb.Position{Step: step}, resultBytes)
+		if lag.Up, lag.Down, lag.HeadStart = math.Inf(1), math.Inf(1), -5*time.Second; lag.Expected(10*time.Second) != expected {
+			t.Errorf("after step %d, expected is %v", step, !expected)
+		}
+	}
+}

@@ -139,12 +139,10 @@ func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 		}
 		return math.Inf(1)
 	}
-	way := checkpoint.Cheapest(v.last.Standing, c.census.Advise(v.last.Standing, goal, c.resultBytes()))
-	lag := checkpoint.Lag{Bytes: way.Bytes, ResultBytes: c.resultBytes(), Up: limit(c.estimator.Up(v.id)), Down: limit(c.estimator.Down(v.id))}
-	lag.WholeBytes, lag.Attempts = c.census.StateBytes(goal.Stage), v.pursuit.attempts
-	lag.Sourceless = c.census.LeavesBehind(v.last.Standing, way, goal.Stage)
-	if way.Start == checkpoint.Holders {
-		lag.StateBytes, lag.Got = way.Source.Snapshot.SizeBytes, v.pursuit.fetch.got()
+	lag := c.census.Lag(v.last.Standing, goal, c.resultBytes())
+	lag.Up, lag.Down, lag.Attempts = limit(c.estimator.Up(v.id)), limit(c.estimator.Down(v.id)), v.pursuit.attempts
+	if lag.StateBytes > 0 {
+		lag.Got = v.pursuit.fetch.got()
 	}
 	return lag
 }
