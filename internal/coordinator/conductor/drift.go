@@ -67,7 +67,9 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 		return true
 	}
 	for _, seat := range s.seats {
-		if !seat.isMember() || !seat.Known() {
+		// All parties to a tie must recompute, also those that were out of the step already.
+		isParty := b.winner == nil && seat.rejected == nil && b.sketches[seat] != nil && !seat.revoked
+		if (!seat.isMember() && !isParty) || !seat.Known() {
 			continue
 		}
 		if why := b.verdict(seat); why != nil {

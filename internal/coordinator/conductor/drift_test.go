@@ -1,0 +1,22 @@
+package conductor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func TestAPartyToATieIsRefusedThoughItWasOutAlready(t *testing.T) {
+	s := newScript(t, fastLink, fastLink)
+	s.refuse(s.now, s.seats[1], s.seats[1].dropped(pb.Drop_REASON_CUT_OFF, ""))
+	s.seats[1].cutOff = s.seats[1].drop
+	for i, p := range s.peers {
+		p.sketch = &pb.Sketch{Parts: []*pb.Sketch_Part{{Name: "weights", Tolerance: 1e-5, Values: []float32{float32(i + 1)}}}}
+	}
+	s.play(2*scriptedDeadline+time.Second, waiting)
+	if !drift.WasRefused(s.outcome, 1) || !drift.WasRefused(s.outcome, 2) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
