@@ -88,7 +88,6 @@ type Peer struct {
 	flushedIn map[uint64]uint64    // by neighbour: the last step
 	inputs    map[uint64]*os.File  // by step
 	holding   *member.Result       // the open attempt's, once it is whole
-	keeping   *member.Result       // the one that is being synced
 	state     holdings
 	seen      history.Witness
 	stranded  bool // the ledger has lost a step that it has seen
@@ -222,8 +221,7 @@ func (p *Peer) settle() {
 		ring(p.reportBell)
 		p.announce()
 	}
-	if r := p.holding; r != nil && p.pace.GetKeeper() && !r.OnDisk && !r.DiskFailed && p.keeping != r {
-		p.keeping = r
+	if r := p.holding; r != nil && p.pace.GetKeeper() && r.BeginSync() {
 		p.running.Go(func() { p.keep(r) })
 	}
 }

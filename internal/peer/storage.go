@@ -63,7 +63,7 @@ func (p *Peer) keep(r *member.Result) {
 	err := r.File.(*resultstore.File).Keep()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	r.OnDisk, r.DiskFailed, p.keeping = err == nil, err != nil, nil
+	r.EndSync(err == nil)
 	if err != nil && r == p.holding {
 		p.log.Warn("cannot keep the result on disk; free some space", "error", err)
 	}

@@ -12,8 +12,9 @@ import (
 // A Result is one average, whole or in the making. All its chunks have the same tag.
 type Result struct {
 	File File
-	// OnDisk and DiskFailed are set by whoever syncs the file, once the result is whole.
-	OnDisk, DiskFailed bool
+	// OnDisk says that the file was synced when the result was whole.
+	OnDisk              bool
+	syncing, syncFailed bool
 
 	source
 	step    uint64
@@ -33,6 +34,19 @@ func newResult(storage Storage, layout vector.Layout, step, tag uint64) (*Result
 		step: step, tag: tag, missing: layout.Chunks(),
 	}, nil
 }
+
+// BeginSync reports whether the caller should sync the file of a whole result, and then call EndSync.
+// Only one sync runs at a time, or a second that failed would take back what the first has promised.
+func (r *Result) BeginSync() bool {
+	if r.OnDisk || r.syncFailed || r.syncing {
+		return false
+	}
+	r.syncing = true
+	return true
+}
+
+// EndSync takes whether the sync has succeeded.
+func (r *Result) EndSync(ok bool) { r.OnDisk, r.syncFailed, r.syncing = ok, !ok, false }
 
 func (r *Result) whole() bool { return r.missing == 0 }
 

@@ -54,7 +54,7 @@ type peer struct {
 	filler    [mostMachines]float64
 	fillUntil time.Duration
 
-	holding, keeping *member.Result
+	holding *member.Result
 }
 
 const never = time.Duration(1<<63 - 1)
@@ -231,11 +231,9 @@ func (p *peer) settle() {
 		}
 		p.ring()
 	}
-	if r := p.holding; r != nil && p.pace.GetKeeper() && !r.OnDisk && !r.DiskFailed && p.keeping != r {
-		p.keeping = r
+	if r := p.holding; r != nil && p.pace.GetKeeper() && r.BeginSync() {
 		p.soon(p.w.upTo(100*time.Millisecond), func() {
-			r.OnDisk = r.File.(*file).keep()
-			r.DiskFailed, p.keeping = !r.OnDisk, nil
+			r.EndSync(r.File.(*file).keep())
 			p.ring()
 		})
 	}
