@@ -22,7 +22,7 @@ func (unanswered) NewPartStore() member.PartStore               { return nil }
 func (unanswered) NewResult(uint64, int64) (member.File, error) { return nil, nil }
 func (unanswered) CanReach(uint64) bool                         { return true }
 
-func TestAStuckReplayAsksTheWholeStage(t *testing.T) {
+func TestAReplayAsksTheWholeStageBeforeItIsStuck(t *testing.T) {
 	const me, counted, newcomer, values = 1, 2, 3, 1000
 	began, m := time.Unix(1e9, 0), member.New(me, 1, unanswered{})
 	h := New(began, m, 1, unanswered{})
@@ -31,12 +31,15 @@ func TestAStuckReplayAsksTheWholeStage(t *testing.T) {
 	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 1}}})
 	h.LearnFirst(&pb.FirstWeightsRequest{}, &pb.FirstWeightsReply{Unrecorded: true})
 	h.Learn(&pb.Receipt{Step: 1, Values: values, Digest: make([]byte, len(vector.Digest{})), Members: []*pb.Receipt_Member{{Id: counted}}})
-	for s := range 6 {
-		after := time.Duration(s) * time.Second
+	asked := false
+	for after := time.Duration(0); !h.stuck; after += 100 * time.Millisecond {
 		leg := testkit.Must(h.Next(began.Add(after), &pb.Position{}))
-		if slices.Contains(leg.Asked, newcomer) != (after > member.StuckAfter+time.Second) {
-			t.Errorf("after %v it asks %v", after, leg.Asked)
+		if asked = asked || slices.Contains(leg.Asked, newcomer); (asked && after <= askAroundAfter) || after > 2*member.StuckAfter {
+			t.Fatalf("after %v it asks %v, and is not stuck", after, leg.Asked)
 		}
+	}
+	if !asked {
+		t.Error("it counts as stuck before it has asked the whole stage")
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	receiptsAtOnce = checkpoint.SaveEvery
 	// Small results are fetched side by side, up to about what one request for a large one brings.
 	chunksAtOnce, mostAtOnce = 32, 8
+	// The whole stage is asked for a result before its fetch counts as stuck, since no step waits for a peer that is.
+	askAroundAfter = member.StuckAfter / 2
 )
 
 // A replay is what has been gathered of the steps that a trainer has missed.
@@ -25,7 +27,7 @@ type replay struct {
 	receipts  []*pb.Receipt // the last that were read from the ledger
 	results   []*member.Copy
 	next      *member.Copy // the one that the trainer waits for
-	askAround bool         // for it, as its fetch was stuck
+	askAround bool         // for it, as its fetch has stalled
 	heldBytes int64        // of it, when it was last asked for
 }
 
@@ -71,7 +73,7 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	// The step is passed over if there is a snapshot that contains it. Only a chunk ends that, not a pause in asking.
 	held := next.HeldBytes()
 	h.stuck, r.heldBytes = stalled > member.StuckAfter || (h.stuck && held == r.heldBytes), held
-	if r.askAround = r.askAround || h.stuck; stalled > giveUpAfter {
+	if r.askAround = r.askAround || h.stuck || stalled > askAroundAfter; stalled > giveUpAfter {
 		return leg, h.lost(receipt.Step)
 	}
 	for _, later := range window[1:] {
