@@ -854,6 +854,8 @@ type Receipt struct {
 	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
 	// Of the state on which the step was computed, as its hand-ins elected it: see package drift.
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// In its place, if one replica has handed in while another was not heard. It vouches for nothing, and overrules nobody.
+	LoneSketch *Sketch `protobuf:"bytes,63,opt,name=lone_sketch,json=loneSketch,proto3" json:"lone_sketch,omitempty"`
 	// The stage's last step so far in which replicas differed and no state was elected, or 0.
 	DisputedStep uint64 `protobuf:"varint,61,opt,name=disputed_step,json=disputedStep,proto3" json:"disputed_step,omitempty"`
 	// The IDs and names of the replicas that have differed, for as long as no state has been elected since.
@@ -1038,6 +1040,13 @@ func (x *Receipt) GetHistory() uint64 {
 func (x *Receipt) GetSketch() *Sketch {
 	if x != nil {
 		return x.Sketch
+	}
+	return nil
+}
+
+func (x *Receipt) GetLoneSketch() *Sketch {
+	if x != nil {
+		return x.LoneSketch
 	}
 	return nil
 }
@@ -1468,7 +1477,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xdb\b\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x93\t\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1493,7 +1502,9 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vforecast_ms\x18\x10 \x01(\rR\n" +
 	"forecastMs\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12-\n" +
-	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12#\n" +
+	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x126\n" +
+	"\vlone_sketch\x18? \x01(\v2\x15.swarmweave.v1.SketchR\n" +
+	"loneSketch\x12#\n" +
 	"\rdisputed_step\x18= \x01(\x04R\fdisputedStep\x12*\n" +
 	"\x03tie\x18> \x03(\v2\x18.swarmweave.v1.VolunteerR\x03tie\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
@@ -1579,15 +1590,16 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	15, // 13: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
 	19, // 14: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
 	20, // 15: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 16: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	10, // 17: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	16, // 18: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	13, // 19: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 16: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 17: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	10, // 18: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	16, // 19: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	13, // 20: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

@@ -202,7 +202,9 @@ type Snapshot struct {
 	// The trainer's sketch of it, for as long as nothing vouches for it.
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Its sketch is the stage's reference, so a replica which has drifted should load it.
-	Close         bool `protobuf:"varint,61,opt,name=close,proto3" json:"close,omitempty"`
+	Close bool `protobuf:"varint,61,opt,name=close,proto3" json:"close,omitempty"`
+	// A receipt contradicts it, or a snapshot from which it may have been computed. So its holder's word is not enough for it.
+	Contradicted  bool `protobuf:"varint,62,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +284,13 @@ func (x *Snapshot) GetSketch() *Sketch {
 func (x *Snapshot) GetClose() bool {
 	if x != nil {
 		return x.Close
+	}
+	return false
+}
+
+func (x *Snapshot) GetContradicted() bool {
+	if x != nil {
+		return x.Contradicted
 	}
 	return false
 }
@@ -736,7 +745,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\"<\n" +
 	"\bRollback\x12\x17\n" +
 	"\ato_step\x18\x01 \x01(\x04R\x06toStep\x12\x17\n" +
-	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\xca\x01\n" +
+	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\xee\x01\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -745,7 +754,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x18\n" +
 	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x14\n" +
-	"\x05close\x18= \x01(\bR\x05close\"\xf7\x02\n" +
+	"\x05close\x18= \x01(\bR\x05close\x12\"\n" +
+	"\fcontradicted\x18> \x01(\bR\fcontradicted\"\xf7\x02\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +

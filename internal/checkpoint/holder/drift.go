@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -83,10 +85,31 @@ func (h *Holder) review() {
 		return gap.Diverged()
 	})
 	for _, s := range h.saved {
-		if h.detour.has(s.shown) && !checkpoint.IsVouched(s.shown) {
+		switch {
+		case checkpoint.IsVouched(s.shown):
+		case s.undoubted != nil:
+			if h.stuck {
+				s.shown, s.undoubted = s.undoubted, nil
+			}
+		case h.detour.has(s.shown):
 			s.distrust()
+			s.shown.Contradicted = true
+		case h.isContradicted(s.shown) != s.shown.Contradicted:
+			s.shown = proto.CloneOf(s.shown)
+			s.shown.Contradicted = !s.shown.Contradicted
 		}
 	}
+}
+
+// isContradicted reports whether the next step's lone replica had another state than a snapshot. If nothing is known
+// of that step, it goes by the earlier snapshots, from which this one may have been computed.
+func (h *Holder) isContradicted(s *pb.Snapshot) bool {
+	if lone := h.receiptOf(s.Stage, s.Step+1).GetLoneSketch(); lone != nil && drift.Check(s.Sketch) == nil {
+		return drift.Between(s.Sketch, lone).Diverged()
+	}
+	return s.Contradicted || slices.ContainsFunc(h.saved, func(earlier *Snapshot) bool {
+		return earlier.Stage == s.Stage && earlier.Step < s.Step && earlier.shown.Contradicted && !checkpoint.IsVouched(earlier.shown)
+	})
 }
 
 // distrust keeps a snapshot from being vouched for: an empty sketch agrees with nothing.
@@ -96,10 +119,14 @@ func (s *Snapshot) distrust() {
 }
 
 // doubtSource distrusts the snapshot that a wrong state came from. A lone replica may have vouched for it, or it may be
-// so old that rounding adds up to divergence in the replay.
+// so old that rounding adds up to divergence in the replay. More often the trainer was at fault, so the doubt lasts
+// only while there is another way.
 func (r *replica) doubtSource() {
-	if r.loaded != nil {
-		r.loaded.distrust()
+	if s := r.loaded; s != nil {
+		if checkpoint.IsVouched(s.shown) {
+			s.undoubted = s.shown
+		}
+		s.distrust()
 	}
 }
 

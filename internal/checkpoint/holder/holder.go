@@ -29,7 +29,8 @@ type Snapshot struct {
 	*pb.Snapshot
 	File member.File
 	*member.Copy
-	shown *pb.Snapshot // as it is reported, with what has become known of it
+	shown     *pb.Snapshot // as it is reported, with what has become known of it
+	undoubted *pb.Snapshot // as it was vouched for, while it is in doubt
 }
 
 // A Holder is not safe for concurrent use, nor for use beside its member.
@@ -80,7 +81,7 @@ func (h *Holder) layout(sizeBytes uint64) vector.Layout {
 // Hold takes a snapshot's file, which has the given chunks. Add or Resume must follow.
 func (h *Holder) Hold(s *pb.Snapshot, file member.File, fingerprint vector.Fingerprint, chunks vector.Set) *Snapshot {
 	h.Use()
-	return &Snapshot{s, file, h.member.AddCopy(s.Step, vector.Digest(s.Digest), file, h.layout(s.SizeBytes), fingerprint, chunks), s}
+	return &Snapshot{Snapshot: s, File: file, shown: s, Copy: h.member.AddCopy(s.Step, vector.Digest(s.Digest), file, h.layout(s.SizeBytes), fingerprint, chunks)}
 }
 
 // Add offers a snapshot that would survive a loss of power. It replaces any other of the same position.

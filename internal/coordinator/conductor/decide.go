@@ -132,9 +132,9 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
 		Values: uint64(s.layout.Values), Codec: s.settings.Codec, Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
-		Sketch: s.reference(), Rollbacks: s.last.GetRollbacks(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
+		Rollbacks: s.last.GetRollbacks(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
 	}
-	if s.started() {
+	if receipt.Sketch, receipt.LoneSketch = s.reference(); s.started() {
 		receipt.ElapsedMs, receipt.ForecastMs = uint32(s.elapsed(now).Milliseconds()), uint32(s.foretold.Milliseconds())
 	}
 	for _, seat := range s.seats {

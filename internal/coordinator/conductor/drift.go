@@ -58,8 +58,8 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 	if s.countVotes(); !b.settled || len(b.votes) == 0 {
 		return false
 	}
-	if b.winner == nil && s.isTied() && s.elapsed(now) <= s.deadline {
-		return false // they have just recomputed, so only another voter can help
+	if b.winner == nil && s.isTied() && (s.elapsed(now) <= s.deadline || len(s.withRefused(nil)) > 0) {
+		return false // they have just recomputed, or been told to, so only another voter can help
 	}
 	// After a takeover, a peer that handed in and was dropped may be a moment away.
 	isDue := func(seat *seat) bool { return seat.Known() && seat.hello == nil }
@@ -68,7 +68,7 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 	}
 	for _, seat := range s.seats {
 		// All parties to a tie must recompute, also those that were out of the step already.
-		isParty := b.winner == nil && seat.rejected == nil && b.sketches[seat] != nil && !seat.revoked
+		isParty := b.winner == nil && seat.drop.GetReason() != pb.Drop_REASON_DIVERGED && b.sketches[seat] != nil && !seat.revoked
 		if (!seat.isMember() && !isParty) || !seat.Known() {
 			continue
 		}
@@ -136,7 +136,7 @@ func (s *stage) isTied() bool {
 
 // tie is what a step that aborts passes on to the next.
 func (s *stage) tie() drift.Tie {
-	if s.reference() != nil {
+	if elected, _ := s.reference(); elected != nil {
 		return nil
 	}
 	tie := s.withRefused(s.last.GetTie())
@@ -180,17 +180,20 @@ func (s *stage) awaitsSketch() bool {
 	})
 }
 
-// reference is the sketch that the receipt records, by which snapshots are vouched for or thrown away. There is
-// none on one replica's word while another, which lately had the state too, has not been heard.
+// reference is the sketch that the receipt records, by which snapshots are vouched for or thrown away. One replica's is
+// only a lone sketch while another, which lately had the state too, has not been heard.
 // A stuck trainer is no such witness: it can show nothing until a snapshot is vouched for.
-func (s *stage) reference() *pb.Sketch {
+func (s *stage) reference() (elected, lone *pb.Sketch) {
 	b := &s.ballot
 	unheard := func(seat *seat) bool {
 		at, stuck := seat.last.GetStanding().GetTrainer(), seat.last.GetStanding().GetStuck()
 		return b.sketches[seat] == nil && !seat.revoked && !stuck && at != nil && int(at.Stage) == s.index && at.Step+checkpoint.SaveEvery >= s.step
 	}
-	if b.winner == nil || s.isTied() || (len(b.winner) == 1 && slices.ContainsFunc(s.seats, unheard)) {
-		return nil
+	switch {
+	case b.winner == nil || s.isTied():
+		return nil, nil
+	case len(b.winner) == 1 && slices.ContainsFunc(s.seats, unheard):
+		return nil, b.votes[b.winner[0]]
 	}
-	return drift.Reference(b.votes, b.winner)
+	return drift.Reference(b.votes, b.winner), nil
 }
