@@ -35,7 +35,8 @@ the receipt's own for 64 steps reloads, by the way that already ended a drift. L
 other kernels fetches a state every 64 steps, which for AdamW in float32 is 5% more download. Under a large frozen base it is much more, as the base is fetched too.
 
 That only helps if the state that it loads is free of the mishap. Its own was "close", and would have been chosen. So now
-only a state with the very sketch of the receipt ends a drift. In 500 seeds of the simulator's three stories with states, none failed by that.
+only a state with the very sketch of the receipt ends a drift. In 2,000 seeds of the simulator's `training` and `archive` stories,
+the same one failed with and without that rule.
 
 ## Buffers
 
@@ -62,3 +63,21 @@ for AdamW as for Muon. An optimizer that computes coarsely only in later steps, 
 Weights do not say what is computed with them. If any module has a `config`, its values are now settings of the recipe, less
 a few that do not affect training. Comparing non-persistent buffers such as `inv_freq` would need no convention, but they are
 computed on each machine, and some are caches that grow.
+
+## What it costs
+
+A step reads the trained state three times: a fingerprint and a sketch after the update, and a fingerprint before the hand-in.
+These are shares of a step on loopback, with one core for each trainer, on a machine with a load of 25 to 100 on 32 cores:
+
+| `python examples/...` | Values | Tokens | A step | Checks |
+| --- | --- | --- | --- | --- |
+| `drift.py` | 234,368 | 2,048 | 0.41 s | 0.9 to 1.3% |
+| `overhead.py small` | the same | 2,048 | 0.23 to 0.32 s | **2.3 to 2.7%** |
+| `overhead.py frozen` | 185,088 on 18.9M frozen | 2,048 | 2.5 s | 0.5 to 0.6% |
+| `overhead.py frozen --samples 4` | the same | 256 | 0.59 s | **1.9 to 2.1%** |
+| `overhead.py large` | 101M | 2,048 | 26 s | 1.2 to 1.3% |
+| `overhead.py large --samples 8` | the same | 512 | 8.3 s | **2.7 to 2.8%** |
+| `overhead.py large --samples 2` | the same | 128 | 5.2 s | **4.2 to 4.8%** |
+
+So the aim of 2% is missed by a tiny model or a tiny batch on links of 2 Gbit/s. At 100 Mbit/s the large model's round alone takes
+over 30 s, against 0.23 s of checks.
