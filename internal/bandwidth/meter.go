@@ -39,12 +39,22 @@ func (m *Meter) Wrote(now time.Time, bytes int) {
 // IsIdle reports whether the last reading accounted for all that has been written.
 func (m *Meter) IsIdle() bool { return len(m.writes) == 0 }
 
-// Read takes the count of all bytes acknowledged so far. If the connection had no room all the while, wanted is
-// what the sender would have written.
-func (m *Meter) Read(now time.Time, roundTrip time.Duration, delivered, wanted uint64) (r Reading) {
+// A Connection is what is known of one at the time of a reading.
+type Connection struct {
+	RoundTrip time.Duration
+	// DeliveredBytes counts all that were ever acknowledged.
+	DeliveredBytes uint64
+	// WantedBytes is what the sender would have written since the last reading, if it had no room all the while.
+	WantedBytes uint64
+	// HeldBytes wait for no reason but that the connection is still gathering speed. No link has been offered them.
+	HeldBytes uint64
+}
+
+// Read ends an interval.
+func (m *Meter) Read(now time.Time, c Connection) (r Reading) {
 	const noticeable = 30 * time.Millisecond
-	offered, due := m.offered, now.Add(-roundTrip)
-	delivered = min(max(delivered, m.delivered), m.written)
+	offered, due := m.offered, now.Add(-c.RoundTrip)
+	delivered := min(max(c.DeliveredBytes, m.delivered), m.written)
 	for _, w := range m.writes {
 		if !w.at.After(due) {
 			if offered = w.total; w.total > delivered {
@@ -52,12 +62,12 @@ func (m *Meter) Read(now time.Time, roundTrip time.Duration, delivered, wanted u
 			}
 		}
 	}
-	offered = max(offered, m.offered, delivered)
+	offered = max(offered-min(offered, c.HeldBytes), m.offered, delivered)
 	r.OfferedBytes, r.DeliveredBytes = offered-m.offered, delivered-m.delivered
-	if r.Waited > noticeable { // or else only its window holds it back
-		r.OfferedBytes = max(r.OfferedBytes, wanted)
+	if c.HeldBytes == 0 && r.Waited > noticeable {
+		r.OfferedBytes = max(r.OfferedBytes, c.WantedBytes)
 	}
-	if r.Waited > LongestQueue {
+	if c.HeldBytes == 0 && r.Waited > LongestQueue {
 		r.OfferedBytes = max(r.OfferedBytes, 2*r.DeliveredBytes+1)
 	}
 	m.offered, m.delivered = offered, delivered

@@ -23,7 +23,7 @@ func TestOnlyADelayThatGrowsLeavesBytesUndelivered(t *testing.T) {
 		for writes := 1; writes <= 300; writes++ {
 			now = now.Add(every)
 			if m.Wrote(now, bytes); writes%50 == 0 {
-				r = m.Read(now, roundTrip, uint64(max(0, c.acknowledged(writes))*bytes), 0)
+				r = m.Read(now, bandwidth.Connection{RoundTrip: roundTrip, DeliveredBytes: uint64(max(0, c.acknowledged(writes)) * bytes)})
 			}
 		}
 		if part := float64(r.DeliveredBytes) / float64(r.OfferedBytes); part != c.wantPart {

@@ -11,11 +11,13 @@ import (
 
 // A Pace is who or what a round waits for.
 type Pace struct {
-	// Kind is "uplink", "downlink", "port", "trainer", "repair", "takeover", "microbatches" or "unknown".
+	// Kind is "uplink", "downlink", "path", "port", "trainer", "repair", "takeover", "microbatches" or "unknown".
 	Kind string `json:"kind"`
 	Who
 	Mbit  float32 `json:"mbit,omitempty"`
 	NeedS float64 `json:"need_s,omitempty"`
+	// Cause is why a link carries no more, unless that is just its speed.
+	Cause string `json:"cause,omitempty"`
 	// Text names it, and Advice says what would help.
 	Text   string `json:"text"`
 	Advice string `json:"advice,omitempty"`
@@ -28,7 +30,7 @@ const alike = 0.8
 func (l links) slowest() (pace *Pace) {
 	consider := func(kind string, seat *pb.Glance_Seat, link *pb.Glance_Link) {
 		if need := needS(link); need > 0 && (pace == nil || need > pace.NeedS) {
-			pace = &Pace{Kind: kind, Who: whoIs(seat.Id, seat.Name), Mbit: inMbit(link), NeedS: need}
+			pace = &Pace{Kind: kind, Who: whoIs(seat.Id, seat.Name), Mbit: inMbit(link), NeedS: need, Cause: link.Cause}
 		}
 	}
 	anyMeasured := slices.ContainsFunc(l.seats, (*pb.Glance_Seat).GetMeasured)
@@ -38,6 +40,7 @@ func (l links) slowest() (pace *Pace) {
 		}
 		consider("uplink", seat, seat.Up)
 		consider("downlink", seat, seat.Down)
+		consider("path", seat, seat.Path)
 		if seat.Port > 0 && int(seat.Port) <= len(l.ports) {
 			consider("port", seat, l.ports[seat.Port-1].Up)
 			consider("port", seat, l.ports[seat.Port-1].Down)
@@ -45,6 +48,9 @@ func (l links) slowest() (pace *Pace) {
 	}
 	if pace != nil {
 		pace.NeedS, pace.Text = rounded(pace.NeedS), fmt.Sprintf("the %s Mbit/s %s of %s", Figure(pace.Mbit), pace.Kind, pace.Name)
+		if pace.Cause != "" {
+			pace.Text += ", which " + pace.Cause
+		}
 		if pace.Kind == "port" {
 			pace.Text = fmt.Sprintf("the %s Mbit/s port that %s shares with its neighbours", Figure(pace.Mbit), pace.Name)
 		}
@@ -124,6 +130,8 @@ func (l links) advise(pace *Pace, floorS float64) string {
 	switch withoutS := l.floorS(slow); {
 	case pace.Kind == "port":
 		return need + " for all that crosses it."
+	case pace.Kind == "path":
+		return need + ". Both ends could carry more, so the limit is somewhere between them."
 	case !named || pace.Kind != "uplink":
 		return need + ", and the slices are balanced: only faster links, more peers that can be dialled or fewer bytes would help."
 	case withoutS == 0:

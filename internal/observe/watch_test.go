@@ -35,6 +35,14 @@ func TestWhatSetsThePace(t *testing.T) {
 			seat(r, 2).Down.Rate = 10 * staged.Mbit
 			r.Work(85)
 		}},
+		{"a household", "uplink", "peer-0-0", "peer-0-0, which shares its uplink with other traffic", func(r *staged.Run) {
+			seat(r, 0).Up.Cause = "shares its uplink with other traffic"
+			r.Work(44)
+		}},
+		{"a thin path", "path", "peer-0-4", "which has a thin path to peer-0-1", func(r *staged.Run) {
+			seat(r, 4).Path = &pb.Glance_Link{Rate: 5 * staged.Mbit, Bytes: staged.VectorBytes, Cause: "has a thin path to peer-0-1"}
+			r.Work(85)
+		}},
 		{"a full port", "port", "peer-0-4", "all that crosses it", func(r *staged.Run) {
 			r.Glance.Stages[0].Ports = []*pb.Glance_Port{{Up: &pb.Glance_Link{Rate: 5 * staged.Mbit, Bytes: staged.VectorBytes}}}
 			seat(r, 4).Port = 1

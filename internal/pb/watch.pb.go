@@ -189,7 +189,7 @@ type Glance_Link struct {
 	BytesLeft uint64                 `protobuf:"varint,3,opt,name=bytes_left,json=bytesLeft,proto3" json:"bytes_left,omitempty"`
 	// What a peer last reported it to carry.
 	UsedRate uint64 `protobuf:"varint,4,opt,name=used_rate,json=usedRate,proto3" json:"used_rate,omitempty"`
-	// Why it carries no more, if that is more than its line's speed. It reads after the peer's name.
+	// Why it carries no more, unless that is just its line's speed: words that can follow its peer's name.
 	Cause         string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -279,8 +279,10 @@ type Glance_Seat struct {
 	DroppedMs  uint32  `protobuf:"varint,13,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
 	Drop       *Drop   `protobuf:"bytes,14,opt,name=drop,proto3" json:"drop,omitempty"`
 	// It is of another stage, and only owns or mirrors here.
-	Guest            bool    `protobuf:"varint,20,opt,name=guest,proto3" json:"guest,omitempty"`
-	MicrobatchesPerS float32 `protobuf:"fixed32,15,opt,name=microbatches_per_s,json=microbatchesPerS,proto3" json:"microbatches_per_s,omitempty"`
+	Guest bool `protobuf:"varint,20,opt,name=guest,proto3" json:"guest,omitempty"`
+	// Of the paths from it that have a limit, the one that needs longest.
+	Path             *Glance_Link `protobuf:"bytes,21,opt,name=path,proto3" json:"path,omitempty"`
+	MicrobatchesPerS float32      `protobuf:"fixed32,15,opt,name=microbatches_per_s,json=microbatchesPerS,proto3" json:"microbatches_per_s,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -418,6 +420,13 @@ func (x *Glance_Seat) GetGuest() bool {
 		return x.Guest
 	}
 	return false
+}
+
+func (x *Glance_Seat) GetPath() *Glance_Link {
+	if x != nil {
+		return x.Path
+	}
+	return nil
 }
 
 func (x *Glance_Seat) GetMicrobatchesPerS() float32 {
@@ -596,7 +605,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xc2\v\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xf2\v\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -614,7 +623,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x1b\n" +
 	"\tused_rate\x18\x04 \x01(\x04R\busedRate\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\x88\x04\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\xb8\x04\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -635,7 +644,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"dropped_ms\x18\r \x01(\rR\tdroppedMs\x12'\n" +
 	"\x04drop\x18\x0e \x01(\v2\x13.swarmweave.v1.DropR\x04drop\x12\x14\n" +
-	"\x05guest\x18\x14 \x01(\bR\x05guest\x12,\n" +
+	"\x05guest\x18\x14 \x01(\bR\x05guest\x12.\n" +
+	"\x04path\x18\x15 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04path\x12,\n" +
 	"\x12microbatches_per_s\x18\x0f \x01(\x02R\x10microbatchesPerSB\x0f\n" +
 	"\r_handed_in_ms\x1ab\n" +
 	"\x04Port\x12*\n" +
@@ -691,18 +701,19 @@ var file_swarmweave_v1_watch_proto_depIdxs = []int32{
 	2,  // 3: swarmweave.v1.Glance.Seat.up:type_name -> swarmweave.v1.Glance.Link
 	2,  // 4: swarmweave.v1.Glance.Seat.down:type_name -> swarmweave.v1.Glance.Link
 	7,  // 5: swarmweave.v1.Glance.Seat.drop:type_name -> swarmweave.v1.Drop
-	2,  // 6: swarmweave.v1.Glance.Port.up:type_name -> swarmweave.v1.Glance.Link
-	2,  // 7: swarmweave.v1.Glance.Port.down:type_name -> swarmweave.v1.Glance.Link
-	3,  // 8: swarmweave.v1.Glance.Stage.seats:type_name -> swarmweave.v1.Glance.Seat
-	8,  // 9: swarmweave.v1.Glance.Stage.slices:type_name -> swarmweave.v1.Slice
-	4,  // 10: swarmweave.v1.Glance.Stage.ports:type_name -> swarmweave.v1.Glance.Port
-	0,  // 11: swarmweave.v1.Watch.Peek:input_type -> swarmweave.v1.PeekRequest
-	1,  // 12: swarmweave.v1.Watch.Peek:output_type -> swarmweave.v1.Glance
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 6: swarmweave.v1.Glance.Seat.path:type_name -> swarmweave.v1.Glance.Link
+	2,  // 7: swarmweave.v1.Glance.Port.up:type_name -> swarmweave.v1.Glance.Link
+	2,  // 8: swarmweave.v1.Glance.Port.down:type_name -> swarmweave.v1.Glance.Link
+	3,  // 9: swarmweave.v1.Glance.Stage.seats:type_name -> swarmweave.v1.Glance.Seat
+	8,  // 10: swarmweave.v1.Glance.Stage.slices:type_name -> swarmweave.v1.Slice
+	4,  // 11: swarmweave.v1.Glance.Stage.ports:type_name -> swarmweave.v1.Glance.Port
+	0,  // 12: swarmweave.v1.Watch.Peek:input_type -> swarmweave.v1.PeekRequest
+	1,  // 13: swarmweave.v1.Watch.Peek:output_type -> swarmweave.v1.Glance
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_watch_proto_init() }

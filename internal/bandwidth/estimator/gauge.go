@@ -62,7 +62,7 @@ type jam struct {
 // A trial offers a link more than its limit, because a paced sender never sees that there is more.
 type trial struct {
 	excess float64
-	queue  time.Duration // as it was before
+	blind  bool // a delay stood before it began, and says nothing
 	rest   time.Duration
 	nextAt time.Time
 }
@@ -155,14 +155,14 @@ func (g *gauge) find(now time.Time, rate float64) {
 func (g *gauge) try(now time.Time, queue time.Duration) {
 	const filled = 0.9
 	switch t := &g.trial; {
-	case t.excess > 0 && queue > t.queue+2*crowded:
+	case t.excess > 0 && !t.blind && queue > 2*crowded:
 		t.rest = min(max(time.Second, 2*t.rest), longestRest)
 		t.excess, t.nextAt = 0, now.Add(t.rest)
 	case g.limit == 0 || now.Before(t.nextAt):
 	case g.recent[0]+g.recent[1] < 2*filled*g.limit:
 		t.excess = 0
 	case t.excess == 0:
-		t.excess, t.queue, t.nextAt = firstStep+g.spread, queue, now.Add(settleTime)
+		t.excess, t.blind, t.nextAt = firstStep+g.spread, queue > crowded, now.Add(settleTime)
 	case g.recent[0] > filled*g.limit*(1+t.excess/2):
 		t.excess, t.nextAt = min(1, 2*t.excess), now.Add(settleTime)
 	}

@@ -10,7 +10,7 @@ import (
 // A sender steers its own uplink, since it has the evidence first. It speeds up until a short queue stands, so that
 // the line is never idle. Bytes that go undelivered set the rate back to what the line carries. A delay alone only
 // trims the pace, and is put to a test: if sending less brings no more bytes out than go in, the queue is not ours.
-// Then it is jitter or a longer route, and is ignored; or, if the line has also slowed, it is somebody else's traffic.
+// Then it is jitter or a longer route, and is ignored.
 
 const (
 	// The budget is at least so many frames a second, or most samples would have none. Below that, TCP must do.
@@ -25,13 +25,6 @@ const (
 	someLoss = 0.03
 	// A queue is tested by trimming this much. At most twice as much is ever trimmed.
 	testTrim = 0.15
-	// Against other traffic a sender takes this part of its line, or the smaller if it is to give way.
-	fairShare, yieldedShare = 0.55, 0.15
-	// It takes this many samples to tell that there is some, or that it has gone.
-	spell = 6
-	// It then tries the whole line again after this long, since the queue may have been something else. A long one hardly is,
-	// and is believed for up to five times as long.
-	shareFor = 12 * time.Second
 )
 
 // A Sample is what an uplink did in one interval. Its figures are rates.
@@ -64,10 +57,9 @@ type Uplink struct {
 	base, calm, noise float64
 	lastRise          float64
 
-	window              []Sample // the last few, while the line is busy
-	gotShare            bool
-	crowding            int // rises while the line is slow and yet has a queue, and falls while it is not
-	fullAt, sharedUntil time.Time
+	window    []Sample // the last few, while the line is busy
+	fullAt    time.Time
+	household household
 }
 
 // Raise has the rate begin at no less than the line is known to carry.
@@ -75,7 +67,7 @@ func (u *Uplink) Raise(rate float64) {
 	if u.rate == 0 {
 		u.step = 1
 	}
-	if rate > u.rate && u.sharedUntil.IsZero() {
+	if rate > u.rate && !u.IsShared() {
 		u.rate, u.budget, u.trim = rate, rate, 0
 	}
 }
@@ -84,7 +76,7 @@ func (u *Uplink) Raise(rate float64) {
 func (u *Uplink) Budget() float64 { return max(float64(leastFrames*u.FrameBytes), u.budget) }
 
 // IsShared reports whether other traffic takes its share of the line.
-func (u *Uplink) IsShared() bool { return !u.sharedUntil.IsZero() }
+func (u *Uplink) IsShared() bool { return !u.household.until.IsZero() }
 
 // IsFull reports whether the line holds the sender back.
 func (u *Uplink) IsFull(now time.Time) bool {
@@ -153,13 +145,7 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 	default:
 		u.grow(s, target)
 	}
-	// A mistake here is cheap: a queue of our own goes as soon as we take only a share.
-	if u.crowding = max(0, u.crowding-1); u.rate < keepingUp*u.usual && s.Queue > u.calm+target {
-		u.crowding += 2
-	}
-	if u.crowding > spell {
-		u.sharedUntil, u.step, u.trim, u.gotShare = now.Add(time.Duration(float64(shareFor)*(1+4*min(s.Queue, 1)))), 0, 0, false
-	}
+	u.listen(now, s, target)
 	// What is too much or too little in the queue is made up within a second.
 	u.budget = u.rate * max(1-2*testTrim, 1-u.trim+target+u.base-s.Queue)
 }
@@ -211,26 +197,4 @@ func (u *Uplink) drain(now time.Time, s Sample, target, carried float64) {
 		return
 	}
 	u.base, u.trim, u.trimmed = s.Queue-target/2, 0, 0
-}
-
-// share holds the rate at our part of the line, whatever the delay, for as long as the other traffic's queue stands.
-func (u *Uplink) share(now time.Time, s Sample, delivered, target float64) {
-	part := fairShare
-	if u.Yields {
-		part = yieldedShare
-	}
-	if u.crowding--; s.Queue > u.calm+target {
-		u.crowding = spell
-	}
-	u.rate, u.fullAt, u.gotShare = min(part*u.usual, (1+testTrim)*u.rate), now, u.gotShare || delivered > 0.95*part*u.usual
-	if s.Waited > 2*s.Queue+3*lossWait { // the line does not have that much for us
-		u.rate = min(u.rate, delivered)
-	}
-	if u.crowding == 0 || (now.After(u.sharedUntil) && !u.Yields) {
-		if !u.gotShare && u.crowding > 0 {
-			u.usual *= 1 - 2*testTrim // it may be the line that has slowed
-		}
-		u.rate, u.crowding, u.sharedUntil = min(0.97*u.usual, 2*u.rate), 0, time.Time{}
-	}
-	u.budget = u.rate
 }

@@ -38,7 +38,7 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 func (c *Conductor) glanceAtPeer(now time.Time, v *volunteer) *pb.Glance_Seat {
 	up, down := c.estimator.Up(v.id), c.estimator.Down(v.id)
 	seat := &pb.Glance_Seat{
-		Id: v.id, Name: v.name, Up: glanceAt(up), Down: glanceAt(down), Measured: v.measured || up.Limited || down.Limited,
+		Id: v.id, Name: v.name, Up: glanceAt(up, "uplink"), Down: glanceAt(down, "downlink"), Measured: v.measured || up.Limited || down.Limited,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Silent: v.last.GetLeaving() || now.Sub(v.ReportedAt) > commit.SilentAfter,
 	}
 	if intervalUs := uint64(v.traffic.GetIntervalUs()); intervalUs > 0 && now.Sub(v.trafficAt) < commit.QuietAfter {
@@ -50,11 +50,12 @@ func (c *Conductor) glanceAtPeer(now time.Time, v *volunteer) *pb.Glance_Seat {
 	return seat
 }
 
-func glanceAt(link bandwidth.Link) *pb.Glance_Link {
+func glanceAt(link bandwidth.Link, name string) *pb.Glance_Link {
 	if link.Likely > boundless {
 		return &pb.Glance_Link{}
 	}
-	return &pb.Glance_Link{Rate: uint64(link.Likely)}
+	causes := map[bandwidth.Cause]string{bandwidth.Household: "shares its " + name + " with other traffic", bandwidth.Fallen: "has had a much faster " + name}
+	return &pb.Glance_Link{Rate: uint64(link.Likely), Cause: causes[link.Cause]}
 }
 
 func (s *stage) glance(now time.Time) *pb.Glance_Stage {
@@ -66,7 +67,7 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	portOf := map[int]uint32{}
 	for _, seat := range s.peers {
 		if up, down, ok := s.sharedLink(seat); ok && portOf[seat.site] == 0 {
-			glance.Ports = append(glance.Ports, &pb.Glance_Port{Up: glanceAt(up), Down: glanceAt(down)})
+			glance.Ports = append(glance.Ports, &pb.Glance_Port{Up: glanceAt(up, ""), Down: glanceAt(down, "")})
 			portOf[seat.site] = uint32(len(glance.Ports))
 		}
 		g := s.glanceAtPeer(now, seat.volunteer)
@@ -85,6 +86,11 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 		carry := func(link *pb.Glance_Link) { link.Bytes, link.BytesLeft = link.Bytes+bytes, link.BytesLeft+left }
 		carry(from.Up)
 		carry(to.Down)
+		for id, path := range s.paths(s.peers[f.from]) {
+			if id == to.Id && path.Likely >= 1 && float64(bytes)*float64(from.Path.GetRate()) >= float64(from.Path.GetBytes())*path.Likely {
+				from.Path = &pb.Glance_Link{Rate: uint64(path.Likely), Bytes: bytes, BytesLeft: left, Cause: "has a thin path to " + to.Name}
+			}
+		}
 		if from.Port != to.Port && from.Port > 0 {
 			carry(glance.Ports[from.Port-1].Up)
 		}

@@ -79,7 +79,7 @@ func (s *stage) probeForRepairs(now time.Time, links links) {
 	if !s.started() {
 		return
 	}
-	hasTime, useful := s.uploadsTake >= 2*probeFor, s.usefulRates(links)
+	hasTime, useful := s.uploadsTake >= 2*probeFor && s.repairTakes.Seconds() < eagerPart*s.seconds, s.usefulRates(links)
 	var waiting []int
 	for i, link := range links.all[:2*len(s.peers)] {
 		seat, way := s.peers[i/2], way(i%2)

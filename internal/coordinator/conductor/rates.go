@@ -63,10 +63,14 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	whole := func(int) float64 { return 1 }
 	eager := func(link int) float64 {
 		// Only by being filled can a link show that it has more.
-		if l := links.all[link]; hurried || !l.Limited || l.Cause == bandwidth.Fallen {
+		switch l := links.all[link]; {
+		case hurried || l.Cause == bandwidth.Fallen || s.isTried(now, link):
 			return 1
+		case l.Limited:
+			return eagerPart
+		default:
+			return min(1, l.Likely/l.Pace)
 		}
-		return eagerPart
 	}
 	// One link that has come to seem very slow must not hold the others back.
 	rest, round := s.restTakes.Seconds(), min(s.seconds, s.deadline.Seconds()/2)
@@ -93,7 +97,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	p.give(urgent, eager, 0)
 	p.give(slices.Concat(s.standIns(now), s.copies()), eager, sliver)
 	p.give(results, eager, 0)
-	p.give(fillers, whole, sliver)
+	p.give(fillers, eager, sliver)
 	return p, slices.Concat(s.flows, added)
 }
 
@@ -116,6 +120,11 @@ func (s *stage) allowances(now time.Time, links links) []float64 {
 		allowances[i] = max(allowances[i], margin*least) * s.partOf(seat, way(i%2))
 	}
 	return allowances
+}
+
+// isTried reports whether a link is being probed, or is a newcomer's.
+func (s *stage) isTried(now time.Time, link int) bool {
+	return link < 2*len(s.peers) && (!s.peers[link/2].measured || s.peers[link/2].probes[link%2].isOn(now))
 }
 
 // timeLeft is the time, in seconds, within which a member's parts should have left: half of what it has.

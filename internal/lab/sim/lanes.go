@@ -161,7 +161,7 @@ func (p *peer) neighbour(m *machine) *pb.Traffic_Neighbour {
 		wanted = 2 * (lane.delivered - lane.read)
 	}
 	// A frame counts as delivered as it arrives, half a round trip before its acknowledgement would.
-	r := lane.meter.Read(p.clock(), roundTrip/2, lane.delivered, wanted)
+	r := lane.meter.Read(p.clock(), bandwidth.Connection{RoundTrip: roundTrip / 2, DeliveredBytes: lane.delivered, WantedBytes: wanted})
 	lane.read = lane.delivered
 	n := &pb.Traffic_Neighbour{
 		Id: m.id, ReceivedBytes: lane.receivedBytes, WaitedMs: uint32(r.Waited.Milliseconds()), LagMs: lane.lag,

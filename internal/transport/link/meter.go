@@ -47,7 +47,7 @@ type meter struct {
 	inboundSince      time.Time
 	blocked           time.Duration // for how long writes have waited since the last reading
 
-	readAt                              time.Time
+	readAt, lostAt                      time.Time
 	received, acks, lost, lastDelivered uint64 // at the last reading
 }
 
@@ -162,7 +162,7 @@ func (l *lane) measure(now time.Time, shortest time.Duration, plannedRate float6
 	m, s := &l.meter, l.socket
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	interval, received := now.Sub(m.readAt), s.received.Load()
+	received := s.received.Load()
 	if busySince := l.busySince.Load(); busySince != 0 {
 		m.blocked += now.Sub(l.mesh.born) - time.Duration(busySince)
 	}
@@ -171,11 +171,7 @@ func (l *lane) measure(now time.Time, shortest time.Duration, plannedRate float6
 		if info.holdsBack(plannedRate) {
 			s.congestion.restart(now)
 		}
-		wanted := 0.0
-		if m.blocked > interval*9/10 {
-			wanted = cmp.Or(plannedRate*interval.Seconds(), 2*float64(m.lastDelivered)) // a fetch has no plan
-		}
-		sent, acks := s.read(now, m.roundTrip, info.deliveredBytes, uint64(wanted)), max(info.ackBytes, m.acks)
+		sent, acks := s.read(now, m.connection(now, s, info, plannedRate)), max(info.ackBytes, m.acks)
 		if queue := m.queue(info, shortest); sent.DeliveredBytes > 0 && (r.DeliveredBytes == 0 || queue < r.Queue) {
 			r.Queue = queue
 		}
@@ -193,6 +189,22 @@ func (l *lane) measure(now time.Time, shortest time.Duration, plannedRate float6
 	}
 	m.outbound.timed, m.blocked, m.readAt = false, 0, now
 	return m.roundTrip
+}
+
+func (m *meter) connection(now time.Time, s *socket, info kernelInfo, plannedRate float64) bandwidth.Connection {
+	const recovery = 2 * time.Second
+	c, interval := bandwidth.Connection{RoundTrip: m.roundTrip, DeliveredBytes: info.deliveredBytes}, now.Sub(m.readAt)
+	if m.blocked > interval*9/10 {
+		c.WantedBytes = uint64(cmp.Or(plannedRate*interval.Seconds(), 2*float64(m.lastDelivered))) // a fetch has no plan
+	}
+	if info.lostBytes > m.lost {
+		m.lostAt = now
+	}
+	// A window that a full link keeps small has losses or a long queue to show for it.
+	if now.Sub(m.lostAt) > recovery && info.lately < info.roundTrip+bandwidth.LongestQueue/4 {
+		c.HeldBytes = s.unsent(info)
+	}
+	return c
 }
 
 // queue goes by the other end's word, as far as the round trip bears that out. The round trip alone is slow to change,

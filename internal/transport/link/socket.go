@@ -69,10 +69,18 @@ func (s *socket) isIdle() bool {
 	return s.sent.IsIdle()
 }
 
-func (s *socket) read(now time.Time, roundTrip time.Duration, delivered, wanted uint64) bandwidth.Reading {
+// unsent counts what has been written and is not yet on its way, in the kernel or waiting to get into it.
+func (s *socket) unsent(info kernelInfo) uint64 {
+	if info.sentBytes == 0 {
+		return 0
+	}
+	return s.written.Load() - min(s.written.Load(), info.sentBytes)
+}
+
+func (s *socket) read(now time.Time, c bandwidth.Connection) bandwidth.Reading {
 	s.sentMu.Lock()
 	defer s.sentMu.Unlock()
-	return s.sent.Read(now, roundTrip, delivered, wanted)
+	return s.sent.Read(now, c)
 }
 
 // cork gathers all writes until uncork.
@@ -105,6 +113,7 @@ func (s *socket) inspect() kernelInfo {
 type kernelInfo struct {
 	deliveredBytes uint64 // that the other end has acknowledged
 	ackBytes       uint64 // of the packets that only acknowledged
+	sentBytes      uint64 // for the first time
 	lostBytes      uint64 // that were sent again
 	unsentBytes    int
 	roundTrip      time.Duration // the shortest

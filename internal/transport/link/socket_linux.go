@@ -38,6 +38,7 @@ func inspect(conn net.Conn) (info kernelInfo, ok bool) {
 			info, ok = kernelInfo{
 				deliveredBytes: tcp.Bytes_acked + sackedBytes(tcp),
 				ackBytes:       ackPacketBytes * uint64(tcp.Segs_out-tcp.Data_segs_out),
+				sentBytes:      tcp.Bytes_sent - tcp.Bytes_retrans,
 				lostBytes:      tcp.Bytes_retrans,
 				unsentBytes:    int(tcp.Notsent_bytes),
 				roundTrip:      time.Duration(tcp.Min_rtt) * time.Microsecond,

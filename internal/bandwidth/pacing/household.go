@@ -1,0 +1,72 @@
+package pacing
+
+import (
+	"math"
+	"time"
+)
+
+// A paced sender would starve a household's upload, and one that only kept its queue short would be starved by it.
+// So when the line is slower than usual and yet has a queue, the sender takes a fixed share, whatever the delay.
+// That is also the test. A queue of its own goes, the delay of a longer route stays just as it was, and only other
+// traffic makes a queue that shrinks and comes back.
+
+const (
+	// A sender takes this part of its line, or the smaller if it is to give way.
+	fairShare, yieldedShare = 0.55, 0.15
+	// It takes this many samples to tell that there is other traffic, or that there is none.
+	spell = 6
+	// The whole line is tried again after this long, or up to five times as long behind a long queue.
+	shareFor = 12 * time.Second
+)
+
+// A household is what a sender has seen of other traffic on its line.
+type household struct {
+	signs    int       // rises while there seems to be some, and falls while there does not
+	until    time.Time // zero while the line is not shared
+	queue    float64   // when the sharing began
+	unmoved  int       // samples for which it has stayed so, or negative once it has not
+	gotShare bool
+}
+
+// listen looks out for other traffic. That would leave the sender something, unlike a line that has fallen.
+func (u *Uplink) listen(now time.Time, s Sample, target float64) {
+	h := &u.household
+	offered, delivered := u.mean(2)
+	slowed, draining := u.rate < keepingUp*u.usual && u.rate > u.usual/5, keepingUp*delivered > offered
+	if h.signs = max(0, h.signs-1); slowed && !draining && s.Queue > u.calm+target {
+		h.signs += 2
+	}
+	if h.signs > spell {
+		*h = household{signs: spell, queue: s.Queue, until: now.Add(time.Duration(float64(shareFor) * (1 + 4*min(s.Queue, 1))))}
+		u.step, u.trim = 0, 0
+	}
+}
+
+// share holds the rate at the sender's part of the line, for as long as the other traffic's queue stands.
+func (u *Uplink) share(now time.Time, s Sample, delivered, target float64) {
+	h, share := &u.household, fairShare*u.usual
+	if u.Yields {
+		share = yieldedShare * u.usual
+	}
+	if h.signs--; s.Queue > u.calm+target {
+		h.signs = spell
+	}
+	if h.unmoved++; h.unmoved < 0 || math.Abs(s.Queue-h.queue) > shortQueue/2 {
+		h.unmoved = math.MinInt32
+	}
+	u.rate, u.fullAt, h.gotShare = min(share, (1+testTrim)*u.rate), now, h.gotShare || delivered > 0.95*share
+	if s.Waited > 2*s.Queue+3*lossWait { // the line does not have that much to give
+		u.rate = min(u.rate, delivered)
+	}
+	switch overdue := now.After(h.until); {
+	case h.unmoved >= spell:
+		u.base, u.calm = s.Queue, s.Queue
+	case overdue && !h.gotShare:
+		u.usual *= 1 - 2*testTrim // it may be the line that has slowed
+	case h.signs > 0 && !overdue:
+		u.budget = u.rate
+		return
+	}
+	u.rate = min(0.97*u.usual, u.rate*u.usual/share)
+	u.budget, u.household, u.window = u.rate, household{}, nil
+}

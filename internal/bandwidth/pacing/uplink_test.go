@@ -1,0 +1,86 @@
+package pacing_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
+)
+
+// A line is a queue in front of a wire, as a fluid. Its figures are in seconds at its usual rate.
+type line struct {
+	speed  func(at float64) float64
+	delay  func(at float64, random *rand.Rand) float64 // that is no queue
+	others func(at float64) float64                    // the window of somebody else's flow
+}
+
+// drive returns the parts of the line that the sender and the others got in its last minute, and its own mean queue.
+func (l line) drive(u *pacing.Uplink) (got, left, queued float64) {
+	const usual, tick, sampleTicks, feedbackTicks, roundTrip, warmUp, end = 1e6, 0.01, 25, 15, 0.02, 40, 100
+	random, start := rand.New(rand.NewPCG(1, 2)), time.Unix(1e9, 0)
+	var ours, theirs, room float64
+	var sample pacing.Sample
+	var underWay []pacing.Sample
+	u.Raise(usual / 4)
+	for i := range int(end / tick) {
+		at, speed, offered := float64(i)*tick, 1.0, u.Budget()/usual*tick
+		if l.speed != nil {
+			speed = l.speed(at)
+		}
+		if l.others != nil {
+			theirs += l.others(at) / (roundTrip + ours + theirs) * tick
+		}
+		ours += offered
+		sent := min(1, speed*tick/(ours+theirs))
+		now := pacing.Sample{Offered: offered, Delivered: ours * sent}
+		if at > warmUp {
+			got, left, room, queued = got+ours*sent, left+theirs*sent, room+speed*tick, queued+ours*tick/(end-warmUp)
+		}
+		ours, theirs = ours*(1-sent), theirs*(1-sent)
+		now.Queue = (ours + theirs) / speed
+		if underWay = append(underWay, now); len(underWay) > feedbackTicks {
+			seen := underWay[len(underWay)-1-feedbackTicks]
+			sample.Offered, sample.Delivered, sample.Queue = sample.Offered+seen.Offered*usual*4, sample.Delivered+seen.Delivered*usual*4, seen.Queue
+		}
+		if i%sampleTicks == sampleTicks-1 {
+			if sample.Interval, sample.Spent, u.Confirmed = 250*time.Millisecond, 1, at > 10; l.delay != nil {
+				sample.Queue += l.delay(at, random)
+			}
+			u.Observe(start.Add(time.Duration(at*float64(time.Second))), sample)
+			sample = pacing.Sample{}
+		}
+	}
+	return got / room, left / room, queued
+}
+
+func from(began, value float64) func(float64) float64 {
+	return func(at float64) float64 { return map[bool]float64{true: value}[at > began] }
+}
+
+func TestASenderFillsItsOwnLineAndKeepsItsQueueShort(t *testing.T) {
+	for name, c := range map[string]struct {
+		line
+		least, mostQueued float64
+	}{
+		"steady":    {line{}, 0.99, 0.03},
+		"rerouted":  {line{delay: func(at float64, _ *rand.Rand) float64 { return from(41, 0.04)(at) }}, 0.97, 0.03},
+		"jittery":   {line{delay: func(_ float64, r *rand.Rand) float64 { return 0.03 + 0.03*r.Float64() }}, 0.95, 0.08},
+		"wandering": {line{speed: func(at float64) float64 { return []float64{1, 0.6, 0.8, 0.45}[int(at/8)%4] }}, 0.9, 0.08},
+		"fallen":    {line{speed: func(at float64) float64 { return 1 - from(20, 0.95)(at) }}, 0.95, 0.02},
+	} {
+		if got, _, queued := c.drive(&pacing.Uplink{}); got < c.least || queued > c.mostQueued {
+			t.Errorf("%s: it got %.3f of the line, and kept %.3f s in its queue", name, got, queued)
+		}
+	}
+}
+
+func TestASenderSharesItsLineWithAHouseholdOrGivesWay(t *testing.T) {
+	household := line{others: from(20, 0.4)}
+	if got, left, _ := household.drive(&pacing.Uplink{}); got < 0.45 || left < 0.35 {
+		t.Errorf("it got %.2f of the line, and left %.2f", got, left)
+	}
+	if _, left, _ := household.drive(&pacing.Uplink{Yields: true}); left < 0.75 {
+		t.Errorf("it was to give way, and left %.2f", left)
+	}
+}
