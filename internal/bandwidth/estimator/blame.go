@@ -128,7 +128,7 @@ func (g *gauge) isCrossedByMany() bool {
 func (g *gauge) isAtItsBest() bool {
 	held, rate := 0, 0.0
 	for _, f := range g.witnesses {
-		if !f.excused && f.rest > crowded && f.offered > f.delivered {
+		if !f.excused && f.rest > crowded && f.offered > 1.25*f.delivered {
 			held, rate = held+1, rate+f.delivered
 		}
 	}

@@ -33,7 +33,8 @@ func (u *Uplink) listen(now time.Time, s Sample, target float64) {
 	h := &u.household
 	offered, delivered := u.mean(2)
 	slowed, draining := u.rate < keepingUp*u.usual && u.rate > u.usual/5, keepingUp*delivered > offered
-	if h.signs = max(0, h.signs-1); slowed && !draining && s.Queue > u.calm+target {
+	stubborn := s.Queue > u.calm+2*target || (s.Queue > u.calm+target && u.trim > testTrim/5)
+	if h.signs = max(0, h.signs-1); slowed && stubborn && !draining {
 		h.signs += 2
 	}
 	if h.signs > spell {

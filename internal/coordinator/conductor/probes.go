@@ -14,7 +14,7 @@ import (
 
 const (
 	probeFor = 4 * time.Second
-	// A limit that no traffic has met for this long may have gone.
+	// A probe that taught nothing is repeated after this long.
 	staleAfter = 5 * time.Minute
 	// So many links at a time are probed for a second download, each through so many partners.
 	probesAtOnce = 3
@@ -88,7 +88,7 @@ func (s *stage) probeForRepairs(now time.Time, links links) {
 			rate = max(rate, links.up(seat.index).Proven)
 		}
 		matters := way == inbound || (seat.aggregates() && seat.State() > commit.Uploading)
-		unknown := (!link.Limited || link.Age > staleAfter) && link.Proven < rate && seat.probes[way].isWorthRepeating(now, link)
+		unknown := !link.Full && link.Proven < eagerPart*rate && seat.probes[way].isWorthRepeating(now, link)
 		mayBeBack := link.Cause == bandwidth.Fallen && !link.Full && i < len(s.outlook.Loads) && s.outlook.Loads[i] < s.outlook.End/2
 		if seat.isActive() && (mayBeBack || (hasTime && matters && unknown)) {
 			waiting = append(waiting, i)
