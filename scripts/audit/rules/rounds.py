@@ -139,12 +139,13 @@ def fewest_dropped(record):
 
 
 def settled_in(record, stage, step):
-    """Names the peers that a step can count on: not one that was just moved there, or whose old stage still had it."""
+    """Names the peers that a step can count on: not the revoked, the newly moved, or those whose old stage had them."""
     now, before = (record.placed(record.receipts[stage, at]["plan"], stage) for at in (step, step - 1))
     since = record.decided_at.get((stage, step - 2), 0)
     behind = [record.receipts.get(k) for k, at in record.decided_at.items() if at > since and k[0] != stage and k[1] < step]
     elsewhere = {peer for r in behind if r for peer in record.placed(r["plan"], r["stage"])}
-    return {record.names.get(peer, peer) for peer in now & before - elsewhere}
+    revoked = {bar["name"] for bar in record.entries["barred"] if bar["from"] < record.decided_at.get((stage, step), 0)}
+    return {record.names.get(peer, peer) for peer in now & before - elsewhere} - revoked
 
 
 def nobody_else_is_dropped(record):

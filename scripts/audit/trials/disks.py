@@ -3,7 +3,8 @@
 import contextlib
 import time
 
-from programs import wait_for
+from programs import Stuck, wait_for
+from settings import DEADLINE_S
 
 
 def keepers(call):
@@ -53,6 +54,8 @@ def damaged_results(s):
 
 
 def full_disks(s):
+    """They may cost their own peers a step, but not the others their time: retries earn none here."""
+    first = s.receipts(last=1)[0]["step"]
     for full in (s.trainers[3:5], s.trainers[2:]):
         with contextlib.ExitStack() as disks:
             for trainer in full:
@@ -60,6 +63,8 @@ def full_disks(s):
             for _ in range(4):
                 s.await_commit(s.others(*full))
         s.settle()
+    if slow := [r for r in s.receipts() if r["step"] > first and r["elapsed_s"] > DEADLINE_S]:
+        raise Stuck(f"step {slow[0]['step']} took {slow[0]['elapsed_s']} s in {slow[0]['attempt']} attempts")
 
 
 def stage_dies_after_a_commit(s):
