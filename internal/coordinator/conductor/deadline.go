@@ -20,17 +20,28 @@ const (
 	appealFor = 5500 * time.Millisecond
 )
 
-// allow gives a member the time for what the plan makes it send again or wait for. Chunks that it sends again have
-// the same time as the first did, so churn shelters no straggler. Only one that is on time can be kept waiting.
-func (s *stage) allow(now time.Time, seat *seat, again int, punctual bool) {
-	if !seat.isMember() || !seat.Known() {
-		return
+// allowTime keeps a punctual member from being late while its parts move or wait for an owner. Whatever delays them
+// is then the plan's doing: parts to send again, a dead owner, or the results that it serves.
+func (s *stage) allowTime(now time.Time) {
+	for _, seat := range s.seats {
+		times := s.outlook.Members[seat.index]
+		owed, held := 0, times.Arrives-times.Sent > commit.RoundTrips.Seconds()/2
+		for _, f := range s.flowsFrom(seat.index) {
+			owed, held = owed+f.partsLeft(), held || (f.partsLeft() > 0 && !s.canReceive(now, s.peers[f.to]))
+		}
+		if (held || owed != seat.owed) && s.isPunctual(seat) {
+			s.putOff(seat, now.Add(min(seconds(times.Arrives), s.deadline)+commit.RoundTrips))
+		}
+		seat.owed = owed
 	}
-	if punctual {
-		arrives := min(s.outlook.Members[seat.index].Arrives, s.deadline.Seconds())
-		s.putOff(seat, now.Add(seconds(arrives)+commit.RoundTrips))
-	}
-	s.putOff(seat, s.round.Due(seat.index).Add(seconds(s.bytes(again)/s.neededRate())))
+}
+
+// isPunctual reports whether a member's uplink, for all that is known, could send the vector once between its
+// hand-in and the deadline. So churn shelters no straggler.
+func (s *stage) isPunctual(seat *seat) bool {
+	up := s.up(seat)
+	takes := seconds(float64(s.layout.Bytes()) / max(up.Proven, up.Likely))
+	return seat.Known() && (!up.Limited || s.elapsed(seat.handedInAt)+takes <= s.deadline)
 }
 
 // putOff proposes that a member is not late before some time.
@@ -39,33 +50,6 @@ func (s *stage) putOff(seat *seat, until time.Time) {
 		seat.allowance = max(seat.allowance, s.elapsed(until)-s.deadline)
 		s.round.Propose(seat.index, s.terms(seat))
 	}
-}
-
-// punctual says, by seat, whether a member is on time with the parts for the owners that can take them.
-func (s *stage) punctual(now time.Time) []bool {
-	owed, punctual := make([]int, len(s.peers)), make([]bool, len(s.peers))
-	for _, f := range s.flows {
-		if s.canReceive(now, s.peers[f.to]) {
-			owed[f.from] += f.parts - f.partsSent
-		}
-	}
-	for i, seat := range s.peers {
-		left := max(0, s.round.Due(i).Sub(now)) + commit.RoundTrips/2
-		punctual[i] = seat.doomedAt.IsZero() && s.bytes(owed[i])/max(s.up(seat).Likely, s.neededRate()) <= left.Seconds()
-	}
-	return punctual
-}
-
-// heldUp says, by seat, whether a member's parts wait for something other than its own uplink.
-func (s *stage) heldUp(now time.Time) []bool {
-	held := make([]bool, len(s.peers))
-	for _, f := range s.flows {
-		held[f.from] = held[f.from] || (f.partsLeft() > 0 && !s.canReceive(now, s.peers[f.to]))
-	}
-	for i, m := range s.outlook.Members {
-		held[i] = held[i] || m.Arrives-m.Sent > commit.RoundTrips.Seconds()/2
-	}
-	return held
 }
 
 func (s *stage) hasTimeToMove(now time.Time) bool {
@@ -80,15 +64,10 @@ func (s *stage) reprieve(now time.Time) {
 	}
 }
 
-// keepTime sets each member's due time by the forecast, and proposes to drop those that cannot make theirs.
-func (s *stage) keepTime(now time.Time) {
-	punctual := s.punctual(now)
+// dropTheDoomed proposes to drop the members that cannot make their due times.
+func (s *stage) dropTheDoomed(now time.Time) {
 	var doomed []int
-	for i, held := range s.heldUp(now) {
-		seat := s.peers[i]
-		if held {
-			s.allow(now, seat, 0, punctual[i])
-		}
+	for i, seat := range s.seats {
 		if seat.isActive() && seat.Known() && s.isDoomed(now, seat) {
 			doomed = append(doomed, i)
 		}

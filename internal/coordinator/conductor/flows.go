@@ -95,7 +95,7 @@ func (s *stage) flowBetween(from, to int) *flow {
 
 // noteProgress takes in a report made under the current schedule.
 func (s *stage) noteProgress(now time.Time, seat *seat) {
-	p, first := seat.report().Progress, seat.progress == nil
+	p := seat.report().Progress
 	if p.ResultsMissing < seat.progress.GetResultsMissing() {
 		seat.download.advancedAt = now
 	}
@@ -114,7 +114,6 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 	if s.round.Report(seat.index, evidenceIn(p)); !seat.isMember() && !seat.guest {
 		return
 	}
-	again := 0
 	for _, f := range s.flowsFrom(seat.index) {
 		// Flows come in pairs, so this finds every one that ends here.
 		if back := f.back; back != nil {
@@ -128,21 +127,8 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 			}
 			back.missing, back.partsMissing = missing, int(r.GetPartsMissing())
 		}
-		sent := max(0, f.parts-int(reported[f.to].GetPartsUnsent()))
-		f.partsSent, again = sent, again+f.partsSent-sent
+		f.partsSent = max(0, f.parts-int(reported[f.to].GetPartsUnsent()))
 		f.resultsSent = max(0, f.results-int(reported[f.to].GetResultsUnsent()))
 		f.copies = int(reported[f.to].GetCopiesUnsent())
 	}
-	if first && again > 0 && s.started() && seat.Known() {
-		s.allow(now, seat, again, seat.doomedAt.IsZero()) // parts that a finished result had spared it, until the retry
-	}
-}
-
-// owedParts counts, by seat, the chunks of its own that have yet to arrive.
-func (s *stage) owedParts() []int {
-	owed := make([]int, len(s.peers))
-	for _, f := range s.flows {
-		owed[f.from] += f.partsLeft()
-	}
-	return owed
 }

@@ -84,18 +84,11 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 		return
 	}
 	s.changed = s.changed || moved || !slices.Equal(mirrors, s.mirrors)
-	if !s.started() {
-		s.route(now, layout)
+	lightened := s.outlook
+	if s.route(now, layout); !s.started() {
 		return
 	}
-	before, punctual, held := s.owedParts(), s.punctual(now), s.heldUp(now)
-	lightened := s.outlook
-	s.route(now, layout)
-	for i, owed := range s.owedParts() {
-		if again := max(0, owed-before[i]); again > 0 || held[i] {
-			s.allow(now, s.peers[i], again, punctual[i])
-		}
-	}
+	s.allowTime(now)
 	if moved {
 		s.log.Info("resliced", "stage", s.index, "step", s.step, "after", s.elapsed(now), "slices", len(owners),
 			"was_to_take", seconds(lightened.End), "takes", seconds(s.outlook.End))

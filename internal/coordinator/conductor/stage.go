@@ -152,9 +152,10 @@ func (s *stage) tick(now time.Time) {
 	if s.started() && (due || s.outlook.Members == nil) {
 		situation := s.situation(now)
 		s.outlook = situation.Forecast(situation.Layout)
-		s.keepTime(now)
+		s.dropTheDoomed(now)
 	}
 	if s.started() {
+		s.allowTime(now)
 		s.blameUploads(now)
 		s.blameDownloads(now)
 	}
