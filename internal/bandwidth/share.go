@@ -14,17 +14,6 @@ type Flow struct {
 	Most float64
 }
 
-// Seconds returns, for each link, how long its flows need at least.
-func Seconds(capacities []float64, flows []Flow) []float64 {
-	seconds := make([]float64, len(capacities))
-	for _, flow := range flows {
-		for _, link := range flow.Links {
-			seconds[link] += flow.Bytes / capacities[link]
-		}
-	}
-	return seconds
-}
-
 // crossing lists, for each link, the flows that cross it.
 func crossing(links, flows int, linksOf func(flow int) []int) [][]int {
 	counts, total := make([]int, links), 0

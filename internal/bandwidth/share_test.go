@@ -51,7 +51,13 @@ func TestShareFillsLinksWithoutOverflowing(t *testing.T) {
 func TestShareEndsTheLastFlowAsEarlyAsPossible(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		capacities, flows := drawFlows(t)
-		earliest, last := slices.Max(bandwidth.Seconds(capacities, flows)), 0.0
+		seconds := make([]float64, len(capacities))
+		for _, flow := range flows {
+			for _, link := range flow.Links {
+				seconds[link] += flow.Bytes / capacities[link]
+			}
+		}
+		earliest, last := slices.Max(seconds), 0.0
 		for i, rate := range bandwidth.Share(capacities, flows) {
 			if flow := flows[i]; flow.Bytes > 0 {
 				earliest, last = max(earliest, flow.Bytes/flow.Most), max(last, flow.Bytes/rate)

@@ -33,6 +33,7 @@ type Forecast struct {
 
 	round  Round
 	layout Layout
+	flows  []Flow
 }
 
 // Forecast says how the round would go on under a layout.
@@ -44,7 +45,7 @@ func (r Round) Forecast(layout Layout) Forecast {
 		return f
 	}
 	flows = slices.DeleteFunc(flows, func(f Flow) bool { return f.To != Nobody && r.Peers[f.To].Gone })
-	f := Forecast{round: r, layout: layout, Members: make([]Times, len(r.Peers))}
+	f := Forecast{round: r, layout: layout, flows: flows, Members: make([]Times, len(r.Peers))}
 	parts := r.times(flows, func(f *Flow) float64 { return f.Parts.Left })
 	f.Loads = r.times(flows, func(f *Flow) float64 { return f.Parts.Left + f.Replies.Left })
 	f.Repeats = r.times(flows, func(f *Flow) float64 { return f.Replies.All })
@@ -59,6 +60,20 @@ func (r Round) Forecast(layout Layout) Forecast {
 
 // Floor is when the round would end if its owners' links were boundless.
 func (f *Forecast) Floor() float64 { return f.round.Forecast(f.layout.Unowned()).End }
+
+// Busy is how long the links that the round waits for need for what is left, and for all of it from the start.
+func (f *Forecast) Busy() (rest, all float64) {
+	r := &f.round
+	whole := r.times(f.flows, func(f *Flow) float64 { return f.Parts.All + f.Replies.All })
+	var room [MostCrossed]int
+	for _, flow := range f.flows {
+		if flow.Parts.All > 0 || !r.Peers[flow.To].Lagging {
+			links := r.Crossed(&room, flow.From, flow.To)
+			rest, all = max(rest, slowest(links, f.Loads)), max(all, slowest(links, whole))
+		}
+	}
+	return rest, all
+}
 
 // times is how long each link needs for some bytes of the flows that cross it.
 func (r *Round) times(flows []Flow, bytes func(*Flow) float64) []float64 {

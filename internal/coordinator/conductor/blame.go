@@ -60,10 +60,7 @@ func (s *stage) blameUploads(now time.Time) {
 	}
 }
 
-// isLateByItself reports whether a member handed in too late for its uplink, or is quiet or has just been.
+// isLateByItself reports whether a member is not punctual, or is quiet or has just been.
 func (s *stage) isLateByItself(now time.Time, member *seat) bool {
-	takes := seconds(float64(s.layout.Bytes()) / s.up(member).Likely)
-	setOutAt := s.elapsed(member.handedInAt)
-	return member.IsQuiet(now) || now.Sub(member.backAt) < commit.SilentAfter || takes > s.deadline ||
-		setOutAt > max(s.deadline-takes-commit.RoundTrips, s.deadline/10)
+	return !s.isPunctual(member) || member.IsQuiet(now) || now.Sub(member.backAt) < commit.SilentAfter
 }

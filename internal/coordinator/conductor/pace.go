@@ -3,7 +3,6 @@ package conductor
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
@@ -42,7 +41,7 @@ func (s *stage) setPace(now time.Time) {
 	s.appointKeepers(now)
 	links := s.links()
 	demand := s.demand(now, links, s.flows)
-	s.forecast(now, links, demand)
+	s.timeFlows(now, links)
 	pacing, flows := s.setRates(now, links, demand)
 	s.writePaces(now, flows, pacing.ceilings(flows))
 	for _, seat := range s.peers {
@@ -52,35 +51,25 @@ func (s *stage) setPace(now time.Time) {
 	}
 }
 
-// forecast works out how long the uploads and the rest of the step take, the whole of it, and a second download.
-func (s *stage) forecast(now time.Time, links links, demand []bandwidth.Flow) {
-	flows, capacities := slices.Clone(demand), slices.Clone(links.Rates)
+// timeFlows notes how long the flows take that can move: nothing is paced by a cut, or by a peer that nobody hears.
+func (s *stage) timeFlows(now time.Time, links links) {
+	round := s.situation(now).Round
 	for i, link := range links.all {
 		if link.Limited {
-			capacities[i] = max(link.Likely, link.Pace) // or no trial would ever be put to the test
+			round.Rates[i] = max(link.Likely, link.Pace) // or no trial would ever be put to the test
 		}
+		round.Rates[i] = cmp.Or(round.Rates[i], boundless)
 	}
-	for _, seat := range s.peers {
-		if s.isHopeless(links.down(seat.index)) && !s.owns(seat) {
-			capacities[forecast.Downlink(seat.index)] = boundless // nobody waits for it
-		}
+	for i, seat := range s.peers {
 		if seat.gone != nil || seat.IsUnheard(now) {
-			capacities[forecast.Uplink(seat.index)], capacities[forecast.Downlink(seat.index)] = boundless, boundless // it moves nothing
+			round.Rates[forecast.Uplink(i)], round.Rates[forecast.Downlink(i)], round.Peers[i].Gone = boundless, boundless, false
 		}
 	}
-	for _, link := range links.Paths {
-		capacities[link] = cmp.Or(capacities[link], boundless) // nothing waits for a cut
-	}
-	takes := func(bytes func(i int) float64) float64 {
-		for i := range flows {
-			flows[i].Bytes = bytes(i)
-		}
-		return max(slices.Max(bandwidth.Seconds(capacities, flows)), paceEvery.Seconds())
-	}
-	s.uploadsTake = seconds(takes(func(i int) float64 { return min(demand[i].Bytes, s.bytes(s.flows[i].partsLeft())) }))
-	s.restTakes = seconds(takes(func(i int) float64 { return demand[i].Bytes }))
-	s.seconds = takes(func(i int) float64 { return s.bytes(s.flows[i].size()) })
-	s.repairTakes = seconds(takes(func(i int) float64 { return s.bytes(s.flows[i].results) }))
+	round.Busy = nil
+	f := round.Forecast(round.Layout)
+	rest, all := f.Busy()
+	s.restTakes, s.seconds = max(seconds(rest), paceEvery), max(all, paceEvery.Seconds())
+	s.uploadsTake, s.repairTakes = max(seconds(f.Uploaded), paceEvery), seconds(f.Again)
 }
 
 func (s *stage) writePaces(now time.Time, flows []*flow, ceilings []float64) {
