@@ -13,6 +13,9 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Membership closes once](47-membership-closes-once.md)
 - [What must outlive a leader](55-the-round-record.md)
 - [Sealing the commit core, and what storms cost](57-sealing-the-commit-core.md)
+- [One forecast](61-one-forecast.md)
+- [One planner in place of the rules](62-one-planner.md)
+- [Any peer may own](63-any-peer-may-own.md)
 - [Mirrors, or sending again](48-mirrors.md)
 - [The last download](49-the-last-download.md)
 - [Paced from the plan, or driven by credits](31-plan-or-credits.md)

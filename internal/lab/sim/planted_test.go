@@ -285,6 +285,22 @@ func TestPlantedTieBugs(t *testing.T) {
 	plantAll(t, plantedTieBugs, Ties, "^TestTieSeeds$")
 }
 
+var plantedGuestBugs = []plantedBug{
+	{"a stage never borrows an owner", []edit{
+		{"../coordinator/conductor/guests.go", "helped.Beats(alone) && ", "helped.Beats(alone) && false && "},
+	}},
+	{"a guest that is gone keeps its slices", []edit{
+		{"../coordinator/conductor/seat.go", "(s.guest || s.isMember()) && s.gone == nil", "s.guest || s.isActive()"},
+	}},
+	{"nobody relays a fetch", []edit{
+		{"member/relay.go", "way := m.WayTo(holder)", "way := holder"},
+	}},
+}
+
+func TestPlantedGuestBugs(t *testing.T) {
+	plantAll(t, plantedGuestBugs, Guests, "^TestGuestSeeds$")
+}
+
 func TestPlantedBeginningBugs(t *testing.T) {
 	plantAll(t, plantedBeginningBugs, Beginning, "^TestBeginningSeeds$")
 }
