@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 func (p *peer) wake() { p.pumpIn(0) }
@@ -24,19 +25,13 @@ func (p *peer) pump() {
 	now := p.clock()
 	for p.member.Work() {
 	}
-	for _, to := range p.member.Fetchers() {
-		for p.canSend(to) {
-			f, ok := p.member.NextKept(to, nil)
-			if !ok {
-				break
-			}
-			p.transmit(to, f)
-		}
+	next := func() (*pacing.Flow, time.Time) {
+		p.sender.Serve(now, p.member.Fetchers())
+		return p.sender.Next(now, func(f *pacing.Flow) bool { return (f.Fetch || p.member.Owes(f.To)) && p.canSend(f.To) })
 	}
-	able := func(f *pacing.Flow) bool { return p.member.Owes(f.To) && p.canSend(f.To) }
-	flow, wake := p.sender.Next(now, able)
-	for ; flow != nil; flow, wake = p.sender.Next(now, able) {
-		if f, ok := p.member.Next(now, flow.To, nil); ok {
+	flow, wake := next()
+	for ; flow != nil; flow, wake = next() {
+		if f, ok := p.nextFrame(now, flow); ok {
 			// Only the payload is charged to the flow, as a real frame's head is next to nothing beside it.
 			p.sender.Sent(now, flow, len(f.Payload))
 			p.sender.Charge(now, float64(len(f.AppendHead(nil))))
@@ -50,4 +45,11 @@ func (p *peer) pump() {
 	if !wake.IsZero() {
 		p.pumpIn(wake.Sub(now))
 	}
+}
+
+func (p *peer) nextFrame(now time.Time, flow *pacing.Flow) (wire.Frame, bool) {
+	if flow.Fetch {
+		return p.member.NextKept(flow.To, nil)
+	}
+	return p.member.Next(now, flow.To, nil)
 }
