@@ -229,10 +229,10 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 		}
 	}
 	s.ballot.note(seat, h)
-	at := now.Add(-time.Duration(h.AgeMs) * time.Millisecond)
-	seat.handedInAt = latest(at, s.openedAt) // neither a trainer that runs ahead nor a time without a conductor counts
+	seat.handedInAt = now.Add(-time.Duration(h.AgeMs) * time.Millisecond)
 	if seat.isMember() && !s.started() {
-		s.start(now, latest(seat.handedInAt, now.Add(-s.deadline/2))) // if the news was long in coming, that is not the others' fault
+		// Neither a trainer that runs ahead nor a time without a conductor counts, nor news that was long in coming.
+		s.start(now, latest(seat.handedInAt, s.openedAt, now.Add(-s.deadline/2)))
 	}
 }
 
