@@ -25,16 +25,24 @@ type relayed struct {
 // Relay names, by holder, the peers through which those of other stages are to be asked.
 func (m *Member) Relay(through map[uint64]uint64) { m.through = through }
 
-// WayTo is a holder itself if the two can connect, and otherwise the relay.
+// WayTo is a holder itself if the two can connect, and otherwise the relay. A peer that has just been moved may still
+// want a result of its former stage.
 func (m *Member) WayTo(holder uint64) uint64 {
-	if s := m.step; s != nil && s.Seats[s.me].Address == "" {
-		if seat, seated := s.Seat(holder); seated && s.Seats[seat].Address == "" {
-			if owner, ok := allreduce.LargestOwner(s.Owners[s.GroupOf(seat)], s.GroupOf(seat)); ok {
-				return s.Seats[owner].Id
-			}
+	return cmp.Or(m.relayIn(m.Schedule(), holder), m.through[holder], m.relayIn(m.former, holder), holder)
+}
+
+// relayIn is an owner that a schedule has the holder dial, if neither the holder nor this peer can be dialled, or 0.
+func (m *Member) relayIn(s *allreduce.Schedule, holder uint64) uint64 {
+	if s == nil {
+		return 0
+	}
+	me, _ := s.Seat(m.id)
+	if seat, seated := s.Seat(holder); seated && s.Seats[seat].Address == "" && s.Seats[me].Address == "" {
+		if owner, ok := allreduce.LargestOwner(s.Owners[s.GroupOf(seat)], s.GroupOf(seat)); ok {
+			return s.Seats[owner].Id
 		}
 	}
-	return cmp.Or(m.through[holder], holder)
+	return 0
 }
 
 func (m *Member) want(holder uint64, f wire.Frame) {
