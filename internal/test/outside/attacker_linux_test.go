@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -83,7 +84,8 @@ func (s *siege) forge(kind wire.Kind, step, name uint64, weight float64, value f
 const dataFrame, pingFrame, pongFrame = 0, 1, 2
 
 func header(kind byte, size int) []byte {
-	return binary.LittleEndian.AppendUint64(nil, uint64(kind)|uint64(size)<<8)
+	const noEcho = math.MaxUint32
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, uint64(kind)|uint64(size)<<8), noEcho)
 }
 
 func onLane(f wire.Frame) []byte {
@@ -117,7 +119,7 @@ func (s *siege) lane(to *volunteer, as *identity.Credentials) *tls.Conn {
 // deliver reports whether the other end has taken all the frames, as it shows by answering a ping after them.
 func deliver(lane net.Conn, frames []byte) bool {
 	_, err := lane.Write(append(frames, header(pingFrame, 0)...))
-	for head := make([]byte, 8); err == nil; {
+	for head := make([]byte, len(header(0, 0))); err == nil; {
 		if _, err = io.ReadFull(lane, head); err == nil && head[0] == pongFrame {
 			return true
 		} else if err == nil {
