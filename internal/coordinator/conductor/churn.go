@@ -23,7 +23,11 @@ func (c *churn) hazard() float64 {
 }
 
 // fatality is the chance that a peer which has fallen silent is dead. Until more is known, four in five are.
-func (c *churn) fatality() float64 { return (c.deaths + 4) / (c.deaths + c.hiccups + 5) }
+// One that has lately come back from a silence is taken to have them at that rate.
+func (c *churn) fatality(now time.Time, v *volunteer) float64 {
+	usual := (c.deaths + 4) / (c.deaths + c.hiccups + 5)
+	return min(usual, c.hazard()/(c.hazard()+1/now.Sub(v.hiccupAt).Seconds()))
+}
 
 // watch counts how each of a peer's silences ends.
 func (c *churn) watch(now time.Time, v *volunteer) {
@@ -36,7 +40,7 @@ func (c *churn) watch(now time.Time, v *volunteer) {
 		v.health = max(was, doubtful)
 	default:
 		if v.health = alive; was == doubtful {
-			c.hiccups++
+			c.hiccups, v.hiccupAt = c.hiccups+1, now
 		}
 	}
 }

@@ -157,6 +157,8 @@ func (s *seat) hasNamed(h *pb.HandIn) bool {
 func (b *ballot) verdict(seat *seat) *pb.Drop {
 	sketch := b.sketches[seat]
 	switch {
+	case seat.revoked: // and so it had no vote
+		return seat.silence(seat.ReportedAt)
 	case sketch == nil && seat.Weight() == 0:
 		return nil
 	case sketch == nil && seat.hasNamed(seat.handIn()):

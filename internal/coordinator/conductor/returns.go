@@ -42,8 +42,8 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 		return s.canMeetDeadline(seat) && !seat.IsQuiet(now) && seat.cuts == 0
 	case seat.hadHiccup() || s.awaitsReturn(now, seat):
 		return true
-	case reason == pb.Drop_REASON_CUT_OFF || (reason == pb.Drop_REASON_TOO_SLOW && seat.wasDroppedInRound()):
-		return false // it must appeal
+	case reason == pb.Drop_REASON_CUT_OFF || ((reason == pb.Drop_REASON_TOO_SLOW || reason == pb.Drop_REASON_DISK_FULL) && seat.wasDroppedInRound()):
+		return false // nothing has shown that the cause is gone
 	}
 	// One that handed in for the last step just before this one began is heard of a moment too late.
 	announced := reason == pb.Drop_REASON_NO_HAND_IN && seat.last.GetMiss().GetStep()+1 == s.step

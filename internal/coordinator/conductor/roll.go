@@ -97,7 +97,7 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 func (s *stage) presumesGone(now time.Time, seat *seat) bool {
 	switch unheard := seat.Unheard(now); {
 	case !seat.presumed && unheard > presumeAfter && s.started() && (seat.isMember() || seat.guest) && s.isDue(now) &&
-		s.situation(now).Presumes(seat.index, s.churn.fatality(), (commit.SilentAfter-unheard).Seconds()):
+		s.situation(now).Presumes(seat.index, s.churn.fatality(now, seat.volunteer), (commit.SilentAfter-unheard).Seconds()):
 		seat.presumed, seat.presumedAt = true, now
 	case seat.presumed && (seat.isMember() || seat.guest) && seat.ReportedAt.After(seat.presumedAt):
 		seat.presumed = false

@@ -30,6 +30,7 @@ type volunteer struct {
 
 	commit.Detector
 	health    health
+	hiccupAt  time.Time // when it last came back from a silence that might have been a death
 	backAt    time.Time // when its last quiet spell ended
 	behindAt  time.Time // since when it has reported one and the same old schedule; zero if it does not
 	orderedAt time.Time
