@@ -34,7 +34,7 @@ var plantedBugs = []struct{ name, file, sound, buggy, breaks string }{
 	{"a guest may be admitted", "proposals.go", " || i >= r.seats", "", "no right to count"},
 	{"a revoked peer may be admitted", "proposals.go", " || p.revoked", "", "no right to count"},
 	{"a rejected hand-in may be admitted", "proposals.go", " || p.rejected", "", "no right to count"},
-	{"the close shelters an invalid hand-in", "evidence.go", "p.state != Dropped {", "p.state != Dropped && !r.fixed {", "a retry does not go|in spite of a finding"},
+	{"the close shelters an invalid hand-in", "evidence.go", "p.state != Dropped {", "p.state != Dropped && !r.fixed {", "in spite of a finding|the membership closes"},
 	{"a finding about a later hand-in drops the first", "evidence.go", "handIn != p.Contribution", "!p.Known()", "not in the round"},
 	{"what a revoked guest has reduced is kept", "evidence.go", " || p.served", "", "a retry does not go"},
 	{"a guest's disk counts", "decide.go", "p.state != Dropped && p.presence != Gone && p.report", "p.presence != Gone && p.report", "on only"},

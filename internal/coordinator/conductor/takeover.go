@@ -138,21 +138,17 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 	handover := commit.Handover{Attempt: schedule.Attempt, Closed: closed}
 	for i, seat := range s.seats {
 		was := schedule.Seats[i]
-		named := was
-		if record != nil && record.Schedule.Seats[i].HandIn != 0 {
-			named = record.Schedule.Seats[i]
-		}
 		if agreeing.Has(i) {
 			s.ballot.inherit(seat, record.Sketch)
 		}
-		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, named.Norm
+		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, was.Norm
 		// The last conductor may only have presumed it gone.
 		seat.presumed, seat.presumedAt = was.Drop.GetReason() == pb.Drop_REASON_SILENT, s.bornAt
 		if was.Drop.GetReason() == pb.Drop_REASON_DIVERGED { // the sketches that showed it may not be heard again
 			seat.rejected = was.Drop
 		}
 		handover.Seats = append(handover.Seats, commit.Inherited{
-			Contribution: allreduce.Contribution{HandIn: named.HandIn, Weight: named.Weight}, Dropped: was.Drop != nil, Rejected: seat.rejected != nil,
+			Contribution: allreduce.Contribution{HandIn: was.HandIn, Weight: was.Weight}, Dropped: was.Drop != nil, Rejected: seat.rejected != nil,
 		})
 		seat.absent = was.Drop.GetReason() == pb.Drop_REASON_NO_HAND_IN
 		seat.quarantined = was.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW

@@ -82,7 +82,7 @@ var plantedBugs = []plantedBug{
 		{"../coordinator/conductor/takeover.go", "if newest != nil {\n\t\ts.adopt(", "if false {\n\t\ts.adopt("},
 	}},
 	{"a new conductor forgets the recorded hand-ins", []edit{
-		{"../coordinator/conductor/takeover.go", "named = record.Schedule.Seats[i]", "named = was"},
+		{"../coordinator/conductor/takeover.go", "\tconsider(s.legacy.membership.GetSchedule())\n", ""},
 	}},
 	{"a peer of zero throughput owns slices", []edit{
 		{"../coordinator/conductor/volunteer.go", "*v.hello.Declared > 0", "*v.hello.Declared >= 0"},
