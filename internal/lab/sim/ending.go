@@ -61,13 +61,20 @@ func (p *peer) leave() {
 }
 
 // checkLastStep holds that the archive has the undamaged state of every stage that took the last step.
+// If the faults had destroyed that, and the stage has rolled back since, it must have the state that took its place.
 func (j *judge) checkLastStep(stages []uint32) {
 	j.w.tally.Endings++
 	for _, stage := range stages {
+		last := j.w.round
+		for _, rollback := range j.w.ledger.receipt(int(stage), j.w.ledger.openStep(int(stage))-1).GetRollbacks() {
+			if rollback.ToStep < j.w.round {
+				last = max(last, rollback.AtStep)
+			}
+		}
 		if !slices.ContainsFunc(j.w.archive.files, func(f *file) bool {
-			return !f.removed && f.synced != nil && f.snapshot != nil && f.snapshot.Stage == stage && f.step == j.w.round && !f.isDamaged()
+			return !f.removed && f.synced != nil && f.snapshot != nil && f.snapshot.Stage == stage && f.step == last && !f.isDamaged()
 		}) {
-			j.violate(stateKept, "the run has ended with step %d, and the archive lacks that state of stage %d", j.w.round, stage)
+			j.violate(stateKept, "the run has ended with step %d, and the archive lacks that state of stage %d", last, stage)
 		}
 	}
 }
