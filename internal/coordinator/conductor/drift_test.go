@@ -20,3 +20,15 @@ func TestAPartyToATieIsRefusedThoughItWasOutAlready(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+// A plan may have moved one of its parties away, and in a pipeline no stage goes on until that one is back.
+func TestATieCallsForASurvey(t *testing.T) {
+	s := newScript(t, fastLink, fastLink)
+	s.play(5*time.Second, waiting)
+	s.Survey(s.now)
+	s.now = s.now.Add(time.Second)
+	s.Stored(s.now, &pb.Receipt{Step: 1, Plan: 1, Aborted: "tied", Tie: drift.Tie{{Id: 1}, {Id: 2}}})
+	if first, second := s.Survey(s.now), s.Survey(s.now.Add(time.Second)); first == nil || second != nil {
+		t.Errorf("the surveys are %v and %v, want only one", first, second)
+	}
+}

@@ -71,7 +71,8 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	trial := !changed && !c.settled && !c.hasBegun() && !slices.ContainsFunc(c.stages, func(s *stage) bool {
 		return len(s.seats) > 0 && !s.isRehearsed()
 	})
-	routine := c.hasBegun() && now.Sub(c.surveyedAt) > surveyEvery && now.Sub(c.bornAt) > commit.SilentAfter
+	isNewlyTied := func(s *stage) bool { return len(s.last.GetTie()) > 0 && s.openedAt.After(c.surveyedAt) }
+	routine := c.hasBegun() && (now.Sub(c.surveyedAt) > surveyEvery || slices.ContainsFunc(c.stages, isNewlyTied)) && now.Sub(c.bornAt) > commit.SilentAfter
 	// A newcomer may be placed before it has timed every coordinator, and a rehearsal finds no port of a wrong site.
 	sighted = sighted && !c.hasBegun()
 	if len(present) == 0 || (!changed && !trial && !routine && !sighted) {
