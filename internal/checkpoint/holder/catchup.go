@@ -62,11 +62,12 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	if h.advice == nil {
 		return Leg{}, nil
 	}
-	if whole := h.fetching; whole != nil && whole.Result() != nil {
+	standing := h.Standing(now)
+	advice := h.heededAdvice(now, standing.Stuck)
+	if whole := h.wholeFetch(); whole != nil && mayKeep(whole, advice) {
 		h.fetching = nil
 		return Leg{Move: Seal, Snapshot: whole}, nil
 	}
-	standing := h.Standing(now)
 	if leg, due, err := h.refresh(now, at); due {
 		return leg, err
 	}
@@ -74,7 +75,7 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	if h.isOutdated(at, h.trainerStart) {
 		standing.Trainer = nil
 	}
-	way, goal := checkpoint.Cheapest(standing, h.lastResort.withhold(now, h.advice)), h.advice.Goal
+	way, goal := checkpoint.Cheapest(standing, advice), h.advice.Goal
 	if way.Start == checkpoint.Trainer {
 		h.goalOrigin().found()
 	}
@@ -99,6 +100,14 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 		return Leg{Move: Train, Save: h.advice.SaveWanted && !isSaved && way.Step > 0}, nil
 	}
 	return Leg{}, nil
+}
+
+// wholeFetch returns the snapshot that is being fetched, if all of it has arrived.
+func (h *Holder) wholeFetch() *Snapshot {
+	if h.fetching == nil || h.fetching.Result() == nil {
+		return nil
+	}
+	return h.fetching
 }
 
 func (h *Holder) abandonFetch() {

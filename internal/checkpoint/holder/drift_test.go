@@ -51,3 +51,21 @@ func TestASourceIsDoubtedOnlyWhileThereIsAnotherWay(t *testing.T) {
 		}
 	}
 }
+
+func TestALastResortIsNotTakenBeforeItsHolderWasAskedForTheResult(t *testing.T) {
+	began := time.Unix(1e9, 0)
+	h := New(began, member.New(1, 1, unanswered{}), 1, unanswered{})
+	offered := save(h, 2, sketchOf(1))
+	h.saved = nil
+	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 2}, Sources: []*pb.Source{{Snapshot: offered.Snapshot}}}})
+	if len(h.heededAdvice(began, false).Sources) > 0 || len(h.heededAdvice(began, true).Sources) == 0 {
+		t.Error("it is fetched by a peer that is not stuck, or not by one that is")
+	}
+	arrived := began.Add(time.Minute)
+	h.fetching = offered
+	for _, after := range []time.Duration{0, member.StuckAfter, member.StuckAfter + time.Second} {
+		if kept := mayKeep(offered, h.heededAdvice(arrived.Add(after), true)); kept != (after > member.StuckAfter) {
+			t.Errorf("%v after it has arrived, kept is %v", after, kept)
+		}
+	}
+}
