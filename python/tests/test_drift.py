@@ -86,16 +86,30 @@ def tie(swarm_of, together, faulty):
     return swarm, optimizers.pop(faulty), optimizers.pop()
 
 
+def note_weights(optimizer):
+    """Returns a dictionary that will have, by step, the weights on which its gradient was computed."""
+    by_step = {}
+
+    def note(model, _):
+        by_step[optimizer.steps + 1] = parameters_to_vector(model.parameters()).detach()
+
+    optimizer.part.module.register_forward_pre_hook(note)
+    return by_step
+
+
 @pytest.mark.parametrize("seat", [0, 1])
 def test_a_tie_that_recurs_waits_for_a_third_replica(swarm_of, together, seat):
     swarm, faulty, sound = tie(swarm_of, together, seat)
     agreed = train(sound, 6)
     third = wrap(swarm.add_peer("cy"))
     assert torch.equal(train(third, 6), agreed)
+    faulty_weights, true_weights = note_weights(faulty), note_weights(sound)
     _, second, third = together(train, [faulty, sound, third], [11] * 3)
     assert torch.equal(second, third)
     assert not torch.equal(second, agreed)
-    assert ("ada", "ben")[seat] not in [member.name for receipt in swarm.receipts()[3:] for member in receipt.members]
+    for receipt in swarm.receipts()[3:]:
+        if ("ada", "ben")[seat] in [member.name for member in receipt.members]:  # it has just loaded the stage's state
+            assert torch.equal(faulty_weights[receipt.step], true_weights[receipt.step])
 
 
 def test_only_the_organiser_ends_a_tie_that_one_side_has_left(swarm_of, together, caplog):
