@@ -118,3 +118,31 @@ func TestAStageThatLostItsOwnersGetsOne(t *testing.T) {
 		t.Error(flaws)
 	}
 }
+
+func TestNobodyIsSentToAStageThatIsOutOfStepUnlessItHasNoPeers(t *testing.T) {
+	swarm := alike(7, 100, 100)
+	for i := range swarm.Peers {
+		swarm.Peers[i].Reachable = i < 2 || i == 6
+	}
+	ownerless, empty := Plan{Stages: [][][]uint64{{{0, 1, 2, 3}}, {{4, 5}}}}, Plan{Stages: [][][]uint64{{{0, 1, 2, 3, 4, 5, 6}}, nil}}
+	for _, c := range []struct {
+		plan            Plan
+		steps           []uint64
+		wantMore, joins bool
+	}{
+		{ownerless, []uint64{50, 49}, true, false},
+		{ownerless, []uint64{50, 45}, false, false},
+		{ownerless, []uint64{45, 50}, false, false},
+		{ownerless, []uint64{50, 45}, true, true},
+		{ownerless, []uint64{10, 50}, true, true},
+		{ownerless, []uint64{50, 10}, false, true},
+		{empty, []uint64{50, 10}, true, true},
+	} {
+		present := swarm.Filter(func(p Peer) bool { return p.ID < 6 || c.joins })
+		present.Steps = c.steps
+		next := must(Replan(c.plan, present, averaging(2), 1))
+		if more := len(slices.Concat(next.Stages[1]...)) > len(slices.Concat(c.plan.Stages[1]...)); more != c.wantMore {
+			t.Errorf("at steps %v, %v becomes %v", c.steps, c.plan, next)
+		}
+	}
+}

@@ -39,11 +39,13 @@ type Swarm struct {
 	Path  func(from, to int) float64 // the cap on one peer's flow to another, in bytes a second; 0: none
 	// Holders has, by ID, the stage whose state a peer has on disk. If it is nil, all that serve hold their own.
 	Holders map[uint64]int
+	// Steps has the step that each stage has reached. If it is nil, they are all at the same.
+	Steps []uint64
 }
 
 // Filter returns the swarm of those peers that keep accepts.
 func (s Swarm) Filter(keep func(Peer) bool) Swarm {
-	kept := Swarm{Ports: s.Ports, Holders: s.Holders}
+	kept := Swarm{Ports: s.Ports, Holders: s.Holders, Steps: s.Steps}
 	var was []int
 	for i, p := range s.Peers {
 		if keep(p) {

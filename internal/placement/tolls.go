@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/commonweal/swarmweave/internal/placement/search"
 )
 
@@ -13,11 +15,15 @@ const (
 	paybackSteps = 20
 	// movesPerPeer caps the moves of one replan.
 	movesPerPeer = 0.05
+	// inStep is how many steps two stages may be apart for a peer to move between them.
+	inStep = 2
 
 	// Risking a stage's weights is worse than any other flaw. Their second site is given up only to mend a stage
 	// that cannot work, as no step ends without it.
 	lastCopyFlaw   = brokenFlaw << 10
 	secondCopyFlaw = brokenFlaw / 2
+	// A stage without an owner can borrow one, so even that is no reason to send it a peer that is out of step.
+	outOfStepFlaw = brokenFlaw * 2
 )
 
 // tolled adds the price and the limits of moving to an objective.
@@ -26,6 +32,7 @@ type tolled struct {
 	m         *model
 	home      []int       // each peer's stage in the previous plan
 	holders   []siteCount // of each stage's weights
+	served    []bool      // by stage: a peer of the previous plan is left to serve it
 	mostMoves int
 }
 
@@ -38,11 +45,14 @@ type tolledLoad struct {
 }
 
 func (m *model) tolled(objective search.Objective[load], home []int) search.Objective[tolledLoad] {
-	t := tolled{Objective: objective, m: m, home: home, holders: make([]siteCount, m.work.Stages)}
+	t := tolled{Objective: objective, m: m, home: home, holders: make([]siteCount, m.work.Stages), served: make([]bool, m.work.Stages)}
 	survivors := 0
 	for i, stage := range home {
-		survivors += count(stage != joiner)
-		if stage != joiner && m.holds(&m.peers[i], stage) {
+		if stage == joiner {
+			continue
+		}
+		survivors++
+		if t.served[stage] = t.served[stage] || m.peers[i].serves; m.holds(&m.peers[i], stage) {
 			t.holders[stage].add(m.peers[i].Site)
 		}
 	}
@@ -65,6 +75,7 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 	var staying siteCount
 	for _, i := range peers {
 		p := &t.m.peers[i]
+		l.flaws += outOfStepFlaw * count(t.served[position] && t.m.isOutOfStep(t.home[i], position))
 		switch {
 		case t.home[i] == position && t.m.holds(p, position):
 			staying.add(p.Site)
@@ -78,6 +89,20 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 		l.flaws += secondCopyFlaw*lost + lastCopyFlaw*count(staying.upToTwo == 0)
 	}
 	return l
+}
+
+// isOutOfStep reports whether a peer would be long in coming to a stage. A plan begins at one step in all stages, beyond
+// the foremost, so a peer that moves waits for its new stage, or is waited for, until both have got there. A joiner
+// gives nothing up by waiting, and so may wait for longer.
+func (m *model) isOutOfStep(home, stage int) bool {
+	switch steps := m.swarm.Steps; {
+	case steps == nil:
+		return false
+	case home == joiner:
+		return slices.Max(steps)-steps[stage] > paybackSteps
+	default:
+		return max(steps[home], steps[stage])-min(steps[home], steps[stage]) > inStep
+	}
 }
 
 // fetchS is the time that a stage loses while a newcomer fetches its state. Nobody waits for the newcomer, so

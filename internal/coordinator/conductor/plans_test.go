@@ -61,3 +61,39 @@ func TestANewcomerTakesThePlaceOfAPeerThatHasLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerOwnsNothingInAStageThatItDoesNotFollowYet(t *testing.T) {
+	const mover, stayer = 2, 3
+	for _, behind := range []uint64{1, 20} {
+		now := time.Unix(1e9, 0)
+		stage := func(ids ...uint64) *pb.Plan_Stage { return &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: ids}}} }
+		c := conductor.New(now, conductor.Config{
+			Settings:    &pb.Settings{Values: 100 * vector.ChunkValues, Stages: 2, GroupMin: 16, GroupMax: 64, DeadlineMs: 120_000},
+			ChunkValues: vector.ChunkValues, Epoch: 1, Log: slog.New(slog.DiscardHandler),
+			Plans: []*pb.Plan{
+				{Version: 1, FirstStep: 1, Stages: []*pb.Plan_Stage{stage(1, mover), stage(stayer, 4)}},
+				{Version: 2, FirstStep: 50, Stages: []*pb.Plan_Stage{stage(1), stage(mover, stayer, 4)}},
+			},
+			LastReceipts: []*pb.Receipt{{Step: 49 - behind}, {Stage: 1, Step: 49}},
+		})
+		var schedule *pb.Schedule
+		for number := range uint64(20) {
+			now = now.Add(100 * time.Millisecond)
+			for i := range uint64(4) {
+				c.Hear(now, conductor.Arrival{ID: i + 1, Report: &pb.Report{Life: 1, Number: number + 1, Address: "open:7400", Hello: &pb.Hello{}, HasTrainer: true}})
+			}
+			c.Tick(now)
+			for _, d := range c.Drain().Orders {
+				if d.To == stayer && d.Order.Schedule != nil {
+					schedule = d.Order.Schedule
+				}
+			}
+		}
+		if len(schedule.GetSlices()) == 0 || slices.ContainsFunc(schedule.Slices, func(s *pb.Slice) bool { return s.Owner == mover }) {
+			t.Fatalf("%d steps behind: the slices are %v", behind, schedule.GetSlices())
+		}
+		if isAwaited := schedule.Seats[0].Drop == nil; isAwaited != (behind == 1) {
+			t.Errorf("%d steps behind: its seat is %v", behind, schedule.Seats[0])
+		}
+	}
+}

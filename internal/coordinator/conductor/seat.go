@@ -64,6 +64,9 @@ func (s *seat) works() bool { return (s.guest || s.isMember()) && s.gone == nil 
 
 func (s *seat) isHome() bool { return s.seat == s }
 
+// isElsewhere reports whether the peer follows another stage, as one does that has steps to finish before a plan moves it.
+func (s *seat) isElsewhere() bool { return !s.guest && s.seat != nil && !s.isHome() }
+
 // hasMovedOn reports whether the peer is at a later step in another stage, from which it cannot come back.
 // A stage that lags behind the others may open a step under a plan that they have left.
 func (s *seat) hasMovedOn() bool { return s.last.GetStep() > s.stage.step }
@@ -72,6 +75,9 @@ func (s *seat) hasMovedOn() bool { return s.last.GetStep() > s.stage.step }
 func (s *seat) absence(now time.Time) *pb.Drop {
 	if s.hasMovedOn() {
 		return s.dropped(pb.Drop_REASON_LEFT, "a newer plan had already moved it to another stage")
+	}
+	if s.isElsewhere() && s.seat.stage.step+1 < s.stage.step {
+		return s.dropped(pb.Drop_REASON_CATCHING_UP, "it has steps to finish in stage %d before it moves", s.seat.stage.index)
 	}
 	if s.isHome() && !s.behindAt.IsZero() && s.ReportedAt.Sub(latest(s.behindAt, s.ExcusedAt)) > commit.MuteAfter {
 		return s.dropped(pb.Drop_REASON_SILENT, "it has not heard a coordinator for %v: check its route from them", commit.MuteAfter)

@@ -69,7 +69,9 @@ func (s *stage) owning(now time.Time, seat *seat) planner.Owning {
 // mayOwn reports whether a seat can keep the slices that it has.
 func (s *stage) mayOwn(seat *seat) bool { return seat.works() && seat.isFitToOwn() }
 
-func (s *seat) isFitToOwn() bool { return !s.full && !s.relieved && (s.aggregates() || s.hello == nil) }
+func (s *seat) isFitToOwn() bool {
+	return !s.full && !s.relieved && !s.isElsewhere() && (s.aggregates() || s.hello == nil)
+}
 
 // neededRate is the slowest link that moves the vector within the deadline.
 func (s *stage) neededRate() float64 { return float64(s.layout.Bytes()) / s.deadline.Seconds() }

@@ -196,10 +196,10 @@ func (s *stage) awaitsHolders(now time.Time) bool {
 	})
 }
 
-// awaitsOwner gives a peer that could aggregate until the deadline to catch up. Only a step without any owner
+// awaitsOwner gives a peer that could aggregate until the deadline to catch up or to move in. Only a step without any owner
 // waits so, as it would otherwise be lost.
 func (s *stage) awaitsOwner(now time.Time) bool {
 	return s.elapsed(now) <= s.deadline && slices.ContainsFunc(s.seats, func(seat *seat) bool {
-		return seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP && seat.aggregates() && seat.absence(now) == nil
+		return (seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP || seat.isElsewhere()) && seat.aggregates() && seat.absence(now) == nil
 	})
 }

@@ -91,6 +91,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	}
 	survey.start = survey.previous
 	for _, s := range c.stages {
+		survey.swarm.Steps = append(survey.swarm.Steps, s.step)
 		survey.summon(s.index, s.last.GetTie())
 	}
 	survey.addPipeline(c.settings.Pipeline, present, c.hasBegun())
