@@ -972,9 +972,11 @@ type Order struct {
 	Course    *Course   `protobuf:"bytes,30,opt,name=course,proto3" json:"course,omitempty"`
 	Pace      *Pace     `protobuf:"bytes,5,opt,name=pace,proto3" json:"pace,omitempty"`
 	// All the stages in which the peer is a guest.
-	Duties  []*Duty `protobuf:"bytes,11,rep,name=duties,proto3" json:"duties,omitempty"`
-	Relayed bool    `protobuf:"varint,6,opt,name=relayed,proto3" json:"relayed,omitempty"`
-	Advice  *Advice `protobuf:"bytes,20,opt,name=advice,proto3" json:"advice,omitempty"`
+	Duties []*Duty `protobuf:"bytes,11,rep,name=duties,proto3" json:"duties,omitempty"`
+	// How to reach those that the peer seeks.
+	Ways    []*Source_Holder `protobuf:"bytes,12,rep,name=ways,proto3" json:"ways,omitempty"`
+	Relayed bool             `protobuf:"varint,6,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Advice  *Advice          `protobuf:"bytes,20,opt,name=advice,proto3" json:"advice,omitempty"`
 	// For an archive, by stage.
 	ArchiveAdvice []*ArchiveAdvice `protobuf:"bytes,70,rep,name=archive_advice,json=archiveAdvice,proto3" json:"archive_advice,omitempty"`
 	// The peer should part before it leaves, as an archive may need its state. Absent while a new conductor cannot tell.
@@ -1072,6 +1074,13 @@ func (x *Order) GetPace() *Pace {
 func (x *Order) GetDuties() []*Duty {
 	if x != nil {
 		return x.Duties
+	}
+	return nil
+}
+
+func (x *Order) GetWays() []*Source_Holder {
+	if x != nil {
+		return x.Ways
 	}
 	return nil
 }
@@ -1678,9 +1687,11 @@ type Report struct {
 	Miss     *Miss     `protobuf:"bytes,16,opt,name=miss,proto3" json:"miss,omitempty"`
 	Progress *Progress `protobuf:"bytes,8,opt,name=progress,proto3" json:"progress,omitempty"`
 	// For each stage in which the peer is a guest: the schedule that it follows there, and its progress.
-	Duties  []*Report `protobuf:"bytes,17,rep,name=duties,proto3" json:"duties,omitempty"`
-	Shift   *Shift    `protobuf:"bytes,30,opt,name=shift,proto3" json:"shift,omitempty"`
-	Traffic *Traffic  `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Duties []*Report `protobuf:"bytes,17,rep,name=duties,proto3" json:"duties,omitempty"`
+	// Peers outside its schedule from which it wants to fetch.
+	Sought  []uint64 `protobuf:"fixed64,18,rep,packed,name=sought,proto3" json:"sought,omitempty"`
+	Shift   *Shift   `protobuf:"bytes,30,opt,name=shift,proto3" json:"shift,omitempty"`
+	Traffic *Traffic `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// A trainer has handed something in during this life.
 	HasTrainer bool `protobuf:"varint,10,opt,name=has_trainer,json=hasTrainer,proto3" json:"has_trainer,omitempty"`
 	Leaving    bool `protobuf:"varint,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
@@ -1814,6 +1825,13 @@ func (x *Report) GetProgress() *Progress {
 func (x *Report) GetDuties() []*Report {
 	if x != nil {
 		return x.Duties
+	}
+	return nil
+}
+
+func (x *Report) GetSought() []uint64 {
+	if x != nil {
+		return x.Sought
 	}
 	return nil
 }
@@ -2408,7 +2426,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Duty\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\bschedule\x18\x02 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12'\n" +
-	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xed\x05\n" +
+	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\x9f\x06\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +
@@ -2416,7 +2434,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\bschedule\x18\x04 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12-\n" +
 	"\x06course\x18\x1e \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x12'\n" +
 	"\x04pace\x18\x05 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\x12+\n" +
-	"\x06duties\x18\v \x03(\v2\x13.swarmweave.v1.DutyR\x06duties\x12\x18\n" +
+	"\x06duties\x18\v \x03(\v2\x13.swarmweave.v1.DutyR\x06duties\x120\n" +
+	"\x04ways\x18\f \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x04ways\x12\x18\n" +
 	"\arelayed\x18\x06 \x01(\bR\arelayed\x12-\n" +
 	"\x06advice\x18\x14 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12C\n" +
 	"\x0earchive_advice\x18F \x03(\v2\x1c.swarmweave.v1.ArchiveAdviceR\rarchiveAdvice\x12\x17\n" +
@@ -2500,7 +2519,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05_loss\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xf7\x06\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\x8f\a\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -2514,7 +2533,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\ahand_in\x18\a \x01(\v2\x15.swarmweave.v1.HandInR\x06handIn\x12'\n" +
 	"\x04miss\x18\x10 \x01(\v2\x13.swarmweave.v1.MissR\x04miss\x123\n" +
 	"\bprogress\x18\b \x01(\v2\x17.swarmweave.v1.ProgressR\bprogress\x12-\n" +
-	"\x06duties\x18\x11 \x03(\v2\x15.swarmweave.v1.ReportR\x06duties\x12*\n" +
+	"\x06duties\x18\x11 \x03(\v2\x15.swarmweave.v1.ReportR\x06duties\x12\x16\n" +
+	"\x06sought\x18\x12 \x03(\x06R\x06sought\x12*\n" +
 	"\x05shift\x18\x1e \x01(\v2\x14.swarmweave.v1.ShiftR\x05shift\x120\n" +
 	"\atraffic\x18\t \x01(\v2\x16.swarmweave.v1.TrafficR\atraffic\x12\x1f\n" +
 	"\vhas_trainer\x18\n" +
@@ -2587,22 +2607,23 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Bounds)(nil),              // 30: swarmweave.v1.Bounds
 	(*Receipt)(nil),             // 31: swarmweave.v1.Receipt
 	(*Course)(nil),              // 32: swarmweave.v1.Course
-	(*Advice)(nil),              // 33: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 34: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 35: swarmweave.v1.Position
-	(*Sketch)(nil),              // 36: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 37: swarmweave.v1.Shift
-	(*Standing)(nil),            // 38: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 39: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 40: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 41: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 42: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 43: swarmweave.v1.DealRequest
-	(*RecipeReply)(nil),         // 44: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 45: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 46: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 47: swarmweave.v1.Dealt
-	(*Volunteer)(nil),           // 48: swarmweave.v1.Volunteer
+	(*Source_Holder)(nil),       // 33: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 34: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 35: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 36: swarmweave.v1.Position
+	(*Sketch)(nil),              // 37: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 38: swarmweave.v1.Shift
+	(*Standing)(nil),            // 39: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 40: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 41: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 42: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 43: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 44: swarmweave.v1.DealRequest
+	(*RecipeReply)(nil),         // 45: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 46: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 47: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 48: swarmweave.v1.Dealt
+	(*Volunteer)(nil),           // 49: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	25, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -2623,50 +2644,51 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	32, // 15: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
 	9,  // 16: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
 	10, // 17: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	33, // 18: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	34, // 19: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	35, // 20: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 21: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 22: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	21, // 23: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	14, // 24: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	22, // 25: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	23, // 26: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	36, // 27: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	12, // 28: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	16, // 29: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	17, // 30: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	13, // 31: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	18, // 32: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	37, // 33: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	15, // 34: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	38, // 35: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	39, // 36: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	25, // 37: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	24, // 38: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 39: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 40: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	40, // 41: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	41, // 42: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	42, // 43: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	43, // 44: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	18, // 45: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 46: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 47: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 48: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 49: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	44, // 50: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	45, // 51: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	46, // 52: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	47, // 53: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	11, // 54: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	31, // 55: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	48, // 56: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	48, // [48:57] is the sub-list for method output_type
-	39, // [39:48] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	33, // 18: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	34, // 19: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	35, // 20: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	36, // 21: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 22: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 23: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	21, // 24: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	14, // 25: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	22, // 26: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	23, // 27: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	37, // 28: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	12, // 29: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	16, // 30: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	17, // 31: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	13, // 32: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	18, // 33: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	38, // 34: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	15, // 35: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	39, // 36: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	40, // 37: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	25, // 38: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	24, // 39: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	0,  // 40: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 41: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	41, // 42: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	42, // 43: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	43, // 44: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	44, // 45: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	18, // 46: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 47: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 48: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 49: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 50: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	45, // 51: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	46, // 52: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	47, // 53: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	48, // 54: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	11, // 55: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	31, // 56: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	49, // 57: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	49, // [49:58] is the sub-list for method output_type
+	40, // [40:49] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

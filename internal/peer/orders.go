@@ -42,6 +42,10 @@ func (p *Peer) obey(order *pb.Order) {
 		followed = true
 		ring(p.reportBell)
 	}
+	if order.Epoch != 0 {
+		p.member.LearnWays(order.Ways)
+		p.noteAddresses(order.Ways)
+	}
 	if paced || len(order.Duties) > 0 {
 		p.followPaces(now)
 	}

@@ -102,16 +102,20 @@ func (p *Peer) heed(order *pb.Order) {
 		return
 	}
 	for _, source := range append([]*pb.Source{order.Advice.Fresh}, order.Advice.Sources...) {
-		for _, h := range source.GetHolders() {
-			if p.addresses[h.Id] = h.Address; h.Relay != nil {
-				p.addresses[h.Relay.Id] = h.Relay.Address
-			}
-		}
+		p.noteAddresses(source.GetHolders())
 	}
 	for _, archive := range order.Advice.Archives {
 		p.addresses[archive.Holder.GetId()] = archive.Holder.GetAddress()
 	}
 	p.announce()
+}
+
+func (p *Peer) noteAddresses(holders []*pb.Source_Holder) {
+	for _, h := range holders {
+		if p.addresses[h.Id] = h.Address; h.Relay != nil {
+			p.addresses[h.Relay.Id] = h.Relay.Address
+		}
+	}
 }
 
 // position is nil for a trainer that names no state.

@@ -65,6 +65,9 @@ func (m *Member) Fetch(now time.Time, step uint64) (holders []uint64, stalled ti
 	if now.Sub(o.fetch.gainedAt) > StuckAfter {
 		o.fetch.add(m.PossibleHolders(o.Receipt))
 	}
+	for _, h := range o.fetch.holders {
+		m.Seek(now, h.id)
+	}
 	m.cache.ask(now, o)
 	return m.asked(o.fetch), now.Sub(o.fetch.gainedAt)
 }

@@ -36,9 +36,9 @@ type Member struct {
 	earlyBytes int
 	lostFrom   map[uint64]bool // peers whose frames went missing before there was a step to tell
 
-	guests []*guest            // its duties in other stages
-	former *allreduce.Schedule // the last of the stage from which it was moved
-	pace   *pb.Pace            // the last that it heeded, whose flows name the seats of paced
+	guests []*guest // its duties in other stages
+	search search
+	pace   *pb.Pace // the last that it heeded, whose flows name the seats of paced
 	paced  *allreduce.Schedule
 
 	cache   cache
@@ -84,9 +84,6 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 		return false
 	}
 	if old == nil || old.Plan != schedule.Plan || old.Step != schedule.Step || !keepsSeats(old, schedule) {
-		if old != nil && old.Stage != schedule.Stage {
-			m.former = old
-		}
 		m.leaveStep()
 		m.step = newStep(now, m, schedule, me)
 		m.forgetHandIns()
@@ -212,7 +209,7 @@ func (m *Member) post(to uint64, f wire.Frame) {
 
 // Report fills in what the conductor needs to know of the round.
 func (m *Member) Report(now time.Time, report *pb.Report) {
-	report.HasTrainer = m.hasTrainer
+	report.HasTrainer, report.Sought = m.hasTrainer, m.search.sought(now)
 	for _, g := range m.guests {
 		duty := &pb.Report{}
 		g.Report(now, duty)

@@ -25,14 +25,14 @@ type relayed struct {
 // Relay names, by holder, the peers through which those of other stages are to be asked.
 func (m *Member) Relay(through map[uint64]uint64) { m.through = through }
 
-// WayTo is a holder itself if the two can connect, and otherwise the relay. A peer that has just been moved may still
-// want a result of its former stage.
+// WayTo is a holder itself if the two can connect, and otherwise the relay.
 func (m *Member) WayTo(holder uint64) uint64 {
-	return cmp.Or(m.relayIn(m.Schedule(), holder), m.through[holder], m.relayIn(m.former, holder), holder)
+	return cmp.Or(m.relayInStage(holder), m.search.relays[holder], m.through[holder], holder)
 }
 
-// relayIn is an owner that a schedule has the holder dial, if neither the holder nor this peer can be dialled, or 0.
-func (m *Member) relayIn(s *allreduce.Schedule, holder uint64) uint64 {
+// relayInStage is an owner that the schedule has the holder dial, if neither the holder nor this peer can be dialled, or 0.
+func (m *Member) relayInStage(holder uint64) uint64 {
+	s := m.Schedule()
 	if s == nil {
 		return 0
 	}

@@ -1,30 +1,37 @@
 package member_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-func TestAPeerBehindNATFindsARelayAlsoToItsFormerStage(t *testing.T) {
-	m, now := member.New(1, fuzzedChunkValues, smallStorage{}), time.Unix(1e9, 0)
-	follow := func(stage uint32, mate, owner uint64) {
-		t.Helper()
-		chunks := uint32((20 + fuzzedChunkValues - 1) / fuzzedChunkValues)
-		if !m.Follow(now, &pb.Schedule{
-			Serial: uint64(stage + 1), Plan: uint64(stage + 1), Stage: stage, Step: uint64(stage + 1), Values: 20,
-			Seats: []*pb.Seat{{Id: 1}, {Id: mate}, {Id: owner, Address: "owner:1"}}, Slices: []*pb.Slice{{Owner: owner, To: chunks}},
-		}) {
-			t.Fatal("it refuses the schedule")
+func TestAPeerAsksTheWayToHoldersOutsideItsStage(t *testing.T) {
+	const me, formerMate, formerOwner, mate, owner, stranger = 1, 2, 3, 4, 5, 6
+	for address, wayToMate := range map[string]uint64{"": owner, "open:1": mate} {
+		m, now := member.New(me, fuzzedChunkValues, smallStorage{}), time.Unix(1e9, 0)
+		m.Follow(now, &pb.Schedule{
+			Serial: 1, Plan: 2, Step: 2, Values: 20, Seats: []*pb.Seat{{Id: me, Address: address}, {Id: mate}, {Id: owner, Address: "owner:1"}},
+			Slices: []*pb.Slice{{Owner: owner, To: (20 + fuzzedChunkValues - 1) / fuzzedChunkValues}},
+		})
+		m.Decide(&pb.Receipt{
+			Step: 1, Values: 20, Digest: make([]byte, len(vector.Digest{})), Members: []*pb.Receipt_Member{{Id: formerMate}, {Id: formerOwner}, {Id: mate}},
+		})
+		m.Fetch(now, 1)
+		report, later := &pb.Report{}, &pb.Report{}
+		m.Report(now, report)
+		if m.Report(now.Add(time.Minute), later); !slices.Equal(report.Sought, []uint64{formerMate, formerOwner}) || len(later.Sought) > 0 {
+			t.Errorf("it seeks %v, and long after the fetch %v", report.Sought, later.Sought)
 		}
-	}
-	follow(0, 2, 3)
-	follow(1, 4, 5)
-	for holder, want := range map[uint64]uint64{2: 3, 3: 3, 4: 5, 5: 5, 6: 6} {
-		if got := m.WayTo(holder); got != want {
-			t.Errorf("it asks peer %d through %d, want %d", holder, got, want)
+		m.LearnWays([]*pb.Source_Holder{{Id: formerMate, Relay: &pb.Source_Holder{Id: formerOwner}}, {Id: formerOwner, Address: "former:1"}})
+		for holder, want := range map[uint64]uint64{formerMate: formerOwner, formerOwner: formerOwner, mate: wayToMate, owner: owner, stranger: stranger} {
+			if got := m.WayTo(holder); got != want {
+				t.Errorf("with the address %q, it asks peer %d through %d, want %d", address, holder, got, want)
+			}
 		}
 	}
 }

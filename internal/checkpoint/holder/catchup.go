@@ -142,6 +142,9 @@ func (h *Holder) fetchSnapshot(now time.Time, source *pb.Source) (Leg, error) {
 }
 
 func (h *Holder) fetch(now time.Time, wanted *member.Copy, holders []uint64) (Leg, time.Duration) {
+	for _, id := range holders {
+		h.member.Seek(now, id)
+	}
 	asked, stalled := h.member.FetchCopy(now, wanted, slices.DeleteFunc(holders, func(id uint64) bool { return !h.host.CanReach(h.member.WayTo(id)) }))
 	return Leg{Move: Fetch, Asked: asked}, stalled
 }

@@ -130,7 +130,7 @@ func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
 	order.Course, order.Duties = c.courseOf(v), v.duties(now)
 	order.Advice, order.Stay = c.advise(v), c.stay(now, v)
-	order.Waiting = c.waitingFor(v)
+	order.Waiting, order.Ways = c.waitingFor(v), v.ways
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })
 }
 
@@ -210,7 +210,8 @@ func (c *Conductor) Tick(now time.Time) {
 	c.recordRounds(now)
 	c.runPipeline(now)
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
-		switch v := c.volunteers[id]; {
+		v := c.volunteers[id]
+		switch v.ways = c.waysTo(v.last.GetSought()); {
 		case len(v.places()) == 0 && now.Sub(v.ReportedAt) > forgetAfter:
 			delete(c.volunteers, id)
 			c.estimator.Forget(id)

@@ -43,6 +43,7 @@ type volunteer struct {
 	roundTrip map[uint64]time.Duration
 	landmarks map[string]uint32
 	pursuit   pursuit
+	ways      []*pb.Source_Holder // to the peers that it seeks
 
 	surveyedLandmarks int // how many landmarks its site was inferred from
 

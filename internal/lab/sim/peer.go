@@ -186,6 +186,7 @@ func (p *peer) obey(from *term, order *pb.Order) {
 		p.pace, paced = order.Pace, true
 		p.member.Heed(p.clock(), order.Pace)
 	}
+	p.member.LearnWays(order.Ways)
 	if p.member.Serve(p.clock(), order.Duties) {
 		p.ring()
 	}
