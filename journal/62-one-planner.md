@@ -3,13 +3,8 @@
 ## The problem
 
 The conductor had a rule for each seed that had failed, and a change of 0.07% in one constant changed which seeds failed.
-At `b454166`, 14 of the attrition seeds 20001 to 21000 did. Sorted by cause:
-
-| Seeds | What happened | The false belief |
-| --- | --- | --- |
-| 5 | A newcomer that could have made it was left out | that a return is cheap only if the stage has slack |
-| 6 | A round aborted at its hard end | that a group must repair with its own owners |
-| 3 | A sound peer was dropped as late | that an owner's duties cost its own upload nothing |
+At `b454166`, 14 of the attrition seeds 20001 to 21000 did: five left out a newcomer that could have made it, six aborted
+near the hard end, and three overran a calm round. The false assumption was that a rule can act without asking what follows.
 
 ## The design
 
@@ -67,7 +62,7 @@ owner among them, and the last repair ends just after the hard end.
 | `cheapRepair`, `hearAppeals` | `TestALateComerIsLetInIfItHasAClaimOrCostsLittle` |
 | `isWaitingCostly` | `TestRepairRunsAheadOfTheVerdictOnlyWhereThatSavesTime` |
 | `excuseLastParts`, the accounts of parts sent again | the simulator's attrition story |
-| the alibi of a flow that had not stalled | none; 40,000 seeds did not miss it |
+| the alibi of a flow that had not stalled | none: its test went with it |
 
 Three rules that were to go are still in the conductor, though they now read the estimator and the forecast: the quarantine of a
 link that is too slow for the deadline, the return after a hiccup, and the blame for an owner that is stuck on something
