@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ type legacy struct {
 	clock      *commit.Clock
 	membership *pb.Membership
 	at         time.Time // when the clock was written
+	reachedAt  time.Time // when this conductor first had a report from the stage
 }
 
 // readRecord finds the stage's open round in the ledger's record.
@@ -62,8 +64,11 @@ func (s *stage) recover(now time.Time) bool {
 			heard++
 			consider(seat.hello.Schedule)
 		}
+		if seat.last != nil {
+			s.legacy.reachedAt = cmp.Or(s.legacy.reachedAt, now)
+		}
 	}
-	if heard == 0 && s.legacy.clock != nil {
+	if s.legacy.reachedAt.IsZero() && s.legacy.clock != nil {
 		s.round.ResumeClock(now, *s.legacy.clock, now.Sub(s.legacy.at)) // a stage has no leader until one has heard it
 	}
 	// Under churn some seat is always dead, and nearly all members are as good as all: they show one schedule.
@@ -73,12 +78,14 @@ func (s *stage) recover(now time.Time) bool {
 			unheard++
 		}
 	}
-	if 10*unheard > heard && (s.awaitsHellos(now) || (heard == 0 && !s.isSilent(now))) {
+	// A peer that is heard but cannot hear never says hello.
+	mayYetHear := heard == 0 && !s.isSilent(now) && now.Sub(cmp.Or(s.legacy.reachedAt, now)) < recoverWithin
+	if 10*unheard > heard && (s.awaitsHellos(now) || mayYetHear) {
 		return false
 	}
 	s.recovering = false
 	for _, was := range s.last.GetDropped() {
-		if v := s.volunteers[was.Id]; v != nil && v.seatedIn == s && v.hello == nil && was.Reason <= pb.Drop_REASON_LEFT {
+		if v := s.volunteers[was.Id]; v != nil && v.seatedIn == s && v.last == nil && was.Reason <= pb.Drop_REASON_LEFT {
 			v.ExcusedAt, v.ReportedAt = time.Time{}, now.Add(-2*commit.SilentAfter) // it was gone before, and is not waited for again
 		}
 	}
