@@ -35,6 +35,8 @@ func (s *stage) review(now time.Time) {
 
 func (s *seat) presence(now time.Time) commit.Presence {
 	switch {
+	case s.isMember() && s.Known() && now.Sub(s.leftAt) < commit.QuietAfter:
+		return commit.Quiet // a goodbye may overtake the owners' word that its parts have arrived
 	case s.gone != nil || (!s.isMember() && s.IsSilent(now)):
 		return commit.Gone
 	case s.IsQuiet(now):

@@ -33,6 +33,7 @@ type volunteer struct {
 	hiccupAt  time.Time // when it last came back from a silence that might have been a death
 	backAt    time.Time // when its last quiet spell ended
 	behindAt  time.Time // since when it has reported one and the same old schedule; zero if it does not
+	leftAt    time.Time
 	orderedAt time.Time
 
 	measured  bool
@@ -90,6 +91,9 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 	}
 	if v.hello == nil || v.seat == nil || report.Epoch != v.last.GetEpoch() || report.Serial != v.last.GetSerial() {
 		v.behindAt = time.Time{}
+	}
+	if report.Leaving && !v.last.GetLeaving() {
+		v.leftAt = now
 	}
 	v.OverheardAt = latest(v.OverheardAt, now)
 	v.last, v.ReportedAt = report, now

@@ -43,7 +43,7 @@ func TestAfterTheCloseALeadersDeathChangesNothing(t *testing.T) {
 		counted = append(counted, handIns[slices.IndexFunc(handIns, func(h *handIn) bool { return h.by.id == member.ID })])
 	}
 	if len(counted) != len(handIns) {
-		t.Fatalf("the membership has changed: %+v", receipt)
+		t.Fatalf("the membership has changed: %+v\nThe first leader logged:\n%s", receipt, testkit.Must(os.ReadFile(log.Name())))
 	}
 	s.wantResult(last.reply, receipt, encode(weightedMean(counted).gradient))
 }
