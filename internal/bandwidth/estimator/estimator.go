@@ -150,7 +150,9 @@ func (e *Estimator) Tick(now time.Time) {
 		p.heedUplink(now)
 	}
 	for _, g := range e.links {
-		if g.observe(now, interval, g.sample, settleTime); g.delivered > 0 && g.queue > swamped {
+		// Among many senders into one queue a few always starve. A sender's own queue is short, and starves none.
+		overflows := g.queue > crowded && g.isAtLimit(g.delivered) && g != &g.witnesses[0].from.up
+		if g.observe(now, interval, g.sample, settleTime); overflows || (g.delivered > 0 && g.queue > swamped) {
 			g.jammedAt = now
 		}
 	}
@@ -250,9 +252,6 @@ func (p *peer) heedSite(now time.Time) {
 		own, shared := way[0], way[1]
 		if shared.fullAt == now && own.best < shared.limit/2 && own.queue <= crowded {
 			own.limit = 0
-		}
-		if shared.queue > crowded && shared.isAtLimit(shared.delivered) {
-			shared.jammedAt = now // among so many connections, a few always starve
 		}
 	}
 }

@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -33,7 +34,8 @@ func (u *Uplink) listen(now time.Time, s Sample, target float64) {
 	h := &u.household
 	offered, delivered := u.mean(2)
 	slowed, draining := u.rate < keepingUp*u.usual && u.rate > u.usual/5, keepingUp*delivered > offered
-	stubborn := s.Queue > u.calm+2*target || (s.Queue > u.calm+target && u.trim > testTrim/5)
+	lossy := slices.ContainsFunc(u.window, func(s Sample) bool { return s.Lost > 0 })
+	stubborn := s.Queue > u.calm+target && (lossy || u.trim > testTrim/2 || s.Queue > u.calm+10*target)
 	if h.signs = max(0, h.signs-1); slowed && stubborn && !draining {
 		h.signs += 2
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 // Flows are paced already, so a connection's congestion control should only stay out of the way. Neither kind
-// always does. Reno takes a stray loss for congestion, and starts small after a pause: that starves a thick flow.
+// always does. Reno takes a stray loss for congestion, which starves a thick flow, and starts small after a pause.
 // BBR allows only two of its shortest round trips in flight, which starves a flow that meets any longer delay: on a short
 // path, on a line with jitter, or behind somebody else's queue. It also stalls every ten seconds and spreads a frame out
 // at its own pace, so a slow uplink cannot be kept full. CUBIC is Reno here, but that it takes jitter for a queue.
@@ -22,6 +22,7 @@ const (
 type congestion struct {
 	conn        net.Conn
 	reno        bool
+	outgrown    bool // Reno will not do for the rest of this round
 	restartedAt time.Time
 	timeout     time.Duration // the longest
 }
@@ -34,29 +35,32 @@ func tune(conn net.Conn) congestion {
 	roundTrip, _ := RoundTrip(conn)
 	c := congestion{conn: conn}
 	c.bound(roundTrip)
-	c.use(suitsReno(false, kernelInfo{roundTrip: roundTrip}, Wish{}))
+	c.use(roundTrip > 0 && roundTrip < shortPath)
 	return c
 }
 
-// suitsReno reports whether a connection should use Reno rather than BBR. A thin flow takes to it between rounds,
-// and leaves it at once if it thickens or falls behind.
-func suitsReno(was bool, seen kernelInfo, wish Wish) bool {
-	switch inFlight := wish.Rate * seen.roundTrip.Seconds(); {
+// suitsReno reports whether the connection should use Reno rather than BBR. Between rounds every long one has BBR,
+// which keeps its window through the pause. A thin flow changes once it has begun, and back if it thickens or falls behind.
+func (c *congestion) suitsReno(seen kernelInfo, wish Wish) bool {
+	inFlight := wish.Rate * seen.roundTrip.Seconds()
+	c.outgrown = wish.Watch && (c.outgrown || (c.reno && seen.unsentBytes > thinBytes) || inFlight > 2*thinBytes)
+	switch {
 	case seen.roundTrip == 0:
-		return was
-	case seen.roundTrip < shortPath || seen.lately > 2*seen.roundTrip || (was && seen.lately > seen.roundTrip*3/2):
+		return c.reno
+	case seen.roundTrip < shortPath:
 		return true
-	case seen.unsentBytes > thinBytes || inFlight > 2*thinBytes:
+	case !wish.Watch:
 		return false
-	default:
-		return was || (inFlight > 0 && inFlight < thinBytes && !wish.Watch)
+	case seen.lately > 2*seen.roundTrip || (c.reno && seen.lately > seen.roundTrip*3/2):
+		return true
 	}
+	return !c.outgrown && (c.reno || (inFlight > 0 && inFlight < thinBytes))
 }
 
 // suit changes the congestion control if the flow calls for that.
 func (c *congestion) suit(seen kernelInfo, wish Wish) {
 	c.bound(seen.lately)
-	if reno := suitsReno(c.reno, seen, wish); reno != c.reno {
+	if reno := c.suitsReno(seen, wish); reno != c.reno {
 		c.use(reno)
 	}
 }
