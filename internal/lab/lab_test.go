@@ -47,10 +47,15 @@ func labRun(t *testing.T, scenario, out string, flags ...string) *exec.Cmd {
 
 func labCommand(t *testing.T, verb, scenario, out string, flags ...string) *exec.Cmd {
 	t.Helper()
+	return labVerb(t, verb, out, append([]string{"../../scenarios/" + scenario}, flags...)...)
+}
+
+func labVerb(t *testing.T, verb, out string, arguments ...string) *exec.Cmd {
+	t.Helper()
 	if printed, err := build(); err != nil {
 		t.Fatalf("build: %v\n%s", err, printed)
 	}
-	return exec.CommandContext(t.Context(), binary, append([]string{"lab", verb, "../../scenarios/" + scenario, "--out", out}, flags...)...)
+	return exec.CommandContext(t.Context(), binary, append([]string{"lab", verb, "--out", out}, arguments...)...)
 }
 
 func mustHavePassed(t *testing.T, printed []byte, err error) {
@@ -131,6 +136,14 @@ func TestHouseholdsCompeteOnRoughLinesOnBothMachines(t *testing.T) {
 		t.Errorf("not all four flows ran:\n%s", printed)
 	}
 	t.Logf("%s", printed)
+}
+
+func TestAShortSoakOnRoughLinesOmitsNobody(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	printed, err := labVerb(t, "soak", out, "--rough", "--minutes=0.6", "--peers=10").CombinedOutput()
+	mustHavePassed(t, printed, err)
+	mustOmitNobody(t, out)
 }
 
 func TestAKilledLabLeavesNothingBehind(t *testing.T) {

@@ -50,13 +50,23 @@ func (p *peer) isAnswered(by *peer) bool {
 	return p.connects(by) && !w.isCut(p.index, by.index) && !w.isCut(by.index, p.index) && p.held()+by.held() == 0 && by.pausedUntil <= w.now
 }
 
+// window is how many frames may be under way to a machine. The rough story judges rounds by the links alone, so there
+// it grows with the path, as TCP's does.
+func (p *peer) window(to *machine) int {
+	if p.w.story != Rough {
+		return windowFrames
+	}
+	frameBytes := float64(p.w.layout.Bytes()) / float64(p.w.layout.Chunks())
+	return windowFrames + int(min(p.up.rate, to.down.rate)*2*(p.delay+to.delay).Seconds()/frameBytes)
+}
+
 func (p *peer) canSend(id uint64) bool {
 	to := p.w.running(id)
 	if !p.connects(to) {
 		return false
 	}
 	lane := &p.lanes[to.index]
-	return lane.inFlight < windowFrames && (p.w.now-lane.answeredAt < abandonedAfter || p.isAnswered(to))
+	return lane.inFlight < p.window(to.machine) && (p.w.now-lane.answeredAt < abandonedAfter || p.isAnswered(to))
 }
 
 func (p *peer) receive(from *peer, sent *parcel) {
@@ -157,7 +167,7 @@ func (p *peer) traffic(interval time.Duration) *pb.Traffic {
 func (p *peer) neighbour(m *machine) *pb.Traffic_Neighbour {
 	lane, roundTrip := &p.lanes[m.index], 2*(p.delay+m.delay)
 	wanted := uint64(0)
-	if lane.inFlight >= windowFrames {
+	if lane.inFlight >= p.window(m) {
 		wanted = 2 * (lane.delivered - lane.read)
 	}
 	// A frame counts as delivered as it arrives, half a round trip before its acknowledgement would.
