@@ -1966,9 +1966,7 @@ type Pace_Flow struct {
 	// The owners whose results the sender is to send as well, last chunk first.
 	StandInFor []uint32 `protobuf:"varint,7,rep,packed,name=stand_in_for,json=standInFor,proto3" json:"stand_in_for,omitempty"`
 	// The other end is doing so for the sender.
-	StandsIn bool `protobuf:"varint,8,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
-	// A trial: the level of the links beyond the uplink.
-	EndsInS       float32 `protobuf:"fixed32,9,opt,name=ends_in_s,json=endsInS,proto3" json:"ends_in_s,omitempty"`
+	StandsIn      bool `protobuf:"varint,8,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2057,13 +2055,6 @@ func (x *Pace_Flow) GetStandsIn() bool {
 		return x.StandsIn
 	}
 	return false
-}
-
-func (x *Pace_Flow) GetEndsInS() float32 {
-	if x != nil {
-		return x.EndsInS
-	}
-	return 0
 }
 
 type Progress_Flow struct {
@@ -2409,7 +2400,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Path\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x02R\x05limitB\a\n" +
-	"\x05_site\"\xa5\x04\n" +
+	"\x05_site\"\x89\x04\n" +
 	"\x04Pace\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12.\n" +
 	"\x05flows\x18\x02 \x03(\v2\x18.swarmweave.v1.Pace.FlowR\x05flows\x123\n" +
@@ -2421,7 +2412,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x0emirrored_seats\x18\t \x01(\fR\rmirroredSeats\x12\x1d\n" +
 	"\n" +
 	"mirror_all\x18\v \x01(\bR\tmirrorAll\x12\x14\n" +
-	"\x05begun\x18n \x01(\bR\x05begun\x1a\xe7\x01\n" +
+	"\x05begun\x18n \x01(\bR\x05begun\x1a\xcb\x01\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x18\n" +
@@ -2431,8 +2422,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05flush\x18\x06 \x01(\bR\x05flush\x12 \n" +
 	"\fstand_in_for\x18\a \x03(\rR\n" +
 	"standInFor\x12\x1b\n" +
-	"\tstands_in\x18\b \x01(\bR\bstandsIn\x12\x1a\n" +
-	"\tends_in_s\x18\t \x01(\x02R\aendsInS\"z\n" +
+	"\tstands_in\x18\b \x01(\bR\bstandsIn\"z\n" +
 	"\x04Duty\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\bschedule\x18\x02 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12'\n" +

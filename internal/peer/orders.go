@@ -69,7 +69,6 @@ func (p *Peer) followPaces(now time.Time) {
 		p.flush(s, pace)
 	}
 	p.sender.Follow(now, p.credentials.ID, p.member.Paces())
-	p.level(now)
 	ring(p.pumpBell)
 }
 

@@ -149,7 +149,6 @@ func (p *Peer) traffic(now time.Time, report *pb.Report) *pb.Traffic {
 		traffic.Neighbours = append(traffic.Neighbours, n)
 	}
 	p.sender.Observe(now, traffic, seen)
-	p.level(now)
 	p.log.Debug("steered", "uplink", &p.sender.Uplink)
 	ring(p.pumpBell)
 	return traffic
@@ -185,12 +184,4 @@ func (p *Peer) leave() {
 	ring(p.reportBell)
 	time.Sleep(goodbyeTakes)
 	p.log.Info("left")
-}
-
-func (p *Peer) level(now time.Time) {
-	if s := p.member.Schedule(); s != nil && p.pace.GetSerial() == s.Serial && len(p.pace.GetFlows()) > 0 && p.pace.Flows[0].EndsInS+p.pace.Flows[len(p.pace.Flows)-1].EndsInS > 0 {
-		var report pb.Report
-		p.member.Report(now, &report)
-		p.sender.Level(now, p.pacedAt, s, p.pace, report.Progress)
-	}
 }

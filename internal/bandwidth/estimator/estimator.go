@@ -41,7 +41,6 @@ type peer struct {
 	site     *site
 	paths    []*path // by the ID at the other end
 
-	backlogs                    map[uint64][2]float64
 	hello                       *pb.Hello
 	traffic                     *pb.Traffic
 	reportedAt, heardAt, wokeAt time.Time
@@ -219,9 +218,6 @@ func (e *Estimator) gatherFrom(now time.Time, from *peer) {
 		*f = flow{
 			from: from, to: to, links: append(f.links[:0], &from.up, &to.down), lag: bandwidth.Lag(n),
 			offered: float64(n.OfferedBytes) / seconds, delivered: float64(n.DeliveredBytes) / seconds,
-		}
-		if trialBytesOnly {
-			f.lag = from.backlogTo(to.id, f, seconds)
 		}
 		if f.rest = f.lag; from.site != to.site && from.site != nil && from.site.peers >= several {
 			f.links = append(f.links, &from.site.up)

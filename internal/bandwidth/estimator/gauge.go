@@ -102,9 +102,6 @@ func (g *gauge) carried() float64 {
 
 // observe returns what the link carries if it is full, or 0.
 func (j *jam) observe(now time.Time, interval time.Duration, s sample) float64 {
-	if trialDelay && s.queue > crowded {
-		s.undelivered = s.delivered
-	}
 	if j.backlog += s.undelivered * interval.Seconds(); s.queue <= crowded || j.backlog < 0 {
 		*j = jam{rates: j.rates[:0]}
 		return 0

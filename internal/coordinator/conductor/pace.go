@@ -44,9 +44,6 @@ func (s *stage) setPace(now time.Time) {
 	s.timeFlows(now, links)
 	pacing, flows := s.setRates(now, links, demand)
 	s.writePaces(now, flows, pacing.ceilings(flows))
-	if trialLevels {
-		s.setLevels(now, links, demand)
-	}
 	for _, seat := range s.peers {
 		if (seat.isHome() || seat.guest) && seat.hello != nil && (seat.pace.Busy || seat.sent != s.schedule.Serial) {
 			s.order(seat.volunteer, now, seat.reminder(now))
