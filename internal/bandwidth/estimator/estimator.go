@@ -250,7 +250,7 @@ func (p *peer) heedSite(now time.Time) {
 	}
 	for _, way := range [...][2]*gauge{{&p.up, &p.site.up}, {&p.down, &p.site.down}} {
 		own, shared := way[0], way[1]
-		if shared.fullAt == now && own.best < shared.limit/2 && own.queue <= crowded {
+		if shared.fullAt.Equal(now) && own.best < shared.limit/2 && own.queue <= crowded {
 			own.limit = 0
 		}
 	}

@@ -73,7 +73,7 @@ func TestAttritionSeeds(t *testing.T) {
 
 func TestRoughSeeds(t *testing.T) {
 	t.Parallel()
-	if summary := runSeeds(t, Rough, *seeds/50); summary.Tally.Faults == 0 { // each takes some fifty times as long
+	if summary := runSeeds(t, Rough, *seeds/50); summary.Faults == 0 { // each takes some fifty times as long
 		t.Error("no household did anything")
 	}
 }
