@@ -91,7 +91,7 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 	}
 	m.step.follow(schedule)
 	for _, seat := range schedule.Seats {
-		// Whatever was sent to an earlier life of this peer is lost too. A guest is new to most steps, and leaves that to its reminders.
+		// Whatever was sent to an earlier life of this peer is lost too. A guest is new to most steps, and waits to be told.
 		if m.lostFrom[seat.Id] || (old == nil && seat.HandIn != 0 && !schedule.Seats[me].Guest) {
 			m.Lost(seat.Id)
 		}

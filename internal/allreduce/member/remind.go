@@ -22,6 +22,9 @@ func (s *step) tell(seat int, kind wire.Kind) {
 	if seat == s.me {
 		return
 	}
+	if kind == wire.Lost {
+		s.toldLost.Add(seat)
+	}
 	held := s.parts[seat]
 	s.member.post(s.Seats[seat].Id, wire.Frame{
 		Kind: kind, Plan: s.Plan, Stage: s.Stage, Step: s.Step, Attempt: s.Attempt, Name: held.HandIn,
@@ -38,6 +41,10 @@ func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
 	}
 	if f.Kind == wire.Lost {
 		stream.firstCopies, stream.otherCopies, stream.copied = nil, nil, nil
+		// A broken connection loses frames both ways, but only one end knows of it if the other has restarted.
+		if !s.toldLost.Has(stream.seat) {
+			s.tell(stream.seat, wire.Lost)
+		}
 	}
 	if f.Kind == wire.Lost || (!stream.owesRound() && now.Sub(stream.sentAt) > lostAfter) {
 		stream.parts, stream.abstained = nil, false

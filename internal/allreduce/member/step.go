@@ -19,9 +19,10 @@ type step struct {
 
 	store     PartStore
 	partsFull bool
-	input     *handIn   // nil unless this peer's own hand-in is the one that counts
-	parts     []pile    // by seat
-	streams   []*stream // by seat; nil where nothing was ever exchanged
+	input     *handIn    // nil unless this peer's own hand-in is the one that counts
+	parts     []pile     // by seat
+	streams   []*stream  // by seat; nil where nothing was ever exchanged
+	toldLost  vector.Set // the seats that have been sent a Lost
 
 	means         []pile // by group
 	result        *Result
