@@ -130,9 +130,9 @@ func TestNobodyIsSentToAStageThatIsOutOfStepUnlessItHasNoPeers(t *testing.T) {
 		steps           []uint64
 		wantMore, joins bool
 	}{
-		{ownerless, []uint64{50, 49}, true, false},
-		{ownerless, []uint64{50, 45}, false, false},
-		{ownerless, []uint64{45, 50}, false, false},
+		{ownerless, []uint64{50, 45}, true, false},
+		{ownerless, []uint64{50, 10}, false, false},
+		{ownerless, []uint64{10, 50}, false, false},
 		{ownerless, []uint64{50, 45}, true, true},
 		{ownerless, []uint64{10, 50}, true, true},
 		{ownerless, []uint64{50, 10}, false, true},

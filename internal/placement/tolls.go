@@ -15,8 +15,6 @@ const (
 	paybackSteps = 20
 	// movesPerPeer caps the moves of one replan.
 	movesPerPeer = 0.05
-	// inStep is how many steps two stages may be apart for a peer to move between them.
-	inStep = 2
 
 	// Risking a stage's weights is worse than any other flaw. Their second site is given up only to mend a stage
 	// that cannot work, as no step ends without it.
@@ -91,18 +89,18 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 	return l
 }
 
-// isOutOfStep reports whether a peer would be long in coming to a stage. A plan begins at one step in all stages, beyond
-// the foremost, so a peer that moves waits for its new stage, or is waited for, until both have got there. A joiner
-// gives nothing up by waiting, and so may wait for longer.
+// isOutOfStep reports whether a peer would take longer to come to a stage than a move has to pay in. A plan begins at one
+// step in all stages, beyond the foremost, so the peer waits for its new stage, or is waited for, until both have got there.
 func (m *model) isOutOfStep(home, stage int) bool {
-	switch steps := m.swarm.Steps; {
-	case steps == nil:
+	steps := m.swarm.Steps
+	if steps == nil {
 		return false
-	case home == joiner:
-		return slices.Max(steps)-steps[stage] > paybackSteps
-	default:
-		return max(steps[home], steps[stage])-min(steps[home], steps[stage]) > inStep
 	}
+	from := slices.Max(steps)
+	if home != joiner {
+		from = steps[home]
+	}
+	return max(from, steps[stage])-min(from, steps[stage]) > paybackSteps
 }
 
 // fetchS is the time that a stage loses while a newcomer fetches its state. Nobody waits for the newcomer, so
