@@ -67,37 +67,49 @@ func (h *Holder) review() {
 			r.judge(receipt, h.member.ID())
 		}
 	}
-	h.drop(func(s *Snapshot) bool {
-		reference := h.referenceFor(s.shown)
-		if reference == nil {
-			return false
-		}
-		gap := drift.Between(s.shown.Sketch, reference)
-		if !gap.Drifted() { // or those who load it could outvote the replicas that it has drifted from
-			s.shown = checkpoint.WithSketch(s.shown, nil)
-			s.shown.Close = gap.None()
-			h.host.Vouch(s.File)
-		} else if at := h.trainer; gap.Diverged() && at != nil && at.Stage == s.Stage && h.replica.loadedAt < s.Step && s.Step <= at.Step {
-			// A trainer that replays steps hands nothing in, and a lone one's next hand-in would be believed.
-			h.replica.diverged, h.detour = true, detour{s.Stage, s.Step, max(at.Step, h.replica.replaying)}
-			h.replica.doubtSource()
-		}
-		return gap.Diverged()
-	})
+	h.drop(h.refutes)
 	for _, s := range h.saved {
-		switch {
-		case checkpoint.IsVouched(s.shown):
-		case s.undoubted != nil:
-			if h.stuck {
-				s.shown, s.undoubted = s.undoubted, nil
-			}
-		case h.detour.has(s.shown):
-			s.distrust()
-			s.shown.Contradicted = true
-		case h.isContradicted(s.shown) != s.shown.Contradicted:
-			s.shown = proto.CloneOf(s.shown)
-			s.shown.Contradicted = !s.shown.Contradicted
+		h.reviewDoubts(s)
+	}
+}
+
+// refutes holds a snapshot against the state that its stage has elected, and reports whether it is wrong.
+func (h *Holder) refutes(s *Snapshot) bool {
+	reference := h.referenceFor(s.shown)
+	if reference == nil {
+		return false
+	}
+	at, r, gap := h.trainer, &h.replica, drift.Between(s.shown.Sketch, reference)
+	trainerMadeIt := at != nil && at.Stage == s.Stage && r.loadedAt < s.Step && s.Step <= at.Step
+	switch {
+	case !gap.Drifted(): // or those who load it could outvote the replicas that it has drifted from
+		s.shown = checkpoint.WithSketch(s.shown, nil)
+		s.shown.Close = gap.None()
+		h.host.Vouch(s.File)
+	case trainerMadeIt && gap.Diverged():
+		// A trainer that replays steps hands nothing in, and a lone one's next hand-in would be believed.
+		r.diverged, h.detour = true, detour{s.Stage, s.Step, max(at.Step, r.replaying)}
+		r.doubtSource()
+	case trainerMadeIt && !r.hasDrifted: // one that only follows the steps shows it in no other way
+		r.drifted, r.hasDrifted = true, true
+	}
+	return gap.Diverged()
+}
+
+// reviewDoubts shows what speaks against a snapshot that is not vouched for.
+func (h *Holder) reviewDoubts(s *Snapshot) {
+	switch {
+	case checkpoint.IsVouched(s.shown):
+	case s.undoubted != nil:
+		if h.stuck {
+			s.shown, s.undoubted = s.undoubted, nil
 		}
+	case h.detour.has(s.shown):
+		s.distrust()
+		s.shown.Contradicted = true
+	case h.isContradicted(s.shown) != s.shown.Contradicted:
+		s.shown = proto.CloneOf(s.shown)
+		s.shown.Contradicted = !s.shown.Contradicted
 	}
 }
 

@@ -69,3 +69,14 @@ func TestALastResortIsNotTakenBeforeItsHolderWasAskedForTheResult(t *testing.T) 
 		}
 	}
 }
+
+func TestATrainerThatHandsNothingInLearnsOfItsDriftFromItsSnapshot(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	h.NoteTrainer(&pb.Position{Step: 17})
+	save(h, 16, sketchOf(1.0005))
+	h.Learn(&pb.Receipt{Step: 17, Sketch: sketchOf(1)})
+	if standing := h.Standing(now); !standing.Drifted || standing.Trainer == nil {
+		t.Errorf("its standing is %v", standing)
+	}
+}
