@@ -184,12 +184,14 @@ func (s *stage) awaitsSketch() bool {
 
 // reference is the sketch that the receipt records, by which snapshots are vouched for or thrown away. One replica's is
 // only a lone sketch while another, which lately had the state too, has not been heard.
-// A stuck trainer is no such witness: it can show nothing until a snapshot is vouched for.
+// A stuck trainer is no such witness: it can show nothing until a snapshot is vouched for. Nor is a peer that the next plan
+// has given up, and whoever takes its place needs a fresh snapshot.
 func (s *stage) reference() (elected, lone *pb.Sketch) {
 	b := &s.ballot
 	unheard := func(seat *seat) bool {
 		at, stuck := seat.last.GetStanding().GetTrainer(), seat.last.GetStanding().GetStuck()
-		return b.sketches[seat] == nil && !seat.revoked && !stuck && at != nil && int(at.Stage) == s.index && at.Step+checkpoint.SaveEvery >= s.step
+		_, placed := s.stageByID[seat.id]
+		return placed && b.sketches[seat] == nil && !seat.revoked && !stuck && at != nil && int(at.Stage) == s.index && at.Step+checkpoint.SaveEvery >= s.step
 	}
 	switch {
 	case b.winner == nil || s.isTied():
