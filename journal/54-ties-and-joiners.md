@@ -95,6 +95,8 @@ the receipt that bears a snapshot out, as a holder does.
 
 ## What still fails
 
+[Journal 71](71-the-last-seeds.md) takes these up.
+
 On `251369f`, from seed 840000: `training` 4,000 of 4,000, `ties` 2,000 of 2,000, `archive` 2,498 of 2,500 and `beginning` 2,997 of 3,000 passed.
 None gave a wrong answer, and the five that failed also fail on `66781c5`, before the later half of this work. With those of earlier builds, for which alone a seed holds:
 

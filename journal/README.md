@@ -48,6 +48,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Checking all that a state holds](51-all-that-a-state-holds.md)
 - [Saving in the background](64-saving-in-the-background.md)
 - [A tie that recurs, and a joiner that cannot get in](54-ties-and-joiners.md)
+- [The last failing seeds of the stories with states](71-the-last-seeds.md)
 - [The archive, and the steps that it lacks](43-the-archive.md)
 - [The last step of a run, and an archive whose disk goes bad](53-the-last-step.md)
 
