@@ -1,0 +1,73 @@
+package quantize
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// A coded block is a bfloat16 scale, and then planes of one bit for each value: first the signs, which are the same
+// at every precision, and then the index of each magnitude's level, from the highest bit down.
+const (
+	scaleBytes = 2
+	planeBytes = BlockValues / 8
+)
+
+const (
+	fixedBits = 20      // of a block's largest value in fixed point: the most that two transforms leave room for
+	levelUnit = 0x1p-18 // undoes the 2048ths of the levels, and the gain of 128 of two transforms
+	tooLarge  = 0x1p120 // for a value: its block's decoding might overflow
+	maxScale  = 0x1p110 // decodes to less than tooLarge, so that a mean can be coded again
+	nanScale  = 0x7fc0
+)
+
+// Blocks are rotated in integers. Those add up to the same in any order, on any processor.
+type integers = [BlockValues]int32
+
+func encodeBlock(coded []byte, values *[BlockValues]float32, bits Bits, flips *flips) {
+	clear(coded)
+	largest := largestBits(values)
+	if largest >= math.Float32bits(tooLarge) {
+		binary.LittleEndian.PutUint16(coded, nanScale)
+		return
+	}
+	shift := min(127, 126+fixedBits-int(largest>>23))
+	var v integers
+	squares := float64(toFixed(&v, values, math.Float32frombits(uint32(127+shift)<<23)))
+	if squares == 0 {
+		return
+	}
+	flip(&v, &flips[0])
+	hadamard(&v)
+	flip(&v, &flips[1])
+	hadamard(&v)
+	toCell := float32(cellsPerDeviation / math.Sqrt(BlockValues*squares))
+	overlap := float64(pack(coded[scaleBytes:], &v, toCell, &nearest[bits]))
+	// With this scale the error is at right angles to the block, and a random rotation favours no such direction.
+	scale := float32(squares / overlap / levelUnit * math.Float64frombits(uint64(1023-shift)<<52))
+	binary.LittleEndian.PutUint16(coded, uint16((math.Float32bits(scale)+0x8000)>>16))
+}
+
+func decodeBlock(values *[BlockValues]float32, coded []byte, bits Bits, flips *flips) {
+	var v integers
+	unpack(&v, coded[scaleBytes:], levels[bits])
+	hadamard(&v)
+	flip(&v, &flips[1])
+	hadamard(&v)
+	flip(&v, &flips[0])
+	toFloat(values, &v, scaleOf(coded))
+}
+
+func blockSquares(coded []byte, bits Bits) float64 {
+	scale := float64(scaleOf(coded))
+	if !(math.Abs(scale) <= maxScale) {
+		return math.NaN()
+	}
+	var v integers
+	unpack(&v, coded[scaleBytes:], levels[bits])
+	scale *= levelUnit * BlockValues
+	return float64(scale * scale * float64(sumSquares(&v))) // the conversion forbids fusing it with the caller's sum
+}
+
+func scaleOf(coded []byte) float32 {
+	return math.Float32frombits(uint32(binary.LittleEndian.Uint16(coded)) << 16)
+}

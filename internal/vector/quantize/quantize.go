@@ -1,0 +1,145 @@
+// Package quantize codes vectors in 1 to 8 bits a value, without bias and without state. It follows EDEN (Vargaftik
+// et al. 2022): a random rotation makes any block of values look normal, each is replaced by the nearest of a few
+// levels, and a scale for the block takes out the bias. docs/coding.md fixes every byte.
+//
+// Blocks are independent, so any run of them can be coded at any precision, at any time, with the same outcome.
+package quantize
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// BlockValues is how many values are rotated together and share a scale.
+const BlockValues = 128
+
+// MaxValue bounds the magnitudes that a member may hand in, so that no mean of means of them overflows.
+const MaxValue = 0x1p90
+
+// Bits is a precision: the bits spent on each value, not counting the scales.
+type Bits uint8
+
+// The precisions are MinBits to MaxBits, and Lossless.
+const (
+	MinBits  = 1
+	MaxBits  = 8
+	Lossless = 32 // plain float32 values
+)
+
+// Precisions lists them all, the coarsest first.
+var Precisions = []Bits{1, 2, 3, 4, 5, 6, 7, 8, Lossless}
+
+// Valid reports whether b is a precision. Every other function of this package needs a valid one.
+func (b Bits) Valid() bool { return b >= MinBits && b <= MaxBits || b == Lossless }
+
+// Bytes is the size of so many values. A lossy coding pads the last block.
+func (b Bits) Bytes(values int) int64 {
+	if b == Lossless {
+		return 4 * int64(values)
+	}
+	return int64((values+BlockValues-1)/BlockValues) * int64(b.blockBytes())
+}
+
+// PerValue is the bits that travel for each value, scales included.
+func (b Bits) PerValue() float64 { return float64(8*b.Bytes(BlockValues)) / BlockValues }
+
+// Noise is the expected squared error of a coded vector over its squared norm. It hardly depends on the values.
+func (b Bits) Noise() float64 {
+	if b == Lossless {
+		return 0
+	}
+	return [...]float64{1: 0.567, 0.131, 0.0348, 0.00927, 0.00242, 0.000624, 0.000161, 0.0000436}[b]
+}
+
+func (b Bits) blockBytes() int { return scaleBytes + int(b)*planeBytes }
+
+// A Coding says how a run of values is coded. In its methods, first is the index in the whole vector of the run's
+// first value, and must be a multiple of BlockValues.
+type Coding struct {
+	Bits     Bits
+	Rotation Rotation
+}
+
+// Encode appends the coded values to b. A block with a NaN, an infinity or a value of 2^120 or more is coded as NaNs.
+func (c Coding) Encode(b []byte, values []float32, first int) []byte {
+	start, size := len(b), int(c.Bits.Bytes(len(values)))
+	b = slices.Grow(b, size)[:start+size]
+	coded := b[start:]
+	if c.Bits == Lossless {
+		for i, value := range values {
+			binary.LittleEndian.PutUint32(coded[4*i:], math.Float32bits(value))
+		}
+		return b
+	}
+	var padded [BlockValues]float32
+	for at := 0; at < len(values); at, coded = at+BlockValues, coded[c.Bits.blockBytes():] {
+		block := values[at:]
+		if len(block) < BlockValues {
+			copy(padded[:], block)
+			block = padded[:]
+		}
+		flips := c.Rotation.flips(first + at)
+		encodeBlock(coded[:c.Bits.blockBytes()], (*[BlockValues]float32)(block), c.Bits, &flips)
+	}
+	return b
+}
+
+// Decode fills values. It reports false, and leaves them alone, if coded is not the size of so many.
+func (c Coding) Decode(values []float32, coded []byte, first int) bool {
+	if !c.Bits.holds(coded, len(values)) {
+		return false
+	}
+	var block [BlockValues]float32
+	for at := 0; at < len(values); at += BlockValues {
+		c.decodeAt(&block, coded, first, at)
+		copy(values[at:], block[:])
+	}
+	return true
+}
+
+// AddTo adds weight times each decoded value to sums, in float64. It reports false as Decode does.
+func (c Coding) AddTo(sums []float64, coded []byte, first int, weight float64) bool {
+	if !c.Bits.holds(coded, len(sums)) {
+		return false
+	}
+	var block [BlockValues]float32
+	for at := 0; at < len(sums); at += BlockValues {
+		c.decodeAt(&block, coded, first, at)
+		addWeighted(sums[at:min(at+BlockValues, len(sums))], &block, weight)
+	}
+	return true
+}
+
+// Squares sums the squares of the values that coded stands for, padding included, without undoing the rotation.
+// Expect 1 + Noise times the sum before the coding. It is finite only if every value is, with room to average them.
+func (b Bits) Squares(coded []byte) (sum float64) {
+	if !b.Valid() || b != Lossless && len(coded)%b.blockBytes() != 0 {
+		return math.NaN()
+	}
+	for ; b == Lossless && len(coded) >= 4; coded = coded[4:] {
+		value := float64(math.Float32frombits(binary.LittleEndian.Uint32(coded)))
+		sum += value * value
+	}
+	for ; b != Lossless && len(coded) > 0; coded = coded[b.blockBytes():] {
+		sum += blockSquares(coded[:b.blockBytes()], b)
+	}
+	return sum
+}
+
+func (b Bits) holds(coded []byte, values int) bool {
+	return b.Valid() && int64(len(coded)) == b.Bytes(values)
+}
+
+// decodeAt decodes the block that starts at the run's value with the index at.
+func (c Coding) decodeAt(block *[BlockValues]float32, coded []byte, first, at int) {
+	coded = coded[c.Bits.Bytes(at):]
+	if c.Bits == Lossless {
+		for i := range min(BlockValues, len(coded)/4) {
+			block[i] = math.Float32frombits(binary.LittleEndian.Uint32(coded[4*i:]))
+		}
+		return
+	}
+	flips := c.Rotation.flips(first + at)
+	decodeBlock(block, coded[:c.Bits.blockBytes()], c.Bits, &flips)
+}
