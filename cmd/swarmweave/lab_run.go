@@ -24,6 +24,7 @@ type labRunCommand struct {
 	MTU         *int             `group:"Instead of the scenario's" help:"The largest packet, in bytes."`
 	LossPercent *float64         `group:"Instead of the scenario's" help:"The loss on every path, each way."`
 	Codec       *reference.Codec `group:"Instead of the scenario's" help:"The codec: float32, bfloat16 or int8."`
+	TargetS     *float64         `group:"Instead of the scenario's" name:"target-s" help:"How long a round should take, in seconds. 0: lose nothing."`
 	Churn       *float64         `group:"Instead of the scenario's" placeholder:"PERCENT" help:"How many peers in a hundred die each minute."`
 	NoBarrier   *bool            `group:"Instead of the scenario's" help:"Each trainer hands in pause_s after its own result, without waiting for the others."`
 	Rounds      *int             `group:"Instead of the scenario's" help:"The number of rounds. Later faults and joins are left out."`
@@ -42,6 +43,7 @@ func (c labRunCommand) Run(ctx context.Context) error {
 	override(&s.Network.MTU, c.MTU)
 	override(&s.Network.LossPercent, c.LossPercent)
 	override(&s.Work.Codec, c.Codec)
+	override(&s.Work.TargetS, c.TargetS)
 	override(&s.Churn.PercentPerMinute, c.Churn)
 	override(&s.Work.NoBarrier, c.NoBarrier)
 	if c.Rounds != nil {

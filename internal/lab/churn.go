@@ -10,12 +10,20 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/wait"
 )
 
-// churn kills peers at random times, and starts a spare of the same entry for each.
+// A place is an entry on a machine. A replacement takes that of the dead, so no machine's load grows.
+type place struct {
+	entry   string
+	machine int
+}
+
+func placeOf(h cast.Host) place { return place{h.Entry, h.Machine} }
+
+// churn kills peers at random times, and starts a spare for each.
 func (d *director) churn() {
 	perS := d.Scenario.Churn.PercentPerMinute / 100 / 60 * float64(len(d.cast.JoiningAt(1)))
-	spares := map[string][]int{}
+	spares := map[place][]int{}
 	for _, host := range d.cast.Where(func(h cast.Host) bool { return h.Role == cast.Spare }) {
-		spares[d.cast[host].Entry] = append(spares[d.cast[host].Entry], host)
+		spares[placeOf(d.cast[host])] = append(spares[placeOf(d.cast[host])], host)
 	}
 	random := rand.New(rand.NewPCG(d.Scenario.Seed, uint64(len(d.Scenario.Faults))))
 	for next := time.Now(); perS > 0; {
@@ -27,20 +35,20 @@ func (d *director) churn() {
 	}
 }
 
-func (d *director) replaceOne(spares map[string][]int, random *rand.Rand) {
+func (d *director) replaceOne(spares map[place][]int, random *rand.Rand) {
 	d.faults.turn.Lock()
 	defer d.faults.turn.Unlock()
 	seen := d.sightings()
 	for i, host := range d.cast {
-		seen[i].Running = seen[i].Running && len(spares[host.Entry]) > 0
+		seen[i].Running = seen[i].Running && len(spares[placeOf(host)]) > 0
 	}
 	hit := d.cast.Pick(scenario.Target{Kind: scenario.TargetAny}, seen, random)
 	d.mu.Lock()
 	fault := scenario.Fault{Round: int(d.round.step), Do: scenario.Kill, Who: "churn"}
 	d.mu.Unlock()
 	for _, victim := range d.strike(cast.Strike{Fault: fault, Hit: hit}).Hit {
-		entry := d.cast[victim].Entry
-		d.order(rig.Order{Verb: rig.Join, Hosts: spares[entry][:1], Invite: d.invite})
-		spares[entry] = spares[entry][1:]
+		vacant := placeOf(d.cast[victim])
+		d.order(rig.Order{Verb: rig.Join, Hosts: spares[vacant][:1], Invite: d.invite})
+		spares[vacant] = spares[vacant][1:]
 	}
 }

@@ -17,7 +17,7 @@ type Role int
 const (
 	Coordinator Role = iota
 	Volunteer
-	// Spare is a peer that starts only if churn needs a replacement.
+	// Spare is a peer that starts only if churn needs a replacement for one of its entry on its machine.
 	Spare
 )
 
@@ -43,14 +43,16 @@ func New(s *scenario.Scenario, machines int) Cast {
 	for _, peer := range s.Peers() {
 		c = append(c, Host{Peer: peer, Role: Volunteer})
 	}
+	c.spread(machines)
 	for _, entry := range s.Entries {
-		for i := range spares(s, entry) {
-			c = append(c, Host{Peer: entry.Peer(entry.Count + i), Role: Spare})
+		next := entry.Count
+		for machine := range machines {
+			here := c.Where(func(h Host) bool { return h.Role == Volunteer && h.Entry == entry.Name && h.Machine == machine })
+			for range spares(s, len(here)) {
+				c, next = append(c, Host{Peer: entry.Peer(next), Role: Spare, Machine: machine}), next+1
+			}
 		}
 	}
-	machineOfLink := map[string]int{}
-	c.spread(Volunteer, machines, machineOfLink)
-	c.spread(Spare, machines, machineOfLink)
 	return c
 }
 
@@ -79,18 +81,18 @@ func (c Cast) Names(hosts []int) []string {
 	return names
 }
 
-// spares is how many replacements an entry could need if every round took until its deadline.
-func spares(s *scenario.Scenario, entry scenario.Entry) int {
+// spares is how many replacements so many peers could need if every round took until its deadline.
+func spares(s *scenario.Scenario, peers int) int {
 	minutes := float64(s.Work.Rounds) * (s.Work.DeadlineS + s.Work.PauseS) / 60
-	expected := float64(entry.Count) * s.Churn.PercentPerMinute / 100 * minutes
+	expected := float64(peers) * s.Churn.PercentPerMinute / 100 * minutes
 	return int(math.Ceil(expected + 2*math.Sqrt(expected)))
 }
 
-// spread gives the hosts of one role to machines, the busiest first and each to the machine with the least
+// spread gives the volunteers to machines, the busiest first and each to the machine with the least
 // traffic. Hosts behind one shared link stay together, because one machine must keep that link's queue.
-func (c Cast) spread(role Role, machines int, machineOfLink map[string]int) {
-	hosts := c.Where(func(h Host) bool { return h.Role == role })
-	traffic := c.traffic(hosts)
+func (c Cast) spread(machines int) {
+	hosts := c.Where(func(h Host) bool { return h.Role == Volunteer })
+	traffic, machineOfLink := c.traffic(hosts), map[string]int{}
 	linkTraffic := map[string]float64{}
 	for _, host := range hosts {
 		if link := c[host].SharedLink; link != "" {

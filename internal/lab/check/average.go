@@ -21,7 +21,7 @@ import (
 const (
 	chunkBytes  = 16384
 	digestBytes = 32
-	blockValues = history.BlockBytes / 4
+	blockValues = history.BlockValues
 	// A hand-in is named by the first digits of its digest.
 	handInDigits = 16
 	// weightlessHandIn stands for the input that a weight of 0 does not need.
@@ -36,24 +36,26 @@ type input struct {
 	coded  codedVector // with a lossy codec
 }
 
-func handInOf(in input, values uint64) string {
+func (r *round) handInOf(in input) string {
 	if in.weight == 0 {
 		return weightlessHandIn
 	}
-	digest := digestOf(values, func(w *workspace, offset, size uint64) []byte {
-		history.FillInput(w.block[:size], in.seed, offset)
+	digest := digestOf(r.Work.Values(), func(w *workspace, offset, size uint64) []byte {
+		r.inputs.Seek(&w.inputs, r.step, offset/4)
+		w.inputs.Fill(w.block[:size], in.seed)
 		return w.block[:size]
 	})
 	return digest[:handInDigits]
 }
 
 // average returns the digest and the result hash of the inputs' average. One must have weight.
-func average(inputs []input, values uint64) (digest, hash string) {
-	groups := groupsOf(inputs)
+func (r *round) average(inputs []input) (digest, hash string) {
+	groups, values := groupsOf(inputs), r.Work.Values()
 	hashes := make([]uint64, (values+blockValues-1)/blockValues)
 	digest = digestOf(values, func(w *workspace, offset, size uint64) []byte {
 		block := w.block[:size]
-		w.averageBlock(block, groups, offset)
+		r.inputs.Seek(&w.inputs, r.step, offset/4)
+		w.averageBlock(block, groups)
 		hashes[offset/history.BlockBytes] = history.HashBlock(block)
 		return block
 	})
@@ -77,17 +79,18 @@ func groupsOf(inputs []input) [][]input {
 // A workspace is one worker's memory.
 type workspace struct {
 	block        [history.BlockBytes]byte
+	inputs       history.Block
 	group, stage mean
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-func (w *workspace) averageBlock(block []byte, groups [][]input, offset uint64) {
+func (w *workspace) averageBlock(block []byte, groups [][]input) {
 	w.stage = mean{}
 	for _, members := range groups {
 		w.group = mean{}
 		for _, m := range members {
-			history.FillInput(block, m.seed, offset)
+			w.inputs.Fill(block, m.seed)
 			w.group.add(block, m.weight)
 		}
 		w.group.store(block)

@@ -79,8 +79,20 @@ func (r *run) detourMs(name string, atS float64) (ms float64) {
 	return ms
 }
 
-// downloadS is ample time for a link to bring in one result.
-func (r *run) downloadS(link scenario.Peer) float64 {
+// Under a target, an eligible peer's link can move its vector and the result at so many bits a value.
+const leastBits, leastResultBits = 1, 4
+
+// transferS is the time that a link needs for a peer's own vector and the result, which move at once.
+func (r *run) transferS(link scenario.Peer) float64 {
+	if r.Work.TargetS == 0 {
+		return floor.OwnTransferS(link, r.Work.WireMB())
+	}
+	link.UpMbit, link.DownMbit = link.UpMbit*32/leastBits, link.DownMbit*32/leastResultBits
+	return floor.OwnTransferS(link, r.Work.VectorMB)
+}
+
+// downloadS is ample time for a link to bring in the round's result.
+func (r *round) downloadS(link scenario.Peer) float64 {
 	return 8 * r.Work.WireMB() / link.DownMbit / usableShare
 }
 
@@ -88,7 +100,7 @@ func (r *run) downloadS(link scenario.Peer) float64 {
 // Here and below, a competing flow is one of the throttles.
 func (r *round) linkFails(p *part, throttles []*fault, frozenS float64) bool {
 	transferS := func(atS float64) float64 {
-		return floor.OwnTransferS(r.linkAt(p.Peer, min(atS, frozenS)), r.Work.WireMB())
+		return r.transferS(r.linkAt(p.Peer, min(atS, frozenS)))
 	}
 	// The link is followed through its changes, so a short throttle does not fail it.
 	vectors := 0.0
@@ -112,7 +124,7 @@ func (r *round) linkRecoversS(p *part, throttles []*fault) float64 {
 	usable := r.usable(p)
 	for _, piece := range pieces(span{r.startS, never}, spansOf(r.faultsOn[p.Name])) {
 		link := r.linkAt(p.Peer, piece.fromS)
-		sound := link == p.Peer || (usable.toS-usable.fromS)/floor.OwnTransferS(link, r.Work.WireMB()) >= wholeVector
+		sound := link == p.Peer || (usable.toS-usable.fromS)/r.transferS(link) >= wholeVector
 		if sound && r.linkFails(p, throttles, piece.fromS) {
 			return piece.fromS
 		}

@@ -94,7 +94,7 @@ func (r *round) checkAverage() {
 	if r.isCoded() {
 		digest, hash = r.codedAverage(inputs)
 	} else {
-		digest, hash = average(inputs, r.Work.Values())
+		digest, hash = r.average(inputs)
 	}
 	r.resultHash = hash
 	if r.receipt.Digest != digest {
@@ -128,7 +128,7 @@ func (r *round) findInputs() []input {
 				coded, named = r.recode(e, m.HandIn)
 				return named
 			}
-			return m.HandIn == handInOf(input{seed: e.Seed, weight: e.Weight}, r.Work.Values())
+			return m.HandIn == r.handInOf(input{seed: e.Seed, weight: e.Weight})
 		})
 		if i < 0 {
 			r.violate(FalseMember, "%s is counted with hand-in %s and weight %v, but its trainer sent no such valid vector",

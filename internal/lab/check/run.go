@@ -15,6 +15,7 @@ import (
 // A run is a history, sorted by what the checks ask of it.
 type run struct {
 	*scenario.Scenario
+	inputs history.Inputs
 	peers  map[string]scenario.Peer
 	nameOf map[string]string // by ID
 	// firstStartS is when each process was first started.
@@ -83,7 +84,7 @@ type part struct {
 
 func newRun(s *scenario.Scenario, events []history.Event) (*run, error) {
 	r := &run{
-		Scenario: s, peers: map[string]scenario.Peer{}, nameOf: map[string]string{},
+		Scenario: s, inputs: history.InputsOf(s), peers: map[string]scenario.Peer{}, nameOf: map[string]string{},
 		firstStartS: map[string]float64{}, faultsOn: map[string][]*fault{}, ledgers: map[string]bool{},
 		stepStartS: map[uint64]float64{}, sentBytes: map[uint64]map[string]uint64{}, toldStage: map[turn]int{},
 		worked: map[uint64][]history.Event{}, startsS: map[string][]float64{}, feedbacks: map[string]feedback{},

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -52,7 +53,7 @@ func TestInputsAndTheirHash(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "input")
 	for _, poison := range []float32{float32(math.NaN()), 0} {
 		poisoned := poison != 0
-		if err := history.WriteInput(path, 7, values, poison); err != nil {
+		if err := inputsOf(scenario.Uniform, values).Write(path, 1, 7, poison); err != nil {
 			t.Fatal(err)
 		}
 		vector := make([]float32, values)

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"math/bits"
-	"os"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -43,35 +41,13 @@ const (
 	scramble = 0xe7037ed1a0b428db
 )
 
-// twoValues leaves random each value's sign, its fraction and the low five bits of its exponent.
-func twoValues(state uint64) uint64 {
+func draw(state uint64) uint64 {
 	high, low := bits.Mul64(state, state^scramble)
-	return (high^low)&0x8fffffff_8fffffff | 0x30000000_30000000
+	return high ^ low
 }
 
-// WriteInput puts a seed's vector in the file at path. A poison other than 0 replaces one of its values.
-// It writes over the file's old pages, which on a memory-backed disk is faster than new ones.
-func WriteInput(path string, seed, values uint64, poison float32) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	block := blocks.Get().(*[BlockBytes]byte)
-	defer blocks.Put(block)
-
-	size := 4 * values
-	err = file.Truncate(int64(size))
-	for offset := uint64(0); offset < size && err == nil; offset += BlockBytes {
-		part := block[:min(BlockBytes, size-offset)]
-		FillInput(part, seed, offset)
-		_, err = file.Write(part)
-	}
-	if poison != 0 && err == nil {
-		value := binary.LittleEndian.AppendUint32(nil, math.Float32bits(poison))
-		_, err = file.WriteAt(value, int64(4*(seed%values)))
-	}
-	return errors.Join(err, file.Close())
-}
+// twoValues leaves random each value's sign, its fraction and the low five bits of its exponent.
+func twoValues(state uint64) uint64 { return draw(state)&0x8fffffff_8fffffff | 0x30000000_30000000 }
 
 // HashResult returns the ResultHash of a result file. It is several times cheaper than a
 // receipt's digest, so trainers take little from the machine that is being timed.

@@ -43,13 +43,17 @@ func (r *Rig) Found(ctx context.Context, handicaps []string) (invite string, err
 func (r *Rig) initArguments() []string {
 	work := r.Scenario.Work
 	flag := func(name string, value any) string { return fmt.Sprintf("--%s=%v", name, value) }
-	return []string{
+	arguments := []string{
 		"init", flag("dir", r.folder(0)), flag("address", r.network.coordinatorAddress(0)), flag("name", r.Scenario.Name),
 		flag("coordinators", len(r.Scenario.CoordinatorSites)), flag("stages", work.Stages),
 		flag("values", work.Values()), flag("codec", work.Codec), flag("deadline", scenario.Seconds(work.DeadlineS)),
 		flag("group-min", work.GroupSize[0]), flag("group-max", work.GroupSize[1]),
 		flag("microbatches", work.Microbatches), flag("activation-bytes", work.ActivationBytes()),
 	}
+	if work.TargetS > 0 {
+		arguments = append(arguments, flag("target", scenario.Seconds(work.TargetS)))
+	}
+	return arguments
 }
 
 func (r *Rig) voting(ctx context.Context, host, coordinators int) error {

@@ -6,13 +6,15 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/commonweal/swarmweave/internal/lab/history"
 )
 
 // inputs makes the trainers' vectors. It uses their files again, since new pages cost more than the values do.
 type inputs struct {
 	folder  string
-	values  uint64
+	vectors history.Inputs
 	writers limiter
 
 	mu    sync.Mutex
@@ -20,19 +22,30 @@ type inputs struct {
 	free  []string
 }
 
+// inputFolder is in memory, unless the two vectors of each trainer would take over half of that.
+func (r *Rig) inputFolder() string {
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		memory, err := proc.Meminfo()
+		if err == nil && 2*r.Scenario.Work.VectorMB*1e6*float64(r.volunteers()) > float64(*memory.MemTotalBytes/2) {
+			return r.sweeper.Disk
+		}
+	}
+	return r.sweeper.Memory
+}
+
 // An input is a vector in a file, or on its way there.
 type input struct {
-	path    string
-	seed    uint64
-	written chan struct{}
-	err     error
+	path       string
+	step, seed uint64
+	written    chan struct{}
+	err        error
 }
 
 // begin returns an input that is yet to be written.
-func (all *inputs) begin(seed uint64) *input {
+func (all *inputs) begin(step, seed uint64) *input {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	in := &input{seed: seed, written: make(chan struct{})}
+	in := &input{step: step, seed: seed, written: make(chan struct{})}
 	if last := len(all.free) - 1; last >= 0 {
 		in.path, all.free = all.free[last], all.free[:last]
 	} else {
@@ -44,7 +57,7 @@ func (all *inputs) begin(seed uint64) *input {
 
 func (all *inputs) write(in *input, poison float32) {
 	defer close(in.written)
-	if err := history.WriteInput(in.path, in.seed, all.values, poison); err != nil {
+	if err := all.vectors.Write(in.path, in.step, in.seed, poison); err != nil {
 		in.err = fmt.Errorf("write a trainer's input (each peer needs room for two vectors in %s): %w", all.folder, err)
 	}
 }
@@ -85,7 +98,7 @@ func (t *trainee) prepare(step uint64) *input {
 			t.rig.inputs.recycle(in)
 		}
 	}
-	in := t.rig.inputs.begin(t.seed(step))
+	in := t.rig.inputs.begin(step, t.seed(step))
 	t.prepared[step] = in
 	t.rig.tasks.Go(func() { t.rig.inputs.writers.do(func() { t.rig.inputs.write(in, 0) }) })
 	return in
@@ -107,7 +120,7 @@ func (t *trainee) input(step uint64, poison float32) *input {
 	if in != nil {
 		t.rig.inputs.recycle(in)
 	}
-	in = t.rig.inputs.begin(t.seed(step))
+	in = t.rig.inputs.begin(step, t.seed(step))
 	t.rig.inputs.write(in, poison)
 	return in
 }

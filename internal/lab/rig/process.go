@@ -149,8 +149,12 @@ func (r *Rig) threads(host int) int {
 	if !r.Cast[host].IsPeer() {
 		return max(2, runtime.NumCPU()/4)
 	}
-	peers := r.Cast.Where(func(h cast.Host) bool { return h.Role == cast.Volunteer && h.Machine == r.Machine })
-	return max(1, 4*runtime.NumCPU()/max(4, len(peers)))
+	return max(1, 4*runtime.NumCPU()/max(4, r.volunteers()))
+}
+
+// volunteers counts the peers that this machine runs at a time.
+func (r *Rig) volunteers() int {
+	return len(r.Cast.Where(func(h cast.Host) bool { return h.Role == cast.Volunteer && h.Machine == r.Machine }))
 }
 
 // command runs swarmweave, deaf to the terminal's Ctrl-C and to settings in the lab's own environment, but for the log level.

@@ -77,7 +77,7 @@ func New(config Config) (*Rig, error) {
 		return nil, errors.Join(err, r.sweeper.Close())
 	}
 	// The trainers' own work gets few cores, so that it takes little from the swarm that is being timed.
-	r.inputs = &inputs{folder: r.sweeper.Memory, values: r.Scenario.Work.Values(), writers: newLimiter(runtime.NumCPU() / 8)}
+	r.inputs = &inputs{folder: r.inputFolder(), vectors: history.InputsOf(r.Scenario), writers: newLimiter(runtime.NumCPU() / 8)}
 	r.hashers = newLimiter(runtime.NumCPU() / 4)
 	r.meter = &meter{rig: r}
 	r.ctx, r.cancel = context.WithCancel(context.Background())

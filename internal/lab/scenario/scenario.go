@@ -85,13 +85,28 @@ type Work struct {
 	Microbatches int     `yaml:"microbatches"`
 	ActivationMB float64 `yaml:"activation_mb"`
 	ComputeS     float64 `yaml:"compute_s"`
+	// TargetS, if above 0, is how long a round should take. Each peer's precision then follows from its link.
+	TargetS float64   `yaml:"target_s,omitempty"`
+	Kind    ValueKind `yaml:"values"`
 	// NoBarrier has each trainer hand in PauseS after its own result, and not after everybody's.
 	NoBarrier bool `yaml:"no_barrier,omitempty"`
 }
 
+// A ValueKind says what the trainers' vectors look like.
+type ValueKind string
+
+// The kinds of values.
+const (
+	Uniform   ValueKind = "uniform"
+	Gradients ValueKind = "gradients"
+)
+
 // NewWork returns work with every optional key at its default.
 func NewWork(vectorMB float64, rounds int, deadlineS float64) Work {
-	return Work{VectorMB: vectorMB, Rounds: rounds, DeadlineS: deadlineS, Stages: 1, Codec: reference.Float32, GroupSize: [2]int{16, 64}}
+	return Work{
+		VectorMB: vectorMB, Rounds: rounds, DeadlineS: deadlineS,
+		Stages: 1, Codec: reference.Float32, Kind: Uniform, GroupSize: [2]int{16, 64},
+	}
 }
 
 // Values is the number of float32 values in a vector.

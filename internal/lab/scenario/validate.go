@@ -108,6 +108,8 @@ func (v *validator) work() {
 	v.require(slices.Contains(reference.Codecs, w.Codec), "work.codec", "must be one of %v", reference.Codecs)
 	v.positive("work.rounds", float64(w.Rounds))
 	v.positive("work.deadline_s", w.DeadlineS)
+	v.between("work.target_s", w.TargetS, 0, w.DeadlineS)
+	v.require(w.Kind == Uniform || w.Kind == Gradients, "work.values", "must be %s or %s", Uniform, Gradients)
 	v.positive("work.stages", float64(w.Stages))
 	v.require(1 <= w.GroupSize[0] && w.GroupSize[0] <= w.GroupSize[1], "work.group_size", "must be [least, most], from 1 up")
 	v.notNegative("work.pause_s", w.PauseS)

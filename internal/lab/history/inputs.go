@@ -1,0 +1,149 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"sort"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
+)
+
+// BlockValues is how many values a Block has at most.
+const BlockValues = BlockBytes / 4
+
+// Inputs makes the vectors that a scenario's trainers hand in. Any block of one follows from its step and seed, so
+// the judge needs no copy.
+//
+// With `values: gradients`, runs of values share a scale, as a model's tensors do. A value is that scale times
+// 0.3 S + T, where S is normal and common to all peers, and T is Student's t with 4 degrees of freedom.
+type Inputs struct {
+	values, seed uint64
+	runs         []run // nil if the values are uniform
+}
+
+// A run is the values from the end of the last run to its own.
+type run struct {
+	end   uint64
+	scale float32
+}
+
+// InputsOf returns a scenario's inputs.
+func InputsOf(s *scenario.Scenario) Inputs {
+	const shortestRun, longestRun, scaleSpread = 100, 100_000, 1.5
+	in := Inputs{values: s.Work.Values(), seed: s.Seed}
+	random := rand.New(rand.NewPCG(s.Seed, in.values))
+	for end := uint64(0); s.Work.Kind == scenario.Gradients && end < in.values; {
+		// Lengths are even on a logarithmic scale, so that short runs are common.
+		end += uint64(shortestRun * math.Pow(longestRun/shortestRun, random.Float64()))
+		in.runs = append(in.runs, run{end, float32(math.Exp(scaleSpread * random.NormFloat64()))})
+	}
+	return in
+}
+
+// A Block is what all peers' vectors have in common at one place in one step.
+type Block struct {
+	first          uint64
+	isUniform      bool
+	scales, common [BlockValues]float32
+}
+
+// Seek turns a block to the values from first on, which must be a multiple of 4.
+func (in Inputs) Seek(b *Block, step, first uint64) {
+	if b.first, b.isUniform = first, in.runs == nil; b.isUniform {
+		return
+	}
+	runs := in.runs[sort.Search(len(in.runs), func(i int) bool { return in.runs[i].end > first }):]
+	normal, seed := quantiles().normal, xxhash.Sum64(fmt.Appendf(nil, "common %d %d", in.seed, step))
+	for i := range min(BlockValues, in.values-first) {
+		index := first + i
+		if index == runs[0].end {
+			runs = runs[1:]
+		}
+		b.scales[i], b.common[i] = runs[0].scale, 0.3*normal[uint16(draw(seed+index/4*stride)>>(index%4*16))]
+	}
+}
+
+// Fill fills dst with the block's first values in the vector that has the seed.
+func (b *Block) Fill(dst []byte, seed uint64) {
+	if b.isUniform {
+		FillInput(dst, seed, 4*b.first)
+		return
+	}
+	student, state := quantiles().student, seed+b.first/4*stride
+	for i := 0; i < len(dst)/4; i, state = i+4, state+stride {
+		cells, scales, common := draw(state), (*[4]float32)(b.scales[i:]), (*[4]float32)(b.common[i:])
+		c0, c1, c2, c3 := uint16(cells), uint16(cells>>16), uint16(cells>>32), uint16(cells>>48)
+		t0, t1, t2, t3 := student[c0], student[c1], student[c2], student[c3]
+		if c0+1 < 2 || c1+1 < 2 || c2+1 < 2 || c3+1 < 2 {
+			t0, t1, t2, t3 = finely(c0, state), finely(c1, state+1), finely(c2, state+2), finely(c3, state+3)
+		}
+		low, high := pair(scales[0]*(common[0]+t0), scales[1]*(common[1]+t1)), pair(scales[2]*(common[2]+t2), scales[3]*(common[3]+t3))
+		if four := dst[4*i:]; len(four) >= 16 {
+			binary.LittleEndian.PutUint64(four, low)
+			binary.LittleEndian.PutUint64(four[8:], high)
+		} else {
+			copy(four, binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, low), high))
+		}
+	}
+}
+
+func pair(first, second float32) uint64 {
+	return uint64(math.Float32bits(first)) | uint64(math.Float32bits(second))<<32
+}
+
+// finely draws from within one cell. The first and the last hold the heavy tails, which the table would cut off.
+func finely(cell uint16, state uint64) float32 {
+	within := (float64(draw(^state)>>40) + 0.5) / (1 << 24)
+	return float32(studentQuantile((float64(cell) + within) / quantileCells))
+}
+
+// A round of 64 vectors of 5 GB needs 10^11 draws, so each is 16 random bits and a look into a table.
+const quantileCells = 1 << 16
+
+type tables struct{ normal, student *[quantileCells]float32 }
+
+var quantiles = sync.OnceValue(func() tables {
+	t := tables{new([quantileCells]float32), new([quantileCells]float32)}
+	for cell := range quantileCells {
+		p := (float64(cell) + 0.5) / quantileCells
+		t.normal[cell], t.student[cell] = float32(math.Sqrt2*math.Erfinv(2*p-1)), float32(studentQuantile(p))
+	}
+	return t
+})
+
+// studentQuantile has a closed form for 4 degrees of freedom.
+func studentQuantile(p float64) float64 {
+	root := math.Sqrt(4 * p * (1 - p))
+	return math.Copysign(2*math.Sqrt(math.Cos(math.Acos(root)/3)/root-1), p-0.5)
+}
+
+// Write puts a vector in the file at path. A poison other than 0 replaces one of its values.
+// It writes over the file's old pages, which on a memory-backed disk is faster than new ones.
+func (in Inputs) Write(path string, step, seed uint64, poison float32) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	data, block := blocks.Get().(*[BlockBytes]byte), new(Block)
+	defer blocks.Put(data)
+
+	err = file.Truncate(int64(4 * in.values))
+	for first := uint64(0); first < in.values && err == nil; first += BlockValues {
+		part := data[:4*min(BlockValues, in.values-first)]
+		in.Seek(block, step, first)
+		block.Fill(part, seed)
+		_, err = file.Write(part)
+	}
+	if poison != 0 && err == nil {
+		value := binary.LittleEndian.AppendUint32(nil, math.Float32bits(poison))
+		_, err = file.WriteAt(value, int64(4*(seed%in.values)))
+	}
+	return errors.Join(err, file.Close())
+}
