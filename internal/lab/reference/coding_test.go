@@ -1,0 +1,70 @@
+package reference_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/lab/reference"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
+)
+
+func bytesOf(values []float32) (data []byte) {
+	reference.Coding{Bits: reference.Lossless}.Apply(values, 0, &data)
+	return data
+}
+
+func TestTheExampleOfTheDocument(t *testing.T) {
+	for bits, want := range map[int]string{
+		1: "ae6871ae6da40751 d3904049dc8dcbdb", 2: "3faca0a68f8cc44e d1eba6289b22a6e4",
+		4: "8567d7b2beddcbd5 c7399235332db6b2", 8: "7c1a16c2e2cde629 3af153494f528abd",
+	} {
+		values, coded := make([]float32, 200), []byte(nil)
+		for i := range values {
+			values[i] = float32(i*i%97-48) / 8
+		}
+		reference.Coding{Bits: bits, Rotation: reference.Rotation(7, 3)}.Apply(values, 256, &coded)
+		if got := fmt.Sprintf("%.8x %.8x", sha256.Sum256(coded), sha256.Sum256(bytesOf(values))); got != want {
+			t.Errorf("%d bits: got %s, want %s", bits, got, want)
+		}
+	}
+}
+
+// Runs hardly ever have the values at which two readings of the document would part: zeros, subnormals, lone spikes.
+func TestTheProductAgreesOnValuesOfEverySize(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20_000 {
+		values := make([]float32, 1+random.IntN(300))
+		exponent, spread, density := random.IntN(240)-152, 1+random.IntN(30), math.Pow(random.Float64(), 4)
+		for i := range values {
+			if random.Float64() < density {
+				values[i] = float32(math.Ldexp(random.NormFloat64(), exponent-random.IntN(spread)))
+			}
+		}
+		coding := reference.Coding{Bits: 1 + random.IntN(8), Rotation: random.Uint64()}
+		product := quantize.Coding{Bits: quantize.Bits(coding.Bits), Rotation: quantize.Rotation(coding.Rotation)}
+		first := reference.BlockValues * random.IntN(1<<24)
+
+		want, wantCoded := slices.Clone(values), []byte(nil)
+		coding.Apply(want, first, &wantCoded)
+		coded, got := product.Encode(nil, values, first), make([]float32, len(values))
+		if product.Decode(got, coded, first); !bytes.Equal(coded, wantCoded) || !bytes.Equal(bytesOf(got), bytesOf(want)) {
+			t.Fatalf("%+v from %d on: the product codes or decodes these otherwise: %v", coding, first, values)
+		}
+	}
+}
+
+func BenchmarkApply(b *testing.B) {
+	values, random := make([]float32, 1<<14), rand.New(rand.NewPCG(1, 2))
+	for i := range values {
+		values[i] = float32(random.NormFloat64())
+	}
+	b.SetBytes(int64(4 * len(values)))
+	for b.Loop() {
+		reference.Coding{Bits: 4}.Apply(slices.Clone(values), 0, nil)
+	}
+}
