@@ -10,6 +10,8 @@ type Receipt struct {
 	Values  uint64 `json:"values"`
 	// Codec is how the values travelled: float32, bfloat16 or int8. Digest and the hand-ins name the coded vectors.
 	Codec string `json:"codec"`
+	// ResultBits is the result's bits a value in a run with a target, and 0 in any other.
+	ResultBits int `json:"result_bits,omitempty"`
 	// Members are in the order in which they were summed.
 	Members     []Member `json:"members"`
 	Slices      []Slice  `json:"slices"`
@@ -48,6 +50,16 @@ type Member struct {
 	Weight      float64 `json:"weight"`
 	Unconfirmed bool    `json:"unconfirmed,omitempty"`
 	OnDisk      bool    `json:"on_disk,omitempty"`
+	// With a target: how it was coded, and the mean of that in bits a value, without the scales.
+	Coding []Range `json:"coding,omitempty"`
+	Bits   float64 `json:"bits,omitempty"`
+}
+
+// A Range is the chunks whose turns are from its own to the next range's, and the bits a value in which they were sent.
+// docs/protocol.md says what a chunk's turn is.
+type Range struct {
+	FromTurn uint32 `json:"from_turn"`
+	Bits     int    `json:"bits"`
 }
 
 // A Slice is the values [From, To) that one owner reduced for one group.

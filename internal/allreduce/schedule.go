@@ -34,7 +34,10 @@ type Schedule struct {
 	// Owners lists each group's slices in order. A group has none if nobody can aggregate.
 	Owners [][]Slice
 	// Mirrors lists each group's mirrored chunks in order, with the mirror as their Owner.
-	Mirrors   [][]Slice
+	Mirrors [][]Slice
+	// Codings is by seat. Without a target they are nil.
+	Codings   []Coding
+	linked    bool
 	seats     map[uint64]int
 	runChunks int
 }
@@ -46,8 +49,16 @@ type Sized interface {
 }
 
 // LayoutOf lays out a vector as it travels, in chunks as large as those of chunkValues float32 values.
+// With a target it is the result's layout, and for the settings that of the coarsest result.
 func LayoutOf(message Sized, chunkValues int) vector.Layout {
-	return vector.Layout{Values: int(message.GetValues()), ChunkValues: chunkValues}.Coded(vector.Codec(message.GetCodec()))
+	plain := vector.Layout{Values: int(message.GetValues()), ChunkValues: chunkValues}
+	if coded, ok := message.(Coded); ok && ResultCoder(coded).Bits.Valid() {
+		return plain.Quantized(ResultCoder(coded).Bits)
+	}
+	if settings, ok := message.(*pb.Settings); ok && settings.GetTargetMs() > 0 {
+		return plain.Quantized(LeastResultBits)
+	}
+	return plain.Coded(vector.Codec(message.GetCodec()))
 }
 
 // Read checks a schedule. In each group the slices, if any, must cover the vector exactly.
@@ -77,7 +88,11 @@ func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
 			s.Members[seat.Group] = append(s.Members[seat.Group], i)
 		}
 	}
-	var err error
+	s.linked = len(slices.DeleteFunc(slices.Clone(s.Members), func(members []int) bool { return len(members) == 0 })) > 1
+	err := s.readCodings()
+	if err != nil {
+		return nil, err
+	}
 	if s.Owners, err = s.readSlices(message.Slices); err != nil {
 		return nil, err
 	}
@@ -90,6 +105,19 @@ func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
 		}
 	}
 	return s, nil
+}
+
+func (s *Schedule) readCodings() error {
+	if s.ResultBits != uint32(s.Layout.Bits) {
+		return fmt.Errorf("schedule for a result of %d bits", s.ResultBits)
+	}
+	s.Codings = make([]Coding, len(s.Seats))
+	for i, seat := range s.Seats {
+		if s.Codings[i] = ReadCoding(seat.Coding); (s.Codings[i] != nil) != (s.ResultBits > 0 && !seat.Guest) {
+			return fmt.Errorf("schedule with a bad coding for seat %d", i)
+		}
+	}
+	return nil
 }
 
 // readSlices sorts slices into their groups, in each of which they must be in order.
@@ -162,7 +190,7 @@ func (s *Schedule) Owner(group, chunk int) int {
 
 // SameAttempt reports whether results made under one schedule are good under the other.
 func (s *Schedule) SameAttempt(other *Schedule) bool {
-	return s.Plan == other.Plan && s.Step == other.Step && s.Attempt == other.Attempt &&
+	return s.Plan == other.Plan && s.Step == other.Step && s.Attempt == other.Attempt && s.ResultBits == other.ResultBits &&
 		slices.Equal(slices.Concat(s.Members...), slices.Concat(other.Members...))
 }
 

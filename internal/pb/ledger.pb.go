@@ -120,7 +120,7 @@ func (x Controls_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Controls_State.Descriptor instead.
 func (Controls_State) EnumDescriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{3, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type Drop_Reason int32
@@ -196,7 +196,7 @@ func (x Drop_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drop_Reason.Descriptor instead.
 func (Drop_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Settings are fixed when a run is created.
@@ -217,9 +217,11 @@ type Settings struct {
 	// The unweighted butterfly, for comparison.
 	EqualSlices bool `protobuf:"varint,7,opt,name=equal_slices,json=equalSlices,proto3" json:"equal_slices,omitempty"`
 	// The run serves nobody until most of this many have joined. With one (or zero), no other may ever join.
-	Coordinators  uint32  `protobuf:"varint,40,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
-	Bounds        *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
-	Codec         Codec   `protobuf:"varint,22,opt,name=codec,proto3,enum=swarmweave.v1.Codec" json:"codec,omitempty"`
+	Coordinators uint32  `protobuf:"varint,40,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
+	Bounds       *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	Codec        Codec   `protobuf:"varint,22,opt,name=codec,proto3,enum=swarmweave.v1.Codec" json:"codec,omitempty"`
+	// How long a round should take. Each member's precision then follows from its link. With 0, all use the codec.
+	TargetMs      uint32 `protobuf:"varint,23,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,67 @@ func (x *Settings) GetCodec() Codec {
 	return Codec_CODEC_FLOAT32
 }
 
+func (x *Settings) GetTargetMs() uint32 {
+	if x != nil {
+		return x.TargetMs
+	}
+	return 0
+}
+
+// A Range is the chunks whose turns are from its own to the next range's, and the bits a value in which a member
+// sends them: 1 to 8, or 32 for no loss. A turn is in 2^32ths of the round.
+type Range struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromTurn      uint32                 `protobuf:"varint,1,opt,name=from_turn,json=fromTurn,proto3" json:"from_turn,omitempty"`
+	Bits          uint32                 `protobuf:"varint,2,opt,name=bits,proto3" json:"bits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Range) Reset() {
+	*x = Range{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Range) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Range) ProtoMessage() {}
+
+func (x *Range) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Range.ProtoReflect.Descriptor instead.
+func (*Range) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Range) GetFromTurn() uint32 {
+	if x != nil {
+		return x.FromTurn
+	}
+	return 0
+}
+
+func (x *Range) GetBits() uint32 {
+	if x != nil {
+		return x.Bits
+	}
+	return 0
+}
+
 // Bounds limit how far one member can pull an average. Zero means no bound.
 type Bounds struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -357,7 +420,7 @@ type Bounds struct {
 
 func (x *Bounds) Reset() {
 	*x = Bounds{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +432,7 @@ func (x *Bounds) String() string {
 func (*Bounds) ProtoMessage() {}
 
 func (x *Bounds) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +445,7 @@ func (x *Bounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bounds.ProtoReflect.Descriptor instead.
 func (*Bounds) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{1}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Bounds) GetWeight() float64 {
@@ -413,7 +476,7 @@ type Volunteer struct {
 
 func (x *Volunteer) Reset() {
 	*x = Volunteer{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +488,7 @@ func (x *Volunteer) String() string {
 func (*Volunteer) ProtoMessage() {}
 
 func (x *Volunteer) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +501,7 @@ func (x *Volunteer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volunteer.ProtoReflect.Descriptor instead.
 func (*Volunteer) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Volunteer) GetId() uint64 {
@@ -485,7 +548,7 @@ type Controls struct {
 
 func (x *Controls) Reset() {
 	*x = Controls{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +560,7 @@ func (x *Controls) String() string {
 func (*Controls) ProtoMessage() {}
 
 func (x *Controls) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +573,7 @@ func (x *Controls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controls.ProtoReflect.Descriptor instead.
 func (*Controls) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Controls) GetVersion() uint64 {
@@ -554,7 +617,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +629,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +642,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Plan) GetVersion() uint64 {
@@ -623,7 +686,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +698,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +711,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Slice) GetGroup() uint32 {
@@ -694,7 +757,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +769,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +782,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Drop) GetId() uint64 {
@@ -770,7 +833,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +845,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +858,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Scale) GetWeight() float64 {
@@ -829,6 +892,8 @@ type Receipt struct {
 	Epoch   uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Values  uint64                 `protobuf:"varint,6,opt,name=values,proto3" json:"values,omitempty"`
 	Codec   Codec                  `protobuf:"varint,22,opt,name=codec,proto3,enum=swarmweave.v1.Codec" json:"codec,omitempty"`
+	// With a target: the bits a value of the result.
+	ResultBits uint32 `protobuf:"varint,23,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
 	// In the order in which they were summed.
 	Members []*Receipt_Member `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
 	Slices  []*Slice          `protobuf:"bytes,8,rep,name=slices,proto3" json:"slices,omitempty"`
@@ -869,7 +934,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +946,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +959,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetStage() uint32 {
@@ -944,6 +1009,13 @@ func (x *Receipt) GetCodec() Codec {
 		return x.Codec
 	}
 	return Codec_CODEC_FLOAT32
+}
+
+func (x *Receipt) GetResultBits() uint32 {
+	if x != nil {
+		return x.ResultBits
+	}
+	return 0
 }
 
 func (x *Receipt) GetMembers() []*Receipt_Member {
@@ -1090,7 +1162,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1174,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1187,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Account) GetLastStep() uint64 {
@@ -1141,7 +1213,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1225,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1238,7 @@ func (x *Plan_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan_Group.ProtoReflect.Descriptor instead.
 func (*Plan_Group) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Plan_Group) GetPeers() []uint64 {
@@ -1185,7 +1257,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1269,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1282,7 @@ func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan_Stage.ProtoReflect.Descriptor instead.
 func (*Plan_Stage) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4, 1}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *Plan_Stage) GetGroups() []*Plan_Group {
@@ -1230,6 +1302,8 @@ type Receipt_Member struct {
 	// Its contribution was safe, but it did not report holding the result.
 	Unconfirmed bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	OnDisk      bool `protobuf:"varint,7,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
+	// With a target: how its contribution was coded.
+	Coding []*Range `protobuf:"bytes,8,rep,name=coding,proto3" json:"coding,omitempty"`
 	// Its trainer's word, if the conductor heard any.
 	Loss          *float32 `protobuf:"fixed32,100,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1238,7 +1312,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1324,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1337,7 @@ func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Member.ProtoReflect.Descriptor instead.
 func (*Receipt_Member) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Receipt_Member) GetId() uint64 {
@@ -1315,6 +1389,13 @@ func (x *Receipt_Member) GetOnDisk() bool {
 	return false
 }
 
+func (x *Receipt_Member) GetCoding() []*Range {
+	if x != nil {
+		return x.Coding
+	}
+	return nil
+}
+
 func (x *Receipt_Member) GetLoss() float32 {
 	if x != nil && x.Loss != nil {
 		return *x.Loss
@@ -1337,7 +1418,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1430,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1443,7 @@ func (x *Account_Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account_Line.ProtoReflect.Descriptor instead.
 func (*Account_Line) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Account_Line) GetId() uint64 {
@@ -1404,7 +1485,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xd9\x03\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xf6\x03\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12!\n" +
@@ -1419,7 +1500,11 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\fequal_slices\x18\a \x01(\bR\vequalSlices\x12\"\n" +
 	"\fcoordinators\x18( \x01(\rR\fcoordinators\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12*\n" +
-	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\"4\n" +
+	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\x12\x1b\n" +
+	"\ttarget_ms\x18\x17 \x01(\rR\btargetMs\"8\n" +
+	"\x05Range\x12\x1b\n" +
+	"\tfrom_turn\x18\x01 \x01(\rR\bfromTurn\x12\x12\n" +
+	"\x04bits\x18\x02 \x01(\rR\x04bits\"4\n" +
 	"\x06Bounds\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\"f\n" +
@@ -1477,7 +1562,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x93\t\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xe2\t\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1485,7 +1570,9 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\aattempt\x18\x04 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06values\x18\x06 \x01(\x04R\x06values\x12*\n" +
-	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\x127\n" +
+	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\x12\x1f\n" +
+	"\vresult_bits\x18\x17 \x01(\rR\n" +
+	"resultBits\x127\n" +
 	"\amembers\x18\a \x03(\v2\x1d.swarmweave.v1.Receipt.MemberR\amembers\x12,\n" +
 	"\x06slices\x18\b \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x127\n" +
 	"\ffirst_slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\vfirstSlices\x12-\n" +
@@ -1508,7 +1595,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\rdisputed_step\x18= \x01(\x04R\fdisputedStep\x12*\n" +
 	"\x03tie\x18> \x03(\v2\x18.swarmweave.v1.VolunteerR\x03tie\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
-	"\x04norm\x18Z \x01(\x01R\x04norm\x1a\xd0\x01\n" +
+	"\x04norm\x18Z \x01(\x01R\x04norm\x1a\xfe\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1516,7 +1603,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\ahand_in\x18\x04 \x01(\x06R\x06handIn\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\x01R\x06weight\x12 \n" +
 	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\x12\x17\n" +
-	"\aon_disk\x18\a \x01(\bR\x06onDisk\x12\x17\n" +
+	"\aon_disk\x18\a \x01(\bR\x06onDisk\x12,\n" +
+	"\x06coding\x18\b \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x17\n" +
 	"\x04loss\x18d \x01(\x02H\x00R\x04loss\x88\x01\x01B\a\n" +
 	"\x05_loss\"\xd3\x01\n" +
 	"\aAccount\x12\x1b\n" +
@@ -1549,57 +1637,59 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Codec)(0),             // 0: swarmweave.v1.Codec
 	(Controls_State)(0),    // 1: swarmweave.v1.Controls.State
 	(Drop_Reason)(0),       // 2: swarmweave.v1.Drop.Reason
 	(*Settings)(nil),       // 3: swarmweave.v1.Settings
-	(*Bounds)(nil),         // 4: swarmweave.v1.Bounds
-	(*Volunteer)(nil),      // 5: swarmweave.v1.Volunteer
-	(*Controls)(nil),       // 6: swarmweave.v1.Controls
-	(*Plan)(nil),           // 7: swarmweave.v1.Plan
-	(*Slice)(nil),          // 8: swarmweave.v1.Slice
-	(*Drop)(nil),           // 9: swarmweave.v1.Drop
-	(*Scale)(nil),          // 10: swarmweave.v1.Scale
-	(*Receipt)(nil),        // 11: swarmweave.v1.Receipt
-	(*Account)(nil),        // 12: swarmweave.v1.Account
-	(*Plan_Group)(nil),     // 13: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 14: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 15: swarmweave.v1.Receipt.Member
-	(*Account_Line)(nil),   // 16: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 17: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 18: swarmweave.v1.Pipeline
-	(*Rollback)(nil),       // 19: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 20: swarmweave.v1.Sketch
+	(*Range)(nil),          // 4: swarmweave.v1.Range
+	(*Bounds)(nil),         // 5: swarmweave.v1.Bounds
+	(*Volunteer)(nil),      // 6: swarmweave.v1.Volunteer
+	(*Controls)(nil),       // 7: swarmweave.v1.Controls
+	(*Plan)(nil),           // 8: swarmweave.v1.Plan
+	(*Slice)(nil),          // 9: swarmweave.v1.Slice
+	(*Drop)(nil),           // 10: swarmweave.v1.Drop
+	(*Scale)(nil),          // 11: swarmweave.v1.Scale
+	(*Receipt)(nil),        // 12: swarmweave.v1.Receipt
+	(*Account)(nil),        // 13: swarmweave.v1.Account
+	(*Plan_Group)(nil),     // 14: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 15: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 16: swarmweave.v1.Receipt.Member
+	(*Account_Line)(nil),   // 17: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 18: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 19: swarmweave.v1.Pipeline
+	(*Rollback)(nil),       // 20: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 21: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	17, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	18, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
-	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
+	18, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	19, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	5,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Settings.codec:type_name -> swarmweave.v1.Codec
 	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	14, // 5: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	6,  // 6: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	15, // 5: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	7,  // 6: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	2,  // 7: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
 	0,  // 8: swarmweave.v1.Receipt.codec:type_name -> swarmweave.v1.Codec
-	15, // 9: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	8,  // 10: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	8,  // 11: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	9,  // 12: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	15, // 13: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	19, // 14: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	20, // 15: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	20, // 16: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 17: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	10, // 18: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	16, // 19: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	13, // 20: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 9: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	9,  // 10: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	9,  // 11: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	10, // 12: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	16, // 13: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	20, // 14: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	21, // 15: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	21, // 16: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 17: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	11, // 18: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	17, // 19: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	14, // 20: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	4,  // 21: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -1611,14 +1701,14 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
-	file_swarmweave_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,7 +2,11 @@
 // A trainer's vector is little-endian float32 values; docs/local-api.md fixes the arithmetic.
 package vector
 
-import "runtime"
+import (
+	"runtime"
+
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
+)
 
 // ChunkValues is the length of a chunk of float32 values: one TLS record, and 13 ms of the slowest uplink.
 const ChunkValues = 4096
@@ -15,31 +19,61 @@ type Layout struct {
 	Values      int
 	ChunkValues int
 	Codec       Codec
+	// Bits, unless 0, takes the codec's place: see Quantized.
+	Bits quantize.Bits
+}
+
+// Quantized lays out a trainer's vector for a run with a target. A chunk has the same values at every precision, and
+// four times as many as usual, so that even one of signs alone is worth its frame.
+func (l Layout) Quantized(bits quantize.Bits) Layout {
+	blocks := (4*l.ChunkValues + quantize.BlockValues - 1) / quantize.BlockValues
+	return Layout{Values: l.Values, ChunkValues: blocks * quantize.BlockValues, Bits: bits}
+}
+
+// In lays out the same quantized chunks at another precision.
+func (l Layout) In(bits quantize.Bits) Layout {
+	l.Bits = bits
+	return l
+}
+
+// IsPlain reports whether the bytes are float32 values, as a trainer reads them.
+func (l Layout) IsPlain() bool {
+	return l.Codec == Float32 && (l.Bits == 0 || l.Bits == quantize.Lossless)
+}
+
+func (l Layout) bytes(values int) int64 {
+	if l.Bits != 0 {
+		return l.Bits.Bytes(values)
+	}
+	return l.Codec.Bytes(values)
 }
 
 // Coded lays out the same vector in a codec. Its chunks keep their size in bytes, and so hold more values.
 func (l Layout) Coded(codec Codec) Layout {
 	blockValues, _ := codec.block()
-	return Layout{l.Values, max(blockValues, codec.Holds(int(l.Codec.Bytes(l.ChunkValues)))), codec}
+	return Layout{Values: l.Values, ChunkValues: max(blockValues, codec.Holds(int(l.Codec.Bytes(l.ChunkValues)))), Codec: codec}
 }
 
 // Plain lays out the same chunks as a trainer has them.
-func (l Layout) Plain() Layout { return Layout{l.Values, l.ChunkValues, Float32} }
+func (l Layout) Plain() Layout { return Layout{Values: l.Values, ChunkValues: l.ChunkValues} }
 
 // Chunks is the number of chunks. Only the last may be short.
 func (l Layout) Chunks() int { return (l.Values + l.ChunkValues - 1) / l.ChunkValues }
 
 // Bytes is the size of the whole vector.
-func (l Layout) Bytes() int64 { return l.Codec.Bytes(l.Values) }
+func (l Layout) Bytes() int64 { return l.bytes(l.Values) }
 
 // Start is the index of a chunk's first value, or the vector's length for the chunk past the end.
 func (l Layout) Start(chunk int) int { return min(chunk*l.ChunkValues, l.Values) }
 
 // Offset is the position of a chunk's first byte.
-func (l Layout) Offset(chunk int) int64 { return l.Codec.Bytes(l.Start(chunk)) }
+func (l Layout) Offset(chunk int) int64 { return l.bytes(l.Start(chunk)) }
+
+// Length is the number of values in a chunk.
+func (l Layout) Length(chunk int) int { return l.Start(chunk+1) - l.Start(chunk) }
 
 // Size is the number of bytes in a chunk.
-func (l Layout) Size(chunk int) int { return int(l.Codec.Bytes(l.Start(chunk+1) - l.Start(chunk))) }
+func (l Layout) Size(chunk int) int { return int(l.bytes(l.Length(chunk))) }
 
 // workers is how many cores a pass over the vector should take.
 func (l Layout) workers() int { return min(runtime.GOMAXPROCS(0), 4, 1+l.Chunks()/256) }

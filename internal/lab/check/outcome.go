@@ -2,6 +2,7 @@ package check
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
@@ -38,7 +39,7 @@ func (r *round) checkOneOutcome() {
 func sameReceipt(a, b *trainer.Receipt) bool {
 	return a == b || a.Plan == b.Plan && a.Attempt == b.Attempt && a.Epoch == b.Epoch && a.Values == b.Values &&
 		a.Codec == b.Codec && a.Digest == b.Digest && a.Aborted == b.Aborted && a.ElapsedS == b.ElapsedS &&
-		slices.Equal(a.Members, b.Members) && slices.Equal(a.Dropped, b.Dropped) &&
+		a.ResultBits == b.ResultBits && reflect.DeepEqual(a.Members, b.Members) && slices.Equal(a.Dropped, b.Dropped) &&
 		slices.Equal(a.Slices, b.Slices) && slices.Equal(a.FirstSlices, b.FirstSlices)
 }
 

@@ -19,7 +19,7 @@ import (
 func Receipt(r *pb.Receipt) *trainer.Receipt {
 	receipt := &trainer.Receipt{
 		Stage: int(r.Stage), Step: r.Step, Plan: r.Plan, Attempt: int(r.Attempt), Epoch: r.Epoch, Values: r.Values,
-		Codec: vector.Codec(r.Codec).String(), Slices: slicesOf(r, r.Slices), FirstSlices: slicesOf(r, r.FirstSlices),
+		Codec: vector.Codec(r.Codec).String(), ResultBits: int(r.ResultBits), Slices: slicesOf(r, r.Slices), FirstSlices: slicesOf(r, r.FirstSlices),
 		Digest: hex.EncodeToString(r.Digest), Aborted: r.Aborted, ElapsedS: float64(r.ElapsedMs) / 1000, ForecastS: float64(r.ForecastMs) / 1000,
 		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1), Loss: Loss(r),
 	}
@@ -30,6 +30,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		receipt.Members = append(receipt.Members, trainer.Member{
 			ID: identity.FormatID(m.Id), Name: m.Name, Group: int(m.Group), HandIn: identity.FormatID(m.HandIn),
 			Weight: m.Weight, Unconfirmed: m.Unconfirmed, OnDisk: m.OnDisk,
+			Coding: rangesOf(m.Coding), Bits: allreduce.ReadCoding(m.Coding).MeanBits(),
 		})
 	}
 	for _, b := range r.Rollbacks {
@@ -59,6 +60,13 @@ func Loss(r *pb.Receipt) *float64 {
 // Reason is the word for why a peer was dropped.
 func Reason(reason pb.Drop_Reason) string {
 	return strings.ToLower(strings.TrimPrefix(reason.String(), "REASON_"))
+}
+
+func rangesOf(stored []*pb.Range) (ranges []trainer.Range) {
+	for _, r := range stored {
+		ranges = append(ranges, trainer.Range{FromTurn: r.GetFromTurn(), Bits: int(r.GetBits())})
+	}
+	return ranges
 }
 
 // slicesOf counts in values, where the ledger counts in chunks.

@@ -1,0 +1,127 @@
+package allreduce
+
+import (
+	"math"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
+)
+
+const (
+	// LeastResultBits bounds the noise that everybody bears for one slow downlink.
+	LeastResultBits quantize.Bits = 4
+	// MostRanges bounds a Coding, and with it the size of schedules and receipts.
+	MostRanges = 8
+)
+
+// A Range is the chunks whose turns are from its own to the next range's, and the bits in which they travel.
+type Range struct {
+	// FromTurn is in 2^32ths of the round.
+	FromTurn uint32
+	Bits     quantize.Bits
+}
+
+// From is the range's first turn, from 0 to 1.
+func (r Range) From() float64 { return float64(r.FromTurn) / (1 << 32) }
+
+// A Coding says how finely a member sends each chunk, in a run with a target. Its ranges are of turns, not of places
+// in the vector: chunks leave in the order of their turns, so all that is yet to be sent is one range.
+type Coding []Range
+
+// Uniform has the same bits for every chunk.
+func Uniform(bits quantize.Bits) Coding { return Coding{{Bits: bits}} }
+
+// ReadCoding returns nil unless the ranges are few, in order and begin at 0.
+func ReadCoding(message []*pb.Range) (c Coding) {
+	for i, m := range message {
+		r := Range{m.GetFromTurn(), quantize.Bits(min(m.GetBits(), math.MaxUint8))}
+		if i >= MostRanges || !r.Bits.Valid() || (i == 0 && r.FromTurn > 0) || (i > 0 && r.FromTurn <= c[i-1].FromTurn) {
+			return nil
+		}
+		c = append(c, r)
+	}
+	return c
+}
+
+// Message is for a schedule or a receipt.
+func (c Coding) Message() (message []*pb.Range) {
+	for _, r := range c {
+		message = append(message, &pb.Range{FromTurn: r.FromTurn, Bits: uint32(r.Bits)})
+	}
+	return message
+}
+
+// At returns the bits of the chunks with some turn, or 0 in a run without a target.
+func (c Coding) At(turn float64) (bits quantize.Bits) {
+	for _, r := range c {
+		if r.From() <= turn {
+			bits = r.Bits
+		}
+	}
+	return bits
+}
+
+// Then returns the coding that is c before some turn, and has other bits from there on.
+func (c Coding) Then(turn float64, bits quantize.Bits) Coding {
+	if turn >= 1 {
+		return c
+	}
+	next := Range{uint32(max(0, turn) * (1 << 32)), bits}
+	c = slices.DeleteFunc(slices.Clone(c), func(r Range) bool { return r.FromTurn >= next.FromTurn })
+	return slices.CompactFunc(append(c, next), func(a, b Range) bool { return a.Bits == b.Bits })
+}
+
+// Sum adds up some function of the bits over the turns from one to the end. From 0, that is its mean.
+func (c Coding) Sum(from float64, of func(quantize.Bits) float64) (sum float64) {
+	to := 1.0
+	for _, r := range slices.Backward(c) {
+		sum, to = sum+max(0, to-max(from, r.From()))*of(r.Bits), r.From()
+	}
+	return sum
+}
+
+// MeanBits does not count the scales.
+func (c Coding) MeanBits() float64 {
+	return c.Sum(0, func(b quantize.Bits) float64 { return float64(b) })
+}
+
+// Noise is the expected squared error of a coded vector, over its squared norm.
+func (c Coding) Noise() float64 { return c.Sum(0, quantize.Bits.Noise) }
+
+// The errors of vectors with different rotations are independent, so each vector of a step has its own.
+const (
+	ofPart = iota
+	ofMean
+	ofResult
+)
+
+// PartCoder is how a seat's part of a chunk is coded.
+func (s *Schedule) PartCoder(seat, chunk int) quantize.Coding {
+	rotation := quantize.NewRotation(s.Step, uint64(s.Stage), ofPart, s.Seats[seat].Id)
+	return quantize.Coding{Bits: s.Codings[seat].At(s.TurnOf(chunk)), Rotation: rotation}
+}
+
+// MeanCoder is how a group's mean is coded. Few means travel, so they can be fine, and add no noise to speak of.
+func (s *Schedule) MeanCoder(group int) quantize.Coding {
+	if !s.IsLinked() {
+		return ResultCoder(s)
+	}
+	rotation := quantize.NewRotation(s.Step, uint64(s.Stage), ofMean, uint64(group))
+	return quantize.Coding{Bits: max(quantize.MaxBits, s.Layout.Bits), Rotation: rotation}
+}
+
+// IsLinked reports whether the members are in several groups.
+func (s *Schedule) IsLinked() bool { return s.linked }
+
+// A Coded is a schedule or a receipt.
+type Coded interface {
+	GetStep() uint64
+	GetStage() uint32
+	GetResultBits() uint32
+}
+
+// ResultCoder is how a step's result is coded.
+func ResultCoder(c Coded) quantize.Coding {
+	return quantize.Coding{Bits: quantize.Bits(c.GetResultBits()), Rotation: quantize.NewRotation(c.GetStep(), uint64(c.GetStage()), ofResult, 0)}
+}
