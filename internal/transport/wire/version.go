@@ -9,7 +9,7 @@ import "fmt"
 type Versions struct{ Oldest, Newest int }
 
 // Spoken are the versions of this program. Nobody ran an older one.
-var Spoken = Versions{Oldest: 4, Newest: 4}
+var Spoken = Versions{Oldest: 5, Newest: 5}
 
 const versionsFormat = "swarmweave/%d-%d"
 
