@@ -64,8 +64,8 @@ func (r *run) contribute(seed uint64, earlier codedVector) (coded, rest codedVec
 	return coded, rest
 }
 
-// codedAverage is average for inputs that have been recoded.
-func (r *round) codedAverage(inputs []input) (digest, hash string) {
+// codecAverage is average for inputs that have been recoded.
+func (r *round) codecAverage(inputs []input) (digest, hash string) {
 	result, plain := make(codedVector, r.codedChunks()), make([]byte, 4*r.Work.Values())
 	groups := groupsOf(inputs)
 	r.eachCodedChunk(func(chunk, first, values int) {

@@ -93,7 +93,7 @@ func (r *run) transferS(link scenario.Peer) float64 {
 
 // downloadS is ample time for a link to bring in the round's result.
 func (r *round) downloadS(link scenario.Peer) float64 {
-	return 8 * r.Work.WireMB() / link.DownMbit / usableShare
+	return 8 * r.resultMB() / link.DownMbit / usableShare
 }
 
 // linkFails reports whether its link keeps a peer from the round, if the link changes no more after frozenS.

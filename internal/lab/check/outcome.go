@@ -93,7 +93,13 @@ func (r *round) checkAverage() {
 	}
 	var digest, hash string
 	if r.isCoded() {
-		digest, hash = r.codedAverage(inputs)
+		digest, hash = r.codecAverage(inputs)
+	} else if r.Work.TargetS > 0 {
+		var err error
+		if digest, hash, err = r.codedAverage(inputs); err != nil {
+			r.violate(WrongResult, "the receipt fixes no result: %v", err)
+			return
+		}
 	} else {
 		digest, hash = r.average(inputs)
 	}

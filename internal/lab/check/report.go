@@ -59,6 +59,8 @@ type Round struct {
 	Ratio        Figure             `json:"ratio"`
 	StepS        Figure             `json:"step_s"`
 	Microbatches int                `json:"microbatches"`
+	// Precision is nil without a target.
+	*Precision
 	// Contested says that a flow competed with an eligible peer.
 	Contested bool `json:"contested,omitempty"`
 }

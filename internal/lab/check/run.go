@@ -69,6 +69,7 @@ type round struct {
 	// counted has the members' hand-ins, and resultHash is that of their true average.
 	counted    []history.Event
 	resultHash string
+	precision  *Precision
 	violations []Violation
 }
 

@@ -159,7 +159,7 @@ func (r *round) row(floorS float64) Round {
 		Members: []string{}, Omitted: []string{}, Dropped: map[string]string{},
 		Shares: map[string]float64{}, SentMB: map[string]float64{},
 		WaitS: Figure(waitS), FloorS: Figure(floorS), Ratio: Figure(waitS / floorS), StepS: Figure(waitS),
-		DecidedS: Figure(r.decisionS()), Contested: r.isContested(),
+		DecidedS: Figure(r.decisionS()), Contested: r.isContested(), Precision: r.precision,
 	}
 	if startS, known := r.stepStartS[r.step]; known && r.Work.Microbatches > 0 && waitS != never {
 		row.StepS += Figure(r.startS - startS)

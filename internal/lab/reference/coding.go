@@ -39,7 +39,7 @@ func Rotation(names ...uint64) (r uint64) {
 func (c Coding) Apply(values []float32, first int, coded *[]byte) {
 	if c.Bits == Lossless {
 		if coded != nil {
-			*coded, _ = binary.Append(*coded, binary.LittleEndian, values) // floats cannot fail
+			*coded = appendFloats(*coded, values)
 		}
 		return
 	}

@@ -1,0 +1,107 @@
+package check
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"strconv"
+
+	"github.com/zeebo/blake3"
+
+	"github.com/commonweal/swarmweave/internal/lab/history"
+	"github.com/commonweal/swarmweave/internal/lab/reference"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// With a target, the receipt says how each member's vector was coded, and package reference does the arithmetic.
+
+// A Precision is what a target cost one round.
+type Precision struct {
+	// Bits is by member: the mean for each value that it sent, without the scales.
+	Bits       map[string]Figure `json:"bits"`
+	ResultBits int               `json:"result_bits"`
+	// Error is the squared distance of the committed average from the exact one, over the exact one's squared norm.
+	Error float64 `json:"error"`
+}
+
+func codingsOf(receipt *trainer.Receipt, values uint64) *reference.Receipt {
+	codings := &reference.Receipt{
+		Step: receipt.Step, Stage: uint64(receipt.Stage), ResultBits: receipt.ResultBits,
+		Values: int(values), ChunkValues: reference.ChunkValues,
+	}
+	for _, m := range receipt.Members {
+		id, _ := strconv.ParseUint(m.ID, 16, 64) // a trainer has this ID, or the member is false
+		member := reference.Member{ID: id, Group: m.Group, Weight: m.Weight}
+		for _, r := range m.Coding {
+			member.Coding = append(member.Coding, reference.Range(r))
+		}
+		codings.Members = append(codings.Members, member)
+	}
+	return codings
+}
+
+// codedAverage is average for a run with a target. The inputs are those of the receipt's members, in order.
+func (r *round) codedAverage(inputs []input) (digest, hash string, _ error) {
+	codings := codingsOf(r.receipt, r.Work.Values())
+	if err := codings.Validate(); err != nil {
+		return "", "", err
+	}
+	type summary struct {
+		chunkHashes    []byte
+		hash           uint64
+		squares, error float64
+	}
+	blocks := make([]summary, (codings.Values+blockValues-1)/blockValues)
+	inParallel(len(blocks), runtime.GOMAXPROCS(0), func(i int) {
+		w := workspaces.Get().(*workspace)
+		defer workspaces.Put(w)
+		first := i * blockValues
+		length := min(blockValues, codings.Values-first)
+		r.inputs.Seek(&w.inputs, r.step, uint64(first))
+		piece := codings.Result(first, length, func(member int) []byte {
+			w.inputs.Fill(w.block[:4*length], inputs[member].seed)
+			return w.block[:4*length]
+		})
+		blocks[i] = summary{hash: history.HashBlock(piece.Plain), squares: piece.Squares, error: piece.Error}
+		for _, chunk := range piece.Chunks {
+			chunkHash := blake3.Sum256(chunk)
+			blocks[i].chunkHashes = append(blocks[i].chunkHashes, chunkHash[:]...)
+		}
+	})
+
+	var whole summary
+	var hashes []uint64
+	for _, block := range blocks {
+		whole.chunkHashes, hashes = append(whole.chunkHashes, block.chunkHashes...), append(hashes, block.hash)
+		whole.squares, whole.error = whole.squares+block.squares, whole.error+block.error
+	}
+	r.precision = &Precision{Bits: map[string]Figure{}, ResultBits: codings.ResultBits, Error: whole.error / whole.squares}
+	for i, m := range codings.Members {
+		if m.Weight > 0 {
+			r.precision.Bits[r.receipt.Members[i].Name] = Figure(codings.MeanBits(m))
+		}
+	}
+	return fmt.Sprintf("%x", blake3.Sum256(whole.chunkHashes)), history.JoinHashes(hashes), nil
+}
+
+// resultMB is the size of the round's result, without its scales.
+func (r *round) resultMB() float64 {
+	switch {
+	case r.Work.TargetS == 0:
+		return r.Work.WireMB()
+	case r.committed():
+		return r.Work.VectorMB * float64(r.receipt.ResultBits) / reference.Lossless
+	}
+	return r.Work.VectorMB * leastResultBits / reference.Lossless
+}
+
+func (p *Precision) describe() string {
+	if p == nil || len(p.Bits) == 0 {
+		return ""
+	}
+	var bits []Figure
+	for _, b := range p.Bits {
+		bits = append(bits, b)
+	}
+	return fmt.Sprintf("  sent %s to %s bits, result %d, error %.4f", slices.Min(bits), slices.Max(bits), p.ResultBits, p.Error)
+}
