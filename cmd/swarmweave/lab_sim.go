@@ -15,12 +15,18 @@ type labSimCommand struct {
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
 	Story    []sim.Story `enum:"averaging,training,rough,archive,beginning,ties,ring,guests,attrition" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, an archive with volunteers that are wiped, a beginning from first weights, ties between two replicas, a ring of stages, stages that borrow their owners, and many deaths in long rounds."`
+	Target   bool        `help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
 	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
 }
 
 func (c labSimCommand) Run(ctx context.Context) error {
 	if !slices.Contains(c.Story, sim.Attrition) {
 		debug.SetGCPercent(2000) // the heap is tiny, and nearly all garbage
+	}
+	if c.Target {
+		for i, story := range c.Story {
+			c.Story[i] = story.WithTarget()
+		}
 	}
 	var s sim.Summary
 	if c.Verbose {
@@ -49,8 +55,12 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		fmt.Printf("%d deaths by attrition; wait / floor in their rounds: median %.2f, p99 %.2f, worst %.2f\n",
 			s.Deaths, s.WaitRatio(0.5), s.WaitRatio(0.99), s.WaitRatio(1))
 	}
+	if c.Target {
+		fmt.Printf("%d commits at mixed precisions, %d members that changed theirs in mid-round, %d results made coarser, %d links fell\n",
+			s.Mixed, s.Recoded, s.Coarsened, s.Falls)
+	}
 	if len(s.Failures) > 0 {
-		return fmt.Errorf("a promise was broken: see how with `swarmweave lab sim --seed %d --story %s -v`", s.Failures[0].Seed, s.Failures[0].Story)
+		return fmt.Errorf("a promise was broken: see how with `swarmweave lab sim --seed %d %s -v`", s.Failures[0].Seed, s.Failures[0].Story.Flags())
 	}
 	return ctx.Err()
 }

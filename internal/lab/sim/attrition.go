@@ -65,7 +65,10 @@ func (w *world) chooseAttrition(codec vector.Codec) int {
 	}
 	peers := pick(w.dice, 12, 16, 16, 24)
 	w.climate, w.chunkValues = deaths, 128
-	w.layout = vector.Layout{ChunkValues: w.chunkValues}.Coded(codec)
+	if w.hasTarget {
+		a.mix, a.deathShare, w.chunkValues = pick(w.dice, targetMixes...), a.deathShare/2, 512
+	}
+	w.layout = w.chunked(codec)
 	w.layout.Values = int(slowestChunksPerS*a.floor.Seconds()) * w.layout.ChunkValues
 	groupMax := uint32(pick(w.dice, 64, 64, peers*3/4, 12))
 	w.settings = &pb.Settings{
@@ -81,10 +84,19 @@ func (w *world) floors(n float64) time.Duration { return time.Duration(n * float
 
 // newVolunteer adds a machine of one kind.
 func (w *world) newVolunteer(kind volunteer) *machine {
-	m, slowest := w.newMachine(), float64(w.layout.Bytes())/w.attrition.floor.Seconds()
+	m := w.newMachine()
 	m.kind, m.open, m.declared, m.habits.slowness = kind, !kind.behindNAT, nil, w.floors(kind.late)
-	m.up.rate, m.down.rate = kind.up*slowest, kind.down*slowest
+	w.connect(m)
 	return m
+}
+
+// connect gives a machine the link of its kind.
+func (w *world) connect(m *machine) {
+	slowest := float64(w.layout.Bytes()) / w.attrition.floor.Seconds()
+	if w.hasTarget {
+		slowest = float64(w.layout.In(1).Bytes()+int64(headBytes*w.layout.Chunks())) / slowestTakes / w.attrition.floor.Seconds()
+	}
+	m.up.rate, m.down.rate = m.kind.up*slowest, m.kind.down*slowest
 }
 
 // planDeaths is called as each round opens. Two in three deaths are bunched, and the others come at any time.
@@ -101,6 +113,9 @@ func (w *world) planDeaths() {
 	for range int(math.Ceil(a.deathShare * float64(len(w.living())))) {
 		later(pick(w.dice, nearTheEnd(), nearTheEnd(), w.upTo(w.floors(2))), w.replaceOne)
 	}
+	for w.hasTarget && w.chance(0.6) {
+		later(w.upTo(a.floor), w.fall)
+	}
 	if a.losesLeaders && w.chance(0.7) {
 		delay, lasts := nearTheEnd(), time.Second/2+w.upTo(3*time.Second)
 		w.calmAt = max(w.calmAt, w.now+delay+lasts)
@@ -111,8 +126,8 @@ func (w *world) planDeaths() {
 // replaceOne kills a peer without a goodbye, and starts a new one of its kind.
 func (w *world) replaceOne() {
 	victim := pick(w.dice, w.living()...)
-	survivors := slices.DeleteFunc(w.living(), func(m *machine) bool { return m == victim || !m.isEligible(w.round) })
-	if !canAverage(survivors, mostStrain) {
+	survivors := slices.DeleteFunc(w.eligible(), func(m *machine) bool { return m == victim })
+	if !w.canAverage(survivors, mostStrain) {
 		w.say("world", "%s is spared, as the stage cannot do without it", victim.name)
 		return
 	}
@@ -133,17 +148,21 @@ func (w *world) living() []*machine {
 	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.gone })
 }
 
+func (w *world) eligible() []*machine {
+	return slices.DeleteFunc(w.living(), func(m *machine) bool { return !m.isEligible(w.round) })
+}
+
 // isEligible is as in a scenario: from the second round that opens after the machine has joined.
 func (m *machine) isEligible(step uint64) bool { return !m.gone && step > m.newcomerIn }
 
 // canAverage reports whether a butterfly of the machines could end within some floors, and have the disks for its
 // result. Of n members, one that owns a share f moves 1 + (n - 2) f vectors each way.
-func canAverage(machines []*machine, floors float64) bool {
+func (w *world) canAverage(machines []*machine, floors float64) bool {
 	spare := 0.0
 	for _, m := range machines {
 		if m.mayOwn() {
 			spare += max(0, floors*min(m.kind.up, m.kind.down)-1)
 		}
 	}
-	return len(machines) >= copiesOnDisk && spare >= float64(len(machines)-2)
+	return len(machines) >= copiesOnDisk && spare >= w.resultSize()*float64(len(machines)-2)
 }

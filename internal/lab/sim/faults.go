@@ -57,7 +57,10 @@ var (
 	})
 )
 
-const rareCorruption = 0.02
+const (
+	rareCorruption = 0.02
+	headBytes      = 30 // about, of a frame
+)
 
 func (w *world) newSpell(until time.Duration) spell {
 	return spell{until, pick(w.dice, 0.02, 0.1, 0.4)}
@@ -74,7 +77,6 @@ func throttle(w *world, m *machine, until time.Duration) {
 
 // trickle is some times the rate that the deadline needs, but at least a chunk a second.
 func (w *world) trickle(times float64) float64 {
-	const headBytes = 30
 	needed := float64(int(w.layout.Bytes())+headBytes*w.layout.Chunks()) / w.deadline().Seconds()
 	return max(needed*times, float64(w.layout.Size(0)+headBytes))
 }

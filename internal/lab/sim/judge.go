@@ -51,7 +51,9 @@ func (v *Violation) String() string {
 type judge struct {
 	w            *world
 	handIns      map[handInKey]handIn
-	averages     map[stepKey][]byte
+	averages     map[stepKey][]byte // as they travel
+	results      map[stepKey][]byte // as trainers get them
+	finestResult map[stepKey]uint32 // in bits, of all that were announced
 	updated      map[update]model
 	feedbacks    map[uint64]feedback // by life
 	acknowledged map[acknowledgement]bool
@@ -99,6 +101,7 @@ func newJudge(w *world) judge {
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		feedbacks:  map[uint64]feedback{}, origins: map[handInKey]*call{}, finished: map[pass]bool{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
+		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
 		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{},
 	}
 }
@@ -114,6 +117,7 @@ func (j *judge) violate(promise Promise, format string, args ...any) {
 func (j *judge) announced(t *term, s *pb.Schedule) {
 	j.w.say(t.name, "announces %s", j.w.describeSchedule(s))
 	j.schedules[[2]uint64{s.Epoch, uint64(s.Stage)}] = s
+	j.finestResult[stepKey{s.Stage, s.Step}] = max(s.ResultBits, j.finestResult[stepKey{s.Stage, s.Step}])
 	j.checkRecordIsKept(s)
 	groups, guests := map[uint64]uint32{}, []uint64(nil)
 	for _, seat := range s.Seats {

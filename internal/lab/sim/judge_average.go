@@ -90,16 +90,23 @@ func (j *judge) checkAverage(r *pb.Receipt) {
 	if groups = slices.DeleteFunc(groups, func(terms []weighted) bool { return terms == nil }); len(groups) == 0 {
 		j.violate(rightAverage, "step %d is committed without any weight", r.Step)
 	}
-	var average []byte
-	if j.w.codec() == reference.Float32 {
-		average = plainAverage(groups)
-	} else {
-		average = j.codedAverage(r, groups)
+	var chunks [][]byte
+	var plain []byte
+	switch {
+	case j.w.hasTarget:
+		piece := j.codedAverage(r)
+		chunks, plain = piece.Chunks, piece.Plain
+	case j.w.codec() == reference.Float32:
+		plain = plainAverage(groups)
+		chunks = slices.Collect(slices.Chunk(plain, 4*j.w.layout.ChunkValues))
+	default:
+		coded := j.codecAverage(r, groups)
+		chunks, plain = slices.Collect(slices.Chunk(coded, j.w.codec().Bytes(j.w.layout.ChunkValues))), j.w.codec().Plain(coded, j.w.layoutOf(r.Stage).Values)
 	}
-	j.averages[stepKey{r.Stage, r.Step}] = average
+	j.averages[stepKey{r.Stage, r.Step}], j.results[stepKey{r.Stage, r.Step}] = slices.Concat(chunks...), plain
 
 	var hashes []byte
-	for chunk := range slices.Chunk(average, j.w.codec().Bytes(j.w.layout.ChunkValues)) {
+	for _, chunk := range chunks {
 		hash := blake3.Sum256(chunk)
 		hashes = append(hashes, hash[:]...)
 	}
@@ -113,7 +120,7 @@ func (j *judge) averageOf(r *pb.Receipt) []byte { return j.averages[stepKey{r.St
 // delivered checks the bytes that a trainer gets.
 func (j *judge) delivered(p *peer, r *pb.Receipt, data []byte, fetched bool) {
 	j.w.say(p.name, "gets the result of step %d", r.Step)
-	if !bytes.Equal(data, j.w.asFloats(r.Stage, j.averageOf(r))) {
+	if !bytes.Equal(data, j.results[stepKey{r.Stage, r.Step}]) {
 		j.violate(rightAverage, "%s gets bytes for step %d that are not the receipt's average", p.name, r.Step)
 	}
 	if j.w.tally.Results++; fetched {

@@ -13,14 +13,6 @@ type feedback struct {
 
 func (w *world) codec() reference.Codec { return reference.Codecs[w.settings.Codec] }
 
-// asFloats is an average, if there is one, as a trainer gets it.
-func (w *world) asFloats(stage uint32, average []byte) []byte {
-	if average == nil || w.codec() == reference.Float32 {
-		return average
-	}
-	return w.codec().Plain(average, w.layoutOf(stage).Values)
-}
-
 // recode works out what a hand-in must look like on the wire. It goes by the ledger, whatever the peer has heard.
 func (j *judge) recode(p *peer, h *handIn) {
 	var due []byte
@@ -31,8 +23,8 @@ func (j *judge) recode(p *peer, h *handIn) {
 	h.data, h.rest = j.w.codec().Contribute(h.data, due)
 }
 
-// codedAverage returns the result as it travels, and notes the feedback that the receipt leaves each member.
-func (j *judge) codedAverage(r *pb.Receipt, groups [][]weighted) []byte {
+// codecAverage returns the result as it travels, and notes the feedback that the receipt leaves each member.
+func (j *judge) codecAverage(r *pb.Receipt, groups [][]weighted) []byte {
 	for _, m := range r.Members {
 		if h := j.handInOf(r, m); m.Weight > 0 {
 			j.feedbacks[h.life] = feedback{h.rest, r.Stage}

@@ -75,7 +75,7 @@ func (j *judge) checkAllOrNone(step uint64) {
 		if own := j.verdictBehind(r).Rollback(); own != nil {
 			from = min(from, own.ToStep)
 		}
-		squares += j.w.layout.Codec.Squares(j.averages[stepKey{stage, step}])
+		squares += squaresOf(j.results[stepKey{stage, step}])
 	}
 	for _, r := range receipts {
 		if (r.Aborted != "") != failed {

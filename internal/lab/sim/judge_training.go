@@ -111,13 +111,13 @@ func (j *judge) modelAfter(stage uint32, step uint64) model {
 	if step == 0 {
 		return j.w.firstModel(stage)
 	}
-	before, average := j.modelAfter(stage, j.stepBefore(stage, step)), j.averages[stepKey{stage, step}]
+	before, average := j.modelAfter(stage, j.stepBefore(stage, step)), j.results[stepKey{stage, step}]
 	if average == nil {
 		return before.after(step, nil)
 	}
 	key := update{before.weights, &average[0]}
 	if _, known := j.updated[key]; !known {
-		j.updated[key] = before.after(step, j.w.asFloats(stage, average))
+		j.updated[key] = before.after(step, average)
 	}
 	return j.updated[key]
 }

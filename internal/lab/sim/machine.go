@@ -41,6 +41,9 @@ func (w *world) newMachine() *machine {
 	m.delay = pick[time.Duration](w.dice, 1, 5, 5, 20, 70) * time.Millisecond
 	// As on real links, a chunk takes from under 1 ms to 12 ms.
 	slowest := max(40e3, 80*float64(w.layout.Codec.Bytes(w.layout.ChunkValues)))
+	if w.hasTarget { // and as long for its signs alone
+		slowest = max(20e3, 80*float64(w.layout.In(1).Size(0)))
+	}
 	m.up.rate = slowest * pick(w.dice, 1.0, 2, 5, 20)
 	m.down.rate = m.up.rate * pick(w.dice, 1.0, 1, 5)
 	switch {

@@ -68,5 +68,6 @@ func (t *Tally) add(other Tally) {
 	t.Simulated += other.Simulated
 	t.TrainingTally.add(other.TrainingTally)
 	t.AttritionTally.add(other.AttritionTally)
+	t.TargetTally.add(other.TargetTally)
 	t.StormTally.add(other.StormTally)
 }

@@ -57,7 +57,7 @@ var householdFaults = []fault{
 func (w *world) chooseRough(codec vector.Codec) int {
 	const chunksPerS = 80 // as on 10 Mbit/s
 	w.climate, w.chunkValues, w.roughFloor = households, 128, pick[time.Duration](w.dice, 4, 8)*time.Second
-	w.layout = vector.Layout{ChunkValues: w.chunkValues}.Coded(codec)
+	w.layout = w.chunked(codec)
 	w.layout.Values = int(chunksPerS*w.roughFloor.Seconds()) * w.layout.ChunkValues
 	w.settings = &pb.Settings{
 		Values: uint64(w.layout.Values), Stages: 1, GroupMin: 16, GroupMax: 64,

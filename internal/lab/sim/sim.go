@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -49,6 +50,7 @@ type Tally struct {
 	TrainingTally
 	AttritionTally
 	StormTally
+	TargetTally
 }
 
 // A world is everything that one seed makes up.
@@ -61,6 +63,7 @@ type world struct {
 	tally      Tally
 
 	story      Story
+	hasTarget  bool
 	attrition  attrition
 	stateBytes int
 	isLong     bool // enough for old results to go
@@ -106,9 +109,11 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 	return result
 }
 
-func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
+func tell(seed uint64, name Story, transcript io.Writer) (result Result) {
+	plain, hasTarget := strings.CutSuffix(string(name), withTarget)
+	story := Story(plain)
 	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Ring: 90}
-	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, transcript: transcript, byID: map[uint64]*machine{}}
+	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget, transcript: transcript, byID: map[uint64]*machine{}}
 	defer func() {
 		switch failure := recover().(type) {
 		case nil:
@@ -118,7 +123,7 @@ func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
 			result.Violation = &Violation{noPanic, w.now, fmt.Sprintf("%v\n%s", failure, debug.Stack())}
 		}
 		w.tally.Simulated = w.now
-		result.Seed, result.Story, result.Tally = seed, story, w.tally
+		result.Seed, result.Story, result.Tally = seed, name, w.tally
 		w.say("world", "ends after %d events, with the fingerprint %016x", w.count, w.fingerprint)
 	}()
 	w.offered = map[string]uint64{}
@@ -147,6 +152,10 @@ func tell(seed uint64, story Story, transcript io.Writer) (result Result) {
 func (w *world) populate(seed uint64) {
 	peers := w.chooseRun(seed)
 	s := w.settings
+	if w.hasTarget {
+		s.TargetMs = uint32(w.chooseTarget().Milliseconds())
+		w.say("world", "the target is %d ms", s.TargetMs)
+	}
 	w.ledger, w.judge = ledger{world: w, receipts: make([][]*pb.Receipt, s.Stages)}, newJudge(w)
 	w.ledger.recordDice = dice{rand.New(rand.NewPCG(seed, math.MaxUint64))}
 	w.say("world", "%s: %d peers, %d stages, groups of up to %d, %d chunks of %d values in %v, a deadline of %v",
@@ -172,6 +181,9 @@ func (w *world) newStarter(i int) *machine {
 // chooseRun decides the settings, the climate and the number of peers. Most runs are small, as most bugs need only a few.
 func (w *world) chooseRun(seed uint64) int {
 	codec := codecs[seed%uint64(len(codecs))]
+	if w.hasTarget {
+		codec = vector.Float32
+	}
 	if w.story == Rough {
 		return w.chooseRough(codec)
 	}
@@ -186,7 +198,10 @@ func (w *world) chooseRun(seed uint64) int {
 		peers, stages = max(peers, 2*mostStages), pick(w.dice, 2, mostStages)
 	}
 	w.chunkValues = pick(w.dice, 2, 2, 2, 2, 16, 16, 16, 128, 128, 1024)
-	w.layout = vector.Layout{ChunkValues: w.chunkValues}.Coded(codec)
+	if w.hasTarget { // only with large chunks are the links too slow to send without loss
+		w.chunkValues = pick(w.dice, 16, 128, 128, 512, 512)
+	}
+	w.layout = w.chunked(codec)
 	w.layout.Values = 1 + w.IntN(pick(w.dice, 3, 12, 24)*w.layout.ChunkValues)
 	groupMax := pick[uint32](w.dice, 2, 3, 4, 64, 64)
 	w.settings = &pb.Settings{

@@ -18,7 +18,7 @@ func runSeeds(t *testing.T, story Story, count int) Summary {
 	t.Helper()
 	summary := RunMany(t.Context(), *firstSeed, count, 1, story)
 	for _, failure := range summary.Failures {
-		t.Fatalf("seed %d fails %v\nsee how with: swarmweave lab sim --seed %[1]d --story %[3]s -v", failure.Seed, failure.Violation, story)
+		t.Fatalf("seed %d fails %v\nsee how with: swarmweave lab sim --seed %[1]d %[3]s -v", failure.Seed, failure.Violation, story.Flags())
 	}
 	return summary
 }
