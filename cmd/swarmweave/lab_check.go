@@ -7,11 +7,12 @@ import (
 )
 
 type labCheckCommand struct {
-	Dir string `arg:"" help:"The --out folder of a lab run."`
+	Dir   string `arg:"" help:"The --out folder of a lab run."`
+	Round uint64 `help:"Judge only this round, and write report-N.json. So several machines can share a large run."`
 }
 
 func (c labCheckCommand) Run() error {
-	report, err := check.Folder(c.Dir)
+	report, err := check.Folder(c.Dir, c.Round)
 	if err != nil {
 		return err
 	}

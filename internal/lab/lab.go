@@ -49,7 +49,7 @@ func (run Run) Judge(ctx context.Context) (*check.Report, error) {
 		return nil, err
 	}
 	fmt.Fprintf(run.Progress, "\nChecking %s\n\n", filepath.Join(run.Out, history.FileName))
-	report, checkErr := abandonable(ctx, check.Folder, run.Out)
+	report, checkErr := abandonable(ctx, func(dir string) (*check.Report, error) { return check.Folder(dir, 0) }, run.Out)
 	if checkErr != nil {
 		return nil, errors.Join(err, checkErr)
 	}

@@ -103,6 +103,7 @@ def report(name, entries):
         "violations": len(found),
         "commits": len(record.commits),
         "retried": sum(r["attempt"] > 1 for r in record.commits),
+        "at mixed precisions": sum(len({m.get("bits") for m in r["members"]}) > 1 for r in record.commits),
         "with guests": sum(bool(r.get("guests")) for r in record.commits),
         "aborts": len(record.receipts) - len(record.commits),
         "plans": len({plan["version"] for plan in record.entries["plan"]}),

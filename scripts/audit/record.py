@@ -1,9 +1,11 @@
 """What clients sent and got, arranged for the rules, with every average computed anew from the gradients."""
 
 import collections
+import itertools
 import math
 
 import arithmetic
+import coding
 from settings import Settings
 
 
@@ -37,7 +39,10 @@ class Record:
         self.squares = {}  # the sum of each result's squares
         feedback = {}
         for receipt in self.commits:
-            self.replay(receipt, feedback)
+            if self.settings.target_s:
+                self.replay_codings(receipt)
+            else:
+                self.replay(receipt, feedback)
 
     def replay(self, receipt, feedback):
         """Names the hand-ins of a commit's members, and averages those that it counts."""
@@ -59,10 +64,29 @@ class Record:
             feedback |= counted or {}
         if groups:
             result = arithmetic.average(codec, receipt["step"], [groups[g] for g in sorted(groups)])
-            self.coded[key(receipt)] = arithmetic.digest(result)
-            values = arithmetic.decode(codec, result)
-            self.decoded[key(receipt)] = arithmetic.digest(values.tobytes())
-            self.squares[key(receipt)] = float((values.astype("f8") ** 2).sum())
+            self.expect(receipt, arithmetic.digest(result), arithmetic.decode(codec, result))
+
+    def replay_codings(self, receipt):
+        """With a target a hand-in's name is no hash, and several calls may have been told it. One of them must count."""
+        choices = []
+        for m in receipt["members"]:
+            calls = self.hand_ins[m["name"], receipt["step"]]
+            calls = [c for c in calls if c["valid"] and c["weight"] == m["weight"]]
+            choices.append([c for c in calls if c.get("accepted", m["hand_in"]) == m["hand_in"]])
+        for chosen in itertools.product(*choices) if coding.is_sound(receipt) else ():
+            inputs = {m["id"]: arithmetic.gradient(c["seed"]) for m, c in zip(receipt["members"], chosen, strict=True)}
+            self.expect(receipt, *coding.result(receipt, inputs))
+            if self.coded[key(receipt)] == receipt["digest"]:
+                for m, counted, calls in zip(receipt["members"], chosen, choices, strict=True):
+                    for call in calls:
+                        if call["seed"] == counted["seed"]:
+                            call["hand_in"] = m["hand_in"]
+                return
+
+    def expect(self, receipt, digest, values):
+        self.coded[key(receipt)] = digest
+        self.decoded[key(receipt)] = arithmetic.digest(values.tobytes())
+        self.squares[key(receipt)] = float((values.astype("f8") ** 2).sum())
 
     def overtaken(self, call):
         """A hand-in that comes after the next step's gets no feedback, and leaves none."""

@@ -17,6 +17,7 @@ class Settings:
     peers: int = 7
     group_max: int = 4
     codec: str = "float32"
+    target_s: float = 0
     microbatches: int = 0
     stateful: bool = False
     names_history: bool = False
@@ -30,6 +31,8 @@ class Settings:
     def init_flags(self):
         flags = {"coordinators": self.coordinators, "stages": self.stages, "codec": self.codec, "values": VALUES}
         flags |= {"group-min": 2, "group-max": self.group_max, "deadline": f"{DEADLINE_S}s"}
+        if self.target_s:
+            flags["target"] = f"{self.target_s}s"
         if self.recipe:
             del flags["values"]
         if self.microbatches:

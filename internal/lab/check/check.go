@@ -20,7 +20,9 @@ const ReportName = "report.json"
 
 // Folder judges the scenario and the history in a run's folder, and writes the report beside them.
 // An error means that it could not judge; the verdict is the report's Err.
-func Folder(dir string) (*Report, error) {
+//
+// Recomputing a large round takes long, so machines may share a run: given a step, it judges only that step's rounds.
+func Folder(dir string, only uint64) (*Report, error) {
 	s, err := scenario.Load(filepath.Join(dir, scenario.FileName))
 	if err != nil {
 		return nil, fmt.Errorf("is %s the --out folder of a `lab run`? %w", dir, err)
@@ -29,7 +31,7 @@ func Folder(dir string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	report, err := Judge(s, events)
+	report, err := Judge(s, events, only)
 	if err != nil {
 		return nil, err
 	}
@@ -37,11 +39,18 @@ func Folder(dir string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return report, os.WriteFile(filepath.Join(dir, ReportName), append(text, '\n'), 0o644)
+	name := ReportName
+	if only > 0 {
+		name = fmt.Sprintf("report-%d.json", only)
+	}
+	return report, os.WriteFile(filepath.Join(dir, name), append(text, '\n'), 0o644)
 }
 
-// Judge checks and scores a run. The events must be in order of time.
-func Judge(s *scenario.Scenario, events []history.Event) (*Report, error) {
+// Judge checks and scores a run, or only one of its steps. The events must be in order of time.
+func Judge(s *scenario.Scenario, events []history.Event, only uint64) (*Report, error) {
+	if only > uint64(s.Work.Rounds) || only > 0 && s.Work.StateMB > 0 {
+		return nil, fmt.Errorf("round %d cannot be judged alone: it must be one of the run's, and a state follows from all rounds before", only)
+	}
 	r, err := newRun(s, events)
 	if err != nil {
 		return nil, err
@@ -49,9 +58,13 @@ func Judge(s *scenario.Scenario, events []history.Event) (*Report, error) {
 	r.checkPlans()
 	r.checkProcesses()
 	r.findEligible()
-	inParallel(len(r.rounds), r.roundsAtOnce(), func(i int) { r.rounds[i].check() })
+	inParallel(len(r.rounds), r.roundsAtOnce(), func(i int) {
+		if only == 0 || r.rounds[i].step == only {
+			r.rounds[i].check()
+		}
+	})
 	r.checkStates(events)
-	return r.report()
+	return r.report(only)
 }
 
 // Each round is spread over all cores by itself. A few at once fill the gaps between its phases.

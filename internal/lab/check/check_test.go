@@ -32,7 +32,7 @@ func TestSoundFolder(t *testing.T) {
 	if w.Close() != nil || r.Save(filepath.Join(dir, scenario.FileName)) != nil {
 		t.Fatal("could not write the folder")
 	}
-	report, err := check.Folder(dir)
+	report, err := check.Folder(dir, 0)
 	if err != nil || report.Err() != nil {
 		t.Fatal(err, report.Table())
 	}

@@ -135,6 +135,9 @@ func (r *round) findInputs() []input {
 				coded, named = r.recode(e, m.HandIn)
 				return named
 			}
+			if r.Work.TargetS > 0 { // the name is then no hash, and only the digest shows what was counted
+				return r.accepted[naming{e.Seed, m.HandIn}] || e.Weight == 0
+			}
 			return m.HandIn == r.handInOf(input{seed: e.Seed, weight: e.Weight})
 		})
 		if i < 0 {

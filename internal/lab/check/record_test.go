@@ -171,7 +171,7 @@ func (r *record) fire(f scenario.Fault, hit []string, from ...string) {
 func (r *record) judge(t *testing.T) *check.Report {
 	t.Helper()
 	slices.SortStableFunc(r.events, func(a, b history.Event) int { return cmp.Compare(a.AtS, b.AtS) })
-	report, err := check.Judge(r.Scenario, r.events)
+	report, err := check.Judge(r.Scenario, r.events, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

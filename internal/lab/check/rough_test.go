@@ -55,7 +55,7 @@ func TestARoughLineCountsAtItsMeanRateUntilItCouldHaveMovedAVector(t *testing.T)
 	const epoch = 500 * time.Millisecond
 	rough := line.Line{Wander: line.Wander{Least: 0.2, EveryS: 1}, Stall: line.Stall{EveryS: 2, LongestS: 1}}
 	r := newRecord(t, nil, func(s *scenario.Scenario) { s.Entries[3].Line = rough })
-	if _, err := check.Judge(r.Scenario, r.events); err == nil {
+	if _, err := check.Judge(r.Scenario, r.events, 0); err == nil {
 		t.Error("a line was judged without its epoch")
 	}
 	r.add(history.Event{Kind: history.LineStarted, Name: "nat-0", AtS: epoch.Seconds()})

@@ -26,6 +26,7 @@ type run struct {
 	faults      []*fault
 	faultsOn    map[string][]*fault // by the name of a process that they hit
 	handIns     []history.Event
+	accepted    map[naming]bool
 	worked      map[uint64][]history.Event // by step
 	// toldStage is that of the receipt with which a hand-in was answered.
 	toldStage map[turn]int
@@ -45,6 +46,12 @@ type run struct {
 	ledgers    map[string]bool
 	endS       float64
 	violations []Violation
+}
+
+// A naming is a vector, by its seed, and what its peer called it.
+type naming struct {
+	seed   uint64
+	handIn string
 }
 
 // A turn is one peer, by its ID, in one step.
@@ -89,7 +96,7 @@ func newRun(s *scenario.Scenario, events []history.Event) (*run, error) {
 		firstStartS: map[string]float64{}, faultsOn: map[string][]*fault{}, ledgers: map[string]bool{},
 		stepStartS: map[uint64]float64{}, sentBytes: map[uint64]map[string]uint64{}, toldStage: map[turn]int{},
 		worked: map[uint64][]history.Event{}, startsS: map[string][]float64{}, feedbacks: map[string]feedback{},
-		lineStartS: map[string]float64{}, traces: map[string]trace{},
+		lineStartS: map[string]float64{}, traces: map[string]trace{}, accepted: map[naming]bool{},
 	}
 	for _, p := range s.Peers() {
 		r.peers[p.Name] = p
@@ -126,6 +133,8 @@ func (r *run) addToRun(e history.Event) error {
 		if e.Op == trainer.OpAverage && e.Receipt != nil {
 			r.toldStage[turn{e.ID, e.Step}] = e.Receipt.Stage
 		}
+	case history.Accepted:
+		r.accepted[naming{e.Seed, e.HandIn}] = true
 	case history.Worked:
 		e.Passes = cmp.Or(e.Passes, &history.Passes{})
 		r.worked[e.Step] = append(r.worked[e.Step], e)

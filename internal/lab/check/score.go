@@ -11,7 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
 
-func (r *run) report() (*Report, error) {
+func (r *run) report(only uint64) (*Report, error) {
 	report := &Report{
 		Scenario: r.Name, Seed: r.Seed, Violations: append([]Violation{}, r.violations...),
 		Rounds: make([]Round, len(r.rounds)),
@@ -24,6 +24,7 @@ func (r *run) report() (*Report, error) {
 		report.Violations = append(report.Violations, round.violations...)
 	}
 	report.Steps = r.steps(report.Rounds)
+	report.Rounds = slices.DeleteFunc(report.Rounds, func(row Round) bool { return only > 0 && row.Round != only })
 	report.Costs = r.costs()
 	report.Pace = r.pace()
 	report.Household = r.households()

@@ -29,6 +29,8 @@ const (
 	// HandIn is written just before each `average` request: Weight, Seed, Poisoned, and the Plan of
 	// the peer's latest status, if known.
 	HandIn Kind = "hand_in"
+	// Accepted is the peer's word that the vector with that Seed is on its way, under the name HandIn.
+	Accepted Kind = "accepted"
 	// Worked is the end of each `pipeline` request, even one cut short: Code, Message, Passes, and the Microbatches
 	// that the peer says were finished.
 	Worked Kind = "worked"

@@ -174,9 +174,13 @@ func (t *trainee) ask(request history.Event, op string, call func(trainer.Client
 	event := history.Event{Name: request.Name, ID: request.ID, Stage: request.Stage, Step: request.Step}
 	client := t.client
 	client.OnEvent = func(reply trainer.Reply) {
-		if holding := event; reply.Event == trainer.EventHolding {
-			holding.Kind = history.Holding
-			t.rig.tell(holding)
+		switch news := event; reply.Event {
+		case trainer.EventAccepted:
+			news.Kind, news.Seed, news.HandIn = history.Accepted, request.Seed, reply.HandIn
+			t.rig.tell(news)
+		case trainer.EventHolding:
+			news.Kind = history.Holding
+			t.rig.tell(news)
 		}
 	}
 

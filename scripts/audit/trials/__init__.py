@@ -89,6 +89,17 @@ SWARMS = {
     ),
     "bfloat16": (Settings(codec="bfloat16", coordinators=1), [*RESTARTS, coordinators.the_only_coordinator_restarts]),
     "int8": (Settings(codec="int8"), [disks.missed_commit, disks.damaged_results, disks.everything_dies, plans.mayhem]),
+    "target": (Settings(target_s=1.5, link_share=0.06), [*RESTARTS, network.cuts_between_peers, coordinators.leader_sleeps]),
+    "target-disks": (
+        Settings(target_s=1.5, link_share=0.06, stateful=True, archive=True),
+        [disks.missed_commit, disks.damaged_results, training.late_joiners, archive.every_volunteer_is_wiped, plans.mayhem],
+    ),
+    "target-deaths": (Settings(target_s=2.5, peers=12, group_max=8, link_share=0.04), [deaths.attrition]),
+    "target-bounds": (Settings(target_s=1.5, link_share=0.06, bounded=True), [door.over_the_bounds]),
+    "target-pipeline": (
+        Settings(target_s=1, stateful=True, stages=3, peers=12, microbatches=24, link_share=0.25, dialable=(1, 3, 4)),
+        [guests.guests_are_killed, plans.mayhem],
+    ),
     "state": (
         Settings(stateful=True),
         [
