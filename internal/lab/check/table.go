@@ -21,7 +21,7 @@ func (r *Report) Table() string {
 	for _, row := range WorstStages(r.Rounds) {
 		fmt.Fprintf(columns, "%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			row.Round, row.Stage, row.Plan, row.Attempts, len(row.Members), row.ForecastS, row.DecidedS, row.WaitS, row.FloorS, row.Ratio,
-			row.Precision.describe()+row.note())
+			row.summary()+row.note())
 	}
 	_ = columns.Flush() // a strings.Builder takes everything
 	if slices.ContainsFunc(r.Rounds, func(row Round) bool { return row.Stage > 0 }) {

@@ -95,7 +95,7 @@ func (r *round) resultMB() float64 {
 	return r.Work.VectorMB * leastResultBits / reference.Lossless
 }
 
-func (p *Precision) describe() string {
+func (p *Precision) summary() string {
 	if p == nil || len(p.Bits) == 0 {
 		return ""
 	}
