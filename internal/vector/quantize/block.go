@@ -23,23 +23,25 @@ const (
 // Blocks are rotated in integers. Those add up to the same in any order, on any processor.
 type integers = [BlockValues]int32
 
-func encodeBlock(coded []byte, values *[BlockValues]float32, bits Bits, flips *flips) {
-	clear(coded)
+type floats = [BlockValues]float32
+
+func encodeBlock(coded []byte, values *floats, bits Bits, flips *flips) {
 	largest := largestBits(values)
 	if largest >= math.Float32bits(tooLarge) {
+		clear(coded)
 		binary.LittleEndian.PutUint16(coded, nanScale)
 		return
 	}
 	shift := min(127, 126+fixedBits-int(largest>>23))
 	var v integers
-	squares := float64(toFixed(&v, values, math.Float32frombits(uint32(127+shift)<<23)))
+	toFixed(&v, values, math.Float32frombits(uint32(127+shift)<<23))
+	squares := float64(sumSquares(&v))
 	if squares == 0 {
+		clear(coded)
 		return
 	}
-	flip(&v, &flips[0])
-	hadamard(&v)
-	flip(&v, &flips[1])
-	hadamard(&v)
+	transform(&v, &flips[0])
+	transform(&v, &flips[1])
 	toCell := float32(cellsPerDeviation / math.Sqrt(BlockValues*squares))
 	overlap := float64(pack(coded[scaleBytes:], &v, toCell, &nearest[bits]))
 	// With this scale the error is at right angles to the block, and a random rotation favours no such direction.
@@ -47,14 +49,12 @@ func encodeBlock(coded []byte, values *[BlockValues]float32, bits Bits, flips *f
 	binary.LittleEndian.PutUint16(coded, uint16((math.Float32bits(scale)+0x8000)>>16))
 }
 
-func decodeBlock(values *[BlockValues]float32, coded []byte, bits Bits, flips *flips) {
+func decodeBlock(values *floats, coded []byte, bits Bits, flips *flips) {
 	var v integers
-	unpack(&v, coded[scaleBytes:], levels[bits])
-	hadamard(&v)
-	flip(&v, &flips[1])
-	hadamard(&v)
-	flip(&v, &flips[0])
-	toFloat(values, &v, scaleOf(coded))
+	unpack(&v, coded[scaleBytes:], &levels[bits])
+	transform(&v, (*mask)(coded[scaleBytes:]))
+	transform(&v, &flips[1])
+	toFloat(values, &v, &flips[0], scaleOf(coded))
 }
 
 func blockSquares(coded []byte, bits Bits) float64 {
@@ -63,7 +63,7 @@ func blockSquares(coded []byte, bits Bits) float64 {
 		return math.NaN()
 	}
 	var v integers
-	unpack(&v, coded[scaleBytes:], levels[bits])
+	unpack(&v, coded[scaleBytes:], &levels[bits])
 	scale *= levelUnit * BlockValues
 	return float64(scale * scale * float64(sumSquares(&v))) // the conversion forbids fusing it with the caller's sum
 }

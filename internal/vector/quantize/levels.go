@@ -1,8 +1,10 @@
 package quantize
 
+type levelTable = [1 << (MaxBits - 1)]int32
+
 // levels are the magnitudes with the least squared error on a normal value (Lloyd and Max), by bits, in 2048ths of
 // its deviation. None exceeds 11,585, so every number in a block's decoding stays below 2^24, where float32 is exact.
-var levels = [MaxBits + 1][]int32{
+var levels = [MaxBits + 1]levelTable{
 	1: {1634},
 	2: {927, 3093},
 	3: {502, 1548, 2752, 4407},
@@ -42,7 +44,7 @@ type choice = int32
 // nearest holds, by bits and cell, the level that is nearest to the cell's middle.
 var nearest = func() (table [MaxBits + 1][cells]choice) {
 	for bits := 1; bits <= MaxBits; bits++ {
-		level, index := levels[bits], 0
+		level, index := levels[bits][:1<<(bits-1)], 0
 		for cell := range int32(cells) {
 			for index+1 < len(level) && level[index]+level[index+1] < (2*cell+1)*cellWidth {
 				index++

@@ -67,20 +67,18 @@ func (c Coding) Encode(b []byte, values []float32, first int) []byte {
 	b = slices.Grow(b, size)[:start+size]
 	coded := b[start:]
 	if c.Bits == Lossless {
-		for i, value := range values {
-			binary.LittleEndian.PutUint32(coded[4*i:], math.Float32bits(value))
-		}
+		putFloats(coded, values)
 		return b
 	}
-	var padded [BlockValues]float32
+	var flips flips
 	for at := 0; at < len(values); at, coded = at+BlockValues, coded[c.Bits.blockBytes():] {
 		block := values[at:]
 		if len(block) < BlockValues {
-			copy(padded[:], block)
-			block = padded[:]
+			block = make([]float32, BlockValues)
+			copy(block, values[at:])
 		}
-		flips := c.Rotation.flips(first + at)
-		encodeBlock(coded[:c.Bits.blockBytes()], (*[BlockValues]float32)(block), c.Bits, &flips)
+		c.Rotation.draw(&flips, first+at)
+		encodeBlock(coded[:c.Bits.blockBytes()], (*floats)(block), c.Bits, &flips)
 	}
 	return b
 }
@@ -90,10 +88,20 @@ func (c Coding) Decode(values []float32, coded []byte, first int) bool {
 	if !c.Bits.holds(coded, len(values)) {
 		return false
 	}
-	var block [BlockValues]float32
-	for at := 0; at < len(values); at += BlockValues {
-		c.decodeAt(&block, coded, first, at)
-		copy(values[at:], block[:])
+	if c.Bits == Lossless {
+		getFloats(values, coded)
+		return true
+	}
+	var flips flips
+	for at := 0; at < len(values); at, coded = at+BlockValues, coded[c.Bits.blockBytes():] {
+		c.Rotation.draw(&flips, first+at)
+		if rest := values[at:]; len(rest) >= BlockValues {
+			decodeBlock((*floats)(rest), coded[:c.Bits.blockBytes()], c.Bits, &flips)
+		} else {
+			var padded floats
+			decodeBlock(&padded, coded, c.Bits, &flips)
+			copy(rest, padded[:])
+		}
 	}
 	return true
 }
@@ -103,10 +111,12 @@ func (c Coding) AddTo(sums []float64, coded []byte, first int, weight float64) b
 	if !c.Bits.holds(coded, len(sums)) {
 		return false
 	}
-	var block [BlockValues]float32
-	for at := 0; at < len(sums); at += BlockValues {
-		c.decodeAt(&block, coded, first, at)
-		addWeighted(sums[at:min(at+BlockValues, len(sums))], &block, weight)
+	var buffer [8 * BlockValues]float32
+	for some := range slices.Chunk(sums, len(buffer)) {
+		values, size := buffer[:len(some)], c.Bits.Bytes(len(some))
+		c.Decode(values, coded[:size], first)
+		addWeighted(some, values, weight)
+		coded, first = coded[size:], first+len(some)
 	}
 	return true
 }
@@ -129,17 +139,4 @@ func (b Bits) Squares(coded []byte) (sum float64) {
 
 func (b Bits) holds(coded []byte, values int) bool {
 	return b.Valid() && int64(len(coded)) == b.Bytes(values)
-}
-
-// decodeAt decodes the block that starts at the run's value with the index at.
-func (c Coding) decodeAt(block *[BlockValues]float32, coded []byte, first, at int) {
-	coded = coded[c.Bits.Bytes(at):]
-	if c.Bits == Lossless {
-		for i := range min(BlockValues, len(coded)/4) {
-			block[i] = math.Float32frombits(binary.LittleEndian.Uint32(coded[4*i:]))
-		}
-		return
-	}
-	flips := c.Rotation.flips(first + at)
-	decodeBlock(block, coded[:c.Bits.blockBytes()], c.Bits, &flips)
 }

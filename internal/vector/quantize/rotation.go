@@ -1,5 +1,7 @@
 package quantize
 
+import "encoding/binary"
+
 // A Rotation seeds the random signs of every block of one vector. The errors of vectors with different rotations
 // are independent, and so cancel in a mean: give each sender, in each step, one of its own.
 type Rotation uint64
@@ -13,20 +15,19 @@ func NewRotation(names ...uint64) (r Rotation) {
 }
 
 // A mask has a bit for each value of a block.
-type mask [BlockValues / 64]uint64
+type mask = [planeBytes]byte
 
 // flips says which values are negated before the first Hadamard transform, and which before the second.
 // One transform would not do: the largest value of a block would decide every sign, and the others would be lost.
 type flips [2]mask
 
-// flips are those of the block that starts at the given value.
-func (r Rotation) flips(first int) flips {
+// draw sets f to the flips of the block that starts at the given value.
+func (r Rotation) draw(f *flips, first int) {
 	state := uint64(r) + golden*uint64(4*(first/BlockValues))
-	next := func() uint64 {
+	for word := range 4 {
 		state += golden
-		return mix(state)
+		binary.LittleEndian.PutUint64(f[word/2][word%2*8:], mix(state))
 	}
-	return flips{{next(), next()}, {next(), next()}}
 }
 
 // golden and mix are the increment and the output function of SplitMix64.

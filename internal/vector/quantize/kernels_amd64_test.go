@@ -1,0 +1,50 @@
+package quantize
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+func portably(do func()) {
+	defer func(was bool) { useAVX2 = was }(useAVX2)
+	useAVX2 = false
+	do()
+}
+
+// outcome is all that the package makes of some values, and of some bytes that may never have been values.
+func outcome(coding Coding, values []float32, hostile []byte) []byte {
+	all := coding.Encode(nil, values, 640)
+	sums := make([]float64, len(values))
+	for _, coded := range [][]byte{all, hostile} {
+		coding.AddTo(sums, coded, 640, 1/math.Pi)
+		for _, x := range append(sums, coding.Bits.Squares(coded)) {
+			if math.IsNaN(x) {
+				x = math.NaN() // processors differ in a NaN's other bits, and no NaN is ever committed
+			}
+			all = appendFloat64(all, x)
+		}
+	}
+	return all
+}
+
+func TestVectorInstructionsGiveTheSameBits(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for trial := range 3000 {
+		coding := Coding{Precisions[trial%len(Precisions)], Rotation(random.Uint64())}
+		values := awkward(random, 1+random.IntN(1500))
+		hostile := make([]byte, coding.Bits.Bytes(len(values)))
+		for i := range hostile {
+			hostile[i] = byte(random.Uint32())
+		}
+		fast := outcome(coding, values, hostile)
+		portably(func() {
+			if !bytes.Equal(fast, outcome(coding, values, hostile)) {
+				t.Fatalf("trial %d, at %d bits, differs", trial, coding.Bits)
+			}
+		})
+	}
+}
+
+func BenchmarkPortable(b *testing.B) { portably(func() { BenchmarkCoding(b) }) }

@@ -1,0 +1,229 @@
+package quantize
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+var (
+	lossy = Precisions[:MaxBits]
+	plain = Coding{Bits: Lossless}
+)
+
+// heavyTailed draws from Student's t with 4 degrees of freedom, which resembles a gradient.
+func heavyTailed(random *rand.Rand, count int) []float32 {
+	values := make([]float32, count)
+	for i := range values {
+		values[i] = float32(random.NormFloat64() / math.Sqrt((random.ExpFloat64()+random.ExpFloat64())/2))
+	}
+	return values
+}
+
+// awkward has blocks of every size that float32 can hold, some flat, some sparse, and some of any bits at all.
+func awkward(random *rand.Rand, count int) []float32 {
+	values := heavyTailed(random, count)
+	for block := range slices.Chunk(values, BlockValues) {
+		kind, scale := random.IntN(5), math.Ldexp(1, random.IntN(280)-155)
+		for i, value := range block {
+			switch {
+			case kind == 0:
+				block[i] = math.Float32frombits(random.Uint32())
+			case kind == 1:
+				block[i] = float32(math.Copysign(1.9999999*scale, float64(value)))
+			case kind == 2 && random.IntN(100) > 0:
+				block[i] = 0
+			default:
+				block[i] = float32(float64(value) * scale)
+			}
+		}
+	}
+	return values
+}
+
+func roundTrip(coding Coding, values []float32) []float32 {
+	decoded := make([]float32, len(values))
+	coding.Decode(decoded, coding.Encode(nil, values, 0), 0)
+	return decoded
+}
+
+func relativeError(got, want []float32) float64 {
+	var missed, squares float64
+	for i, x := range want {
+		missed += math.Pow(float64(got[i])-float64(x), 2)
+		squares += math.Pow(float64(x), 2)
+	}
+	return missed / squares
+}
+
+func appendFloat64(b []byte, x float64) []byte {
+	return binary.LittleEndian.AppendUint64(b, math.Float64bits(x))
+}
+
+func TestTheDocumentedExample(t *testing.T) {
+	values := make([]float32, 200)
+	for i := range values {
+		values[i] = float32(i*i%97-48) / 8
+	}
+	for bits, want := range map[Bits]string{
+		1: "ae6871ae6da40751 d3904049dc8dcbdb",
+		2: "3faca0a68f8cc44e d1eba6289b22a6e4",
+		4: "8567d7b2beddcbd5 c7399235332db6b2",
+		8: "7c1a16c2e2cde629 3af153494f528abd",
+	} {
+		coding, decoded := Coding{bits, NewRotation(7, 3)}, make([]float32, len(values))
+		coded := coding.Encode(nil, values, 256)
+		coding.Decode(decoded, coded, 256)
+		first, second := sha256.Sum256(coded), sha256.Sum256(plain.Encode(nil, decoded, 0))
+		if got := fmt.Sprintf("%x %x", first[:8], second[:8]); got != want {
+			t.Errorf("%d bits hash to %s, and docs/coding.md says %s", bits, got, want)
+		}
+	}
+}
+
+func TestNoiseAndSquaresAreAsPromised(t *testing.T) {
+	values := heavyTailed(rand.New(rand.NewPCG(2, 2)), 1<<17)
+	for _, bits := range lossy {
+		coding := Coding{bits, 5}
+		decoded := roundTrip(coding, values)
+		if got := relativeError(decoded, values); math.Abs(got/bits.Noise()-1) > 0.05 {
+			t.Errorf("%d bits have an error of %g, not %g", bits, got, bits.Noise())
+		}
+		got, want := bits.Squares(coding.Encode(nil, values, 0)), plain.Bits.Squares(plain.Encode(nil, decoded, 0))
+		if math.Abs(got/want-1) > 1e-6 {
+			t.Errorf("at %d bits the squares are said to be %g, and are %g", bits, got, want)
+		}
+	}
+}
+
+func TestARunIsCodedAsInTheWholeVector(t *testing.T) {
+	values := heavyTailed(rand.New(rand.NewPCG(3, 3)), 3000)
+	for _, bits := range Precisions {
+		const first = 5 * BlockValues
+		coding := Coding{bits, 9}
+		whole := coding.Encode(nil, values, 0)
+		if !bytes.Equal(whole, coding.Encode(coding.Encode(nil, values[:first], 0), values[first:], first)) {
+			t.Errorf("at %d bits, two runs differ from the whole", bits)
+		}
+		rest := make([]float32, len(values)-first)
+		coding.Decode(rest, whole[bits.Bytes(first):], first)
+		if !slices.Equal(rest, roundTrip(coding, values)[first:]) {
+			t.Errorf("at %d bits, a run decodes differently alone", bits)
+		}
+	}
+}
+
+func TestABlockDoesNotDrownInItsNeighbours(t *testing.T) {
+	values := heavyTailed(rand.New(rand.NewPCG(4, 4)), 4*BlockValues)
+	for i := range BlockValues {
+		values[i] *= 1e20
+		values[BlockValues+i] *= 1e-30
+		values[2*BlockValues+i] = 0
+	}
+	for _, bits := range lossy {
+		decoded := roundTrip(Coding{bits, 1}, values)
+		if got := relativeError(decoded[BlockValues:3*BlockValues], values[BlockValues:3*BlockValues]); got > 2*bits.Noise() {
+			t.Errorf("at %d bits, small values and zeros beside large ones have an error of %g", bits, got)
+		}
+	}
+}
+
+func TestWhatIsNotFiniteStaysSo(t *testing.T) {
+	for _, bad := range []float64{math.NaN(), math.Inf(1), math.Inf(-1)} {
+		values := make([]float32, 300)
+		values[299] = float32(bad)
+		for _, bits := range Precisions {
+			coding := Coding{bits, 1}
+			if isFinite(bits.Squares(coding.Encode(nil, values, 0))) || isFinite(float64(roundTrip(coding, values)[299])) {
+				t.Errorf("%d bits hide a value of %v", bits, bad)
+			}
+		}
+	}
+}
+
+func isFinite(x float64) bool { return x-x == 0 }
+
+func TestTheLargestValuesSurviveEveryMean(t *testing.T) {
+	for _, bits := range lossy {
+		values := slices.Repeat([]float32{math.Nextafter32(MaxValue, 0)}, 64*BlockValues)
+		for rotation := range Rotation(3) { // a member's, its group's and its stage's
+			coding := Coding{bits, rotation}
+			if !isFinite(bits.Squares(coding.Encode(nil, values, 0))) {
+				t.Fatalf("at %d bits, coding %d is not sound", bits, rotation)
+			}
+			values = roundTrip(coding, values)
+		}
+	}
+}
+
+func TestAMeanIsThatOfTheDecodedValues(t *testing.T) {
+	const count = 2500
+	random := rand.New(rand.NewPCG(5, 5))
+	var mean Mean
+	mean.Reset(0, count)
+	sums, total := make([]float64, count), 0.0
+	for _, bits := range Precisions {
+		coding, values, weight := Coding{bits, Rotation(bits)}, heavyTailed(random, count), random.Float64()
+		coded := coding.Encode(nil, values, 0)
+		if mean.Add(coding, coded[1:], weight) || !mean.Add(coding, coded, weight) {
+			t.Fatalf("at %d bits, the mean mistakes a size", bits)
+		}
+		for i, value := range roundTrip(coding, values) {
+			sums[i] += float64(weight * float64(value))
+		}
+		total += weight
+	}
+	want := make([]float32, count)
+	for i, sum := range sums {
+		want[i] = float32(sum / total)
+	}
+	for _, result := range []Coding{plain, {4, 99}} {
+		if !bytes.Equal(mean.Append(nil, result), result.Encode(nil, want, 0)) {
+			t.Errorf("the mean at %d bits is wrong", result.Bits)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(uint8(1), bytes.Repeat([]byte{0xff}, 18), uint16(128))
+	f.Add(uint8(8), append([]byte{0x80, 0x76}, bytes.Repeat([]byte{0xff}, 128)...), uint16(100))
+	f.Add(uint8(0), []byte{1, 2}, uint16(1))
+	f.Add(uint8(Lossless), []byte{1, 2, 3, 4, 5}, uint16(1))
+	f.Fuzz(func(t *testing.T, bits uint8, coded []byte, count uint16) {
+		coding, values := Coding{Bits(bits), 1}, make([]float32, count)
+		sound := isFinite(coding.Bits.Squares(coded))
+		if !coding.Decode(values, coded, 0) || !sound || bits == Lossless {
+			return
+		}
+		if i := slices.IndexFunc(values, func(x float32) bool { return !(math.Abs(float64(x)) < tooLarge) }); i >= 0 {
+			t.Fatalf("a sound block decodes to %v", values[i])
+		}
+	})
+}
+
+// BenchmarkCoding counts the bytes of the float32 values, in chunks as they travel.
+func BenchmarkCoding(b *testing.B) {
+	values := heavyTailed(rand.New(rand.NewPCG(6, 6)), 16384)
+	decoded, sums := make([]float32, len(values)), make([]float64, len(values))
+	for _, bits := range []Bits{1, 2, 4, 8, Lossless} {
+		coding := Coding{bits, 1}
+		coded := coding.Encode(nil, values, 0)
+		run := func(name string, do func()) {
+			b.Run(fmt.Sprintf("%s/%d", name, bits), func(b *testing.B) {
+				b.SetBytes(4 * int64(len(values)))
+				for b.Loop() {
+					do()
+				}
+			})
+		}
+		run("encode", func() { coding.Encode(coded[:0], values, 0) })
+		run("decode", func() { coding.Decode(decoded, coded, 0) })
+		run("add", func() { coding.AddTo(sums, coded, 0, 3) })
+		run("squares", func() { bits.Squares(coded) })
+	}
+}
