@@ -57,9 +57,9 @@ func (v *volunteer) report(now time.Time) (r *pb.Report, next time.Time) {
 
 // addHello claims a link that is measured already, as there is nothing to measure it with.
 func (v *volunteer) addHello(r *pb.Report) {
-	link := v.access()
+	link, scale := v.access(), float32(bytesPerMbit*mixTakes.Seconds()/v.Transfer.Seconds())
 	r.Hello = &pb.Hello{Estimate: &pb.Estimate{
-		ProvenUp: link.up * bytesPerMbit, ProvenDown: link.down * bytesPerMbit, UpFilled: true, DownFilled: true, Measured: true,
+		ProvenUp: link.up * scale, ProvenDown: link.down * scale, UpFilled: true, DownFilled: true, Measured: true,
 	}}
 	if v.scene != nil {
 		r.Hello.Schedule = v.scene.Schedule.Schedule

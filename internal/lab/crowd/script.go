@@ -52,7 +52,10 @@ type access struct {
 	reachable bool
 }
 
-// access draws on the main job's mix of links, each ten times as fast, so that the slowest moves 50 MB in 4 s.
+// The slowest link of the mix moves 50 MB in this time. Volunteers claim links that take their script's.
+const mixTakes = 4 * time.Second
+
+// access draws on the main job's mix of links, each ten times as fast.
 func (l life) access() access {
 	switch percent := l.slot * 37 % 100; {
 	case percent < 15:

@@ -47,7 +47,7 @@ func newVolunteer(c *crowd, l life, id uint64) *volunteer {
 func (v *volunteer) run(ctx context.Context, credentials *identity.Credentials) {
 	defer v.running.Wait()
 	v.mu.Lock()
-	v.lines = control.NewLines(ctx, &v.running, nil, credentials, v.invite.Coordinators, func(order *pb.Order) { v.obey(ctx, order) })
+	v.lines = control.NewLines(ctx, &v.running, nil, credentials, v.invite.Coordinators, func(order *pb.Order) { v.obey(ctx, time.Now(), order) })
 	v.mu.Unlock()
 	for timer := time.NewTimer(0); ; {
 		select {
@@ -71,10 +71,9 @@ func (v *volunteer) ring() {
 	}
 }
 
-func (v *volunteer) obey(ctx context.Context, order *pb.Order) {
+func (v *volunteer) obey(ctx context.Context, now time.Time, order *pb.Order) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	now := time.Now()
 	if order.Introduce != v.introduce || order.Epoch != v.epoch {
 		v.introduce, v.epoch = order.Introduce, order.Epoch
 		v.ring()
@@ -102,7 +101,7 @@ func (v *volunteer) follow(ctx context.Context, now time.Time, schedule *pb.Sche
 		return
 	}
 	old := v.scene
-	if old != nil && old.Step < next.Step && !v.over && v.hasHandedIn(now) {
+	if old != nil && old.Step < next.Step && !v.over && v.hasHandedIn(now) && v.lines != nil {
 		finishAt := v.finishAt
 		v.running.Go(func() { v.askLedger(ctx, old, finishAt) })
 	}
