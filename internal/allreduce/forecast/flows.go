@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -22,23 +23,37 @@ type Flow struct {
 // A table finds flows by their ends. A map would do, but would take most of a leader's time.
 type table struct {
 	flows  []Flow
-	peers  int
-	places []int32 // in flows, from 1
+	places []int32 // in flows, from 1; by hash, and at most half full
 }
 
-func newTable(peers int, flows []Flow) *table {
-	t := &table{flows: flows, peers: peers + 1, places: make([]int32, (peers+1)*(peers+1))}
-	for i, f := range flows {
-		*t.place(f.From, f.To) = int32(i + 1)
-	}
+func newTable(flows []Flow) *table {
+	t := &table{flows: flows}
+	t.index()
 	return t
 }
 
-func (t *table) place(from, to int) *int32 { return &t.places[(from-Nobody)*t.peers+to-Nobody] }
+func (t *table) index() {
+	t.places = make([]int32, 2<<bits.Len(uint(cap(t.flows))))
+	for i := range t.flows {
+		*t.place(t.flows[i].Path) = int32(i + 1)
+	}
+}
+
+func (t *table) place(path Path) *int32 {
+	const goldenRatio = 0x9e3779b97f4a7c15 // of 1<<64
+	for i := uint64(path.From<<20+path.To) * goldenRatio >> 32; ; i++ {
+		if place := &t.places[i&uint64(len(t.places)-1)]; *place == 0 || t.flows[*place-1].Path == path {
+			return place
+		}
+	}
+}
 
 // between returns a flow, which it adds if need be. The pointer is good until the next call.
 func (t *table) between(from, to int) *Flow {
-	place := t.place(from, to)
+	if 2*len(t.flows) >= len(t.places) {
+		t.index()
+	}
+	place := t.place(Path{from, to})
 	if *place == 0 {
 		t.flows = append(t.flows, Flow{Path: Path{from, to}})
 		*place = int32(len(t.flows))
@@ -54,7 +69,7 @@ func (t *table) left(from, to int) (parts, replies float64) {
 		}
 		return a.Left / a.All
 	}
-	if place := *t.place(from, to); place > 0 {
+	if place := *t.place(Path{from, to}); place > 0 {
 		return share(t.flows[place-1].Parts), share(t.flows[place-1].Replies)
 	}
 	return 1, 1
@@ -69,7 +84,7 @@ type routing struct {
 
 // Route lists the flows that a layout calls for, and how much of each would be left if the peers changed to it now.
 func (r Round) Route(layout Layout) []Flow {
-	t := routing{Round: &r, groups: r.Groups(), was: newTable(len(r.Peers), r.Flows), now: newTable(len(r.Peers), make([]Flow, 0, len(r.Flows)))}
+	t := routing{Round: &r, groups: r.Groups(), was: newTable(r.Flows), now: newTable(make([]Flow, 0, len(r.Flows)))}
 	for _, piece := range layout {
 		if piece.Group >= len(t.groups) || len(t.groups[piece.Group]) == 0 {
 			continue

@@ -46,6 +46,9 @@ func (s *stage) relieve(owner *seat) {
 
 // blameUploads looks at the parts that are overdue, unless their sender is plainly the cause.
 func (s *stage) blameUploads(now time.Time) {
+	if s.round.IsSettled() || s.elapsed(now) <= min(s.deadline, s.elapsed(s.round.LastCall())) {
+		return
+	}
 	var waits []wait
 	for _, owner := range s.peers {
 		for _, f := range owner.progress.GetFlows() {
@@ -55,9 +58,7 @@ func (s *stage) blameUploads(now time.Time) {
 			}
 		}
 	}
-	if !s.round.IsSettled() {
-		s.blameOwners(now, waits, s.up)
-	}
+	s.blameOwners(now, waits, s.up)
 }
 
 // isLateByItself reports whether a member is not punctual, or is quiet or has just been.

@@ -23,11 +23,15 @@ const (
 // allowTime keeps a punctual member from being late while its parts move or wait for an owner. Whatever delays them
 // is then the plan's doing: parts to send again, a dead owner, or the results that it serves.
 func (s *stage) allowTime(now time.Time) {
+	unfit := make([]bool, len(s.peers))
+	for i, owner := range s.peers {
+		unfit[i] = !s.canReceive(now, owner)
+	}
 	for _, seat := range s.seats {
 		times := s.outlook.Members[seat.index]
 		owed, held := 0, times.Arrives-times.Sent > commit.RoundTrips.Seconds()/2
-		for _, f := range s.flowsFrom(seat.index) {
-			owed, held = owed+f.partsLeft(), held || (f.partsLeft() > 0 && !s.canReceive(now, s.peers[f.to]))
+		for _, f := range seat.flows {
+			owed, held = owed+f.partsLeft(), held || (f.partsLeft() > 0 && unfit[f.to])
 		}
 		if (held || owed != seat.owed) && s.isPunctual(seat) {
 			s.putOff(seat, now.Add(min(seconds(times.Arrives), s.deadline)+commit.RoundTrips))

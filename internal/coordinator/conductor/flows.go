@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // A flow has stalled when none of what it has sent arrives for this long.
@@ -21,7 +22,7 @@ func (e ends) sorted() ends { return ends{min(e.from, e.to), max(e.from, e.to)} 
 // A flow is what one seat owes another in the current attempt, in chunks.
 type flow struct {
 	ends
-	back                 *flow // the other way, if there is one
+	back                 *flow // the other way; only a flow of filler may lack one
 	parts, partsSent     int
 	results, resultsSent int       // means for a co-owner count as results
 	means                int       // how many of the results are such
@@ -53,42 +54,52 @@ func (f *flow) resultsLeft() int { return max(f.results-f.resultsSent, f.missing
 
 // route changes to a layout, and works out its flows and how far each has come already.
 func (s *stage) route(now time.Time, layout forecast.Layout) {
-	round, flows := s.situation(now).Round, newPairs[flow](len(s.peers))
+	round := s.situation(now).Round
+	routes, old := round.Route(layout), s.flows
+	s.connect(routes)
 	chunks := func(bytes float64) int { return int(math.Round(bytes / s.bytes(1))) }
-	for _, routed := range round.Route(layout) {
-		f := flows.find(routed.From, routed.To)
-		if f == nil { // flows come in pairs
-			f = flows.add(routed.From, routed.To, flow{ends: ends{routed.From, routed.To}})
-			f.back = flows.add(routed.To, routed.From, flow{ends: ends{routed.To, routed.From}, back: f})
-		}
+	for _, routed := range routes {
+		f := s.peers[routed.From].flowTo(routed.To)
 		f.parts, f.results, f.partsMissing = chunks(routed.Parts.All), chunks(routed.Replies.All), chunks(routed.Parts.Left)
 		f.partsSent, f.resultsSent = f.parts-f.partsMissing, f.results-chunks(routed.Replies.Left)
 		f.means = chunks(routed.Means)
 	}
-	for _, old := range s.flows {
-		if f := flows.find(old.from, old.to); f != nil {
-			f.rate, f.stalled, f.copies = old.rate, old.stalled, old.copies
+	for _, was := range old {
+		if f := s.peers[was.from].flowTo(was.to); f != nil {
+			f.rate, f.stalled, f.copies = was.rate, was.stalled, was.copies
 		}
 	}
 	s.slices, s.mirrors = layout.Slices()
-	s.flows, s.outlook = flows.sorted(), round.Forecast(layout)
+	s.outlook = round.Forecast(layout)
+}
+
+// connect makes an empty flow each way for every route.
+func (s *stage) connect(routes []forecast.Flow) {
+	neighbours := make([][]int, len(s.peers))
+	for _, r := range routes {
+		neighbours[r.From], neighbours[r.To] = append(neighbours[r.From], r.To), append(neighbours[r.To], r.From)
+	}
+	s.flows = make([]*flow, 0, 2*len(routes))
+	for from, all := range neighbours {
+		slices.Sort(all)
+		all, first := slices.Compact(all), len(s.flows)
+		flows := make([]flow, len(all))
+		for i, to := range all {
+			flows[i].ends, s.flows = ends{from, to}, append(s.flows, &flows[i])
+		}
+		s.peers[from].flows = s.flows[first:]
+	}
+	for _, f := range s.flows {
+		f.back = s.peers[f.to].flowTo(f.from)
+	}
 }
 
 // reroute is for when the members' roles have changed, and the layout has not.
 func (s *stage) reroute(now time.Time) { s.route(now, allreduce.Overlay(s.slices, s.mirrors)) }
 
-// flowsFrom returns one seat's flows.
-func (s *stage) flowsFrom(seat int) []*flow {
-	byFrom := func(f *flow, from int) int { return f.from - from }
-	first, _ := slices.BinarySearchFunc(s.flows, seat, byFrom)
-	end, _ := slices.BinarySearchFunc(s.flows, seat+1, byFrom)
-	return s.flows[first:end]
-}
-
-func (s *stage) flowBetween(from, to int) *flow {
-	flows := s.flowsFrom(from)
-	if i := slices.IndexFunc(flows, func(f *flow) bool { return f.to == to }); i >= 0 {
-		return flows[i]
+func (s *seat) flowTo(other int) *flow {
+	if i, found := slices.BinarySearchFunc(s.flows, other, func(f *flow, to int) int { return f.to - to }); found {
+		return s.flows[i]
 	}
 	return nil
 }
@@ -114,21 +125,22 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 	if s.round.Report(seat.index, evidenceIn(p)); !seat.isMember() && !seat.guest {
 		return
 	}
-	for _, f := range s.flowsFrom(seat.index) {
-		// Flows come in pairs, so this finds every one that ends here.
-		if back := f.back; back != nil {
-			r := reported[f.to]
-			missing := int(r.GetPartsMissing() + max(r.GetResultsMissing(), r.GetMeansMissing()))
-			if missing <= back.unsent() || missing < back.missing || back.arrivedAt.IsZero() {
-				back.arrivedAt = now
-			}
-			if from := s.peers[back.from]; !from.IsQuiet(now) && now.Sub(latest(back.arrivedAt, from.backAt, seat.backAt)) > stalledAfter {
-				back.stalled = true
-			}
-			back.missing, back.partsMissing = missing, int(r.GetPartsMissing())
-		}
-		f.partsSent = max(0, f.parts-int(reported[f.to].GetPartsUnsent()))
-		f.resultsSent = max(0, f.results-int(reported[f.to].GetResultsUnsent()))
-		f.copies = int(reported[f.to].GetCopiesUnsent())
+	for _, f := range seat.flows {
+		r := reported[f.to]
+		s.noteArrivals(now, f.back, r)
+		f.partsSent = max(0, f.parts-int(r.GetPartsUnsent()))
+		f.resultsSent = max(0, f.results-int(r.GetResultsUnsent()))
+		f.copies = int(r.GetCopiesUnsent())
 	}
+}
+
+// noteArrivals takes what a flow's receiver says of it.
+func (s *stage) noteArrivals(now time.Time, f *flow, r *pb.Progress_Flow) {
+	missing := int(r.GetPartsMissing() + max(r.GetResultsMissing(), r.GetMeansMissing()))
+	if missing <= f.unsent() || missing < f.missing || f.arrivedAt.IsZero() {
+		f.arrivedAt = now
+	} else if from := s.peers[f.from]; now.Sub(latest(f.arrivedAt, from.backAt, s.peers[f.to].backAt)) > stalledAfter && !from.IsQuiet(now) {
+		f.stalled = true
+	}
+	f.missing, f.partsMissing = missing, int(r.GetPartsMissing())
 }

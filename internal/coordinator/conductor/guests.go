@@ -124,7 +124,7 @@ func (v *volunteer) duties(now time.Time) (duties []*pb.Duty) {
 type burden [2]float64
 
 func (s *stage) burdenOf(seat *seat) (b burden) {
-	for _, f := range s.flowsFrom(seat.index) {
+	for _, f := range seat.flows {
 		for way, f := range [2]*flow{outbound: f, inbound: f.back} {
 			b[way] += s.bytes(f.partsLeft() + f.resultsLeft())
 		}

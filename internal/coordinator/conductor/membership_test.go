@@ -94,7 +94,7 @@ func TestAReportThatRepeatsASeatIsNotPassedOn(t *testing.T) {
 	s.play(time.Second, func(int) *pb.Progress {
 		return &pb.Progress{ResultsMissing: 1, Flows: slices.Repeat(waitingFor(1).Flows, 1000)}
 	})
-	if seats := s.standIn(s.flowBetween(0, 2), fastLink).standsInFor; len(seats) != 1 {
+	if seats := s.standIn(s.stage.peers[0].flowTo(2), fastLink).standsInFor; len(seats) != 1 {
 		t.Errorf("it stands in for %d seats", len(seats))
 	}
 }

@@ -130,7 +130,7 @@ func (s *stage) fillers(now time.Time, links links) (added []*flow, wants []want
 	s.probeDoubts(now)
 	s.probeForRepairs(now, links)
 	between := func(from, to *seat) *flow {
-		f := s.flowBetween(from.index, to.index)
+		f := from.flowTo(to.index)
 		if i := slices.IndexFunc(added, func(f *flow) bool { return f.ends == ends{from.index, to.index} }); i >= 0 {
 			f = added[i]
 		} else if f == nil {

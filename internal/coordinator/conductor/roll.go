@@ -109,8 +109,7 @@ func (s *stage) presumesGone(now time.Time, seat *seat) bool {
 // It may carry on unheard under a schedule that it has, but it cannot follow a new one.
 func (s *stage) isLeftBehind(now time.Time, seat *seat) bool {
 	mute := seat.Unreported(now) > commit.SilentAfter && !seat.patient
-	swamped := hasJustFallen(s.up(seat)) || hasJustFallen(s.down(seat))
-	return mute && !swamped && (seat.progress == nil || !seat.Known())
+	return mute && (seat.progress == nil || !seat.Known()) && !hasJustFallen(s.up(seat)) && !hasJustFallen(s.down(seat))
 }
 
 // spareTheUnreached gives more time to a crowd that the conductor's orders do not reach: the trouble is not theirs.

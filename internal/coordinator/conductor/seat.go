@@ -16,6 +16,8 @@ type seat struct {
 	index, group int
 	guest        bool // see guests.go
 
+	flows []*flow // from it, in the order of their other ends
+
 	drop       *pb.Drop // why it is not a member
 	droppedAt  time.Time
 	gone       *pb.Drop // why a member does nothing any more; it stays while its contribution is safe

@@ -37,11 +37,11 @@ func (s *stage) standIns(now time.Time) (wants []want) {
 		stalled := now.Sub(latest(d.advancedAt, d.standInAt)) > standInPatience
 		var best *flow
 		bestWorth := 0.0
-		for _, f := range s.flowsFrom(seat.index) {
+		for _, f := range seat.flows {
 			holder := s.peers[f.to]
 			worth := s.up(holder).Likely / float64(1+served[f.to])
 			switch {
-			case f.back == nil || !canServe(holder) || (holder == d.standIn && stalled):
+			case !canServe(holder) || (holder == d.standIn && stalled):
 				continue
 			case holder == d.standIn:
 				worth *= 2 // a change costs the chunks that both send
