@@ -36,14 +36,14 @@ def mix(z):
 
 
 def signs(names, first, blocks):
-    """Returns A and B, with a row for each block."""
+    """Returns A, B and the scale's dither, with a row for each block."""
     rotation = np.zeros(1, np.uint64)
     for name in names:
         rotation = mix(rotation + np.uint64(GOLDEN) + np.uint64(name))
     counts = 4 * (first // BLOCK) + 1 + np.arange(4 * blocks, dtype=np.uint64)
     words = mix(rotation + counts * np.uint64(GOLDEN)).astype("<u8")
     both = 1.0 - 2 * np.unpackbits(words.view("u1"), bitorder="little").reshape(blocks, 2, BLOCK)
-    return both[:, 0], both[:, 1]
+    return both[:, 0], both[:, 1], (mix(words[::4, None]) >> 48).astype("<u4")
 
 
 def code(values, first, bits, names):
@@ -51,7 +51,7 @@ def code(values, first, bits, names):
     if bits == LOSSLESS:
         return values.tobytes(), values
     x = np.pad(values, (0, -len(values) % BLOCK)).reshape(-1, BLOCK)
-    a, b = signs(names, first, len(x))
+    a, b, dither = signs(names, first, len(x))
     k = np.minimum(127, 146 - (x.view("<u4") >> 23 & 255).max(axis=1, keepdims=True).astype(int))
     u = np.trunc(x * 2.0**k)
     n = (u * u).sum(axis=1, keepdims=True)
@@ -60,7 +60,7 @@ def code(values, first, bits, names):
     levels = LEVELS[bits]
     index = np.searchsorted(levels[:-1] + levels[1:], 16 * cells + 8)
     p = (np.abs(y) * levels[index]).sum(axis=1, keepdims=True)
-    scale = ((n / p * 2.0 ** (18 - k)).astype("<f4").view("<u4") + 0x8000) >> 16
+    scale = ((n / p * 2.0 ** (18 - k)).astype("<f4").view("<u4") + dither) >> 16
     planes = [y < 0] + [index >> shift & 1 for shift in reversed(range(bits - 1))]
     coded = np.hstack([scale.astype("<u2").view("u1"), np.packbits(np.hstack(planes), axis=1, bitorder="little")])
     w = a * ((b * (np.where(y < 0, -levels[index], levels[index]) @ HADAMARD)) @ HADAMARD) + 0.0

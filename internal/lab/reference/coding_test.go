@@ -20,8 +20,8 @@ func bytesOf(values []float32) (data []byte) {
 
 func TestTheExampleOfTheDocument(t *testing.T) {
 	for bits, want := range map[int]string{
-		1: "ae6871ae6da40751 d3904049dc8dcbdb", 2: "3faca0a68f8cc44e d1eba6289b22a6e4",
-		4: "8567d7b2beddcbd5 c7399235332db6b2", 8: "7c1a16c2e2cde629 3af153494f528abd",
+		1: "77eb7ba27da25347 05acf335f4a81d3b", 2: "25e75c7c9e931d09 8d6c128764ee50fe",
+		4: "7ea6280054f7f19b 9353bf8e54e5237b", 8: "587d20b4d601ff33 846e1411366f09ec",
 	} {
 		values, coded := make([]float32, 200), []byte(nil)
 		for i := range values {

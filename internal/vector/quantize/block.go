@@ -46,7 +46,9 @@ func encodeBlock(coded []byte, values *floats, bits Bits, flips *flips) {
 	overlap := float64(pack(coded[scaleBytes:], &v, toCell, &nearest[bits]))
 	// With this scale the error is at right angles to the block, and a random rotation favours no such direction.
 	scale := float32(squares / overlap / levelUnit * math.Float64frombits(uint64(1023-shift)<<52))
-	binary.LittleEndian.PutUint16(coded, uint16((math.Float32bits(scale)+0x8000)>>16))
+	// At high precisions the scale hardly varies, so rounding it to the nearest would err the same way every time.
+	dither := uint32(mix(binary.LittleEndian.Uint64(flips[0][:])) >> 48)
+	binary.LittleEndian.PutUint16(coded, uint16((math.Float32bits(scale)+dither)>>16))
 }
 
 func decodeBlock(values *floats, coded []byte, bits Bits, flips *flips) {

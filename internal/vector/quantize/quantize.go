@@ -49,7 +49,7 @@ func (b Bits) Noise() float64 {
 	if b == Lossless {
 		return 0
 	}
-	return [...]float64{1: 0.567, 0.131, 0.0348, 0.00927, 0.00242, 0.000624, 0.000161, 0.0000436}[b]
+	return [...]float64{1: 0.567, 0.131, 0.0348, 0.00927, 0.00243, 0.000627, 0.000164, 0.0000462}[b]
 }
 
 func (b Bits) blockBytes() int { return scaleBytes + int(b)*planeBytes }

@@ -1,0 +1,113 @@
+package quantize
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"gonum.org/v1/gonum/stat/distuv"
+)
+
+const (
+	biasValues = 32 * BlockValues
+	biasSteps  = 1000
+	falseAlarm = 1e-6 // for each statistic. The seeds are fixed, so the outcome is too.
+)
+
+// An estimate gives what one step makes of the same vector.
+type estimate func(step uint64) []float32
+
+// A tally collects the errors along one direction.
+type tally struct{ sum, squares float64 }
+
+func (t *tally) add(x float64) { t.sum, t.squares = t.sum+x, t.squares+x*x }
+
+// chance is how likely so many mean errors are to be this far from zero without a bias, by a chi-squared test.
+func chance(tallies []tally) float64 {
+	var statistic float64
+	for _, t := range tallies {
+		statistic += t.sum * t.sum / t.squares
+	}
+	return distuv.ChiSquared{K: float64(len(tallies))}.Survival(statistic)
+}
+
+// isBiased looks for a mean error in single values, in the length of each block, and in that of the whole vector.
+func isBiased(truth []float32, estimate estimate) bool {
+	values, blocks, whole := make([]tally, len(truth)), make([]tally, len(truth)/BlockValues), make([]tally, 1)
+	for step := range uint64(biasSteps) {
+		along, total := make([]float64, len(blocks)), 0.0
+		for i, value := range estimate(step) {
+			missed := float64(value) - float64(truth[i])
+			values[i].add(missed)
+			along[i/BlockValues] += missed * float64(truth[i])
+		}
+		for block, missed := range along {
+			blocks[block].add(missed)
+			total += missed
+		}
+		whole[0].add(total)
+	}
+	return !(min(chance(values), chance(blocks), chance(whole)) > falseAlarm)
+}
+
+// checkUnbiased also plants biases, each far smaller than one step's noise at 1 bit, and the test must find them.
+func checkUnbiased(t *testing.T, truth []float32, honest estimate) {
+	t.Helper()
+	if isBiased(truth, honest) {
+		t.Error("it is biased")
+	}
+	altered := func(alter func(i int, value float32) float32) estimate {
+		return func(step uint64) []float32 {
+			values := honest(step)
+			for i, value := range values {
+				values[i] = alter(i, value)
+			}
+			return values
+		}
+	}
+	for name, planted := range map[string]estimate{
+		"values that shrink by 0.2%": altered(func(_ int, value float32) float32 { return value * 0.998 }),
+		"an offset of 0.02":          altered(func(i int, value float32) float32 { return value + 0.02*float32(1-i%2*2) }),
+		"rotations that repeat":      func(step uint64) []float32 { return honest(step % (biasSteps / 2)) },
+	} {
+		if !isBiased(truth, planted) {
+			t.Errorf("the test misses %s", name)
+		}
+	}
+}
+
+func TestEveryPrecisionIsUnbiased(t *testing.T) {
+	truth := heavyTailed(rand.New(rand.NewPCG(7, 7)), biasValues)
+	for _, bits := range lossy {
+		t.Run(fmt.Sprint(bits), func(t *testing.T) {
+			checkUnbiased(t, truth, func(step uint64) []float32 { return roundTrip(Coding{bits, NewRotation(step)}, truth) })
+		})
+	}
+}
+
+func TestTheDecodedMeanIsUnbiased(t *testing.T) {
+	random := rand.New(rand.NewPCG(8, 8))
+	members := []struct {
+		bits   Bits
+		weight float64
+		values []float32
+	}{{bits: 1, weight: 3}, {bits: 2, weight: 2}, {bits: 4, weight: 1}, {bits: 8, weight: 2}}
+	var mean Mean
+	average := func(coding func(name uint64, bits Bits) Coding) []float32 {
+		mean.Reset(0, biasValues)
+		for name, m := range members {
+			c := coding(uint64(name), m.bits)
+			mean.Add(c, c.Encode(nil, m.values, 0), m.weight)
+		}
+		result, values := coding(uint64(len(members)), 4), make([]float32, biasValues)
+		result.Decode(values, mean.Append(nil, result), 0)
+		return values
+	}
+	for i := range members {
+		members[i].values = heavyTailed(random, biasValues)
+	}
+	truth := average(func(uint64, Bits) Coding { return plain })
+	checkUnbiased(t, truth, func(step uint64) []float32 {
+		return average(func(name uint64, bits Bits) Coding { return Coding{bits, NewRotation(step, name)} })
+	})
+}
