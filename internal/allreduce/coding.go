@@ -98,21 +98,22 @@ const (
 
 // PartCoder is how a seat's part of a chunk is coded.
 func (s *Schedule) PartCoder(seat, chunk int) quantize.Coding {
+	if s.ResultBits == 0 {
+		return quantize.Coding{}
+	}
 	rotation := quantize.NewRotation(s.Step, uint64(s.Stage), ofPart, s.Seats[seat].Id)
 	return quantize.Coding{Bits: s.Codings[seat].At(s.TurnOf(chunk)), Rotation: rotation}
 }
 
-// MeanCoder is how a group's mean is coded. Few means travel, so they can be fine, and add no noise to speak of.
+// MeanCoder is how a group's mean is coded: as the result, unless the members are in several groups.
+// Few means travel, so they can be fine, and add no noise to speak of.
 func (s *Schedule) MeanCoder(group int) quantize.Coding {
-	if !s.IsLinked() {
+	if !s.linked || s.ResultBits == 0 {
 		return ResultCoder(s)
 	}
 	rotation := quantize.NewRotation(s.Step, uint64(s.Stage), ofMean, uint64(group))
 	return quantize.Coding{Bits: max(quantize.MaxBits, s.Layout.Bits), Rotation: rotation}
 }
-
-// IsLinked reports whether the members are in several groups.
-func (s *Schedule) IsLinked() bool { return s.linked }
 
 // A Coded is a schedule or a receipt.
 type Coded interface {

@@ -36,10 +36,13 @@ type Schedule struct {
 	// Mirrors lists each group's mirrored chunks in order, with the mirror as their Owner.
 	Mirrors [][]Slice
 	// Codings is by seat. Without a target they are nil.
-	Codings   []Coding
-	linked    bool
-	seats     map[uint64]int
-	runChunks int
+	Codings []Coding
+	// CodingsTag hashes those of the members, and the result's bits.
+	CodingsTag uint64
+	spans      []span
+	linked     bool
+	seats      map[uint64]int
+	runChunks  int
 }
 
 // A Sized is a run's settings, a schedule or a receipt.
@@ -117,6 +120,7 @@ func (s *Schedule) readCodings() error {
 			return fmt.Errorf("schedule with a bad coding for seat %d", i)
 		}
 	}
+	s.tagCodings()
 	return nil
 }
 

@@ -7,8 +7,12 @@ package allreduce
 import (
 	"encoding/binary"
 	"math"
+	"slices"
+	"sort"
 
 	"github.com/zeebo/blake3"
+
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // NoData is the hand-in of a member whose weight is 0.
@@ -49,4 +53,66 @@ func (t *Tag) add(words ...uint64) *Tag {
 		t.words = binary.LittleEndian.AppendUint64(t.words, word)
 	}
 	return t
+}
+
+// Codings hashes the precisions of an attempt: the result's, and those of its members in order of seat.
+// Without a target it is 0.
+func Codings(resultBits quantize.Bits, members []Coding) uint64 {
+	if resultBits == 0 {
+		return 0
+	}
+	t := new(Tag).add(uint64(resultBits))
+	for _, coding := range members {
+		t.add(uint64(len(coding)))
+		for _, r := range coding {
+			t.add(uint64(r.FromTurn), uint64(r.Bits))
+		}
+	}
+	return t.Sum()
+}
+
+// CodedTag returns the tag of a whole result, given those of its membership and of its Codings.
+func CodedTag(membership, codings uint64) uint64 {
+	if codings == 0 {
+		return membership
+	}
+	return new(Tag).add(membership, codings).Sum()
+}
+
+// A span is the turns, from one on, over which no member's bits change.
+type span struct {
+	from    float64
+	codings uint64
+}
+
+// tagCodings hashes the members' codings, as a whole and span by span.
+func (s *Schedule) tagCodings() {
+	var members []Coding
+	var starts []float64
+	for seat, coding := range s.Codings {
+		if s.IsMember(seat) {
+			members = append(members, coding)
+			for _, r := range coding {
+				starts = append(starts, r.From())
+			}
+		}
+	}
+	s.CodingsTag = Codings(s.Layout.Bits, members)
+	slices.Sort(starts)
+	for _, from := range slices.Compact(starts) {
+		there := make([]Coding, len(members))
+		for i, coding := range members {
+			there[i] = Uniform(coding.At(from))
+		}
+		s.spans = append(s.spans, span{from, Codings(s.Layout.Bits, there)})
+	}
+}
+
+// CodingsOf hashes the bits that go into one chunk's means and result. So a coding that changes in mid-round voids
+// only the chunks that it changes. Without a target it is 0.
+func (s *Schedule) CodingsOf(chunk int) uint64 {
+	if i := sort.Search(len(s.spans), func(i int) bool { return s.spans[i].from > s.TurnOf(chunk) }); i > 0 {
+		return s.spans[i-1].codings
+	}
+	return 0
 }

@@ -3,9 +3,11 @@ package peer
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -67,23 +69,28 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	file, input, err := c.inspect(inspector)
+	begun := time.Now()
+	file, input, endPreview, err := c.inspect(inspector, layout)
 	input.Sketch, input.Loss = sketchOf(c.Sketch), c.Loss
 	c.mu.Lock()
 	done()
 	now := time.Now()
+	if layout.Bits == 0 {
+		begun = now // only a target counts the inspection's time
+	}
 	stale := c.bind()
 	if stale != nil {
 		err = nil // its length may have been right for the stage that the peer has left
 	}
 	if err != nil {
 		c.member.Refuse(now, c.Step, err)
-	} else if stale != nil || !c.member.HandIn(now, c.Step, input) {
+	} else if stale != nil || !c.member.HandIn(begun, c.Step, input) {
 		input.Discard()
 	} else if file != nil {
 		c.inputs[c.Step], file = file, nil
-		c.sender.Start(now, layout.Size(0))
+		c.sender.Start(now, c.member.FrameBytes())
 	}
+	endPreview()
 	stands := c.member.HandedIn(c.Step)
 	c.settle()
 	c.mu.Unlock()
@@ -101,18 +108,44 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 	return identity.FormatID(stands), nil
 }
 
-func (c *call) inspect(inspector member.Inspector) (*os.File, member.Input, error) {
+// inspect reads the trainer's vector. Call endPreview with the lock held, before the file is closed.
+func (c *call) inspect(inspector member.Inspector, layout vector.Layout) (file *os.File, input member.Input, endPreview func(), err error) {
 	defer quick.Hurry()()
-	if c.Weight <= 0 {
-		input, err := inspector.Inspect(nil, 0, c.Weight)
-		return nil, input, err
+	if endPreview = func() {}; c.Weight <= 0 {
+		input, err = inspector.Inspect(nil, 0, c.Weight)
+		return nil, input, endPreview, err
 	}
 	file, sizeBytes, err := openInput(c.Input)
 	if err != nil {
-		return nil, member.Input{}, fmt.Errorf("cannot read the input %q (%w): give the absolute path of a file of float32 values", c.Input, err)
+		return nil, input, endPreview, fmt.Errorf("cannot read the input %q (%w): give the absolute path of a file of float32 values", c.Input, err)
 	}
-	input, err := inspector.Inspect(quick.File{File: file}, sizeBytes, c.Weight)
-	return file, input, err
+	if layout.Bits == 0 {
+		input, err = inspector.Inspect(quick.File{File: file}, sizeBytes, c.Weight)
+	} else if input, err = inspector.Open(quick.File{File: file}, sizeBytes, c.Weight, max(rand.Uint64(), allreduce.NoData+1)); err == nil {
+		endPreview = c.preview(input)
+		input, err = inspector.Finish(input)
+	}
+	return file, input, endPreview, err
+}
+
+// preview has an input's parts leave before its inspection is over, unless that is at once: if the input then
+// fails, it costs the stage a retry.
+func (c *call) preview(input member.Input) (end func()) {
+	const patience = 100 * time.Millisecond
+	ended := false
+	timer := time.AfterFunc(patience, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if !ended && c.stale() == nil && c.member.Preview(c.Step, input) {
+			c.sender.Start(time.Now(), c.member.FrameBytes())
+			c.settle()
+		}
+	})
+	return func() {
+		timer.Stop()
+		ended = true
+		c.member.EndPreview(input)
+	}
 }
 
 func openInput(path string) (*os.File, int64, error) {

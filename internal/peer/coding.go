@@ -13,7 +13,8 @@ import (
 )
 
 // Results are kept as they travel. Only the last few that trainers were given are also kept decoded.
-const decodedResults = 3
+// Of large ones, only the very last is.
+const decodedResults, decodedBudgetBytes = 3, 4 << 30
 
 // coding is what a peer has in a run with a lossy codec.
 type coding struct {
@@ -66,22 +67,37 @@ func (c *call) settleFeedback(stage uint32, earlier uint64) error {
 func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
 	defer quick.Hurry()()
 	layout := allreduce.LayoutOf(receipt, vector.ChunkValues)
+	c.mu.Lock()
+	ready := result.TakeDecoding(receipt)
+	c.mu.Unlock()
+	if ready != nil && ready.IsSound() {
+		return c.keepDecoded(ready.File.(*resultstore.File), layout), nil
+	} else if ready != nil {
+		c.log.Warn("the disk damaged a decoded result; decoding it again")
+		ready.File.Remove()
+	}
 	file, err := c.results.NewScratch(layout.Plain().Bytes())
 	if err != nil {
 		return "", c.cannotDecode(receipt, err)
 	}
-	damaged, err := reading.Decode(layout, file)
+	damaged, err := reading.Decode(layout, allreduce.ResultCoder(receipt), file)
 	if !c.passes(result, damaged) || err != nil {
 		file.Remove()
 		return "", c.cannotDecode(receipt, err)
 	}
+	return c.keepDecoded(file, layout), nil
+}
+
+// keepDecoded makes room among the decoded results for one more, and returns its path.
+func (c *call) keepDecoded(file *resultstore.File, layout vector.Layout) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.decoded = append(c.decoded, file); len(c.decoded) > decodedResults {
+	for len(c.decoded) > 0 && (len(c.decoded) >= decodedResults || int64(len(c.decoded))*layout.Plain().Bytes() > decodedBudgetBytes) {
 		c.decoded[0].Remove()
 		c.decoded = c.decoded[1:]
 	}
-	return file.Name(), nil
+	c.decoded = append(c.decoded, file)
+	return file.Name()
 }
 
 func (c *call) cannotDecode(receipt *pb.Receipt, err error) error {

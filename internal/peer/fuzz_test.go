@@ -31,7 +31,7 @@ var fuzzedCredentials = testkit.Must(identity.NewAuthority().NewPeer("fuzzed"))
 // noFiles keeps a garbled size from filling a real disk.
 type noFiles struct{ member.Storage }
 
-func (noFiles) NewFile(uint64, int64) (member.File, error) { return nil, errors.New("no room") }
+func (noFiles) NewFile(uint64, vector.Layout) (member.File, error) { return nil, errors.New("no room") }
 
 // isolatedPeer neither dials nor listens.
 func isolatedPeer(t *testing.T) *Peer {

@@ -140,7 +140,7 @@ func (c *call) fetch(now time.Time) (*member.Result, error) {
 func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
 	// A snapshot may have the same bytes as a result, but its file comes and goes by other rules, and may be longer.
 	file, isResult := result.File.(*resultstore.File)
-	if !isResult || allreduce.LayoutOf(receipt, vector.ChunkValues).Codec != vector.Float32 {
+	if !isResult || !allreduce.LayoutOf(receipt, vector.ChunkValues).IsPlain() {
 		return c.decode(receipt, result, reading)
 	}
 	if !c.passes(result, audit(reading)) {

@@ -88,8 +88,8 @@ func (h host) NewSnapshot(s *pb.Snapshot) (member.File, error) {
 	return file, nil
 }
 
-func (h host) NewResult(step uint64, sizeBytes int64) (member.File, error) {
-	return storage{results: h.results}.NewFile(step, sizeBytes)
+func (h host) NewResult(step uint64, layout vector.Layout) (member.File, error) {
+	return storage{results: h.results}.NewFile(step, layout)
 }
 
 func (h host) CanReach(id uint64) bool { return h.addresses[id] != "" || h.mesh.CanSend(id) }

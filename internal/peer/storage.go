@@ -24,8 +24,8 @@ func (s storage) NewPartStore() member.PartStore {
 	return chunks
 }
 
-func (s storage) NewFile(step uint64, sizeBytes int64) (member.File, error) {
-	return asFile(s.results.New(step, sizeBytes))
+func (s storage) NewFile(step uint64, layout vector.Layout) (member.File, error) {
+	return asFile(s.results.New(step, layout.Bits, layout.Bytes()))
 }
 
 func (s storage) NewScratch(sizeBytes int64) (member.File, error) {
@@ -50,7 +50,7 @@ func (p *Peer) limitDisk() {
 // checkDisk stops a peer whose limit is too small for the run, which would otherwise be dropped from every round.
 func (p *Peer) checkDisk(layout vector.Layout) {
 	vectorsNeeded := int64(8)
-	if layout.Codec != vector.Float32 {
+	if layout.Codec != vector.Float32 || layout.Bits != 0 {
 		vectorsNeeded += decodedResults + 1
 	}
 	if needed := vectorsNeeded * layout.Plain().Bytes(); p.config.DiskBytes > 0 && p.config.DiskBytes < needed {
@@ -74,12 +74,11 @@ func (p *Peer) keep(r *member.Result) {
 func (p *Peer) restore(ctx context.Context, files []*resultstore.File) {
 	defer quick.Hurry()()
 	for _, file := range files {
-		info, err := file.Stat()
-		if err != nil || info.Size() == 0 || info.Size()%vector.ValueBytes != 0 {
+		layout, ok := file.Layout()
+		if !ok {
 			file.Remove()
 			continue
 		}
-		layout := vector.Layout{Values: int(info.Size() / vector.ValueBytes), ChunkValues: vector.ChunkValues}
 		fingerprint, err := vector.Scan(file, layout, func(int, []byte) error { return ctx.Err() })
 		if ctx.Err() != nil {
 			return

@@ -50,10 +50,18 @@ func (f Fingerprint) Checksum(chunk int) uint32 { return f.checksums[chunk] }
 // Digest is the vector's digest, once every chunk has been added.
 func (f Fingerprint) Digest() Digest { return blake3.Sum256(f.hashes) }
 
-// Scan fingerprints a whole vector, showing each chunk to inspect. It uses several cores, as a hand-in waits for it.
+// Scan fingerprints a whole vector, showing each chunk to inspect.
 func Scan(r io.ReaderAt, layout Layout, inspect func(chunk int, data []byte) error) (Fingerprint, error) {
-	const batchChunks = 16
 	f := NewFingerprint(layout)
+	return f, Visit(r, layout, func(chunk int, data []byte) error {
+		f.Add(chunk, data)
+		return inspect(chunk, data)
+	})
+}
+
+// Visit reads a whole vector, and shows each chunk to inspect. It uses several cores, as a trainer waits for it.
+func Visit(r io.ReaderAt, layout Layout, inspect func(chunk int, data []byte) error) error {
+	const batchChunks = 16
 	workers := layout.workers()
 	var group errgroup.Group
 	for worker := range workers {
@@ -69,12 +77,11 @@ func Scan(r io.ReaderAt, layout Layout, inspect func(chunk int, data []byte) err
 					if err := inspect(chunk, data); err != nil {
 						return err
 					}
-					f.Add(chunk, data)
 					batch = batch[len(data):]
 				}
 			}
 			return nil
 		})
 	}
-	return f, group.Wait()
+	return group.Wait()
 }

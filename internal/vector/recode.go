@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A Recoder turns chunks from a trainer's float32 values into a lossy codec's blocks, and back.
@@ -16,13 +19,18 @@ type Recoder struct {
 	plain, coded, rest []byte
 }
 
+// NewRecoder returns one for the chunks of a coded vector.
+func NewRecoder(layout Layout) *Recoder {
+	return &Recoder{layout: layout, plain: make([]byte, layout.ChunkValues*ValueBytes), rest: make([]byte, layout.Size(0))}
+}
+
 // Recode calls do for every chunk, on several cores as a trainer waits for it. Each core has a Recoder of its own.
 func Recode(layout Layout, do func(r *Recoder, chunk int) error) error {
 	var group errgroup.Group
 	workers := layout.workers()
 	for worker := range workers {
 		group.Go(func() error {
-			r := &Recoder{layout: layout, plain: make([]byte, layout.ChunkValues*ValueBytes), rest: make([]byte, layout.Size(0))}
+			r := NewRecoder(layout)
 			first, end := worker*layout.Chunks()/workers, (worker+1)*layout.Chunks()/workers
 			for chunk := first; chunk < end; chunk++ {
 				if err := do(r, chunk); err != nil {
@@ -78,12 +86,15 @@ func (r *Recoder) read(input io.ReaderAt, chunk int) error {
 	return nil
 }
 
-// Decode writes a chunk of a result in its place among a trainer's float32 values.
-func (r *Recoder) Decode(output io.WriterAt, chunk int, coded []byte) error {
-	plain := r.layout.Plain()
-	r.decoded = r.layout.Codec.Decode(r.decoded, coded)
-	_, err := output.WriteAt(Float32.Encode(r.plain[:0], r.decoded, Nearest)[:plain.Size(chunk)], plain.Offset(chunk))
-	return err
+// Decode returns a chunk of a result as a trainer's float32 values. The coder is for a quantized layout.
+func (r *Recoder) Decode(chunk int, coded []byte, coder quantize.Coding) []byte {
+	if r.layout.Bits != 0 {
+		r.decoded = slices.Grow(r.decoded[:0], r.layout.ChunkValues)[:r.layout.Length(chunk)]
+		coder.Decode(r.decoded, coded, r.layout.Start(chunk))
+	} else {
+		r.decoded = r.layout.Codec.Decode(r.decoded, coded)
+	}
+	return Float32.Encode(r.plain[:0], r.decoded, Nearest)[:r.layout.Plain().Size(chunk)]
 }
 
 // Buffer has room for one coded chunk, which may be given to Encode as its feedback, or to Decode.

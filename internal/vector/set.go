@@ -2,6 +2,7 @@ package vector
 
 import (
 	"encoding/binary"
+	"iter"
 	"math/bits"
 )
 
@@ -36,6 +37,26 @@ func (s *Set) AddAll(other Set) {
 	s.grow(len(other))
 	for i, word := range other {
 		(*s)[i] |= word
+	}
+}
+
+// RemoveAll takes every chunk of other out of the set.
+func (s Set) RemoveAll(other Set) {
+	for i := range s {
+		s[i] &^= other.word(i)
+	}
+}
+
+// All yields the chunks in order.
+func (s Set) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, word := range s {
+			for ; word != 0; word &= word - 1 {
+				if !yield(64*i + bits.TrailingZeros64(word)) {
+					return
+				}
+			}
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package member
 import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A hostile member would not check itself, so each peer checks what the others send.
@@ -26,15 +27,19 @@ func (s *step) boundsNorms() bool { return s.Bounds.GetNorm() > 0 }
 // measuresResult is true in a pipeline too, whose receipts have the norm of the results.
 func (s *step) measuresResult() bool { return s.boundsNorms() || s.Pipelined }
 
-// measure notes a chunk.
-func (s *step) measure(of *squares, chunk int, data []byte) {
+// measure notes a chunk. The bits are 0 unless it is quantized.
+func (s *step) measure(of *squares, chunk int, data []byte, bits quantize.Bits) {
 	if _, seen := (*of)[chunk]; seen {
 		return
 	}
 	if *of == nil {
 		*of = squares{}
 	}
-	(*of)[chunk] = s.Layout.Codec.Squares(data)
+	if bits != 0 {
+		(*of)[chunk] = bits.Squares(data)
+	} else {
+		(*of)[chunk] = s.Layout.Codec.Squares(data)
+	}
 }
 
 // norms are reported with a whole result. They cover only the chunks that this peer now owns, so none counts twice.

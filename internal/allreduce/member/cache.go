@@ -56,16 +56,19 @@ func (o *Outcome) Result() *Result {
 func (a *cache) retire(r *Result, last bool) {
 	switch {
 	case r == nil:
-	case r.whole() || last:
+	case last:
+		a.results = append(a.results, r)
+	case r.whole():
+		r.dropDecoding()
 		a.results = append(a.results, r)
 	default:
-		r.File.Remove()
+		r.discard()
 	}
 }
 
 // Restore adds a result from an earlier life. Nothing vouches for it but its digest.
 func (m *Member) Restore(step uint64, file File, layout vector.Layout, fingerprint vector.Fingerprint) {
-	r := &Result{File: file, OnDisk: true, source: source{layout, file, fingerprint}, step: step, digest: fingerprint.Digest()}
+	r := &Result{File: file, OnDisk: true, source: source{layout: layout, reader: file, fingerprint: fingerprint}, step: step, digest: fingerprint.Digest()}
 	for chunk := range layout.Chunks() {
 		r.have.Add(chunk)
 	}
@@ -145,6 +148,9 @@ func (a *cache) prune() {
 			(o != nil && o.fetch != nil && o.fetch.wantedInStep+recentSteps >= now)
 	}
 	a.remove(func(r *Result) bool {
+		if r.step+1 < now {
+			r.dropDecoding() // no trainer has come for it
+		}
 		if r.OnDisk {
 			return !keep(r.step, max(recentSteps, min(cmp.Or(int64(a.mostSteps), keptSteps), a.budgetBytes/r.layout.Bytes())))
 		}

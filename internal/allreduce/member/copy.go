@@ -18,7 +18,7 @@ type Copy struct {
 // AddCopy takes the file for the vector with this step and digest. It has the given chunks already.
 func (m *Member) AddCopy(step uint64, digest vector.Digest, file File, layout vector.Layout, fingerprint vector.Fingerprint, have vector.Set) *Copy {
 	r := &Result{
-		File: file, source: source{layout, file, fingerprint}, step: step,
+		File: file, source: source{layout: layout, reader: file, fingerprint: fingerprint}, step: step,
 		have: have, missing: layout.Chunks() - have.CountWithout(), digest: fingerprint.Digest(),
 	}
 	c := &Copy{Outcome: Outcome{Receipt: &pb.Receipt{Step: step, Digest: digest[:], Values: uint64(layout.Values)}, result: r}}

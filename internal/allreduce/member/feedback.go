@@ -108,7 +108,7 @@ func newScratch(storage Storage, layout vector.Layout) (*scratch, error) {
 	if err != nil {
 		return nil, noRoom(err)
 	}
-	return &scratch{source{layout, file, vector.NewFingerprint(layout)}, file}, nil
+	return &scratch{source{layout: layout, reader: file, fingerprint: vector.NewFingerprint(layout)}, file}, nil
 }
 
 func (s *scratch) write(chunk int, data []byte) error {

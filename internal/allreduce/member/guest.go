@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // A duty that the orders no longer name is kept for this long, as a new conductor may only have yet to hear of it.
@@ -22,8 +23,8 @@ type guest struct {
 // scratchStorage keeps a guest's results where no later life can take them for its own stage's.
 type scratchStorage struct{ Storage }
 
-func (s scratchStorage) NewFile(_ uint64, sizeBytes int64) (File, error) {
-	return s.NewScratch(sizeBytes)
+func (s scratchStorage) NewFile(_ uint64, layout vector.Layout) (File, error) {
+	return s.NewScratch(layout.Bytes())
 }
 
 // Serve takes all the duties in a conductor's order, and reports whether it follows some new schedule.

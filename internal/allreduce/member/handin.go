@@ -10,6 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // An Input is a trainer's contribution that has passed inspection.
@@ -26,16 +27,17 @@ type Input struct {
 
 // An Inspector prepares one hand-in.
 type Inspector struct {
-	layout   vector.Layout
-	bounds   *pb.Bounds
-	storage  Storage
-	feedback *scratch
+	layout    vector.Layout
+	quantizes bool
+	bounds    *pb.Bounds
+	storage   Storage
+	feedback  *scratch
 }
 
 // Inspector returns the one for a step of a stage. Ask for it once the member has a schedule, and AwaitedReceipt
 // names none. With a lossy codec, its input must be handed in or discarded before the next is asked for.
 func (m *Member) Inspector(step uint64, stage uint32) Inspector {
-	inspector := Inspector{m.step.Layout, m.step.Bounds, m.storage, m.feedback.due(step, stage)}
+	inspector := Inspector{m.step.inputLayout(), m.step.isQuantized(), m.step.Bounds, m.storage, m.feedback.due(step, stage)}
 	if due := inspector.feedback; due != nil && due.layout != inspector.layout {
 		inspector.feedback = nil // the peer has left that stage
 	}
@@ -55,6 +57,11 @@ func (i Inspector) Inspect(data io.ReaderAt, sizeBytes int64, weight float64) (I
 	if err != nil {
 		return Input{}, err
 	}
+	return i.checkNorm(input, squares)
+}
+
+// checkNorm takes the sum of each chunk's squares.
+func (i Inspector) checkNorm(input Input, squares []float64) (Input, error) {
 	sum := 0.0
 	for _, ofChunk := range squares {
 		sum += ofChunk
@@ -71,23 +78,37 @@ func (i Inspector) Inspect(data io.ReaderAt, sizeBytes int64, weight float64) (I
 // read notes the sum of each chunk's squares on its way.
 func (i Inspector) read(data io.ReaderAt, sizeBytes int64, weight float64, squares []float64) (Input, error) {
 	layout := i.layout
-	if plainBytes := layout.Plain().Bytes(); sizeBytes != plainBytes {
-		return Input{}, fmt.Errorf("the input has %d bytes, but this run averages %d float32 values (%d bytes): check that the model is the run's",
-			sizeBytes, layout.Values, plainBytes)
+	if err := i.checkSize(sizeBytes); err != nil {
+		return Input{}, err
 	}
 	if layout.Codec != vector.Float32 {
 		return i.encode(data, weight, squares)
 	}
-	fingerprint, err := vector.Scan(data, layout, func(chunk int, data []byte) error {
-		if squares[chunk] = layout.Codec.Squares(data); squares[chunk] <= math.MaxFloat64 {
-			return nil
-		}
-		return fmt.Errorf("value %d is NaN or infinite: skip this step, or hand it in with weight 0", layout.Start(chunk)+vector.FirstNonFinite(data))
-	})
+	fingerprint, err := vector.Scan(data, layout, func(chunk int, data []byte) error { return i.checkValues(chunk, data, squares) })
 	if err != nil {
 		return Input{}, err
 	}
-	return newInput(source{layout, data, fingerprint}, weight), nil
+	return newInput(source{layout: layout, reader: data, fingerprint: fingerprint}, weight), nil
+}
+
+func (i Inspector) checkSize(sizeBytes int64) error {
+	if plainBytes := i.layout.Plain().Bytes(); sizeBytes != plainBytes {
+		return fmt.Errorf("the input has %d bytes, but this run averages %d float32 values (%d bytes): check that the model is the run's",
+			sizeBytes, i.layout.Values, plainBytes)
+	}
+	return nil
+}
+
+// checkValues takes a chunk of float32 values, and notes the sum of their squares.
+func (i Inspector) checkValues(chunk int, data []byte, squares []float64) error {
+	const advice = "skip this step, or hand it in with weight 0"
+	switch squares[chunk] = vector.Float32.Squares(data); {
+	case !(squares[chunk] <= math.MaxFloat64):
+		return fmt.Errorf("value %d is NaN or infinite: %s", i.layout.Start(chunk)+vector.FirstNonFinite(data), advice)
+	case i.quantizes && squares[chunk] >= quantize.MaxValue*quantize.MaxValue:
+		return fmt.Errorf("the values from %d on are too large to be coded: %s", i.layout.Start(chunk), advice)
+	}
+	return nil
 }
 
 func newInput(from source, weight float64) Input {

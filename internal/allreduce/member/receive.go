@@ -89,17 +89,16 @@ func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
 		stream.heardAt, stream.reminders = now, 0
 	}
 	chunk := int(f.Chunk)
-	sizeBytes := s.Layout.Size(chunk)
-	if f.Kind != wire.Result && f.Weight == 0 {
-		sizeBytes = 0
-	}
 	// A frame without a name would leave its chunk to pass for one of the next name heard.
-	if chunk >= s.Layout.Chunks() || len(f.Payload) != sizeBytes || f.Name == 0 {
+	if chunk >= s.Layout.Chunks() || f.Name == 0 {
 		return
 	}
-	current := f.Attempt == s.Attempt && s.Works(seat) && s.Works(s.me)
+	coding, sizeBytes := s.shape(seat, &f)
+	isPart, current := f.Kind == wire.Part || f.Kind == wire.Copy, f.Attempt == s.Attempt && s.Works(seat) && s.Works(s.me)
 	switch group := int(f.Group); {
-	case (f.Kind == wire.Part || f.Kind == wire.Copy) && allreduce.CheckWeight(s.Bounds, f.Weight) != nil:
+	case f.Coding != coding && (isPart || current):
+		s.member.keepEarly(from, f) // its sender may have had a new coding first
+	case len(f.Payload) != sizeBytes || (isPart && allreduce.CheckWeight(s.Bounds, f.Weight) != nil):
 	case f.Kind == wire.Part:
 		s.receivePart(seat, chunk, f)
 	case f.Kind == wire.Copy:

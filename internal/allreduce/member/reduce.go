@@ -34,7 +34,7 @@ func (s *step) isReady(group, chunk int) bool {
 
 // reduce makes one chunk of a group's mean from its members' parts, in their order.
 func (s *step) reduce(group, chunk int) bool {
-	s.mean.Reset(s.Layout.Size(chunk))
+	s.mean.reset(s.Layout, chunk)
 	tag, total := allreduce.NewTag(s.Plan, s.Step, s.Attempt), 0.0
 	for _, seat := range s.Members[group] {
 		held := s.parts[seat].Contribution
@@ -43,17 +43,17 @@ func (s *step) reduce(group, chunk int) bool {
 			continue
 		}
 		part, ok := s.part(seat, chunk)
-		if !ok {
+		coder := s.PartCoder(seat, chunk)
+		if !ok || !s.mean.add(coder, part, held.Weight) {
 			return false
 		}
-		s.mean.Add(part, held.Weight)
 		if s.boundsNorms() {
-			s.measure(&s.parts[seat].squares, chunk, part)
+			s.measure(&s.parts[seat].squares, chunk, part, coder.Bits)
 		}
 		total += held.Weight
 	}
 	if s.scratch = s.scratch[:0]; total > 0 {
-		s.scratch = s.mean.Append(s.scratch, vector.GroupDither(s.Step, s.Layout.Start(chunk)))
+		s.scratch = s.mean.append(s.scratch, s.MeanCoder(group), vector.GroupDither(s.Step, s.Layout.Start(chunk)))
 	}
 	if !s.keepMean(group, chunk, allreduce.Contribution{HandIn: tag.Sum(), Weight: total}, s.scratch) {
 		return false
@@ -70,14 +70,6 @@ func (s *step) part(seat, chunk int) ([]byte, bool) {
 	if !ok {
 		s.parts[seat].chunks.Remove(chunk)
 		s.tell(seat, wire.Lost)
-	}
-	return part, ok
-}
-
-func (s *step) ownPart(chunk int, buffer []byte) ([]byte, bool) {
-	part, ok := s.input.read(chunk, buffer)
-	if !ok {
-		s.input.refused = errInputChanged.Error()
 	}
 	return part, ok
 }
@@ -131,34 +123,38 @@ func (s *step) combine(chunk int) bool {
 			weighty = append(weighty, group)
 		}
 	}
-	s.mean.Reset(s.Layout.Size(chunk))
+	s.mean.reset(s.Layout, chunk)
 	for _, group := range weighty {
 		mean, ok := s.groupMean(group, chunk)
 		if !ok {
 			return false
 		}
-		if len(weighty) == 1 {
+		if len(weighty) == 1 && s.MeanCoder(group) == allreduce.ResultCoder(s) {
 			return s.finish(chunk, tag.Sum(), mean)
 		}
-		s.mean.Add(mean, s.means[group].Weight)
+		if !s.mean.add(s.MeanCoder(group), mean, s.means[group].Weight) {
+			return false
+		}
 	}
 	if len(weighty) == 0 {
 		return false // there is no average; the conductor will say so
 	}
-	s.scratch = s.mean.Append(s.scratch[:0], vector.StageDither(s.Step, s.Layout.Start(chunk)))
+	s.scratch = s.mean.append(s.scratch[:0], allreduce.ResultCoder(s), vector.StageDither(s.Step, s.Layout.Start(chunk)))
 	return s.finish(chunk, tag.Sum(), s.scratch)
 }
 
 // finish adds a chunk to the result, wherever it was made, and passes it on if this peer owns it.
 func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 	if s.result == nil {
-		result, err := newResult(s.member.storage, s.Layout, s.Step, tag)
+		result, err := newResult(s.member.storage, s.Layout, s.Step, allreduce.CodedTag(tag, s.CodingsTag))
 		if s.failed(err) {
 			return false
 		}
-		s.result = result
+		if s.result, result.membership = result, tag; s.isQuantized() && !s.Layout.IsPlain() && s.IsMember(s.me) {
+			result.beginDecoding(s.member.storage, allreduce.ResultCoder(s))
+		}
 	}
-	if s.result.tag != tag {
+	if s.result.membership != tag {
 		s.conflict = true
 		return false
 	}
@@ -167,7 +163,7 @@ func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 	}
 	delete(s.resultSquares, chunk) // it may have been here before, with other bytes
 	if s.measuresResult() {
-		s.measure(&s.resultSquares, chunk, data)
+		s.measure(&s.resultSquares, chunk, data, s.Layout.Bits)
 	}
 	for group, duty := range s.duty {
 		if duty.Has(chunk) {

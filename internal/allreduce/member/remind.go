@@ -27,7 +27,7 @@ func (s *step) tell(seat int, kind wire.Kind) {
 	}
 	held := s.parts[seat]
 	s.member.post(s.Seats[seat].Id, wire.Frame{
-		Kind: kind, Plan: s.Plan, Stage: s.Stage, Step: s.Step, Attempt: s.Attempt, Name: held.HandIn,
+		Kind: kind, Plan: s.Plan, Stage: s.Stage, Step: s.Step, Attempt: s.Attempt, Name: held.HandIn, Coding: s.CodingsTag,
 		Payload: s.finished().Append(held.chunks.Append(nil)),
 	})
 }
@@ -38,6 +38,10 @@ func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
 	results, _, ok := vector.ParseSet(rest)
 	if !ok {
 		return
+	}
+	if f.Coding != s.CodingsTag { // if its codings are the newer, those chunks are struck off when they arrive here
+		parts.RemoveAll(s.recoded)
+		results.RemoveAll(s.recoded)
 	}
 	if f.Kind == wire.Lost {
 		stream.firstCopies, stream.otherCopies, stream.copied = nil, nil, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A Result is one average, whole or in the making. All its chunks have the same tag.
@@ -17,20 +18,22 @@ type Result struct {
 	syncing, syncFailed bool
 
 	source
-	step    uint64
-	tag     uint64
-	have    vector.Set
-	missing int
-	digest  vector.Digest
+	step uint64
+	// The chunks name only the membership. The tag, like a receipt's, covers the codings too.
+	membership, tag uint64
+	decoding        *Decoding
+	have            vector.Set
+	missing         int
+	digest          vector.Digest
 }
 
 func newResult(storage Storage, layout vector.Layout, step, tag uint64) (*Result, error) {
-	file, err := storage.NewFile(step, layout.Bytes())
+	file, err := storage.NewFile(step, layout)
 	if err != nil {
 		return nil, err
 	}
 	return &Result{
-		File: file, source: source{layout, file, vector.NewFingerprint(layout)},
+		File: file, source: source{layout: layout, reader: file, fingerprint: vector.NewFingerprint(layout)},
 		step: step, tag: tag, missing: layout.Chunks(),
 	}, nil
 }
@@ -60,6 +63,7 @@ func (r *Result) add(chunk int, data []byte) error {
 		return err
 	}
 	r.fingerprint.Add(chunk, data)
+	r.decode(chunk, data)
 	r.have.Add(chunk)
 	if r.missing--; r.whole() {
 		r.digest = r.fingerprint.Digest()
@@ -92,6 +96,7 @@ func (r *Result) clear() { r.have, r.missing = nil, r.layout.Chunks() }
 
 func (r *Result) discard() {
 	r.File.Remove()
+	r.dropDecoding()
 	r.clear()
 }
 
@@ -99,7 +104,9 @@ func (r *Result) discard() {
 type Reading struct{ source }
 
 // Reading returns one for the result as it is now.
-func (r *Result) Reading() Reading { return Reading{source{r.layout, r.reader, r.fingerprint.Clone()}} }
+func (r *Result) Reading() Reading {
+	return Reading{source{layout: r.layout, reader: r.reader, fingerprint: r.fingerprint.Clone()}}
+}
 
 // Audit lists the damaged chunks.
 func (r Reading) Audit() []int {
@@ -107,11 +114,12 @@ func (r Reading) Audit() []int {
 	return damaged
 }
 
-// Decode is an Audit that also writes the result as float32 values. It takes the layout from the result's
+// Decode is an Audit that also writes the result as float32 values. It takes the layout and the coder from the result's
 // receipt, since a file from an earlier life does not tell its codec.
-func (r Reading) Decode(layout vector.Layout, output io.WriterAt) (damaged []int, err error) {
+func (r Reading) Decode(layout vector.Layout, coder quantize.Coding, output io.WriterAt) (damaged []int, err error) {
 	return r.each(layout, func(recoder *vector.Recoder, chunk int, coded []byte) error {
-		return recoder.Decode(output, chunk, coded)
+		_, err := output.WriteAt(recoder.Decode(chunk, coded, coder), layout.Plain().Offset(chunk))
+		return err
 	})
 }
 

@@ -29,6 +29,7 @@ func (s *step) next(now time.Time, stream *stream, buffer []byte) (f wire.Frame,
 	}
 	if ok {
 		f.Plan, f.Stage, f.Step, f.Attempt = s.Plan, s.Stage, s.Step, s.Attempt
+		f.Coding, _ = s.shape(s.me, &f)
 	}
 	if ok && f.Kind != wire.Copy {
 		stream.sentAt = now
@@ -58,7 +59,11 @@ func (s *step) partFrame(stream *stream, chunk int, buffer []byte) (wire.Frame, 
 	part, ok := s.ownPart(chunk, buffer)
 	if ok {
 		stream.parts.Add(chunk)
-		f.Payload, f.Checksum = part, s.input.fingerprint.Checksum(chunk)
+		if f.Payload = part; s.isQuantized() {
+			f.Checksum = vector.Checksum(part)
+		} else {
+			f.Checksum = s.input.fingerprint.Checksum(chunk)
+		}
 	}
 	return f, ok
 }
@@ -93,6 +98,6 @@ func (s *step) resultFrame(stream *stream, chunk int, buffer []byte) (wire.Frame
 	}
 	stream.results.Add(chunk)
 	return wire.Frame{
-		Kind: wire.Result, Chunk: uint32(chunk), Name: s.result.tag, Payload: data, Checksum: s.result.fingerprint.Checksum(chunk),
+		Kind: wire.Result, Chunk: uint32(chunk), Name: s.result.membership, Payload: data, Checksum: s.result.fingerprint.Checksum(chunk),
 	}, true
 }

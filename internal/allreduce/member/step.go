@@ -20,6 +20,7 @@ type step struct {
 	store     PartStore
 	partsFull bool
 	input     *handIn    // nil unless this peer's own hand-in is the one that counts
+	preview   *handIn    // one that is still being inspected
 	parts     []pile     // by seat
 	streams   []*stream  // by seat; nil where nothing was ever exchanged
 	toldLost  vector.Set // the seats that have been sent a Lost
@@ -28,6 +29,7 @@ type step struct {
 	result        *Result
 	conflict      bool
 	resultSquares squares
+	recoded       vector.Set // the chunks whose codings were the last to change
 
 	mirroredFirst vector.Set   // the seats whose parts owners copy
 	refusesCopies bool         // the part store has no room for them
@@ -35,13 +37,14 @@ type step struct {
 	mirrorDuty    []vector.Set // by group: the chunks that this peer mirrors
 	mirrorStreams []*stream    // to this peer's own mirrors
 
-	duty      []vector.Set // by group: the chunks that this peer owns
-	dutyOrder []task
-	tasks     []task // chunks that may have become ready
-	lostTasks []task // whose mean the part store lost; they wait for a tick, as it may lose them again
-	sweptAt   time.Time
-	mean      vector.Mean
-	scratch   []byte
+	duty           []vector.Set // by group: the chunks that this peer owns
+	dutyOrder      []task
+	tasks          []task // chunks that may have become ready
+	lostTasks      []task // whose mean the part store lost; they wait for a tick, as it may lose them again
+	sweptAt        time.Time
+	mean           sum
+	scratch, plain []byte
+	values         []float32
 }
 
 // A pile is the chunks in the part store that came from one member, or from one group.
@@ -60,7 +63,7 @@ func newStep(now time.Time, m *Member, schedule *allreduce.Schedule, me int) *st
 	return &step{
 		member: m, me: me, begun: now, store: m.storage.NewPartStore(),
 		parts: make([]pile, len(schedule.Seats)), streams: make([]*stream, len(schedule.Seats)),
-		Schedule: schedule, mean: vector.Mean{Codec: schedule.Layout.Codec},
+		Schedule: schedule,
 	}
 }
 
@@ -78,6 +81,7 @@ func (s *step) follow(schedule *allreduce.Schedule) {
 	if !sameAttempt {
 		s.beginAttempt()
 	}
+	s.recode(old)
 	for seat, given := range schedule.Seats {
 		named := allreduce.Contribution{HandIn: given.HandIn, Weight: given.Weight}
 		if held := s.parts[seat]; named.Known() && named != held.Contribution {
@@ -159,13 +163,15 @@ func (s *step) takeDuty() {
 // contribute puts this peer's own hand-in to work, unless the schedule counts one from an earlier life.
 func (s *step) contribute() {
 	s.input = nil
-	if h := s.member.handIns[s.Step]; h != nil && h.Weight > 0 && h.layout != s.Layout {
+	if h := s.member.handIns[s.Step]; h != nil && h.Weight > 0 && h.layout != s.inputLayout() {
 		s.member.Withdraw(s.Step)
 		s.member.Refuse(h.at, s.Step, errOtherStage)
 	}
 	own := &s.parts[s.me]
-	if h := s.member.handIns[s.Step]; h != nil && h.Known() && (!own.Known() || own.Contribution == h.Contribution) {
-		s.input, own.Contribution = h, h.Contribution
+	for _, h := range [...]*handIn{s.member.handIns[s.Step], s.preview} {
+		if s.input == nil && h != nil && h.Known() && (!own.Known() || own.Contribution == h.Contribution) {
+			s.input, own.Contribution = h, h.Contribution
+		}
 	}
 	s.tasks = slices.Clone(s.dutyOrder)
 	s.routeAll()

@@ -11,8 +11,8 @@ import (
 type Storage interface {
 	// NewPartStore returns an empty place for one step's parts.
 	NewPartStore() PartStore
-	// NewFile returns an empty place for one result of a step.
-	NewFile(step uint64, sizeBytes int64) (File, error)
+	// NewFile returns an empty place for one result of a step. A later life needs the layout's bits to read it.
+	NewFile(step uint64, layout vector.Layout) (File, error)
 	// NewScratch returns an empty place that need not outlast the process. It is called without a lock.
 	NewScratch(sizeBytes int64) (File, error)
 }
@@ -42,6 +42,7 @@ type source struct {
 	layout      vector.Layout
 	reader      io.ReaderAt
 	fingerprint vector.Fingerprint
+	seals       seals // in the fingerprint's place
 }
 
 // read appends a chunk to buffer and returns it, or false if it is no longer what was fingerprinted.
@@ -49,5 +50,8 @@ func (s source) read(chunk int, buffer []byte) ([]byte, bool) {
 	size := s.layout.Size(chunk)
 	data := slices.Grow(buffer, size)[len(buffer):][:size]
 	_, err := s.reader.ReadAt(data, s.layout.Offset(chunk))
+	if s.seals != nil {
+		return data, err == nil && s.seals.agree(chunk, data)
+	}
 	return data, err == nil && vector.Checksum(data) == s.fingerprint.Checksum(chunk)
 }

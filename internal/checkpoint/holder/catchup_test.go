@@ -19,7 +19,7 @@ type unanswered struct {
 }
 
 func (unanswered) NewPartStore() member.PartStore               { return nil }
-func (unanswered) NewResult(uint64, int64) (member.File, error) { return nil, nil }
+func (unanswered) NewResult(uint64, vector.Layout) (member.File, error) { return nil, nil }
 func (unanswered) CanReach(uint64) bool                         { return true }
 
 func TestAReplayAsksTheWholeStageBeforeItIsStuck(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 type Host interface {
 	// NewSnapshot and NewResult return an empty file to fetch into.
 	NewSnapshot(*pb.Snapshot) (member.File, error)
-	NewResult(step uint64, sizeBytes int64) (member.File, error)
+	NewResult(step uint64, layout vector.Layout) (member.File, error)
 	// CanReach reports whether there is a connection to a peer, or an address to dial.
 	CanReach(id uint64) bool
 	// Vouch records that a snapshot's sketch has been borne out.

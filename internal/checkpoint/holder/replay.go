@@ -109,7 +109,7 @@ func (h *Holder) copyOf(receipt *pb.Receipt) (*member.Copy, error) {
 		return h.replay.results[i], nil
 	}
 	layout := allreduce.LayoutOf(receipt, h.chunkValues)
-	file, err := h.host.NewResult(receipt.Step, layout.Bytes())
+	file, err := h.host.NewResult(receipt.Step, layout)
 	if err != nil {
 		return nil, err
 	}

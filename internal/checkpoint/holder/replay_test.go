@@ -16,7 +16,7 @@ type noting struct {
 	steps *[]uint64
 }
 
-func (n noting) NewResult(step uint64, _ int64) (member.File, error) {
+func (n noting) NewResult(step uint64, _ vector.Layout) (member.File, error) {
 	*n.steps = append(*n.steps, step)
 	return nil, nil
 }

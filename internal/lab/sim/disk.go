@@ -18,6 +18,7 @@ type file struct {
 	machine *machine
 	step    uint64
 	data    []byte
+	layout vector.Layout
 	madeAt  time.Duration
 	// synced is what the file held when it was last synced, or nil.
 	synced  []byte
@@ -68,7 +69,15 @@ func (m *machine) isFull() bool { return m.w.now < m.fullUntil }
 func (m *machine) refusesBytes() bool { return m.isFull() && m.w.chance(0.3) }
 
 // NewFile and NewPartStore make a machine the member's storage.
-func (m *machine) NewFile(step uint64, sizeBytes int64) (member.File, error) {
+func (m *machine) NewFile(step uint64, layout vector.Layout) (member.File, error) {
+	made, err := m.newFile(step, layout.Bytes())
+	if err == nil {
+		made.(*file).layout = layout
+	}
+	return made, err
+}
+
+func (m *machine) newFile(step uint64, sizeBytes int64) (member.File, error) {
 	if m.refusesBytes() {
 		return nil, errDiskFull
 	}
@@ -138,7 +147,9 @@ func (p *peer) restore(files []*file) {
 			continue
 		}
 		layout := p.w.layout
-		if p.w.settings.StageValues != nil { // only its size tells, as on a real disk
+		if f.layout.Bits != 0 { // its name tells
+			layout = f.layout
+		} else if p.w.settings.StageValues != nil { // only its size tells, as on a real disk
 			layout = vector.Layout{Values: len(f.data) / vector.ValueBytes, ChunkValues: int(layout.Codec.Bytes(layout.ChunkValues)) / vector.ValueBytes}
 		}
 		if fingerprint, err := vector.Scan(f, layout, func(int, []byte) error { return nil }); err == nil {

@@ -195,7 +195,7 @@ func (p *peer) restoreSnapshot(f *file) {
 
 // NewSnapshot, NewResult, Vouch and CanReach make a peer its holder's host.
 func (p *peer) NewSnapshot(s *pb.Snapshot) (member.File, error) {
-	made, err := p.NewFile(s.Step, int64(s.SizeBytes))
+	made, err := p.newFile(s.Step, int64(s.SizeBytes))
 	if f, ok := made.(*file); ok {
 		p.w.say(p.name, "fetches the state of stage %d after step %d", s.Stage, s.Step)
 		f.snapshot, f.checksums = s, map[int64]uint32{}
@@ -204,8 +204,8 @@ func (p *peer) NewSnapshot(s *pb.Snapshot) (member.File, error) {
 	return made, err
 }
 
-func (p *peer) NewResult(step uint64, sizeBytes int64) (member.File, error) {
-	return p.NewFile(step, sizeBytes)
+func (p *peer) NewResult(step uint64, layout vector.Layout) (member.File, error) {
+	return p.NewFile(step, layout)
 }
 
 func (p *peer) Vouch(snapshot member.File) {

@@ -4,6 +4,7 @@ package partstore
 import (
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
@@ -12,6 +13,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
+// Without a target nearly all chunks have this size, and their memory is used again.
 const slotBytes = vector.ChunkValues * vector.ValueBytes
 
 type slot [slotBytes]byte
@@ -19,7 +21,7 @@ type slot [slotBytes]byte
 var slots = sync.Pool{New: func() any { return new(slot) }}
 
 type entry struct {
-	memory   *slot // nil if the chunk is on disk
+	memory   []byte // nil if the chunk is on disk
 	offset   int64
 	size     int32
 	checksum uint32
@@ -36,35 +38,48 @@ type Store struct {
 	entries   map[member.Key]entry
 	spill     quick.File
 	spillEnd  int64
-	freed     []int64 // offsets in the spill file
-	scratch   slot
+	freed     map[int32][]int64 // offsets in the spill file, by size
+	scratch   []byte
 }
 
 // New returns an empty store that spills into dir.
 func New(dir string, budgetBytes int64) *Store {
-	return &Store{dir: dir, roomBytes: budgetBytes, entries: map[member.Key]entry{}}
+	return &Store{dir: dir, roomBytes: budgetBytes, entries: map[member.Key]entry{}, freed: map[int32][]int64{}}
 }
 
 // Put keeps a copy of a chunk, in place of any with the same key.
 func (s *Store) Put(key member.Key, data []byte, checksum uint32) error {
-	e, known := s.entries[key]
-	switch {
-	case known:
-	case s.roomBytes >= slotBytes:
-		e.memory, s.roomBytes = slots.Get().(*slot), s.roomBytes-slotBytes
-	case len(s.freed) > 0:
-		e.offset, s.freed = s.freed[0], s.freed[1:]
+	s.Delete(key)
+	e := entry{size: int32(len(data)), checksum: checksum}
+	switch freed := s.freed[e.size]; {
+	case s.roomBytes >= int64(e.size):
+		e.memory, s.roomBytes = inMemory(data), s.roomBytes-int64(e.size)
+	case len(freed) > 0:
+		e.offset, s.freed[e.size] = freed[0], freed[1:]
 	default:
-		e.offset, s.spillEnd = s.spillEnd, s.spillEnd+slotBytes
+		e.offset, s.spillEnd = s.spillEnd, s.spillEnd+int64(e.size)
 	}
-	e.size, e.checksum = int32(len(data)), checksum
-	if e.memory != nil {
-		copy(e.memory[:], data)
-	} else if err := s.write(data, e.offset); err != nil {
-		return fmt.Errorf("spill a chunk: %w", err)
+	if e.memory == nil {
+		if err := s.write(data, e.offset); err != nil {
+			return fmt.Errorf("spill a chunk: %w", err)
+		}
 	}
 	s.entries[key] = e
 	return nil
+}
+
+// inMemory returns a copy that is never nil.
+func inMemory(data []byte) []byte {
+	if len(data) == slotBytes {
+		return append(slots.Get().(*slot)[:0], data...)
+	}
+	return append(make([]byte, 0, len(data)), data...)
+}
+
+func (e entry) release() {
+	if len(e.memory) == slotBytes {
+		slots.Put((*slot)(e.memory))
+	}
 }
 
 func (s *Store) write(data []byte, offset int64) (err error) {
@@ -73,20 +88,20 @@ func (s *Store) write(data []byte, offset int64) (err error) {
 			return err
 		}
 	}
-	if err := s.makeRoomAt(offset); err != nil {
+	if err := s.makeRoomUpTo(offset + int64(len(data))); err != nil {
 		return err
 	}
 	_, err = s.spill.WriteAt(data, offset)
 	return err
 }
 
-// makeRoomAt has the quota, if there is one, grant the spill file a slot at an offset.
-func (s *Store) makeRoomAt(offset int64) error {
+// makeRoomUpTo has the quota, if there is one, grant the spill file some size.
+func (s *Store) makeRoomUpTo(end int64) error {
 	const grants = 256 // to a whole quota: each costs a look at the whole folder
-	if s.Quota == nil || offset < s.grantedBytes {
+	if s.Quota == nil || end <= s.grantedBytes {
 		return nil
 	}
-	wanted := offset + max(1, s.Quota.LimitBytes/grants/slotBytes)*slotBytes
+	wanted := max(end, s.grantedBytes+s.Quota.LimitBytes/grants)
 	if wanted > s.Quota.LimitBytes/4 {
 		return quota.ErrExceeded
 	}
@@ -100,10 +115,10 @@ func (s *Store) makeRoomAt(offset int64) error {
 // Get returns a chunk, good until the next call, or false if it is missing or damaged.
 func (s *Store) Get(key member.Key) ([]byte, bool) {
 	e, ok := s.entries[key]
-	data := s.scratch[:e.size]
-	if e.memory != nil {
-		data = e.memory[:e.size]
-	} else if ok {
+	data := e.memory
+	if ok && data == nil {
+		s.scratch = slices.Grow(s.scratch, int(e.size))
+		data = s.scratch[:e.size]
 		_, err := s.spill.ReadAt(data, e.offset)
 		ok = err == nil
 	}
@@ -115,10 +130,10 @@ func (s *Store) Delete(key member.Key) {
 	switch e, known := s.entries[key]; {
 	case !known:
 	case e.memory != nil:
-		slots.Put(e.memory)
-		s.roomBytes += slotBytes
+		e.release()
+		s.roomBytes += int64(e.size)
 	default:
-		s.freed = append(s.freed, e.offset)
+		s.freed[e.size] = append(s.freed[e.size], e.offset)
 	}
 	delete(s.entries, key)
 }
@@ -126,9 +141,7 @@ func (s *Store) Delete(key member.Key) {
 // Close forgets everything.
 func (s *Store) Close() {
 	for _, e := range s.entries {
-		if e.memory != nil {
-			slots.Put(e.memory)
-		}
+		e.release()
 	}
 	s.entries = nil
 	if s.spill.File != nil {

@@ -1,6 +1,7 @@
 // Package resultstore keeps results as files, which trainers read and keepers sync.
 //
-// A file's name says only which step it was for. After a restart nothing is believed of it but its digest.
+// A file's name says only which step it was for, and in how many bits if it is quantized.
+// After a restart nothing is believed of it but its digest.
 package resultstore
 
 import (
@@ -14,7 +15,11 @@ import (
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
+
+const quantizedName = "step-%d-%dbit-"
 
 // A Store is a folder of results.
 type Store struct {
@@ -32,6 +37,7 @@ type Store struct {
 type File struct {
 	quick.File
 	Step  uint64
+	bits  quantize.Bits
 	spare bool
 }
 
@@ -54,6 +60,9 @@ func Open(dir string) (*Store, []*File, error) {
 		if _, err := fmt.Sscanf(entry.Name(), "step-%d-", &f.Step); err != nil {
 			os.Remove(path)
 		} else if f.File.File, err = os.OpenFile(path, os.O_RDWR, 0); err == nil {
+			if _, err := fmt.Sscanf(entry.Name(), quantizedName, &f.Step, &f.bits); err != nil {
+				f.bits = 0
+			}
 			files = append(files, f)
 		}
 	}
@@ -64,10 +73,14 @@ func Open(dir string) (*Store, []*File, error) {
 func (s *Store) Dir() string { return s.dir }
 
 // New returns an empty result. If the disk has no room it is made in memory, and cannot be synced.
-func (s *Store) New(step uint64, sizeBytes int64) (*File, error) {
+func (s *Store) New(step uint64, bits quantize.Bits, sizeBytes int64) (*File, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f, err := s.createAnywhere(fmt.Sprintf("step-%d-", step), sizeBytes)
+	name := fmt.Sprintf("step-%d-", step)
+	if bits != 0 {
+		name = fmt.Sprintf(quantizedName, step, bits)
+	}
+	f, err := s.createAnywhere(name, sizeBytes)
 	if err == nil {
 		f.Step, s.newest = step, f
 	}
@@ -138,6 +151,20 @@ func (s *Store) Flush() {
 			startWriting(f.File.File)
 		}()
 	}
+}
+
+// Layout cuts a file from an earlier life into the chunks in which it was made, if it can have been a result.
+// Its last block may count as more values than it had.
+func (f *File) Layout() (layout vector.Layout, ok bool) {
+	info, err := f.Stat()
+	if err != nil || (f.bits != 0 && !f.bits.Valid()) {
+		return layout, false
+	}
+	if layout = (vector.Layout{Values: int(info.Size() / vector.ValueBytes), ChunkValues: vector.ChunkValues}); f.bits != 0 {
+		layout = layout.Quantized(f.bits)
+		layout.Values = int(info.Size() * quantize.BlockValues / f.bits.Bytes(quantize.BlockValues))
+	}
+	return layout, layout.Values > 0 && layout.Bytes() == info.Size()
 }
 
 // Keep returns once the result would survive a loss of power.

@@ -41,15 +41,18 @@ func (k Kind) isKnown() bool { return k >= Part && k <= Copy || k.IsPipeline() }
 
 // A Frame is one message between peers.
 type Frame struct {
-	Kind     Kind
-	Plan     uint64
-	Stage    uint32
-	Step     uint64
-	Attempt  uint32
-	Group    uint32
-	Chunk    uint32
-	Name     uint64
-	Weight   float64
+	Kind    Kind
+	Plan    uint64
+	Stage   uint32
+	Step    uint64
+	Attempt uint32
+	Group   uint32
+	Chunk   uint32
+	Name    uint64
+	Weight  float64
+	// Coding is for a run with a target: a part's bits, the hash of the bits that went into a mean or a result,
+	// or in a Have or a Lost, that of all the codings in its sender's schedule.
+	Coding   uint64
 	Checksum uint32
 	Payload  []byte
 	// Routing is set only in the pipeline's frames, and in those of a fetch that is relayed.
@@ -59,7 +62,7 @@ type Frame struct {
 // ErrMalformed means that the bytes are no frame.
 var ErrMalformed = errors.New("malformed frame")
 
-// A head is Kind, Name, Weight and Checksum in fixed sizes, then six numbers as varints, then any Routing.
+// A head is Kind, Name, Weight and Checksum in fixed sizes, then seven numbers as varints, then any Routing.
 const fixedBytes = 1 + 8 + 8 + 4
 
 // AppendHead adds all of the frame but its payload to b.
@@ -68,7 +71,7 @@ func (f *Frame) AppendHead(b []byte) []byte {
 	b = binary.LittleEndian.AppendUint64(b, f.Name)
 	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(f.Weight))
 	b = binary.LittleEndian.AppendUint32(b, f.Checksum)
-	for _, n := range [...]uint64{f.Plan, f.Step, uint64(f.Attempt), uint64(f.Group), uint64(f.Chunk), uint64(f.Stage)} {
+	for _, n := range [...]uint64{f.Plan, f.Step, uint64(f.Attempt), uint64(f.Group), uint64(f.Chunk), uint64(f.Stage), f.Coding} {
 		b = binary.AppendUvarint(b, n)
 	}
 	return f.appendRouting(b)
@@ -86,7 +89,7 @@ func Parse(b []byte) (Frame, error) {
 		Checksum: binary.LittleEndian.Uint32(b[17:]),
 	}
 	b = b[fixedBytes:]
-	var numbers [6]uint64
+	var numbers [7]uint64
 	for i := range numbers {
 		n, size := binary.Uvarint(b)
 		if size <= 0 {
@@ -97,7 +100,7 @@ func Parse(b []byte) (Frame, error) {
 	if max(numbers[2], numbers[3], numbers[4], numbers[5]) > math.MaxInt32 {
 		return Frame{}, ErrMalformed
 	}
-	f.Plan, f.Step = numbers[0], numbers[1]
+	f.Plan, f.Step, f.Coding = numbers[0], numbers[1], numbers[6]
 	f.Attempt, f.Group, f.Chunk, f.Stage = uint32(numbers[2]), uint32(numbers[3]), uint32(numbers[4]), uint32(numbers[5])
 	return f.parseRest(b)
 }

@@ -1,0 +1,188 @@
+package member
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
+)
+
+// In a run with a target, the schedule says how every part, mean and result is coded, and it may change its word in
+// mid-round. One rule keeps the average right: all that a member holds is coded as its schedule says. It takes no
+// frame that is coded otherwise, and forgets what a new schedule codes otherwise. So the digest that it reports under
+// a schedule follows from that schedule's codings, which are the receipt's.
+
+func (s *step) isQuantized() bool { return s.Layout.Bits != 0 }
+
+// inputLayout is that of a hand-in, which is quantized only as it is sent.
+func (s *step) inputLayout() vector.Layout {
+	if s.isQuantized() {
+		return s.Layout.Plain()
+	}
+	return s.Layout
+}
+
+// FrameBytes is the size of the first parts that the member sends. It must have a schedule.
+func (m *Member) FrameBytes() int {
+	_, sizeBytes := m.step.shape(m.step.me, &wire.Frame{Kind: wire.Part, Weight: 1})
+	return sizeBytes
+}
+
+// shape is the Coding and the size that the schedule gives a frame from some seat. The frame has a chunk and a kind.
+func (s *step) shape(from int, f *wire.Frame) (coding uint64, sizeBytes int) {
+	chunk := int(f.Chunk)
+	switch {
+	case f.Kind != wire.Result && f.Weight == 0:
+		if f.Kind == wire.Mean {
+			coding = s.CodingsOf(chunk)
+		}
+		return coding, 0
+	case !s.isQuantized():
+		return 0, s.Layout.Size(chunk)
+	case f.Kind == wire.Result:
+		return s.CodingsOf(chunk), s.Layout.Size(chunk)
+	case f.Kind == wire.Mean:
+		return s.CodingsOf(chunk), s.Layout.In(s.MeanCoder(int(f.Group)).Bits).Size(chunk)
+	case f.Kind == wire.Copy:
+		from = int(f.Group)
+	}
+	if from >= len(s.Seats) {
+		return 0, -1
+	}
+	bits := s.Codings[from].At(s.TurnOf(chunk))
+	return uint64(bits), s.Layout.In(bits).Size(chunk)
+}
+
+// recode forgets what the last schedule coded otherwise, and that it was ever sent.
+func (s *step) recode(old *allreduce.Schedule) {
+	var recoded vector.Set
+	for seat, was := range old.Codings {
+		if slices.Equal(was, s.Codings[seat]) {
+			continue
+		}
+		var changed vector.Set
+		for chunk := range s.Layout.Chunks() {
+			if turn := s.TurnOf(chunk); was.At(turn) != s.Codings[seat].At(turn) {
+				changed.Add(chunk)
+			}
+		}
+		s.forgetParts(seat, changed)
+		if s.IsMember(seat) {
+			recoded.AddAll(changed)
+		}
+	}
+	if len(recoded) > 0 {
+		s.forgetSums(recoded)
+		s.recoded = recoded
+	}
+	if r := s.result; r != nil {
+		r.tag = allreduce.CodedTag(r.membership, s.CodingsTag)
+	}
+}
+
+func (s *step) forgetParts(seat int, chunks vector.Set) {
+	for chunk := range s.parts[seat].chunks.Intersect(chunks).All() {
+		s.store.Delete(Key{seat, chunk})
+	}
+	s.parts[seat].forget(chunks)
+	for _, stream := range s.streams {
+		if stream == nil {
+			continue
+		}
+		if stream.copied[seat].RemoveAll(chunks); seat == s.me {
+			stream.parts.RemoveAll(chunks)
+		}
+	}
+}
+
+func (p *pile) forget(chunks vector.Set) {
+	p.chunks.RemoveAll(chunks)
+	for chunk := range p.squares {
+		if chunks.Has(chunk) {
+			delete(p.squares, chunk)
+		}
+	}
+}
+
+// forgetSums forgets some chunks' means and results.
+func (s *step) forgetSums(chunks vector.Set) {
+	for group := range s.means {
+		s.means[group].forget(chunks)
+	}
+	for _, stream := range s.streams {
+		if stream != nil {
+			stream.results.RemoveAll(chunks)
+			for _, sent := range stream.means {
+				sent.RemoveAll(chunks)
+			}
+		}
+	}
+	switch r := s.result; {
+	case r == nil:
+	case r.digest != vector.Digest{}:
+		// It may have been reported, and an earlier leader may yet commit it, so its file must stay as it is.
+		s.member.cache.retire(r, false)
+		s.result, s.resultSquares = nil, nil
+		for seat, stream := range s.streams {
+			if stream != nil {
+				s.tell(seat, wire.Lost)
+			}
+		}
+	default:
+		for chunk := range chunks.All() {
+			r.Forget(chunk)
+		}
+	}
+}
+
+// A sum is the mean of one chunk in the making, in the run's codec or quantized.
+type sum struct {
+	layout    vector.Layout
+	plain     vector.Mean
+	quantized quantize.Mean
+}
+
+func (m *sum) reset(layout vector.Layout, chunk int) {
+	if m.layout = layout; layout.Bits != 0 {
+		m.quantized.Reset(layout.Start(chunk), layout.Length(chunk))
+		return
+	}
+	m.plain.Codec = layout.Codec
+	m.plain.Reset(layout.Size(chunk))
+}
+
+// add reports false if the data is not of the coder's size.
+func (m *sum) add(coder quantize.Coding, data []byte, weight float64) bool {
+	if m.layout.Bits != 0 {
+		return m.quantized.Add(coder, data, weight)
+	}
+	m.plain.Add(data, weight)
+	return true
+}
+
+func (m *sum) append(b []byte, coder quantize.Coding, rounding vector.Rounding) []byte {
+	if m.layout.Bits != 0 {
+		return m.quantized.Append(b, coder)
+	}
+	return m.plain.Append(b, rounding)
+}
+
+// ownPart appends a chunk of this peer's contribution to buffer, coded as it travels, and returns it.
+func (s *step) ownPart(chunk int, buffer []byte) ([]byte, bool) {
+	coder, room := s.PartCoder(s.me, chunk), buffer
+	lossy := s.isQuantized() && coder.Bits != quantize.Lossless
+	if lossy {
+		s.plain = slices.Grow(s.plain, s.input.layout.Size(chunk))
+		room = s.plain
+	}
+	part, ok := s.input.read(chunk, room)
+	if !ok {
+		s.input.refused = errInputChanged.Error()
+	} else if lossy {
+		s.values = vector.Float32.Decode(s.values, part)
+		part = coder.Encode(buffer, s.values, s.Layout.Start(chunk))[len(buffer):]
+	}
+	return part, ok
+}
