@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -15,18 +16,19 @@ import (
 )
 
 type initCommand struct {
-	Dir          string        `required:"" type:"path" help:"The first coordinator's folder."`
-	Address      string        `required:"" placeholder:"HOST:PORT" help:"Where others reach that coordinator. It uses PORT to PORT+2."`
-	Weights      string        `type:"path" help:"A safetensors file of first weights, or a folder of them, such as an export. The default is: the first trainer's."`
-	Values       uint64        `help:"The length of a stage's vector, in float32 values, for trainers that give no recipe. The default is: the first trainer's."`
-	Coordinators uint32        `default:"1" help:"How many the run will have: 3 survive a failure. It serves once most have joined. With 1, no other can ever join."`
-	Name         string        `default:"swarmweave" help:"The run's name."`
-	Stages       uint32        `default:"1" help:"The number of pipeline stages."`
-	GroupMin     uint32        `default:"16" help:"The fewest peers for which a stage forms another group."`
-	GroupMax     uint32        `default:"64" help:"The most peers in a group."`
-	Deadline     time.Duration `default:"120s" help:"How long a round waits for a straggler, from its first hand-in."`
-	Slices       string        `default:"weighted" enum:"weighted,equal" help:"Whether slices follow throughput (weighted) or not (equal)."`
-	Codec        vector.Codec  `default:"float32" help:"How values travel: float32, which loses nothing, bfloat16 in half the time, or int8 in about a quarter."`
+	Dir          string         `required:"" type:"path" help:"The first coordinator's folder."`
+	Address      string         `required:"" placeholder:"HOST:PORT" help:"Where others reach that coordinator. It uses PORT to PORT+2."`
+	Weights      string         `type:"path" help:"A safetensors file of first weights, or a folder of them, such as an export. The default is: the first trainer's."`
+	Values       uint64         `help:"The length of a stage's vector, in float32 values, for trainers that give no recipe. The default is: the first trainer's."`
+	Coordinators uint32         `default:"1" help:"How many the run will have: 3 survive a failure. It serves once most have joined. With 1, no other can ever join."`
+	Name         string         `default:"swarmweave" help:"The run's name."`
+	Stages       uint32         `default:"1" help:"The number of pipeline stages."`
+	GroupMin     uint32         `default:"16" help:"The fewest peers for which a stage forms another group."`
+	GroupMax     uint32         `default:"64" help:"The most peers in a group."`
+	Deadline     *time.Duration `help:"How long a round waits for a straggler, from its first hand-in. The default is: 2m, or twice the target if that is longer."`
+	Target       time.Duration  `help:"How long a round should take. Each peer then sends as finely as its link allows, from 1 bit a value up. The default is: lose nothing."`
+	Slices       string         `default:"weighted" enum:"weighted,equal" help:"Whether slices follow throughput (weighted) or not (equal)."`
+	Codec        vector.Codec   `default:"float32" help:"How values travel: float32, which loses nothing, bfloat16 in half the time, or int8 in about a quarter."`
 
 	MaxWeight float64 `group:"Bounds" help:"The largest weight that a member may give its vector. The default leaves out only what is absurd beside the stage's."`
 	MaxNorm   float64 `group:"Bounds" help:"The largest Euclidean norm that a member's vector, and so an average, may have. The default leaves out only what is absurd beside the stage's."`
@@ -40,9 +42,10 @@ type initCommand struct {
 }
 
 func (c *initCommand) Run() error {
+	deadline := cmp.Or(c.Deadline, new(max(2*time.Minute, 2*c.Target)))
 	settings := &pb.Settings{
 		Name: c.Name, Coordinators: c.Coordinators, Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
-		DeadlineMs: uint32(min(max(0, c.Deadline.Milliseconds()), math.MaxUint32)), EqualSlices: c.Slices == "equal",
+		DeadlineMs: inMilliseconds(*deadline), TargetMs: inMilliseconds(c.Target), EqualSlices: c.Slices == "equal",
 		Codec:  pb.Codec(c.Codec),
 		Bounds: &pb.Bounds{Weight: c.MaxWeight, Norm: c.MaxNorm},
 		Pipeline: &pb.Pipeline{
@@ -60,6 +63,10 @@ func (c *initCommand) Run() error {
 	}
 	fmt.Fprintln(os.Stderr, "Volunteers join with `swarmweave peer INVITE`, where INVITE is:")
 	return (&inviteCommand{Dir: c.Dir, inviteLimits: c.inviteLimits}).Run()
+}
+
+func inMilliseconds(d time.Duration) uint32 {
+	return uint32(min(max(0, d.Milliseconds()), math.MaxUint32))
 }
 
 // create makes the coordinator's folder, with the ledger and any first weights.

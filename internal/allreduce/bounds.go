@@ -21,11 +21,12 @@ func CheckWeight(bounds *pb.Bounds, weight float64) error {
 }
 
 // CheckNorm says why a run's bounds do not allow a vector whose squares have this sum, or is nil. A vector that was
-// clipped to the bound passes, however it was rounded.
-func CheckNorm(bounds *pb.Bounds, codec vector.Codec, squares float64) error {
+// clipped to the bound passes, however it was rounded, and with whatever noise it was quantized.
+func CheckNorm(bounds *pb.Bounds, codec vector.Codec, noise, squares float64) error {
 	slack := 1.001
-	if codec != vector.Float32 {
-		slack = 1.05
+	if codec != vector.Float32 || noise > 0 {
+		// The noise is that of a typical block. A vector whose norm is all in one block may have several times as much.
+		slack = 1.05 * math.Sqrt(1+3*noise)
 	}
 	if norm := math.Sqrt(squares); bounds.GetNorm() > 0 && !(norm <= slack*bounds.Norm) { // NaN fails too
 		return fmt.Errorf("the norm is %.4g, and the run allows %g: clip the gradient to that", norm, bounds.Norm)

@@ -1,6 +1,7 @@
 package allreduce
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -81,6 +82,26 @@ func (c Coding) Sum(from float64, of func(quantize.Bits) float64) (sum float64) 
 	return sum
 }
 
+// FirstChange returns the first turn for which another coding has other bits, or 1.
+func (c Coding) FirstChange(other Coding) float64 {
+	first := 1.0
+	for _, r := range slices.Concat(c, other) {
+		if c.At(r.From()) != other.At(r.From()) {
+			first = min(first, r.From())
+		}
+	}
+	return first
+}
+
+// String is like "3 bits, 2 from 0.25".
+func (c Coding) String() string {
+	text := fmt.Sprintf("%d bits", c.At(0))
+	for _, r := range c[min(1, len(c)):] {
+		text += fmt.Sprintf(", %d from %.2f", r.Bits, r.From())
+	}
+	return text
+}
+
 // MeanBits does not count the scales.
 func (c Coding) MeanBits() float64 {
 	return c.Sum(0, func(b quantize.Bits) float64 { return float64(b) })
@@ -88,6 +109,14 @@ func (c Coding) MeanBits() float64 {
 
 // Noise is the expected squared error of a coded vector, over its squared norm.
 func (c Coding) Noise() float64 { return c.Sum(0, quantize.Bits.Noise) }
+
+// MostNoise is that of the coarsest range, in which all of a vector's norm may lie.
+func (c Coding) MostNoise() (noise float64) {
+	for _, r := range c {
+		noise = max(noise, r.Bits.Noise())
+	}
+	return noise
+}
 
 // The errors of vectors with different rotations are independent, so each vector of a step has its own.
 const (

@@ -12,6 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 var lossy = vector.Codecs[1:]
@@ -42,7 +43,8 @@ func contribute(layout vector.Layout, input, feedback []byte) (coded, rest []byt
 func decode(layout vector.Layout, coded []byte) []byte {
 	plain := make(memory, layout.Plain().Bytes())
 	_ = vector.Recode(layout, func(r *vector.Recoder, chunk int) error { // memory cannot fail
-		return r.Decode(plain, chunk, coded[layout.Offset(chunk):layout.Offset(chunk+1)])
+		copy(plain[layout.Plain().Offset(chunk):], r.Decode(chunk, coded[layout.Offset(chunk):layout.Offset(chunk+1)], quantize.Coding{}))
+		return nil
 	})
 	return plain
 }

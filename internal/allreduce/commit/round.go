@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A State is how far a contribution has come.
@@ -50,7 +51,9 @@ type Round struct {
 	attempt    uint32
 	peers      []peer
 	seats      int
-	pieces     []allreduce.Piece // as last announced
+	pieces     []allreduce.Piece  // as last announced
+	codings    []allreduce.Coding // by seat, with a target
+	resultBits quantize.Bits
 
 	deadline      time.Duration
 	startedAt     time.Time
@@ -156,7 +159,7 @@ func (r *Round) retry() {
 	}
 }
 
-// Tag names the current membership.
+// Tag names the current membership, and its codings.
 func (r *Round) Tag() uint64 {
 	var groups []*allreduce.Tag
 	for i := range r.peers {
@@ -178,7 +181,7 @@ func (r *Round) Tag() uint64 {
 			tag.Group(group.Sum())
 		}
 	}
-	return tag.Sum()
+	return allreduce.CodedTag(tag.Sum(), r.codingsTag())
 }
 
 // count counts among the members.

@@ -1,9 +1,11 @@
 package commit
 
 import (
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // RecordEvery is how often a leader writes the clock to the ledger.
@@ -55,6 +57,9 @@ type Handover struct {
 	Attempt uint32
 	Seats   []Inherited
 	Closed  bool
+	// With a target: the codings by seat, and the result's bits.
+	Codings    []allreduce.Coding
+	ResultBits quantize.Bits
 }
 
 // An Inherited is one seat of a Handover.
@@ -69,6 +74,7 @@ func (r *Round) Resume(h Handover) {
 		return
 	}
 	r.attempt, r.fixed, r.closed = h.Attempt, h.Closed, h.Closed
+	r.codings, r.resultBits = slices.Clone(h.Codings), h.ResultBits
 	for i, was := range h.Seats {
 		p := &r.peers[i]
 		if p.Contribution, p.rejected = was.Contribution, was.Rejected; was.Dropped {

@@ -103,13 +103,13 @@ func (r Round) Route(layout Layout) []Flow {
 
 // route adds the flows of one piece, given the piece that its chunks were.
 func (t *routing) route(layout Layout, piece, was allreduce.Piece) {
-	owner, result := piece.Owner, t.bytes(t.Result, piece.Slice)
+	owner, result := piece.Owner, t.resultBytes(piece.Slice)
 	for _, m := range t.groups[piece.Group] {
 		peer := &t.Peers[m]
 		if peer.Receives && m != owner {
 			t.now.between(owner, m).Replies.add(result, t.repliesLeft(was.Owner, m))
 		}
-		switch part := t.bytes(peer.Coding, piece.Slice); {
+		switch part := t.PartBytes(m) * float64(piece.Chunks()); {
 		case !peer.Sends:
 		case m != owner:
 			t.now.between(m, owner).Parts.add(part, t.partsLeft(m, owner, was))
@@ -123,7 +123,7 @@ func (t *routing) route(layout Layout, piece, was allreduce.Piece) {
 		}
 		for other := range layout.within(allreduce.Slice{Group: group, From: piece.From, To: piece.To}) {
 			if other.Owner != owner {
-				f, bytes := t.now.between(owner, other.Owner), t.bytes(t.Result, other.Slice)
+				f, bytes := t.now.between(owner, other.Owner), t.resultBytes(other.Slice)
 				f.Replies.add(bytes, t.repliesLeft(was.Owner, other.Owner))
 				f.Means += bytes
 			}

@@ -203,7 +203,7 @@ func (r *Round) Charges(owner int, members []int, otherGroups int) []Charge {
 			other, chunks = Nobody, -1 // it is spared the trip
 		}
 		if p := r.Peers[m]; p.Sends && !p.Gone {
-			charge(m, other, chunks)
+			charge(m, other, chunks*r.PartBytes(m)/r.ChunkBytes)
 		}
 		if p := r.Peers[m]; p.Receives && !p.Gone && !p.Lagging {
 			charge(other, m, chunks)

@@ -12,7 +12,7 @@ const chunks = 100
 
 // roundOf has a member for each rate, which is in vectors a second, both ways.
 func roundOf(rates ...float64) Round {
-	r := Round{Chunks: chunks, ChunkBytes: 1.0 / chunks, Bits: 32, Notice: 3}
+	r := Round{Chunks: chunks, ChunkBytes: 1.0 / chunks, Notice: 3}
 	for _, rate := range rates {
 		r.Peers, r.Rates = append(r.Peers, Peer{Sends: true, Receives: true}), append(r.Rates, rate, rate)
 	}
@@ -71,9 +71,9 @@ func TestALaggingDownloadSetsNoEnd(t *testing.T) {
 	near(t, "its own result", f.Members[2].Whole, 100)
 }
 
-func TestACoarserRangeTakesFewerBytes(t *testing.T) {
+func TestCoarserPartsTakeFewerBytes(t *testing.T) {
 	r := roundOf(100, 1)
-	r.Peers[1].Coding = Coding{{From: 50, To: chunks, Bits: 8}}
+	r.Peers[1].PartBytes = r.ChunkBytes * (0.5 + 0.5/4)
 	near(t, "the upload", r.Forecast(Layout{piece(0, Nobody, 0, chunks)}).Uploaded, 0.5+0.5/4)
 }
 

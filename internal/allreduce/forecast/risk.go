@@ -82,7 +82,7 @@ func (f *Forecast) ownerDies(hazard float64, d duty, copied []bool) []exposure {
 			hazards += again / d.owned[p.Group] / r.Notice
 			continue
 		}
-		takes := r.takes(Uplink(m), again*r.bytes(p.Coding, allreduce.Slice{To: r.Chunks}))
+		takes := r.takes(Uplink(m), again*r.PartBytes(m)*float64(r.Chunks))
 		// On average it has sent half when the owner dies.
 		e.repair, e.least = max(e.repair, takes), max(e.least, f.Members[m].Sent+takes/2-f.End)
 		hazards += p.Hazard * again / d.owned[p.Group]
@@ -99,13 +99,13 @@ func (f *Forecast) duties(copied []bool) []duty {
 	copiedIn := make([]float64, len(groups))
 	for m, p := range r.Peers {
 		if p.Sends && copied[m] {
-			copiedIn[p.Group]++
+			copiedIn[p.Group] += r.PartBytes(m) / r.ChunkBytes
 		}
 	}
 	pieces := slices.DeleteFunc(slices.Clone(f.layout), func(p allreduce.Piece) bool { return p.Owner == Nobody || p.Group >= len(groups) })
 	copying, legacies := make([]float64, len(r.Rates)), map[Path]float64{}
 	for _, piece := range pieces {
-		if bytes := r.bytes(r.Result, piece.Slice); piece.Mirror != Nobody {
+		if bytes := r.resultBytes(piece.Slice); piece.Mirror != Nobody {
 			legacies[Path{piece.Owner, piece.Mirror}] += r.takes(Uplink(piece.Mirror), bytes*float64(len(groups[piece.Group])))
 			for _, link := range [2]int{Uplink(piece.Owner), Downlink(piece.Mirror)} {
 				copying[link] += r.takes(link, bytes*copiedIn[piece.Group])

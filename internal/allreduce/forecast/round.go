@@ -6,6 +6,7 @@
 package forecast
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -25,23 +26,17 @@ type Peer struct {
 	ReadyIn float64
 	// Hazard is its chance of dying in one second.
 	Hazard float64
-	Coding Coding
-}
-
-// A Coding says which ranges of a vector travel with other than the run's bits a value. The ranges do not overlap.
-type Coding []struct {
-	From, To int
-	Bits     float64
+	// PartBytes is the mean size of its parts, or 0 for that of the results.
+	PartBytes float64
 }
 
 // A Round is all that a forecast is made from.
 type Round struct {
 	Peers []Peer
 	Network
-	// The vector has so many chunks, each of ChunkBytes at the run's Bits a value.
-	Chunks           int
-	ChunkBytes, Bits float64
-	Result           Coding
+	// The vector has so many chunks, and the result of each has ChunkBytes.
+	Chunks     int
+	ChunkBytes float64
 	// Notice is how long a death goes unrepaired.
 	Notice float64
 
@@ -80,11 +75,9 @@ func (r Round) Groups() (groups [][]int) {
 	return groups
 }
 
-// bytes is the size of a slice in some coding.
-func (r *Round) bytes(coding Coding, slice allreduce.Slice) float64 {
-	chunks := float64(slice.Chunks())
-	for _, c := range coding {
-		chunks += float64(max(0, min(c.To, slice.To)-max(c.From, slice.From))) * (c.Bits/r.Bits - 1)
-	}
-	return chunks * r.ChunkBytes
+// PartBytes is the mean size of a peer's parts.
+func (r *Round) PartBytes(peer int) float64 { return cmp.Or(r.Peers[peer].PartBytes, r.ChunkBytes) }
+
+func (r *Round) resultBytes(slice allreduce.Slice) float64 {
+	return float64(slice.Chunks()) * r.ChunkBytes
 }

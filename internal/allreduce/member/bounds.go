@@ -3,6 +3,7 @@ package member
 import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
@@ -27,18 +28,21 @@ func (s *step) boundsNorms() bool { return s.Bounds.GetNorm() > 0 }
 // measuresResult is true in a pipeline too, whose receipts have the norm of the results.
 func (s *step) measuresResult() bool { return s.boundsNorms() || s.Pipelined }
 
-// measure notes a chunk. The bits are 0 unless it is quantized.
-func (s *step) measure(of *squares, chunk int, data []byte, bits quantize.Bits) {
+// measure notes a chunk. The coder's bits are 0 unless it is quantized.
+func (s *step) measure(of *squares, chunk int, data []byte, coder quantize.Coding) {
 	if _, seen := (*of)[chunk]; seen {
 		return
 	}
 	if *of == nil {
 		*of = squares{}
 	}
-	if bits != 0 {
-		(*of)[chunk] = bits.Squares(data)
-	} else {
+	switch {
+	case coder.Bits == 0:
 		(*of)[chunk] = s.Layout.Codec.Squares(data)
+	case s.Layout.Length(chunk)%quantize.BlockValues == 0:
+		(*of)[chunk] = coder.Bits.Squares(data)
+	default: // the noise in the padding is no part of the vector
+		(*of)[chunk] = vector.Float32.Squares(vector.NewRecoder(s.Layout.In(coder.Bits)).Decode(chunk, data, coder))
 	}
 }
 

@@ -25,15 +25,15 @@ type smallStorage struct{}
 
 func (smallStorage) NewPartStore() member.PartStore { return partstore.New("", math.MaxInt64) }
 
-func (smallStorage) NewFile(_ uint64, sizeBytes int64) (member.File, error) {
+func (smallStorage) NewScratch(sizeBytes int64) (member.File, error) {
 	if sizeBytes > 1<<20 {
 		return nil, errors.New("no room")
 	}
 	return make(smallFile, sizeBytes), nil
 }
 
-func (s smallStorage) NewScratch(sizeBytes int64) (member.File, error) {
-	return s.NewFile(0, sizeBytes)
+func (s smallStorage) NewFile(_ uint64, layout vector.Layout) (member.File, error) {
+	return s.NewScratch(layout.Bytes())
 }
 
 type smallFile []byte

@@ -67,7 +67,7 @@ func (i Inspector) checkNorm(input Input, squares []float64) (Input, error) {
 		sum += ofChunk
 	}
 	// The owners check this too, but that costs the stage a retry.
-	if err := allreduce.CheckNorm(i.bounds, i.layout.Codec, sum); err != nil {
+	if err := allreduce.CheckNorm(i.bounds, i.layout.Codec, 0, sum); err != nil {
 		input.Discard()
 		return Input{}, err
 	}

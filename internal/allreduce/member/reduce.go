@@ -48,7 +48,7 @@ func (s *step) reduce(group, chunk int) bool {
 			return false
 		}
 		if s.boundsNorms() {
-			s.measure(&s.parts[seat].squares, chunk, part, coder.Bits)
+			s.measure(&s.parts[seat].squares, chunk, part, coder)
 		}
 		total += held.Weight
 	}
@@ -163,7 +163,7 @@ func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 	}
 	delete(s.resultSquares, chunk) // it may have been here before, with other bytes
 	if s.measuresResult() {
-		s.measure(&s.resultSquares, chunk, data, s.Layout.Bits)
+		s.measure(&s.resultSquares, chunk, data, allreduce.ResultCoder(s))
 	}
 	for group, duty := range s.duty {
 		if duty.Has(chunk) {

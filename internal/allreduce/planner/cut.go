@@ -90,7 +90,7 @@ func (s *Situation) problem() (problem slicing.Problem, members []int) {
 		if !p.Sends && !p.Receives {
 			continue
 		}
-		peer := slicing.Peer{Up: math.Inf(1), Down: math.Inf(1), Group: p.Group}
+		peer := slicing.Peer{Up: math.Inf(1), Down: math.Inf(1), Group: p.Group, Part: s.PartBytes(i) / s.ChunkBytes}
 		if !p.Gone {
 			numbers[i] = len(members)
 			peer.Up, peer.Contributes, peer.Aggregates = s.Rates[forecast.Uplink(i)], p.Sends, s.Owning[i] == Takes

@@ -74,7 +74,7 @@ func (s *Situation) price(layout forecast.Layout) Plan {
 	for i, slowerThan := range [...]float64{math.Inf(1), plan.End / 2, plan.End / 2} {
 		first, copied, all, count := make([]bool, len(s.Peers)), make([]bool, len(s.Peers)), i == 2, 0.0
 		for i, p := range s.Peers {
-			first[i] = p.Sends && (p.Gone || s.vectorTakes(forecast.Uplink(i)) > slowerThan)
+			first[i] = p.Sends && (p.Gone || s.uploadTakes(i) > slowerThan)
 			if copied[i] = first[i] || p.Copied || all; copied[i] {
 				count++
 			}
@@ -90,8 +90,8 @@ func (s *Situation) price(layout forecast.Layout) Plan {
 	return plan
 }
 
-func (s *Situation) vectorTakes(link int) float64 {
-	return float64(s.Chunks) * s.ChunkBytes / s.Rates[link]
+func (s *Situation) uploadTakes(peer int) float64 {
+	return float64(s.Chunks) * s.PartBytes(peer) / s.Rates[forecast.Uplink(peer)]
 }
 
 // best prices each layout as it is, and with a mirror for every piece. Of equals it takes the first.
@@ -118,13 +118,14 @@ func cheaper(a, b Plan) Plan {
 
 // Beats reports whether a change from another plan to this one is worth making.
 func (p Plan) Beats(other Plan) bool {
-	return p.Layout != nil && (other.Layout == nil || isWorth(p.Cost, other.Cost))
+	return p.Layout != nil && (other.Layout == nil || IsWorth(p.Cost, other.Cost))
 }
 
-func isWorth(seconds, inPlaceOf float64) bool { return seconds+worthSeconds < inPlaceOf*(1-worthShare) }
+// IsWorth reports whether a round under way should change, to take some time in place of another.
+func IsWorth(seconds, inPlaceOf float64) bool { return seconds+worthSeconds < inPlaceOf*(1-worthShare) }
 
 // WantsOwners reports whether enough owners from elsewhere could beat the plan.
-func (p Plan) WantsOwners() bool { return p.Layout == nil || isWorth(p.Floor(), p.End) }
+func (p Plan) WantsOwners() bool { return p.Layout == nil || IsWorth(p.Floor(), p.End) }
 
 // Uses reports whether the plan has a peer own or mirror anything.
 func (p Plan) Uses(peer int) bool {

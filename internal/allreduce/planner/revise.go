@@ -16,7 +16,7 @@ func (s Situation) Revise() Plan {
 	if plan.Layout == nil || s.Equal {
 		return plan
 	}
-	hopeful := s.hopeful()
+	hopeful := s.Hopeful()
 	atBest := hopeful.price(plan.Layout)
 	if better := s.lighten(atBest); better.Beats(plan) && hopeful.price(better.Layout).Beats(atBest) {
 		return better
@@ -24,8 +24,8 @@ func (s Situation) Revise() Plan {
 	return plan
 }
 
-// hopeful takes each link that has never been full to be boundless. Bytes are not sent again on the strength of a guess.
-func (s Situation) hopeful() Situation {
+// Hopeful takes each link that has never been full to be boundless. Bytes are not sent again on the strength of a guess.
+func (s Situation) Hopeful() Situation {
 	s.Rates = slices.Clone(s.Rates)
 	for link, guessed := range s.Guessed {
 		if guessed {

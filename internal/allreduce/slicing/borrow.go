@@ -26,7 +26,7 @@ func (st *stage) borrow(home []seat, toBeat float64) []seat {
 	}
 	low := leastPace
 	for _, peer := range st.peers {
-		low = max(low, paceOf(count(peer.Contributes), peer.Up), paceOf(1, peer.Down))
+		low = max(low, paceOf(peer.sends(), peer.Up), paceOf(1, peer.Down))
 	}
 	// At this pace the slowest link could carry every vector of the stage many times.
 	ample := float64(len(st.peers)+1) * float64(len(st.peers)+1) * 4 / leastRate
@@ -77,7 +77,7 @@ func newBudget(st *stage, pace float64) *budget {
 		uncovered: make([]float64, len(st.groups)),
 	}
 	for i, peer := range st.peers {
-		b.up[i] = peer.Up*pace - count(peer.Contributes)
+		b.up[i] = peer.Up*pace - peer.sends()
 		b.down[i] = peer.Down*pace - 1
 		b.uncovered[peer.Group] = 1
 	}

@@ -75,7 +75,7 @@ func (m *model) add(l limit) {
 
 func (m *model) addAccessLink(i int) {
 	peer := m.peers[i]
-	up := limit{rate: peer.Up, fixed: count(peer.Contributes)}
+	up := limit{rate: peer.Up, fixed: peer.sends()}
 	down := limit{rate: peer.Down, fixed: 1}
 	for _, k := range m.ofPeer[i] {
 		sent, received := m.ownerTraffic(m.seats[k])
@@ -91,7 +91,7 @@ func (m *model) addPort(port int) {
 	for _, peer := range m.peers {
 		if peer.Port == port {
 			inside[peer.Group].members++
-			inside[peer.Group].contributors += count(peer.Contributes)
+			inside[peer.Group].contributors += peer.sends()
 		}
 	}
 	linkedInside, linkedOutside := m.linkedAcross(port)
@@ -152,18 +152,18 @@ func (m *model) addPath(c pathCap) {
 		weaker = c.To
 	}
 	l := limit{rate: c.rate, terms: make([]term, 0, 2)}
-	chargeEnd := func(end, other int, servesOther bool) {
+	chargeEnd := func(end, other int, servesOther float64) {
 		for _, k := range m.ofPeer[end] {
 			g := m.seats[k].group
-			vectors := count(servesOther && g == m.peers[other].Group)
+			vectors := servesOther * count(g == m.peers[other].Group)
 			for _, coOwner := range m.ofPeer[other] {
 				vectors += count(end == weaker && m.seats[coOwner].group != g)
 			}
 			l.charge(k, vectors)
 		}
 	}
-	chargeEnd(c.From, c.To, true)
-	chargeEnd(c.To, c.From, m.peers[c.From].Contributes)
+	chargeEnd(c.From, c.To, 1)
+	chargeEnd(c.To, c.From, m.peers[c.From].sends())
 	m.add(l)
 }
 

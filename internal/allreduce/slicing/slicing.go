@@ -10,6 +10,7 @@
 package slicing
 
 import (
+	"cmp"
 	"errors"
 	"math"
 )
@@ -23,8 +24,12 @@ type Peer struct {
 	Group       int
 	Contributes bool
 	Aggregates  bool
-	Port        int // index into Problem.Ports, plus one; 0 is none
+	Port        int     // index into Problem.Ports, plus one; 0 is none
+	Part        float64 // the size of its contribution over that of the result; 0 is 1
 }
+
+// sends is the size of a peer's contribution, in vectors.
+func (p Peer) sends() float64 { return count(p.Contributes) * cmp.Or(p.Part, 1) }
 
 // Port is one link in front of several peers. Traffic among them does not
 // cross it. Its rates are in bytes/s and may be +Inf; zero is as for a Peer.

@@ -94,7 +94,7 @@ func (st *stage) addPeer(peer Peer) {
 	}
 	g := &st.groups[peer.Group]
 	g.members++
-	g.contributors += count(peer.Contributes)
+	g.contributors += peer.sends()
 }
 
 func (st *stage) addPaths(paths map[Path]float64) {
@@ -209,7 +209,7 @@ func (st *stage) ownerTraffic(s seat) (up, down float64) {
 	g, peer := st.groups[s.group], st.peers[s.peer]
 	up, down = g.members+st.linked, g.contributors+st.linked
 	if peer.Group == s.group {
-		saved := 1 + count(peer.Contributes)
+		saved := 1 + peer.sends()
 		return up - saved, down - saved
 	}
 	return up, down

@@ -18,9 +18,9 @@ type unanswered struct {
 	Host
 }
 
-func (unanswered) NewPartStore() member.PartStore               { return nil }
+func (unanswered) NewPartStore() member.PartStore                       { return nil }
 func (unanswered) NewResult(uint64, vector.Layout) (member.File, error) { return nil, nil }
-func (unanswered) CanReach(uint64) bool                         { return true }
+func (unanswered) CanReach(uint64) bool                                 { return true }
 
 func TestAReplayAsksTheWholeStageBeforeItIsStuck(t *testing.T) {
 	const me, counted, newcomer, values = 1, 2, 3, 1000

@@ -39,7 +39,7 @@ func (s *stage) isWithinBounds(now time.Time) bool {
 	// An average of vectors within the bound is within it too, unless some part went unseen or an owner lied.
 	for _, reporter := range reporters {
 		t := reporter.progress.Norms
-		if s.checkNorm(t.ResultSquares) == nil {
+		if s.checkNorm(s.resultNoise(), t.ResultSquares) == nil {
 			continue
 		}
 		if !s.remeasured {
@@ -66,12 +66,13 @@ func (s *stage) enforceBound(now time.Time, member *seat, reporters []*seat) boo
 		}
 		rest += seen
 	}
-	err := s.checkNorm(largest + rest)
+	noise := member.Coding().MostNoise()
+	err := s.checkNorm(noise, largest+rest)
 	if err == nil {
 		return false
 	}
 	why := fmt.Sprintf("as its owners measured it, %s above all, %v", chief.name, err)
-	if alone := s.checkNorm(rest) == nil; alone && chief.reportedAlone {
+	if alone := s.checkNorm(noise, rest) == nil; alone && chief.reportedAlone {
 		member, why = chief, "it alone found two members' norms too large: check its memory and version"
 	} else if alone {
 		chief.reportedAlone = true
@@ -80,8 +81,18 @@ func (s *stage) enforceBound(now time.Time, member *seat, reporters []*seat) boo
 	return true
 }
 
-func (s *stage) checkNorm(squares float64) error {
-	return allreduce.CheckNorm(s.settings.Bounds, s.layout.Codec, squares)
+func (s *stage) checkNorm(noise, squares float64) error {
+	return allreduce.CheckNorm(s.settings.Bounds, s.layout.Codec, noise, squares)
+}
+
+// resultNoise allows for an average that is all its noisiest member's.
+func (s *stage) resultNoise() (noise float64) {
+	for _, seat := range s.seats {
+		if seat.isMember() && s.hasTarget() {
+			noise = max(noise, seat.Coding().MostNoise()+2*s.round.ResultBits().Noise())
+		}
+	}
+	return noise
 }
 
 func (s *stage) ownersOf(chunk int) (names []string) {

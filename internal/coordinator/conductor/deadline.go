@@ -44,7 +44,7 @@ func (s *stage) allowTime(now time.Time) {
 // hand-in and the deadline. So churn shelters no straggler.
 func (s *stage) isPunctual(seat *seat) bool {
 	up := s.up(seat)
-	takes := seconds(float64(s.layout.Bytes()) / max(up.Proven, up.Likely))
+	takes := seconds(s.leastBytes(outbound) / max(up.Proven, up.Likely))
 	return seat.Known() && (!up.Limited || s.elapsed(seat.handedInAt)+takes <= s.deadline)
 }
 
@@ -92,7 +92,7 @@ func (s *stage) dropTheDoomed(now time.Time) {
 func (s *stage) isDoomed(now time.Time, seat *seat) bool {
 	left := max(0, (s.round.Due(seat.index).Sub(now) + time.Second).Seconds()) // or having nothing left would be too much
 	up := s.up(seat)
-	if !s.isHopeless(up) {
+	if !s.isHopeless(seat, outbound) {
 		left *= doomMargin
 	}
 	slow := up.Full && !s.canMeetDeadline(seat) && s.outlook.Members[seat.index].Sent > left
@@ -116,7 +116,7 @@ func (s *stage) withoutTheDoomed(situation planner.Situation) planner.Situation 
 
 // canMeetDeadline reports whether the uplink has shown that it could move the vector in time.
 func (s *stage) canMeetDeadline(seat *seat) bool {
-	return !seat.contributes() || s.up(seat).Proven > provenMargin*s.neededRate()
+	return !seat.contributes() || s.up(seat).Proven > provenMargin*s.neededRate(outbound)
 }
 
 // A link must show this many times what the deadline needs.
@@ -137,7 +137,7 @@ func (s *stage) tooSlow(seat *seat) *pb.Drop {
 	const mbit = 1e6 / 8
 	return seat.dropped(pb.Drop_REASON_TOO_SLOW,
 		"its uplink (%.1f Mbit/s) is too slow for the deadline, which needs %.1f; it is let back in when it is faster",
-		s.up(seat).Likely/mbit, s.neededRate()/mbit)
+		s.up(seat).Likely/mbit, s.neededRate(outbound)/mbit)
 }
 
 // reviewSlowLinks has the links that were too slow probed until they are not. If nobody else could aggregate, or be
@@ -149,7 +149,7 @@ func (s *stage) reviewSlowLinks(now time.Time) {
 	trial := !s.started() && !slices.ContainsFunc(s.seats, serves)
 	for _, seat := range s.seats {
 		if seat.quarantined = seat.quarantined && !trial && !s.canMeetDeadline(seat); seat.quarantined {
-			s.probe(now, seat, outbound, provenMargin*s.neededRate())
+			s.probe(now, seat, outbound, provenMargin*s.neededRate(outbound))
 		}
 	}
 }

@@ -131,7 +131,8 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
-		Values: uint64(s.layout.Values), Codec: s.settings.Codec, Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
+		Values: uint64(s.layout.Values), Codec: s.settings.Codec, ResultBits: uint32(cmp.Or(s.round.ResultBits(), s.layout.Bits)),
+		Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
 		Rollbacks: s.last.GetRollbacks(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
 	}
 	if receipt.Sketch, receipt.LoneSketch = s.reference(); s.started() {
@@ -145,7 +146,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 		holds, onDisk := seat.Confirms()
 		receipt.Members = append(receipt.Members, &pb.Receipt_Member{
 			Id: seat.id, Name: seat.name, Group: uint32(seat.group), HandIn: seat.Contribution().HandIn, Weight: seat.Weight(),
-			Unconfirmed: !holds, OnDisk: onDisk, Loss: cmp.Or(seat.handIn(), &pb.HandIn{}).Loss,
+			Coding: seat.Coding().Message(), Unconfirmed: !holds, OnDisk: onDisk, Loss: cmp.Or(seat.handIn(), &pb.HandIn{}).Loss,
 		})
 	}
 	receipt.Guests = s.namedGuests(receipt)

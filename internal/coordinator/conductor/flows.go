@@ -46,7 +46,10 @@ func (f *flow) partsLeft() int { return max(f.parts-f.partsSent, f.partsMissing)
 // lacks counts too, beyond what could be under way.
 func (s *stage) left(f *flow) float64 {
 	const underWay = 0.75 // seconds, with the age of the reports
-	return max(s.bytes(f.unsent()), s.bytes(min(f.missing, f.size()))-underWay*f.rate)
+	unsent := s.partsBytes(f, f.parts-f.partsSent) + s.resultsBytes(f.results-f.resultsSent)
+	missing := min(f.missing, f.size())
+	parts := min(f.partsMissing, missing)
+	return max(unsent, s.partsBytes(f, parts)+s.resultsBytes(missing-parts)-underWay*f.rate)
 }
 
 // resultsLeft counts those that are under way too.
@@ -55,9 +58,9 @@ func (f *flow) resultsLeft() int { return max(f.results-f.resultsSent, f.missing
 // route changes to a layout, and works out its flows and how far each has come already.
 func (s *stage) route(now time.Time, layout forecast.Layout) {
 	round := s.situation(now).Round
-	routes, old := round.Route(layout), s.flows
+	routes, old := s.inChunks(round).Route(layout), s.flows
 	s.connect(routes)
-	chunks := func(bytes float64) int { return int(math.Round(bytes / s.bytes(1))) }
+	chunks := func(amount float64) int { return int(math.Round(amount)) }
 	for _, routed := range routes {
 		f := s.peers[routed.From].flowTo(routed.To)
 		f.parts, f.results, f.partsMissing = chunks(routed.Parts.All), chunks(routed.Replies.All), chunks(routed.Parts.Left)
@@ -92,6 +95,18 @@ func (s *stage) connect(routes []forecast.Flow) {
 	for _, f := range s.flows {
 		f.back = s.peers[f.to].flowTo(f.from)
 	}
+}
+
+// inChunks returns the round with every chunk's size taken as 1, so that its flows count them.
+func (s *stage) inChunks(round forecast.Round) forecast.Round {
+	round.ChunkBytes, round.Peers, round.Flows = 1, slices.Clone(round.Peers), slices.Clone(round.Flows)
+	for i := range round.Peers {
+		round.Peers[i].PartBytes = 1
+	}
+	for i, f := range s.flows {
+		round.Flows[i].Parts = forecast.Amount{All: float64(f.parts), Left: float64(min(f.parts, f.partsLeft()))}
+	}
+	return round
 }
 
 // reroute is for when the members' roles have changed, and the layout has not.
@@ -129,6 +144,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 		r := reported[f.to]
 		s.noteArrivals(now, f.back, r)
 		f.partsSent = max(0, f.parts-int(r.GetPartsUnsent()))
+		s.inherited = s.inherited || (s.hasTarget() && f.partsSent > 0 && seat.contributes()) // it previews its input
 		f.resultsSent = max(0, f.results-int(r.GetResultsUnsent()))
 		f.copies = int(r.GetCopiesUnsent())
 	}

@@ -13,7 +13,7 @@ import (
 func (c *Conductor) Glance(now time.Time) *pb.Glance {
 	glance := &pb.Glance{
 		Epoch: c.epoch, AgeMs: uint64(now.Sub(c.bornAt).Milliseconds()), NewestPlan: c.newestPlan().GetVersion(),
-		VectorBytes: uint64(c.stages[0].bytes(c.layout.Chunks())), Archive: c.archives.Glance(now),
+		VectorBytes: uint64(c.stages[0].resultsBytes(c.layout.Chunks())), Archive: c.archives.Glance(now),
 	}
 	for _, s := range c.stages {
 		glance.Stages = append(glance.Stages, s.glance(now))
@@ -82,7 +82,7 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	}
 	for _, f := range s.flows {
 		from, to := glance.Seats[f.from], glance.Seats[f.to]
-		bytes, left := uint64(s.bytes(f.size())), uint64(s.left(f))
+		bytes, left := uint64(s.flowBytes(f)), uint64(s.left(f))
 		carry := func(link *pb.Glance_Link) { link.Bytes, link.BytesLeft = link.Bytes+bytes, link.BytesLeft+left }
 		carry(from.Up)
 		carry(to.Down)

@@ -126,7 +126,7 @@ type burden [2]float64
 func (s *stage) burdenOf(seat *seat) (b burden) {
 	for _, f := range seat.flows {
 		for way, f := range [2]*flow{outbound: f, inbound: f.back} {
-			b[way] += s.bytes(f.partsLeft() + f.resultsLeft())
+			b[way] += s.partsBytes(f, f.partsLeft()) + s.resultsBytes(f.resultsLeft())
 		}
 	}
 	return b
@@ -153,7 +153,7 @@ func (s *stage) partOf(peer *seat, way way) float64 {
 	if len(peer.visits) == 0 {
 		return 1
 	}
-	own := s.burdenOf(peer)[way] + s.bytes(1)
+	own := s.burdenOf(peer)[way] + s.resultsBytes(1)
 	return own / (own + s.burdenElsewhere(peer, false)[way])
 }
 

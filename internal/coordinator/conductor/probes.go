@@ -65,8 +65,8 @@ func (s *stage) probeDoubts(now time.Time) {
 	for _, seat := range s.peers {
 		for id, unclear := range s.estimator.Troubles(seat.id) {
 			if to := s.seatOf[id]; to != nil && unclear && s.started() {
-				s.fill(now, seat, outbound, s.neededRate())
-				s.fill(now, to, inbound, s.neededRate())
+				s.fill(now, seat, outbound, s.neededRate(outbound))
+				s.fill(now, to, inbound, s.neededRate(outbound))
 			}
 		}
 	}

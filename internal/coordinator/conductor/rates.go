@@ -77,7 +77,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	var needs, urgent, results []want
 	for i, f := range s.flows {
 		// Even a flow that seems done keeps a trickle: its last frames may have to be sent again.
-		size := s.bytes(f.size() + 1)
+		size := s.flowBytes(f) + s.resultsBytes(1)
 		left, early := max(demand[i].Bytes, size/100), min(demand[i].Bytes, s.urgentBytes(f))
 		needs = append(needs, want{f, left, max(left/min(rest, round), early/min(s.uploadsTake.Seconds(), s.timeLeft(now, f.from)))})
 		most := size / max(round/eagerness, min(round*eagerPart, commit.SilentAfter.Seconds()))
@@ -115,7 +115,7 @@ func (s *stage) allowances(now time.Time, links links) []float64 {
 		}
 		seat, least := s.peers[i/2], 0.0
 		if (seat.works() || seat.probes[i%2].isOn(now)) && !link.Full {
-			least = s.neededRate()
+			least = s.neededRate(way(i % 2))
 		}
 		allowances[i] = max(allowances[i], margin*least) * s.partOf(seat, way(i%2))
 	}
@@ -137,7 +137,7 @@ func (s *stage) timeLeft(now time.Time, seat int) float64 {
 
 // urgentBytes are those that others wait for: parts and means.
 func (s *stage) urgentBytes(f *flow) float64 {
-	return s.bytes(f.partsLeft() + min(f.results-f.resultsSent, f.means))
+	return s.partsBytes(f, f.partsLeft()) + s.resultsBytes(min(f.results-f.resultsSent, f.means))
 }
 
 // isUnproven reports whether a peer's links may well be much faster than is believed.
@@ -149,7 +149,7 @@ func (s *stage) isUnproven(links links, seat int) bool {
 func (s *stage) copies() (wants []want) {
 	for _, f := range s.flows {
 		if f.copies > 0 && s.peers[f.from].works() && !s.round.IsSettled() {
-			wants = append(wants, want{f, s.bytes(f.copies), s.bytes(f.copies) / time.Second.Seconds()})
+			wants = append(wants, want{f, s.resultsBytes(f.copies), s.resultsBytes(f.copies) / time.Second.Seconds()})
 		}
 	}
 	return wants

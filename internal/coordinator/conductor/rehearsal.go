@@ -89,7 +89,7 @@ func (s *stage) finishRehearsal(now time.Time) {
 	for _, seat := range s.seats {
 		if seat.isActive() && seat.hello != nil {
 			seat.measured = true
-			seat.quarantined = seat.contributes() && s.isHopeless(s.up(seat))
+			seat.quarantined = seat.contributes() && s.isHopeless(seat, outbound)
 		}
 	}
 }

@@ -108,7 +108,7 @@ func (s *seat) handIn() *pb.HandIn {
 func (s *seat) message() *pb.Seat {
 	return &pb.Seat{
 		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
-		Guest: s.guest,
+		Guest: s.guest, Coding: s.Coding().Message(),
 	}
 }
 

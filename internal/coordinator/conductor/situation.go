@@ -7,7 +7,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
-	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
 // A link that is not in the way carries this much.
@@ -18,11 +17,11 @@ func (s *stage) situation(now time.Time) planner.Situation {
 	links := s.links()
 	situation := planner.Situation{
 		Round: forecast.Round{
-			Network: links.Network, Chunks: s.layout.Chunks(), ChunkBytes: s.bytes(1), Notice: commit.SilentAfter.Seconds(),
+			Network: links.Network, Chunks: s.layout.Chunks(), ChunkBytes: s.resultsBytes(1), Notice: commit.SilentAfter.Seconds(),
 			Layout: allreduce.Overlay(s.slices, s.mirrors), Retrying: s.round.IsRetrying(),
 		},
 		MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices,
-		Begun: s.started() || s.inherited, LastCall: boundless,
+		Begun: s.hasBytesMoving(), LastCall: boundless,
 	}
 	for _, link := range links.all {
 		situation.Guessed = append(situation.Guessed, !link.Limited)
@@ -35,7 +34,8 @@ func (s *stage) situation(now time.Time) planner.Situation {
 	for _, seat := range s.peers {
 		peer := forecast.Peer{
 			Group: seat.group, Sends: seat.isMember() && seat.contributes(), Receives: seat.isMember(), Gone: seat.gone != nil,
-			Lagging: s.isHopeless(s.down(seat)), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard,
+			Lagging: s.isHopeless(seat, inbound), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard,
+			PartBytes: seat.Coding().Sum(0, s.frameBytes),
 		}
 		if seat.isMember() && !seat.Known() {
 			peer.ReadyIn = max(0, seat.lateBy-elapsed).Seconds()
@@ -46,8 +46,8 @@ func (s *stage) situation(now time.Time) planner.Situation {
 	for i, f := range s.flows {
 		situation.Flows[i] = forecast.Flow{
 			Path:    forecast.Path{From: f.from, To: f.to},
-			Parts:   forecast.Amount{All: s.bytes(f.parts), Left: s.bytes(min(f.parts, f.partsLeft()))},
-			Replies: forecast.Amount{All: s.bytes(f.results), Left: s.bytes(min(f.results, f.resultsLeft()))},
+			Parts:   forecast.Amount{All: s.partsBytes(f, f.parts), Left: s.partsBytes(f, min(f.parts, f.partsLeft()))},
+			Replies: forecast.Amount{All: s.resultsBytes(f.results), Left: s.resultsBytes(min(f.results, f.resultsLeft()))},
 		}
 	}
 	return situation
@@ -74,14 +74,16 @@ func (s *seat) isFitToOwn() bool {
 }
 
 // neededRate is the slowest link that moves the vector within the deadline.
-func (s *stage) neededRate() float64 { return float64(s.layout.Bytes()) / s.deadline.Seconds() }
+func (s *stage) neededRate(way way) float64 { return s.leastBytes(way) / s.deadline.Seconds() }
 
 // isHopeless reports whether a link is known to be far too slow for the deadline.
-func (s *stage) isHopeless(link bandwidth.Link) bool {
-	return link.Limited && doomMargin*link.Likely < s.neededRate()
+func (s *stage) isHopeless(seat *seat, way way) bool {
+	link := s.up(seat)
+	if way == inbound {
+		link = s.down(seat)
+	}
+	return link.Limited && doomMargin*link.Likely < s.neededRate(way)
 }
-
-func (s *stage) bytes(chunks int) float64 { return float64(chunks) * float64(s.layout.Size(0)) }
 
 // foretell keeps the forecast that the receipt will show, so that it can be held against the outcome.
 func (s *stage) foretell(now time.Time) {

@@ -34,7 +34,7 @@ func (s *stage) reslice(now time.Time, due bool) {
 	}
 	broken := s.round.IsRetrying() || orphaned || s.hasOrphans(s.mirrors) || (len(s.slices) == 0 && (due || s.changed || s.ownerlessAt.IsZero()))
 	var plan planner.Plan
-	switch begun := s.started() || s.inherited; {
+	switch begun := s.hasBytesMoving(); {
 	case !begun && (broken || s.changed || (due && (s.rehearsing() || s.isCut()))):
 		plan = s.situation(now).Cut()
 	case begun && !settled && (broken || ((due || s.changed) && now.Sub(s.revisedAt) >= reviseEvery)) && s.hasTimeToMove(now):

@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ const paceEvery = 250 * time.Millisecond
 // A stage is one pipeline stage at its open step.
 type stage struct {
 	*Conductor
-	layout       vector.Layout // its own, where the conductor's is the longest stage's
+	layout       vector.Layout // its own, where the conductor's is the longest stage's; with a target, the coarsest result's
 	index        int
 	last         *pb.Receipt
 	recentStarts map[uint64]time.Time // by step
@@ -67,7 +68,7 @@ type attempt struct {
 
 	changed                bool // a new schedule must be announced
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
-	inherited              bool // the slices are an earlier conductor's, and bytes may be moving along them
+	inherited              bool // bytes may be moving along the slices, though no hand-in has been heard of
 	mirroredAll            bool // owners have been told to copy everybody's parts
 	cutsAreRipe            bool
 	ownerlessAt            time.Time
@@ -76,6 +77,8 @@ type attempt struct {
 	foretoldAfter          int
 	outlook                forecast.Forecast // of the layout as it is
 	invitedAt              time.Time
+	recodedAt              time.Time
+	leastTarget            float64 // in seconds, as the precisions were planned
 	revisedAt              time.Time
 	uploadsTake            time.Duration // how long the parts that are left take
 	restTakes, repairTakes time.Duration // how long the rest takes, and how long sending the result again would
@@ -160,6 +163,7 @@ func (s *stage) tick(now time.Time) {
 		s.blameDownloads(now)
 	}
 	s.review(now)
+	s.recode(now, due)
 	s.reslice(now, due)
 	s.foretell(now)
 	retrying := s.round.IsRetrying()
@@ -223,7 +227,9 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 	if !seat.Known() {
 		expected := seat.contributes()
 		s.round.HandIn(seat.index, named)
-		seat.norm = h.Norm
+		if seat.norm = h.Norm; h.Norm > 0 && h.Norm <= math.MaxFloat32 && named.Weight > 0 {
+			seat.pull = named.Weight * float64(h.Norm)
+		}
 		if seat.contributes() != expected {
 			s.reroute(now)
 		}
@@ -256,7 +262,7 @@ func (s *stage) announce(now time.Time) {
 		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut), Mirrors: s.messages(s.mirrors),
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
 		Attempt: s.round.Attempt(), Values: uint64(s.layout.Values), Codec: s.settings.Codec, Slices: cut, Pipelined: s.isPipelined(),
-		RunState: s.plan.Controls.GetState(),
+		RunState: s.plan.Controls.GetState(), ResultBits: uint32(s.round.ResultBits()),
 	}
 	s.share(func(all *shared) {
 		all.serial++

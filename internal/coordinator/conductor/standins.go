@@ -72,7 +72,7 @@ func (s *stage) standIn(f *flow, idle float64) want {
 			f.standsInFor = append(f.standsInFor, late.Seat)
 		}
 	}
-	bytes := s.bytes(int(min(progress.ResultsMissing, uint32(s.layout.Chunks()))))
+	bytes := s.resultsBytes(int(min(progress.ResultsMissing, uint32(s.layout.Chunks()))))
 	return want{f, bytes, min(idle, bytes/paceEvery.Seconds())}
 }
 

@@ -127,7 +127,7 @@ func (s *stage) isOwn(m *pb.Schedule) bool {
 		return false
 	}
 	if m == nil || m.Plan != s.plan.GetVersion() || int(m.Stage) != s.index || m.Step != s.step || m.Values != uint64(s.layout.Values) || m.Codec != s.settings.Codec ||
-		len(m.Seats) < len(s.seats) {
+		(m.ResultBits > 0) != s.hasTarget() || len(m.Seats) < len(s.seats) {
 		return false
 	}
 	for i, seat := range s.seats {
@@ -142,7 +142,7 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 	record := s.legacy.membership
 	closed := record.GetClosed() && record.Schedule.Attempt == schedule.Attempt
 	agreeing, _, _ := vector.ParseSet(record.GetAgreeingSeats())
-	handover := commit.Handover{Attempt: schedule.Attempt, Closed: closed}
+	handover := commit.Handover{Attempt: schedule.Attempt, Closed: closed, Codings: schedule.Codings[:len(s.seats)], ResultBits: schedule.Layout.Bits}
 	for i, seat := range s.seats {
 		was := schedule.Seats[i]
 		if agreeing.Has(i) {

@@ -18,7 +18,7 @@ type file struct {
 	machine *machine
 	step    uint64
 	data    []byte
-	layout vector.Layout
+	layout  vector.Layout
 	madeAt  time.Duration
 	// synced is what the file held when it was last synced, or nil.
 	synced  []byte

@@ -60,7 +60,7 @@ func (t *trainer) catchUp() bool {
 	if leg.Move == holder.Load {
 		data, damaged = leg.Result.File.(*file).data, leg.Result.Reading().Audit()
 	} else if leg.Result != nil {
-		data, damaged = w.readBack(leg.Receipt.Stage, leg.Result)
+		data, damaged = w.readBack(leg.Receipt, leg.Result)
 	}
 	if !passes(leg.Result, damaged) {
 		return false

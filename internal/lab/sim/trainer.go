@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // habits are the ways in which a machine's trainer misbehaves, each until some time.
@@ -168,7 +168,7 @@ func (t *trainer) readMissed(step uint64) {
 func (t *trainer) collect(outcome *member.Outcome) bool {
 	p, c := t.peer, t.call
 	if result := outcome.Result(); result != nil {
-		if data, damaged := p.w.readBack(outcome.Receipt.Stage, result); passes(result, damaged) {
+		if data, damaged := p.w.readBack(outcome.Receipt, result); passes(result, damaged) {
 			p.w.judge.delivered(p, outcome.Receipt, data, c.fetching)
 			if c.model.at != nil {
 				t.apply(outcome.Receipt, data, false)
@@ -190,12 +190,16 @@ func (t *trainer) collect(outcome *member.Outcome) bool {
 }
 
 // readBack returns a result as float32 values, which are good if no chunk is damaged.
-func (w *world) readBack(stage uint32, result *member.Result) (data []byte, damaged []int) {
-	if w.layout.Codec == vector.Float32 {
+func (w *world) readBack(receipt *pb.Receipt, result *member.Result) (data []byte, damaged []int) {
+	layout := allreduce.LayoutOf(receipt, w.chunkValues)
+	if layout.IsPlain() {
 		return result.File.(*file).data, result.Reading().Audit()
 	}
-	plain := make(memory, w.layoutOf(stage).Plain().Bytes())
-	damaged, _ = result.Reading().Decode(w.layoutOf(stage), plain) // memory cannot fail
+	if ready := result.TakeDecoding(receipt); ready != nil && ready.IsSound() {
+		return ready.File.(*file).data, nil
+	}
+	plain := make(memory, layout.Plain().Bytes())
+	damaged, _ = result.Reading().Decode(layout, allreduce.ResultCoder(receipt), plain) // memory cannot fail
 	return plain, damaged
 }
 

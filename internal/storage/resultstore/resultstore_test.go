@@ -24,7 +24,7 @@ func open(t *testing.T, dir string) (*resultstore.Store, []*resultstore.File) {
 
 func write(t *testing.T, s *resultstore.Store, step uint64) *resultstore.File {
 	t.Helper()
-	f, err := s.New(step, int64(len(average)))
+	f, err := s.New(step, 0, int64(len(average)))
 	testkit.Check(t, err)
 	t.Cleanup(func() { f.Close() })
 	testkit.Must(f.WriteAt([]byte(average), 0))

@@ -1,0 +1,197 @@
+// Package precision chooses, in a run with a target, how finely each member sends and how fine the result is. It is pure.
+//
+// A member's own uplink sets the most that it can send. Within that, bits go where they cut the average's noise most,
+// until more would gain next to nothing, or the planner's forecast says that the owners could not carry them in time.
+package precision
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/allreduce/planner"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
+)
+
+const (
+	// Rounds are planned for this share of the target. The rest is for estimates that are a little high, and for the
+	// peers' own work at both ends. Only a member that would miss the target itself is made coarser in mid-round.
+	aim = 0.9
+	// A result takes no more than this share of the round on any downlink, unless it is as coarse as it may be.
+	// The rest is for a joiner, which fetches a state and the results since, and for a second result.
+	resultShare = 0.5
+	// The members that could be finer stop when together they add this share to the noise that nobody can avoid.
+	// So does the result. They are safe the sooner, and the owners have room for a repair.
+	negligible = 0.05
+	// An uplink acknowledges what its downlink receives, at 52 bytes for two packets.
+	ackShare = 0.018
+	// A frame's head and its TLS records add this much, which is 4% of a part of signs.
+	frameBytes = 90
+	// The last part is followed by a result, a report and a receipt.
+	endingTrips = 3
+)
+
+// A Situation is a round as the planner sees it, and what is asked of it. Times are in seconds.
+type Situation struct {
+	planner.Situation
+	// Vector is the quantized layout. Its bits do not matter.
+	Vector vector.Layout
+	Target float64
+	// Pulls is by peer: its weight times its vector's norm, as far as they are known.
+	Pulls []float64
+	// Followers are the peers that are no members yet, but must fetch every result to become ones.
+	Followers []int
+}
+
+// A Choice is all the precisions of a round.
+type Choice struct {
+	// Codings is by peer.
+	Codings []allreduce.Coding
+	Result  quantize.Bits
+}
+
+// FrameBytes is what one chunk of a layout puts on a link.
+func FrameBytes(layout vector.Layout, bits quantize.Bits) float64 {
+	return float64(layout.In(bits).Size(0) + frameBytes)
+}
+
+func (s *Situation) frameBytes(bits quantize.Bits) float64 { return FrameBytes(s.Vector, bits) }
+
+func (s *Situation) vectorBytes(bits quantize.Bits) float64 {
+	return float64(s.Chunks) * s.frameBytes(bits)
+}
+
+// With returns the planner's situation for the bytes that a choice would move.
+func (s Situation) With(c Choice) planner.Situation {
+	with := s.Situation
+	with.ChunkBytes, with.Peers = s.frameBytes(c.Result), slices.Clone(s.Peers)
+	for i, coding := range c.Codings {
+		with.Peers[i].PartBytes = coding.Sum(0, s.frameBytes)
+	}
+	return with
+}
+
+// Plan chooses for a round that has not begun. It also returns the least target that the links could meet.
+func (s Situation) Plan() (c Choice, leastTarget float64) {
+	// The target counts from the last hand-in, and no passing burden is worth a whole round's precision.
+	s.Round, s.Busy = s.Change(s.all(), func(p *forecast.Peer) { p.ReadyIn = 0 }), nil
+	coarsest := s.most(allreduce.LeastResultBits).within(s.shares(), math.Inf(1))
+	least := max(s.With(coarsest).Cut().End, s.slowestUpload(allreduce.LeastResultBits)+endingTrips*s.RoundTrip)
+
+	most, shares := s.Most(), s.shares()
+	unavoidable, _ := s.Noise(most)
+	each := negligible * unavoidable / s.senders()
+	for c = most.within(shares, each); !c.equal(coarsest) && s.With(c).Cut().End > max(aim*s.Target, least); c = most.within(shares, each) {
+		each = max(4*each, quantize.Bits(quantize.MaxBits).Noise()/s.senders()) // a bit less
+	}
+	return c, least
+}
+
+// Most is the finest choice that the members' own links allow, whatever the owners could carry.
+func (s Situation) Most() Choice {
+	result := finest(quantize.Lossless, allreduce.LeastResultBits, func(bits quantize.Bits) bool {
+		// Acknowledgements must not crowd out an uplink that has no bit to spare.
+		return s.slowestDownload(bits) <= resultShare*aim*s.Target && s.slowestUpload(bits) <= s.uploadTime()
+	})
+	return s.most(result)
+}
+
+func (s *Situation) most(result quantize.Bits) Choice {
+	c := Choice{Result: result}
+	for i := range s.Peers {
+		room := s.uploadTime()*s.Rates[forecast.Uplink(i)] - ackShare*s.vectorBytes(result)
+		c.Codings = append(c.Codings, fit(allreduce.Uniform(quantize.Lossless), 0, func(c allreduce.Coding) bool {
+			return c.Sum(0, s.vectorBytes) <= room
+		}))
+	}
+	return c
+}
+
+func (s *Situation) uploadTime() float64 { return aim*s.Target - endingTrips*s.RoundTrip }
+
+// slowestUpload is the longest that a member needs for one bit a value, beside the acknowledgements of a result.
+func (s *Situation) slowestUpload(result quantize.Bits) (seconds float64) {
+	for i, p := range s.Peers {
+		if p.Sends && !p.Gone {
+			seconds = max(seconds, (s.vectorBytes(quantize.MinBits)+ackShare*s.vectorBytes(result))/s.Rates[forecast.Uplink(i)])
+		}
+	}
+	return seconds
+}
+
+func (s *Situation) slowestDownload(result quantize.Bits) (seconds float64) {
+	for i, p := range s.Peers {
+		if (p.Receives || slices.Contains(s.Followers, i)) && !p.Gone && !p.Lagging {
+			seconds = max(seconds, s.vectorBytes(result)/s.Rates[forecast.Downlink(i)])
+		}
+	}
+	return seconds
+}
+
+func (s *Situation) all() (peers []int) {
+	for i := range s.Peers {
+		peers = append(peers, i)
+	}
+	return peers
+}
+
+func (s *Situation) senders() (count float64) {
+	for _, p := range s.Peers {
+		if p.Sends {
+			count++
+		}
+	}
+	return max(1, count)
+}
+
+// within takes bits away for as long as no member adds more than some noise. A bit of the result travels to every
+// member, so the result may add as much as all of them.
+func (c Choice) within(shares []float64, each float64) Choice {
+	enough := func(share float64, least, most quantize.Bits) quantize.Bits {
+		for _, bits := range quantize.Precisions {
+			if bits >= least && share*bits.Noise() <= each {
+				return min(bits, most)
+			}
+		}
+		return most
+	}
+	next := Choice{Result: enough(1/float64(len(shares)), allreduce.LeastResultBits, c.Result)}
+	for i, coding := range c.Codings {
+		if bits := enough(shares[i], quantize.MinBits, quantize.Lossless); bits <= coding.At(1) {
+			coding = allreduce.Uniform(bits)
+		}
+		next.Codings = append(next.Codings, coding)
+	}
+	return next
+}
+
+func (c Choice) equal(other Choice) bool {
+	return c.Result == other.Result && slices.EqualFunc(c.Codings, other.Codings, slices.Equal)
+}
+
+// finest returns the most bits between two that pass a test, or else the least.
+func finest(most, least quantize.Bits, passes func(quantize.Bits) bool) quantize.Bits {
+	for _, bits := range slices.Backward(quantize.Precisions) {
+		if bits <= most && bits > least && passes(bits) {
+			return bits
+		}
+	}
+	return least
+}
+
+// fit keeps a coding before some turn, and makes it as fine after that as will fit, though no finer than it is there.
+// A link that has room for a fraction of a bit spends it on the first of those turns.
+func fit(c allreduce.Coding, from float64, fits func(allreduce.Coding) bool) allreduce.Coding {
+	const fractions = 16
+	bits := finest(c.At(from), quantize.MinBits, func(bits quantize.Bits) bool { return fits(c.Then(from, bits)) })
+	if bits >= min(c.At(from), quantize.MaxBits) {
+		return c.Then(from, bits)
+	}
+	mixed := func(finer int) allreduce.Coding {
+		return c.Then(from, bits+1).Then(from+(1-from)*float64(finer)/fractions, bits)
+	}
+	return mixed(sort.Search(fractions-1, func(finer int) bool { return !fits(mixed(finer + 1)) }))
+}

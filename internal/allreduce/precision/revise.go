@@ -1,0 +1,149 @@
+package precision
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/allreduce/planner"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
+)
+
+// A sender is this many seconds beyond what its owners have reported by the time that it hears of a new coding.
+const lead = 0.5
+
+// A Progress is a round under way.
+type Progress struct {
+	Choice
+	// Elapsed is the time since the last hand-in, or 0 while one is awaited.
+	Elapsed float64
+	// Uploads is by peer.
+	Uploads []Upload
+}
+
+// An Upload is how far one member's parts have come.
+type Upload struct {
+	Flows []Flow
+	// Due is the time left until it would be dropped.
+	Due float64
+}
+
+// A Flow is the parts for one owner. They leave in the order of their turns, and have arrived up to some turn.
+type Flow struct{ Chunks, Turn float64 }
+
+// ReviseResult returns the bits for the result from here on. If they differ, every member downloads it again.
+//
+// A retry costs that anyway, so it takes whatever bits the time left allows. That is how deaths are planned for: the
+// first result is a bet that may be fine, since a second one can be as coarse as the moment of the death demands.
+func (s Situation) ReviseResult(p Progress) quantize.Bits {
+	left := aim*s.Target - p.Elapsed
+	if s.Retrying {
+		takes := func(bits quantize.Bits) float64 { return s.With(Choice{p.Codings, bits}).Mend().End }
+		left = max(left, takes(allreduce.LeastResultBits))
+		return finest(p.Result, allreduce.LeastResultBits, func(bits quantize.Bits) bool { return takes(bits) <= left })
+	}
+	s.Followers, s.Rates = nil, s.Hopeful().Rates
+	uploads := s.leastUploads(p)
+	bits := finest(p.Result, allreduce.LeastResultBits, func(bits quantize.Bits) bool {
+		return s.slowestDownload(bits) <= max(left-lead-endingTrips*s.RoundTrip, uploads)
+	})
+	if rest := s.downloadsLeft(); rest > s.Target-p.Elapsed && planner.IsWorth(max(uploads, lead+s.slowestDownload(bits)), rest) {
+		return bits
+	}
+	return p.Result
+}
+
+// ReviseMembers returns the codings from here on. A member that would miss the target, and hold the others up,
+// sends the rest as finely as will still be in time.
+func (s Situation) ReviseMembers(p Progress) []allreduce.Coding {
+	s.Followers, s.Rates = nil, s.Hopeful().Rates
+	codings, anyway := slices.Clone(p.Codings), max(s.leastUploads(p), s.downloadsLeft())
+	for i, upload := range p.Uploads {
+		within := func(share float64) float64 {
+			return min(max(share*s.Target-p.Elapsed-endingTrips*s.RoundTrip, anyway), share*upload.Due)
+		}
+		takes := s.uploadTakes(p, i, p.Codings[i])
+		if takes <= within(1) {
+			continue
+		}
+		if next := s.coarsen(p, i, within(aim)); planner.IsWorth(s.uploadTakes(p, i, next), takes) || takes > upload.Due {
+			codings[i] = next
+		}
+	}
+	return codings
+}
+
+// coarsen returns the coding with the least noise that a member can send within some time, or else the quickest.
+// Its flows have come unequally far. To change early wastes parts that have arrived, and to change late leaves the
+// flows that lag with fine ones.
+func (s *Situation) coarsen(p Progress, member int, within float64) allreduce.Coding {
+	was, flows := p.Codings[member], p.Uploads[member].Flows
+	takes := func(c allreduce.Coding) float64 { return max(within, s.uploadTakes(p, member, c)) }
+	var turns []float64
+	for _, f := range flows {
+		turns = append(turns, f.Turn)
+	}
+	slices.Sort(turns)
+	best := was
+	for _, turn := range [...]float64{turns[len(turns)/2], turns[len(turns)/4], turns[0]} {
+		from := turn + lead*s.Rates[forecast.Uplink(member)]/s.vectorBytes(was.At(turn))
+		c := fit(was, from, func(c allreduce.Coding) bool { return takes(c) == within })
+		if len(c) >= allreduce.MostRanges { // the last range is for the worst
+			c = was.Then(from, quantize.MinBits)
+		}
+		if len(c) <= allreduce.MostRanges && (takes(c) < takes(best) || (takes(c) == takes(best) && c.Noise() < best.Noise())) {
+			best = c
+		}
+	}
+	return best
+}
+
+// uploadTakes is how long a member's uplink needs from now on, if it changes to a coding.
+func (s *Situation) uploadTakes(p Progress, member int, c allreduce.Coding) float64 {
+	peer, flows := s.Peers[member], p.Uploads[member].Flows
+	if !peer.Sends || peer.Gone || len(flows) == 0 {
+		return 0
+	}
+	bytes, changes := ackShare*s.resultLeft(member), p.Codings[member].FirstChange(c)
+	for _, f := range flows {
+		bytes += f.Chunks * c.Sum(min(f.Turn, changes), s.frameBytes)
+	}
+	return peer.ReadyIn + bytes/s.Rates[forecast.Uplink(member)]
+}
+
+// leastUploads is when the last part would arrive if everybody sent the rest in one bit.
+func (s *Situation) leastUploads(p Progress) (seconds float64) {
+	for i, upload := range p.Uploads {
+		chunks := 0.0
+		for _, f := range upload.Flows {
+			chunks += f.Chunks * (1 - f.Turn)
+		}
+		if peer := s.Peers[i]; peer.Sends && !peer.Gone {
+			seconds = max(seconds, peer.ReadyIn+(chunks*s.frameBytes(quantize.MinBits)+ackShare*s.resultLeft(i))/s.Rates[forecast.Uplink(i)])
+		}
+	}
+	return seconds
+}
+
+func (s *Situation) downloadsLeft() (seconds float64) {
+	for i, peer := range s.Peers {
+		if peer.Receives && !peer.Gone && !peer.Lagging {
+			seconds = max(seconds, s.resultLeft(i)/s.Rates[forecast.Downlink(i)])
+		}
+	}
+	return seconds
+}
+
+// resultLeft is the bytes of the result that a member lacks, taking its own slices to be as far as the others.
+func (s *Situation) resultLeft(member int) float64 {
+	var replies forecast.Amount
+	for i := range s.Flows {
+		if f := &s.Flows[i]; f.To == member {
+			replies.All, replies.Left = replies.All+f.Replies.All, replies.Left+f.Replies.Left
+		}
+	}
+	if s.Retrying || replies.All == 0 {
+		replies = forecast.Amount{All: 1, Left: 1}
+	}
+	return float64(s.Chunks) * s.ChunkBytes * replies.Left / replies.All
+}

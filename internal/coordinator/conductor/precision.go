@@ -1,0 +1,167 @@
+package conductor
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/precision"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
+)
+
+// Package precision chooses the bits in a run with a target. This file shows it the round, and proposes what it says.
+
+// A rehearsal changes the estimates at every tick, and to choose the bits takes several plans.
+const replanBitsEvery = time.Second
+
+func (c *Conductor) hasTarget() bool { return c.settings.TargetMs > 0 }
+
+// recode chooses the precisions: afresh before any bytes move, and after that only to make them coarser.
+func (s *stage) recode(now time.Time, due bool) {
+	stale := s.isStale()
+	switch since := now.Sub(s.recodedAt); {
+	case !s.hasTarget():
+	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (stale || (due && s.rehearsing() && since >= replanBitsEvery))):
+		var choice precision.Choice
+		choice, s.leastTarget = s.precisions(now).Plan()
+		s.recodeResult(choice.Result)
+		s.recodeMembers(now, choice.Codings)
+		s.recodedAt = now
+	case s.started() && len(s.slices) > 0 && !s.round.IsFixed() && (s.round.IsRetrying() || (due && since >= reviseEvery && s.hasReported())):
+		was := s.choice()
+		s.recodeResult(s.precisions(now).ReviseResult(s.uploads(now)))
+		s.recodeMembers(now, s.precisions(now).ReviseMembers(s.uploads(now)))
+		if s.recodedAt = now; s.isStale() && !stale {
+			s.flushStale(was)
+		}
+	}
+}
+
+// hasBytesMoving is true before the first hand-in too, if an earlier conductor began the round or a peer previews its input.
+func (s *stage) hasBytesMoving() bool { return s.started() || s.inherited }
+
+// hasReported reports whether the flows show how far the parts have come under the current schedule.
+func (s *stage) hasReported() bool {
+	return slices.ContainsFunc(s.peers, func(seat *seat) bool { return seat.progress != nil })
+}
+
+func (s *stage) recodeResult(bits quantize.Bits) {
+	if was := s.round.ResultBits(); bits != was && s.round.RecodeResult(bits) {
+		if s.changed = true; s.started() {
+			s.log.Info("recoded the result", "stage", s.index, "step", s.step, "from_bits", was, "to_bits", bits)
+		}
+	}
+}
+
+func (s *stage) recodeMembers(now time.Time, codings []allreduce.Coding) {
+	for i, seat := range s.seats {
+		if was := seat.Coding(); !slices.Equal(was, codings[i]) && s.round.Recode(i, codings[i]) {
+			if s.changed = true; s.started() {
+				s.log.Info("recoded", "stage", s.index, "step", s.step, "after", s.elapsed(now), "peer", seat.name, "uplink", s.up(seat), "from", was, "to", codings[i])
+			}
+		}
+	}
+}
+
+// flushStale drops the connections of a peer whose links would spend long on bytes in the codings that were given up.
+func (s *stage) flushStale(was precision.Choice) {
+	up, down := make([]float64, len(s.peers)), make([]float64, len(s.peers))
+	for _, f := range s.flows {
+		parts := max(0, f.partsMissing-(f.parts-f.partsSent))
+		results := max(0, f.missing-f.partsMissing-(f.results-f.resultsSent))
+		bytes := float64(parts)*s.frameBytes(was.Codings[f.from].At(0)) + float64(results)*s.frameBytes(was.Result)
+		up[f.from], down[f.to] = up[f.from]+bytes, down[f.to]+bytes
+	}
+	for i, seat := range s.peers {
+		seat.flush = seat.flush || max(up[i]/s.up(seat).Likely, down[i]/s.down(seat).Likely) > commit.RoundTrips.Seconds()
+	}
+}
+
+func (s *stage) precisions(now time.Time) precision.Situation {
+	p := precision.Situation{Situation: s.situation(now), Vector: s.layout, Target: float64(s.settings.TargetMs) / 1000, Pulls: s.pulls()}
+	for i, seat := range s.seats {
+		if seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP && seat.measured {
+			p.Followers = append(p.Followers, i)
+		}
+	}
+	return p
+}
+
+// pulls goes by each peer's last hand-in. One that has had none is taken to be like the others.
+func (s *stage) pulls() []float64 {
+	pulls, sum, known := make([]float64, len(s.peers)), 0.0, 0.0
+	for _, seat := range s.seats {
+		if seat.pull > 0 {
+			sum, known = sum+seat.pull, known+1
+		}
+	}
+	for i, seat := range s.seats {
+		pulls[i] = cmp.Or(seat.pull, sum/max(1, known), 1)
+	}
+	return pulls
+}
+
+func (s *stage) choice() precision.Choice {
+	c := precision.Choice{Result: s.round.ResultBits()}
+	for _, seat := range s.peers {
+		c.Codings = append(c.Codings, seat.Coding())
+	}
+	return c
+}
+
+func (s *stage) uploads(now time.Time) precision.Progress {
+	p, lastHandIn := precision.Progress{Choice: s.choice()}, s.round.StartedAt()
+	for i, seat := range s.seats {
+		upload := precision.Upload{Due: s.round.Due(i).Sub(now).Seconds()}
+		for _, f := range seat.flows {
+			if f.parts > 0 {
+				upload.Flows = append(upload.Flows, precision.Flow{Chunks: float64(f.parts), Turn: 1 - min(1, float64(f.partsLeft())/float64(f.parts))})
+			}
+		}
+		if p.Uploads = append(p.Uploads, upload); seat.State() == commit.Expected {
+			lastHandIn = now
+		} else if seat.isMember() {
+			lastHandIn = latest(lastHandIn, seat.handedInAt)
+		}
+	}
+	p.Elapsed = now.Sub(lastHandIn).Seconds()
+	return p
+}
+
+// frameBytes is the size of a chunk in some bits, which are 0 without a target.
+func (s *stage) frameBytes(bits quantize.Bits) float64 {
+	if bits == 0 {
+		return float64(s.layout.Size(0))
+	}
+	return precision.FrameBytes(s.layout, bits)
+}
+
+// resultsBytes is the size of so many results or means.
+func (s *stage) resultsBytes(chunks int) float64 {
+	return float64(chunks) * s.frameBytes(s.round.ResultBits())
+}
+
+// partsBytes is the size of the last of a flow's parts.
+func (s *stage) partsBytes(f *flow, last int) float64 {
+	coding := s.peers[f.from].Coding()
+	if coding == nil || f.parts == 0 {
+		return s.resultsBytes(last)
+	}
+	return float64(max(last, f.parts)) * coding.Sum(1-float64(last)/float64(f.parts), s.frameBytes)
+}
+
+// flowBytes is the size of all that a flow carries.
+func (s *stage) flowBytes(f *flow) float64 {
+	return s.partsBytes(f, f.parts) + s.resultsBytes(f.results)
+}
+
+// leastBytes is the size of the vector at its coarsest: as a contribution, or as the result.
+func (s *stage) leastBytes(way way) float64 {
+	if s.hasTarget() && way == outbound {
+		return float64(s.layout.In(quantize.MinBits).Bytes())
+	}
+	return float64(s.layout.Bytes())
+}
