@@ -8,9 +8,9 @@ import (
 // In a run with a target, the codings are as much a part of what is committed as the membership: they are in the tag,
 // and are fixed with it.
 
-// Coding is how finely the peer sends, or nil.
+// Coding is how finely the peer sends. It is nil without a target, and for a guest, enlisted or not.
 func (p Peer) Coding() allreduce.Coding {
-	if p.index >= len(p.round.codings) {
+	if p.round == nil || p.index >= len(p.round.codings) {
 		return nil
 	}
 	return p.round.codings[p.index]

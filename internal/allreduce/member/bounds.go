@@ -1,9 +1,10 @@
 package member
 
 import (
+	"slices"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
-	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
@@ -36,14 +37,18 @@ func (s *step) measure(of *squares, chunk int, data []byte, coder quantize.Codin
 	if *of == nil {
 		*of = squares{}
 	}
-	switch {
-	case coder.Bits == 0:
+	if coder.Bits == 0 {
 		(*of)[chunk] = s.Layout.Codec.Squares(data)
-	case s.Layout.Length(chunk)%quantize.BlockValues == 0:
-		(*of)[chunk] = coder.Bits.Squares(data)
-	default: // the noise in the padding is no part of the vector
-		(*of)[chunk] = vector.Float32.Squares(vector.NewRecoder(s.Layout.In(coder.Bits)).Decode(chunk, data, coder))
+		return
 	}
+	// Squares of the coded values would do for a bound, but a pipeline clips by the norm of just what its trainers get.
+	s.values = slices.Grow(s.values[:0], s.Layout.ChunkValues)[:s.Layout.Length(chunk)]
+	coder.Decode(s.values, data, s.Layout.Start(chunk))
+	sum := 0.0
+	for _, value := range s.values {
+		sum += float64(float64(value) * float64(value))
+	}
+	(*of)[chunk] = sum
 }
 
 // norms are reported with a whole result. They cover only the chunks that this peer now owns, so none counts twice.

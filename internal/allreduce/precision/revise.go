@@ -63,7 +63,7 @@ func (s Situation) ReviseMembers(p Progress) []allreduce.Coding {
 			return min(max(share*s.Target-p.Elapsed-endingTrips*s.RoundTrip, anyway), share*upload.Due)
 		}
 		takes := s.uploadTakes(p, i, p.Codings[i])
-		if takes <= within(1) {
+		if takes <= max(0, within(1)) {
 			continue
 		}
 		if next := s.coarsen(p, i, within(aim)); planner.IsWorth(s.uploadTakes(p, i, next), takes) || takes > upload.Due {
