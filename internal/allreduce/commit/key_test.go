@@ -99,7 +99,7 @@ func mix(words ...uint64) (hash uint64) {
 }
 
 func TestTheKeyCoversTheRound(t *testing.T) {
-	for i, want := range [...]int{14, 14} {
+	for i, want := range [...]int{16, 14} { // the codings are only for a target, which the search does not have
 		if fields := reflect.TypeOf(commit.Fields[i]); fields.NumField() != want {
 			t.Errorf("%v now has %d fields: see that world.key tells its states apart, and change the number here", fields, fields.NumField())
 		}

@@ -30,7 +30,7 @@ var plantedBugs = []plantedBug{
 	}},
 	{"results of an old attempt are mixed in", []edit{
 		{"member/receive.go", "case f.Kind == wire.Result && current:", "case f.Kind == wire.Result:"},
-		{"member/reduce.go", "if s.result.tag != tag {", "if false {"},
+		{"member/reduce.go", "if s.result.membership != tag {", "if false {"},
 	}},
 	{"a corrupt chunk is taken", []edit{
 		{"member/receive.go", "if vector.Checksum(f.Payload) != f.Checksum {", "if false && vector.Checksum(nil) == 0 {"},
@@ -39,7 +39,7 @@ var plantedBugs = []plantedBug{
 		{"member/storage.go", " && vector.Checksum(data) == s.fingerprint.Checksum(chunk)", ""},
 	}},
 	{"linked groups count alike, whatever their weights", []edit{
-		{"member/reduce.go", "s.mean.Add(mean, s.means[group].Weight)", "s.mean.Add(mean, 1)"},
+		{"member/reduce.go", "mean, s.means[group].Weight)", "mean, 1)"},
 	}},
 	{"a dropped hand-in changes the feedback", []edit{
 		{"member/feedback.go", "return counted.GetId() == m.id && counted.GetHandIn() == f.handIn", "return counted != nil"},

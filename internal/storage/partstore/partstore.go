@@ -27,6 +27,12 @@ type entry struct {
 	checksum uint32
 }
 
+// room is rounded up, so that a place that has been freed suits many chunks.
+func (e entry) room() int64 {
+	const unitBytes = 1024
+	return (int64(e.size) + unitBytes - 1) / unitBytes * unitBytes
+}
+
 // A Store holds one step's chunks. It is not safe for concurrent use.
 type Store struct {
 	// Quota, if set, bounds the disk. The store takes a quarter of it at most, so that results still fit.
@@ -38,26 +44,26 @@ type Store struct {
 	entries   map[member.Key]entry
 	spill     quick.File
 	spillEnd  int64
-	freed     map[int32][]int64 // offsets in the spill file, by size
+	freed     map[int64][]int64 // offsets in the spill file, by the room that they have
 	scratch   []byte
 }
 
 // New returns an empty store that spills into dir.
 func New(dir string, budgetBytes int64) *Store {
-	return &Store{dir: dir, roomBytes: budgetBytes, entries: map[member.Key]entry{}, freed: map[int32][]int64{}}
+	return &Store{dir: dir, roomBytes: budgetBytes, entries: map[member.Key]entry{}, freed: map[int64][]int64{}}
 }
 
 // Put keeps a copy of a chunk, in place of any with the same key.
 func (s *Store) Put(key member.Key, data []byte, checksum uint32) error {
 	s.Delete(key)
 	e := entry{size: int32(len(data)), checksum: checksum}
-	switch freed := s.freed[e.size]; {
-	case s.roomBytes >= int64(e.size):
-		e.memory, s.roomBytes = inMemory(data), s.roomBytes-int64(e.size)
+	switch freed := s.freed[e.room()]; {
+	case s.roomBytes >= e.room():
+		e.memory, s.roomBytes = inMemory(data), s.roomBytes-e.room()
 	case len(freed) > 0:
-		e.offset, s.freed[e.size] = freed[0], freed[1:]
+		e.offset, s.freed[e.room()] = freed[0], freed[1:]
 	default:
-		e.offset, s.spillEnd = s.spillEnd, s.spillEnd+int64(e.size)
+		e.offset, s.spillEnd = s.spillEnd, s.spillEnd+e.room()
 	}
 	if e.memory == nil {
 		if err := s.write(data, e.offset); err != nil {
@@ -131,9 +137,9 @@ func (s *Store) Delete(key member.Key) {
 	case !known:
 	case e.memory != nil:
 		e.release()
-		s.roomBytes += int64(e.size)
+		s.roomBytes += e.room()
 	default:
-		s.freed[e.size] = append(s.freed[e.size], e.offset)
+		s.freed[e.room()] = append(s.freed[e.room()], e.offset)
 	}
 	delete(s.entries, key)
 }

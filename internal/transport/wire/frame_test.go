@@ -12,7 +12,7 @@ import (
 )
 
 var example = wire.Frame{
-	Kind: wire.Mean, Plan: 3, Step: 300, Attempt: 4, Group: 5, Chunk: 6, Stage: 7,
+	Kind: wire.Mean, Plan: 3, Step: 300, Attempt: 4, Group: 5, Chunk: 6, Stage: 7, Coding: 8,
 	Name: 0x1122334455667788, Weight: 1.5, Checksum: 0xaabbccdd, Payload: []byte("data"),
 }
 
@@ -20,7 +20,7 @@ func encode(f wire.Frame) []byte { return append(f.AppendHead(nil), f.Payload...
 
 // Peers of different builds share a run, so the encoding must not change by accident.
 func TestTheEncodingIsFixed(t *testing.T) {
-	const want = "02" + "8877665544332211" + "000000000000f83f" + "ddccbbaa" + "03" + "ac02" + "04050607" + "64617461"
+	const want = "02" + "8877665544332211" + "000000000000f83f" + "ddccbbaa" + "03" + "ac02" + "0405060708" + "64617461"
 	if got := hex.EncodeToString(encode(example)); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
