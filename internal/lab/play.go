@@ -34,7 +34,7 @@ func (d *director) playRounds() error {
 			meanwhile.Go(func() { d.order(rig.Order{Verb: rig.Join, Hosts: joining, Invite: d.invite}) })
 		}
 		if step < work.Rounds {
-			meanwhile.Go(func() { d.order(rig.Order{Verb: rig.Prepare, Step: uint64(step + 1)}) })
+			meanwhile.Go(func() { d.order(rig.Order{Verb: rig.PrepareAhead, Step: uint64(step + 1)}) })
 		}
 		stuck := d.awaitEnd()
 		ended := time.Now()
@@ -45,6 +45,7 @@ func (d *director) playRounds() error {
 			return stuck
 		}
 		if !work.NoBarrier { // or else each trainer takes its own pause
+			d.order(rig.Order{Verb: rig.Prepare, Step: uint64(step + 1)})
 			wait.For(d.ctx, scenario.Seconds(work.PauseS)-time.Since(ended))
 		}
 	}

@@ -2,8 +2,10 @@ package rig
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 
 	"github.com/prometheus/procfs"
@@ -16,21 +18,32 @@ type inputs struct {
 	folder  string
 	vectors history.Inputs
 	writers limiter
+	// Without room for two, the next input is written over the last, between the rounds.
+	hasRoomForTwo bool
 
 	mu    sync.Mutex
 	files int
 	free  []string
 }
 
-// inputFolder is in memory, unless the two vectors of each trainer would take over half of that.
-func (r *Rig) inputFolder() string {
+// newInputs keeps two vectors for each trainer in memory, if they take half of it at most. Otherwise it keeps one,
+// and if that takes more too, on the disk.
+func (r *Rig) newInputs() *inputs {
+	room := math.Inf(1)
 	if proc, err := procfs.NewDefaultFS(); err == nil {
-		memory, err := proc.Meminfo()
-		if err == nil && 2*r.Scenario.Work.VectorMB*1e6*float64(r.volunteers()) > float64(*memory.MemTotalBytes/2) {
-			return r.sweeper.Disk
+		if memory, err := proc.Meminfo(); err == nil {
+			room = float64(*memory.MemTotalBytes/2) / (r.Scenario.Work.VectorMB * 1e6 * float64(r.volunteers()))
 		}
 	}
-	return r.sweeper.Memory
+	// The trainers' own work gets few cores, so that it takes little from the swarm that is being timed.
+	all := &inputs{folder: r.sweeper.Memory, vectors: history.InputsOf(r.Scenario), writers: newLimiter(runtime.NumCPU() / 8), hasRoomForTwo: room >= 2}
+	if room < 1 {
+		all.folder = r.sweeper.Disk
+	}
+	if !all.hasRoomForTwo { // then no swarm is being timed meanwhile
+		all.writers = newLimiter(runtime.NumCPU())
+	}
+	return all
 }
 
 // An input is a vector in a file, or on its way there.
@@ -58,7 +71,7 @@ func (all *inputs) begin(step, seed uint64) *input {
 func (all *inputs) write(in *input, poison float32) {
 	defer close(in.written)
 	if err := all.vectors.Write(in.path, in.step, in.seed, poison); err != nil {
-		in.err = fmt.Errorf("write a trainer's input (each peer needs room for two vectors in %s): %w", all.folder, err)
+		in.err = fmt.Errorf("write a trainer's input (is there room in %s?): %w", all.folder, err)
 	}
 }
 
@@ -91,6 +104,9 @@ func (t *trainee) prepare(step uint64) *input {
 	defer t.mu.Unlock()
 	if t.peer.Weight == 0 || t.prepared == nil {
 		return nil
+	}
+	if in := t.prepared[step]; in != nil {
+		return in
 	}
 	for earlier, in := range t.prepared {
 		if earlier+1 < step {

@@ -23,8 +23,10 @@ const (
 	Look
 	// CopyDisks takes the copies from which `disk: old` restarts.
 	CopyDisks
-	// Prepare makes the inputs of Step, and returns when they are ready.
+	// Prepare makes the inputs of Step, and returns when they are ready. PrepareAhead does so only where there is room
+	// for them beside those of the open round.
 	Prepare
+	PrepareAhead
 	// Open has the trainers hand in Step. Some have Flaws.
 	Open
 	// Tally records what was sent during Step, and how busy the machine was.
@@ -69,6 +71,10 @@ func (r *Rig) Obey(ctx context.Context, order Order) (Statuses, error) {
 		return nil, r.copyDisks()
 	case Prepare:
 		return nil, r.prepare(order.Step)
+	case PrepareAhead:
+		if r.inputs.hasRoomForTwo {
+			return nil, r.prepare(order.Step)
+		}
 	case Open:
 		r.meter.reset(order.Step)
 		r.rounds.open(order.Step, order.Flaws)

@@ -76,8 +76,7 @@ func New(config Config) (*Rig, error) {
 	if err != nil {
 		return nil, errors.Join(err, r.sweeper.Close())
 	}
-	// The trainers' own work gets few cores, so that it takes little from the swarm that is being timed.
-	r.inputs = &inputs{folder: r.inputFolder(), vectors: history.InputsOf(r.Scenario), writers: newLimiter(runtime.NumCPU() / 8)}
+	r.inputs = r.newInputs()
 	r.hashers = newLimiter(runtime.NumCPU() / 4)
 	r.meter = &meter{rig: r}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
