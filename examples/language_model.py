@@ -18,10 +18,10 @@ TRAINING = WINDOWS[~HELD_OUT]
 
 
 class Embedding(nn.Module):
-    def __init__(self) -> None:
+    def __init__(self, width: int) -> None:
         super().__init__()
-        self.bytes = nn.Embedding(BYTES, WIDTH)
-        self.places = nn.Parameter(torch.randn(CONTEXT, WIDTH))
+        self.bytes = nn.Embedding(BYTES, width)
+        self.places = nn.Parameter(torch.randn(CONTEXT, width))
 
     def forward(self, text: Tensor) -> Tensor:
         embedded: Tensor = self.bytes(text) + self.places
@@ -29,10 +29,10 @@ class Embedding(nn.Module):
 
 
 class Block(nn.Module):
-    def __init__(self) -> None:
+    def __init__(self, width: int) -> None:
         super().__init__()
         self.layer = nn.TransformerEncoderLayer(
-            WIDTH, HEADS, 4 * WIDTH, dropout=0, activation="gelu", batch_first=True, norm_first=True, bias=False
+            width, HEADS, 4 * width, dropout=0, activation="gelu", batch_first=True, norm_first=True, bias=False
         )
 
     def forward(self, x: Tensor) -> Tensor:
@@ -40,10 +40,10 @@ class Block(nn.Module):
         return y
 
 
-def build(seed: int = 0) -> nn.Sequential:
+def build(seed: int = 0, width: int = WIDTH) -> nn.Sequential:
     torch.manual_seed(seed)
-    head = nn.Sequential(nn.LayerNorm(WIDTH), nn.Linear(WIDTH, BYTES))
-    return nn.Sequential(Embedding(), *(Block() for _ in range(BLOCKS)), head)
+    head = nn.Sequential(nn.LayerNorm(width), nn.Linear(width, BYTES))
+    return nn.Sequential(Embedding(width), *(Block(width) for _ in range(BLOCKS)), head)
 
 
 def optimizer(model: nn.Module) -> torch.optim.Optimizer:

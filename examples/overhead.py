@@ -29,7 +29,7 @@ LINK_MBIT = 2000
 def wide(width: int, blocks: int, *, frozen: bool = False) -> nn.Sequential:
     layers = [nn.TransformerEncoderLayer(width, 8, 4 * width, dropout=0, batch_first=True) for _ in range(blocks)]
     base = nn.Sequential(*layers).requires_grad_(not frozen)
-    return nn.Sequential(lm.Embedding(), nn.Linear(lm.WIDTH, width), base, nn.Linear(width, lm.BYTES))
+    return nn.Sequential(lm.Embedding(lm.WIDTH), nn.Linear(lm.WIDTH, width), base, nn.Linear(width, lm.BYTES))
 
 
 MODELS: dict[str, Callable[[], nn.Module]] = {

@@ -11,7 +11,7 @@ import (
 
 type labExecCommand struct {
 	File    string   `arg:"" help:"The scenario. Its rounds and faults are not played."`
-	Command []string `arg:"" help:"After --: the command. It gets RANK, WORLD_SIZE, MASTER_ADDR, MASTER_PORT, LAB_NAME, LAB_WEIGHT, LAB_PEER_DIR and LAB_OUT."`
+	Command []string `arg:"" help:"After --: the command. It gets RANK, WORLD_SIZE, MASTER_ADDR, MASTER_PORT, LAB_NAME, LAB_ADDRESS, LAB_WEIGHT, LAB_COMPUTE, LAB_UP_MBIT, LAB_PEER_DIR and LAB_OUT."`
 	Out     string   `required:"" type:"path" placeholder:"DIR" help:"Where to write the logs. The command may write there too."`
 	Swarm   bool     `help:"Start the scenario's coordinators and peers first, so that the command can be their trainer."`
 	NoNAT   bool     `name:"no-nat" help:"Make every peer reachable, for a command that cannot run otherwise."`

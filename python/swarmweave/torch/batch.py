@@ -1,7 +1,9 @@
 """Gathers a peer's batches into hand-ins: for a global batch, and for computing while a round is under way."""
 
+import math
 import time
 from collections.abc import Callable
+from concurrent import futures
 
 import torch
 
@@ -36,6 +38,10 @@ class Pace:
         self._span_s = max(0, span_s + (self.target - total_weight) / speed) if speed > 0 else 0
         self.due_at = result_at + self._span_s
 
+    def slack_s(self, upload_s: float) -> float:
+        """How long after a result this peer may hand in, if the next step is like the last."""
+        return math.inf if self._span_s is None else max(0, self._span_s - upload_s)
+
     def forget(self) -> None:
         self._span_s = self.due_at = None
 
@@ -47,12 +53,16 @@ class Gatherer:
         self._replica, self._overlap_until = replica, overlap_until
         self._pace = Pace(target) if target else None
         self._resumed_at = time.monotonic()
+        # Of the last hand-in: when it was, how long its upload should take, and how long an answer took.
+        self._given_at = self._upload_s = self._answer_s = 0.0
         self._clear()
 
     def step(self, weight: float, loss: float | None) -> Receipt | None:
         """Adds the part's gradients. Returns the receipt of the last step that this applied, if it counted the peer."""
         replica, receipt, batch_s = self._replica, None, time.monotonic() - self._resumed_at
         self._add(weight, loss, batch_s)
+        if replica.under_way and self._would_hold_up(batch_s):
+            futures.wait([replica.under_way], timeout=batch_s)
         if replica.under_way and (replica.under_way.done() or self._is_full()):
             receipt = self._conclude(replica.finish)
         if self._compute_s and not replica.under_way and self._is_due(status := replica.peer.status(), batch_s):
@@ -67,11 +77,17 @@ class Gatherer:
     def _is_full(self) -> bool:
         return not self._pace or self._weight >= self._pace.target
 
+    def _would_hold_up(self, batch_s: float) -> bool:
+        """Would the average come during another batch, and the next hand-in be due before that has ended?"""
+        answer_in_s = self._given_at + self._answer_s - time.monotonic()
+        return self._pace is not None and 0 < answer_in_s < batch_s - self._pace.slack_s(self._upload_s)
+
     def _is_due(self, status: Status, batch_s: float) -> bool:
         if not self._pace or self._is_full() or status.step > self._replica.next_step:
             return True
         if self._pace.due_at is None:
-            return status.begun  # to go first would start the deadline for everybody
+            # To go first would start the deadline for those who know when the step is due. In the first, nobody does.
+            return status.begun or (status.step == 1 and self._weight * status.stage_peers >= self._pace.target)
         return time.monotonic() + batch_s + _upload_s(status) > self._pace.due_at
 
     def _conclude(self, decide: Callable[[], Receipt | None]) -> Receipt | None:
@@ -83,6 +99,7 @@ class Gatherer:
         if self._pace and receipt and in_step:
             total = sum(member.weight for member in receipt.members)
             self._pace.follow(self._replica.part.figures, total, self._replica.answered_at)
+            self._answer_s = self._replica.answered_at - self._given_at
         elif self._pace:
             self._pace.forget()
         return receipt
@@ -106,8 +123,9 @@ class Gatherer:
         part, weight, loss = self._replica.part, self._weight, mean_loss(self._losses)
         for name, parameter in part.parameters().items():
             parameter.grad = self._sums[name].div_(weight).to(parameter.dtype) if name in self._sums else None
+        self._given_at, self._upload_s = time.monotonic(), _upload_s(status)
         if self._pace:
-            part.figures = self._pace.figures(self._compute_s, _upload_s(status))
+            part.figures = self._pace.figures(self._compute_s, self._upload_s)
         self._clear()
         return weight, loss
 

@@ -1,0 +1,131 @@
+"""One peer of run.py's race: the same training loop around Swarmweave's optimizer or hivemind's.
+
+Gradients are real. A batch is then held to the time that the scenario's `compute` gives it, so that this machine's
+processors do not matter.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import time
+from pathlib import Path
+
+import torch
+
+import language_model as lm
+import swarmweave
+import swarmweave.torch
+
+WIDTH, BATCH, FASTEST_BATCH_S = 160, 2, 0.1
+# The swarm computes this in 4.3 s, and the slowest uplinks need 4.4 s for a gradient.
+GLOBAL_BATCH = 320
+
+
+def adamw(parameters, overlap):
+    """The best of a few settings in one process. An old gradient acts as momentum, so overlap wants no more of it."""
+    return torch.optim.AdamW(parameters, lr=1e-3 if overlap else 3e-3, betas=(0.0 if overlap else 0.9, 0.95))
+
+
+def publish(path, write):
+    """Makes a file appear whole."""
+    write(hidden := path.with_name(f".{path.name}"))
+    hidden.rename(path)
+
+
+class Swarmweave:
+    def __init__(self, model, flags):
+        peer = swarmweave.Peer.attach(os.environ["LAB_PEER_DIR"])
+        self.optimizer = swarmweave.torch.Optimizer(
+            peer,
+            model,
+            adamw(model.parameters(), flags.overlap),
+            weight=BATCH,
+            global_batch=GLOBAL_BATCH,
+            overlap_until=10**9 if flags.overlap else 0,
+        )
+
+    def step(self):
+        """Returns each member's samples, if a step has ended."""
+        receipt = self.optimizer.step()
+        return receipt and {member.name: member.weight for member in receipt.members}
+
+
+class Hivemind:
+    """It is told each peer's true uplink and the group's size, and does not average the weights as well."""
+
+    def __init__(self, model, flags):
+        torch.jit.script = lambda function: function  # or it cannot be imported under torch 2.16
+        import hivemind
+
+        first, listen = flags.out / "dht", [f"/ip4/{os.environ['LAB_ADDRESS']}/tcp/0"]
+        while flags.rank > 0 and not first.exists():
+            time.sleep(0.1)
+        dht = hivemind.DHT(first.read_text().split() if flags.rank > 0 else None, host_maddrs=listen, start=True)
+        if flags.rank == 0:
+            publish(first, lambda path: path.write_text(" ".join(map(str, dht.get_visible_maddrs()))))
+        group = {"bandwidth": float(os.environ["LAB_UP_MBIT"]), "target_group_size": flags.peers}
+        self.optimizer = hivemind.Optimizer(
+            dht=dht,
+            run_id="race",
+            params=list(model.parameters()),
+            optimizer=lambda parameters: adamw(parameters, flags.overlap),
+            batch_size_per_step=BATCH,
+            target_batch_size=GLOBAL_BATCH,
+            delay_grad_averaging=flags.overlap,
+            matchmaking_time=flags.matchmaking_s,
+            next_chunk_timeout=30,
+            average_state_every=10**9,
+            averager_opts=group,
+            grad_averager_factory=lambda **given: hivemind.optim.grad_averager.GradientAverager(**given, **group),
+            tracker_opts={"default_refresh_period": 0.5, "max_refresh_period": 1},
+            verbose=True,
+        )
+
+    def step(self):
+        """It does not say whose samples have counted."""
+        self.optimizer.step()
+
+
+def wait_for_the_others(flags):
+    (flags.out / f"ready-{flags.rank}").touch()
+    while len(list(flags.out.glob("ready-*"))) < flags.peers:
+        time.sleep(0.01)
+
+
+def train(model, system, flags, record):
+    """Trains until it is killed, and records every batch. The first peer saves each new model, for run.py to judge."""
+    batch_s, began = FASTEST_BATCH_S / float(os.environ["LAB_COMPUTE"]), time.monotonic()
+    watched = model[-1][-1].bias
+    for number in itertools.count():
+        due, before = time.monotonic() + batch_s, watched.detach().clone()
+        inputs, labels = lm.batch(BATCH, flags.seed, flags.rank, number)
+        model.zero_grad()
+        lm.loss(model(inputs), labels).backward()
+        time.sleep(max(0, due - time.monotonic()))
+        counted = system.step()
+        at_s, stepped = time.monotonic() - began, not torch.equal(watched, before)
+        print(json.dumps({"at_s": at_s, "batch_s": batch_s, "stepped": stepped, "counted": counted}), file=record)
+        if stepped and flags.rank == 0:
+            publish(flags.out / f"{at_s:07.2f}.pt", lambda path: torch.save(model.state_dict(), path))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("system", choices=["swarmweave", "hivemind"])
+    parser.add_argument("--overlap", action="store_true")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--matchmaking-s", type=float, default=3)
+    parser.set_defaults(
+        out=Path(os.environ["LAB_OUT"]), rank=int(os.environ["RANK"]), peers=int(os.environ["WORLD_SIZE"])
+    )
+    flags = parser.parse_args()
+    model = lm.build(flags.seed, WIDTH)
+    system = {"swarmweave": Swarmweave, "hivemind": Hivemind}[flags.system](model, flags)
+    wait_for_the_others(flags)
+    with (flags.out / f"{os.environ['LAB_NAME']}.batches").open("w", buffering=1) as record:
+        train(model, system, flags, record)
+
+
+if __name__ == "__main__":
+    main()
