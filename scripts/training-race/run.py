@@ -30,7 +30,7 @@ WAYS = {
     "hivemind": {"color": "#d98c3f"},
     "hivemind --overlap": {"color": "#d98c3f", "linestyle": "--"},
 }
-GOAL, WARM_UP_STEPS, PATIENCE_S = 2.8, 3, 420
+WARM_UP_STEPS, PATIENCE_S = 3, 600
 
 
 @contextlib.contextmanager
@@ -46,13 +46,13 @@ def racing(way, seed, folder):
                 lab.terminate()
 
 
-def race(way, seed, folder):
+def race(way, seed, goal, folder):
     """Returns the validation loss by the second, of each model up to the first that reaches the goal."""
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     model, curve, give_up_at = lm.build(seed, trainer.WIDTH), [], time.monotonic() + PATIENCE_S
     with racing(way, seed, folder) as lab:
-        while time.monotonic() < give_up_at and not (curve and curve[-1][1] <= GOAL):
+        while time.monotonic() < give_up_at and not (curve and curve[-1][1] <= goal):
             if lab.poll() is not None:
                 sys.exit(f"the lab has ended: see {folder}/lab.log")
             if not (path := min(folder.glob("[0-9]*.pt"), default=None)):
@@ -82,13 +82,13 @@ def use_of_compute(folder):
     }
 
 
-def plot(runs, path):
+def plot(runs, goal, path):
     figure, axes = plt.subplots(figsize=(7, 4), layout="tight")
     for way, style in WAYS.items():
         for number, run in enumerate(run for run in runs if run["way"] == way):
             axes.plot(*zip(*run["curve"], strict=True), **style, linewidth=1, label=None if number else way)
-    axes.axhline(GOAL, color="grey", linewidth=0.5)
-    axes.set(xlabel="seconds", ylabel="validation loss", xlim=0, ylim=(GOAL - 0.1, 4.5), title=SCENARIO.stem)
+    axes.axhline(goal, color="grey", linewidth=0.5)
+    axes.set(xlabel="seconds", ylabel="validation loss", xlim=0, ylim=(goal - 0.1, 4.5), title=SCENARIO.stem)
     axes.legend()
     figure.savefig(path, metadata={"Date": None})
 
@@ -109,18 +109,19 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("ways", nargs="*", default=WAYS, help="trainer.py's arguments (default: four ways, in turn)")
     parser.add_argument("--seeds", nargs="*", type=int, default=[1, 2, 3], help="none: only draw the plot")
+    parser.add_argument("--goal", type=float, default=2.9, help="the validation loss")
     parser.add_argument("--out", type=Path, default=Path("out/training-race"))
     flags = parser.parse_args()
     results = flags.out / "runs.jsonl"
     for seed in flags.seeds:
         for way in flags.ways:
             folder = flags.out.resolve() / f"{way.replace(' --', '-')}-{seed}"
-            run = {"way": way, "seed": seed, "curve": race(way, seed, folder), **use_of_compute(folder)}
+            run = {"way": way, "seed": seed, "curve": race(way, seed, flags.goal, folder), **use_of_compute(folder)}
             with results.open("a") as file:
                 print(json.dumps(run), file=file)
     runs = list(map(json.loads, results.read_text().splitlines()))
     summarise(runs)
-    plot(runs, flags.out / "race.svg")
+    plot(runs, flags.goal, flags.out / "race.svg")
 
 
 if __name__ == "__main__":

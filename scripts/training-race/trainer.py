@@ -64,7 +64,8 @@ class Hivemind:
         dht = hivemind.DHT(first.read_text().split() if flags.rank > 0 else None, host_maddrs=listen, start=True)
         if flags.rank == 0:
             publish(first, lambda path: path.write_text(" ".join(map(str, dht.get_visible_maddrs()))))
-        group = {"bandwidth": float(os.environ["LAB_UP_MBIT"]), "target_group_size": flags.peers}
+        up_mbit = float(os.environ["LAB_UP_MBIT"])
+        group = {"bandwidth": up_mbit if up_mbit >= flags.owner_mbit else 0, "target_group_size": flags.peers}
         self.optimizer = hivemind.Optimizer(
             dht=dht,
             run_id="race",
@@ -115,7 +116,8 @@ def main():
     parser.add_argument("system", choices=["swarmweave", "hivemind"])
     parser.add_argument("--overlap", action="store_true")
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--matchmaking-s", type=float, default=3)
+    parser.add_argument("--matchmaking-s", type=float, default=3, help="hivemind's")
+    parser.add_argument("--owner-mbit", type=float, default=0, help="hivemind: slower uplinks aggregate nothing")
     parser.set_defaults(
         out=Path(os.environ["LAB_OUT"]), rank=int(os.environ["RANK"]), peers=int(os.environ["WORLD_SIZE"])
     )

@@ -61,8 +61,8 @@ class Gatherer:
         """Adds the part's gradients. Returns the receipt of the last step that this applied, if it counted the peer."""
         replica, receipt, batch_s = self._replica, None, time.monotonic() - self._resumed_at
         self._add(weight, loss, batch_s)
-        if replica.under_way and self._would_hold_up(batch_s):
-            futures.wait([replica.under_way], timeout=batch_s)
+        if replica.under_way:
+            futures.wait([replica.under_way], timeout=self._patience_s(batch_s))
         if replica.under_way and (replica.under_way.done() or self._is_full()):
             receipt = self._conclude(replica.finish)
         if self._compute_s and not replica.under_way and self._is_due(status := replica.peer.status(), batch_s):
@@ -77,10 +77,12 @@ class Gatherer:
     def _is_full(self) -> bool:
         return not self._pace or self._weight >= self._pace.target
 
-    def _would_hold_up(self, batch_s: float) -> bool:
-        """Would the average come during another batch, and the next hand-in be due before that has ended?"""
-        answer_in_s = self._given_at + self._answer_s - time.monotonic()
-        return self._pace is not None and 0 < answer_in_s < batch_s - self._pace.slack_s(self._upload_s)
+    def _patience_s(self, batch_s: float) -> float:
+        """How long to wait for the average, since another batch would make the next hand-in late for everybody."""
+        expected_in_s = self._given_at + self._answer_s - time.monotonic()
+        if not self._pace or expected_in_s + self._pace.slack_s(self._upload_s) >= batch_s:
+            return 0
+        return max(0, expected_in_s + batch_s)  # a round that is later than this may be long
 
     def _is_due(self, status: Status, batch_s: float) -> bool:
         if not self._pace or self._is_full() or status.step > self._replica.next_step:
@@ -125,7 +127,8 @@ class Gatherer:
             parameter.grad = self._sums[name].div_(weight).to(parameter.dtype) if name in self._sums else None
         self._given_at, self._upload_s = time.monotonic(), _upload_s(status)
         if self._pace:
-            part.figures = self._pace.figures(self._compute_s, self._upload_s)
+            overlaps = self._replica.next_step < self._overlap_until  # then an upload takes no time from computing
+            part.figures = self._pace.figures(self._compute_s, 0 if overlaps else self._upload_s)
         self._clear()
         return weight, loss
 
