@@ -21,10 +21,11 @@ import (
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// flood writes far more to a pipe than it holds, or as much as it takes.
-func flood(t *testing.T, pipe *os.File) {
-	testkit.Check(t, pipe.SetWriteDeadline(time.Now().Add(time.Second)))
-	_, _ = pipe.WriteString(strings.Repeat(strings.Repeat(".", 1023)+"\n", 4096)) // it may time out
+// flood writes far more to a pipe than it holds, unless that takes too long.
+func flood(t *testing.T, pipe *os.File, within time.Duration) error {
+	testkit.Check(t, pipe.SetWriteDeadline(time.Now().Add(within)))
+	_, err := pipe.WriteString(strings.Repeat(strings.Repeat(".", 1023)+"\n", 4096))
+	return err
 }
 
 // unread starts a process whose log is a full pipe.
@@ -32,7 +33,7 @@ func unread(t *testing.T) (log *os.File, start func(*exec.Cmd) error) {
 	log, full, err := os.Pipe()
 	testkit.Check(t, err)
 	t.Cleanup(func() { log.Close() })
-	flood(t, full)
+	_ = flood(t, full, time.Second) // nobody reads, so it times out
 	return log, func(cmd *exec.Cmd) error {
 		defer full.Close()
 		cmd.Stderr = full
@@ -49,7 +50,7 @@ func TestALogThatNobodyReadsHoldsNothingUp(t *testing.T) {
 	// Months of lines, between the worker and its supervisor.
 	worker := testkit.Must(supervisor.WorkerOf(s.coordinator.Process.Pid))
 	between := testkit.Must(os.OpenFile(fmt.Sprintf("/proc/%d/fd/2", worker), os.O_WRONLY, 0))
-	flood(t, between)
+	testkit.Check(t, flood(t, between, testkit.Patience))
 	between.Close()
 
 	_, start = unread(t)
