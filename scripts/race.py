@@ -57,7 +57,7 @@ class BarePeer(Swarmweave):
         tensors, reply = vectors.named(self.tensors), {}
         with self.peer.packed(tensors, WEIGHT) as hand_in:
             yield lambda: reply.update(self.peer.client.call("average", step=step, **hand_in))
-        vectors.read(reply["result"], tensors)
+        self.peer.unpack(reply["result"], tensors)
 
 
 class Gloo:

@@ -144,6 +144,8 @@ type Status struct {
 	Reachable bool    `json:"reachable"`
 	UpMbit    float64 `json:"up_mbit"`
 	DownMbit  float64 `json:"down_mbit"`
+	// Alignment divides the place in the vector at which each tensor begins. It is 1 unless the run has a target.
+	Alignment int `json:"alignment"`
 	// Connected says that the peer has heard a conductor lately.
 	Connected bool `json:"connected"`
 	// Begun says that some peer has handed in for Step, so that its deadline runs.

@@ -57,6 +57,15 @@ func (l Layout) Coded(codec Codec) Layout {
 // Plain lays out the same chunks as a trainer has them.
 func (l Layout) Plain() Layout { return Layout{Values: l.Values, ChunkValues: l.ChunkValues} }
 
+// Alignment divides the places at which a trainer's tensors begin. The values of a quantized block share their
+// noise, so a small tensor must not share one with a large neighbour.
+func (l Layout) Alignment() int {
+	if l.Bits == 0 {
+		return 1
+	}
+	return quantize.BlockValues
+}
+
 // Chunks is the number of chunks. Only the last may be short.
 func (l Layout) Chunks() int { return (l.Values + l.ChunkValues - 1) / l.ChunkValues }
 

@@ -31,6 +31,7 @@ class Status(Message):
     up_mbit: float
     down_mbit: float
     codec: str
+    alignment: int
     begun: bool
     handed_in: bool
     paused: bool

@@ -1,6 +1,7 @@
 """A trainer's handle on its peer."""
 
 import contextlib
+import functools
 import math
 import os
 import threading
@@ -185,11 +186,19 @@ class Peer:
             yield {}
             return
         self._values = self._values or self.placed().values
-        vector = self._spare_inputs.pop() if self._spare_inputs else vectors.Input(self._values)
+        vector = self._spare_inputs.pop() if self._spare_inputs else vectors.Input(self._values, self._alignment)
         vector.fill(tensors)
         loss = loss if loss is not None and abs(loss) < LARGEST_LOSS else None  # nor a NaN
         yield {"input": vector.path, "weight": float(weight), "loss": loss}
         self._spare_inputs.append(vector)  # not after an error, when the peer may still be reading it
+
+    def unpack(self, result: str, into: vectors.Named) -> None:
+        """Copies the file of a result into tensors like those that were packed."""
+        vectors.read(result, into, self._alignment)
+
+    @functools.cached_property
+    def _alignment(self) -> int:
+        return self.placed().alignment
 
     def _prepare(
         self, tensors: Tensors, weight: float, out: Tensors | None, step: int
@@ -210,7 +219,7 @@ class Peer:
             self._next_step = step or self._next_step or status.step
             with holding:
                 reply, counted = self._decide(hand_in)
-            vectors.read(reply["result"], into)
+            self.unpack(reply["result"], into)
             self._next_step += 1
             return Average(result, Receipt.parse(reply["receipt"]), counted)
 

@@ -56,31 +56,41 @@ def memory_file() -> tuple[IO[bytes], str]:
 class Input:
     """A vector to hand in. Filling one again is much quicker than making another."""
 
-    def __init__(self, values: int) -> None:
+    def __init__(self, values: int, alignment: int = 1) -> None:
         file, self.path = memory_file()
         weakref.finalize(self, file.close)
         file.truncate(4 * values)
         self._vector = np.frombuffer(mmap.mmap(file.fileno(), 4 * values), "<f4")
+        self._alignment = alignment
 
     def fill(self, tensors: Named) -> None:
-        """Lays the tensors end to end, and pads them with zeros."""
-        for tensor, place in _places(tensors, self._vector):
-            _copy(tensor, to=place)
-        self._vector[sum(math.prod(tensor.shape) for tensor in tensors.values()) :] = 0
+        """Lays the tensors in order, each from a multiple of the alignment, with zeros between and after them."""
+        filled = 0
+        for tensor, span in _spans(tensors, self._alignment):
+            self._vector[filled : span.start] = 0
+            _copy(tensor, to=_like(tensor, self._vector[span]))
+            filled = span.stop
+        self._vector[filled:] = 0
 
 
-def read(path: str, into: Named) -> None:
+def read(path: str, into: Named, alignment: int = 1) -> None:
     """Copies a result into the tensors, rounded to their types."""
-    for tensor, place in _places(into, np.memmap(path, "<f4", mode="c")):  # torch wants an array that it could write
-        _copy(place, to=tensor)
+    vector = np.memmap(path, "<f4", mode="c")  # torch wants an array that it could write
+    for tensor, span in _spans(into, alignment):
+        _copy(_like(tensor, vector[span]), to=tensor)
 
 
-def _places(tensors: Named, vector: Any) -> Iterator[tuple[Any, Any]]:
+def _spans(tensors: Named, alignment: int) -> Iterator[tuple[Any, slice]]:
     end = 0
     for tensor in tensors.values():
-        start, end = end, end + math.prod(tensor.shape)
-        place = vector[start:end].reshape(tensor.shape)
-        yield tensor, sys.modules["torch"].from_numpy(place) if _is_torch(tensor) else place
+        start = end + -end % alignment
+        end = start + math.prod(tensor.shape)
+        yield tensor, slice(start, end)
+
+
+def _like(tensor: Any, values: Any) -> Any:
+    shaped = values.reshape(tensor.shape)
+    return sys.modules["torch"].from_numpy(shaped) if _is_torch(tensor) else shaped
 
 
 def _copy(source: Any, to: Any) -> None:

@@ -24,6 +24,18 @@ def test_tensors_of_any_layout_and_type_make_one_padded_vector_and_come_back():
         assert (copies[name].dtype, copies[name].tolist()) == (tensor.dtype, tensor.tolist())
 
 
+def test_aligned_tensors_have_zeros_between_them():
+    tensors = {"a": np.ones(1), "b": torch.full((2, 2), 2.0), "c": np.full(1, 3.0)}
+    vector = vectors.Input(10, alignment=4)
+    vector.fill({"earlier": np.ones(10)})
+    vector.fill(tensors)
+    assert np.fromfile(vector.path, "<f4").tolist() == [1, 0, 0, 0, 2, 2, 2, 2, 3, 0]
+
+    copies = vectors.empty_like(tensors)
+    vectors.read(vector.path, copies, alignment=4)
+    assert [copy.tolist() for copy in copies.values()] == [tensor.tolist() for tensor in tensors.values()]
+
+
 @pytest.mark.parametrize("wrong", [np.arange(3), torch.arange(3), None, 1.0])
 def test_what_is_no_float_tensor_is_refused_by_name(wrong):
     with pytest.raises(TypeError, match="bias is of"):

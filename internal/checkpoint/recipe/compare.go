@@ -77,8 +77,8 @@ func compareLayouts(theirs, first *pb.Recipe_Stage) []string {
 			return []string{fmt.Sprintf("it has the tensors in another order, with %.120q before %.120q", have[i].Name, want[i].Name)}
 		}
 	}
-	if count(theirs) != count(first) {
-		return []string{fmt.Sprintf("its vector has %.0f values in place of %.0f", count(theirs), count(first))}
+	if count(theirs, 1) != count(first, 1) {
+		return []string{fmt.Sprintf("its vector has %.0f values in place of %.0f", count(theirs, 1), count(first, 1))}
 	}
 	return nil
 }

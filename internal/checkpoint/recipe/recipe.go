@@ -5,12 +5,14 @@ package recipe
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // Of returns a stage's part of a recipe, or nil.
@@ -63,7 +65,7 @@ func Complete(run *pb.Settings, recipe *pb.Recipe) *pb.Settings {
 	run = proto.CloneOf(run)
 	var lengths []uint64
 	for stage := range run.Stages {
-		lengths = append(lengths, uint64(count(Of(recipe, stage))))
+		lengths = append(lengths, uint64(count(Of(recipe, stage), alignment(run))))
 	}
 	// Without microbatches a trainer may hand in before it knows its next stage, so all are padded to one length.
 	if run.Values = slices.Max(lengths); run.Pipeline.GetMicrobatches() > 0 {
@@ -74,7 +76,7 @@ func Complete(run *pb.Settings, recipe *pb.Recipe) *pb.Settings {
 
 // fit says why a recipe cannot be the first of its stage, or is nil.
 func fit(stage *pb.Recipe_Stage, run *pb.Settings) error {
-	switch values := count(stage); {
+	switch values := count(stage, alignment(run)); {
 	case stage.Stage >= run.Stages:
 		return fmt.Errorf("%s has a model for stage %d, but the run's last stage is %d", stage.Author, stage.Stage, run.Stages-1)
 	case stage.Ring && (stage.Stage > 0 || run.Stages == 1 || run.Pipeline.GetMicrobatches() == 0 || run.Values > 0):
@@ -114,15 +116,20 @@ func fitWeights(stage *pb.Recipe_Stage, file *pb.WeightsFile) error {
 	return nil
 }
 
-// count is a float so that no shape can overflow it.
-func count(stage *pb.Recipe_Stage) float64 {
-	values := float64(stage.ExtraValues)
+func alignment(run *pb.Settings) int { return allreduce.LayoutOf(run, vector.ChunkValues).Alignment() }
+
+// count is the length of a stage's vector. It is a float so that no shape can overflow it.
+func count(stage *pb.Recipe_Stage, alignment int) (values float64) {
+	aligned := func() float64 { return math.Ceil(values/float64(alignment)) * float64(alignment) }
 	for _, tensor := range trained(stage) {
 		size := 1.0
 		for _, length := range tensor.Shape {
 			size = min(size*float64(length), 1<<64)
 		}
-		values += size
+		values = aligned() + size
+	}
+	if stage.ExtraValues > 0 {
+		values = aligned() + float64(stage.ExtraValues)
 	}
 	return values
 }

@@ -111,3 +111,16 @@ func TestAPipelinesRecipeDecidesItsShape(t *testing.T) {
 		t.Error("a ring was accepted, but would never be wired")
 	}
 }
+
+func TestWithATargetEachTensorBeginsABlock(t *testing.T) {
+	stage := &pb.Recipe_Stage{Tensors: []*pb.Tensor{{Shape: []uint64{3}}, {Shape: []uint64{5}, Frozen: true}, {Shape: []uint64{130}}}}
+	length := func(targetMs uint32) uint64 {
+		return recipe.Complete(&pb.Settings{Stages: 1, TargetMs: targetMs}, &pb.Recipe{Stages: []*pb.Recipe_Stage{stage}}).Values
+	}
+	if plain, aligned := length(0), length(5000); plain != 133 || aligned != 128+130 {
+		t.Errorf("the vector has %d values, and %d with a target", plain, aligned)
+	}
+	if stage.ExtraValues = 7; length(5000) != 3*128+7 {
+		t.Errorf("with extra values it has %d", length(5000))
+	}
+}

@@ -191,7 +191,7 @@ class Replica:
             log.warning("step %d: %s", receipt.step, receipt.aborted)
         if not receipt.aborted:
             self._check_dials()
-            usage.read_average(reply["result"], self.part)
+            usage.read_average(self.peer, reply["result"], self.part)
             self._saver.before_update()
             self.state = None
             self.part.update(receipt.learning_rate_factor, receipt.norm)
