@@ -68,8 +68,8 @@ class Run:
     receipts: list[swarmweave.Receipt]
 
 
-def run(steps: int, faults: bool = False, codec: str | None = None, seed: int = 0) -> Run:
-    with swarmweave.LocalSwarm(coordinators=3, codec=codec) as swarm, Volunteers(swarm) as volunteers:
+def run(steps: int, faults: bool = False, target: str | None = None, seed: int = 0) -> Run:
+    with swarmweave.LocalSwarm(coordinators=3, target=target) as swarm, Volunteers(swarm) as volunteers:
 
         def start(names: list[str]) -> None:
             for name in names:
@@ -97,7 +97,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--steps", type=int, default=120)
     parser.add_argument("--faults", action="store_true", help="kill two volunteers and a coordinator; one joins late")
-    parser.add_argument("--codec", choices=["float32", "bfloat16", "int8"])
+    parser.add_argument("--target", help="a time for a round, such as 1s, in which peers send as finely as they can")
     parser.add_argument("--seed", type=int, default=0)
     flags = parser.parse_args()
     print(f"Starting 3 coordinators and {len(VOLUNTEERS)} peers on this machine.", flush=True)

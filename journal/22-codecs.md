@@ -1,5 +1,7 @@
 # Codecs
 
+*These were [replaced by targets](73-the-coder.md#one-design), and are no longer in the product.*
+
 **The problem.** Every contributor uploads its whole vector, so `volunteers-16` cannot go below 40 s without loss, and
 we were at 44. Only fewer bytes help. But all members must still get the same bytes, whoever owned which slice.
 

@@ -139,7 +139,6 @@ type Status struct {
 	// Step is the next step that the stage will decide.
 	Step      uint64  `json:"step"`
 	Values    uint64  `json:"values"`
-	Codec     string  `json:"codec"`
 	Share     float64 `json:"share"`
 	Reachable bool    `json:"reachable"`
 	UpMbit    float64 `json:"up_mbit"`

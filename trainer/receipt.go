@@ -8,8 +8,6 @@ type Receipt struct {
 	Attempt int    `json:"attempt"`
 	Epoch   uint64 `json:"epoch"`
 	Values  uint64 `json:"values"`
-	// Codec is how the values travelled: float32, bfloat16 or int8. Digest and the hand-ins name the coded vectors.
-	Codec string `json:"codec"`
 	// ResultBits is the result's bits a value in a run with a target, and 0 in any other.
 	ResultBits int `json:"result_bits,omitempty"`
 	// Members are in the order in which they were summed.

@@ -12,7 +12,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 type initCommand struct {
@@ -28,7 +27,6 @@ type initCommand struct {
 	Deadline     *time.Duration `help:"How long a round waits for a straggler, from its first hand-in. The default is: 2m, or twice the target if that is longer."`
 	Target       time.Duration  `help:"How long a round should take. Each peer then sends as finely as its link allows, from 1 bit a value up. The default is: lose nothing."`
 	Slices       string         `default:"weighted" enum:"weighted,equal" help:"Whether slices follow throughput (weighted) or not (equal)."`
-	Codec        vector.Codec   `default:"float32" help:"How values travel: float32, which loses nothing, bfloat16 in half the time, or int8 in about a quarter."`
 
 	MaxWeight float64 `group:"Bounds" help:"The largest weight that a member may give its vector. The default leaves out only what is absurd beside the stage's."`
 	MaxNorm   float64 `group:"Bounds" help:"The largest Euclidean norm that a member's vector, and so an average, may have. The default leaves out only what is absurd beside the stage's."`
@@ -46,7 +44,6 @@ func (c *initCommand) Run() error {
 	settings := &pb.Settings{
 		Name: c.Name, Coordinators: c.Coordinators, Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
 		DeadlineMs: inMilliseconds(*deadline), TargetMs: inMilliseconds(c.Target), EqualSlices: c.Slices == "equal",
-		Codec:  pb.Codec(c.Codec),
 		Bounds: &pb.Bounds{Weight: c.MaxWeight, Norm: c.MaxNorm},
 		Pipeline: &pb.Pipeline{
 			Microbatches: c.Microbatches, ActivationBytes: c.ActivationBytes,

@@ -8,21 +8,19 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/lab/planning"
-	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
 
 type planCommand struct {
-	File     string           `arg:"" optional:"" help:"The scenario whose starting peers to place. Without one, give --links and --values."`
-	Links    []string         `placeholder:"4x10/100" help:"Kinds of peer, as COUNTxUP/DOWN or COUNTxBOTH in Mbit/s."`
-	Values   float64          `help:"The length of a stage's vector, such as 125e6, instead of the scenario's."`
-	Stages   *int             `help:"The number of stages, instead of the scenario's."`
-	Codec    *reference.Codec `help:"float32, bfloat16 or int8, instead of the scenario's."`
-	Target   time.Duration    `help:"Say which codec, or which least link speed, would bring a step to this time."`
-	JSON     bool             `help:"Print the plan as JSON."`
-	Previous string           `placeholder:"PLAN.json" help:"Replan from this plan, moving as few peers as pays."`
-	Without  []string         `placeholder:"PEER" help:"Peers that have left."`
-	Seed     *uint64          `help:"Seed of the search, instead of the scenario's."`
+	File     string        `arg:"" optional:"" help:"The scenario whose starting peers to place. Without one, give --links and --values."`
+	Links    []string      `placeholder:"4x10/100" help:"Kinds of peer, as COUNTxUP/DOWN or COUNTxBOTH in Mbit/s."`
+	Values   float64       `help:"The length of a stage's vector, such as 125e6, instead of the scenario's."`
+	Stages   *int          `help:"The number of stages, instead of the scenario's."`
+	Target   time.Duration `help:"Say which least link speed would bring a step to this time."`
+	JSON     bool          `help:"Print the plan as JSON."`
+	Previous string        `placeholder:"PLAN.json" help:"Replan from this plan, moving as few peers as pays."`
+	Without  []string      `placeholder:"PEER" help:"Peers that have left."`
+	Seed     *uint64       `help:"Seed of the search, instead of the scenario's."`
 }
 
 func (c *planCommand) Run() error {
@@ -70,7 +68,6 @@ func (c *planCommand) scenario() (s *scenario.Scenario, err error) {
 		s.Work.VectorMB = 4 * c.Values / 1e6
 	}
 	override(&s.Work.Stages, c.Stages)
-	override(&s.Work.Codec, c.Codec)
 	override(&s.Seed, c.Seed)
 	return s, s.Validate()
 }

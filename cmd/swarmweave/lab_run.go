@@ -5,7 +5,6 @@ import (
 	"os"
 
 	"github.com/commonweal/swarmweave/internal/lab"
-	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/internal/lab/span"
 	"github.com/commonweal/swarmweave/internal/lab/sweep"
@@ -20,14 +19,13 @@ type labRunCommand struct {
 	Placement    string `group:"For comparison" enum:"planned,random" default:"planned" help:"planned, or random to place the peers by chance."`
 	Microbatches string `group:"For comparison" enum:"weighted,equal" default:"weighted" help:"weighted, or equal to give all peers of a stage as many."`
 
-	Seed        *uint64          `group:"Instead of the scenario's" help:"The seed."`
-	MTU         *int             `group:"Instead of the scenario's" help:"The largest packet, in bytes."`
-	LossPercent *float64         `group:"Instead of the scenario's" help:"The loss on every path, each way."`
-	Codec       *reference.Codec `group:"Instead of the scenario's" help:"The codec: float32, bfloat16 or int8."`
-	TargetS     *float64         `group:"Instead of the scenario's" name:"target-s" help:"How long a round should take, in seconds. 0: lose nothing."`
-	Churn       *float64         `group:"Instead of the scenario's" placeholder:"PERCENT" help:"How many peers in a hundred die each minute."`
-	NoBarrier   *bool            `group:"Instead of the scenario's" help:"Each trainer hands in pause_s after its own result, without waiting for the others."`
-	Rounds      *int             `group:"Instead of the scenario's" help:"The number of rounds. Later faults and joins are left out."`
+	Seed        *uint64  `group:"Instead of the scenario's" help:"The seed."`
+	MTU         *int     `group:"Instead of the scenario's" help:"The largest packet, in bytes."`
+	LossPercent *float64 `group:"Instead of the scenario's" help:"The loss on every path, each way."`
+	TargetS     *float64 `group:"Instead of the scenario's" name:"target-s" help:"How long a round should take, in seconds. 0: lose nothing."`
+	Churn       *float64 `group:"Instead of the scenario's" placeholder:"PERCENT" help:"How many peers in a hundred die each minute."`
+	NoBarrier   *bool    `group:"Instead of the scenario's" help:"Each trainer hands in pause_s after its own result, without waiting for the others."`
+	Rounds      *int     `group:"Instead of the scenario's" help:"The number of rounds. Later faults and joins are left out."`
 
 	Hosts     []string `group:"On several machines" help:"The machines. Start the same command on each; the first writes the report."`
 	HostIndex int      `group:"On several machines" help:"This machine's place in --hosts, from 0."`
@@ -42,7 +40,6 @@ func (c labRunCommand) Run(ctx context.Context) error {
 	override(&s.Seed, c.Seed)
 	override(&s.Network.MTU, c.MTU)
 	override(&s.Network.LossPercent, c.LossPercent)
-	override(&s.Work.Codec, c.Codec)
 	override(&s.Work.TargetS, c.TargetS)
 	override(&s.Churn.PercentPerMinute, c.Churn)
 	override(&s.Work.NoBarrier, c.NoBarrier)

@@ -5,21 +5,19 @@ import (
 	"fmt"
 
 	"github.com/commonweal/swarmweave/internal/lab"
-	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/internal/lab/soak"
 )
 
 type labSoakCommand struct {
-	Minutes   float64         `default:"30" help:"How long to go on."`
-	Peers     int             `default:"64" help:"How many peers to start with."`
-	Seed      uint64          `default:"1" help:"Fixes the faults."`
-	StateMB   float64         `default:"6" name:"state-mb" help:"The size of the state that a peer must have to contribute. 0: none."`
-	Stages    int             `default:"1" help:"With more than one, every round is a whole step of a pipeline."`
-	Codec     reference.Codec `default:"float32" help:"The codec: float32, bfloat16 or int8."`
-	Rough     bool            `help:"Give the peers rough lines, and add competing flows and reroutes to the faults."`
-	Attrition bool            `help:"Instead of every kind of fault, have 5 to 30% of the peers die in each of longer rounds. Six seeds in a row cover its kinds of swarm."`
-	Out       string          `default:"out/soak" placeholder:"DIR" help:"Where to write the scenario, the history, the logs and the report."`
+	Minutes   float64 `default:"30" help:"How long to go on."`
+	Peers     int     `default:"64" help:"How many peers to start with."`
+	Seed      uint64  `default:"1" help:"Fixes the faults."`
+	StateMB   float64 `default:"6" name:"state-mb" help:"The size of the state that a peer must have to contribute. 0: none."`
+	Stages    int     `default:"1" help:"With more than one, every round is a whole step of a pipeline."`
+	Rough     bool    `help:"Give the peers rough lines, and add competing flows and reroutes to the faults."`
+	Attrition bool    `help:"Instead of every kind of fault, have 5 to 30% of the peers die in each of longer rounds. Six seeds in a row cover its kinds of swarm."`
+	Out       string  `default:"out/soak" placeholder:"DIR" help:"Where to write the scenario, the history, the logs and the report."`
 }
 
 func (c labSoakCommand) Run(ctx context.Context) error {
@@ -31,7 +29,7 @@ func (c labSoakCommand) Run(ctx context.Context) error {
 	if c.Attrition {
 		s = soak.Attrition(c.Peers, limit, c.Seed)
 	}
-	s.Work.StateMB, s.Work.Codec = max(0, c.StateMB), c.Codec
+	s.Work.StateMB = max(0, c.StateMB)
 	if c.Stages > 1 {
 		soak.AddPipeline(s, c.Stages)
 	}

@@ -51,7 +51,7 @@ type peerFlags struct {
 	DownLimitMbit float32  `help:"Never download faster than this."`
 	GiveWay       bool     `help:"When others in the house upload, leave them most of the line and not just half. The peer may then miss deadlines."`
 	MemoryMB      int64    `default:"1000" help:"The peer's memory, beyond the trainer's input and output. Chunks that do not fit go to disk."`
-	DiskMB        uint32   `help:"The most that the peer's folder may hold: at least 8 of the run's vectors (12 with a lossy codec), and 3 of its states besides. The default is: no limit."`
+	DiskMB        uint32   `help:"The most that the peer's folder may hold: at least 8 of the run's vectors (12 with a target), and 3 of its states besides. The default is: no limit."`
 	Cores         int      `default:"1" help:"Cores for averaging. One is enough for a link of 1 Gbit/s, and more cost more for each byte."`
 	StageMemoryMB uint64   `help:"Memory for a stage's weights and gradient. With too little, the peer gets no microbatches but may aggregate. The default is: enough."`
 	Metrics       string   `placeholder:"HOST:PORT" help:"Serve /metrics, /healthz and /readyz there, such as 127.0.0.1:7410."`

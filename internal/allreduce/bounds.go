@@ -22,9 +22,9 @@ func CheckWeight(bounds *pb.Bounds, weight float64) error {
 
 // CheckNorm says why a run's bounds do not allow a vector whose squares have this sum, or is nil. A vector that was
 // clipped to the bound passes, however it was rounded, and with whatever noise it was quantized.
-func CheckNorm(bounds *pb.Bounds, codec vector.Codec, noise, squares float64) error {
+func CheckNorm(bounds *pb.Bounds, noise, squares float64) error {
 	slack := 1.001
-	if codec != vector.Float32 || noise > 0 {
+	if noise > 0 {
 		// The noise is that of a typical block. A vector whose norm is all in one block may have several times as much.
 		slack = 1.05 * math.Sqrt(1+3*noise)
 	}

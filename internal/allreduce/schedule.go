@@ -48,7 +48,6 @@ type Schedule struct {
 // A Sized is a run's settings, a schedule or a receipt.
 type Sized interface {
 	GetValues() uint64
-	GetCodec() pb.Codec
 }
 
 // LayoutOf lays out a vector as it travels, in chunks as large as those of chunkValues float32 values.
@@ -61,13 +60,13 @@ func LayoutOf(message Sized, chunkValues int) vector.Layout {
 	if settings, ok := message.(*pb.Settings); ok && settings.GetTargetMs() > 0 {
 		return plain.Quantized(LeastResultBits)
 	}
-	return plain.Coded(vector.Codec(message.GetCodec()))
+	return plain
 }
 
 // Read checks a schedule. In each group the slices, if any, must cover the vector exactly.
 func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
-	if codec := vector.Codec(message.Codec); message.Values == 0 || message.Values > MaxValues || !codec.Valid() {
-		return nil, fmt.Errorf("schedule for %d values in %v", message.Values, codec)
+	if message.Values == 0 || message.Values > MaxValues {
+		return nil, fmt.Errorf("schedule for %d values", message.Values)
 	}
 	if message.Serial == 0 {
 		return nil, errors.New("schedule without a serial") // it would match a pace that is missing

@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 const (
@@ -20,30 +21,26 @@ const (
 
 // Requirement tells an organiser, before any volunteer has joined, which links a run's deadline asks for.
 func Requirement(settings *pb.Settings) string {
-	codec, deadlineS := vector.Codec(settings.Codec), inSeconds(settings.DeadlineMs)
-	bytes := float64(codec.Bytes(int(settings.Values)))
+	bytes, deadlineS := float64(settings.Values)*vector.ValueBytes, inSeconds(settings.DeadlineMs)
 	if bytes == 0 {
 		return fmt.Sprintf("Within the deadline of %s, a home uplink of %s Mbit/s can send a stage of %s million parameters. "+
-			"A larger one needs faster links, a longer --deadline or a smaller --codec.",
-			Duration(deadlineS), Figure(homeUplink/mbit), Figure(float64(codec.Holds(int(homeUplink*deadlineS/slack)))/1e6))
+			"A larger one needs faster links, a longer --deadline or a --target.",
+			Duration(deadlineS), Figure(homeUplink/mbit), Figure(homeUplink*deadlineS/slack/vector.ValueBytes/1e6))
 	}
 	needed := slack * bytes / deadlineS
 	text := fmt.Sprintf("To move %s MB within the deadline of %s, each volunteer needs %s Mbit/s each way.", Figure(bytes/1e6), Duration(deadlineS), Figure(needed/mbit))
 	if needed > homeUplink {
-		text += fmt.Sprintf(" A home uplink of %s Mbit/s cannot meet it; %s.", Figure(homeUplink/mbit), remedy(codec, deadlineS, bytes/homeUplink))
+		text += fmt.Sprintf(" A home uplink of %s Mbit/s cannot meet it; %s.", Figure(homeUplink/mbit), remedy(settings, deadlineS, bytes/homeUplink))
 	}
 	return text
 }
 
 // remedy names the settings with which transfers that take needS would be in time.
-func remedy(current vector.Codec, deadlineS, needS float64) string {
-	const anyValues = 1 << 20
+func remedy(settings *pb.Settings, deadlineS, needS float64) string {
 	text := fmt.Sprintf("--deadline %v would do", time.Duration(math.Ceil(slack*needS))*time.Second)
-	for _, codec := range vector.Codecs { // the finest first
-		ratio := float64(codec.Bytes(anyValues)) / float64(current.Bytes(anyValues))
-		if slack*ratio*needS <= deadlineS {
-			return fmt.Sprintf("%s, and so would --codec %v", text, codec)
-		}
+	coarsestS := needS * quantize.Bits(quantize.MinBits).PerValue() / quantize.Lossless
+	if settings.TargetMs == 0 && slack*coarsestS <= deadlineS {
+		text += ", and so would a --target, with some loss"
 	}
 	return text
 }
@@ -70,7 +67,7 @@ func (r *Record) missedDeadlines() (concerns []string) {
 			longestS, concerns = needS, []string{fmt.Sprintf(
 				"The links of stage %d need %s, so at least %d of its %d peers cannot meet the deadline of %s. In a new run, %s. "+
 					"`swarmweave set` changes the deadline of this one.",
-				index, Duration(needS), late, len(stage.Seats), Duration(deadlineS), remedy(vector.Codec(r.settings.Codec), deadlineS, needS))}
+				index, Duration(needS), late, len(stage.Seats), Duration(deadlineS), remedy(r.settings, deadlineS, needS))}
 		}
 	}
 	return concerns

@@ -102,7 +102,7 @@ func TestVerdicts(t *testing.T) {
 		}},
 		{observe.Strained, "1 coordinator of 3 missing (c:7300)", func(r *staged.Run) { r.Glance.Coordinators = r.Coordinators[:2]; r.Show() }},
 		{observe.Strained, "2.0 times what the links allow", func(r *staged.Run) { step(r, 80); step(r, 80) }},
-		{observe.Strained, "need 3.3 min, so at least 5 of its 20 peers cannot meet the deadline of 120 s. In a new run, --deadline 4m10s would do, and so would --codec int8", func(r *staged.Run) {
+		{observe.Strained, "need 3.3 min, so at least 5 of its 20 peers cannot meet the deadline of 120 s. In a new run, --deadline 4m10s would do, and so would a --target", func(r *staged.Run) {
 			for _, seat := range r.Glance.Stages[1].Seats[:5] {
 				seat.Up.Rate = 2 * staged.Mbit
 			}

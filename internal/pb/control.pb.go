@@ -477,7 +477,6 @@ type Schedule struct {
 	Step    uint64 `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`
 	Attempt uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Values  uint64 `protobuf:"varint,7,opt,name=values,proto3" json:"values,omitempty"`
-	Codec   Codec  `protobuf:"varint,22,opt,name=codec,proto3,enum=swarmweave.v1.Codec" json:"codec,omitempty"`
 	// With a target: the bits a value of the result. They change only with the attempt, once a round has begun.
 	ResultBits uint32   `protobuf:"varint,23,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
 	Seats      []*Seat  `protobuf:"bytes,8,rep,name=seats,proto3" json:"seats,omitempty"`
@@ -575,13 +574,6 @@ func (x *Schedule) GetValues() uint64 {
 		return x.Values
 	}
 	return 0
-}
-
-func (x *Schedule) GetCodec() Codec {
-	if x != nil {
-		return x.Codec
-	}
-	return Codec_CODEC_FLOAT32
 }
 
 func (x *Schedule) GetResultBits() uint32 {
@@ -2379,7 +2371,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x14\n" +
 	"\x05guest\x18\b \x01(\bR\x05guest\x12\x12\n" +
 	"\x04norm\x18P \x01(\x02R\x04norm\x12,\n" +
-	"\x06coding\x18\t \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\"\xbe\x04\n" +
+	"\x06coding\x18\t \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\"\x92\x04\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -2387,8 +2379,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05stage\x18\x04 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x05 \x01(\x04R\x04step\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x16\n" +
-	"\x06values\x18\a \x01(\x04R\x06values\x12*\n" +
-	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\x12\x1f\n" +
+	"\x06values\x18\a \x01(\x04R\x06values\x12\x1f\n" +
 	"\vresult_bits\x18\x17 \x01(\rR\n" +
 	"resultBits\x12)\n" +
 	"\x05seats\x18\b \x03(\v2\x13.swarmweave.v1.SeatR\x05seats\x12,\n" +
@@ -2623,95 +2614,93 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Mark)(nil),                // 25: swarmweave.v1.Mark
 	(*Drop)(nil),                // 26: swarmweave.v1.Drop
 	(*Range)(nil),               // 27: swarmweave.v1.Range
-	(Codec)(0),                  // 28: swarmweave.v1.Codec
-	(*Slice)(nil),               // 29: swarmweave.v1.Slice
-	(Controls_State)(0),         // 30: swarmweave.v1.Controls.State
-	(*Bounds)(nil),              // 31: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 32: swarmweave.v1.Receipt
-	(*Course)(nil),              // 33: swarmweave.v1.Course
-	(*Source_Holder)(nil),       // 34: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 35: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 36: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 37: swarmweave.v1.Position
-	(*Sketch)(nil),              // 38: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 39: swarmweave.v1.Shift
-	(*Standing)(nil),            // 40: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 41: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 42: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 43: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 44: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 45: swarmweave.v1.DealRequest
-	(*RecipeReply)(nil),         // 46: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 47: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 48: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 49: swarmweave.v1.Dealt
-	(*Volunteer)(nil),           // 50: swarmweave.v1.Volunteer
+	(*Slice)(nil),               // 28: swarmweave.v1.Slice
+	(Controls_State)(0),         // 29: swarmweave.v1.Controls.State
+	(*Bounds)(nil),              // 30: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 31: swarmweave.v1.Receipt
+	(*Course)(nil),              // 32: swarmweave.v1.Course
+	(*Source_Holder)(nil),       // 33: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 34: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 35: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 36: swarmweave.v1.Position
+	(*Sketch)(nil),              // 37: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 38: swarmweave.v1.Shift
+	(*Standing)(nil),            // 39: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 40: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 41: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 42: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 43: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 44: swarmweave.v1.DealRequest
+	(*RecipeReply)(nil),         // 45: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 46: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 47: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 48: swarmweave.v1.Dealt
+	(*Volunteer)(nil),           // 49: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	25, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
 	26, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
 	27, // 2: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
-	28, // 3: swarmweave.v1.Schedule.codec:type_name -> swarmweave.v1.Codec
-	6,  // 4: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	29, // 5: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	29, // 6: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	30, // 7: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	31, // 8: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	19, // 9: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	20, // 10: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	8,  // 11: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 12: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
-	9,  // 13: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	32, // 14: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	7,  // 15: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	33, // 16: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	9,  // 17: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	10, // 18: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	34, // 19: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	35, // 20: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	36, // 21: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	37, // 22: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 23: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 24: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	21, // 25: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	14, // 26: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	22, // 27: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	23, // 28: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	38, // 29: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	12, // 30: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	16, // 31: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	17, // 32: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	13, // 33: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	18, // 34: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	39, // 35: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	15, // 36: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	40, // 37: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	41, // 38: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	25, // 39: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	24, // 40: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 41: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 42: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	42, // 43: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	43, // 44: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	44, // 45: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	45, // 46: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	18, // 47: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 48: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 49: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 50: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 51: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	46, // 52: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	47, // 53: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	48, // 54: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	49, // 55: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	11, // 56: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	32, // 57: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	50, // 58: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	50, // [50:59] is the sub-list for method output_type
-	41, // [41:50] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	6,  // 3: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
+	28, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	28, // 5: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	29, // 6: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	30, // 7: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	19, // 8: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	20, // 9: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	8,  // 10: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 11: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
+	9,  // 12: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
+	31, // 13: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	7,  // 14: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	32, // 15: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	9,  // 16: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	10, // 17: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	33, // 18: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	34, // 19: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	35, // 20: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	36, // 21: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 22: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 23: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	21, // 24: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	14, // 25: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	22, // 26: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	23, // 27: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	37, // 28: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	12, // 29: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	16, // 30: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	17, // 31: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	13, // 32: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	18, // 33: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	38, // 34: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	15, // 35: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	39, // 36: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	40, // 37: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	25, // 38: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	24, // 39: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	0,  // 40: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 41: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	41, // 42: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	42, // 43: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	43, // 44: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	44, // 45: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	18, // 46: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 47: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 48: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 49: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 50: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	45, // 51: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	46, // 52: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	47, // 53: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	48, // 54: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	11, // 55: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	31, // 56: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	49, // 57: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	49, // [49:58] is the sub-list for method output_type
+	40, // [40:49] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

@@ -23,56 +23,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A Codec says how values travel between peers. docs/local-api.md fixes its arithmetic.
-type Codec int32
-
-const (
-	Codec_CODEC_FLOAT32  Codec = 0
-	Codec_CODEC_BFLOAT16 Codec = 1
-	Codec_CODEC_INT8     Codec = 2
-)
-
-// Enum value maps for Codec.
-var (
-	Codec_name = map[int32]string{
-		0: "CODEC_FLOAT32",
-		1: "CODEC_BFLOAT16",
-		2: "CODEC_INT8",
-	}
-	Codec_value = map[string]int32{
-		"CODEC_FLOAT32":  0,
-		"CODEC_BFLOAT16": 1,
-		"CODEC_INT8":     2,
-	}
-)
-
-func (x Codec) Enum() *Codec {
-	p := new(Codec)
-	*p = x
-	return p
-}
-
-func (x Codec) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Codec) Descriptor() protoreflect.EnumDescriptor {
-	return file_swarmweave_v1_ledger_proto_enumTypes[0].Descriptor()
-}
-
-func (Codec) Type() protoreflect.EnumType {
-	return &file_swarmweave_v1_ledger_proto_enumTypes[0]
-}
-
-func (x Codec) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Codec.Descriptor instead.
-func (Codec) EnumDescriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{0}
-}
-
 type Controls_State int32
 
 const (
@@ -107,11 +57,11 @@ func (x Controls_State) String() string {
 }
 
 func (Controls_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_swarmweave_v1_ledger_proto_enumTypes[1].Descriptor()
+	return file_swarmweave_v1_ledger_proto_enumTypes[0].Descriptor()
 }
 
 func (Controls_State) Type() protoreflect.EnumType {
-	return &file_swarmweave_v1_ledger_proto_enumTypes[1]
+	return &file_swarmweave_v1_ledger_proto_enumTypes[0]
 }
 
 func (x Controls_State) Number() protoreflect.EnumNumber {
@@ -183,11 +133,11 @@ func (x Drop_Reason) String() string {
 }
 
 func (Drop_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_swarmweave_v1_ledger_proto_enumTypes[2].Descriptor()
+	return file_swarmweave_v1_ledger_proto_enumTypes[1].Descriptor()
 }
 
 func (Drop_Reason) Type() protoreflect.EnumType {
-	return &file_swarmweave_v1_ledger_proto_enumTypes[2]
+	return &file_swarmweave_v1_ledger_proto_enumTypes[1]
 }
 
 func (x Drop_Reason) Number() protoreflect.EnumNumber {
@@ -219,8 +169,7 @@ type Settings struct {
 	// The run serves nobody until most of this many have joined. With one (or zero), no other may ever join.
 	Coordinators uint32  `protobuf:"varint,40,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
 	Bounds       *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
-	Codec        Codec   `protobuf:"varint,22,opt,name=codec,proto3,enum=swarmweave.v1.Codec" json:"codec,omitempty"`
-	// How long a round should take. Each member's precision then follows from its link. With 0, all use the codec.
+	// How long a round should take. Each member's precision then follows from its link. With 0, nothing is lost.
 	TargetMs      uint32 `protobuf:"varint,23,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -338,13 +287,6 @@ func (x *Settings) GetBounds() *Bounds {
 		return x.Bounds
 	}
 	return nil
-}
-
-func (x *Settings) GetCodec() Codec {
-	if x != nil {
-		return x.Codec
-	}
-	return Codec_CODEC_FLOAT32
 }
 
 func (x *Settings) GetTargetMs() uint32 {
@@ -891,7 +833,6 @@ type Receipt struct {
 	Attempt uint32                 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Epoch   uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Values  uint64                 `protobuf:"varint,6,opt,name=values,proto3" json:"values,omitempty"`
-	Codec   Codec                  `protobuf:"varint,22,opt,name=codec,proto3,enum=swarmweave.v1.Codec" json:"codec,omitempty"`
 	// With a target: the bits a value of the result.
 	ResultBits uint32 `protobuf:"varint,23,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
 	// In the order in which they were summed.
@@ -1002,13 +943,6 @@ func (x *Receipt) GetValues() uint64 {
 		return x.Values
 	}
 	return 0
-}
-
-func (x *Receipt) GetCodec() Codec {
-	if x != nil {
-		return x.Codec
-	}
-	return Codec_CODEC_FLOAT32
 }
 
 func (x *Receipt) GetResultBits() uint32 {
@@ -1485,7 +1419,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xf6\x03\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xca\x03\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12!\n" +
@@ -1499,8 +1433,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"deadlineMs\x12!\n" +
 	"\fequal_slices\x18\a \x01(\bR\vequalSlices\x12\"\n" +
 	"\fcoordinators\x18( \x01(\rR\fcoordinators\x12-\n" +
-	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12*\n" +
-	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\x12\x1b\n" +
+	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12\x1b\n" +
 	"\ttarget_ms\x18\x17 \x01(\rR\btargetMs\"8\n" +
 	"\x05Range\x12\x1b\n" +
 	"\tfrom_turn\x18\x01 \x01(\rR\bfromTurn\x12\x12\n" +
@@ -1562,15 +1495,14 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xe2\t\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xb6\t\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
 	"\x04plan\x18\x03 \x01(\x04R\x04plan\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06values\x18\x06 \x01(\x04R\x06values\x12*\n" +
-	"\x05codec\x18\x16 \x01(\x0e2\x14.swarmweave.v1.CodecR\x05codec\x12\x1f\n" +
+	"\x06values\x18\x06 \x01(\x04R\x06values\x12\x1f\n" +
 	"\vresult_bits\x18\x17 \x01(\rR\n" +
 	"resultBits\x127\n" +
 	"\amembers\x18\a \x03(\v2\x1d.swarmweave.v1.Receipt.MemberR\amembers\x12,\n" +
@@ -1617,12 +1549,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\x01R\x06weight\x12\x1e\n" +
 	"\n" +
 	"aggregated\x18\x05 \x01(\x01R\n" +
-	"aggregated*>\n" +
-	"\x05Codec\x12\x11\n" +
-	"\rCODEC_FLOAT32\x10\x00\x12\x12\n" +
-	"\x0eCODEC_BFLOAT16\x10\x01\x12\x0e\n" +
-	"\n" +
-	"CODEC_INT8\x10\x02B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"aggregatedB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_ledger_proto_rawDescOnce sync.Once
@@ -1636,60 +1563,57 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_ledger_proto_rawDescData
 }
 
-var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
-	(Codec)(0),             // 0: swarmweave.v1.Codec
-	(Controls_State)(0),    // 1: swarmweave.v1.Controls.State
-	(Drop_Reason)(0),       // 2: swarmweave.v1.Drop.Reason
-	(*Settings)(nil),       // 3: swarmweave.v1.Settings
-	(*Range)(nil),          // 4: swarmweave.v1.Range
-	(*Bounds)(nil),         // 5: swarmweave.v1.Bounds
-	(*Volunteer)(nil),      // 6: swarmweave.v1.Volunteer
-	(*Controls)(nil),       // 7: swarmweave.v1.Controls
-	(*Plan)(nil),           // 8: swarmweave.v1.Plan
-	(*Slice)(nil),          // 9: swarmweave.v1.Slice
-	(*Drop)(nil),           // 10: swarmweave.v1.Drop
-	(*Scale)(nil),          // 11: swarmweave.v1.Scale
-	(*Receipt)(nil),        // 12: swarmweave.v1.Receipt
-	(*Account)(nil),        // 13: swarmweave.v1.Account
-	(*Plan_Group)(nil),     // 14: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 15: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 16: swarmweave.v1.Receipt.Member
-	(*Account_Line)(nil),   // 17: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 18: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 19: swarmweave.v1.Pipeline
-	(*Rollback)(nil),       // 20: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 21: swarmweave.v1.Sketch
+	(Controls_State)(0),    // 0: swarmweave.v1.Controls.State
+	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
+	(*Settings)(nil),       // 2: swarmweave.v1.Settings
+	(*Range)(nil),          // 3: swarmweave.v1.Range
+	(*Bounds)(nil),         // 4: swarmweave.v1.Bounds
+	(*Volunteer)(nil),      // 5: swarmweave.v1.Volunteer
+	(*Controls)(nil),       // 6: swarmweave.v1.Controls
+	(*Plan)(nil),           // 7: swarmweave.v1.Plan
+	(*Slice)(nil),          // 8: swarmweave.v1.Slice
+	(*Drop)(nil),           // 9: swarmweave.v1.Drop
+	(*Scale)(nil),          // 10: swarmweave.v1.Scale
+	(*Receipt)(nil),        // 11: swarmweave.v1.Receipt
+	(*Account)(nil),        // 12: swarmweave.v1.Account
+	(*Plan_Group)(nil),     // 13: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 14: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 15: swarmweave.v1.Receipt.Member
+	(*Account_Line)(nil),   // 16: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 17: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 18: swarmweave.v1.Pipeline
+	(*Rollback)(nil),       // 19: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 20: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	18, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	19, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
-	5,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
-	0,  // 3: swarmweave.v1.Settings.codec:type_name -> swarmweave.v1.Codec
-	1,  // 4: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	15, // 5: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	7,  // 6: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
-	2,  // 7: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	0,  // 8: swarmweave.v1.Receipt.codec:type_name -> swarmweave.v1.Codec
-	16, // 9: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	9,  // 10: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	9,  // 11: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	10, // 12: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	16, // 13: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	20, // 14: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	21, // 15: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	21, // 16: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 17: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	11, // 18: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	17, // 19: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	14, // 20: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	4,  // 21: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	18, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
+	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
+	14, // 4: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	6,  // 5: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	1,  // 6: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	15, // 7: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	8,  // 8: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	8,  // 9: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	9,  // 10: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	15, // 11: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	19, // 12: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	20, // 13: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	20, // 14: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 15: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	10, // 16: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	16, // 17: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	13, // 18: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 19: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -1707,7 +1631,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      2,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -65,15 +65,13 @@ func (c *call) awaitSeat() (missed *pb.Receipt, err error) {
 
 // handIn gives the trainer's vector to the member, and returns the name of the hand-in that stands.
 func (c *call) handIn(layout vector.Layout) (string, error) {
-	inspector, done, err := c.awaitInspector(layout)
-	if err != nil {
-		return "", err
-	}
+	c.mu.Lock()
+	inspector := c.member.Inspector()
+	c.mu.Unlock()
 	begun := time.Now()
 	file, input, endPreview, err := c.inspect(inspector, layout)
 	input.Sketch, input.Loss = sketchOf(c.Sketch), c.Loss
 	c.mu.Lock()
-	done()
 	now := time.Now()
 	if layout.Bits == 0 {
 		begun = now // only a target counts the inspection's time
@@ -84,9 +82,7 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 	}
 	if err != nil {
 		c.member.Refuse(now, c.Step, err)
-	} else if stale != nil || !c.member.HandIn(begun, c.Step, input) {
-		input.Discard()
-	} else if file != nil {
+	} else if stale == nil && c.member.HandIn(begun, c.Step, input) && file != nil {
 		c.inputs[c.Step], file = file, nil
 		c.sender.Start(now, c.member.FrameBytes())
 	}

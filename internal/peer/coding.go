@@ -1,8 +1,6 @@
 package peer
 
 import (
-	"time"
-
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -16,52 +14,8 @@ import (
 // Of large ones, only the very last is.
 const decodedResults, decodedBudgetBytes = 3, 4 << 30
 
-// coding is what a peer has in a run with a lossy codec.
-type coding struct {
-	encoding bool // one hand-in at a time, so that no two take the same feedback
-	decoded  []*resultstore.File
-}
-
-// awaitInspector waits until the feedback for the call's step is known. Call done with the lock held.
-func (c *call) awaitInspector(layout vector.Layout) (inspector member.Inspector, done func(), err error) {
-	encodes := layout.Codec != vector.Float32 && c.Weight > 0
-	for done == nil && err == nil {
-		var stage uint32
-		var earlier uint64
-		err = c.await(func(time.Time) (bool, error) {
-			stage, earlier = c.member.Schedule().Stage, c.member.AwaitedReceipt(c.Step)
-			if encodes && (earlier != 0 || c.encoding) {
-				return earlier != 0 && c.member.IsPast(earlier), nil
-			}
-			if c.State != nil {
-				stage = uint32(c.State.Stage)
-			}
-			inspector, done = c.member.Inspector(c.Step, stage), func() {}
-			if encodes {
-				c.encoding, done = true, func() { c.encoding = false }
-			}
-			return true, nil
-		})
-		if done == nil && err == nil {
-			err = c.settleFeedback(stage, earlier)
-		}
-	}
-	return inspector, done, err
-}
-
-// settleFeedback asks the ledger whether the hand-in for an earlier step counted.
-func (c *call) settleFeedback(stage uint32, earlier uint64) error {
-	err := c.decideMissed(stage, earlier)
-	if !isTooOld(err) {
-		return err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.member.AwaitedReceipt(c.Step) == earlier {
-		c.member.ForgetFeedback()
-	}
-	return nil
-}
+// coding is what a peer has in a run with a target.
+type coding struct{ decoded []*resultstore.File }
 
 // decode is deliver for a result whose own file will not do, as when it is coded.
 func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {

@@ -27,7 +27,7 @@ func (p *Peer) status() *trainer.Status {
 	status.Joined, status.Ready = true, p.pace.GetReady() && p.pace.Serial == s.Serial
 	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), s.Placed(), s.Step, s.Values
 	status.Paused, status.Stopped = s.RunState == pb.Controls_STATE_PAUSED, s.RunState == pb.Controls_STATE_STOPPED
-	status.Codec, status.Alignment = s.Layout.Codec.String(), s.Layout.Alignment()
+	status.Alignment = s.Layout.Alignment()
 	if p.member.IsPast(s.Step) {
 		status.Step++
 	} else {

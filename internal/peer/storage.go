@@ -50,7 +50,7 @@ func (p *Peer) limitDisk() {
 // checkDisk stops a peer whose limit is too small for the run, which would otherwise be dropped from every round.
 func (p *Peer) checkDisk(layout vector.Layout) {
 	vectorsNeeded := int64(8)
-	if layout.Codec != vector.Float32 || layout.Bits != 0 {
+	if layout.Bits != 0 {
 		vectorsNeeded += decodedResults + 1
 	}
 	if needed := vectorsNeeded * layout.Plain().Bytes(); p.config.DiskBytes > 0 && p.config.DiskBytes < needed {

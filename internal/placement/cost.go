@@ -17,7 +17,7 @@ const (
 	conductingS       = 0.5   // the round trips that begin and end a step's microbatches
 	averagingOverhead = 1.1   // what headers and pacing make of an averaging
 	commitS           = 0.5   // from an averaging's last byte to its receipt
-	codingRate        = 400e6 // bytes a second that a peer with four cores encodes and decodes, in a lossy codec
+	codingRate        = 400e6 // bytes a second that a peer with four cores encodes and decodes, with a target
 
 	// A stage that cannot work is worse than any number of stages that are merely unsafe.
 	unsafeFlaw = 1

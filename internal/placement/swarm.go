@@ -66,7 +66,7 @@ type Work struct {
 	Stages             int
 	GroupMin, GroupMax int
 	VectorBytes        float64 // the gradient that a stage averages, as it travels
-	GradientBytes      float64 // the same in a trainer's memory, if a codec makes that more
+	GradientBytes      float64 // the same in a trainer's memory, which is more if it travels quantized
 	StateBytes         float64 // what a peer must fetch, and hold, to serve a stage
 	ActivationBytes    float64 // per microbatch, across one boundary, each way
 	Microbatches       int     // 0: averaging only

@@ -1,4 +1,4 @@
-// Package vector cuts vectors into chunks, encodes them, averages them and hashes them.
+// Package vector cuts vectors into chunks, averages them and hashes them.
 // A trainer's vector is little-endian float32 values; docs/local-api.md fixes the arithmetic.
 package vector
 
@@ -18,8 +18,7 @@ const ValueBytes = 4
 type Layout struct {
 	Values      int
 	ChunkValues int
-	Codec       Codec
-	// Bits, unless 0, takes the codec's place: see Quantized.
+	// Bits is 0 in a run without a target: see Quantized.
 	Bits quantize.Bits
 }
 
@@ -37,21 +36,13 @@ func (l Layout) In(bits quantize.Bits) Layout {
 }
 
 // IsPlain reports whether the bytes are float32 values, as a trainer reads them.
-func (l Layout) IsPlain() bool {
-	return l.Codec == Float32 && (l.Bits == 0 || l.Bits == quantize.Lossless)
-}
+func (l Layout) IsPlain() bool { return l.Bits == 0 || l.Bits == quantize.Lossless }
 
 func (l Layout) bytes(values int) int64 {
 	if l.Bits != 0 {
 		return l.Bits.Bytes(values)
 	}
-	return l.Codec.Bytes(values)
-}
-
-// Coded lays out the same vector in a codec. Its chunks keep their size in bytes, and so hold more values.
-func (l Layout) Coded(codec Codec) Layout {
-	blockValues, _ := codec.block()
-	return Layout{Values: l.Values, ChunkValues: max(blockValues, codec.Holds(int(l.Codec.Bytes(l.ChunkValues)))), Codec: codec}
+	return int64(values) * ValueBytes
 }
 
 // Plain lays out the same chunks as a trainer has them.

@@ -14,16 +14,13 @@ func ValidWeight(weight float64) bool { return weight >= 0 && weight <= MaxWeigh
 
 // A Mean accumulates the weighted mean of one chunk. Its bits depend only on the order of the calls to Add.
 type Mean struct {
-	// Codec is that of the contributions, and of the mean.
-	Codec  Codec
-	sums   []float64
-	total  float64
-	values []float32
+	sums  []float64
+	total float64
 }
 
 // Reset starts a chunk of the given size.
 func (m *Mean) Reset(sizeBytes int) {
-	values := m.Codec.Holds(sizeBytes)
+	values := sizeBytes / ValueBytes
 	m.sums = slices.Grow(m.sums[:0], values)[:values]
 	clear(m.sums)
 	m.total = 0
@@ -33,13 +30,6 @@ func (m *Mean) Reset(sizeBytes int) {
 func (m *Mean) Add(chunk []byte, weight float64) {
 	sums := m.sums
 	m.total += weight
-	if m.Codec != Float32 {
-		m.values = m.Codec.Decode(m.values, chunk)
-		for i, value := range m.values[:len(sums)] {
-			sums[i] += float64(weight * float64(value))
-		}
-		return
-	}
 	for i := range sums {
 		value := math.Float32frombits(binary.LittleEndian.Uint32(chunk[i*ValueBytes : i*ValueBytes+ValueBytes]))
 		// The conversion forbids a fused multiply-add, which would round differently on some processors.
@@ -48,13 +38,7 @@ func (m *Mean) Add(chunk []byte, weight float64) {
 }
 
 // Append adds the mean to b. Some weight must have been added.
-func (m *Mean) Append(b []byte, rounding Rounding) []byte {
-	if m.Codec != Float32 {
-		for i, sum := range m.sums {
-			m.values[i] = float32(sum / m.total)
-		}
-		return m.Codec.Encode(b, m.values[:len(m.sums)], rounding)
-	}
+func (m *Mean) Append(b []byte) []byte {
 	for _, sum := range m.sums {
 		b = binary.LittleEndian.AppendUint32(b, math.Float32bits(float32(sum/m.total)))
 	}

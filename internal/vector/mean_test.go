@@ -36,7 +36,7 @@ func TestMeanHasKnownBits(t *testing.T) {
 		for i, value := range c.values {
 			mean.Add(encode(value), c.weights[i])
 		}
-		if got := binary.LittleEndian.Uint32(mean.Append(nil, vector.Nearest)); got != c.want {
+		if got := binary.LittleEndian.Uint32(mean.Append(nil)); got != c.want {
 			t.Errorf("%s: got %#08x, want %#08x", name, got, c.want)
 		}
 	}
@@ -52,7 +52,7 @@ func TestMeanNeverFusesMultiplyAndAdd(t *testing.T) {
 	mean.Reset(vector.ValueBytes)
 	mean.Add(encode(-3), weight)
 	mean.Add(encode(3), weight)
-	if got := binary.LittleEndian.Uint32(mean.Append(nil, vector.Nearest)); got != 0 {
+	if got := binary.LittleEndian.Uint32(mean.Append(nil)); got != 0 {
 		t.Errorf("got %#08x, want 0", got)
 	}
 }

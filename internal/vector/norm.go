@@ -3,24 +3,20 @@ package vector
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 )
 
 // Squares sums the squares of a chunk's values, from which a vector's norm follows. It is finite only if they all are.
-func (c Codec) Squares(chunk []byte) float64 {
+func Squares(chunk []byte) float64 {
 	square := func(b []byte) float64 {
 		value := float64(math.Float32frombits(binary.LittleEndian.Uint32(b)))
 		return value * value
 	}
 	var w, x, y, z float64 // four sums, so that no addition waits for the last
-	for ; c == Float32 && len(chunk) >= 4*ValueBytes; chunk = chunk[4*ValueBytes:] {
+	for ; len(chunk) >= 4*ValueBytes; chunk = chunk[4*ValueBytes:] {
 		w, x, y, z = w+square(chunk), x+square(chunk[4:]), y+square(chunk[8:]), z+square(chunk[12:])
 	}
-	var buffer [int8BlockBytes]float32
-	for block := range slices.Chunk(chunk, int8BlockBytes) {
-		for _, value := range c.Decode(buffer[:], block) {
-			w += float64(value) * float64(value)
-		}
+	for ; len(chunk) >= ValueBytes; chunk = chunk[ValueBytes:] {
+		w += square(chunk)
 	}
 	return w + x + y + z
 }

@@ -26,7 +26,7 @@ OVERVIEW = "/page/api/overview"
 class LocalSwarm:
     """Creates a run in a temporary folder, and starts its coordinators. `close` ends and removes it all.
 
-    The settings are the flags of `swarmweave init`, such as `stages=4`, `deadline="30s"` or `codec="int8"`.
+    The settings are the flags of `swarmweave init`, such as `stages=4`, `deadline="30s"` or `target="10s"`.
     """
 
     def __init__(self, values: int | None = None, *, coordinators: int = 1, **settings: Flag) -> None:

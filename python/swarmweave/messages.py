@@ -30,12 +30,12 @@ class Status(Message):
     reachable: bool
     up_mbit: float
     down_mbit: float
-    codec: str
     alignment: int
     begun: bool
     handed_in: bool
     paused: bool
     stopped: bool
+    bits: float = 32  # a value, in this peer's upload. Only a run with a target has fewer.
 
 
 @dataclass(frozen=True)
@@ -50,12 +50,13 @@ class Run(Message):
 
 @dataclass(frozen=True)
 class Member(Message):
-    """One contribution to an average. `hand_in` is a digest of its values."""
+    """One contribution to an average. `hand_in` names its values, and `bits` is how finely it sent them."""
 
     id: str
     name: str
     hand_in: str
     weight: float
+    bits: float = 32
 
 
 @dataclass(frozen=True)
@@ -84,11 +85,11 @@ class Receipt(Message):
     elapsed_s: float
     members: list[Member]
     dropped: list[Drop]
-    codec: str
     history: str
     learning_rate_factor: float
     loss: float | None = None
     norm: float | None = None  # in a pipeline, that of the whole model's gradient
+    result_bits: int = 32
     aborted: str = ""
     rolled_back_to: int | None = None
 

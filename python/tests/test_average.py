@@ -62,3 +62,15 @@ def test_another_models_shapes_are_refused_by_name_and_the_step_goes_on(swarm_of
         eve.average({"head": np.ones((3, 2))})
     receipt = ada.average({"head": np.ones((2, 3))}).receipt
     assert [(drop.name, drop.reason) for drop in receipt.dropped] == [("eve", "wrong_recipe")]
+
+
+def test_with_a_target_a_small_tensor_does_not_drown_in_its_neighbours(swarm_of, together):
+    _, *peers = swarm_of(None, "ada", "ben", target="1ms")
+    draw = torch.Generator().manual_seed(1)
+    sizes = {"before": (100_001, 1e4), "bias": (50, 1e-4), "after": (100_001, 1e4)}
+    tensors = {name: scale * torch.randn(size, generator=draw) for name, (size, scale) in sizes.items()}
+    first, second = together(lambda peer: peer.average(tensors), peers)
+    assert [member.bits for member in first.receipt.members] == [1, 1]
+    for name, tensor in tensors.items():
+        assert first.tensors[name].equal(second.tensors[name])
+        assert 0 < (first.tensors[name] - tensor).square().sum() < 0.5 * tensor.square().sum()

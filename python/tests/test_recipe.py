@@ -146,9 +146,8 @@ def test_a_parameter_that_no_peer_used_gets_no_update(swarm_of, together):
     assert updates[2] == 0 < min(updates[:2]) < 8 < sum(updates)  # steps with one expert, and steps with both
 
 
-@pytest.mark.parametrize("codec", ["bfloat16", "int8"])
-def test_a_lossy_codec_neither_loses_nor_invents_a_use(swarm_of, together, codec):
-    _, *peers = swarm_of(None, "ada", "ben", codec=codec)
+def test_coarse_bits_neither_lose_nor_invent_a_use(swarm_of, together):
+    swarm, *peers = swarm_of(None, "ada", "ben", target="1ms")
     ada, ben = [wrap(peer, Experts()) for peer in peers]
     train(together, 8, ada=ada, ben=ben)
     alone = Experts()
@@ -159,6 +158,7 @@ def test_a_lossy_codec_neither_loses_nor_invents_a_use(swarm_of, together, codec
         optimizer.step()
     steps = [{i: s["step"] for i, s in o.state_dict()["state"].items()} for o in (ada, ben, optimizer)]
     assert steps[0] == steps[1] == steps[2]
+    assert all(member.bits < 8 for receipt in swarm.receipts() for member in receipt.members)
 
 
 def test_accelerate_accumulates_before_it_steps(swarm_of):

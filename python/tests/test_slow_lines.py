@@ -105,9 +105,9 @@ def test_gathered_gradients_count_once_and_are_at_most_one_step_old(swarm_of, to
     assert not global_batch or weights["ada"] > 2 * weights["ben"]
 
 
-@pytest.mark.parametrize("codec", ["float32", "bfloat16", "int8"])
-def test_the_figures_of_a_global_batch_survive_every_codec(swarm_of, monkeypatch, codec):
-    _, ada = swarm_of(None, "ada", codec=codec)
+@pytest.mark.parametrize("target", [None, "1ms"])
+def test_the_figures_of_a_global_batch_survive_the_coding(swarm_of, monkeypatch, target):
+    _, ada = swarm_of(None, "ada", target=target)
     monkeypatch.setattr(Pace, "figures", lambda *_: [0.003, 4000.0])
     model = new_model()
     optimizer = Optimizer(ada, model, adam(model), global_batch=1)

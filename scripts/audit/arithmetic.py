@@ -1,17 +1,15 @@
-"""What a receipt fixes, and the codecs, written from docs/local-api.md alone."""
+"""What a receipt fixes without a target, written from docs/local-api.md alone."""
 
 import json
 
 import numpy as np
 from blake3 import blake3
 
-VALUES = 150_001  # the last chunk is short, and so is the last block of each codec
+VALUES = 150_001  # the last chunk is short, and so is its last block
 CHUNK_BYTES = 16_384
 STATE_BYTES = 400_003
 SEED_BYTES = 8
 NO_DATA = "0000000000000001"
-INT8_BLOCK = np.dtype([("scale", "<u2"), ("codes", "i1", 126)])
-OF_A_GROUP, OF_ALL_GROUPS = 2654435769, 1779033703
 
 
 def gradient(seed):
@@ -23,63 +21,18 @@ def digest(data):
     return blake3(b"".join(hashes)).hexdigest()
 
 
-def padded(vector, block):
-    return np.pad(vector, (0, -len(vector) % block))
-
-
-def widen(bfloat16):
-    return (bfloat16.astype("<u4") << 16).view("<f4")
-
-
-def encode(codec, vector, thresholds):
-    if codec == "float32":
-        return vector.tobytes()
-    if codec == "bfloat16":
-        bits = padded(vector, 2).view("<u4")
-        return ((bits + 0x7FFF + (bits >> 16 & 1)) >> 16).astype("<u2").tobytes()
-    values = padded(vector, 126).reshape(-1, 126)
-    least = np.abs(values).max(axis=1).astype(np.float64) / 127
-    blocks = np.zeros(len(values), INT8_BLOCK)
-    below = least.astype("<f4").view("<u4") >> 16
-    blocks["scale"] = below + (widen(below) < least)
-    scales = widen(blocks["scale"])[:, None]
-    ratios = np.divide(values, scales, out=np.zeros_like(values), where=scales > 0).astype(np.float64)
-    blocks["codes"] = np.floor(np.trunc(ratios * 2**23) / 2**23 + padded(thresholds, 126).reshape(-1, 126))
-    return blocks.tobytes()
-
-
-def decode(codec, data):
-    if codec == "float32":
-        return np.frombuffer(data, "<f4")
-    if codec == "bfloat16":
-        return widen(np.frombuffer(data, "<u2"))[:VALUES]
-    blocks = np.frombuffer(data, INT8_BLOCK)
-    return (blocks["codes"] * widen(blocks["scale"])[:, None]).astype("<f4").ravel()[:VALUES]
-
-
-def contribution(codec, vector, feedback):
-    """Returns the coded contribution, and the feedback that comes of it if it counts."""
-    if codec == "float32":
-        return vector.tobytes(), None
-    halves = np.full(VALUES, 0.5)
-    total = vector if feedback is None else vector + feedback
-    coded = encode(codec, total, halves)
-    return coded, decode(codec, encode(codec, total - decode(codec, coded), halves))
-
-
-def mean(codec, step, factor, weighted):
+def mean(weighted):
     sums, total = np.zeros(VALUES), 0.0
-    for weight, coded in weighted:
-        sums += weight * decode(codec, coded).astype(np.float64)
+    for weight, values in weighted:
+        sums += weight * values.astype(np.float64)
         total += weight
-    thresholds = (factor * step + 3144134277 * np.arange(VALUES)) % 2**32 / 2**32
-    return total, encode(codec, (sums / total).astype("<f4"), thresholds)
+    return total, (sums / total).astype("<f4")
 
 
-def average(codec, step, groups):
-    """Takes, for each group in order, its members' (weight, contribution). Returns the coded result."""
-    means = [mean(codec, step, OF_A_GROUP, group) for group in groups]
-    return (means[0] if len(means) == 1 else mean(codec, step, OF_ALL_GROUPS, means))[1]
+def average(groups):
+    """Takes, for each group in order, its members' (weight, values)."""
+    means = [mean(group) for group in groups]
+    return (means[0] if len(means) == 1 else mean(means))[1]
 
 
 def first_state(stage, seed="00" * SEED_BYTES):

@@ -37,34 +37,31 @@ class Record:
                 self.decided_at[outcome] = min(self.decided_at.get(outcome, math.inf), listing["answered_at"])
         self.coded, self.decoded = {}, {}  # the digests that each commit must have
         self.squares = {}  # the sum of each result's squares
-        feedback = {}
         for receipt in self.commits:
             if self.settings.target_s:
                 self.replay_codings(receipt)
             else:
-                self.replay(receipt, feedback)
+                self.replay(receipt)
 
-    def replay(self, receipt, feedback):
+    def replay(self, receipt):
         """Names the hand-ins of a commit's members, and averages those that it counts."""
-        codec, groups = self.settings.codec, collections.defaultdict(list)
+        groups = collections.defaultdict(list)
         for member in receipt["members"]:
-            counted = None
+            counted = False
             for call in self.hand_ins[member["name"], receipt["step"]]:
                 if not call["valid"]:
                     continue
                 if not call["weight"]:
                     call["hand_in"] = arithmetic.NO_DATA
                     continue
-                life = call["id"] if self.overtaken(call) else (call["name"], call["life"], receipt["stage"])
-                coded, rest = arithmetic.contribution(codec, arithmetic.gradient(call["seed"]), feedback.get(life))
-                call["hand_in"] = arithmetic.digest(coded)[:16]
+                values = arithmetic.gradient(call["seed"])
+                call["hand_in"] = arithmetic.digest(values.tobytes())[:16]
                 if call["hand_in"] == member["hand_in"] and not counted:
-                    counted = {life: rest}
-                    groups[member["group"]].append((member["weight"], coded))
-            feedback |= counted or {}
+                    counted = True
+                    groups[member["group"]].append((member["weight"], values))
         if groups:
-            result = arithmetic.average(codec, receipt["step"], [groups[g] for g in sorted(groups)])
-            self.expect(receipt, arithmetic.digest(result), arithmetic.decode(codec, result))
+            result = arithmetic.average([groups[g] for g in sorted(groups)])
+            self.expect(receipt, arithmetic.digest(result.tobytes()), result)
 
     def replay_codings(self, receipt):
         """With a target a hand-in's name is no hash, and several calls may have been told it. One of them must count."""
@@ -87,11 +84,6 @@ class Record:
         self.coded[key(receipt)] = digest
         self.decoded[key(receipt)] = arithmetic.digest(values.tobytes())
         self.squares[key(receipt)] = float((values.astype("f8") ** 2).sum())
-
-    def overtaken(self, call):
-        """A hand-in that comes after the next step's gets no feedback, and leaves none."""
-        later = self.hand_ins.get((call["name"], call["step"] + 1), [])
-        return any(c["life"] == call["life"] and 0 < c.get("accepted_at", 0) < call["sent_at"] for c in later)
 
     def sent(self, receipt, member):
         """Returns the calls that could be a member's contribution."""

@@ -16,7 +16,6 @@ class Settings:
     stages: int = 1
     peers: int = 7
     group_max: int = 4
-    codec: str = "float32"
     target_s: float = 0
     microbatches: int = 0
     stateful: bool = False
@@ -29,7 +28,7 @@ class Settings:
     dialable: tuple = ()  # if it names any peers, by number, all others are behind NAT
 
     def init_flags(self):
-        flags = {"coordinators": self.coordinators, "stages": self.stages, "codec": self.codec, "values": VALUES}
+        flags = {"coordinators": self.coordinators, "stages": self.stages, "values": VALUES}
         flags |= {"group-min": 2, "group-max": self.group_max, "deadline": f"{DEADLINE_S}s"}
         if self.target_s:
             flags["target"] = f"{self.target_s}s"

@@ -5,6 +5,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
@@ -38,7 +39,7 @@ func (s *step) measure(of *squares, chunk int, data []byte, coder quantize.Codin
 		*of = squares{}
 	}
 	if coder.Bits == 0 {
-		(*of)[chunk] = s.Layout.Codec.Squares(data)
+		(*of)[chunk] = vector.Squares(data)
 		return
 	}
 	// Squares of the coded values would do for a bound, but a pipeline clips by the norm of just what its trainers get.

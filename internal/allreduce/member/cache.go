@@ -89,7 +89,6 @@ func (m *Member) Decide(receipt *pb.Receipt) {
 	}
 	outcome := &Outcome{Receipt: receipt}
 	a.outcomes[receipt.Step] = outcome
-	m.settleFeedback()
 	for _, r := range a.results {
 		if r.step == receipt.Step && (r.matches(receipt) || (outcome.result == nil && !r.whole() && r.tag == receipt.Tag)) {
 			outcome.result = r

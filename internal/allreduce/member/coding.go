@@ -16,14 +16,6 @@ import (
 
 func (s *step) isQuantized() bool { return s.Layout.Bits != 0 }
 
-// inputLayout is that of a hand-in, which is quantized only as it is sent.
-func (s *step) inputLayout() vector.Layout {
-	if s.isQuantized() {
-		return s.Layout.Plain()
-	}
-	return s.Layout
-}
-
 // FrameBytes is the size of the first parts that the member sends. It must have a schedule.
 func (m *Member) FrameBytes() int {
 	_, sizeBytes := m.step.shape(m.step.me, &wire.Frame{Kind: wire.Part, Weight: 1})
@@ -137,7 +129,7 @@ func (s *step) forgetSums(chunks vector.Set) {
 	}
 }
 
-// A sum is the mean of one chunk in the making, in the run's codec or quantized.
+// A sum is the mean of one chunk in the making, plain or quantized.
 type sum struct {
 	layout    vector.Layout
 	plain     vector.Mean
@@ -149,7 +141,6 @@ func (m *sum) reset(layout vector.Layout, chunk int) {
 		m.quantized.Reset(layout.Start(chunk), layout.Length(chunk))
 		return
 	}
-	m.plain.Codec = layout.Codec
 	m.plain.Reset(layout.Size(chunk))
 }
 
@@ -162,11 +153,11 @@ func (m *sum) add(coder quantize.Coding, data []byte, weight float64) bool {
 	return true
 }
 
-func (m *sum) append(b []byte, coder quantize.Coding, rounding vector.Rounding) []byte {
+func (m *sum) append(b []byte, coder quantize.Coding) []byte {
 	if m.layout.Bits != 0 {
 		return m.quantized.Append(b, coder)
 	}
-	return m.plain.Append(b, rounding)
+	return m.plain.Append(b)
 }
 
 // ownPart appends a chunk of this peer's contribution to buffer, coded as it travels, and returns it.
@@ -181,7 +172,7 @@ func (s *step) ownPart(chunk int, buffer []byte) ([]byte, bool) {
 	if !ok {
 		s.input.refused = errInputChanged.Error()
 	} else if lossy {
-		s.values = vector.Float32.Decode(s.values, part)
+		s.values = vector.Floats(s.values, part)
 		part = coder.Encode(buffer, s.values, s.Layout.Start(chunk))[len(buffer):]
 	}
 	return part, ok

@@ -14,7 +14,7 @@ import (
 type Decoding struct {
 	File      File
 	coder     quantize.Coding
-	recoder   *vector.Recoder
+	decoder   *vector.Decoder
 	layout    vector.Layout
 	checksums []uint32
 }
@@ -22,7 +22,7 @@ type Decoding struct {
 // beginDecoding takes a result that has no chunk yet.
 func (r *Result) beginDecoding(storage Storage, coder quantize.Coding) {
 	if file, err := storage.NewScratch(r.layout.Plain().Bytes()); err == nil {
-		r.decoding = &Decoding{file, coder, vector.NewRecoder(r.layout), r.layout.Plain(), make([]uint32, r.layout.Chunks())}
+		r.decoding = &Decoding{file, coder, vector.NewDecoder(r.layout), r.layout.Plain(), make([]uint32, r.layout.Chunks())}
 	}
 }
 
@@ -31,7 +31,7 @@ func (r *Result) decode(chunk int, coded []byte) {
 	if d == nil {
 		return
 	}
-	plain := d.recoder.Decode(chunk, coded, d.coder)
+	plain := d.decoder.Decode(chunk, coded, d.coder)
 	d.checksums[chunk] = vector.Checksum(plain)
 	if _, err := d.File.WriteAt(plain, d.layout.Offset(chunk)); err != nil {
 		r.dropDecoding()

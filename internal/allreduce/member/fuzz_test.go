@@ -53,10 +53,10 @@ type garbledStage struct {
 }
 
 func newGarbledStage(t *testing.T, dice *garble.Dice) *garbledStage {
-	layout := vector.Layout{ChunkValues: fuzzedChunkValues}.Coded(vector.Codecs[dice.Roll(len(vector.Codecs))])
+	layout := vector.Layout{ChunkValues: fuzzedChunkValues}
 	layout.Values = layout.ChunkValues*11/2 - 1
 	s := &garbledStage{layout: layout, T: t, dice: dice, now: time.Unix(1e9, 0), schedule: &pb.Schedule{
-		Epoch: 1, Serial: 1, Plan: 1, Step: 1, Attempt: 1, Values: uint64(layout.Values), Codec: pb.Codec(layout.Codec),
+		Epoch: 1, Serial: 1, Plan: 1, Step: 1, Attempt: 1, Values: uint64(layout.Values),
 		Seats:   []*pb.Seat{{Id: 1}, {Id: 2}, {Id: 3, Group: 1}, {Id: 4, Group: 1}},
 		Slices:  []*pb.Slice{{Owner: 1, To: 2}, {Owner: 2, From: 2, To: 6}, {Group: 1, Owner: 3, To: 6}},
 		Mirrors: []*pb.Slice{{Owner: 2, To: 1}, {Owner: 3, From: 1, To: 5}, {Group: 1, Owner: 1, From: 3, To: 6}},
@@ -75,7 +75,7 @@ func (s *garbledStage) announce() {
 		s.follow(m, proto.CloneOf(s.schedule))
 		data := bytes.Repeat([]byte{byte(i + 1)}, int(s.layout.Plain().Bytes()))
 		// A member that follows a garbled schedule may find the length wrong.
-		if input, err := m.Inspector(s.schedule.Step, 0).Inspect(bytes.NewReader(data), int64(len(data)), float64(3-i)); err == nil {
+		if input, err := m.Inspector().Inspect(bytes.NewReader(data), int64(len(data)), float64(3-i)); err == nil {
 			m.HandIn(s.now, s.schedule.Step, input)
 		}
 	}
@@ -140,7 +140,7 @@ func (s *garbledStage) decide(holder *member.Member) {
 	report := &pb.Report{}
 	holder.Report(s.now, report)
 	receipt := &pb.Receipt{
-		Step: s.schedule.Step, Values: s.schedule.Values, Codec: s.schedule.Codec, Slices: s.schedule.Slices,
+		Step: s.schedule.Step, Values: s.schedule.Values, Slices: s.schedule.Slices,
 		Digest: report.Progress.GetDigest(), Tag: report.Progress.GetTag(),
 		Members: []*pb.Receipt_Member{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}},
 	}

@@ -21,8 +21,6 @@ type Input struct {
 	// Sketch is of the state on which it was computed. It may be nil.
 	Sketch *pb.Sketch
 	Loss   *float32 // likewise
-	// With a lossy codec: the coded vector that source reads, and what the coding lost.
-	coded, rest *scratch
 }
 
 // An Inspector prepares one hand-in.
@@ -30,21 +28,14 @@ type Inspector struct {
 	layout    vector.Layout
 	quantizes bool
 	bounds    *pb.Bounds
-	storage   Storage
-	feedback  *scratch
 }
 
-// Inspector returns the one for a step of a stage. Ask for it once the member has a schedule, and AwaitedReceipt
-// names none. With a lossy codec, its input must be handed in or discarded before the next is asked for.
-func (m *Member) Inspector(step uint64, stage uint32) Inspector {
-	inspector := Inspector{m.step.inputLayout(), m.step.isQuantized(), m.step.Bounds, m.storage, m.feedback.due(step, stage)}
-	if due := inspector.feedback; due != nil && due.layout != inspector.layout {
-		inspector.feedback = nil // the peer has left that stage
-	}
-	return inspector
+// Inspector returns the one for the member's stage. It must have a schedule.
+func (m *Member) Inspector() Inspector {
+	return Inspector{m.step.Layout.Plain(), m.step.isQuantized(), m.step.Bounds}
 }
 
-// Inspect checks a trainer's vector, encodes it and names it. It reads the whole vector, so call it without a lock.
+// Inspect checks a trainer's vector and names it. It reads the whole vector, so call it without a lock.
 func (i Inspector) Inspect(data io.ReaderAt, sizeBytes int64, weight float64) (Input, error) {
 	if err := allreduce.CheckWeight(i.bounds, weight); err != nil {
 		return Input{}, err
@@ -67,8 +58,7 @@ func (i Inspector) checkNorm(input Input, squares []float64) (Input, error) {
 		sum += ofChunk
 	}
 	// The owners check this too, but that costs the stage a retry.
-	if err := allreduce.CheckNorm(i.bounds, i.layout.Codec, 0, sum); err != nil {
-		input.Discard()
+	if err := allreduce.CheckNorm(i.bounds, 0, sum); err != nil {
 		return Input{}, err
 	}
 	input.norm = float32(min(math.Sqrt(sum), math.MaxFloat32))
@@ -80,9 +70,6 @@ func (i Inspector) read(data io.ReaderAt, sizeBytes int64, weight float64, squar
 	layout := i.layout
 	if err := i.checkSize(sizeBytes); err != nil {
 		return Input{}, err
-	}
-	if layout.Codec != vector.Float32 {
-		return i.encode(data, weight, squares)
 	}
 	fingerprint, err := vector.Scan(data, layout, func(chunk int, data []byte) error { return i.checkValues(chunk, data, squares) })
 	if err != nil {
@@ -102,7 +89,7 @@ func (i Inspector) checkSize(sizeBytes int64) error {
 // checkValues takes a chunk of float32 values, and notes the sum of their squares.
 func (i Inspector) checkValues(chunk int, data []byte, squares []float64) error {
 	const advice = "skip this step, or hand it in with weight 0"
-	switch squares[chunk] = vector.Float32.Squares(data); {
+	switch squares[chunk] = vector.Squares(data); {
 	case !(squares[chunk] <= math.MaxFloat64):
 		return fmt.Errorf("value %d is NaN or infinite: %s", i.layout.Start(chunk)+vector.FirstNonFinite(data), advice)
 	case i.quantizes && squares[chunk] >= quantize.MaxValue*quantize.MaxValue:
@@ -113,12 +100,6 @@ func (i Inspector) checkValues(chunk int, data []byte, squares []float64) error 
 
 func newInput(from source, weight float64) Input {
 	return Input{Contribution: allreduce.Contribution{HandIn: from.fingerprint.Digest().Short(), Weight: weight}, source: from}
-}
-
-// Discard frees an input that was not taken.
-func (in Input) Discard() {
-	in.coded.remove()
-	in.rest.remove()
 }
 
 // A handIn is what the trainer gave for one step: an input, or a reason why there is none.
@@ -149,8 +130,6 @@ func (m *Member) HandIn(now time.Time, step uint64, input Input) bool {
 		return false
 	}
 	m.handIns[step] = &handIn{Input: input, at: now}
-	m.feedback.propose(step, input)
-	m.settleFeedback()
 	if s := m.open(); s != nil && s.Step == step {
 		s.contribute()
 	}
@@ -186,9 +165,4 @@ func (m *Member) forgetHandIns() {
 }
 
 // Withdraw forgets a step's hand-in. To take one back, call it before the step's schedule is followed.
-func (m *Member) Withdraw(step uint64) {
-	if h := m.handIns[step]; h != nil {
-		h.coded.remove()
-		delete(m.handIns, step)
-	}
-}
+func (m *Member) Withdraw(step uint64) { delete(m.handIns, step) }

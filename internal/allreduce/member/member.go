@@ -28,7 +28,6 @@ type Member struct {
 
 	step       *step // nil until the first schedule
 	handIns    map[uint64]*handIn
-	feedback   feedback
 	hasTrainer bool
 	missedStep uint64 // of the last hand-in that nobody waited for
 	missedAt   time.Time
@@ -103,7 +102,7 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 
 // keepsSeats reports whether the next schedule has all the seats of the last, in their places.
 func keepsSeats(last, next *allreduce.Schedule) bool {
-	return last.Layout.Plain() == next.Layout.Plain() && last.Codec == next.Codec && (last.ResultBits == 0) == (next.ResultBits == 0) &&
+	return last.Layout.Plain() == next.Layout.Plain() && (last.ResultBits == 0) == (next.ResultBits == 0) &&
 		last.Stage == next.Stage && len(last.Seats) <= len(next.Seats) &&
 		slices.EqualFunc(last.Seats, next.Seats[:len(last.Seats)], func(x, y *pb.Seat) bool { return x.Id == y.Id && x.Group == y.Group })
 }

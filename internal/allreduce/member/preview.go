@@ -50,7 +50,7 @@ func (i Inspector) Finish(input Input) (Input, error) {
 // If it reports true, call EndPreview, after HandIn if the input has passed.
 func (m *Member) Preview(step uint64, input Input) bool {
 	s := m.open()
-	if s == nil || s.Step != step || s.preview != nil || s.parts[s.me].Known() || m.HandedIn(step) != 0 || input.layout != s.inputLayout() {
+	if s == nil || s.Step != step || s.preview != nil || s.parts[s.me].Known() || m.HandedIn(step) != 0 || input.layout != s.Layout.Plain() {
 		return false
 	}
 	s.preview = &handIn{Input: input}

@@ -53,7 +53,7 @@ func (s *step) reduce(group, chunk int) bool {
 		total += held.Weight
 	}
 	if s.scratch = s.scratch[:0]; total > 0 {
-		s.scratch = s.mean.append(s.scratch, s.MeanCoder(group), vector.GroupDither(s.Step, s.Layout.Start(chunk)))
+		s.scratch = s.mean.append(s.scratch, s.MeanCoder(group))
 	}
 	if !s.keepMean(group, chunk, allreduce.Contribution{HandIn: tag.Sum(), Weight: total}, s.scratch) {
 		return false
@@ -139,7 +139,7 @@ func (s *step) combine(chunk int) bool {
 	if len(weighty) == 0 {
 		return false // there is no average; the conductor will say so
 	}
-	s.scratch = s.mean.append(s.scratch[:0], allreduce.ResultCoder(s), vector.StageDither(s.Step, s.Layout.Start(chunk)))
+	s.scratch = s.mean.append(s.scratch[:0], allreduce.ResultCoder(s))
 	return s.finish(chunk, tag.Sum(), s.scratch)
 }
 

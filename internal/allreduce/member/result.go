@@ -110,25 +110,25 @@ func (r *Result) Reading() Reading {
 
 // Audit lists the damaged chunks.
 func (r Reading) Audit() []int {
-	damaged, _ := r.each(r.layout, func(*vector.Recoder, int, []byte) error { return nil })
+	damaged, _ := r.each(r.layout, func(*vector.Decoder, int, []byte) error { return nil })
 	return damaged
 }
 
 // Decode is an Audit that also writes the result as float32 values. It takes the layout and the coder from the result's
-// receipt, since a file from an earlier life does not tell its codec.
+// receipt.
 func (r Reading) Decode(layout vector.Layout, coder quantize.Coding, output io.WriterAt) (damaged []int, err error) {
-	return r.each(layout, func(recoder *vector.Recoder, chunk int, coded []byte) error {
-		_, err := output.WriteAt(recoder.Decode(chunk, coded, coder), layout.Plain().Offset(chunk))
+	return r.each(layout, func(decoder *vector.Decoder, chunk int, coded []byte) error {
+		_, err := output.WriteAt(decoder.Decode(chunk, coded, coder), layout.Plain().Offset(chunk))
 		return err
 	})
 }
 
 // each shows the sound chunks to use, on several cores, and lists the others.
-func (r Reading) each(layout vector.Layout, use func(*vector.Recoder, int, []byte) error) (damaged []int, err error) {
+func (r Reading) each(layout vector.Layout, use func(*vector.Decoder, int, []byte) error) (damaged []int, err error) {
 	var mu sync.Mutex
-	err = vector.Recode(layout, func(recoder *vector.Recoder, chunk int) error {
-		if coded, ok := r.read(chunk, recoder.Buffer()); ok {
-			return use(recoder, chunk, coded)
+	err = vector.EachChunk(layout, func(decoder *vector.Decoder, chunk int) error {
+		if coded, ok := r.read(chunk, decoder.Buffer()); ok {
+			return use(decoder, chunk, coded)
 		}
 		mu.Lock()
 		defer mu.Unlock()

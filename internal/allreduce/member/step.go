@@ -163,7 +163,7 @@ func (s *step) takeDuty() {
 // contribute puts this peer's own hand-in to work, unless the schedule counts one from an earlier life.
 func (s *step) contribute() {
 	s.input = nil
-	if h := s.member.handIns[s.Step]; h != nil && h.Weight > 0 && h.layout != s.inputLayout() {
+	if h := s.member.handIns[s.Step]; h != nil && h.Weight > 0 && h.layout != s.Layout.Plain() {
 		s.member.Withdraw(s.Step)
 		s.member.Refuse(h.at, s.Step, errOtherStage)
 	}

@@ -82,7 +82,7 @@ func (s *stage) enforceBound(now time.Time, member *seat, reporters []*seat) boo
 }
 
 func (s *stage) checkNorm(noise, squares float64) error {
-	return allreduce.CheckNorm(s.settings.Bounds, s.layout.Codec, noise, squares)
+	return allreduce.CheckNorm(s.settings.Bounds, noise, squares)
 }
 
 // resultNoise allows for an average that is all its noisiest member's.

@@ -131,7 +131,7 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 func (s *stage) receipt(now time.Time) *pb.Receipt {
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
-		Values: uint64(s.layout.Values), Codec: s.settings.Codec, ResultBits: uint32(cmp.Or(s.round.ResultBits(), s.layout.Bits)),
+		Values: uint64(s.layout.Values), ResultBits: uint32(cmp.Or(s.round.ResultBits(), s.layout.Bits)),
 		Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
 		Rollbacks: s.last.GetRollbacks(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
 	}

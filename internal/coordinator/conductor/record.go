@@ -100,7 +100,7 @@ func (s *stage) membership() *pb.Membership {
 	schedule := s.schedule
 	m := &pb.Membership{Closed: s.round.IsFixed(), Schedule: &pb.Schedule{
 		Epoch: schedule.Epoch, Serial: schedule.Serial, Plan: schedule.Plan, Stage: schedule.Stage, Step: schedule.Step, Attempt: schedule.Attempt,
-		Values: schedule.Values, Codec: schedule.Codec, ResultBits: schedule.ResultBits, Slices: schedule.Slices, Mirrors: schedule.Mirrors,
+		Values: schedule.Values, ResultBits: schedule.ResultBits, Slices: schedule.Slices, Mirrors: schedule.Mirrors,
 	}}
 	for _, seat := range s.peers {
 		m.Schedule.Seats = append(m.Schedule.Seats, seat.message())

@@ -261,7 +261,7 @@ func (s *stage) announce(now time.Time) {
 	s.schedule = &pb.Schedule{
 		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut), Mirrors: s.messages(s.mirrors),
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
-		Attempt: s.round.Attempt(), Values: uint64(s.layout.Values), Codec: s.settings.Codec, Slices: cut, Pipelined: s.isPipelined(),
+		Attempt: s.round.Attempt(), Values: uint64(s.layout.Values), Slices: cut, Pipelined: s.isPipelined(),
 		RunState: s.plan.Controls.GetState(), ResultBits: uint32(s.round.ResultBits()),
 	}
 	s.share(func(all *shared) {

@@ -126,7 +126,7 @@ func (s *stage) isOwn(m *pb.Schedule) bool {
 	if m.GetAttempt() > mostAttempts {
 		return false
 	}
-	if m == nil || m.Plan != s.plan.GetVersion() || int(m.Stage) != s.index || m.Step != s.step || m.Values != uint64(s.layout.Values) || m.Codec != s.settings.Codec ||
+	if m == nil || m.Plan != s.plan.GetVersion() || int(m.Stage) != s.index || m.Step != s.step || m.Values != uint64(s.layout.Values) ||
 		(m.ResultBits > 0) != s.hasTarget() || len(m.Seats) < len(s.seats) {
 		return false
 	}

@@ -33,7 +33,6 @@ type input struct {
 	seed   uint64
 	weight float64
 	group  int
-	coded  codedVector // with a lossy codec
 }
 
 func (r *round) handInOf(in input) string {

@@ -58,7 +58,7 @@ func Judge(s *scenario.Scenario, events []history.Event, only uint64) (*Report, 
 	r.checkPlans()
 	r.checkProcesses()
 	r.findEligible()
-	inParallel(len(r.rounds), r.roundsAtOnce(), func(i int) {
+	inParallel(len(r.rounds), roundsAtOnce, func(i int) {
 		if only == 0 || r.rounds[i].step == only {
 			r.rounds[i].check()
 		}
@@ -68,12 +68,7 @@ func Judge(s *scenario.Scenario, events []history.Event, only uint64) (*Report, 
 }
 
 // Each round is spread over all cores by itself. A few at once fill the gaps between its phases.
-func (r *run) roundsAtOnce() int {
-	if r.isCoded() {
-		return 1
-	}
-	return 4
-}
+const roundsAtOnce = 4
 
 func (r *round) check() {
 	r.checkOneOutcome()

@@ -38,7 +38,7 @@ func (r *round) checkOneOutcome() {
 
 func sameReceipt(a, b *trainer.Receipt) bool {
 	return a == b || a.Plan == b.Plan && a.Attempt == b.Attempt && a.Epoch == b.Epoch && a.Values == b.Values &&
-		a.Codec == b.Codec && a.Digest == b.Digest && a.Aborted == b.Aborted && a.ElapsedS == b.ElapsedS &&
+		a.Digest == b.Digest && a.Aborted == b.Aborted && a.ElapsedS == b.ElapsedS &&
 		a.ResultBits == b.ResultBits && reflect.DeepEqual(a.Members, b.Members) && slices.Equal(a.Dropped, b.Dropped) &&
 		slices.Equal(a.Slices, b.Slices) && slices.Equal(a.FirstSlices, b.FirstSlices)
 }
@@ -88,13 +88,8 @@ func (r *round) checkAverage() {
 		r.violate(WrongResult, "the round committed, but no member has a weight above 0")
 		return
 	}
-	if r.receipt.Codec != string(r.Work.Codec) {
-		r.violate(WrongResult, "the receipt names the codec %q, but the run has %s", r.receipt.Codec, r.Work.Codec)
-	}
 	var digest, hash string
-	if r.isCoded() {
-		digest, hash = r.codecAverage(inputs)
-	} else if r.Work.TargetS > 0 {
+	if r.Work.TargetS > 0 {
 		var err error
 		if digest, hash, err = r.codedAverage(inputs); err != nil {
 			r.violate(WrongResult, "the receipt fixes no result: %v", err)
@@ -129,12 +124,7 @@ func (r *round) findInputs() []input {
 		counted[m.ID], counted["hand-in "+m.HandIn] = true, true
 
 		candidates := r.candidates(m)
-		var coded codedVector
-		i := slices.IndexFunc(candidates, func(e history.Event) (named bool) {
-			if r.isCoded() {
-				coded, named = r.recode(e, m.HandIn)
-				return named
-			}
+		i := slices.IndexFunc(candidates, func(e history.Event) bool {
 			if r.Work.TargetS > 0 { // the name is then no hash, and only the digest shows what was counted
 				return r.accepted[naming{e.Seed, m.HandIn}] || e.Weight == 0
 			}
@@ -146,7 +136,7 @@ func (r *round) findInputs() []input {
 			continue
 		}
 		r.counted = append(r.counted, candidates[i])
-		inputs = append(inputs, input{seed: candidates[i].Seed, weight: m.Weight, group: m.Group, coded: coded})
+		inputs = append(inputs, input{seed: candidates[i].Seed, weight: m.Weight, group: m.Group})
 	}
 	if len(inputs) < len(r.receipt.Members) {
 		return nil

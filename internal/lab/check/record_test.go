@@ -86,7 +86,7 @@ func (r *record) endS() float64 { return startS(uint64(r.Work.Rounds) + 1) }
 func (r *record) add(e history.Event) { r.events = append(r.events, e) }
 
 func (r *record) addRound(step uint64, stage int, groups [][]string, absent []string) {
-	receipt := &trainer.Receipt{Stage: stage, Step: step, Plan: 1, Attempt: 1, Values: r.Work.Values(), Codec: "float32"}
+	receipt := &trainer.Receipt{Stage: stage, Step: step, Plan: 1, Attempt: 1, Values: r.Work.Values()}
 	for group, ids := range groups {
 		receipt.Slices = append(receipt.Slices,
 			trainer.Slice{Group: group, Owner: groups[0][0], To: 4096},

@@ -53,7 +53,7 @@ func (r *run) meanSpeed(p scenario.Peer, fromS float64) float64 {
 	}
 	moving, left := span{fromS, never}, 1.0
 	for _, piece := range pieces(moving, spansOf(r.faultsOn[p.Name])) {
-		transferS := floor.OwnTransferS(r.linkAt(p, piece.fromS), r.Work.WireMB())
+		transferS := floor.OwnTransferS(r.linkAt(p, piece.fromS), r.Work.VectorMB)
 		if moving.toS = t.afterS(piece.fromS, left*transferS); moving.toS <= piece.toS {
 			break
 		}

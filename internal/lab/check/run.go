@@ -20,8 +20,6 @@ type run struct {
 	nameOf map[string]string // by ID
 	// firstStartS is when each process was first started.
 	firstStartS map[string]float64
-	startsS     map[string][]float64 // every start
-	feedbacks   map[string]feedback
 	exits       []history.Event
 	faults      []*fault
 	faultsOn    map[string][]*fault // by the name of a process that they hit
@@ -95,7 +93,7 @@ func newRun(s *scenario.Scenario, events []history.Event) (*run, error) {
 		Scenario: s, inputs: history.InputsOf(s), peers: map[string]scenario.Peer{}, nameOf: map[string]string{},
 		firstStartS: map[string]float64{}, faultsOn: map[string][]*fault{}, ledgers: map[string]bool{},
 		stepStartS: map[uint64]float64{}, sentBytes: map[uint64]map[string]uint64{}, toldStage: map[turn]int{},
-		worked: map[uint64][]history.Event{}, startsS: map[string][]float64{}, feedbacks: map[string]feedback{},
+		worked:     map[uint64][]history.Event{},
 		lineStartS: map[string]float64{}, traces: map[string]trace{}, accepted: map[naming]bool{},
 	}
 	for _, p := range s.Peers() {
@@ -177,7 +175,6 @@ func (r *run) addStart(e history.Event) {
 	if _, again := r.firstStartS[e.Name]; !again {
 		r.firstStartS[e.Name] = e.AtS
 	}
-	r.startsS[e.Name] = append(r.startsS[e.Name], e.AtS)
 	_, known := r.peers[e.Name]
 	if entry, ok := r.Entry(e.Entry); ok && !known {
 		replacement := entry.Peer(0)

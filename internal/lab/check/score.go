@@ -97,7 +97,7 @@ func leastEnoughS(needsS func(float64) float64) float64 {
 }
 
 func (r *run) swarm(peers []scenario.Peer, stages int) floor.Swarm {
-	return floor.Swarm{Network: &r.Network, Peers: peers, VectorMB: r.Work.WireMB(), Stages: stages}
+	return floor.Swarm{Network: &r.Network, Peers: peers, VectorMB: r.Work.VectorMB, Stages: stages}
 }
 
 // butterflyS is the floor of some peers, or never if they cannot form a butterfly.
@@ -127,7 +127,7 @@ func (r *round) floorS(butterflyS float64) float64 {
 func (r *round) ownFloorS(p *part, lateS float64) float64 {
 	fromS := r.startS + lateS
 	needsS := func(neededS float64) float64 {
-		return floor.OwnTransferS(r.steadyLink(p.Peer, r.window(p), span{fromS, fromS + neededS}), r.Work.WireMB())
+		return floor.OwnTransferS(r.steadyLink(p.Peer, r.window(p), span{fromS, fromS + neededS}), r.Work.VectorMB)
 	}
 	if r.isContested() {
 		return lateS + leastEnoughS(needsS)

@@ -88,7 +88,7 @@ func (r *round) codedAverage(inputs []input) (digest, hash string, _ error) {
 func (r *round) resultMB() float64 {
 	switch {
 	case r.Work.TargetS == 0:
-		return r.Work.WireMB()
+		return r.Work.VectorMB
 	case r.committed():
 		return r.Work.VectorMB * float64(r.receipt.ResultBits) / reference.Lossless
 	}

@@ -22,7 +22,7 @@ type Swarm struct {
 
 // Starting returns the swarm with which a scenario starts.
 func Starting(s *scenario.Scenario) Swarm {
-	return Swarm{Network: &s.Network, Peers: s.StartingPeers(), VectorMB: s.Work.WireMB(), Stages: s.Work.Stages}
+	return Swarm{Network: &s.Network, Peers: s.StartingPeers(), VectorMB: s.Work.VectorMB, Stages: s.Work.Stages}
 }
 
 // FloorS is the transfer time plus the worst round trip.

@@ -5,29 +5,20 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
 
 // Advice answers an organiser's first question: how long will a step take, and what would make it shorter?
 // It keeps the plan as it is, so a new one may do a little better.
 type Advice struct {
-	TargetS float64  `json:"target_s,omitempty"`
-	Options []Option `json:"options"`
-	// MissesDeadline is true if a round in the chosen codec would not end by the deadline.
-	MissesDeadline bool `json:"misses_deadline"`
-}
-
-// An Option is what to expect with one codec.
-type Option struct {
-	Codec  reference.Codec `json:"codec"`
-	Chosen bool            `json:"chosen"`
-	WireMB float64         `json:"wire_mb"`
-	// RoundS is the averaging alone, and StepS has any microbatches too.
+	TargetS float64 `json:"target_s,omitempty"`
+	// RoundS is the averaging alone, without loss, and StepS has any microbatches too.
 	RoundS float64 `json:"round_s"`
 	StepS  float64 `json:"step_s"`
 	// Upgrade is set if the step misses the target.
 	Upgrade *Upgrade `json:"upgrade,omitempty"`
+	// MissesDeadline is true if a round would not end by the deadline.
+	MissesDeadline bool `json:"misses_deadline"`
 }
 
 // An Upgrade is the least speed, each way, that every peer's link needs for a step to meet the target.
@@ -40,22 +31,15 @@ type Upgrade struct {
 
 // Advise adds advice to a report. A target of 0 is none.
 func (p *Problem) Advise(r *Report, targetS float64) error {
-	plan, advice := p.planOf(r.Stages), &Advice{TargetS: targetS}
-	for _, codec := range reference.Codecs {
-		work := p.asked
-		work.Codec = codec
-		predicted, err := placement.Predict(plan, p.Swarm, workOf(work))
-		if err != nil {
-			return err
-		}
-		option := Option{Codec: codec, Chosen: codec == p.asked.Codec, WireMB: work.WireMB(), RoundS: predicted.RoundS, StepS: predicted.StepS}
-		if targetS > 0 && option.StepS > targetS {
-			option.Upgrade = p.upgrade(plan, workOf(work), targetS)
-		}
-		advice.Options = append(advice.Options, option)
-		advice.MissesDeadline = advice.MissesDeadline || (option.Chosen && option.RoundS > work.DeadlineS)
+	plan, work := p.planOf(r.Stages), workOf(p.asked)
+	predicted, err := placement.Predict(plan, p.Swarm, work)
+	if err != nil {
+		return err
 	}
-	r.Advice = advice
+	r.Advice = &Advice{TargetS: targetS, RoundS: predicted.RoundS, StepS: predicted.StepS, MissesDeadline: predicted.RoundS > p.asked.DeadlineS}
+	if targetS > 0 && predicted.StepS > targetS {
+		r.Advice.Upgrade = p.upgrade(plan, work, targetS)
+	}
 	return nil
 }
 

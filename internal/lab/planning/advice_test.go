@@ -23,18 +23,16 @@ func advise(t *testing.T, targetS float64, links ...string) *Advice {
 	return report.Advice
 }
 
-func TestAdviceNamesTheCodecOrTheLinkThatMeetsATarget(t *testing.T) {
+func TestAdviceNamesTheLinkThatMeetsATarget(t *testing.T) {
 	advice := advise(t, 20, "2x10/100", "2x20/200", "12x400")
-	for i, wantS := range []float64{44.7, 22.8, 12} {
-		if got := advice.Options[i]; math.Abs(got.RoundS-wantS) > 0.1 {
-			t.Errorf("%s takes %.2f s, want %v", got.Codec, got.RoundS, wantS)
-		}
+	if math.Abs(advice.RoundS-44.7) > 0.1 {
+		t.Errorf("a round takes %.2f s, want 44.7", advice.RoundS)
 	}
-	if u := advice.Options[0].Upgrade; u.Mbit != 23 || len(u.Peers) != 4 || advice.Options[2].Upgrade != nil {
+	if u := advice.Upgrade; u.Mbit != 23 || len(u.Peers) != 4 {
 		t.Errorf("wrong advice:%v", advice)
 	}
 	// The advice holds, and less would not do.
-	if met, missed := advise(t, 20, "4x23/100", "12x400"), advise(t, 20, "4x22/100", "12x400"); met.Options[0].Upgrade != nil || missed.Options[0].Upgrade == nil {
+	if met, missed := advise(t, 20, "4x23/100", "12x400"), advise(t, 20, "4x22/100", "12x400"); met.Upgrade != nil || missed.Upgrade == nil {
 		t.Errorf("at 23 Mbit/s:%v\nand at 22:%v", met, missed)
 	}
 }

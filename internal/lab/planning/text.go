@@ -54,22 +54,11 @@ func (r *Report) table() string {
 	return aligned(rows)
 }
 
-// String gives each codec's times, and says what would meet the target.
+// String gives the times, and says what would meet the target.
 func (a *Advice) String() string {
-	rows := []string{"\tcodec\teach peer sends\ta round\ta step\t\n"}
-	for _, o := range a.Options {
-		mark := ""
-		if o.Chosen {
-			mark = "*"
-		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%.1f MB\t%s\t%s\t\n", mark, o.Codec, o.WireMB, roughly(o.RoundS), roughly(o.StepS)))
-	}
-	text := "\nWith headers, pacing and the commit, expect:\n\n" + aligned(rows)
+	text := fmt.Sprintf("\nWith headers, pacing and the commit, expect a round of %s and a step of %s.\n", roughly(a.RoundS), roughly(a.StepS))
 	if a.TargetS > 0 {
-		text += fmt.Sprintf("\nFor a step of %s:\n", roughly(a.TargetS))
-		for _, o := range a.Options {
-			text += fmt.Sprintf("  --codec %s %s.\n", o.Codec, o.Upgrade)
-		}
+		text += fmt.Sprintf("For a step of %s, averaging without loss %s.\n", roughly(a.TargetS), a.Upgrade)
 	}
 	if a.MissesDeadline {
 		text += "Warning: a round would miss the deadline, and the slowest peers would be dropped: give init a longer --deadline.\n"
@@ -77,11 +66,11 @@ func (a *Advice) String() string {
 	return text
 }
 
-// String says what a codec needs. A nil Upgrade is one that is not needed.
+// String says what the links need. A nil Upgrade is one that is not needed.
 func (u *Upgrade) String() string {
 	switch {
 	case u == nil:
-		return "is enough on these links"
+		return "is fast enough on these links"
 	case u.Mbit == 0:
 		return fmt.Sprintf("takes %s however fast the peers' links are: compute, distance or a shared link sets that", roughly(u.StepS))
 	default:

@@ -1,3 +1,5 @@
+// Package reference is the judges' own arithmetic for rounds with a target. It follows docs/coding.md and
+// docs/protocol.md, and shares no code with the product.
 package reference
 
 import (

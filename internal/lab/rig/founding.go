@@ -46,7 +46,7 @@ func (r *Rig) initArguments() []string {
 	arguments := []string{
 		"init", flag("dir", r.folder(0)), flag("address", r.network.coordinatorAddress(0)), flag("name", r.Scenario.Name),
 		flag("coordinators", len(r.Scenario.CoordinatorSites)), flag("stages", work.Stages),
-		flag("values", work.Values()), flag("codec", work.Codec), flag("deadline", scenario.Seconds(work.DeadlineS)),
+		flag("values", work.Values()), flag("deadline", scenario.Seconds(work.DeadlineS)),
 		flag("group-min", work.GroupSize[0]), flag("group-max", work.GroupSize[1]),
 		flag("microbatches", work.Microbatches), flag("activation-bytes", work.ActivationBytes()),
 	}

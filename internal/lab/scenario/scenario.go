@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/lab/line"
-	"github.com/commonweal/swarmweave/internal/lab/reference"
 )
 
 // A Scenario is one run of the lab. Load and Parse return valid ones; one built in Go needs Validate.
@@ -73,11 +72,10 @@ func NewEntry(name string, count int, site string, upMbit, downMbit float64) Ent
 
 // Work is what the trainers do. Start from NewWork, which has the defaults.
 type Work struct {
-	VectorMB  float64         `yaml:"vector_mb"`
-	Rounds    int             `yaml:"rounds"`
-	DeadlineS float64         `yaml:"deadline_s"`
-	Stages    int             `yaml:"stages"`
-	Codec     reference.Codec `yaml:"codec"`
+	VectorMB  float64 `yaml:"vector_mb"`
+	Rounds    int     `yaml:"rounds"`
+	DeadlineS float64 `yaml:"deadline_s"`
+	Stages    int     `yaml:"stages"`
 	// GroupSize has the least and the most members of one averaging group.
 	GroupSize    [2]int  `yaml:"group_size,flow"`
 	PauseS       float64 `yaml:"pause_s"`
@@ -105,7 +103,7 @@ const (
 func NewWork(vectorMB float64, rounds int, deadlineS float64) Work {
 	return Work{
 		VectorMB: vectorMB, Rounds: rounds, DeadlineS: deadlineS,
-		Stages: 1, Codec: reference.Float32, Kind: Uniform, GroupSize: [2]int{16, 64},
+		Stages: 1, Kind: Uniform, GroupSize: [2]int{16, 64},
 	}
 }
 
@@ -115,11 +113,6 @@ func (w Work) Values() uint64 { return uint64(math.Round(w.VectorMB * 1e6 / 4)) 
 // HardEndS is the time from its first hand-in within which every round commits or aborts, however many die.
 // Time without a leading coordinator does not count.
 func (w Work) HardEndS() float64 { return 1.5*w.DeadlineS + 5 }
-
-// WireMB is the size of a vector as it travels.
-func (w Work) WireMB() float64 {
-	return w.VectorMB * (float64(w.Codec.Bytes(int(w.Values()))) / float64(4*w.Values()))
-}
 
 // ActivationBytes is what one microbatch sends across a boundary, each way.
 func (w Work) ActivationBytes() int { return int(math.Round(w.ActivationMB * 1e6)) }

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/line"
-	"github.com/commonweal/swarmweave/internal/lab/reference"
 )
 
 // Validate returns every impossible value, each with its key. It first fills in the defaults
@@ -105,7 +104,6 @@ func (v *validator) matrix(key string, rows [][]float64) {
 func (v *validator) work() {
 	w := v.Work
 	v.between("work.vector_mb", w.VectorMB, 4e-6, 1e6)
-	v.require(slices.Contains(reference.Codecs, w.Codec), "work.codec", "must be one of %v", reference.Codecs)
 	v.positive("work.rounds", float64(w.Rounds))
 	v.positive("work.deadline_s", w.DeadlineS)
 	v.between("work.target_s", w.TargetS, 0, w.DeadlineS)

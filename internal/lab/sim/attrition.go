@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // The attrition story has the proportions of a real stage: a round takes many times as long as a message, slow
@@ -57,7 +56,7 @@ type attrition struct {
 }
 
 // chooseAttrition decides the settings, and returns the number of peers.
-func (w *world) chooseAttrition(codec vector.Codec) int {
+func (w *world) chooseAttrition() int {
 	a := &w.attrition
 	*a = attrition{
 		mix: pick(w.dice, mixes...), floor: pick[time.Duration](w.dice, 6, 6, 10) * time.Second, rounds: 3,
@@ -68,12 +67,12 @@ func (w *world) chooseAttrition(codec vector.Codec) int {
 	if w.hasTarget {
 		a.mix, a.deathShare, w.chunkValues = pick(w.dice, targetMixes...), a.deathShare/2, 512
 	}
-	w.layout = w.chunked(codec)
+	w.layout = w.chunked()
 	w.layout.Values = int(slowestChunksPerS*a.floor.Seconds()) * w.layout.ChunkValues
 	groupMax := uint32(pick(w.dice, 64, 64, peers*3/4, 12))
 	w.settings = &pb.Settings{
 		Values: uint64(w.layout.Values), Stages: 1, GroupMin: min(16, groupMax/2), GroupMax: groupMax,
-		DeadlineMs: uint32(w.floors(pick(w.dice, 1.75, 2, 3)).Milliseconds()), Codec: pb.Codec(codec),
+		DeadlineMs: uint32(w.floors(pick(w.dice, 1.75, 2, 3)).Milliseconds()),
 	}
 	w.calmAt = measuredAfter // each round with deaths puts it off
 	w.say("world", "%s, a floor of %v, and %.0f%% deaths a round", a.name, a.floor, 100*a.deathShare)

@@ -86,7 +86,7 @@ func (m *machine) newFile(step uint64, sizeBytes int64) (member.File, error) {
 	return f, nil
 }
 
-// NewScratch gives a file that no later life sees. It does not rot: the judge could not tell what feedback is left.
+// NewScratch gives a file that no later life sees.
 func (m *machine) NewScratch(sizeBytes int64) (member.File, error) {
 	if m.refusesBytes() {
 		return nil, errDiskFull
@@ -150,7 +150,7 @@ func (p *peer) restore(files []*file) {
 		if f.layout.Bits != 0 { // its name tells
 			layout = f.layout
 		} else if p.w.settings.StageValues != nil { // only its size tells, as on a real disk
-			layout = vector.Layout{Values: len(f.data) / vector.ValueBytes, ChunkValues: int(layout.Codec.Bytes(layout.ChunkValues)) / vector.ValueBytes}
+			layout = vector.Layout{Values: len(f.data) / vector.ValueBytes, ChunkValues: layout.ChunkValues}
 		}
 		if fingerprint, err := vector.Scan(f, layout, func(int, []byte) error { return nil }); err == nil {
 			p.member.Restore(f.step, f, layout, fingerprint)

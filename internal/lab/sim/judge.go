@@ -55,7 +55,6 @@ type judge struct {
 	results      map[stepKey][]byte // as trainers get them
 	finestResult map[stepKey]uint32 // in bits, of all that were announced
 	updated      map[update]model
-	feedbacks    map[uint64]feedback // by life
 	acknowledged map[acknowledgement]bool
 	sentParts    map[sentPart]bool
 	synced       []copyOnDisk
@@ -99,7 +98,7 @@ func newJudge(w *world) judge {
 		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, updated: map[update]model{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
-		feedbacks:  map[uint64]feedback{}, origins: map[handInKey]*call{}, finished: map[pass]bool{},
+		origins:    map[handInKey]*call{}, finished: map[pass]bool{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
 		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{},

@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/blake3"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
-	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -24,19 +23,12 @@ type handInKey struct {
 type handIn struct {
 	data []byte
 	at   time.Duration
-	// With a lossy codec data is coded, and leaves a rest to the life that handed it in.
-	rest []byte
-	life uint64
 }
 
 func (j *judge) handedIn(p *peer, step uint64, named allreduce.Contribution, data []byte) {
 	key := handInKey{p.id, step, named}
 	if _, known := j.handIns[key]; !known {
-		h := handIn{data: bytes.Clone(data), at: j.w.now}
-		if j.w.codec() != reference.Float32 {
-			j.recode(p, &h)
-		}
-		j.handIns[key] = h
+		j.handIns[key] = handIn{bytes.Clone(data), j.w.now}
 	}
 }
 
@@ -92,16 +84,12 @@ func (j *judge) checkAverage(r *pb.Receipt) {
 	}
 	var chunks [][]byte
 	var plain []byte
-	switch {
-	case j.w.hasTarget:
+	if j.w.hasTarget {
 		piece := j.codedAverage(r)
 		chunks, plain = piece.Chunks, piece.Plain
-	case j.w.codec() == reference.Float32:
+	} else {
 		plain = plainAverage(groups)
 		chunks = slices.Collect(slices.Chunk(plain, 4*j.w.layout.ChunkValues))
-	default:
-		coded := j.codecAverage(r, groups)
-		chunks, plain = slices.Collect(slices.Chunk(coded, j.w.codec().Bytes(j.w.layout.ChunkValues))), j.w.codec().Plain(coded, j.w.layoutOf(r.Stage).Values)
 	}
 	j.averages[stepKey{r.Stage, r.Step}], j.results[stepKey{r.Stage, r.Step}] = slices.Concat(chunks...), plain
 

@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // A machine is a volunteer's computer: what outlasts its peer's restarts.
@@ -40,7 +42,7 @@ func (w *world) newMachine() *machine {
 	m := &machine{w: w, index: len(w.machines), name: fmt.Sprintf("p%d", len(w.machines)), open: true, struck: w.now > 0}
 	m.delay = pick[time.Duration](w.dice, 1, 5, 5, 20, 70) * time.Millisecond
 	// As on real links, a chunk takes from under 1 ms to 12 ms.
-	slowest := max(40e3, 80*float64(w.layout.Codec.Bytes(w.layout.ChunkValues)))
+	slowest := max(40e3, 80*float64(vector.ValueBytes*w.layout.ChunkValues))
 	if w.hasTarget { // and as long for its signs alone
 		slowest = max(20e3, 80*float64(w.layout.In(1).Size(0)))
 	}

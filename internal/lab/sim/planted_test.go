@@ -41,21 +41,6 @@ var plantedBugs = []plantedBug{
 	{"linked groups count alike, whatever their weights", []edit{
 		{"member/reduce.go", "mean, s.means[group].Weight)", "mean, 1)"},
 	}},
-	{"a dropped hand-in changes the feedback", []edit{
-		{"member/feedback.go", "return counted.GetId() == m.id && counted.GetHandIn() == f.handIn", "return counted != nil"},
-	}},
-	{"an earlier life's hand-in settles this one's feedback", []edit{
-		{"member/feedback.go", " && counted.GetHandIn() == f.handIn", ""},
-	}},
-	{"an unconfirmed member keeps its old feedback", []edit{
-		{"member/feedback.go", "counted.GetHandIn() == f.handIn", "counted.GetHandIn() == f.handIn && !counted.Unconfirmed"},
-	}},
-	{"a repeated hand-in changes the feedback", []edit{
-		{"member/handin.go", "h != nil && h.Known() {\n", "h != nil && h.Known() {\n\t\tm.feedback.propose(step, input)\n"},
-	}},
-	{"feedback is carried into another stage", []edit{
-		{"member/feedback.go", "stage != f.stage || ", ""},
-	}},
 	{"a kept result is served without a look at its digest", []edit{
 		{"member/result.go", "return r.whole() && bytes.Equal(r.digest[:], receipt.Digest)", "return r.whole() && bytes.Equal(nil, nil)"},
 	}},

@@ -6,7 +6,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/lab/line"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // In the rough story nothing fails. The peers have lines as homes have them, other people use those lines, and routes
@@ -54,14 +53,14 @@ var householdFaults = []fault{
 }
 
 // chooseRough decides the settings, and returns the number of peers.
-func (w *world) chooseRough(codec vector.Codec) int {
+func (w *world) chooseRough() int {
 	const chunksPerS = 80 // as on 10 Mbit/s
 	w.climate, w.chunkValues, w.roughFloor = households, 128, pick[time.Duration](w.dice, 4, 8)*time.Second
-	w.layout = w.chunked(codec)
+	w.layout = w.chunked()
 	w.layout.Values = int(chunksPerS*w.roughFloor.Seconds()) * w.layout.ChunkValues
 	w.settings = &pb.Settings{
 		Values: uint64(w.layout.Values), Stages: 1, GroupMin: 16, GroupMax: 64,
-		DeadlineMs: uint32(10 * w.roughFloor.Milliseconds()), Codec: pb.Codec(codec),
+		DeadlineMs: uint32(10 * w.roughFloor.Milliseconds()),
 	}
 	w.calmAt = roughWarmUp + roughFloors*w.roughFloor
 	return pick(w.dice, 6, 8, 12)

@@ -28,9 +28,6 @@ const (
 	recoverWithin = 90 * time.Second
 )
 
-// The seeds take these in turn.
-var codecs = []vector.Codec{vector.Float32, vector.Int8, vector.Float32, vector.Int8, vector.BFloat16}
-
 // A Result is what became of one seed.
 type Result struct {
 	Seed uint64
@@ -158,8 +155,8 @@ func (w *world) populate(seed uint64) {
 	}
 	w.ledger, w.judge = ledger{world: w, receipts: make([][]*pb.Receipt, s.Stages)}, newJudge(w)
 	w.ledger.recordDice = dice{rand.New(rand.NewPCG(seed, math.MaxUint64))}
-	w.say("world", "%s: %d peers, %d stages, groups of up to %d, %d chunks of %d values in %v, a deadline of %v",
-		w.climate, peers, s.Stages, s.GroupMax, w.layout.Chunks(), w.layout.ChunkValues, w.layout.Codec, w.deadline())
+	w.say("world", "%s: %d peers, %d stages, groups of up to %d, %d chunks of %d values, a deadline of %v",
+		w.climate, peers, s.Stages, s.GroupMax, w.layout.Chunks(), w.layout.ChunkValues, w.deadline())
 	for i := range peers {
 		w.after(w.upTo(bootWithin), w.newStarter(i).boot)
 	}
@@ -180,15 +177,11 @@ func (w *world) newStarter(i int) *machine {
 
 // chooseRun decides the settings, the climate and the number of peers. Most runs are small, as most bugs need only a few.
 func (w *world) chooseRun(seed uint64) int {
-	codec := codecs[seed%uint64(len(codecs))]
-	if w.hasTarget {
-		codec = vector.Float32
-	}
 	if w.story == Rough {
-		return w.chooseRough(codec)
+		return w.chooseRough()
 	}
 	if w.story == Attrition {
-		return w.chooseAttrition(codec)
+		return w.chooseAttrition()
 	}
 	peers, stages := pick(w.dice, 1, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 9, 12), 1
 	if peers > 1 && w.chance(0.25) {
@@ -201,12 +194,12 @@ func (w *world) chooseRun(seed uint64) int {
 	if w.hasTarget { // only with large chunks are the links too slow to send without loss
 		w.chunkValues = pick(w.dice, 16, 128, 128, 512, 512)
 	}
-	w.layout = w.chunked(codec)
+	w.layout = w.chunked()
 	w.layout.Values = 1 + w.IntN(pick(w.dice, 3, 12, 24)*w.layout.ChunkValues)
 	groupMax := pick[uint32](w.dice, 2, 3, 4, 64, 64)
 	w.settings = &pb.Settings{
 		Values: uint64(w.layout.Values), Stages: uint32(stages), GroupMin: max(1, groupMax/4), GroupMax: groupMax,
-		DeadlineMs: pick[uint32](w.dice, 4000, 6000, 10000), EqualSlices: w.chance(0.1), Codec: pb.Codec(codec),
+		DeadlineMs: pick[uint32](w.dice, 4000, 6000, 10000), EqualSlices: w.chance(0.1),
 	}
 	w.climate = stormy
 	if w.chance(0.45) {

@@ -40,11 +40,11 @@ func (t *TargetTally) add(other TargetTally) {
 }
 
 // chunked lays out a vector of no values yet. With a target it is the coarsest result's layout.
-func (w *world) chunked(codec vector.Codec) vector.Layout {
+func (w *world) chunked() vector.Layout {
 	if w.hasTarget {
 		return vector.Layout{ChunkValues: w.chunkValues}.Quantized(allreduce.LeastResultBits)
 	}
-	return vector.Layout{ChunkValues: w.chunkValues}.Coded(codec)
+	return vector.Layout{ChunkValues: w.chunkValues}
 }
 
 // chooseTarget picks one that may be anything from out of reach to ample for no loss.

@@ -128,10 +128,6 @@ func (t *trainer) advance() bool {
 				return void
 			}
 		}
-		if earlier := p.member.AwaitedReceipt(c.step); earlier != 0 {
-			t.readMissed(earlier)
-			return false
-		}
 		c.handedIn = true
 		t.handIn(c)
 	}
@@ -236,7 +232,7 @@ func (t *trainer) handIn(c *call) {
 		}
 	}
 	p.member.MeetTrainer()
-	input, err := p.member.Inspector(step, stage).Inspect(bytes.NewReader(data), int64(len(data)), weight)
+	input, err := p.member.Inspector().Inspect(bytes.NewReader(data), int64(len(data)), weight)
 	if c.model.at != nil {
 		input.Sketch = c.model.sketch()
 	}

@@ -21,8 +21,6 @@ func CheckSettings(s *pb.Settings) error {
 		return errors.New("--deadline must be from 1ms to 49 days")
 	case s.TargetMs > s.DeadlineMs:
 		return errors.New("--target must not be longer than --deadline")
-	case s.TargetMs > 0 && s.Codec != pb.Codec_CODEC_FLOAT32:
-		return errors.New("give --target or --codec, but not both: a target chooses each peer's precision")
 	case !(s.Bounds.GetWeight() >= 0 && s.Bounds.GetNorm() >= 0):
 		return errors.New("--max-weight and --max-norm must be positive, or 0 for no bound")
 	case s.Pipeline.GetMicrobatches() > 1e6 || s.Pipeline.GetActivationBytes() > 1e9:

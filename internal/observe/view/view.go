@@ -19,7 +19,7 @@ import (
 func Receipt(r *pb.Receipt) *trainer.Receipt {
 	receipt := &trainer.Receipt{
 		Stage: int(r.Stage), Step: r.Step, Plan: r.Plan, Attempt: int(r.Attempt), Epoch: r.Epoch, Values: r.Values,
-		Codec: vector.Codec(r.Codec).String(), ResultBits: int(r.ResultBits), Slices: slicesOf(r, r.Slices), FirstSlices: slicesOf(r, r.FirstSlices),
+		ResultBits: int(r.ResultBits), Slices: slicesOf(r, r.Slices), FirstSlices: slicesOf(r, r.FirstSlices),
 		Digest: hex.EncodeToString(r.Digest), Aborted: r.Aborted, ElapsedS: float64(r.ElapsedMs) / 1000, ForecastS: float64(r.ForecastMs) / 1000,
 		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1), Loss: Loss(r),
 	}

@@ -10,13 +10,13 @@ import (
 )
 
 // All hand in the same vector, so that the average is at the bound too. The disk limit is the least that is allowed.
-func TestClippedGradientsPassInEveryCodecWithinTheLeastDisk(t *testing.T) {
+func TestClippedGradientsPassWithinTheLeastDisk(t *testing.T) {
 	t.Parallel()
-	for _, codec := range vector.Codecs {
-		t.Run(codec.String(), func(t *testing.T) {
-			s := newSwarm(t, 2, func(s *pb.Settings) { s.Codec, s.Bounds = pb.Codec(codec), &pb.Bounds{Norm: 1, Weight: 1} })
+	for name, targetMs := range map[string]uint32{"no target": 0, "a target": 1000} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 2, func(s *pb.Settings) { s.TargetMs, s.Bounds = targetMs, &pb.Bounds{Norm: 1, Weight: 1} })
 			vectors := int64(12)
-			if codec == vector.Float32 {
+			if targetMs == 0 {
 				vectors = 8
 			}
 			s.add(4, func(c *peer.Config) { c.DiskBytes = vectors * values * vector.ValueBytes })

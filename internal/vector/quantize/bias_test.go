@@ -106,7 +106,7 @@ func TestTheDecodedMeanIsUnbiased(t *testing.T) {
 	for i := range members {
 		members[i].values = heavyTailed(random, biasValues)
 	}
-	truth := average(func(uint64, Bits) Coding { return plain })
+	truth := average(func(uint64, Bits) Coding { return Plain })
 	checkUnbiased(t, truth, func(step uint64) []float32 {
 		return average(func(name uint64, bits Bits) Coding { return Coding{bits, NewRotation(step, name)} })
 	})

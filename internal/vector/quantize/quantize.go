@@ -61,6 +61,9 @@ type Coding struct {
 	Rotation Rotation
 }
 
+// Plain loses nothing.
+var Plain = Coding{Bits: Lossless}
+
 // Encode appends the coded values to b. A block with a NaN, an infinity or a value of 2^120 or more is coded as NaNs.
 func (c Coding) Encode(b []byte, values []float32, first int) []byte {
 	start, size := len(b), int(c.Bits.Bytes(len(values)))

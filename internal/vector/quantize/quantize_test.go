@@ -11,10 +11,7 @@ import (
 	"testing"
 )
 
-var (
-	lossy = Precisions[:MaxBits]
-	plain = Coding{Bits: Lossless}
-)
+var lossy = Precisions[:MaxBits]
 
 // heavyTailed draws from Student's t with 4 degrees of freedom, which resembles a gradient.
 func heavyTailed(random *rand.Rand, count int) []float32 {
@@ -79,7 +76,7 @@ func TestTheDocumentedExample(t *testing.T) {
 		coding, decoded := Coding{bits, NewRotation(7, 3)}, make([]float32, len(values))
 		coded := coding.Encode(nil, values, 256)
 		coding.Decode(decoded, coded, 256)
-		first, second := sha256.Sum256(coded), sha256.Sum256(plain.Encode(nil, decoded, 0))
+		first, second := sha256.Sum256(coded), sha256.Sum256(Plain.Encode(nil, decoded, 0))
 		if got := fmt.Sprintf("%x %x", first[:8], second[:8]); got != want {
 			t.Errorf("%d bits hash to %s, and docs/coding.md says %s", bits, got, want)
 		}
@@ -94,7 +91,7 @@ func TestNoiseAndSquaresAreAsPromised(t *testing.T) {
 		if got := relativeError(decoded, values); math.Abs(got/bits.Noise()-1) > 0.05 {
 			t.Errorf("%d bits have an error of %g, not %g", bits, got, bits.Noise())
 		}
-		got, want := bits.Squares(coding.Encode(nil, values, 0)), plain.Bits.Squares(plain.Encode(nil, decoded, 0))
+		got, want := bits.Squares(coding.Encode(nil, values, 0)), Plain.Bits.Squares(Plain.Encode(nil, decoded, 0))
 		if math.Abs(got/want-1) > 1e-6 {
 			t.Errorf("at %d bits the squares are said to be %g, and are %g", bits, got, want)
 		}
@@ -182,7 +179,7 @@ func TestAMeanIsThatOfTheDecodedValues(t *testing.T) {
 	for i, sum := range sums {
 		want[i] = float32(sum / total)
 	}
-	for _, result := range []Coding{plain, {4, 99}} {
+	for _, result := range []Coding{Plain, {4, 99}} {
 		if !bytes.Equal(mean.Append(nil, result), result.Encode(nil, want, 0)) {
 			t.Errorf("the mean at %d bits is wrong", result.Bits)
 		}

@@ -11,8 +11,6 @@ from ..messages import Receipt, Status
 from .passes import Loss, mean_loss
 from .replica import Replica
 
-BYTES_PER_VALUE = {"bfloat16": 2, "int8": 1}
-
 
 class Pace:
     """Says when to hand in, so that all uploads end together and carry the global batch between them.
@@ -134,5 +132,5 @@ class Gatherer:
 
 
 def _upload_s(status: Status) -> float:
-    megabits = status.values * BYTES_PER_VALUE.get(status.codec, 4) * 8 / 1e6
+    megabits = status.values * status.bits / 1e6
     return megabits / status.up_mbit if status.up_mbit else 0

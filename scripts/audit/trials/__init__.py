@@ -87,8 +87,14 @@ SWARMS = {
             lost.backup_and_restore,
         ],
     ),
-    "bfloat16": (Settings(codec="bfloat16", coordinators=1), [*RESTARTS, coordinators.the_only_coordinator_restarts]),
-    "int8": (Settings(codec="int8"), [disks.missed_commit, disks.damaged_results, disks.everything_dies, plans.mayhem]),
+    "one-coordinator": (
+        Settings(target_s=1.5, link_share=0.06, coordinators=1),
+        [*RESTARTS, coordinators.the_only_coordinator_restarts],
+    ),
+    "coded": (
+        Settings(target_s=1.5, link_share=0.06),
+        [disks.missed_commit, disks.damaged_results, disks.everything_dies, plans.mayhem],
+    ),
     "target": (Settings(target_s=1.5, link_share=0.06), [*RESTARTS, network.cuts_between_peers, coordinators.leader_sleeps]),
     "target-disks": (
         Settings(target_s=1.5, link_share=0.06, stateful=True, archive=True),
@@ -114,7 +120,7 @@ SWARMS = {
     ),
     "restore": (Settings(stateful=True, peers=6), [lost.states_after_a_restore]),
     "absent": (Settings(stateful=True, peers=9, names_history=True), [lost.away_through_two_restores]),
-    "forced": (Settings(stateful=True, peers=9, names_history=True, codec="int8"), [lost.away_through_a_forced_start]),
+    "forced": (Settings(stateful=True, peers=9, names_history=True, target_s=1.5), [lost.away_through_a_forced_start]),
     "archive": (
         Settings(stateful=True, stages=3, peers=9, microbatches=24, names_history=True, archive=True),
         [
@@ -124,8 +130,8 @@ SWARMS = {
             archive.the_archive_loses_its_files,
         ],
     ),
-    "archive-int8": (
-        Settings(stateful=True, codec="int8", archive=True),
+    "archive-coded": (
+        Settings(stateful=True, target_s=1.5, link_share=0.06, archive=True),
         [
             archive.volunteers_are_only_away,
             archive.wiped_ahead_of_the_archive,
@@ -158,7 +164,7 @@ SWARMS = {
     "guests": (Settings(stages=3, peers=12, link_share=0.25, in_step=True, dialable=(3, 4)), LOST_GUESTS),
     "guests-apart": (Settings(stages=3, peers=12, link_share=0.25, dialable=(3, 4)), LOST_GUESTS),
     "relays": (
-        Settings(stateful=True, stages=3, peers=14, link_share=0.25, in_step=True, dialable=(3, 4), codec="bfloat16"),
+        Settings(stateful=True, stages=3, peers=14, link_share=0.25, in_step=True, dialable=(3, 4), target_s=1.5),
         [
             guests.results_come_through_a_relay,
             guests.states_come_through_a_relay,
