@@ -116,8 +116,8 @@ def main():
     parser.add_argument("system", choices=["swarmweave", "hivemind"])
     parser.add_argument("--overlap", action="store_true")
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--matchmaking-s", type=float, default=3, help="hivemind's")
-    parser.add_argument("--owner-mbit", type=float, default=0, help="hivemind: slower uplinks aggregate nothing")
+    parser.add_argument("--matchmaking-s", type=float, default=2, help="hivemind's. At 1, its groups fall apart")
+    parser.add_argument("--owner-mbit", type=float, default=200, help="hivemind: slower uplinks aggregate nothing")
     parser.set_defaults(
         out=Path(os.environ["LAB_OUT"]), rank=int(os.environ["RANK"]), peers=int(os.environ["WORLD_SIZE"])
     )
