@@ -41,7 +41,7 @@ class Swarmweave:
             model,
             adamw(model.parameters(), flags.overlap),
             weight=BATCH,
-            global_batch=GLOBAL_BATCH,
+            global_batch=flags.global_batch,
             overlap_until=10**9 if flags.overlap else 0,
         )
 
@@ -66,13 +66,14 @@ class Hivemind:
             publish(first, lambda path: path.write_text(" ".join(map(str, dht.get_visible_maddrs()))))
         up_mbit = float(os.environ["LAB_UP_MBIT"])
         group = {"bandwidth": up_mbit if up_mbit >= flags.owner_mbit else 0, "target_group_size": flags.peers}
+        group["request_timeout"] = 0.75 * flags.matchmaking_s  # as it advises
         self.optimizer = hivemind.Optimizer(
             dht=dht,
             run_id="race",
             params=list(model.parameters()),
             optimizer=lambda parameters: adamw(parameters, flags.overlap),
             batch_size_per_step=BATCH,
-            target_batch_size=GLOBAL_BATCH,
+            target_batch_size=flags.global_batch,
             delay_grad_averaging=flags.overlap,
             matchmaking_time=flags.matchmaking_s,
             next_chunk_timeout=30,
@@ -115,6 +116,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("system", choices=["swarmweave", "hivemind"])
     parser.add_argument("--overlap", action="store_true")
+    parser.add_argument("--global-batch", type=int, default=GLOBAL_BATCH)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--matchmaking-s", type=float, default=2, help="hivemind's. At 1, its groups fall apart")
     parser.add_argument("--owner-mbit", type=float, default=200, help="hivemind: slower uplinks aggregate nothing")
