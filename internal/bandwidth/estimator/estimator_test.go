@@ -108,7 +108,7 @@ func TestTheLinkAtFaultGetsALimitAndNoOtherDoes(t *testing.T) {
 		"a fallen uplink":           {6, where(fate{0.1, long}, from1), limits{{1, 0}: 0.5}},
 		"the same among three":      {3, where(fate{0.1, long}, from1), limits{{1, 0}: 0.2}},
 		"a thin path":               {6, where(fate{0.5, long}, from1To2), limits{{1, 2}: 0.5}},
-		"one flow, and no other":    {3, only(where(fate{0.1, long}, from1To2), from1To2), limits{{1, 2}: 0.1}},
+		"one flow, and no other":    {3, only(where(fate{0.4, long}, from1To2), from1To2), limits{{1, 2}: 0.4}},
 		"its owner hears the other": {3, only(where(fate{0.1, long}, from1To2), func(_, to uint64) bool { return to == 2 }), limits{{1, 0}: 0.1}},
 		"a cut from most": {6, where(fate{}, func(from, to uint64) bool { return from == 1 && to > 2 }),
 			limits{{1, 3}: 0, {3, 1}: 0, {1, 4}: 0, {4, 1}: 0, {1, 5}: 0, {5, 1}: 0, {1, 6}: 0, {6, 1}: 0}},
@@ -120,6 +120,16 @@ func TestTheLinkAtFaultGetsALimitAndNoOtherDoes(t *testing.T) {
 		if s.run(4*time.Second, c.fateOf); !maps.Equal(s.limits(), c.want) {
 			t.Errorf("%s: the limits are %v, want %v", name, s.limits(), c.want)
 		}
+	}
+}
+
+func TestASparseFlowMustBeSlowForLongerToShowAThinPath(t *testing.T) {
+	s, slow := newSwarm(6), where(fate{0.1, long}, func(from, to uint64) bool { return from == 1 && to == 2 })
+	if s.run(4*time.Second, slow); len(s.limits()) > 0 {
+		t.Errorf("after 400 kB the limits are %v", s.limits())
+	}
+	if s.run(8*time.Second, slow); s.limits()[[2]uint64{1, 2}] != 0.1 {
+		t.Errorf("after 1,200 kB the limits are %v", s.limits())
 	}
 }
 

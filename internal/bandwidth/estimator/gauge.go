@@ -55,7 +55,7 @@ type gauge struct {
 type jam struct {
 	since, movedAt time.Time
 	queue          time.Duration // at first
-	backlog        float64       // in bytes
+	backlog, moved float64       // in bytes
 	rates          []float64     // from each delivery to the next, since a slow link has none in most samples
 }
 
@@ -89,7 +89,7 @@ func (g *gauge) isFullAt(rate float64, patience time.Duration) bool {
 	if rate < 0.8*g.proven || patience == pathPatience {
 		needed = fallenBacklog
 	}
-	return g.jam.backlog > rate*needed.Seconds()
+	return g.jam.backlog > rate*needed.Seconds() && (patience != pathPatience || g.limit > 0 || g.jam.moved >= pathBytes)
 }
 
 // carried is what the link has lately kept up. The most of many noisy figures is too high, so the mean of
@@ -113,6 +113,7 @@ func (j *jam) observe(now time.Time, interval time.Duration, s sample) float64 {
 	if s.delivered == 0 {
 		return 0
 	}
+	j.moved += s.delivered * interval.Seconds()
 	latest := s.delivered * interval.Seconds() / now.Sub(j.movedAt).Seconds()
 	j.rates, j.movedAt = append(j.rates[max(0, len(j.rates)-3):], latest), now
 	// Far lower rates than the rest are those of a stall, or of connections that are still gathering speed.

@@ -12,6 +12,8 @@ import (
 const (
 	// One connection is often in trouble for a moment, so a path is believed thin or cut only after this long.
 	pathPatience = 2 * time.Second
+	// It recovers from a loss packet by packet, so a sparse flow takes far longer. A thin path must last for this many bytes too.
+	pathBytes = 1e6
 	// A limit that no traffic has borne out for this long is forgotten, as no slice may ever test it again.
 	forgetPathAfter = 5 * time.Minute
 )
