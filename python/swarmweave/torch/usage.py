@@ -15,17 +15,19 @@ from .part import Part
 UNIT = 2.0**-60
 # Each has a block of the coding to itself. A block of zeros is coded exactly, and a lone value to about 1%.
 BLOCK = 128
+# The mean of so many copies of a figure is right to about 0.2%.
+COPIES = 32
 
 
 def extra_values(part: Part) -> int:
-    return BLOCK * (len(part.parameters()) + len(part.figures))
+    return BLOCK * (len(part.parameters()) + COPIES * len(part.figures))
 
 
 def to_average(part: Part) -> vectors.Named:
     """The part's gradients, and then the marks."""
     marks = [float(p.grad is not None) for p in part.parameters().values()]
     extra = _blocks(part)
-    extra[:, -1] = torch.tensor(marks + part.figures, dtype=torch.float32) * UNIT
+    extra[:, -1] = torch.tensor(marks + part.figures * COPIES, dtype=torch.float32) * UNIT
     return {name: _gradient(p) for name, p in part.parameters().items()} | {"": extra}
 
 
@@ -33,9 +35,9 @@ def read_average(peer: Peer, path: str, part: Part) -> None:
     """Gives the part the gradients that one process would have had on all the members' samples."""
     extra, parameters = _blocks(part), part.parameters().values()
     peer.unpack(path, part.gradients() | {"": extra})
-    averages = [value / UNIT for value in extra[:, -1].tolist()]
-    marks, part.figures = averages[: len(parameters)], averages[len(parameters) :]
-    for parameter, mark in zip(parameters, marks, strict=True):
+    marks, figures = (extra[:, -1].double() / UNIT).tensor_split([len(parameters)])
+    part.figures = figures.view(COPIES, len(part.figures)).mean(0).tolist()
+    for parameter, mark in zip(parameters, marks.tolist(), strict=True):
         if mark == 0:
             parameter.grad = None
 
