@@ -128,7 +128,7 @@ const (
 // PartCoder is how a seat's part of a chunk is coded.
 func (s *Schedule) PartCoder(seat, chunk int) quantize.Coding {
 	if s.ResultBits == 0 {
-		return quantize.Coding{}
+		return quantize.Plain
 	}
 	rotation := quantize.NewRotation(s.Step, uint64(s.Stage), ofPart, s.Seats[seat].Id)
 	return quantize.Coding{Bits: s.Codings[seat].At(s.TurnOf(chunk)), Rotation: rotation}
@@ -153,5 +153,8 @@ type Coded interface {
 
 // ResultCoder is how a step's result is coded.
 func ResultCoder(c Coded) quantize.Coding {
+	if c.GetResultBits() == 0 {
+		return quantize.Plain
+	}
 	return quantize.Coding{Bits: quantize.Bits(c.GetResultBits()), Rotation: quantize.NewRotation(c.GetStep(), uint64(c.GetStage()), ofResult, 0)}
 }

@@ -54,7 +54,7 @@ type Sized interface {
 // With a target it is the result's layout, and for the settings that of the coarsest result.
 func LayoutOf(message Sized, chunkValues int) vector.Layout {
 	plain := vector.Layout{Values: int(message.GetValues()), ChunkValues: chunkValues}
-	if coded, ok := message.(Coded); ok && ResultCoder(coded).Bits.Valid() {
+	if coded, ok := message.(Coded); ok && coded.GetResultBits() > 0 && ResultCoder(coded).Bits.Valid() {
 		return plain.Quantized(ResultCoder(coded).Bits)
 	}
 	if settings, ok := message.(*pb.Settings); ok && settings.GetTargetMs() > 0 {

@@ -1,4 +1,4 @@
-// Package vector cuts vectors into chunks, averages them and hashes them.
+// Package vector cuts vectors into chunks, measures them and hashes them.
 // A trainer's vector is little-endian float32 values; docs/local-api.md fixes the arithmetic.
 package vector
 

@@ -1,11 +1,17 @@
 package vector_test
 
 import (
+	"encoding/binary"
 	"math"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/vector"
 )
+
+func encode(values ...float32) []byte {
+	b, _ := binary.Append(nil, binary.LittleEndian, values)
+	return b
+}
 
 func TestSquares(t *testing.T) {
 	if got := vector.Squares(encode(1, -2, 3, -4, 5, 6)); got != 91 {

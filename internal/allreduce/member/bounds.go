@@ -30,7 +30,7 @@ func (s *step) boundsNorms() bool { return s.Bounds.GetNorm() > 0 }
 // measuresResult is true in a pipeline too, whose receipts have the norm of the results.
 func (s *step) measuresResult() bool { return s.boundsNorms() || s.Pipelined }
 
-// measure notes a chunk. The coder's bits are 0 unless it is quantized.
+// measure notes a chunk.
 func (s *step) measure(of *squares, chunk int, data []byte, coder quantize.Coding) {
 	if _, seen := (*of)[chunk]; seen {
 		return
@@ -38,7 +38,7 @@ func (s *step) measure(of *squares, chunk int, data []byte, coder quantize.Codin
 	if *of == nil {
 		*of = squares{}
 	}
-	if coder.Bits == 0 {
+	if coder.Bits == quantize.Lossless {
 		(*of)[chunk] = vector.Squares(data)
 		return
 	}

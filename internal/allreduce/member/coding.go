@@ -129,41 +129,10 @@ func (s *step) forgetSums(chunks vector.Set) {
 	}
 }
 
-// A sum is the mean of one chunk in the making, plain or quantized.
-type sum struct {
-	layout    vector.Layout
-	plain     vector.Mean
-	quantized quantize.Mean
-}
-
-func (m *sum) reset(layout vector.Layout, chunk int) {
-	if m.layout = layout; layout.Bits != 0 {
-		m.quantized.Reset(layout.Start(chunk), layout.Length(chunk))
-		return
-	}
-	m.plain.Reset(layout.Size(chunk))
-}
-
-// add reports false if the data is not of the coder's size.
-func (m *sum) add(coder quantize.Coding, data []byte, weight float64) bool {
-	if m.layout.Bits != 0 {
-		return m.quantized.Add(coder, data, weight)
-	}
-	m.plain.Add(data, weight)
-	return true
-}
-
-func (m *sum) append(b []byte, coder quantize.Coding) []byte {
-	if m.layout.Bits != 0 {
-		return m.quantized.Append(b, coder)
-	}
-	return m.plain.Append(b)
-}
-
 // ownPart appends a chunk of this peer's contribution to buffer, coded as it travels, and returns it.
 func (s *step) ownPart(chunk int, buffer []byte) ([]byte, bool) {
 	coder, room := s.PartCoder(s.me, chunk), buffer
-	lossy := s.isQuantized() && coder.Bits != quantize.Lossless
+	lossy := coder.Bits != quantize.Lossless
 	if lossy {
 		s.plain = slices.Grow(s.plain, s.input.layout.Size(chunk))
 		room = s.plain

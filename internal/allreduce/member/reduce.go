@@ -34,7 +34,7 @@ func (s *step) isReady(group, chunk int) bool {
 
 // reduce makes one chunk of a group's mean from its members' parts, in their order.
 func (s *step) reduce(group, chunk int) bool {
-	s.mean.reset(s.Layout, chunk)
+	s.mean.Reset(s.Layout.Start(chunk), s.Layout.Length(chunk))
 	tag, total := allreduce.NewTag(s.Plan, s.Step, s.Attempt), 0.0
 	for _, seat := range s.Members[group] {
 		held := s.parts[seat].Contribution
@@ -44,7 +44,7 @@ func (s *step) reduce(group, chunk int) bool {
 		}
 		part, ok := s.part(seat, chunk)
 		coder := s.PartCoder(seat, chunk)
-		if !ok || !s.mean.add(coder, part, held.Weight) {
+		if !ok || !s.mean.Add(coder, part, held.Weight) {
 			return false
 		}
 		if s.boundsNorms() {
@@ -53,7 +53,7 @@ func (s *step) reduce(group, chunk int) bool {
 		total += held.Weight
 	}
 	if s.scratch = s.scratch[:0]; total > 0 {
-		s.scratch = s.mean.append(s.scratch, s.MeanCoder(group))
+		s.scratch = s.mean.Append(s.scratch, s.MeanCoder(group))
 	}
 	if !s.keepMean(group, chunk, allreduce.Contribution{HandIn: tag.Sum(), Weight: total}, s.scratch) {
 		return false
@@ -123,7 +123,7 @@ func (s *step) combine(chunk int) bool {
 			weighty = append(weighty, group)
 		}
 	}
-	s.mean.reset(s.Layout, chunk)
+	s.mean.Reset(s.Layout.Start(chunk), s.Layout.Length(chunk))
 	for _, group := range weighty {
 		mean, ok := s.groupMean(group, chunk)
 		if !ok {
@@ -132,14 +132,14 @@ func (s *step) combine(chunk int) bool {
 		if len(weighty) == 1 && s.MeanCoder(group) == allreduce.ResultCoder(s) {
 			return s.finish(chunk, tag.Sum(), mean)
 		}
-		if !s.mean.add(s.MeanCoder(group), mean, s.means[group].Weight) {
+		if !s.mean.Add(s.MeanCoder(group), mean, s.means[group].Weight) {
 			return false
 		}
 	}
 	if len(weighty) == 0 {
 		return false // there is no average; the conductor will say so
 	}
-	s.scratch = s.mean.append(s.scratch[:0], allreduce.ResultCoder(s))
+	s.scratch = s.mean.Append(s.scratch[:0], allreduce.ResultCoder(s))
 	return s.finish(chunk, tag.Sum(), s.scratch)
 }
 

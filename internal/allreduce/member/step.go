@@ -7,6 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A step is one round under one plan. Parts outlive its attempts; means and the result do not.
@@ -42,7 +43,7 @@ type step struct {
 	tasks          []task // chunks that may have become ready
 	lostTasks      []task // whose mean the part store lost; they wait for a tick, as it may lose them again
 	sweptAt        time.Time
-	mean           sum
+	mean           quantize.Mean
 	scratch, plain []byte
 	values         []float32
 }

@@ -1,4 +1,4 @@
-package vector_test
+package quantize_test
 
 import (
 	"encoding/binary"
@@ -6,12 +6,10 @@ import (
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
-func encode(values ...float32) []byte {
-	b, _ := binary.Append(nil, binary.LittleEndian, values)
-	return b
-}
+func encode(value float32) []byte { return quantize.Plain.Encode(nil, []float32{value}, 0) }
 
 func TestMeanHasKnownBits(t *testing.T) {
 	// The wanted bits were worked out with Python's floats, which never fuse.
@@ -30,13 +28,13 @@ func TestMeanHasKnownBits(t *testing.T) {
 		"subnormal values are not zeroed": {[]float32{math.SmallestNonzeroFloat32}, []float64{7}, 1},
 		"the sum starts at positive zero": {[]float32{math.Float32frombits(1 << 31)}, []float64{1}, 0},
 	}
-	var mean vector.Mean // shared, so that Reset is tested too
+	var mean quantize.Mean // shared, so that Reset is tested too
 	for name, c := range cases {
-		mean.Reset(vector.ValueBytes)
+		mean.Reset(0, 1)
 		for i, value := range c.values {
-			mean.Add(encode(value), c.weights[i])
+			mean.Add(quantize.Plain, encode(value), c.weights[i])
 		}
-		if got := binary.LittleEndian.Uint32(mean.Append(nil)); got != c.want {
+		if got := binary.LittleEndian.Uint32(mean.Append(nil, quantize.Plain)); got != c.want {
 			t.Errorf("%s: got %#08x, want %#08x", name, got, c.want)
 		}
 	}
@@ -48,21 +46,11 @@ func TestMeanNeverFusesMultiplyAndAdd(t *testing.T) {
 	if math.FMA(weight, 3, float64(weight*-3)) == 0 {
 		t.Fatal("this case would not tell a fused sum from a rounded one")
 	}
-	var mean vector.Mean
-	mean.Reset(vector.ValueBytes)
-	mean.Add(encode(-3), weight)
-	mean.Add(encode(3), weight)
-	if got := binary.LittleEndian.Uint32(mean.Append(nil)); got != 0 {
+	var mean quantize.Mean
+	mean.Reset(0, 1)
+	mean.Add(quantize.Plain, encode(-3), weight)
+	mean.Add(quantize.Plain, encode(3), weight)
+	if got := binary.LittleEndian.Uint32(mean.Append(nil, quantize.Plain)); got != 0 {
 		t.Errorf("got %#08x, want 0", got)
-	}
-}
-
-func TestValidWeight(t *testing.T) {
-	for weight, want := range map[float64]bool{
-		0: true, 0.5: true, vector.MaxWeight: true, 2 * vector.MaxWeight: false, -1: false, math.NaN(): false, math.Inf(1): false,
-	} {
-		if vector.ValidWeight(weight) != want {
-			t.Errorf("ValidWeight(%v) is not %v", weight, want)
-		}
 	}
 }
