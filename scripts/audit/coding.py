@@ -75,7 +75,9 @@ def mean(weighted):
 
 
 def is_sound(receipt):
-    """Every member has 1 bit or more for every value, and the result 4."""
+    """Every member has 1 bit or more for every value, and the result 4. Some member has weight."""
+    if not any(member["weight"] for member in receipt["members"]):
+        return False
     for member in receipt["members"]:
         turns = [r["from_turn"] for r in member.get("coding", [])]
         if turns[:1] != [0] or turns != sorted(set(turns)) or len(turns) > 8:
