@@ -1,23 +1,18 @@
 package placement
 
 import (
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/placement/search"
 )
 
 const (
-	// repairChance weighs the time to send a stage's result again, as after a dropped member. Where one slow uplink
-	// sets every stage's time, this is what still shares the aggregators out evenly.
-	repairChance = 0.25
 	// unevenToll keeps stages about the same size when there are no microbatches to do it. Each stage is an equal
 	// part of the model, and wants an equal part of the gradients.
 	unevenToll = 0.25
 
 	// These are fitted to measured steps.
-	mostOverlap       = 0.75  // of the fill time, in which the first stage can work
-	conductingS       = 0.5   // the round trips that begin and end a step's microbatches
-	averagingOverhead = 1.1   // what headers and pacing make of an averaging
-	commitS           = 0.5   // from an averaging's last byte to its receipt
-	codingRate        = 400e6 // bytes a second that a peer with four cores encodes and decodes, with a target
+	mostOverlap = 0.75 // of the fill time, in which the first stage can work
+	conductingS = 0.5  // the round trips that begin and end a step's microbatches
 
 	// A stage that cannot work is worse than any number of stages that are merely unsafe.
 	unsafeFlaw = 1
@@ -38,9 +33,7 @@ type load struct {
 	natShare      float64 // of its microbatches, on peers behind NAT
 	reachableRate float64 // bytes a second, of its reachable peers together
 
-	averagingS float64
-	codingS    float64
-	repairS    float64
+	round
 }
 
 // tally returns a stage's load, all but its averaging time.
@@ -48,7 +41,6 @@ func (m *model) tally(position int, peers []int) load {
 	l := load{boundaries: m.work.boundariesAt(position)}
 	var sites siteCount
 	var owners int
-	var owningRate float64
 	for _, i := range peers {
 		p := &m.peers[i]
 		rate := p.rate[l.boundaries]
@@ -67,10 +59,7 @@ func (m *model) tally(position int, peers []int) load {
 			l.accessS = max(l.accessS, p.accessS)
 			sites.add(p.Site)
 		}
-		if p.owns {
-			owners++
-			owningRate += p.owningRate()
-		}
+		owners += count(p.owns)
 	}
 	if l.rate > 0 {
 		l.busyS = float64(m.work.Microbatches) / l.rate
@@ -78,33 +67,11 @@ func (m *model) tally(position int, peers []int) load {
 		l.natShare /= l.rate
 		l.linkShare /= l.rate
 	}
-	if owners > 0 {
-		l.repairS = float64(len(peers)-1) * m.work.VectorBytes / owningRate
-	}
 	oneCopy := l.servers < 2 || m.severalSites && sites.upToTwo < 2
 	fewOwners := len(peers) > owners*m.work.GroupMax
-	l.flaws = brokenFlaw*(count(l.servers == 0)+count(owners == 0)) + unsafeFlaw*(count(oneCopy)+count(fewOwners))
+	l.flaws = brokenFlaw*count(l.servers == 0) + unsafeFlaw*(count(oneCopy)+count(fewOwners))
 	return l
 }
-
-// load returns the load of a stage that averages in the given groups.
-func (m *model) load(position int, peers []int, groups grouping) load {
-	l := m.tally(position, peers)
-	if m.work.GradientBytes > m.work.VectorBytes {
-		l.codingS = m.work.GradientBytes / codingRate
-	}
-	if len(peers) > 1 {
-		transferS, _ := m.transferS(groups)
-		a, b := m.farthestPair(peers)
-		// A path carries the slices of both its ends. That binds only in very small stages.
-		pathS := m.work.VectorBytes * 2 / float64(len(peers)) / min(m.flowRate(a, b), m.flowRate(b, a))
-		l.averagingS = max(transferS, pathS) + m.rttS(a, b)
-	}
-	return l
-}
-
-// roundS is the stage's averaging as a trainer sees it.
-func (l *load) roundS() float64 { return averagingOverhead*l.averagingS + commitS + l.codingS }
 
 // A step is a step's time in its parts, which follow one another.
 type step struct {
@@ -113,7 +80,7 @@ type step struct {
 	fillS      float64 // one microbatch through all stages and back: the pipeline fills, and drains
 	waitS      float64 // the last microbatches spend as long again in queues, and the coordinator needs a moment
 	averagingS float64 // what is left of it when the first stage is done
-	repairS    float64 // the slowest stage's
+	riskS      float64 // the delay to expect from deaths; it is no part of an undisturbed step
 	unevenness float64
 }
 
@@ -122,7 +89,6 @@ func (m *model) step(stages []load, slowestLinksS []float64) step {
 	for i := range stages {
 		l := &stages[i]
 		s.flaws += l.flaws
-		s.repairS = max(s.repairS, l.repairS)
 		// One stage's compute is already counted in busyS.
 		s.fillS += l.computeS * float64(len(stages)-1) / float64(len(stages))
 		if i > 0 {
@@ -132,14 +98,32 @@ func (m *model) step(stages []load, slowestLinksS []float64) step {
 	}
 	for i := range stages {
 		s.busyS = max(s.busyS, stages[i].busyS-s.overlapS(stages, i))
-		s.averagingS = max(s.averagingS, stages[i].roundS()-s.headStartS(len(stages), i))
+		s.averagingS = max(s.averagingS, stages[i].roundS-s.headStartS(len(stages), i))
 	}
+	s.riskS = m.riskS(s, stages)
 	if m.work.Microbatches == 0 {
 		s.unevenness = unevenness(stages)
 	} else {
 		s.waitS = s.fillS + conductingS
 	}
 	return s
+}
+
+// riskS is the delay to expect from deaths. A pipeline waits for a death in any stage, but one that is done early has time
+// for a repair. Stages that only average do not wait for each other, so the worst counts, and being early earns nothing.
+func (m *model) riskS(s step, stages []load) (riskS float64) {
+	if m.work.Microbatches == 0 {
+		for i := range stages {
+			riskS = max(riskS, forecast.Risk([]forecast.Turn{{Outline: &stages[i].outline, Takes: s.averagingS}}))
+		}
+		return riskS
+	}
+	turns := make([]forecast.Turn, len(stages))
+	for i := range stages {
+		l := &stages[i]
+		turns[i] = forecast.Turn{Outline: &l.outline, Takes: l.roundS, Slack: s.averagingS + s.headStartS(len(stages), i) - l.roundS}
+	}
+	return forecast.Risk(turns)
 }
 
 // overlapS is the part of a stage's work that it can do while the pipeline fills and drains: none in the last
@@ -170,5 +154,5 @@ func unevenness(stages []load) float64 {
 func (s step) seconds() float64 { return s.busyS + s.fillS + s.waitS + s.averagingS }
 
 func (s step) cost() search.Cost {
-	return search.Cost{Flaws: s.flaws, Seconds: s.seconds()*(1+unevenToll*s.unevenness) + repairChance*s.repairS}
+	return search.Cost{Flaws: s.flaws, Seconds: s.seconds()*(1+unevenToll*s.unevenness) + s.riskS}
 }

@@ -35,7 +35,7 @@ func (m *model) group(peers []int) grouping {
 		inside, rest = m.takePort(port, rest)
 		apart = append(apart, m.splitEvenly(inside)...)
 		groups := slices.Concat(apart, m.splitEvenly(rest))
-		if s, _ := m.transferS(groups); s < bestS && m.sound(groups) {
+		if s := m.aloneS(groups); s < bestS && m.sound(groups) {
 			best, bestS = groups, s
 		}
 	}
@@ -46,10 +46,10 @@ func (m *model) group(peers []int) grouping {
 }
 
 func (m *model) clearlyFaster(groups, than grouping) bool {
-	s, _ := m.transferS(groups)
-	thanS, _ := m.transferS(than)
-	return s < (1-regroupGain)*thanS
+	return m.aloneS(groups) < (1-regroupGain)*m.aloneS(than)
 }
+
+func (m *model) aloneS(groups grouping) float64 { return m.pool.Outline(groups, 0).Alone }
 
 // sound reports whether every group is within the bounds and has an owner. A small stage is one group.
 func (m *model) sound(groups grouping) bool {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/placement/search"
 )
 
@@ -18,6 +19,7 @@ type model struct {
 	work         Work
 	peers        []peer // by ID
 	severalSites bool   // among the peers that serve
+	pool         *forecast.Pool
 }
 
 // A peer is a Peer with its unknowns filled in, and what follows from its figures.
@@ -55,6 +57,7 @@ func newModel(swarm Swarm, work Work) (*model, error) {
 		}
 	}
 	m.survey()
+	m.pool = m.newPool()
 	return m, nil
 }
 

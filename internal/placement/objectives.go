@@ -11,6 +11,13 @@ type exact struct{ *model }
 
 func (e exact) Stage(position int, peers []int) load { return e.load(position, peers, e.group(peers)) }
 
+// load is that of a stage that averages in the given groups.
+func (m *model) load(position int, peers []int, groups grouping) load {
+	l := m.tally(position, peers)
+	l.round = m.round(groups, m.reach(peers))
+	return l
+}
+
 func (e exact) Boundary(before, after []int) float64 {
 	_, slowestS := e.match(before, after)
 	return slowestS
@@ -26,7 +33,7 @@ type rough struct{ *model }
 
 func (r rough) Stage(position int, peers []int) load {
 	l := r.tally(position, peers)
-	l.averagingS, _ = r.groupTransferS(peers, 1)
+	l.round = r.round(grouping{peers}, reach{})
 	return l
 }
 
@@ -38,7 +45,6 @@ func (rough) Boundary(_, _ []int) float64 { return 0 }
 func (r rough) Total(stages []load, boundaries []float64) search.Cost {
 	s := r.step(stages, boundaries)
 	s.busyS = soften(s.busyS, len(stages), func(i int) float64 { return stages[i].busyS - s.overlapS(stages, i) })
-	s.repairS = soften(s.repairS, len(stages), func(i int) float64 { return stages[i].repairS })
 	return s.cost()
 }
 

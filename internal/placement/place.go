@@ -39,7 +39,16 @@ func (m *model) place(seed uint64) search.Layout {
 	if m.work.Stages == 1 || len(m.peers) == 0 {
 		return search.Deal(m.everyone(), m.work.Stages)
 	}
-	return m.improve(m.starts(), 1, seed)
+	return m.fresh(1, seed)
+}
+
+// fresh searches from scratch, with the given share of the full effort.
+func (m *model) fresh(share float64, seed uint64, also ...search.Layout) search.Layout {
+	found := m.improve(append(m.starts(), also...), share, seed)
+	if m.work.Microbatches == 0 { // an even mix is good whichever of the estimates are wrong
+		return worthIt(exact{m}, m.mixed(), found, freeGain)
+	}
+	return found
 }
 
 // improve searches from the starts, with the given share of the full effort.

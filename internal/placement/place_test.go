@@ -162,6 +162,7 @@ func TestAnInfeasibleSwarmGetsItsReasonAndStillAPlan(t *testing.T) {
 		swarm, work := alike(3, 100, 100), pipeline(2, 10)
 		spoil(&swarm.Peers[0])
 		spoil(&swarm.Peers[1])
+		swarm.Peers[2].Reachable = want != "aggregate" // one owner would do for both stages
 		if err := Feasible(swarm, work); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q in it", err, want)
 		}

@@ -16,7 +16,7 @@ type Prediction struct {
 	AveragingS float64 `json:"averaging_s"` // the stages average; the later ones have begun sooner
 	// RoundS is the slowest stage's whole averaging.
 	RoundS float64 `json:"round_s"`
-	// CostS is what the planner minimises: StepS, with allowances for repairing a round and for uneven stages.
+	// CostS is what the planner minimises: StepS, with the delay to expect from deaths, and an allowance for uneven stages.
 	CostS      float64     `json:"cost_s"`
 	Bottleneck string      `json:"bottleneck"`
 	Stages     []StageLoad `json:"stages"`
@@ -52,7 +52,7 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	loads, linksS := make([]load, len(layout)), make([]float64, len(layout))
 	for s, peers := range layout {
 		loads[s] = m.load(s, peers, groups[s])
-		p.Stages[s], p.RoundS = m.describe(peers, &loads[s]), max(p.RoundS, loads[s].roundS())
+		p.Stages[s], p.RoundS = m.describe(peers, &loads[s]), max(p.RoundS, loads[s].roundS)
 		p.Flaws = append(p.Flaws, m.flaws(s, p.Stages[s])...)
 		if s+1 < len(layout) {
 			p.Stages[s].Neighbours, linksS[s] = m.neighbours(peers, layout[s+1])
@@ -62,7 +62,7 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	step := m.step(loads, linksS)
 	p.StepS, p.CostS = step.seconds(), step.cost().Seconds
 	p.BusyS, p.FillS, p.WaitS, p.AveragingS = step.busyS, step.fillS, step.waitS, step.averagingS
-	p.Bottleneck = m.bottleneck(&p, groups)
+	p.Bottleneck = m.bottleneck(&p, groups, loads)
 	return p, nil
 }
 
@@ -71,7 +71,7 @@ func (m *model) describe(peers []int, l *load) StageLoad {
 	for _, i := range m.serving(peers) {
 		sites[m.peers[i].Site] = true
 	}
-	return StageLoad{Peers: len(peers), Owners: m.owners(peers), Sites: len(sites), BusyS: l.busyS, AveragingS: l.averagingS}
+	return StageLoad{Peers: len(peers), Owners: m.owners(peers), Sites: len(sites), BusyS: l.busyS, AveragingS: l.transferS}
 }
 
 func (m *model) neighbours(before, after []int) (neighbours [][2]uint64, slowestS float64) {
@@ -93,13 +93,13 @@ func (m *model) flaws(s int, stage StageLoad) []string {
 		flaws = append(flaws, fmt.Sprintf("stage %d has one peer, whose loss would take its weights: add another", s))
 	}
 	if stage.Peers > stage.Owners*m.work.GroupMax {
-		flaws = append(flaws, fmt.Sprintf("stage %d has too few peers that can aggregate: add reachable ones", s))
+		flaws = append(flaws, fmt.Sprintf("stage %d has too few peers that can aggregate, and depends on other stages': add reachable ones", s))
 	}
 	return flaws
 }
 
 // bottleneck names what sets the largest part of the step.
-func (m *model) bottleneck(p *Prediction, groups []grouping) string {
+func (m *model) bottleneck(p *Prediction, groups []grouping, loads []load) string {
 	highest := func(figure func(StageLoad) float64) int {
 		top := slices.MaxFunc(p.Stages, func(a, b StageLoad) int { return cmp.Compare(figure(a), figure(b)) })
 		return slices.IndexFunc(p.Stages, func(l StageLoad) bool { return figure(l) == figure(top) })
@@ -110,7 +110,7 @@ func (m *model) bottleneck(p *Prediction, groups []grouping) string {
 	}
 	switch max(p.BusyS, p.FillS, p.AveragingS) {
 	case p.AveragingS:
-		return fmt.Sprintf("averaging in stage %d, set by %s", s, m.averagingLimit(groups[s], p.Stages[s].AveragingS))
+		return fmt.Sprintf("averaging in stage %d, set by %s", s, m.averagingLimit(groups[s], &loads[s].round))
 	case p.BusyS:
 		s = highest(func(l StageLoad) float64 { return l.BusyS })
 		if p.Stages[s].BusyS < p.BusyS {
@@ -122,15 +122,16 @@ func (m *model) bottleneck(p *Prediction, groups []grouping) string {
 	}
 }
 
-func (m *model) averagingLimit(groups grouping, averagingS float64) string {
-	transferS, slowestS := m.transferS(groups)
+func (m *model) averagingLimit(groups grouping, r *round) string {
 	switch {
-	case transferS < averagingS/2:
+	case r.outline.Alone < r.transferS || r.transferS < r.outline.Ending:
 		return "the longest path"
-	case transferS == slowestS:
+	case r.transferS == r.outline.Floor:
 		return "the slowest peer's link, which must carry one whole vector"
 	case len(m.portsByLoad(slices.Concat(groups...))) > 0:
 		return "the shared ports and the owners' links"
+	case r.transferS < r.outline.Alone:
+		return "the links of its owners and guests"
 	default:
 		return "the owners' links"
 	}

@@ -97,7 +97,7 @@ func (m *model) admit(layout search.Layout, home []int) search.Layout {
 // rebalance returns a better layout if there is one that is worth its moves, or else the same.
 func (m *model) rebalance(layout search.Layout, home []int, seed uint64) search.Layout {
 	if m.work.MovesAreFree {
-		return worthIt(exact{m}, layout, m.improve(append(m.starts(), layout), replanEffort, seed), freeGain)
+		return worthIt(exact{m}, layout, m.fresh(replanEffort, seed, layout), freeGain)
 	}
 	judge := m.tolled(exact{m}, home)
 	guide, effort := m.tolled(rough{m}, home), m.roughEffort(replanEffort)

@@ -17,6 +17,7 @@ type Peer struct {
 	Up, Down    float64 // bytes a second
 	Compute     float64 // relative speed
 	MemoryBytes float64 // 0: enough
+	Hazard      float64 // its chance of dying in one second; 0: the usual
 	Reachable   bool    // others can dial it
 	Aggregates  bool    // it may own slices, if it is also reachable
 	Contributes bool    // it has a trainer
@@ -175,12 +176,8 @@ func Feasible(swarm Swarm, work Work) error {
 	case servers < work.Stages:
 		return fmt.Errorf("each of %d stages needs a contributor with %.0f MB of memory, and the swarm has %d: "+
 			"add larger peers, or make the stages smaller", work.Stages, work.stageBytes()/1e6, servers)
-	case owners < work.Stages:
-		return fmt.Errorf("each of %d stages needs a peer that can aggregate, and the swarm has %d: "+
-			"add reachable peers that do not declare zero throughput, or use fewer stages", work.Stages, owners)
-	case owners*work.GroupMax < len(swarm.Peers):
-		return fmt.Errorf("each group needs a peer that can aggregate, and %d of those cannot serve %d peers in groups of %d: "+
-			"add reachable peers, or allow larger groups", owners, len(swarm.Peers), work.GroupMax)
+	case owners == 0:
+		return errors.New("no peer can aggregate: add a reachable one that does not declare zero throughput")
 	}
 	return nil
 }

@@ -16,24 +16,29 @@ type exposure struct {
 
 // Risk is the delay to expect from deaths. Repairs overlap, so it is that of the worst death, and not the sum of all.
 // The peers that are copied to the mirrors may differ from the round's: copies take only spare room, and so move no other time.
-func (f *Forecast) Risk(copied []bool) (risk float64) {
+func (f *Forecast) Risk(copied []bool) float64 {
 	if math.IsInf(f.End+f.Again, 1) {
 		return 0 // nothing could make it worse
 	}
-	exposures, worst := f.exposures(copied), 0.0
+	return expectedDelay(f.exposures(copied), f.End)
+}
+
+// expectedDelay is how long after its undisturbed end a round can be expected to end.
+func expectedDelay(exposures []exposure, end float64) (risk float64) {
+	worst := 0.0
 	for _, e := range exposures {
-		worst = max(worst, e.least, e.until+e.repair-f.End)
+		worst = max(worst, e.least, e.until+e.repair-end)
 	}
 	const steps = 32
 	for i := range steps {
 		// The steps are shortest where the delays are, as those are the most likely.
-		from, to := worst*math.Pow(float64(i)/steps, 2), worst*math.Pow(float64(i+1)/steps, 2)
+		from, to := worst*float64(i*i)/(steps*steps), worst*float64((i+1)*(i+1))/(steps*steps)
 		delay, deaths := (from+to)/2, 0.0
 		for _, e := range exposures {
 			if delay < e.least {
 				deaths += e.hazard * e.until
 			} else {
-				deaths += e.hazard * max(0, min(e.until, e.until+e.repair-f.End-delay))
+				deaths += e.hazard * max(0, min(e.until, e.until+e.repair-end-delay))
 			}
 		}
 		risk += (to - from) * -math.Expm1(-deaths)

@@ -122,7 +122,10 @@ func (p Plan) Beats(other Plan) bool {
 }
 
 // IsWorth reports whether a round under way should change, to take some time in place of another.
-func IsWorth(seconds, inPlaceOf float64) bool { return seconds+worthSeconds < inPlaceOf*(1-worthShare) }
+func IsWorth(seconds, inPlaceOf float64) bool { return Tolerates(seconds) < inPlaceOf }
+
+// Tolerates is the longest that a round is left to take, if a change could make it take some seconds.
+func Tolerates(seconds float64) float64 { return (seconds + worthSeconds) / (1 - worthShare) }
 
 // WantsOwners reports whether enough owners from elsewhere could beat the plan.
 func (p Plan) WantsOwners() bool { return p.Layout == nil || IsWorth(p.Floor(), p.End) }

@@ -85,8 +85,9 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, ports: map[uint64]placement.Port{}, work: c.work()}
 	survey.work.MovesAreFree = trial
 	survey.swarm.Holders = c.census.Holders()
+	hazard := c.hazard()
 	for _, v := range present {
-		survey.add(v, c.estimator)
+		survey.add(v, c.estimator, hazard)
 		v.surveyedLandmarks = len(v.landmarks)
 	}
 	survey.start = survey.previous
@@ -106,9 +107,18 @@ func (c *Conductor) work() placement.Work {
 	}
 }
 
-func (s *Survey) add(v *volunteer, links *estimator.Estimator) {
+// hazard is a peer's chance of dying in one second, over the whole run: it would take its own to another stage.
+func (c *Conductor) hazard() float64 {
+	var all churn
+	for _, s := range c.stages {
+		all.deaths, all.peerSeconds = all.deaths+s.churn.deaths, all.peerSeconds+s.churn.peerSeconds
+	}
+	return all.hazard()
+}
+
+func (s *Survey) add(v *volunteer, links *estimator.Estimator, hazard float64) {
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
-		ID: v.id, Up: links.Up(v.id).Likely, Down: links.Down(v.id).Likely,
+		ID: v.id, Up: links.Up(v.id).Likely, Down: links.Down(v.id).Likely, Hazard: hazard,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless,
 		JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()),
 	})

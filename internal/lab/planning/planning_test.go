@@ -68,7 +68,7 @@ func TestTheVersionRisesOnlyWithAChange(t *testing.T) {
 }
 
 func TestFailuresGiveTheirReason(t *testing.T) {
-	_, infeasible := problem("uni-0", "uni-1").Plan(nil, 1)
+	_, infeasible := problem("uni-0", "uni-1", "uni-2").Plan(nil, 1)
 	_, unknown := NewProblem(must(scenario.Parse([]byte(twoTowns), "")), []string{"nobody"})
 	_, missing := Load(filepath.Join(t.TempDir(), "none.json"))
 	for want, err := range map[string]error{"can aggregate": infeasible, `"nobody"`: unknown, "none.json": missing} {
