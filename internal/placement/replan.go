@@ -101,22 +101,37 @@ func (m *model) rebalance(layout search.Layout, home []int, seed uint64) search.
 	}
 	judge := m.tolled(exact{m}, home)
 	guide, effort := m.tolled(rough{m}, home), m.roughEffort(replanEffort)
+	starts := []search.Layout{layout}
 	if m.stageSize() <= smallStage {
 		guide, effort = judge, m.exactEffort(1)
+	} else if m.work.Microbatches > 0 {
+		// Single moves cannot mend a large stage that has the wrong kind of peers: it is as slow as its slowest uplink
+		// until the last of those has left. So there is a second start, from a fresh plan.
+		if fresh := m.fresh(replanEffort, seed); isWorthIt(exact{m}, layout, fresh, replanGain) {
+			starts = append(starts, m.homed(guide, fresh, home))
+		}
 	}
 	effort.Downhill = true
-	return worthIt(judge, layout, search.Anneal(guide, []search.Layout{layout}, effort, seed)[0].Layout, replanGain)
+	best := layout
+	for _, found := range search.Anneal(guide, starts, effort, seed) {
+		best = worthIt(judge, best, found.Layout, replanGain)
+	}
+	return best
 }
 
 // worthIt returns the found layout if it has fewer flaws or saves the given share, and else the present one.
 func worthIt[S any](judge search.Objective[S], present, found search.Layout, gain float64) search.Layout {
-	if slices.EqualFunc(present, found, slices.Equal) {
-		return present
-	}
-	toBeat := search.Price(judge, present)
-	toBeat.Seconds *= 1 - gain
-	if search.Price(judge, found).Compare(toBeat) < 0 {
+	if isWorthIt(judge, present, found, gain) {
 		return found
 	}
 	return present
+}
+
+func isWorthIt[S any](judge search.Objective[S], present, found search.Layout, gain float64) bool {
+	if slices.EqualFunc(present, found, slices.Equal) {
+		return false
+	}
+	toBeat := search.Price(judge, present)
+	toBeat.Seconds *= 1 - gain
+	return search.Price(judge, found).Compare(toBeat) < 0
 }

@@ -68,8 +68,8 @@ func lopsided() (Swarm, Plan) {
 func TestPeersMoveOnlyWhenItPays(t *testing.T) {
 	swarm, plan := lopsided()
 	work := pipeline(2, 1000)
-	if moved := must(Replan(plan, swarm, work, 1)).Moved(plan); len(moved) != 2 {
-		t.Errorf("moved %v, want the 5%% allowed", moved)
+	if moved := must(Replan(plan, swarm, work, 1)).Moved(plan); len(moved) < 9 || len(moved) > 10 {
+		t.Errorf("moved %v, want about the 10 that level the stages", moved)
 	}
 	work.StateBytes = 1e11
 	if moved := must(Replan(plan, swarm, work, 1)).Moved(plan); len(moved) != 0 {
@@ -143,6 +143,28 @@ func TestNobodyIsSentToAStageThatIsOutOfStepUnlessItHasNoPeers(t *testing.T) {
 		next := must(Replan(c.plan, present, averaging(2), 1))
 		if more := len(slices.Concat(next.Stages[1]...)) > len(slices.Concat(c.plan.Stages[1]...)); more != c.wantMore {
 			t.Errorf("at steps %v, %v becomes %v", c.steps, c.plan, next)
+		}
+	}
+}
+
+func TestAPlanThatWasMadeOnWrongFiguresIsMended(t *testing.T) {
+	for _, stateBytes := range []float64{0, 150e6} {
+		swarm, work := uneven(120, seeded(6)), pipeline(5, 300)
+		work.VectorBytes, work.StateBytes = 10e6, stateBytes
+		plan, best := must(Random(swarm, work, 1)), must(Predict(must(Place(swarm, work, 1)), swarm, work)).CostS
+		for replans := range 2 {
+			next := must(Replan(plan, swarm, work, 1))
+			moved := next.Moved(plan)
+			stayers := swarm.Filter(func(p Peer) bool { return !slices.Contains(moved, p.ID) })
+			if before, during := must(Predict(plan, swarm, work)).StepS, must(Predict(plan, stayers, work)).StepS; stateBytes > 0 && during > 1.25*before {
+				t.Errorf("while %d peers fetch their states, a step takes %.1f s instead of %.1f", len(moved), during, before)
+			}
+			if plan = next; replans > 0 && len(moved) > 0 {
+				t.Errorf("a second replan moves %v", moved)
+			}
+		}
+		if got := must(Predict(plan, swarm, work)).CostS; got > 1.07*best {
+			t.Errorf("with a state of %v, it costs %.1f s, and a fresh plan %.1f s", stateBytes, got, best)
 		}
 	}
 }

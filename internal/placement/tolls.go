@@ -7,20 +7,21 @@ import (
 )
 
 const (
-	// moveToll is the share of a step charged for any move, even with no state to fetch: connections go cold.
-	moveToll = 0.0005
-	// secondMoveToll is for a peer that has just moved. Only a step twice as long is worse.
-	secondMoveToll = 1
+	// moveToll is the share of a step charged for moving everybody, even with no state to fetch. Connections go cold,
+	// and the more peers a search may move, the more it seems to gain from what is only noise in the measurements.
+	moveToll = 0.06
+	// steepToll is for a peer that has just moved, and for a stage that keeps nothing. Only a step twice as long is worse.
+	steepToll = 1
 	// paybackSteps is the number of steps within which a move must earn back the fetching of its state.
 	paybackSteps = 20
-	// movesPerPeer caps the moves of one replan.
-	movesPerPeer = 0.05
+	// leastKept is the part of its strength that a stage keeps while its newcomers fetch the state.
+	leastKept = 0.75
 
 	// Risking a stage's weights is worse than any other flaw. Their second site is given up only to mend a stage
 	// that cannot work, as no step ends without it.
 	lastCopyFlaw   = brokenFlaw << 10
 	secondCopyFlaw = brokenFlaw / 2
-	// A stage without an owner can borrow one, so even that is no reason to send it a peer that is out of step.
+	// A stage that has any peer is sent none that is out of step.
 	outOfStepFlaw = brokenFlaw * 2
 )
 
@@ -31,7 +32,7 @@ type tolled struct {
 	home      []int       // each peer's stage in the previous plan
 	holders   []siteCount // of each stage's weights
 	served    []bool      // by stage: a peer of the previous plan is left to serve it
-	mostMoves int
+	strengths []float64   // by stage, of those peers
 }
 
 // A tolledLoad is a stage's load, with what the moves into it cost.
@@ -40,23 +41,31 @@ type tolledLoad struct {
 	arrivals int
 	again    int     // of them, those that have just moved
 	fetchS   float64 // lost to the stage, once
+	// shortfall is the part of leastKept that it lacks meanwhile.
+	shortfall float64
 }
 
 func (m *model) tolled(objective search.Objective[load], home []int) search.Objective[tolledLoad] {
 	t := tolled{Objective: objective, m: m, home: home, holders: make([]siteCount, m.work.Stages), served: make([]bool, m.work.Stages)}
-	survivors := 0
+	t.strengths = make([]float64, m.work.Stages)
 	for i, stage := range home {
 		if stage == joiner {
 			continue
 		}
-		survivors++
+		t.strengths[stage] += m.strength(&m.peers[i], stage)
 		if t.served[stage] = t.served[stage] || m.peers[i].serves; m.holds(&m.peers[i], stage) {
 			t.holders[stage].add(m.peers[i].Site)
 		}
 	}
-	// Even the smallest swarm may make one swap.
-	t.mostMoves = max(2, int(movesPerPeer*float64(survivors)))
 	return t
+}
+
+// strength is the part that a peer has in a stage's work.
+func (m *model) strength(p *peer, stage int) float64 {
+	if m.work.Microbatches == 0 {
+		return float64(count(p.serves))
+	}
+	return p.rate[m.work.boundariesAt(stage)]
 }
 
 // holds reports whether a peer of a stage has a copy of its state.
@@ -71,8 +80,12 @@ func (m *model) holds(p *peer, stage int) bool {
 func (t tolled) Stage(position int, peers []int) tolledLoad {
 	l := tolledLoad{load: t.Objective.Stage(position, peers)}
 	var staying siteCount
+	var kept, all float64
 	for _, i := range peers {
 		p := &t.m.peers[i]
+		if all += t.m.strength(p, position); t.home[i] == position {
+			kept += t.m.strength(p, position)
+		}
 		l.flaws += outOfStepFlaw * count(t.served[position] && t.m.isOutOfStep(t.home[i], position))
 		switch {
 		case t.home[i] == position && t.m.holds(p, position):
@@ -85,6 +98,9 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 	}
 	if lost := t.holders[position].upToTwo - staying.upToTwo; lost > 0 {
 		l.flaws += secondCopyFlaw*lost + lastCopyFlaw*count(staying.upToTwo == 0)
+	}
+	if needed := leastKept * min(all, t.strengths[position]); kept < needed && t.m.work.StateBytes > 0 {
+		l.shortfall = 1 - kept/needed
 	}
 	return l
 }
@@ -117,14 +133,13 @@ func (m *model) fetchS(p *peer, l *load, size int) float64 {
 }
 
 func (t tolled) Total(stages []tolledLoad, boundaries []float64) search.Cost {
-	loads, moves, again, fetchS := make([]load, len(stages)), 0, 0, 0.0
+	loads, toll, fetchS := make([]load, len(stages)), 0.0, 0.0
 	for s, l := range stages {
 		loads[s] = l.load
-		moves, again = moves+l.arrivals, again+l.again
+		toll += moveToll*float64(l.arrivals)/float64(len(t.home)) + steepToll*(float64(l.again)+l.shortfall)
 		fetchS += l.fetchS
 	}
 	cost := t.Objective.Total(loads, boundaries)
-	cost.Seconds = cost.Seconds*(1+moveToll*float64(moves)+secondMoveToll*float64(again)) + fetchS/paybackSteps
-	cost.Flaws += unsafeFlaw * 2 * max(0, moves-t.mostMoves)
+	cost.Seconds = cost.Seconds*(1+toll) + fetchS/paybackSteps
 	return cost
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
 
@@ -87,7 +86,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	survey.swarm.Holders = c.census.Holders()
 	hazard := c.hazard()
 	for _, v := range present {
-		survey.add(v, c.estimator, hazard)
+		survey.add(v, v.form.steadied(now, c.figuresOf(v)), c.estimator, hazard)
 		v.surveyedLandmarks = len(v.landmarks)
 	}
 	survey.start = survey.previous
@@ -116,9 +115,9 @@ func (c *Conductor) hazard() float64 {
 	return all.hazard()
 }
 
-func (s *Survey) add(v *volunteer, links *estimator.Estimator, hazard float64) {
+func (s *Survey) add(v *volunteer, form figures, links *estimator.Estimator, hazard float64) {
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
-		ID: v.id, Up: links.Up(v.id).Likely, Down: links.Down(v.id).Likely, Hazard: hazard,
+		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Hazard: hazard,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless,
 		JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()),
 	})
@@ -166,8 +165,8 @@ func (s *Survey) addPipeline(settings *pb.Pipeline, present []*volunteer, begun 
 		}
 		// A weight of 0 may only mean that the last step had no microbatch for it.
 		peer.Contributes = !v.last.GetShift().GetIdle()
-		if computeS := v.last.GetShift().GetComputeS(); pipeline.IsPositive(computeS) {
-			peer.Compute, sumS, timed = 1/float64(computeS), sumS+float64(computeS), timed+1
+		if peer.Compute > 0 {
+			sumS, timed = sumS+1/peer.Compute, timed+1
 		}
 	}
 	if s.random = settings.GetRandomPlacement() && !begun; settings.GetRandomPlacement() {

@@ -57,6 +57,7 @@ type volunteer struct {
 	pull        float64       // the weight of its last hand-in times its norm
 	weightless  bool          // its last weight was 0
 	absent      bool          // it let a deadline pass, and has not handed in on time since
+	form        form          // its figures at earlier surveys
 	revoked     bool
 	quarantined bool // its link cannot meet the deadline
 }

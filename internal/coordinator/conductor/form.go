@@ -1,0 +1,40 @@
+package conductor
+
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pipeline"
+)
+
+// Rounds and microbatches follow a slowdown at once. A move costs more and lasts, so placement believes one only after it has lasted.
+
+// figures are what placement needs of a volunteer: its link in bytes a second, and its microbatches a second, if it has been timed.
+type figures struct {
+	up, down, speed float64
+	measured        bool // or else the link's are guesses
+}
+
+// A form is a volunteer's figures at two earlier surveys.
+type form struct {
+	older, old figures
+	notedAt    time.Time
+}
+
+func (c *Conductor) figuresOf(v *volunteer) figures {
+	f := figures{up: c.estimator.Up(v.id).Likely, down: c.estimator.Down(v.id).Likely, measured: v.measured}
+	if computeS := v.last.GetShift().GetComputeS(); pipeline.IsPositive(computeS) {
+		f.speed = 1 / float64(computeS)
+	}
+	return f
+}
+
+// steadied takes the figures of now, and returns the better of those and of ones that are at least a routine survey old.
+func (f *form) steadied(now time.Time, latest figures) figures {
+	if now.Sub(f.notedAt) >= surveyEvery {
+		f.older, f.old, f.notedAt = f.old, latest, now
+	}
+	if latest.speed = max(latest.speed, f.older.speed); f.older.measured {
+		latest.up, latest.down = max(latest.up, f.older.up), max(latest.down, f.older.down)
+	}
+	return latest
+}

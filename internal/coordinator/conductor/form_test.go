@@ -1,0 +1,21 @@
+package conductor
+
+import (
+	"testing"
+	"time"
+)
+
+func TestPlacementBelievesASlowdownOnlyAfterItHasLasted(t *testing.T) {
+	var f form
+	guess, fast, slow := figures{up: 500, down: 500}, figures{100, 100, 5, true}, figures{10, 100, 1, true}
+	for i, survey := range []struct{ seen, want figures }{
+		{guess, guess}, {fast, fast}, {slow, fast}, {fast, fast}, {slow, fast}, {slow, slow}, {fast, fast},
+	} {
+		now := time.Unix(1e6, 0).Add(time.Duration(i) * surveyEvery)
+		for _, at := range []time.Time{now, now.Add(time.Second)} { // somebody comes or goes, and calls for another survey
+			if got := f.steadied(at, survey.seen); got != survey.want {
+				t.Errorf("survey %d sees %v, not %v", i, got, survey.want)
+			}
+		}
+	}
+}
