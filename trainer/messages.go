@@ -160,6 +160,8 @@ type Status struct {
 	Stopped bool `json:"stopped"`
 	// Dropped says why Step goes without this peer, if it does.
 	Dropped string `json:"dropped,omitempty"`
+	// Idled says why the plan gives this peer no microbatches, if it gives none.
+	Idled string `json:"idled,omitempty"`
 }
 
 // A State is a stage's weights and optimizer state after a step. That of step 0 is the one that training starts from.

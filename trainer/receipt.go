@@ -87,4 +87,6 @@ type Plan struct {
 	Version   uint64       `json:"version"`
 	FirstStep uint64       `json:"first_step"`
 	Stages    [][][]string `json:"stages"`
+	// Idled get no microbatches, as steps are faster without their uploads.
+	Idled []string `json:"idled,omitempty"`
 }

@@ -120,6 +120,8 @@ func (p *Peer) see(now time.Time, seat *pb.Glance_Seat, state string) {
 		return
 	case seat.Drop != nil:
 		p.State, p.Remark = Out, Printable(seat.Drop.Detail)
+	case seat.Idled:
+		p.Remark = "it gets no microbatches, as steps are faster without its upload"
 	case !seat.Reachable:
 		p.Remark = "nothing can dial it, so it aggregates nothing"
 	case !seat.Measured:

@@ -548,11 +548,13 @@ func (x *Controls) GetLearningRateFactor() float64 {
 
 // A Plan places peers. It is in force from its first step until a newer plan's.
 type Plan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	FirstStep     uint64                 `protobuf:"varint,2,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
-	Stages        []*Plan_Stage          `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
-	Controls      *Controls              `protobuf:"bytes,100,opt,name=controls,proto3" json:"controls,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	FirstStep uint64                 `protobuf:"varint,2,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
+	Stages    []*Plan_Stage          `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
+	// These peers get no microbatches, as their uploads would cost a step more than that work brings. In rising order.
+	Idled         []uint64  `protobuf:"fixed64,4,rep,packed,name=idled,proto3" json:"idled,omitempty"`
+	Controls      *Controls `protobuf:"bytes,100,opt,name=controls,proto3" json:"controls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +606,13 @@ func (x *Plan) GetFirstStep() uint64 {
 func (x *Plan) GetStages() []*Plan_Stage {
 	if x != nil {
 		return x.Stages
+	}
+	return nil
+}
+
+func (x *Plan) GetIdled() []uint64 {
+	if x != nil {
+		return x.Idled
 	}
 	return nil
 }
@@ -1456,12 +1465,13 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
-	"\rSTATE_STOPPED\x10\x02\"\x82\x02\n" +
+	"\rSTATE_STOPPED\x10\x02\"\x98\x02\n" +
 	"\x04Plan\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"first_step\x18\x02 \x01(\x04R\tfirstStep\x121\n" +
-	"\x06stages\x18\x03 \x03(\v2\x19.swarmweave.v1.Plan.StageR\x06stages\x123\n" +
+	"\x06stages\x18\x03 \x03(\v2\x19.swarmweave.v1.Plan.StageR\x06stages\x12\x14\n" +
+	"\x05idled\x18\x04 \x03(\x06R\x05idled\x123\n" +
 	"\bcontrols\x18d \x01(\v2\x17.swarmweave.v1.ControlsR\bcontrols\x1a\x1d\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05peers\x18\x01 \x03(\x06R\x05peers\x1a:\n" +

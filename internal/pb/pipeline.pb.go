@@ -120,7 +120,9 @@ type Course struct {
 	// Microbatches a second that the whole pipeline should carry.
 	Rate float32 `protobuf:"fixed32,10,opt,name=rate,proto3" json:"rate,omitempty"`
 	// The step's microbatches are over in this stage: hand in.
-	Closed        bool `protobuf:"varint,11,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,11,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The plan gives this peer no microbatches, because of its uplink.
+	Idled         bool `protobuf:"varint,12,opt,name=idled,proto3" json:"idled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *Course) GetRate() float32 {
 func (x *Course) GetClosed() bool {
 	if x != nil {
 		return x.Closed
+	}
+	return false
+}
+
+func (x *Course) GetIdled() bool {
+	if x != nil {
+		return x.Idled
 	}
 	return false
 }
@@ -725,7 +734,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
 	"\x12equal_microbatches\x18\x03 \x01(\bR\x11equalMicrobatches\x12)\n" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
-	"\x04ring\x18\x05 \x01(\bR\x04ring\"\xf1\x03\n" +
+	"\x04ring\x18\x05 \x01(\bR\x04ring\"\x87\x04\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -738,7 +747,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x04life\x18\t \x01(\x06R\x04life\x12\x12\n" +
 	"\x04rate\x18\n" +
 	" \x01(\x02R\x04rate\x12\x16\n" +
-	"\x06closed\x18\v \x01(\bR\x06closed\x1aN\n" +
+	"\x06closed\x18\v \x01(\bR\x06closed\x12\x14\n" +
+	"\x05idled\x18\f \x01(\bR\x05idled\x1aN\n" +
 	"\tNeighbour\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03hop\x18\x02 \x01(\x06R\x03hop\x12\x1f\n" +

@@ -283,8 +283,10 @@ type Glance_Seat struct {
 	// Of the paths from it that have a limit, the one that needs longest.
 	Path             *Glance_Link `protobuf:"bytes,21,opt,name=path,proto3" json:"path,omitempty"`
 	MicrobatchesPerS float32      `protobuf:"fixed32,15,opt,name=microbatches_per_s,json=microbatchesPerS,proto3" json:"microbatches_per_s,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The plan gives it no microbatches.
+	Idled         bool `protobuf:"varint,16,opt,name=idled,proto3" json:"idled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Glance_Seat) Reset() {
@@ -434,6 +436,13 @@ func (x *Glance_Seat) GetMicrobatchesPerS() float32 {
 		return x.MicrobatchesPerS
 	}
 	return 0
+}
+
+func (x *Glance_Seat) GetIdled() bool {
+	if x != nil {
+		return x.Idled
+	}
+	return false
 }
 
 // A Port is a link that several peers share. A direction that was never full has no rate.
@@ -605,7 +614,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xf2\v\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x88\f\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -623,7 +632,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x1b\n" +
 	"\tused_rate\x18\x04 \x01(\x04R\busedRate\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\xb8\x04\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\xce\x04\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -646,7 +655,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\x04drop\x18\x0e \x01(\v2\x13.swarmweave.v1.DropR\x04drop\x12\x14\n" +
 	"\x05guest\x18\x14 \x01(\bR\x05guest\x12.\n" +
 	"\x04path\x18\x15 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04path\x12,\n" +
-	"\x12microbatches_per_s\x18\x0f \x01(\x02R\x10microbatchesPerSB\x0f\n" +
+	"\x12microbatches_per_s\x18\x0f \x01(\x02R\x10microbatchesPerS\x12\x14\n" +
+	"\x05idled\x18\x10 \x01(\bR\x05idledB\x0f\n" +
 	"\r_handed_in_ms\x1ab\n" +
 	"\x04Port\x12*\n" +
 	"\x02up\x18\x01 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x02up\x12.\n" +

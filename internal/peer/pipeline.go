@@ -62,6 +62,11 @@ func (p *Peer) steer(now time.Time, order *pb.Order) {
 	if course == nil {
 		return
 	}
+	if course.Idled && !was.GetIdled() {
+		p.log.Info("idled: " + whyIdled)
+	} else if was.GetIdled() && !course.Idled {
+		p.log.Info("it gets microbatches again")
+	}
 	if course.GetPlan() != was.GetPlan() || course.GetStep() != was.GetStep() || wasBusy != p.station.IsBusy() {
 		p.tend(now)
 		p.announce()
@@ -94,3 +99,6 @@ func (p *Peer) sendMicrobatch(now time.Time, wake *time.Time) (sent bool) {
 	p.mesh.Send(write.Hop, batch)
 	return true
 }
+
+const whyIdled = "this peer gets no microbatches, as uploading its gradient would slow each step by more than its computer speeds it up. " +
+	"It still keeps a copy of its stage and may aggregate for others, and it computes again when its uplink is measured to be fast enough"

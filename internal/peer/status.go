@@ -35,6 +35,9 @@ func (p *Peer) status() *trainer.Status {
 		mine, _ := s.Seat(p.credentials.ID)
 		status.HandedIn, status.Progress, status.Dropped = p.member.HandedIn(s.Step) != 0, p.member.Arrived(), s.Seats[mine].Drop.GetDetail()
 	}
+	if p.station.Course().GetIdled() {
+		status.Idled = whyIdled
+	}
 	status.UpMbit, status.DownMbit = inMbit(p.pace.GetEstimate().GetUp()), inMbit(p.pace.GetEstimate().GetDown())
 	for _, slice := range s.Slices {
 		if slice.Owner == p.credentials.ID {

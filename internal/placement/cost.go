@@ -7,7 +7,7 @@ import (
 
 const (
 	// unevenToll keeps stages about the same size when there are no microbatches to do it. Each stage is an equal
-	// part of the model, and wants an equal part of the gradients.
+	// part of the model, and wants an equal part of the gradients. It also spreads the idled, who may work again.
 	unevenToll = 0.25
 
 	// These are fitted to measured steps.
@@ -21,9 +21,9 @@ const (
 
 // A load is what the cost model needs to know of one stage.
 type load struct {
-	flaws      int
-	boundaries int
-	servers    int
+	flaws          int
+	boundaries     int
+	servers, idled int
 
 	rate          float64 // microbatches a second
 	busyS         float64 // for all of a step's microbatches
@@ -54,9 +54,8 @@ func (m *model) tally(position int, peers []int) load {
 		} else {
 			l.natShare += rate
 		}
+		l.servers, l.idled, l.accessS = l.servers+count(p.works()), l.idled+count(p.idled), max(l.accessS, p.accessS)
 		if p.serves {
-			l.servers++
-			l.accessS = max(l.accessS, p.accessS)
 			sites.add(p.Site)
 		}
 		owners += count(p.owns)
@@ -67,9 +66,9 @@ func (m *model) tally(position int, peers []int) load {
 		l.natShare /= l.rate
 		l.linkShare /= l.rate
 	}
-	oneCopy := l.servers < 2 || m.severalSites && sites.upToTwo < 2
+	oneSite := m.severalSites && sites.upToTwo < 2
 	fewOwners := len(peers) > owners*m.work.GroupMax
-	l.flaws = brokenFlaw*count(l.servers == 0) + unsafeFlaw*(count(oneCopy)+count(fewOwners))
+	l.flaws = brokenFlaw*count(l.servers == 0) + unsafeFlaw*(count(l.servers < 2)+count(oneSite)+count(fewOwners))
 	return l
 }
 
@@ -102,8 +101,9 @@ func (m *model) step(stages []load, slowestLinksS []float64) step {
 	}
 	s.riskS = m.riskS(s, stages)
 	if m.work.Microbatches == 0 {
-		s.unevenness = unevenness(stages)
+		s.unevenness = unevenness(stages, func(l *load) int { return l.servers })
 	} else {
+		s.unevenness = unevenness(stages, func(l *load) int { return l.idled })
 		s.waitS = s.fillS + conductingS
 	}
 	return s
@@ -141,14 +141,14 @@ func (s step) headStartS(stages, position int) float64 {
 	return s.fillS * float64(position) / float64(max(1, stages-1))
 }
 
-// unevenness is the variance of the stages' sizes, relative to their mean.
-func unevenness(stages []load) float64 {
-	var sum, squares int
+// unevenness is the variance of some count over the stages, relative to the mean of their trainers.
+func unevenness(stages []load, of func(*load) int) float64 {
+	var trainers, sum, squares int
 	for i := range stages {
-		sum += stages[i].servers
-		squares += stages[i].servers * stages[i].servers
+		n := of(&stages[i])
+		trainers, sum, squares = trainers+stages[i].servers+stages[i].idled, sum+n, squares+n*n
 	}
-	return float64(len(stages)*squares-sum*sum) / float64(max(1, sum*sum))
+	return float64(len(stages)*squares-sum*sum) / float64(max(1, trainers*trainers))
 }
 
 func (s step) seconds() float64 { return s.busyS + s.fillS + s.waitS + s.averagingS }

@@ -60,8 +60,9 @@ func gapToBest(peers, stages int, seed uint64) float64 {
 	for Feasible(swarm, work) != nil {
 		swarm = uneven(peers, random)
 	}
-	m := must(newModel(swarm, work))
-	got := search.Price(exact{m}, layoutOf(must(m.groupsOf(must(Place(swarm, work, seed))))))
+	plan := must(Place(swarm, work, seed))
+	m := must(newModel(swarm, work)).as(plan)
+	got := search.Price(exact{m}, layoutOf(must(m.groupsOf(plan))))
 	best := exhaustive(m)
 	if got.Flaws > best.Flaws {
 		return math.Inf(1)

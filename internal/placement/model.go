@@ -27,6 +27,7 @@ type peer struct {
 	Peer
 	index        int // in Swarm.Peers
 	serves, owns bool
+	idled        bool       // it serves, but computes nothing and sends nothing
 	portShare    Port       // its even share of its port, if it has one
 	rate         [3]float64 // microbatches a second, by the number of boundaries that its stage has
 	accessS      float64    // on its own link, for one activation up and one down
@@ -71,12 +72,12 @@ func (m *model) newPeer(index int, behindPort float64) peer {
 	} else {
 		p.Port = 0
 	}
-	if p.serves && m.work.Microbatches > 0 {
-		p.rate = microbatchRates(&p, m.work)
-		p.accessS = m.work.ActivationBytes * (1/p.Up + 1/p.Down)
-	}
+	p.rate, p.accessS = m.capacity(&p)
 	return p
 }
+
+// works reports whether the peer has a gradient of its own in each step.
+func (p *peer) works() bool { return p.serves && !p.idled }
 
 func orElse(figure, assumed float64) float64 {
 	if figure > 0 && !math.IsInf(figure, 1) {
@@ -129,14 +130,15 @@ func (m *model) rttS(a, b int) float64 {
 
 // flowRate is the most that one peer can send to another, in bytes a second.
 func (m *model) flowRate(from, to int) float64 {
-	a, b := &m.peers[from], &m.peers[to]
-	rate := min(a.Up, b.Down)
-	if m.swarm.Path != nil {
-		if limit := m.swarm.Path(a.index, b.index); limit > 0 {
-			return min(rate, limit)
-		}
+	return min(m.peers[from].Up, m.peers[to].Down, m.pathRate(from, to))
+}
+
+// pathRate is the same if their own links were boundless.
+func (m *model) pathRate(from, to int) float64 {
+	if m.swarm.Path == nil {
+		return math.Inf(1)
 	}
-	return rate
+	return orElse(m.swarm.Path(m.peers[from].index, m.peers[to].index), math.Inf(1))
 }
 
 func (m *model) everyone() []int {
@@ -195,6 +197,11 @@ func (m *model) planOf(stages []grouping) Plan {
 				ids[i] = m.peers[member].ID
 			}
 			plan.Stages[s] = append(plan.Stages[s], ids)
+		}
+	}
+	for _, p := range m.peers {
+		if p.idled {
+			plan.Idled = append(plan.Idled, p.ID)
 		}
 	}
 	return plan

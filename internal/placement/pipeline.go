@@ -20,12 +20,17 @@ func (p *peer) pipelineRate() float64 {
 	return min(p.Up, p.Down)
 }
 
-// microbatchRates is what a peer can carry when computing and sending overlap, with 0, 1 and 2 boundaries.
-func microbatchRates(p *peer, work Work) (rates [3]float64) {
+// capacity is what a peer can carry when computing and sending overlap, with 0, 1 and 2 boundaries,
+// and how long its own link takes for one activation up and one down.
+func (m *model) capacity(p *peer) (rates [3]float64, accessS float64) {
+	work := m.work
+	if !p.works() || work.Microbatches == 0 {
+		return rates, 0
+	}
 	for boundaries := range rates {
 		rates[boundaries] = 1 / max(work.ComputeS/p.Compute, float64(boundaries)*work.ActivationBytes/p.pipelineRate())
 	}
-	return rates
+	return rates, work.ActivationBytes * (1/p.Up + 1/p.Down)
 }
 
 // directS is the time for one activation to go from a to b, and its gradient to come back.
@@ -47,7 +52,7 @@ func (m *model) match(before, after []int) (pairs []matching.Pair, slowestS floa
 	if m.work.Microbatches == 0 {
 		return nil, 0
 	}
-	before, after = m.serving(before), m.serving(after)
+	before, after = m.working(before), m.working(after)
 	pairs, slowestS = matching.Bottleneck(len(before), len(after), func(l, r int) float64 { return m.linkS(before[l], after[r]) })
 	for i, pair := range pairs {
 		pairs[i] = matching.Pair{Left: before[pair.Left], Right: after[pair.Right]}
@@ -55,8 +60,8 @@ func (m *model) match(before, after []int) (pairs []matching.Pair, slowestS floa
 	return pairs, slowestS
 }
 
-func (m *model) serving(peers []int) []int {
-	return slices.DeleteFunc(slices.Clone(peers), func(i int) bool { return !m.peers[i].serves })
+func (m *model) working(peers []int) []int {
+	return slices.DeleteFunc(slices.Clone(peers), func(i int) bool { return !m.peers[i].works() })
 }
 
 // relayS is how long the reachable peers of two neighbouring stages are busy if they must also relay.

@@ -14,6 +14,8 @@ const (
 	randomStarts = 8
 	// finalists are the layouts that go on from one search of a large swarm to the next.
 	finalists = 4
+	// screeningEffort is the share of the search that tells whether idling is worth it.
+	screeningEffort = 0.1
 )
 
 // Place makes a fresh plan that holds every peer. For a swarm that is not Feasible it is the best that can be
@@ -23,7 +25,13 @@ func Place(swarm Swarm, work Work, seed uint64) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	return m.freshPlan(m.place(seed)), nil
+	if m.promisingIdling(Plan{}) != m {
+		m = m.idleIfWorthIt(Plan{}, func(m *model) (search.Layout, search.Cost) {
+			layout := m.fresh(screeningEffort, seed)
+			return layout, search.Price(exact{m}, layout)
+		}).model
+	}
+	return m.freshPlan(m.fresh(1, seed)), nil
 }
 
 // Random deals the peers to the stages by chance, for comparison with Place.
@@ -35,15 +43,11 @@ func Random(swarm Swarm, work Work, seed uint64) (Plan, error) {
 	return m.freshPlan(m.shuffled(rand.New(rand.NewPCG(seed, 0)))), nil
 }
 
-func (m *model) place(seed uint64) search.Layout {
+// fresh searches from scratch, with the given share of the full effort.
+func (m *model) fresh(share float64, seed uint64, also ...search.Layout) search.Layout {
 	if m.work.Stages == 1 || len(m.peers) == 0 {
 		return search.Deal(m.everyone(), m.work.Stages)
 	}
-	return m.fresh(1, seed)
-}
-
-// fresh searches from scratch, with the given share of the full effort.
-func (m *model) fresh(share float64, seed uint64, also ...search.Layout) search.Layout {
 	found := m.improve(append(m.starts(), also...), share, seed)
 	if m.work.Microbatches == 0 { // an even mix is good whichever of the estimates are wrong
 		return worthIt(exact{m}, m.mixed(), found, freeGain)

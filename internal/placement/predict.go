@@ -43,6 +43,7 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	if err != nil {
 		return Prediction{}, err
 	}
+	m = m.as(plan)
 	groups, err := m.groupsOf(plan)
 	if err != nil {
 		return Prediction{}, err
@@ -68,8 +69,10 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 
 func (m *model) describe(peers []int, l *load) StageLoad {
 	sites := map[int]bool{}
-	for _, i := range m.serving(peers) {
-		sites[m.peers[i].Site] = true
+	for _, i := range peers {
+		if p := &m.peers[i]; p.serves {
+			sites[p.Site] = true
+		}
 	}
 	return StageLoad{Peers: len(peers), Owners: m.owners(peers), Sites: len(sites), BusyS: l.busyS, AveragingS: l.transferS}
 }
@@ -139,7 +142,7 @@ func (m *model) averagingLimit(groups grouping, r *round) string {
 
 func (m *model) pipelineLimit(position int, peers []int) string {
 	var onCompute, onLinks float64
-	for _, i := range m.serving(peers) {
+	for _, i := range m.working(peers) {
 		rates := m.peers[i].rate
 		if rate := rates[m.work.boundariesAt(position)]; rate == rates[0] {
 			onCompute += rate

@@ -37,11 +37,22 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 		return Plan{}, err
 	}
 	survivors, home := m.survivors(groups)
-	layout := m.admit(survivors, home)
-	if work.Stages > 1 {
-		layout = m.rebalance(layout, home, seed)
+	best := m.idleIfWorthIt(previous, func(m *model) (search.Layout, search.Cost) {
+		layout := m.admit(survivors, home)
+		if work.Stages > 1 {
+			layout = m.rebalance(layout, home, seed)
+		}
+		return layout, m.price(layout, home)
+	})
+	return best.regrouped(groups, best.layout), nil
+}
+
+// price is what a layout costs, with its moves.
+func (m *model) price(layout search.Layout, home []int) search.Cost {
+	if m.work.MovesAreFree {
+		return search.Price(exact{m}, layout)
 	}
-	return m.regrouped(groups, layout), nil
+	return search.Price(m.tolled(exact{m}, home), layout)
 }
 
 // survivors returns the layout of the peers that already have a stage, and each peer's stage, which is joiner for the rest.
@@ -71,7 +82,10 @@ func layoutOf(groups []grouping) search.Layout {
 
 // admit puts each joiner, the strongest first, in the stage where it helps most.
 func (m *model) admit(layout search.Layout, home []int) search.Layout {
-	objective := rough{m}
+	layout, objective := slices.Clone(layout), rough{m}
+	for s := range layout {
+		layout[s] = slices.Clone(layout[s])
+	}
 	loads, boundaries := make([]load, len(layout)), make([]float64, len(layout)-1)
 	for s, peers := range layout {
 		loads[s] = objective.Stage(s, peers)

@@ -27,7 +27,7 @@ func (m *model) newPool() *forecast.Pool {
 	r := forecast.Round{Chunks: 1, ChunkBytes: m.work.VectorBytes, Notice: commit.SilentAfter.Seconds()}
 	owns := make([]bool, len(m.peers))
 	for i, p := range m.peers {
-		r.Peers = append(r.Peers, forecast.Peer{Sends: p.serves, Receives: true, Hazard: orElse(p.Hazard, usualHazard)})
+		r.Peers = append(r.Peers, forecast.Peer{Sends: p.works(), Receives: true, Hazard: orElse(p.Hazard, usualHazard)})
 		r.Rates, owns[i] = append(r.Rates, p.Up, p.Down), p.owns
 	}
 	links := map[int]int{0: 0}
@@ -83,5 +83,5 @@ func (m *model) reach(peers []int) reach {
 	}
 	a := farthestFrom(slices.Min(peers))
 	b := farthestFrom(a)
-	return reach{m.rttS(a, b), m.work.VectorBytes * 2 / float64(len(peers)) / min(m.flowRate(a, b), m.flowRate(b, a))}
+	return reach{m.rttS(a, b), m.work.VectorBytes * 2 / float64(len(peers)) / min(m.pathRate(a, b), m.pathRate(b, a))}
 }

@@ -22,6 +22,7 @@ type Peer struct {
 	Aggregates  bool    // it may own slices, if it is also reachable
 	Contributes bool    // it has a trainer
 	JustMoved   bool    // or its stage needs its vote: little but a flaw is worth moving it
+	Untried     bool    // its link is only a guess
 	Site        int     // peers of one site are near each other, and may fail together
 	Port        int     // peers with the same non-zero Port share one link
 }
@@ -81,11 +82,19 @@ type Work struct {
 // A stage without peers has no groups.
 type Plan struct {
 	Stages [][][]uint64
+	// Idled are the peers that get no microbatches, in rising order.
+	Idled []uint64
+}
+
+// Idles reports whether a peer is one of the idled.
+func (p Plan) Idles(id uint64) bool {
+	_, idled := slices.BinarySearch(p.Idled, id)
+	return idled
 }
 
 // Equal reports whether two plans are the same.
 func (p Plan) Equal(other Plan) bool {
-	return slices.EqualFunc(p.Stages, other.Stages, func(a, b [][]uint64) bool {
+	return slices.Equal(p.Idled, other.Idled) && slices.EqualFunc(p.Stages, other.Stages, func(a, b [][]uint64) bool {
 		return slices.EqualFunc(a, b, slices.Equal)
 	})
 }
@@ -103,7 +112,7 @@ func (p Plan) StageOf() map[uint64]int {
 
 // With returns a copy of the plan in which a peer is in the first group of a stage, and nowhere else.
 func (p Plan) With(id uint64, stage int) Plan {
-	with := Plan{Stages: make([][][]uint64, len(p.Stages))}
+	with := Plan{Stages: make([][][]uint64, len(p.Stages)), Idled: p.Idled}
 	for s, groups := range p.Stages {
 		for _, group := range groups {
 			if rest := slices.DeleteFunc(slices.Clone(group), func(other uint64) bool { return other == id }); len(rest) > 0 {

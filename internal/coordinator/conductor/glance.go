@@ -72,6 +72,7 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 		}
 		g := s.glanceAtPeer(now, seat.volunteer)
 		g.Group, g.Port, g.Contributes, g.Drop = uint32(seat.group), portOf[seat.site], seat.contributes(), seat.drop
+		g.Idled = seat.isIdled()
 		if g.Guest = seat.guest; s.started() && seat.Known() {
 			g.HandedInMs = new(intoRound(seat.handedInAt))
 		}

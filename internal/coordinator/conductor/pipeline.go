@@ -55,6 +55,7 @@ func (c *Conductor) runPipeline(now time.Time) {
 		for _, seat := range s.seats {
 			stages[i] = append(stages[i], c.describe(now, seat.volunteer))
 		}
+		s.idle(stages[i])
 	}
 	for _, id := range c.dealer.Tick(now, stages, !controls.Halts(plan) && (c.proposal == nil || c.proposal.FirstStep > step)) {
 		if v := c.volunteers[id]; v != nil && v.hello != nil {

@@ -160,3 +160,24 @@ func TestAConductorLostBetweenProposalAndActivation(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdledPeerIsToldAndWorksOnlyIfNobodyElseIsLeft(t *testing.T) {
+	r := evenTroupe(t)
+	plan := r.join()
+	first := plan.Stages[0].Groups[0].Peers
+	idled := first[0]
+	plan.Idled = []uint64{idled}
+	r.store(plan)
+	r.asking = true
+	r.pass(2 * time.Second)
+	if course := r.courses[idled]; !course.Idled || len(course.Deals)+len(course.After) > 0 || r.courses[first[1]].Idled {
+		t.Errorf("the idled peer's course is %v, and another's %v", course, r.courses[first[1]])
+	}
+	for _, id := range first[1:] {
+		delete(r.computeS, id)
+	}
+	r.pass(5 * time.Second)
+	if course := r.courses[idled]; course.Idled || len(course.Deals) == 0 {
+		t.Errorf("the last peer of its stage has the course %v", course)
+	}
+}

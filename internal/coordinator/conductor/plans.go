@@ -66,7 +66,7 @@ func (c *Conductor) Propose(survey *Survey) *pb.Plan {
 		return nil
 	}
 	// A plan begins at a step that no stage has started, so no round in flight is lost to it.
-	plan := &pb.Plan{Version: c.newestPlan().GetVersion() + 1, FirstStep: c.newestPlan().GetFirstStep(), Controls: c.controls}
+	plan := &pb.Plan{Version: c.newestPlan().GetVersion() + 1, FirstStep: c.newestPlan().GetFirstStep(), Controls: c.controls, Idled: survey.placed.Idled}
 	for _, s := range c.stages {
 		if plan.FirstStep = max(plan.FirstStep, s.step); controls.Halts(s.plan) {
 			continue // nothing has begun, though trainers have asked
@@ -90,7 +90,7 @@ func (c *Conductor) Propose(survey *Survey) *pb.Plan {
 func (c *Conductor) PlanStored(now time.Time) {
 	plan := c.proposal
 	c.plans, c.proposal, c.stageByID = append(c.plans, plan), nil, placementOf(plan).StageOf()
-	c.log.Info("planned", "version", plan.Version, "first_step", plan.FirstStep, "peers", len(c.stageByID))
+	c.log.Info("planned", "version", plan.Version, "first_step", plan.FirstStep, "peers", len(c.stageByID), "idled", len(plan.Idled))
 	oldest := plan.FirstStep
 	var begun []*stage // while the plan was being stored
 	for _, s := range c.stages {
@@ -118,7 +118,7 @@ func (c *Conductor) PlanStored(now time.Time) {
 }
 
 func placementOf(plan *pb.Plan) placement.Plan {
-	var placed placement.Plan
+	placed := placement.Plan{Idled: plan.GetIdled()}
 	for _, stage := range plan.GetStages() {
 		var groups [][]uint64
 		for _, group := range stage.Groups {

@@ -128,6 +128,7 @@ func (s *stage) usefulRates(links links) (useful [2]float64) {
 // fillers has each probe fill its link through the strongest owners, and returns the flows that this adds to the round's.
 func (s *stage) fillers(now time.Time, links links) (added []*flow, wants []want) {
 	s.probeDoubts(now)
+	s.probeIdled(now)
 	s.probeForRepairs(now, links)
 	between := func(from, to *seat) *flow {
 		f := from.flowTo(to.index)

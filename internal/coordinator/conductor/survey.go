@@ -117,7 +117,7 @@ func (c *Conductor) hazard() float64 {
 
 func (s *Survey) add(v *volunteer, form figures, links *estimator.Estimator, hazard float64) {
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
-		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Hazard: hazard,
+		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Hazard: hazard,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless,
 		JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()),
 	})

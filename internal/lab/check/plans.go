@@ -19,7 +19,10 @@ type plan struct {
 	seats              map[string]seat // by ID
 }
 
-type seat struct{ stage, group int }
+type seat struct {
+	stage, group int
+	idled        bool
+}
 
 func (r *run) addPlan(e history.Event) error {
 	if e.Placement == nil {
@@ -32,7 +35,7 @@ func (r *run) addPlan(e history.Event) error {
 				if _, twice := p.seats[id]; twice {
 					r.violate(MixedPlans, "plan %d of %s places %s twice", p.version, e.Name, id)
 				}
-				p.seats[id] = seat{stage, group}
+				p.seats[id] = seat{stage, group, slices.Contains(e.Placement.Idled, id)}
 			}
 		}
 	}
@@ -97,7 +100,7 @@ func (r *round) checkPlacement() {
 		return
 	}
 	for _, m := range r.receipt.Members {
-		if at, placed := p.seats[m.ID]; !placed || at != (seat{r.stage, m.Group}) {
+		if at, placed := p.seats[m.ID]; !placed || at.stage != r.stage || at.group != m.Group {
 			r.violate(MixedPlans, "%s is counted in group %d, where plan %d does not put it", m.Name, m.Group, p.version)
 		}
 	}

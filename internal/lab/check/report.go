@@ -49,6 +49,8 @@ type Round struct {
 	// Omitted are the eligible peers that the receipt leaves out. Dropped has the system's own reasons.
 	Omitted []string          `json:"omitted"`
 	Dropped map[string]string `json:"dropped"`
+	// Idled are the members that the plan gave no microbatches, and that handed in weight 0.
+	Idled []string `json:"idled"`
 	// Shares are how much of a vector each owner had in the first attempt. They sum to 1 for each group.
 	Shares       map[string]float64 `json:"shares"`
 	SentMB       map[string]float64 `json:"sent_mb"`

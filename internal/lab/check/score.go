@@ -9,6 +9,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/lab/floor"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
+	"github.com/commonweal/swarmweave/trainer"
 )
 
 func (r *run) report(only uint64) (*Report, error) {
@@ -63,7 +64,11 @@ func evenFloorS(rounds []*round) (float64, error) {
 		var everyone []scenario.Peer
 		for _, r := range rounds {
 			for _, p := range r.eligible {
-				everyone = append(everyone, r.steadyLink(p.Peer, r.window(p), span{r.startS, r.startS + neededS}))
+				peer := r.steadyLink(p.Peer, r.window(p), span{r.startS, r.startS + neededS})
+				if r.isIdled(p.Name) {
+					peer.Weight = 0
+				}
+				everyone = append(everyone, peer)
 			}
 		}
 		return rounds[0].swarm(everyone, len(rounds))
@@ -76,6 +81,13 @@ func evenFloorS(rounds []*round) (float64, error) {
 		})
 	}
 	return rounds[0].butterflyS(swarm(neededS).Peers, len(rounds))
+}
+
+// isIdled reports whether the plan idles a member, and the member indeed contributed nothing.
+func (r *round) isIdled(name string) bool {
+	return r.receipt != nil && slices.ContainsFunc(r.receipt.Members, func(m trainer.Member) bool {
+		return m.Name == name && m.Weight == 0 && r.planInForce(r.step).seats[m.ID].idled
+	})
 }
 
 // leastEnoughS finds the least time that is enough for a transfer, where needsS is what the transfer would take at
@@ -157,7 +169,7 @@ func (r *round) row(floorS float64) Round {
 	waitS := r.waitS()
 	row := Round{
 		Round: r.step, Stage: r.stage, Committed: r.committed(), Eligible: len(r.eligible),
-		Members: []string{}, Omitted: []string{}, Dropped: map[string]string{},
+		Members: []string{}, Omitted: []string{}, Idled: []string{}, Dropped: map[string]string{},
 		Shares: map[string]float64{}, SentMB: map[string]float64{},
 		WaitS: Figure(waitS), FloorS: Figure(floorS), Ratio: Figure(waitS / floorS), StepS: Figure(waitS),
 		DecidedS: Figure(r.decisionS()), Contested: r.isContested(), Precision: r.precision,
@@ -177,7 +189,9 @@ func (r *round) row(floorS float64) Round {
 	row.Plan, row.Attempts, row.Aborted = r.receipt.Plan, r.receipt.Attempt, r.receipt.Aborted
 	row.ForecastS = Figure(r.receipt.ForecastS)
 	for _, m := range r.receipt.Members {
-		row.Members = append(row.Members, m.Name)
+		if row.Members = append(row.Members, m.Name); r.isIdled(m.Name) {
+			row.Idled = append(row.Idled, m.Name)
+		}
 	}
 	for _, p := range r.eligible {
 		if !p.member {

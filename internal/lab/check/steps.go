@@ -30,8 +30,8 @@ func (r *run) sumUp(rows []Round) Step {
 	step.Lost = max(0, r.Work.Microbatches-step.Microbatches)
 	step.MicrobatchesPerS = Figure(step.Microbatches) / step.StepS
 
-	peers, stages := r.placedAndRunning(number)
-	step.PredictedS = Figure(planning.PredictS(r.Scenario, peers, stages))
+	peers, stages, idled := r.placedAndRunning(number)
+	step.PredictedS = Figure(planning.PredictS(r.Scenario, peers, stages, idled))
 	step.PipelineFloorS = Figure(r.swarm(peers, r.Work.Stages).PipelineS(r.Work))
 	averagingS, _ := r.butterflyS(peers, r.Work.Stages) // the rounds' floors report any error
 	step.AveragingFloorS = Figure(averagingS)
@@ -39,8 +39,8 @@ func (r *run) sumUp(rows []Round) Step {
 	return step
 }
 
-// placedAndRunning returns the peers of a step's plan that ran when it began, and their names by stage and group.
-func (r *run) placedAndRunning(step uint64) (peers []scenario.Peer, stages [][][]string) {
+// placedAndRunning returns the peers of a step's plan that ran when it began, their names by stage and group, and the idled.
+func (r *run) placedAndRunning(step uint64) (peers []scenario.Peer, stages [][][]string, idled []string) {
 	stages = make([][][]string, r.Work.Stages)
 	for _, seat := range r.seatsRunning(step) {
 		peers = append(peers, r.peers[seat.name])
@@ -48,8 +48,11 @@ func (r *run) placedAndRunning(step uint64) (peers []scenario.Peer, stages [][][
 			stages[seat.stage] = append(stages[seat.stage], nil)
 		}
 		stages[seat.stage][seat.group] = append(stages[seat.stage][seat.group], seat.name)
+		if seat.idled {
+			idled = append(idled, seat.name)
+		}
 	}
-	return peers, stages
+	return peers, stages, idled
 }
 
 type namedSeat struct {

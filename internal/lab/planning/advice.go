@@ -31,7 +31,7 @@ type Upgrade struct {
 
 // Advise adds advice to a report. A target of 0 is none.
 func (p *Problem) Advise(r *Report, targetS float64) error {
-	plan, work := p.planOf(r.Stages), workOf(p.asked)
+	plan, work := p.planOf(r.Stages, r.Idled), workOf(p.asked)
 	predicted, err := placement.Predict(plan, p.Swarm, work)
 	if err != nil {
 		return err

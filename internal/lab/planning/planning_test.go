@@ -42,7 +42,21 @@ func TestThePlanIsExplained(t *testing.T) {
 	if peers := slices.Concat(slices.Concat(report.Stages...)...); report.Version != 1 || len(peers) != 9 {
 		t.Errorf("version %d places %v", report.Version, peers)
 	}
-	for _, want := range []string{"Bottleneck: averaging", "slowest peer's link", "dsl-0, dsl-1", "at random"} {
+	for _, want := range []string{"Bottleneck: ", "faster without their uploads: dsl-0, dsl-1", "at random"} {
+		if !strings.Contains(report.String(), want) {
+			t.Errorf("no %q in:\n%v", want, report)
+		}
+	}
+	if saved := report.RandomStepS - report.Prediction.StepS; saved < 30 {
+		t.Errorf("idling those with 40 s uploads saves only %.1f s", saved)
+	}
+}
+
+func TestTheSlowestUplinksArePricedWhereNobodyCanBeIdled(t *testing.T) {
+	p := problem()
+	p.Work.Microbatches = 0
+	report := must(p.Plan(nil, 1))
+	for _, want := range []string{"Bottleneck: averaging", "slowest peer's link", "are those of dsl-0, dsl-1"} {
 		if !strings.Contains(report.String(), want) {
 			t.Errorf("no %q in:\n%v", want, report)
 		}

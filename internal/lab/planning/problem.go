@@ -37,9 +37,9 @@ func NewProblem(s *scenario.Scenario, without []string) (*Problem, error) {
 }
 
 // PredictS is the predicted step of some peers in the stages and groups that name them, or +Inf if there is none.
-func PredictS(s *scenario.Scenario, peers []scenario.Peer, stages [][][]string) float64 {
+func PredictS(s *scenario.Scenario, peers []scenario.Peer, stages [][][]string, idled []string) float64 {
 	p := newProblem(s, peers, func(scenario.Peer) bool { return true })
-	predictedS, err := stepS(p.planOf(stages), p.Swarm, p.Work)
+	predictedS, err := stepS(p.planOf(stages, idled), p.Swarm, p.Work)
 	if err != nil {
 		return math.Inf(1)
 	}
@@ -90,17 +90,18 @@ func workOf(w scenario.Work) placement.Work {
 }
 
 // planOf reads a plan that names its peers. Those whom the scenario does not know have departed.
-func (p *Problem) planOf(stages [][][]string) placement.Plan {
+func (p *Problem) planOf(stages [][][]string, idled []string) placement.Plan {
 	idOf := map[string]uint64{}
 	for id, name := range p.Names {
 		idOf[name] = uint64(id)
 	}
-	return placement.Plan{Stages: translate(stages, func(name string) uint64 {
+	id := func(name string) uint64 {
 		if id, ok := idOf[name]; ok {
 			return id
 		}
 		return uint64(len(p.Names))
-	})}
+	}
+	return placement.Plan{Stages: translate(stages, id), Idled: slices.Sorted(slices.Values(each(idled, id)))}
 }
 
 func (p *Problem) name(id uint64) string { return p.Names[id] }

@@ -17,6 +17,8 @@ type Report struct {
 	Prediction placement.Prediction `json:"prediction"`
 	// Neighbours has, for each boundary, the matched pairs: a peer of the stage before it and one of the stage after.
 	Neighbours [][][]string `json:"neighbours,omitempty"`
+	// Idled are the peers that get no microbatches, as their uploads would cost more than that work brings.
+	Idled []string `json:"idled,omitempty"`
 	// Moved are the peers whose stage differs from that in the previous plan.
 	Moved   []string `json:"moved,omitempty"`
 	Slowest *Slowest `json:"slowest,omitempty"`
@@ -42,6 +44,7 @@ func Load(path string) (*Report, error) {
 	var saved struct {
 		Version int
 		Stages  [][][]string
+		Idled   []string
 	}
 	if err := json.Unmarshal(text, &saved); err != nil {
 		return nil, fmt.Errorf("%s is not a plan: give the output of `swarmweave plan --json`: %w", path, err)
@@ -49,7 +52,7 @@ func Load(path string) (*Report, error) {
 	if len(saved.Stages) == 0 {
 		return nil, fmt.Errorf("%s has no stages: give the output of `swarmweave plan --json`", path)
 	}
-	return &Report{Version: saved.Version, Stages: saved.Stages}, nil
+	return &Report{Version: saved.Version, Stages: saved.Stages, Idled: saved.Idled}, nil
 }
 
 // Plan places the swarm, or replans it if there is a previous report. The version rises only if the plan changes.
@@ -58,13 +61,13 @@ func (p *Problem) Plan(previous *Report, seed uint64) (*Report, error) {
 		return nil, fmt.Errorf("no plan can work: %w", err)
 	}
 	previous = cmp.Or(previous, &Report{})
-	before := p.planOf(previous.Stages)
+	before := p.planOf(previous.Stages, previous.Idled)
 	plan, err := placement.Replan(before, p.Swarm, p.Work, seed)
 	if err != nil {
 		return nil, err
 	}
 	r := &Report{Version: previous.Version, Stages: translate(plan.Stages, p.name), Moved: each(plan.Moved(before), p.name)}
-	if !plan.Equal(before) {
+	if r.Idled = each(plan.Idled, p.name); !plan.Equal(before) {
 		r.Version++
 	}
 	if r.Prediction, err = placement.Predict(plan, p.Swarm, p.Work); err != nil {
@@ -82,7 +85,9 @@ func (p *Problem) Plan(previous *Report, seed uint64) (*Report, error) {
 	if r.RandomStepS, err = stepS(random, p.Swarm, p.Work); err != nil {
 		return nil, err
 	}
-	r.Slowest, err = p.slowest(plan, seed)
+	if len(plan.Idled) == 0 {
+		r.Slowest, err = p.slowest(plan, seed)
+	}
 	return r, err
 }
 

@@ -21,6 +21,9 @@ func (r *Report) String() string {
 			p.BusyS, p.FillS+p.WaitS, p.AveragingS)
 	}
 	say("Bottleneck: %s.\n\n%s", p.Bottleneck, r.table())
+	if len(r.Idled) > 0 {
+		say("Peers that get no microbatches, as steps are faster without their uploads: %s.", scenario.Some(r.Idled))
+	}
 	if len(r.Moved) > 0 {
 		say("Peers that change stage: %s.", scenario.Some(r.Moved))
 	}

@@ -25,6 +25,9 @@ func (w *world) describePlan(plan *pb.Plan) string {
 		}
 		stages = append(stages, fmt.Sprint(groups))
 	}
+	for _, id := range plan.Idled {
+		stages = append(stages, "idles "+w.nameOf(id))
+	}
 	return fmt.Sprintf("plan %d from step %d: %s", plan.Version, plan.FirstStep, strings.Join(stages, " "))
 }
 

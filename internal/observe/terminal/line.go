@@ -109,6 +109,8 @@ func activity(s trainer.Status) string {
 		return "paused by the organiser"
 	case s.Dropped != "":
 		return "sitting out: " + observe.Printable(s.Dropped)
+	case s.Idled != "":
+		return "idled: " + observe.Printable(s.Idled)
 	case s.HandedIn:
 		done := min(barWidth, max(0, int(s.Progress*barWidth)))
 		return fmt.Sprintf("[%s%s] %3.0f%%", strings.Repeat("#", done), strings.Repeat(".", barWidth-done), 100*s.Progress)

@@ -94,5 +94,8 @@ func Plan(p *pb.Plan) trainer.Plan {
 			plan.Stages[i] = append(plan.Stages[i], ids)
 		}
 	}
+	for _, id := range p.Idled {
+		plan.Idled = append(plan.Idled, identity.FormatID(id))
+	}
 	return plan
 }

@@ -70,7 +70,7 @@ func (d *Dealer) firstNumber() uint64 {
 func (d *Dealer) choose(first []Peer, candidates []pipeline.Candidate, course *pb.Course) int {
 	best, least := -1, 0.0
 	for i, c := range candidates {
-		if !first[i].Present || first[i].Quiet || first[i].Excused || !pipeline.IsOpen(c.Load) {
+		if !first[i].Present || first[i].Quiet || first[i].Excused || first[i].Idled || !pipeline.IsOpen(c.Load) {
 			continue
 		}
 		if cost := c.Cost(course, d.next); best < 0 || cost < least {

@@ -22,10 +22,13 @@ type Peer struct {
 	Present, Quiet bool
 	// Excused is true for one that must get no microbatches: it lacks the memory, or its gradient would not count.
 	Excused bool
-	Shift   *pb.Shift
+	// Idled is the same by the plan's choice, and the peer is told so.
+	Idled bool
+	Shift *pb.Shift
 }
 
-func (p Peer) takesMicrobatches() bool { return !p.Excused && !p.Shift.GetIdle() }
+// TakesMicrobatches reports whether the peer may have any, if it is there.
+func (p Peer) TakesMicrobatches() bool { return !p.Excused && !p.Idled && !p.Shift.GetIdle() }
 
 // Config is what a dealer is for: one step under one plan.
 type Config struct {
@@ -185,6 +188,7 @@ func (d *Dealer) Course(id uint64) *pb.Course {
 	course := d.course()
 	course.Stage, course.Closed = uint32(stage), stage >= d.open
 	course.Before, course.After = d.wiring.neighbours(id)
+	course.Idled = d.wiring.known[id].Idled
 	if h := d.hands[id]; h != nil {
 		course.Life, course.Deals = h.life, slices.Clone(h.deals)
 	}

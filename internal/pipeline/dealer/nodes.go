@@ -35,7 +35,7 @@ func (d *Dealer) nodes(stages [][]Peer) [][]node {
 
 // node takes a peer that has not been timed to be as fast as is usual.
 func (d *Dealer) node(p Peer, stage int, usualS float64) node {
-	if !p.takesMicrobatches() {
+	if !p.TakesMicrobatches() {
 		return node{Peer: p}
 	}
 	if load := d.shift(p).GetLoad(); pipeline.IsSound(load) && d.begun {
@@ -64,7 +64,7 @@ func meanComputeS(stages [][]Peer) float64 {
 func level(stage []node) {
 	slowest := math.Inf(1)
 	for _, n := range stage {
-		if n.takesMicrobatches() {
+		if n.TakesMicrobatches() {
 			slowest = min(slowest, n.rate)
 		}
 	}

@@ -84,7 +84,7 @@ func (d *desk) lose(number uint64) {
 // turn is the change to another step or plan.
 func (d *desk) turn(course *pb.Course) {
 	d.void = d.void || (d.seated && d.step == course.Step && (d.worked || (d.hasState && d.stage != course.Stage)))
-	if !d.timed && d.step > 0 && d.step < course.Step {
+	if !d.timed && !course.Idled && d.step > 0 && d.step < course.Step {
 		// A peer that is too slow to be given anything would never show that it has recovered.
 		for pass := range passes {
 			d.passS[pass] /= 2

@@ -1,0 +1,54 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+)
+
+// withSlowUplinks is 20 peers, of which the first four take 40 s to upload, and the others 4 s.
+func withSlowUplinks() Swarm {
+	swarm := alike(20, 100, 400)
+	for i := range 4 {
+		swarm.Peers[i].Up = 10 * mbit
+	}
+	return swarm
+}
+
+func TestSlowUplinksAreIdledOnlyIfTheyCostMoreThanTheyBring(t *testing.T) {
+	swarm := withSlowUplinks()
+	for microbatches, want := range map[int][]uint64{0: nil, 100: {0, 1, 2, 3}, 10_000: nil} {
+		work := pipeline(2, microbatches)
+		plan := must(Place(swarm, work, 1))
+		if checkPlan(t, plan, swarm, work); !slices.Equal(plan.Idled, want) {
+			t.Errorf("with %d microbatches, %v are idled, not %v", microbatches, plan.Idled, want)
+		}
+		if stepS := must(Predict(plan, swarm, work)).StepS; want != nil && stepS > 20 {
+			t.Errorf("a step still takes %.1f s", stepS)
+		}
+	}
+}
+
+func TestAnIdledPeerWorksAgainWhenItsUplinkIsFast(t *testing.T) {
+	swarm, work := withSlowUplinks(), pipeline(2, 100)
+	plan := must(Place(swarm, work, 1))
+	swarm.Peers[0].Up = 100 * mbit
+	newcomer := volunteer(20, 100, 400)
+	newcomer.Untried = true
+	swarm.Peers = append(swarm.Peers, newcomer)
+	if plan = must(Replan(plan, swarm, work, 1)); !slices.Equal(plan.Idled, []uint64{1, 2, 3, 20}) {
+		t.Errorf("%v are idled, want the three that are still slow, and the one that may be", plan.Idled)
+	}
+	if plan = must(Replan(plan, alike(21, 100, 400), work, 1)); plan.Idled != nil {
+		t.Errorf("%v are still idled", plan.Idled)
+	}
+}
+
+func TestMostPeersAreNeverIdled(t *testing.T) {
+	swarm := alike(20, 10, 400)
+	for i := range 8 {
+		swarm.Peers[i].Up = 1000 * mbit
+	}
+	if plan := must(Place(swarm, pipeline(2, 10), 1)); plan.Idled != nil {
+		t.Errorf("%v are idled", plan.Idled)
+	}
+}
