@@ -148,7 +148,7 @@ func TestNobodyIsSentToAStageThatIsOutOfStepUnlessItHasNoPeers(t *testing.T) {
 }
 
 func TestAPlanThatWasMadeOnWrongFiguresIsMended(t *testing.T) {
-	for _, stateBytes := range []float64{0, 150e6} {
+	for stateBytes, within := range map[float64]float64{0: 1.05, 150e6: 1.15} {
 		swarm, work := uneven(120, seeded(6)), pipeline(5, 300)
 		work.VectorBytes, work.StateBytes = 10e6, stateBytes
 		plan, best := must(Random(swarm, work, 1)), must(Predict(must(Place(swarm, work, 1)), swarm, work)).CostS
@@ -159,11 +159,11 @@ func TestAPlanThatWasMadeOnWrongFiguresIsMended(t *testing.T) {
 			if before, during := must(Predict(plan, swarm, work)).StepS, must(Predict(plan, stayers, work)).StepS; stateBytes > 0 && during > 1.25*before {
 				t.Errorf("while %d peers fetch their states, a step takes %.1f s instead of %.1f", len(moved), during, before)
 			}
-			if plan = next; replans > 0 && len(moved) > 0 {
+			if plan = next; replans > 0 && stateBytes == 0 && len(moved) > 0 {
 				t.Errorf("a second replan moves %v", moved)
 			}
 		}
-		if got := must(Predict(plan, swarm, work)).CostS; got > 1.07*best {
+		if got := must(Predict(plan, swarm, work)).CostS; got > within*best {
 			t.Errorf("with a state of %v, it costs %.1f s, and a fresh plan %.1f s", stateBytes, got, best)
 		}
 	}

@@ -133,12 +133,14 @@ func (m *model) fetchS(p *peer, l *load, size int) float64 {
 }
 
 func (t tolled) Total(stages []tolledLoad, boundaries []float64) search.Cost {
-	loads, toll, fetchS := make([]load, len(stages)), 0.0, 0.0
+	loads, toll, longestS := make([]load, len(stages)), 0.0, 0.0
 	for s, l := range stages {
 		loads[s] = l.load
 		toll += moveToll*float64(l.arrivals)/float64(len(t.home)) + steepToll*(float64(l.again)+l.shortfall)
-		fetchS += l.fetchS
+		longestS = max(longestS, l.fetchS)
 	}
+	// All stages fetch at once, so the step loses what the worst does.
+	fetchS := soften(longestS, len(stages), func(s int) float64 { return stages[s].fetchS })
 	cost := t.Objective.Total(loads, boundaries)
 	cost.Seconds = cost.Seconds*(1+toll) + fetchS/paybackSteps
 	return cost

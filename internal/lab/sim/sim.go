@@ -109,7 +109,7 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 func tell(seed uint64, name Story, transcript io.Writer) (result Result) {
 	plain, hasTarget := strings.CutSuffix(string(name), withTarget)
 	story := Story(plain)
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Ring: 90}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Ring: 90, Idling: 91}
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget, transcript: transcript, byID: map[uint64]*machine{}}
 	defer func() {
 		switch failure := recover().(type) {
@@ -208,7 +208,7 @@ func (w *world) chooseRun(seed uint64) int {
 	if w.isTraining() {
 		if peers += w.IntN(3); w.story == Ties {
 			peers = 2
-		} else if w.story == Ring {
+		} else if w.story == Ring || w.story == Idling {
 			peers = max(peers, 2)
 		}
 		w.chooseTraining(peers, seed)

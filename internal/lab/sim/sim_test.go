@@ -47,6 +47,11 @@ func TestRingSeeds(t *testing.T) {
 	}
 }
 
+func TestIdlingSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, Idling, *seeds/10)
+}
+
 func TestGuestSeeds(t *testing.T) {
 	t.Parallel()
 	summary := runSeeds(t, Guests, *seeds/5)

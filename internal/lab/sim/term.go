@@ -131,7 +131,9 @@ func (t *term) plan() {
 			t.soon(surveyEvery, t.plan)
 			return
 		}
-		t.proposed = plan.Version
+		if t.proposed = plan.Version; w.story == Idling {
+			w.idleByChance(plan)
+		}
 		w.say(t.name, "writes plan %d", plan.Version)
 		written := proto.CloneOf(plan)
 		w.ledger.write(t, w.dice, func() { w.ledger.storePlan(written) }, func() {

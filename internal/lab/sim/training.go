@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	Training Story = "training"
 	// Ring is a training story whose pipeline has the loss in its first stage, and whose stages differ in length.
 	Ring Story = "ring"
+	// Idling is a training story whose every plan idles a third of the peers, chosen by chance.
+	Idling Story = "idling"
 	// Guests has several stages, and so few peers that can be dialled that some stage must borrow its owners.
 	// In every other seed the stages have states, which must then be fetched through a relay.
 	Guests Story = "guests"
@@ -83,10 +86,11 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 	if w.story == Ties {
 		w.settings.Stages = 1
 	}
-	if w.story == Ring {
+	alwaysPiped := w.story == Ring || w.story == Idling
+	if alwaysPiped {
 		w.settings.Stages = max(2, w.settings.Stages)
 	}
-	if w.settings.Stages > 1 && (w.chance(0.75) || w.story == Ring) {
+	if w.settings.Stages > 1 && (w.chance(0.75) || alwaysPiped) {
 		// With the largest chunks, an activation takes two frames.
 		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.chunkValues)}
 	}
@@ -110,7 +114,12 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 }
 
 func (w *world) isTraining() bool {
-	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring
+	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring || w.story == Idling
+}
+
+// idleByChance stands in for placement, which idles nobody where vectors are this small.
+func (w *world) idleByChance(plan *pb.Plan) {
+	plan.Idled = slices.DeleteFunc(slices.Sorted(maps.Keys(plan.StagesByPeer())), func(uint64) bool { return w.IntN(3) > 0 })
 }
 
 func (w *world) isPipelined() bool { return w.settings.Pipeline != nil }
