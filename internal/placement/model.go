@@ -17,8 +17,9 @@ const assumedRate = 1.25e6
 type model struct {
 	swarm        Swarm
 	work         Work
-	peers        []peer // by ID
-	severalSites bool   // among the peers that serve
+	peers        []peer         // by ID
+	severalSites bool           // among the peers that serve
+	whole        forecast.Round // with every peer, whatever its stage
 	pool         *forecast.Pool
 }
 
@@ -58,6 +59,7 @@ func newModel(swarm Swarm, work Work) (*model, error) {
 		}
 	}
 	m.survey()
+	m.whole = m.wholeRound()
 	m.pool = m.newPool()
 	return m, nil
 }

@@ -173,3 +173,13 @@ func TestAnInfeasibleSwarmGetsItsReasonAndStillAPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestWithATargetSlowUplinksSendFewerBits(t *testing.T) {
+	swarm, work := withSlowUplinks(), averaging(2)
+	for targetS, wantS := range map[float64]float64{0: 44.3, 10: 9.4, 1: 1.9} { // one bit a value takes 1.5 s
+		work.TargetS = targetS
+		if gotS := must(Predict(must(Place(swarm, work, 1)), swarm, work)).RoundS; !near(gotS, wantS, 0.1) {
+			t.Errorf("with a target of %v s a round takes %.1f s, not %v", targetS, gotS, wantS)
+		}
+	}
+}

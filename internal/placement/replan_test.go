@@ -148,7 +148,7 @@ func TestNobodyIsSentToAStageThatIsOutOfStepUnlessItHasNoPeers(t *testing.T) {
 }
 
 func TestAPlanThatWasMadeOnWrongFiguresIsMended(t *testing.T) {
-	for stateBytes, within := range map[float64]float64{0: 1.05, 150e6: 1.15} {
+	for stateBytes, within := range map[float64]float64{0: 1 + moveToll + replanGain, 150e6: 1.15} {
 		swarm, work := uneven(120, seeded(6)), pipeline(5, 300)
 		work.VectorBytes, work.StateBytes = 10e6, stateBytes
 		plan, best := must(Random(swarm, work, 1)), must(Predict(must(Place(swarm, work, 1)), swarm, work)).CostS

@@ -7,6 +7,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
+	"github.com/commonweal/swarmweave/internal/allreduce/precision"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // Package forecast prices the averaging. This file only puts the swarm in its terms.
@@ -18,17 +21,16 @@ const (
 	wireOverhead = 1.1
 	// commitS is what the disks and the ledger add to the round trips that end a round.
 	commitS = 0.3
-	// codingRate is the bytes a second that a peer with four cores encodes and decodes, in a lossy codec.
+	// codingRate is the bytes a second that a peer with four cores encodes and decodes, with a target.
 	codingRate = 400e6
 )
 
-// newPool describes a round of all the peers, whose vector is one chunk.
-func (m *model) newPool() *forecast.Pool {
+// wholeRound puts all the peers into one round.
+func (m *model) wholeRound() forecast.Round {
 	r := forecast.Round{Chunks: 1, ChunkBytes: m.work.VectorBytes, Notice: commit.SilentAfter.Seconds()}
-	owns := make([]bool, len(m.peers))
-	for i, p := range m.peers {
-		r.Peers = append(r.Peers, forecast.Peer{Sends: p.works(), Receives: true, Hazard: orElse(p.Hazard, usualHazard)})
-		r.Rates, owns[i] = append(r.Rates, p.Up, p.Down), p.owns
+	for _, p := range m.peers {
+		r.Peers = append(r.Peers, forecast.Peer{Sends: p.serves, Receives: true, Hazard: orElse(p.Hazard, usualHazard)})
+		r.Rates = append(r.Rates, p.Up, p.Down)
 	}
 	links := map[int]int{0: 0}
 	for _, p := range m.peers {
@@ -36,6 +38,28 @@ func (m *model) newPool() *forecast.Pool {
 			links[p.Port], r.Rates = len(r.Rates), append(r.Rates, m.swarm.Ports[p.Port].Up, m.swarm.Ports[p.Port].Down)
 		}
 		r.Shared = append(r.Shared, links[p.Port])
+	}
+	if m.work.TargetS > 0 && len(m.peers) > 0 {
+		return m.quantized(r)
+	}
+	return r
+}
+
+// quantized gives each peer the precision that its own link calls for. Where the owners cannot carry that, a real round
+// gets coarser. Here it gets longer, so that placement sees the loss.
+func (m *model) quantized(r forecast.Round) forecast.Round {
+	plain := vector.Layout{Values: int(math.Ceil(m.work.VectorBytes / vector.ValueBytes)), ChunkValues: vector.ChunkValues}
+	s := precision.Situation{Vector: plain.Quantized(quantize.MinBits), Target: m.work.TargetS / wireOverhead, Pulls: slices.Repeat([]float64{1}, len(r.Peers))}
+	s.Round = r
+	s.Chunks = s.Vector.Chunks()
+	return s.With(s.Wanted()).Round
+}
+
+func (m *model) newPool() *forecast.Pool {
+	r, owns := m.whole, make([]bool, len(m.peers))
+	r.Peers = slices.Clone(r.Peers)
+	for i := range m.peers {
+		r.Peers[i].Sends, owns[i] = m.peers[i].works(), m.peers[i].owns
 	}
 	return r.Pool(owns, m.work.Stages)
 }
@@ -54,8 +78,8 @@ func (m *model) round(groups grouping, far reach) round {
 		r.transferS = r.outline.Floor // nobody can own, which is a flaw
 	}
 	r.transferS = max(r.transferS, far.pathS)
-	if r.roundS = wireOverhead*r.transferS + r.outline.Ending + commitS; m.work.GradientBytes > m.work.VectorBytes {
-		r.roundS += m.work.GradientBytes / codingRate
+	if r.roundS = wireOverhead*r.transferS + r.outline.Ending + commitS; m.work.TargetS > 0 {
+		r.roundS += m.work.VectorBytes / codingRate
 	}
 	return r
 }
@@ -82,6 +106,6 @@ func (m *model) reach(peers []int) reach {
 		return farthest
 	}
 	a := farthestFrom(slices.Min(peers))
-	b := farthestFrom(a)
-	return reach{m.rttS(a, b), m.work.VectorBytes * 2 / float64(len(peers)) / min(m.pathRate(a, b), m.pathRate(b, a))}
+	b, sliceBytes := farthestFrom(a), float64(m.whole.Chunks)*m.whole.ChunkBytes/float64(len(peers))
+	return reach{m.rttS(a, b), 2 * sliceBytes / min(m.pathRate(a, b), m.pathRate(b, a))}
 }

@@ -67,8 +67,8 @@ func (s Swarm) Filter(keep func(Peer) bool) Swarm {
 type Work struct {
 	Stages             int
 	GroupMin, GroupMax int
-	VectorBytes        float64 // the gradient that a stage averages, as it travels
-	GradientBytes      float64 // the same in a trainer's memory, which is more if it travels quantized
+	VectorBytes        float64 // the gradient that a stage averages, as float32
+	TargetS            float64 // how long a round should take, with precisions to match; 0: no loss
 	StateBytes         float64 // what a peer must fetch, and hold, to serve a stage
 	ActivationBytes    float64 // per microbatch, across one boundary, each way
 	Microbatches       int     // 0: averaging only
@@ -149,7 +149,7 @@ func (p Peer) Serves(work Work) bool {
 func (p Peer) mayOwn() bool { return p.Aggregates && p.Reachable }
 
 // stageBytes is the memory that serving a stage takes.
-func (w Work) stageBytes() float64 { return w.StateBytes + max(w.VectorBytes, w.GradientBytes) }
+func (w Work) stageBytes() float64 { return w.StateBytes + w.VectorBytes }
 
 func (w Work) validate() error {
 	switch {

@@ -82,12 +82,23 @@ func (s Situation) Plan() (c Choice, leastTarget float64) {
 	least := max(s.With(coarsest).Cut().End, s.slowestUpload(allreduce.LeastResultBits)+endingTrips*s.RoundTrip)
 
 	most, shares := s.Most(), s.shares()
-	unavoidable, _ := s.Noise(most)
-	each := negligible * unavoidable / s.senders()
+	each := s.negligibleNoise(most)
 	for c = most.within(shares, each); !c.equal(coarsest) && s.With(c).Cut().End > max(aim*s.Target, least); c = most.within(shares, each) {
 		each = max(4*each, quantize.Bits(quantize.MaxBits).Noise()/s.senders()) // a bit less
 	}
 	return c, least
+}
+
+// Wanted is what Plan chooses if the owners can carry it.
+func (s Situation) Wanted() Choice {
+	most := s.Most()
+	return most.within(s.shares(), s.negligibleNoise(most))
+}
+
+// negligibleNoise is what each member may add for nothing, given the finest choice.
+func (s *Situation) negligibleNoise(most Choice) float64 {
+	unavoidable, _ := s.Noise(most)
+	return negligible * unavoidable / s.senders()
 }
 
 // Most is the finest choice that the members' own links allow, whatever the owners could carry.

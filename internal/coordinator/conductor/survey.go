@@ -101,7 +101,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 func (c *Conductor) work() placement.Work {
 	return placement.Work{
 		Stages: len(c.stages), GroupMin: int(c.settings.GroupMin), GroupMax: int(c.settings.GroupMax),
-		VectorBytes: float64(c.layout.Bytes()), GradientBytes: float64(c.layout.Plain().Bytes()),
+		VectorBytes: float64(c.layout.Plain().Bytes()), TargetS: float64(c.settings.TargetMs) / 1000,
 		StateBytes: float64(c.census.LargestBytes()),
 	}
 }

@@ -84,7 +84,7 @@ func newProblem(s *scenario.Scenario, everyone []scenario.Peer, isPresent func(s
 func workOf(w scenario.Work) placement.Work {
 	return placement.Work{
 		Stages: w.Stages, GroupMin: w.GroupSize[0], GroupMax: w.GroupSize[1],
-		VectorBytes: w.VectorMB * bytesPerMB, GradientBytes: w.VectorMB * bytesPerMB, StateBytes: w.StateMB * bytesPerMB,
+		VectorBytes: w.VectorMB * bytesPerMB, TargetS: w.TargetS, StateBytes: w.StateMB * bytesPerMB,
 		Microbatches: w.Microbatches, ActivationBytes: w.ActivationMB * bytesPerMB, ComputeS: w.ComputeS,
 	}
 }
