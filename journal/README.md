@@ -41,6 +41,8 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Inferring round trips and sites](12-inferring-round-trips.md)
 - [Microbatches](13-the-pipeline.md)
 - [Measuring the pipeline](14-measuring-the-pipeline.md)
+- [Placing by the forecast](78-placing-by-the-forecast.md)
+- [Idling and replanning](79-idling-and-replanning.md)
 - [Every stage applies a step, or none does](69-all-stages-or-none.md)
 - [A pipeline from a Hugging Face model](70-hugging-face-pipelines.md)
 - [A stage's state](16-stage-state.md)

@@ -1,0 +1,45 @@
+# Placing by the forecast
+
+## The problem
+
+Placement had arithmetic of its own for averaging, from before there were guests, a risk or targets. In `few-owners-120`, with two
+owners away, it predicted steps of 52 and 70 s that took 30 and 23, and moved peers to mend what guests had already mended. With a
+target it took every vector to have four bits a value. And for deaths it had a constant: a quarter of one repair.
+
+## Options
+
+| | |
+| --- | --- |
+| Ask the all-reduce's planner about every stage that the search tries | Not built. A cut takes about 2 ms, and a search prices some 300,000 stages. |
+| Search by a cheap guide, and let the planner choose among the finalists | Not built. There would still be two models, and the one that does the searching would be the wrong one. |
+| **An outline in package `forecast`, and a test that holds it to the planner** | Kept. |
+
+An outline is made from the same `Round` as a forecast, and its risk is the same integral. It takes the chunks to be dealt
+perfectly, so it needs no flows. Its bisection over the owners' links is the old one from `placement/averaging.go`, which has moved
+and now counts each member's own bytes. So the two *can* disagree, but not unnoticed: over 200 random stages of 4 to 80 peers,
+`TestAnOutlineCostsWhatThePlannersCutDoes` finds them this far apart. Those stages have no shared links or thin paths.
+
+| | Median | Worst |
+| --- | --- | --- |
+| The round's end | 0.0% | 1.6% |
+| The same with its risk | 1.2% | 11.6% |
+
+## What a step now costs
+
+- **Guests.** The owners of the whole run need some time for all stages together. A stage takes its own owners' time, but no
+  more than the planner tolerates above that one before it invites guests. A stage without an owner is unsafe, and no longer broken.
+- **Deaths.** Any member's costs a second result, and the best owner's its share again. A pipeline waits for the worst repair in
+  any stage, less the time by which that stage is done early. The chance of dying is the run's own over the last five minutes.
+  The model takes one for each peer, but the conductor gives all the same: nothing learns yet who stays for weeks.
+- **Targets.** Each peer sends the bits that package `precision` wants of its link. If the owners cannot carry them, a real round
+  gets coarser, and the model's gets longer. So placement sees that loss, and its prediction is then too long.
+
+## Wrong guesses
+
+- **Counting on guests for repairs.** A stage with few owners was then no worse off, and the search gave one stage six times
+  the owners of another. A repair is now priced with the stage's own owners, and as no longer than the round.
+- **The same risk for stages that only average.** The search put the very slowest uplinks into one stage with most of the owners, for
+  a gain of a fraction of a percent that rested on exact estimates. Such stages do not wait for each other, so the worst one's risk counts,
+  and the even mix is kept unless the search gains 0.5%.
+- **One flaw for "one peer or one site".** A stage on one site lost nothing by shrinking to one peer, which needs no averaging.
+  The simulator showed such a plan. They are two flaws now.
