@@ -87,8 +87,8 @@ type stepKey struct {
 }
 
 type sentPart struct {
-	id, plan, step uint64
-	chunk          uint32
+	id, plan, step, to, coding uint64
+	chunk                      uint32
 }
 
 type acknowledgement struct{ id, plan, step uint64 }
@@ -195,7 +195,7 @@ func (j *judge) followed(p *peer, before *allreduce.Schedule) {
 	}
 }
 
-func (j *judge) sent(p *peer, f wire.Frame) {
+func (j *judge) sent(p *peer, to uint64, f wire.Frame) {
 	followed := p.member.Schedule()
 	for _, s := range p.member.Schedules() {
 		if f.Kind <= wire.Result && f.Stage == s.Stage && (followed == nil || followed.Stage != s.Stage || f.Plan == s.Plan) {
@@ -208,7 +208,10 @@ func (j *judge) sent(p *peer, f wire.Frame) {
 	if j.w.climate != elections || f.Kind != wire.Part {
 		return
 	}
-	part := sentPart{p.id, f.Plan, f.Step, f.Chunk}
+	part := sentPart{id: p.id, plan: f.Plan, step: f.Step, chunk: f.Chunk}
+	if j.w.hasTarget { // its rounds are long enough for slices and codings to change for speed's sake
+		part.to, part.coding = to, f.Coding
+	}
 	if j.sentParts[part] && j.w.tally.Takeovers > 0 {
 		j.violate(nothingTwice, "%s sends chunk %d of step %d again", p.name, f.Chunk, f.Step)
 	}

@@ -107,7 +107,7 @@ func (p *peer) connects(to *peer) bool { return to != nil && (p.open || to.open)
 // transmit sends a frame through the wire's encoding, both access links and the weather between them.
 func (p *peer) transmit(id uint64, f wire.Frame) {
 	w, to := p.w, p.w.running(id)
-	w.judge.sent(p, f)
+	w.judge.sent(p, id, f)
 	if f.Kind == wire.Result && w.chance(0.2) {
 		w.strikeAt(sendingResult)
 	}

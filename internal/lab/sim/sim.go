@@ -214,7 +214,7 @@ func (w *world) chooseRun(seed uint64) int {
 		w.chooseTraining(peers, seed)
 	}
 	if w.story == Guests && seed%2 == 0 {
-		w.stateBytes, w.climate = 4*(2+w.IntN(w.layout.Values)), pick(w.dice, stormy, hiccups)
+		w.stateBytes, w.climate = 4*(2+w.IntN(max(1, w.layout.Values*w.bulkValues()/w.layout.ChunkValues))), pick(w.dice, stormy, hiccups)
 	}
 	if w.climate == hiccups {
 		w.settings.DeadlineMs = 10000

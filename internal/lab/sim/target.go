@@ -47,6 +47,14 @@ func (w *world) chunked() vector.Layout {
 	return vector.Layout{ChunkValues: w.chunkValues}
 }
 
+// bulkValues is how many float32 values a link moves in the time of a chunk. Activations and states are sized by it.
+func (w *world) bulkValues() int {
+	if w.hasTarget {
+		return w.layout.In(1).Size(0) / vector.ValueBytes
+	}
+	return w.chunkValues
+}
+
 // chooseTarget picks one that may be anything from out of reach to ample for no loss.
 func (w *world) chooseTarget() time.Duration {
 	switch w.story {

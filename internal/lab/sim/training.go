@@ -92,7 +92,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 	}
 	if w.settings.Stages > 1 && (w.chance(0.75) || alwaysPiped) {
 		// With the largest chunks, an activation takes two frames.
-		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.chunkValues)}
+		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.bulkValues())}
 	}
 	if w.story == Ring {
 		w.settings.Pipeline.Ring = true
@@ -101,7 +101,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 		}
 	}
 	if !w.isPipelined() || w.chance(0.6) || w.story != Training {
-		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.chunkValues))
+		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.bulkValues()))
 	}
 	w.climate = pick(w.dice, stormy, stormy, stormy, stormy, stormy, hiccups)
 	if w.story == Archiving || w.story == Ties {
