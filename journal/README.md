@@ -24,6 +24,8 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [BBR or CUBIC](34-bbr-or-cubic.md)
 - [Where the commit's round trips go](35-the-commits-round-trips.md)
 - [Codecs](22-codecs.md)
+- [The coder](73-the-coder.md)
+- [Training at mixed precisions](74-training-at-mixed-precisions.md)
 
 ## Measured at scale
 

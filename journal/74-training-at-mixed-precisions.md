@@ -1,0 +1,3 @@
+# Training at mixed precisions
+
+The runs of `scripts/precision` are under way.
