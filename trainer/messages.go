@@ -143,6 +143,9 @@ type Status struct {
 	Reachable bool    `json:"reachable"`
 	UpMbit    float64 `json:"up_mbit"`
 	DownMbit  float64 `json:"down_mbit"`
+	// With a target: the mean bits a value that the peer sends in its newest step, and those of the result.
+	Bits       float64 `json:"bits,omitempty"`
+	ResultBits int     `json:"result_bits,omitempty"`
 	// Alignment divides the place in the vector at which each tensor begins. It is 1 unless the run has a target.
 	Alignment int `json:"alignment"`
 	// Connected says that the peer has heard a conductor lately.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ type planCommand struct {
 	Links    []string      `placeholder:"4x10/100" help:"Kinds of peer, as COUNTxUP/DOWN or COUNTxBOTH in Mbit/s."`
 	Values   float64       `help:"The length of a stage's vector, such as 125e6, instead of the scenario's."`
 	Stages   *int          `help:"The number of stages, instead of the scenario's."`
-	Target   time.Duration `help:"Say which least link speed would bring a step to this time."`
+	Target   time.Duration `help:"Say how finely each peer could send in this time, and which least link speed would lose nothing. The default is: the scenario's."`
 	JSON     bool          `help:"Print the plan as JSON."`
 	Previous string        `placeholder:"PLAN.json" help:"Replan from this plan, moving as few peers as pays."`
 	Without  []string      `placeholder:"PEER" help:"Peers that have left."`
@@ -42,7 +43,7 @@ func (c *planCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := problem.Advise(report, max(0, c.Target.Seconds())); err != nil {
+	if err := problem.Advise(report, cmp.Or(max(0, c.Target.Seconds()), s.Work.TargetS)); err != nil {
 		return err
 	}
 	if c.JSON {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
@@ -22,6 +23,9 @@ const (
 // Requirement tells an organiser, before any volunteer has joined, which links a run's deadline asks for.
 func Requirement(settings *pb.Settings) string {
 	bytes, deadlineS := float64(settings.Values)*vector.ValueBytes, inSeconds(settings.DeadlineMs)
+	if settings.TargetMs > 0 {
+		return targetRequirement(float64(settings.Values), inSeconds(settings.TargetMs))
+	}
 	if bytes == 0 {
 		return fmt.Sprintf("Within the deadline of %s, a home uplink of %s Mbit/s can send a stage of %s million parameters. "+
 			"A larger one needs faster links, a longer --deadline or a --target.",
@@ -33,6 +37,16 @@ func Requirement(settings *pb.Settings) string {
 		text += fmt.Sprintf(" A home uplink of %s Mbit/s cannot meet it; %s.", Figure(homeUplink/mbit), remedy(settings, deadlineS, bytes/homeUplink))
 	}
 	return text
+}
+
+func targetRequirement(values, targetS float64) string {
+	upBytes, downBytes := quantize.Bits(quantize.MinBits).PerValue()/8, allreduce.LeastResultBits.PerValue()/8
+	if values == 0 {
+		return fmt.Sprintf("Within the target of %s, a home uplink of %s Mbit/s can send a stage of %s million parameters, at 1 bit a value. "+
+			"`swarmweave plan --target` says what other links would do.", Duration(targetS), Figure(homeUplink/mbit), Figure(homeUplink*targetS/slack/upBytes/1e6))
+	}
+	return fmt.Sprintf("To meet the target of %s at 1 bit a value, each volunteer needs %s Mbit/s up and %s down. `swarmweave plan --target` says what more would buy.",
+		Duration(targetS), Figure(slack*values*upBytes/targetS/mbit), Figure(slack*values*downBytes/targetS/mbit))
 }
 
 // remedy names the settings with which transfers that take needS would be in time.

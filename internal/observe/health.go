@@ -47,7 +47,7 @@ func (r *Record) health(now time.Time, o Overview) Health {
 		return *halt
 	}
 	stalls, idleness := append(r.losses(), stallsOf(o)...), r.idleness(now, o)
-	strains := slices.Concat(r.archiveStrains(), r.missedDeadlines(), r.shutOut(), r.strains(o))
+	strains := slices.Concat(r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.strains(o))
 	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains)...)}
 	if o.Archive != nil && o.Archive.Warning != "" { // no step suffers for it, so the verdict stands
 		health.Concerns = append(health.Concerns, o.Archive.Warning)

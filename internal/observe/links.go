@@ -33,7 +33,7 @@ func (l links) ownS(seat *pb.Glance_Seat) float64 {
 	if !seat.Contributes {
 		return 0
 	}
-	return l.vectorBytes / max(1, float64(seat.Up.GetRate()))
+	return cmp.Or(float64(seat.VectorBytes), l.vectorBytes) / max(1, float64(seat.Up.GetRate()))
 }
 
 // floorS is the least time in which the estimated links could move the bytes, with the best slices and no round
@@ -48,7 +48,7 @@ func (l links) floorS(without func(*pb.Glance_Seat) bool) float64 {
 		if without == nil || !without(seat) {
 			problem.Peers = append(problem.Peers, slicing.Peer{
 				Up: float64(seat.Up.GetRate()), Down: float64(seat.Down.GetRate()), Group: int(seat.Group),
-				Contributes: seat.Contributes, Aggregates: seat.Aggregates, Port: int(seat.Port),
+				Contributes: seat.Contributes, Aggregates: seat.Aggregates, Port: int(seat.Port), Part: float64(seat.VectorBytes) / max(1, l.vectorBytes),
 			})
 		}
 	}

@@ -13,6 +13,7 @@ type Overview struct {
 	AtMs        int64   `json:"at_ms"`
 	VectorBytes uint64  `json:"vector_bytes"`
 	DeadlineS   float64 `json:"deadline_s"`
+	TargetS     float64 `json:"target_s,omitempty"`
 	// LearningRateFactor is the organiser's, in the newest plan.
 	LearningRateFactor float64 `json:"learning_rate_factor"`
 	// Step is the one that the hindmost stage is at.
@@ -57,7 +58,7 @@ const recentSteps = 5
 // Overview sums the record up. Coordinators are all the run's, whether or not they are up.
 func (r *Record) Overview(now time.Time, coordinators []string) Overview {
 	o := Overview{
-		Name: Printable(r.settings.Name), AtMs: now.UnixMilli(), VectorBytes: r.glance.GetVectorBytes(), DeadlineS: r.deadlineS(),
+		Name: Printable(r.settings.Name), AtMs: now.UnixMilli(), VectorBytes: r.glance.GetVectorBytes(), DeadlineS: r.deadlineS(), TargetS: r.targetS(),
 		LearningRateFactor: cmp.Or(r.lastPlan.GetControls().GetLearningRateFactor(), 1),
 		InTouch:            !r.isBlind(now), Plan: r.glance.GetNewestPlan(), Peers: map[string]int{Member: 0, Out: 0, Waiting: 0, Silent: 0}, Stages: []Stage{},
 		Totals: r.totals, Rounds: slices.Clone(r.rounds), Notes: slices.Clone(r.notes),

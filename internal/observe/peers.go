@@ -34,6 +34,9 @@ type Standing struct {
 	Reachable bool    `json:"reachable"`
 	// Share is how much of a vector it owns.
 	Share float32 `json:"share"`
+	// With a target: the mean bits a value that it sends, and its part of its stage's noise.
+	Bits  float32 `json:"bits,omitempty"`
+	Noise float32 `json:"noise,omitempty"`
 	// Rounds are those that it was in, and Missed those that it was dropped from, as far as the record has seen.
 	Rounds int     `json:"rounds"`
 	Missed int     `json:"missed"`
@@ -94,7 +97,7 @@ func (r *Record) peer(id uint64, name string) *Peer {
 
 func (r *Record) seePeers(now time.Time) {
 	for _, p := range r.peers {
-		p.State, p.Remark, p.Share = Departed, "", 0
+		p.State, p.Remark, p.Share, p.Bits, p.Noise = Departed, "", 0, 0, 0
 	}
 	for _, seat := range r.glance.Waiting {
 		r.peer(seat.Id, seat.Name).see(now, seat, Waiting)
@@ -104,7 +107,7 @@ func (r *Record) seePeers(now time.Time) {
 		for _, seat := range stage.Seats {
 			p := r.peer(seat.Id, seat.Name)
 			if p.Share += shares[seat.Id]; !seat.Guest {
-				p.Stage, p.Group = index, int(seat.Group)
+				p.Stage, p.Group, p.Bits, p.Noise = index, int(seat.Group), seat.Bits, seat.Noise
 				p.see(now, seat, Member)
 			}
 		}

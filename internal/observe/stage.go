@@ -18,15 +18,16 @@ type Stage struct {
 	Owners   int     `json:"owners"`
 	Slowest  *Pace   `json:"slowest,omitempty"`
 	// NeedsS is the time that each member's links need, longest first. In a large stage it is a sample.
-	NeedsS []float64 `json:"needs_s,omitempty"`
-	Last   *Round    `json:"last,omitempty"`
+	NeedsS    []float64  `json:"needs_s,omitempty"`
+	Last      *Round     `json:"last,omitempty"`
+	Precision *Precision `json:"precision,omitempty"`
 }
 
 func (r *Record) stage(index int, glance *pb.Glance_Stage) Stage {
 	links := newLinks(glance, r.glance.VectorBytes)
 	stage := Stage{
 		Step: glance.Step, Phase: "idle", Seats: len(slices.DeleteFunc(slices.Clone(glance.Seats), (*pb.Glance_Seat).GetGuest)), Members: len(links.seats), Owners: len(sharesOf(glance.Slices)),
-		Slowest: links.slowest(), NeedsS: links.needsS(), Last: r.latest[index],
+		Slowest: links.slowest(), NeedsS: links.needsS(), Last: r.latest[index], Precision: r.precision(glance.Precision, links),
 	}
 	switch {
 	case glance.ElapsedMs != nil:

@@ -75,7 +75,7 @@ type Glance struct {
 	// Orders the glances of one epoch.
 	AgeMs      uint64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	NewestPlan uint64 `protobuf:"varint,3,opt,name=newest_plan,json=newestPlan,proto3" json:"newest_plan,omitempty"`
-	// What one vector takes on the wire.
+	// What one result takes on the wire.
 	VectorBytes uint64          `protobuf:"varint,4,opt,name=vector_bytes,json=vectorBytes,proto3" json:"vector_bytes,omitempty"`
 	Stages      []*Glance_Stage `protobuf:"bytes,5,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The peers that no plan in force has placed.
@@ -284,7 +284,12 @@ type Glance_Seat struct {
 	Path             *Glance_Link `protobuf:"bytes,21,opt,name=path,proto3" json:"path,omitempty"`
 	MicrobatchesPerS float32      `protobuf:"fixed32,15,opt,name=microbatches_per_s,json=microbatchesPerS,proto3" json:"microbatches_per_s,omitempty"`
 	// The plan gives it no microbatches.
-	Idled         bool `protobuf:"varint,16,opt,name=idled,proto3" json:"idled,omitempty"`
+	Idled bool `protobuf:"varint,16,opt,name=idled,proto3" json:"idled,omitempty"`
+	// With a target: the mean bits a value that it sends, and the noise that this adds. See package precision.
+	Bits  float32 `protobuf:"fixed32,30,opt,name=bits,proto3" json:"bits,omitempty"`
+	Noise float32 `protobuf:"fixed32,31,opt,name=noise,proto3" json:"noise,omitempty"`
+	// The size of its vector on the wire, at those bits.
+	VectorBytes   uint64 `protobuf:"varint,32,opt,name=vector_bytes,json=vectorBytes,proto3" json:"vector_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +450,97 @@ func (x *Glance_Seat) GetIdled() bool {
 	return false
 }
 
+func (x *Glance_Seat) GetBits() float32 {
+	if x != nil {
+		return x.Bits
+	}
+	return 0
+}
+
+func (x *Glance_Seat) GetNoise() float32 {
+	if x != nil {
+		return x.Noise
+	}
+	return 0
+}
+
+func (x *Glance_Seat) GetVectorBytes() uint64 {
+	if x != nil {
+		return x.VectorBytes
+	}
+	return 0
+}
+
+type Glance_Precision struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ResultBits uint32                 `protobuf:"varint,1,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
+	// That of all members and the result, and the least that twice the target would leave.
+	Noise       float32 `protobuf:"fixed32,2,opt,name=noise,proto3" json:"noise,omitempty"`
+	LongerNoise float32 `protobuf:"fixed32,3,opt,name=longer_noise,json=longerNoise,proto3" json:"longer_noise,omitempty"`
+	// The least target that the links can meet, or less if they meet the run's.
+	LeastTargetS  float32 `protobuf:"fixed32,4,opt,name=least_target_s,json=leastTargetS,proto3" json:"least_target_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Glance_Precision) Reset() {
+	*x = Glance_Precision{}
+	mi := &file_swarmweave_v1_watch_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Glance_Precision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Glance_Precision) ProtoMessage() {}
+
+func (x *Glance_Precision) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_watch_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Glance_Precision.ProtoReflect.Descriptor instead.
+func (*Glance_Precision) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_watch_proto_rawDescGZIP(), []int{1, 2}
+}
+
+func (x *Glance_Precision) GetResultBits() uint32 {
+	if x != nil {
+		return x.ResultBits
+	}
+	return 0
+}
+
+func (x *Glance_Precision) GetNoise() float32 {
+	if x != nil {
+		return x.Noise
+	}
+	return 0
+}
+
+func (x *Glance_Precision) GetLongerNoise() float32 {
+	if x != nil {
+		return x.LongerNoise
+	}
+	return 0
+}
+
+func (x *Glance_Precision) GetLeastTargetS() float32 {
+	if x != nil {
+		return x.LeastTargetS
+	}
+	return 0
+}
+
 // A Port is a link that several peers share. A direction that was never full has no rate.
 type Glance_Port struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -456,7 +552,7 @@ type Glance_Port struct {
 
 func (x *Glance_Port) Reset() {
 	*x = Glance_Port{}
-	mi := &file_swarmweave_v1_watch_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_watch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +564,7 @@ func (x *Glance_Port) String() string {
 func (*Glance_Port) ProtoMessage() {}
 
 func (x *Glance_Port) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_watch_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_watch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +577,7 @@ func (x *Glance_Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Glance_Port.ProtoReflect.Descriptor instead.
 func (*Glance_Port) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_watch_proto_rawDescGZIP(), []int{1, 2}
+	return file_swarmweave_v1_watch_proto_rawDescGZIP(), []int{1, 3}
 }
 
 func (x *Glance_Port) GetUp() *Glance_Link {
@@ -507,17 +603,19 @@ type Glance_Stage struct {
 	// Since the first hand-in, if there has been one.
 	ElapsedMs *uint32 `protobuf:"varint,5,opt,name=elapsed_ms,json=elapsedMs,proto3,oneof" json:"elapsed_ms,omitempty"`
 	// Since the step's microbatches began, while they run.
-	PipingMs      *uint32        `protobuf:"varint,6,opt,name=piping_ms,json=pipingMs,proto3,oneof" json:"piping_ms,omitempty"`
-	Seats         []*Glance_Seat `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
-	Slices        []*Slice       `protobuf:"bytes,8,rep,name=slices,proto3" json:"slices,omitempty"`
-	Ports         []*Glance_Port `protobuf:"bytes,9,rep,name=ports,proto3" json:"ports,omitempty"`
+	PipingMs *uint32        `protobuf:"varint,6,opt,name=piping_ms,json=pipingMs,proto3,oneof" json:"piping_ms,omitempty"`
+	Seats    []*Glance_Seat `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
+	Slices   []*Slice       `protobuf:"bytes,8,rep,name=slices,proto3" json:"slices,omitempty"`
+	Ports    []*Glance_Port `protobuf:"bytes,9,rep,name=ports,proto3" json:"ports,omitempty"`
+	// Only with a target.
+	Precision     *Glance_Precision `protobuf:"bytes,10,opt,name=precision,proto3" json:"precision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Glance_Stage) Reset() {
 	*x = Glance_Stage{}
-	mi := &file_swarmweave_v1_watch_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_watch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +627,7 @@ func (x *Glance_Stage) String() string {
 func (*Glance_Stage) ProtoMessage() {}
 
 func (x *Glance_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_watch_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_watch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +640,7 @@ func (x *Glance_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Glance_Stage.ProtoReflect.Descriptor instead.
 func (*Glance_Stage) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_watch_proto_rawDescGZIP(), []int{1, 3}
+	return file_swarmweave_v1_watch_proto_rawDescGZIP(), []int{1, 4}
 }
 
 func (x *Glance_Stage) GetStep() uint64 {
@@ -608,13 +706,20 @@ func (x *Glance_Stage) GetPorts() []*Glance_Port {
 	return nil
 }
 
+func (x *Glance_Stage) GetPrecision() *Glance_Precision {
+	if x != nil {
+		return x.Precision
+	}
+	return nil
+}
+
 var File_swarmweave_v1_watch_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x88\f\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xa2\x0e\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -632,7 +737,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x1b\n" +
 	"\tused_rate\x18\x04 \x01(\x04R\busedRate\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\xce\x04\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\x9b\x05\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -656,11 +761,20 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\x05guest\x18\x14 \x01(\bR\x05guest\x12.\n" +
 	"\x04path\x18\x15 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04path\x12,\n" +
 	"\x12microbatches_per_s\x18\x0f \x01(\x02R\x10microbatchesPerS\x12\x14\n" +
-	"\x05idled\x18\x10 \x01(\bR\x05idledB\x0f\n" +
-	"\r_handed_in_ms\x1ab\n" +
+	"\x05idled\x18\x10 \x01(\bR\x05idled\x12\x12\n" +
+	"\x04bits\x18\x1e \x01(\x02R\x04bits\x12\x14\n" +
+	"\x05noise\x18\x1f \x01(\x02R\x05noise\x12!\n" +
+	"\fvector_bytes\x18  \x01(\x04R\vvectorBytesB\x0f\n" +
+	"\r_handed_in_ms\x1a\x8b\x01\n" +
+	"\tPrecision\x12\x1f\n" +
+	"\vresult_bits\x18\x01 \x01(\rR\n" +
+	"resultBits\x12\x14\n" +
+	"\x05noise\x18\x02 \x01(\x02R\x05noise\x12!\n" +
+	"\flonger_noise\x18\x03 \x01(\x02R\vlongerNoise\x12$\n" +
+	"\x0eleast_target_s\x18\x04 \x01(\x02R\fleastTargetS\x1ab\n" +
 	"\x04Port\x12*\n" +
 	"\x02up\x18\x01 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x02up\x12.\n" +
-	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\xde\x02\n" +
+	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\x9d\x03\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x18\n" +
@@ -673,7 +787,9 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\tpiping_ms\x18\x06 \x01(\rH\x01R\bpipingMs\x88\x01\x01\x120\n" +
 	"\x05seats\x18\a \x03(\v2\x1a.swarmweave.v1.Glance.SeatR\x05seats\x12,\n" +
 	"\x06slices\x18\b \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x120\n" +
-	"\x05ports\x18\t \x03(\v2\x1a.swarmweave.v1.Glance.PortR\x05portsB\r\n" +
+	"\x05ports\x18\t \x03(\v2\x1a.swarmweave.v1.Glance.PortR\x05ports\x12=\n" +
+	"\tprecision\x18\n" +
+	" \x01(\v2\x1f.swarmweave.v1.Glance.PrecisionR\tprecisionB\r\n" +
 	"\v_elapsed_msB\f\n" +
 	"\n" +
 	"_piping_ms2B\n" +
@@ -692,38 +808,40 @@ func file_swarmweave_v1_watch_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_watch_proto_rawDescData
 }
 
-var file_swarmweave_v1_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_swarmweave_v1_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_swarmweave_v1_watch_proto_goTypes = []any{
-	(*PeekRequest)(nil),   // 0: swarmweave.v1.PeekRequest
-	(*Glance)(nil),        // 1: swarmweave.v1.Glance
-	(*Glance_Link)(nil),   // 2: swarmweave.v1.Glance.Link
-	(*Glance_Seat)(nil),   // 3: swarmweave.v1.Glance.Seat
-	(*Glance_Port)(nil),   // 4: swarmweave.v1.Glance.Port
-	(*Glance_Stage)(nil),  // 5: swarmweave.v1.Glance.Stage
-	(*ArchiveGlance)(nil), // 6: swarmweave.v1.ArchiveGlance
-	(*Drop)(nil),          // 7: swarmweave.v1.Drop
-	(*Slice)(nil),         // 8: swarmweave.v1.Slice
+	(*PeekRequest)(nil),      // 0: swarmweave.v1.PeekRequest
+	(*Glance)(nil),           // 1: swarmweave.v1.Glance
+	(*Glance_Link)(nil),      // 2: swarmweave.v1.Glance.Link
+	(*Glance_Seat)(nil),      // 3: swarmweave.v1.Glance.Seat
+	(*Glance_Precision)(nil), // 4: swarmweave.v1.Glance.Precision
+	(*Glance_Port)(nil),      // 5: swarmweave.v1.Glance.Port
+	(*Glance_Stage)(nil),     // 6: swarmweave.v1.Glance.Stage
+	(*ArchiveGlance)(nil),    // 7: swarmweave.v1.ArchiveGlance
+	(*Drop)(nil),             // 8: swarmweave.v1.Drop
+	(*Slice)(nil),            // 9: swarmweave.v1.Slice
 }
 var file_swarmweave_v1_watch_proto_depIdxs = []int32{
-	5,  // 0: swarmweave.v1.Glance.stages:type_name -> swarmweave.v1.Glance.Stage
+	6,  // 0: swarmweave.v1.Glance.stages:type_name -> swarmweave.v1.Glance.Stage
 	3,  // 1: swarmweave.v1.Glance.waiting:type_name -> swarmweave.v1.Glance.Seat
-	6,  // 2: swarmweave.v1.Glance.archive:type_name -> swarmweave.v1.ArchiveGlance
+	7,  // 2: swarmweave.v1.Glance.archive:type_name -> swarmweave.v1.ArchiveGlance
 	2,  // 3: swarmweave.v1.Glance.Seat.up:type_name -> swarmweave.v1.Glance.Link
 	2,  // 4: swarmweave.v1.Glance.Seat.down:type_name -> swarmweave.v1.Glance.Link
-	7,  // 5: swarmweave.v1.Glance.Seat.drop:type_name -> swarmweave.v1.Drop
+	8,  // 5: swarmweave.v1.Glance.Seat.drop:type_name -> swarmweave.v1.Drop
 	2,  // 6: swarmweave.v1.Glance.Seat.path:type_name -> swarmweave.v1.Glance.Link
 	2,  // 7: swarmweave.v1.Glance.Port.up:type_name -> swarmweave.v1.Glance.Link
 	2,  // 8: swarmweave.v1.Glance.Port.down:type_name -> swarmweave.v1.Glance.Link
 	3,  // 9: swarmweave.v1.Glance.Stage.seats:type_name -> swarmweave.v1.Glance.Seat
-	8,  // 10: swarmweave.v1.Glance.Stage.slices:type_name -> swarmweave.v1.Slice
-	4,  // 11: swarmweave.v1.Glance.Stage.ports:type_name -> swarmweave.v1.Glance.Port
-	0,  // 12: swarmweave.v1.Watch.Peek:input_type -> swarmweave.v1.PeekRequest
-	1,  // 13: swarmweave.v1.Watch.Peek:output_type -> swarmweave.v1.Glance
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 10: swarmweave.v1.Glance.Stage.slices:type_name -> swarmweave.v1.Slice
+	5,  // 11: swarmweave.v1.Glance.Stage.ports:type_name -> swarmweave.v1.Glance.Port
+	4,  // 12: swarmweave.v1.Glance.Stage.precision:type_name -> swarmweave.v1.Glance.Precision
+	0,  // 13: swarmweave.v1.Watch.Peek:input_type -> swarmweave.v1.PeekRequest
+	1,  // 14: swarmweave.v1.Watch.Peek:output_type -> swarmweave.v1.Glance
+	14, // [14:15] is the sub-list for method output_type
+	13, // [13:14] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_watch_proto_init() }
@@ -734,14 +852,14 @@ func file_swarmweave_v1_watch_proto_init() {
 	file_swarmweave_v1_archive_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_watch_proto_msgTypes[3].OneofWrappers = []any{}
-	file_swarmweave_v1_watch_proto_msgTypes[5].OneofWrappers = []any{}
+	file_swarmweave_v1_watch_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_watch_proto_rawDesc), len(file_swarmweave_v1_watch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,11 +28,12 @@ func (p *Peer) status() *trainer.Status {
 	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), s.Placed(), s.Step, s.Values
 	status.Paused, status.Stopped = s.RunState == pb.Controls_STATE_PAUSED, s.RunState == pb.Controls_STATE_STOPPED
 	status.Alignment = s.Layout.Alignment()
+	mine, _ := s.Seat(p.credentials.ID)
+	status.Bits, status.ResultBits = s.Codings[mine].MeanBits(), int(s.ResultBits)
 	if p.member.IsPast(s.Step) {
 		status.Step++
 	} else {
 		status.Begun = p.pace.GetBegun() && p.pace.Serial == s.Serial
-		mine, _ := s.Seat(p.credentials.ID)
 		status.HandedIn, status.Progress, status.Dropped = p.member.HandedIn(s.Step) != 0, p.member.Arrived(), s.Seats[mine].Drop.GetDetail()
 	}
 	if p.station.Course().GetIdled() {

@@ -61,12 +61,12 @@ func (s *Situation) lighten(plan Plan) (best Plan) {
 	if math.IsInf(plan.End, 1) {
 		best = s.best(s.linked(slicing.Solve))
 	}
-	own, latest := s.Forecast(plan.Layout.Unowned()), 0.0
+	own, latest, sent := s.Forecast(plan.Layout.Unowned()), 0.0, 0.0
 	for _, m := range plan.Members {
-		latest = max(latest, min(m.Served, 2*s.LastCall))
+		latest, sent = max(latest, min(m.Served, 2*s.LastCall)), max(sent, m.Sent)
 	}
 	last := math.Inf(1)
-	for level := latest * step; level > max(own.Uploaded*step, worthSeconds); level *= step {
+	for level := latest * step; level > max(sent*step, worthSeconds); level *= step {
 		candidate := s.best(s.deal(shed(plan, own.Loads, level), s.takers()))
 		if candidate.Cost > last {
 			break

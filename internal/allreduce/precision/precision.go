@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
@@ -44,6 +45,8 @@ type Situation struct {
 	Pulls []float64
 	// Followers are the peers that are no members yet, but must fetch every result to become ones.
 	Followers []int
+	// Proven is by link: what it is known to carry, which is its rate unless that is a guess.
+	Proven []float64
 }
 
 // A Choice is all the precisions of a round.
@@ -74,31 +77,50 @@ func (s Situation) With(c Choice) planner.Situation {
 	return with
 }
 
-// Plan chooses for a round that has not begun. It also returns the least target that the links could meet.
+// Plan chooses for a round that has not begun. It also returns the least target that the links can meet, or
+// a lower bound if they can meet this one.
 func (s Situation) Plan() (c Choice, leastTarget float64) {
 	// The target counts from the last hand-in, and no passing burden is worth a whole round's precision.
 	s.Round, s.Busy = s.Change(s.all(), func(p *forecast.Peer) { p.ReadyIn = 0 }), nil
-	coarsest := s.most(allreduce.LeastResultBits).within(s.shares(), math.Inf(1))
-	least := max(s.With(coarsest).Cut().End, s.slowestUpload(allreduce.LeastResultBits)+endingTrips*s.RoundTrip)
-
-	most, shares := s.Most(), s.shares()
-	each := s.negligibleNoise(most)
-	for c = most.within(shares, each); !c.equal(coarsest) && s.With(c).Cut().End > max(aim*s.Target, least); c = most.within(shares, each) {
-		each = max(4*each, quantize.Bits(quantize.MaxBits).Noise()/s.senders()) // a bit less
+	most := s.Most()
+	coarsest := s.within(most, math.Inf(1))
+	least := sync.OnceValue(func() float64 { return s.takes(coarsest) })
+	// Four times the noise is a bit less for everybody who was not at the limit of its own link.
+	for each := s.negligibleNoise(most); ; each = max(4*each, quantize.Bits(quantize.MaxBits).Noise()/s.senders()) {
+		c = s.within(most, each)
+		if takes := s.takes(c); takes <= aim*s.Target || takes <= least()*(1+negligible) || c.equal(coarsest) {
+			leastTarget = s.slowestUpload(allreduce.LeastResultBits) + endingTrips*s.RoundTrip
+			if takes > aim*s.Target {
+				leastTarget = max(leastTarget, least())
+			}
+			return c, leastTarget
+		}
 	}
-	return c, least
 }
 
 // Wanted is what Plan chooses if the owners can carry it.
 func (s Situation) Wanted() Choice {
 	most := s.Most()
-	return most.within(s.shares(), s.negligibleNoise(most))
+	return s.within(most, s.negligibleNoise(most))
 }
 
 // negligibleNoise is what each member may add for nothing, given the finest choice.
 func (s *Situation) negligibleNoise(most Choice) float64 {
 	unavoidable, _ := s.Noise(most)
 	return negligible * unavoidable / s.senders()
+}
+
+// takes is how long a round would take. To lose nothing costs four times the bytes of 8 bits, and gains next to
+// nothing, so it is not done on the strength of a guess.
+func (s Situation) takes(c Choice) float64 {
+	lossless := c.Result == quantize.Lossless
+	for i, coding := range c.Codings {
+		lossless = lossless || (s.sends(i) && coding.At(0) == quantize.Lossless)
+	}
+	if lossless {
+		s.Rates = s.Proven
+	}
+	return s.With(c).Cut().End
 }
 
 // Most is the finest choice that the members' own links allow, whatever the owners could carry.
@@ -160,7 +182,8 @@ func (s *Situation) senders() (count float64) {
 
 // within takes bits away for as long as no member adds more than some noise. A bit of the result travels to every
 // member, so the result may add as much as all of them.
-func (c Choice) within(shares []float64, each float64) Choice {
+func (s *Situation) within(c Choice, each float64) Choice {
+	shares := s.shares()
 	enough := func(share float64, least, most quantize.Bits) quantize.Bits {
 		for _, bits := range quantize.Precisions {
 			if bits >= least && share*bits.Noise() <= each {
@@ -169,9 +192,13 @@ func (c Choice) within(shares []float64, each float64) Choice {
 		}
 		return most
 	}
-	next := Choice{Result: enough(1/float64(len(shares)), allreduce.LeastResultBits, c.Result)}
+	next := Choice{Result: enough(1/s.senders(), allreduce.LeastResultBits, c.Result)}
 	for i, coding := range c.Codings {
-		if bits := enough(shares[i], quantize.MinBits, quantize.Lossless); bits <= coding.At(1) {
+		most := quantize.Bits(quantize.Lossless)
+		if !s.sends(i) { // it may be let in when the round has no time to spare
+			most = quantize.MaxBits
+		}
+		if bits := enough(shares[i], quantize.MinBits, most); bits <= coding.At(1) {
 			coding = allreduce.Uniform(bits)
 		}
 		next.Codings = append(next.Codings, coding)

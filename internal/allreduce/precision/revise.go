@@ -9,8 +9,12 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
-// A sender is this many seconds beyond what its owners have reported by the time that it hears of a new coding.
-const lead = 0.5
+const (
+	// A sender is this many seconds beyond what its owners have reported by the time that it hears of a new coding.
+	lead = 0.5
+	// So its progress says little until several times that have passed.
+	patience = 3 * lead
+)
 
 // A Progress is a round under way.
 type Progress struct {
@@ -24,8 +28,8 @@ type Progress struct {
 // An Upload is how far one member's parts have come.
 type Upload struct {
 	Flows []Flow
-	// Due is the time left until it would be dropped.
-	Due float64
+	// Age is the time since its hand-in, and Due the time left until it would be dropped.
+	Age, Due float64
 }
 
 // A Flow is the parts for one owner. They leave in the order of their turns, and have arrived up to some turn.
@@ -42,7 +46,7 @@ func (s Situation) ReviseResult(p Progress) quantize.Bits {
 		left = max(left, takes(allreduce.LeastResultBits))
 		return finest(p.Result, allreduce.LeastResultBits, func(bits quantize.Bits) bool { return takes(bits) <= left })
 	}
-	s.Followers, s.Rates = nil, s.Hopeful().Rates
+	s.Followers, s.Rates = nil, s.evidentRates(p)
 	uploads := s.leastUploads(p)
 	bits := finest(p.Result, allreduce.LeastResultBits, func(bits quantize.Bits) bool {
 		return s.slowestDownload(bits) <= max(left-lead-endingTrips*s.RoundTrip, uploads)
@@ -56,7 +60,7 @@ func (s Situation) ReviseResult(p Progress) quantize.Bits {
 // ReviseMembers returns the codings from here on. A member that would miss the target, and hold the others up,
 // sends the rest as finely as will still be in time.
 func (s Situation) ReviseMembers(p Progress) []allreduce.Coding {
-	s.Followers, s.Rates = nil, s.Hopeful().Rates
+	s.Followers, s.Rates = nil, s.evidentRates(p)
 	codings, anyway := slices.Clone(p.Codings), max(s.leastUploads(p), s.downloadsLeft())
 	for i, upload := range p.Uploads {
 		within := func(share float64) float64 {
@@ -71,6 +75,22 @@ func (s Situation) ReviseMembers(p Progress) []allreduce.Coding {
 		}
 	}
 	return codings
+}
+
+// evidentRates leave out the guesses, since no bit that is given up comes back. But once a member has used up the target,
+// or half of all its time, its parts are taken to go on as slowly as they have come, whatever holds them up.
+func (s *Situation) evidentRates(p Progress) []float64 {
+	rates := s.Hopeful().Rates
+	for i, upload := range p.Uploads {
+		if upload.Age > max(patience, min(s.Target, upload.Due)) {
+			arrived := s.frameBytes(quantize.MinBits) // so that no time is infinite
+			for _, f := range upload.Flows {
+				arrived += f.Chunks * (p.Codings[i].Sum(0, s.frameBytes) - p.Codings[i].Sum(f.Turn, s.frameBytes))
+			}
+			rates[forecast.Uplink(i)] = min(rates[forecast.Uplink(i)], arrived/(upload.Age-lead))
+		}
+	}
+	return rates
 }
 
 // coarsen returns the coding with the least noise that a member can send within some time, or else the quickest.

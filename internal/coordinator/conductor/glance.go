@@ -58,6 +58,20 @@ func glanceAt(link bandwidth.Link, name string) *pb.Glance_Link {
 	return &pb.Glance_Link{Rate: uint64(link.Likely), Cause: causes[link.Cause]}
 }
 
+func (s *stage) glanceAtPrecision(now time.Time, glance *pb.Glance_Stage) {
+	situation := s.precisions(now)
+	noise, byPeer := situation.Noise(s.choice())
+	for i, seat := range s.seats {
+		g := glance.Seats[i]
+		g.Bits, g.Noise, g.VectorBytes = float32(seat.Coding().MeanBits()), float32(byPeer[i]), uint64(situation.PartBytes(i))*uint64(situation.Chunks)
+	}
+	situation.Target *= 2
+	longer, _ := situation.Noise(situation.Most())
+	glance.Precision = &pb.Glance_Precision{
+		ResultBits: uint32(s.round.ResultBits()), Noise: float32(noise), LongerNoise: float32(min(noise, longer)), LeastTargetS: float32(min(s.leastTarget, boundless)),
+	}
+}
+
 func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.round.Attempt(), Rehearsing: s.rehearsing(), Slices: s.schedule.GetSlices()}
 	intoRound := func(at time.Time) uint32 { return uint32(max(0, at.Sub(s.round.StartedAt()).Milliseconds())) }
@@ -80,6 +94,9 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 			g.DroppedMs = intoRound(seat.droppedAt)
 		}
 		glance.Seats = append(glance.Seats, g)
+	}
+	if s.round.ResultBits() != 0 {
+		s.glanceAtPrecision(now, glance)
 	}
 	for _, f := range s.flows {
 		from, to := glance.Seats[f.from], glance.Seats[f.to]

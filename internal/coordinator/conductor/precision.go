@@ -43,9 +43,9 @@ func (s *stage) recode(now time.Time, due bool) {
 // hasBytesMoving is true before the first hand-in too, if an earlier conductor began the round or a peer previews its input.
 func (s *stage) hasBytesMoving() bool { return s.started() || s.inherited }
 
-// hasReported reports whether the flows show how far the parts have come under the current schedule.
+// hasReported reports whether the flows show how far the parts have come. To a new conductor, all seem unsent at first.
 func (s *stage) hasReported() bool {
-	return slices.ContainsFunc(s.peers, func(seat *seat) bool { return seat.progress != nil })
+	return !slices.ContainsFunc(s.peers, func(seat *seat) bool { return seat.works() && seat.progressAt.IsZero() && s.inherited })
 }
 
 func (s *stage) recodeResult(bits quantize.Bits) {
@@ -82,6 +82,11 @@ func (s *stage) flushStale(was precision.Choice) {
 
 func (s *stage) precisions(now time.Time) precision.Situation {
 	p := precision.Situation{Situation: s.situation(now), Vector: s.layout, Target: float64(s.settings.TargetMs) / 1000, Pulls: s.pulls()}
+	for _, link := range s.links().all {
+		if p.Proven = append(p.Proven, link.Likely); !link.Limited {
+			p.Proven[len(p.Proven)-1] = max(1, link.Proven)
+		}
+	}
 	for i, seat := range s.seats {
 		if seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP && seat.measured {
 			p.Followers = append(p.Followers, i)
@@ -116,6 +121,9 @@ func (s *stage) uploads(now time.Time) precision.Progress {
 	p, lastHandIn := precision.Progress{Choice: s.choice()}, s.round.StartedAt()
 	for i, seat := range s.seats {
 		upload := precision.Upload{Due: s.round.Due(i).Sub(now).Seconds()}
+		if seat.Known() && !seat.handedInAt.IsZero() {
+			upload.Age = now.Sub(seat.handedInAt).Seconds()
+		}
 		for _, f := range seat.flows {
 			if f.parts > 0 {
 				upload.Flows = append(upload.Flows, precision.Flow{Chunks: float64(f.parts), Turn: 1 - min(1, float64(f.partsLeft())/float64(f.parts))})

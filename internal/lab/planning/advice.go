@@ -17,6 +17,8 @@ type Advice struct {
 	StepS  float64 `json:"step_s"`
 	// Upgrade is set if the step misses the target.
 	Upgrade *Upgrade `json:"upgrade,omitempty"`
+	// Precisions is by stage: what a run with that target would do, if the averaging alone takes longer without loss.
+	Precisions []Precision `json:"precisions,omitempty"`
 	// MissesDeadline is true if a round would not end by the deadline.
 	MissesDeadline bool `json:"misses_deadline"`
 }
@@ -29,7 +31,7 @@ type Upgrade struct {
 	StepS float64  `json:"step_s"`
 }
 
-// Advise adds advice to a report. A target of 0 is none.
+// Advise adds advice to a report. A target of 0 is none, and one that no precision would meet is refused.
 func (p *Problem) Advise(r *Report, targetS float64) error {
 	plan, work := p.planOf(r.Stages, r.Idled), workOf(p.asked)
 	predicted, err := placement.Predict(plan, p.Swarm, work)
@@ -40,7 +42,11 @@ func (p *Problem) Advise(r *Report, targetS float64) error {
 	if targetS > 0 && predicted.StepS > targetS {
 		r.Advice.Upgrade = p.upgrade(plan, work, targetS)
 	}
-	return nil
+	if targetS > 0 && predicted.RoundS > targetS {
+		r.Advice.Precisions, err = p.precisions(plan, targetS)
+		r.Advice.MissesDeadline = r.Advice.MissesDeadline && err != nil // such a run has a deadline of twice its target, unless it is given a longer one
+	}
+	return err
 }
 
 func (p *Problem) upgrade(plan placement.Plan, work placement.Work, targetS float64) *Upgrade {

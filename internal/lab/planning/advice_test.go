@@ -17,8 +17,8 @@ func advise(t *testing.T, targetS float64, links ...string) *Advice {
 	}
 	p := must(NewProblem(s, nil))
 	report := must(p.Plan(nil, 1))
-	if err := p.Advise(report, targetS); err != nil {
-		t.Fatal(err)
+	if err := p.Advise(report, targetS); (err != nil) != (targetS < 1) || (err != nil && !strings.Contains(err.Error(), "--target 55s")) {
+		t.Fatalf("want only a target under a second refused, with the least that would do, but got %v", err)
 	}
 	return report.Advice
 }
@@ -30,6 +30,9 @@ func TestAdviceNamesTheLinkThatMeetsATarget(t *testing.T) {
 	}
 	if u := advice.Upgrade; u.Mbit != 23 || len(u.Peers) != 4 {
 		t.Errorf("wrong advice:%v", advice)
+	}
+	if p := advice.Precisions[0]; p.Noise == 0 || p.LongerNoise >= p.Noise || !strings.Contains(advice.String(), "8.00") {
+		t.Errorf("wrong precisions:%v", advice)
 	}
 	// The advice holds, and less would not do.
 	if met, missed := advise(t, 20, "4x23/100", "12x400"), advise(t, 20, "4x22/100", "12x400"); met.Upgrade != nil || missed.Upgrade == nil {

@@ -19,10 +19,11 @@ const (
 
 // A Problem is a scenario in the planner's terms. A peer's ID is its index in Names.
 type Problem struct {
-	Swarm placement.Swarm
-	Work  placement.Work
-	Names []string
-	asked scenario.Work
+	Swarm   placement.Swarm
+	Work    placement.Work
+	Names   []string
+	asked   scenario.Work
+	weights []float64 // by ID
 }
 
 // NewProblem describes the scenario's starting peers, less those named.
@@ -56,7 +57,7 @@ func newProblem(s *scenario.Scenario, everyone []scenario.Peer, isPresent func(s
 	var sites []int
 	var accessMs []float64
 	for id, peer := range everyone {
-		p.Names = append(p.Names, peer.Name)
+		p.Names, p.weights = append(p.Names, peer.Name), append(p.weights, peer.Weight)
 		if !isPresent(peer) {
 			continue
 		}

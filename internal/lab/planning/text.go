@@ -63,6 +63,9 @@ func (a *Advice) String() string {
 	if a.TargetS > 0 {
 		text += fmt.Sprintf("For a step of %s, averaging without loss %s.\n", roughly(a.TargetS), a.Upgrade)
 	}
+	for stage, precision := range a.Precisions {
+		text += fmt.Sprintf("\nWith `init --target`, stage %d averages in %s, and %v", stage, roughly(a.TargetS), precision)
+	}
 	if a.MissesDeadline {
 		text += "Warning: a round would miss the deadline, and the slowest peers would be dropped: give init a longer --deadline.\n"
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -46,6 +47,11 @@ func Run(to io.Writer, o observe.Overview) error {
 	if p := o.Pacing; p != nil {
 		fmt.Fprintf(to, "Step %d waited for stage %d: %s.\n%s\n", p.Step, p.Stage, p.Pace.Text, p.Pace.Advice)
 	}
+	for index, stage := range o.Stages {
+		if stage.Precision != nil {
+			fmt.Fprintf(to, "Stage %d: %s\n", index, stage.Precision.Text)
+		}
+	}
 	fmt.Fprintf(to, "\nPeers: %d at work, %d out, %d silent, %d waiting for a seat.\n",
 		o.Peers[observe.Member], o.Peers[observe.Out], o.Peers[observe.Silent], o.Peers[observe.Waiting])
 	for _, c := range o.Coordinators {
@@ -83,13 +89,21 @@ func stages(to io.Writer, all []observe.Stage) error {
 
 // Peers writes a line on each.
 func Peers(to io.Writer, peers []observe.Standing) error {
-	t := newTable(to, "NAME", "ID", "STATE", "STAGE", "UP MBIT/S", "DOWN MBIT/S", "SHARE", "ROUNDS", "MISSED", "REMARK")
+	hasTarget := slices.ContainsFunc(peers, func(p observe.Standing) bool { return p.Bits > 0 })
+	line := func(link, precision, history []any) []any {
+		if !hasTarget {
+			precision = nil
+		}
+		return slices.Concat(link, precision, history)
+	}
+	t := newTable(to, line([]any{"NAME", "ID", "STATE", "STAGE", "UP MBIT/S", "DOWN MBIT/S"}, []any{"BITS", "NOISE"}, []any{"SHARE", "ROUNDS", "MISSED", "REMARK"})...)
 	for _, p := range peers {
 		var stage any = p.Stage
 		if p.Stage < 0 {
 			stage = "-"
 		}
-		t.row(p.Name, p.ID, p.State, stage, observe.Figure(p.UpMbit), observe.Figure(p.DownMbit), percent(float64(p.Share)), p.Rounds, p.Missed, p.Remark)
+		t.row(line([]any{p.Name, p.ID, p.State, stage, observe.Figure(p.UpMbit), observe.Figure(p.DownMbit)},
+			[]any{observe.Figure(p.Bits), fmt.Sprintf("%.3f%%", 100*p.Noise)}, []any{percent(float64(p.Share)), p.Rounds, p.Missed, p.Remark})...)
 	}
 	return t.Flush()
 }
@@ -135,6 +149,9 @@ func Volunteer(to io.Writer, s trainer.Status) error {
 		t.row("Given", fmt.Sprintf("%d steps and %.0f samples since it started", s.CountedSteps, s.CountedWeight))
 		t.row("Share", percent(s.Share))
 		t.row("Link", fmt.Sprintf("%s Mbit/s up, %s down", observe.Figure(s.UpMbit), observe.Figure(s.DownMbit)))
+	}
+	if s.Bits > 0 {
+		t.row("Precision", fmt.Sprintf("%s bits a value up, and %d down", observe.Figure(s.Bits), s.ResultBits))
 	}
 	if s.Reachable {
 		t.row("Port", "open")

@@ -7,6 +7,7 @@ function overviewView(run) {
     verdictCard(run),
     tiles(run),
     lossCard(run),
+    precisionCard(run),
     card("Stages", "Each bar is the time that one peer's link needs in a round. Orange ones hold the rest back.", stageCards(run)),
     roundsCard(run),
     card("Lately", "Drops and aborts, newest first.", notes(run)),
@@ -33,12 +34,17 @@ function tiles(run) {
   return h("section.tiles",
     tile("Step", run.step || "–", `under plan ${run.plan || "–"}`),
     learningTiles(run),
-    tile("Median wait", run.wait_s ? duration(run.wait_s) : "–", `the deadline is ${duration(run.deadline_s)}`),
+    tile("Median wait", run.wait_s ? duration(run.wait_s) : "–", run.target_s ? `the target is ${duration(run.target_s)}` : `the deadline is ${duration(run.deadline_s)}`),
     tile("Wait / floor", run.ratio ? run.ratio.toFixed(2) : "–", "1 is all that the links allow"),
     tile("Peers at work", member.toLocaleString("en"), away.join(", ") || "nobody is left out"),
     tile("Rounds committed", committed.toLocaleString("en"), `${repaired} repaired, ${aborted} aborted`),
     tile("Coordinators", `${up.length} of ${run.coordinators.length}`, conducting ? `${conducting.address} conducts` : "none conducts"),
     run.archive && tile("Archive", archiveAge(run.archive), run.archive.text));
+}
+
+function precisionCard({stages}) {
+  const lines = stages.map(({precision}, index) => precision && h("p", stages.length > 1 && `Stage ${index}: `, precision.text)).filter(Boolean);
+  return lines.length > 0 && card("Precision", "The list of peers has each one's bits, and the noise that it adds.", lines);
 }
 
 function archiveAge({running, whole, steps_behind, age_s}) {

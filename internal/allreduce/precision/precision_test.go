@@ -1,0 +1,153 @@
+package precision_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/allreduce/planner"
+	"github.com/commonweal/swarmweave/internal/allreduce/precision"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
+)
+
+const mbit = 125_000
+
+// A kind is some peers with the same links, in Mbit/s.
+type kind struct {
+	count    int
+	up, down float64
+}
+
+// homes has its first peer on 10 Mbit/s, its fifth on 20, and its last on 1,000.
+var homes = []kind{{4, 10, 200}, {4, 20, 200}, {8, 1000, 1000}}
+
+// situationOf has a vector of 100 million values, which takes 320 s without loss on 10 Mbit/s, and 12 s at one bit.
+func situationOf(target float64, kinds ...kind) precision.Situation {
+	s := precision.Situation{Target: target, Vector: vector.Layout{Values: 100e6, ChunkValues: vector.ChunkValues}.Quantized(4)}
+	s.Chunks, s.MostOwners, s.LastCall = s.Vector.Chunks(), 64, 1e6
+	for _, k := range kinds {
+		for range k.count {
+			s.Peers, s.Owning = append(s.Peers, forecast.Peer{Sends: true, Receives: true}), append(s.Owning, planner.Takes)
+			s.Rates, s.Pulls = append(s.Rates, k.up*mbit, k.down*mbit), append(s.Pulls, 1)
+		}
+	}
+	s.Proven = slices.Clone(s.Rates)
+	return s
+}
+
+func TestEveryTargetThatCanBeMetIsAndLongerOnesAreFiner(t *testing.T) {
+	for _, kinds := range [][]kind{homes, {{16, 100, 100}}, {{15, 50, 500}, {1, 1000, 1000}}} {
+		last := 1.0
+		for _, target := range []float64{15, 25, 50, 100, 200, 1000} {
+			s := situationOf(target, kinds...)
+			choice, least := s.Plan()
+			noise, _ := s.Noise(choice)
+			if end := s.With(choice).Cut().End; end > target || least > target || noise > last {
+				t.Errorf("%v in %v s: takes %.1f s, at least %.1f, with a noise of %g after %g", kinds, target, end, least, noise, last)
+			}
+			last = noise
+		}
+		if last != 0 {
+			t.Errorf("%v: the longest target leaves a noise of %g", kinds, last)
+		}
+	}
+}
+
+func TestBitsGoWhereTheyCutTheNoise(t *testing.T) {
+	s := situationOf(15, homes...)
+	s.Pulls[14] = 4
+	c, _ := s.Plan()
+	slowest, slow, heavy, fast := c.Codings[0].MeanBits(), c.Codings[4].MeanBits(), c.Codings[14].MeanBits(), c.Codings[15].MeanBits()
+	if slowest > 1.2 || slow < 2 || slow > 2.5 || fast < 4 || heavy < fast+2 || heavy > quantize.MaxBits {
+		t.Errorf("got %v, %v, %v and %v bits", slowest, slow, fast, heavy)
+	}
+}
+
+func TestAnImpossibleTargetNamesTheLeast(t *testing.T) {
+	c, least := situationOf(5, homes...).Plan()
+	if _, again := situationOf(least, homes...).Plan(); c.Codings[0].MeanBits() != 1 || c.Result != 4 || least < 12 || least > 13 || again > least {
+		t.Errorf("got %v and a result of %d bits in %v s, and then %v", c.Codings[0], c.Result, least, again)
+	}
+}
+
+func TestNothingIsLosslessOnAGuess(t *testing.T) {
+	s := situationOf(1000, homes...)
+	s.Proven[forecast.Uplink(0)] = 1
+	if c, _ := s.Plan(); c.Result != quantize.MaxBits || c.Codings[0].MeanBits() != quantize.MaxBits {
+		t.Errorf("got %v, and a result of %d bits", c.Codings[0], c.Result)
+	}
+}
+
+func TestTheResultLeavesAJoinerRoom(t *testing.T) {
+	s := situationOf(30, kind{8, 1000, 1000}, kind{1, 40, 40})
+	s.Peers[8], s.Owning[8] = forecast.Peer{}, planner.Cannot
+	without, _ := s.Plan()
+	s.Followers = []int{8}
+	if with, _ := s.Plan(); without.Result != quantize.Lossless || with.Result != 5 {
+		t.Errorf("the result has %d bits without it, and %d with it", without.Result, with.Result)
+	}
+}
+
+// underWay has every member at 8 bits, with a share of every flow done. The last peer owns all.
+func underWay(s precision.Situation, elapsed, done float64) (precision.Situation, precision.Progress) {
+	p := precision.Progress{Choice: precision.Choice{Result: 8}, Elapsed: elapsed}
+	for range s.Peers {
+		p.Codings = append(p.Codings, allreduce.Uniform(8))
+		p.Uploads = append(p.Uploads, precision.Upload{Age: elapsed, Due: 1000, Flows: []precision.Flow{{Chunks: float64(s.Chunks), Turn: done}}})
+	}
+	s.Situation = s.With(p.Choice)
+	layout := forecast.Layout{{Slice: allreduce.Slice{Owner: len(s.Peers) - 1, To: s.Chunks}, Mirror: forecast.Nobody}}
+	s.Flows, s.Layout = s.Route(layout), layout
+	for i := range s.Flows {
+		s.Flows[i].Parts.Left, s.Flows[i].Replies.Left = (1-done)*s.Flows[i].Parts.All, (1-done)*s.Flows[i].Replies.All
+	}
+	return s, p
+}
+
+var fibre = []kind{{4, 100, 100}, {1, 10_000, 10_000}}
+
+func TestAFallenUplinkSendsTheRestMoreCoarsely(t *testing.T) {
+	s, p := underWay(situationOf(12, fibre...), 4, 0.5)
+	if got := s.ReviseMembers(p); !slices.EqualFunc(got, p.Codings, slices.Equal) {
+		t.Errorf("a punctual round is recoded to %v", got)
+	}
+	s.Rates[forecast.Uplink(0)] = 20 * mbit
+	got := s.ReviseMembers(p)
+	if rest := got[0].Sum(0.5, quantize.Bits.PerValue) * 100 / 20; got[0].At(0.5) != 8 || rest > 6.8 || rest < 5.5 || len(got[1]) > 1 {
+		t.Errorf("got %v, whose rest takes %.1f s", got, rest)
+	}
+	s.Guessed = []bool{true}
+	if got := s.ReviseMembers(p); len(got[0]) > 1 {
+		t.Errorf("a guess costs bits: %v", got[0])
+	}
+}
+
+func TestAMemberThatHasUsedUpTheTargetIsJudgedByItsProgress(t *testing.T) {
+	s, p := underWay(situationOf(12, fibre...), 13, 0.99)
+	p.Uploads[0].Flows[0].Turn = 0.2
+	if got := s.ReviseMembers(p); got[0].At(1) != 1 || len(got[1]) > 1 {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestTheResultIsCoarsenedOnlyIfThatEndsTheRoundSooner(t *testing.T) {
+	for done, want := range map[float64]quantize.Bits{0.1: 4, 0.6: 8} {
+		s, p := underWay(situationOf(12, fibre...), 8*done, done)
+		s.Rates[forecast.Downlink(0)] = 20 * mbit
+		if got := s.ReviseResult(p); got != want {
+			t.Errorf("with %v done: got %d bits, want %d", done, got, want)
+		}
+	}
+}
+
+func TestASecondResultTakesTheBitsThatTheTimeLeftAllows(t *testing.T) {
+	for elapsed, want := range map[float64]quantize.Bits{1: 8, 4: 6, 11: 4} {
+		s, p := underWay(situationOf(12, fibre...), elapsed, 0.9)
+		s.Retrying = true
+		if got := s.ReviseResult(p); got != want {
+			t.Errorf("after %v s: got %d bits, want %d", elapsed, got, want)
+		}
+	}
+}

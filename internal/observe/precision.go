@@ -1,0 +1,55 @@
+package observe
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A Precision is how finely a stage averages in its open step, in a run with a target.
+type Precision struct {
+	// LeastBits and MostBits are the members', and are means over their vectors.
+	LeastBits  float32 `json:"least_bits"`
+	MostBits   float32 `json:"most_bits"`
+	ResultBits uint32  `json:"result_bits"`
+	// Noise is what the codings add, as a share of the noise that independent gradients leave in their average.
+	// LongerNoise is the least that twice the target would leave.
+	Noise       float32 `json:"noise"`
+	LongerNoise float32 `json:"longer_noise"`
+	Text        string  `json:"text"`
+}
+
+func (r *Record) targetS() float64 { return inSeconds(r.settings.TargetMs) }
+
+// precision is nil without a target, and for a stage in which nobody sends.
+func (r *Record) precision(glance *pb.Glance_Precision, l links) *Precision {
+	p := &Precision{LeastBits: math.MaxFloat32, ResultBits: glance.GetResultBits(), Noise: glance.GetNoise(), LongerNoise: glance.GetLongerNoise()}
+	for _, seat := range l.seats {
+		if seat.Contributes {
+			p.LeastBits, p.MostBits = min(p.LeastBits, seat.Bits), max(p.MostBits, seat.Bits)
+		}
+	}
+	if p.MostBits == 0 {
+		return nil
+	}
+	if p.Text = fmt.Sprintf("Within the target of %s, nothing is lost.", Duration(r.targetS())); p.Noise > 0 {
+		p.Text = fmt.Sprintf("For the target of %s, peers send %s to %s bits a value, and the result has %d. That adds %s%% to the gradients' noise; a target of %s could make it %s%%.",
+			Duration(r.targetS()), Figure(p.LeastBits), Figure(p.MostBits), p.ResultBits, Figure(100*p.Noise), Duration(2*r.targetS()), Figure(100*p.LongerNoise))
+	}
+	return p
+}
+
+// missedTarget says so if some stage's links cannot meet the target at any precision, and names the least that all could.
+func (r *Record) missedTarget() (concerns []string) {
+	longestS := r.targetS()
+	for index, stage := range r.glance.GetStages() {
+		if leastS := float64(stage.Precision.GetLeastTargetS()); leastS > longestS && !stage.Rehearsing {
+			longestS, concerns = leastS, []string{fmt.Sprintf(
+				"The links of stage %d cannot meet the target of %s, even at 1 bit a value. The least that they can is --target %v.",
+				index, Duration(r.targetS()), time.Duration(math.Ceil(leastS))*time.Second)}
+		}
+	}
+	return concerns
+}
