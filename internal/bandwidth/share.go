@@ -55,21 +55,33 @@ func (d *Division) Give(flows []Flow, part func(link int) float64, least float64
 	return rates
 }
 
+// amount makes any number one that can be shared out. NaN is none, as every comparison with it would fail.
+func amount(x float64) float64 {
+	const least, most = 1e-9, 1e30
+	if x > least {
+		return min(x, most)
+	}
+	return 0
+}
+
 // Share gives each flow a rate. The flows through the tightest link fill it and finish together; the others
 // share what is left in the same way. So the last flow ends as early as it can, and no link overflows.
 func Share(capacities []float64, flows []Flow) []float64 {
 	rates, fixed := make([]float64, len(flows)), make([]bool, len(flows))
-	spare, pending := slices.Clone(capacities), make([]float64, len(capacities))
+	spare, pending := make([]float64, len(capacities)), make([]float64, len(capacities))
+	for link, capacity := range capacities {
+		spare[link] = amount(capacity)
+	}
 	through, open := crossing(len(capacities), len(flows), func(i int) []int { return flows[i].Links }), make([]int, len(capacities))
 	// A level is a rate per byte: flows at one level finish at one time.
 	bounds, byBound := make([]float64, len(flows)), make([]int, 0, len(flows))
 	for i, flow := range flows {
-		if fixed[i] = flow.Bytes <= 0; fixed[i] {
+		if fixed[i] = amount(flow.Bytes) == 0; fixed[i] {
 			continue
 		}
-		bounds[i], byBound = flow.Most/flow.Bytes, append(byBound, i)
+		bounds[i], byBound = amount(flow.Most)/amount(flow.Bytes), append(byBound, i)
 		for _, link := range flow.Links {
-			pending[link] += flow.Bytes
+			pending[link] += amount(flow.Bytes)
 			open[link]++
 		}
 	}
@@ -78,10 +90,10 @@ func Share(capacities []float64, flows []Flow) []float64 {
 		if fixed[i] {
 			return
 		}
-		fixed[i], rates[i] = true, level*flows[i].Bytes
+		fixed[i], rates[i] = true, level*amount(flows[i].Bytes)
 		for _, link := range flows[i].Links {
 			spare[link] = max(0, spare[link]-rates[i])
-			pending[link] -= flows[i].Bytes
+			pending[link] = max(0, pending[link]-amount(flows[i].Bytes))
 			open[link]--
 		}
 	}

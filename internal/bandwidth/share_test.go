@@ -68,3 +68,16 @@ func TestShareEndsTheLastFlowAsEarlyAsPossible(t *testing.T) {
 		}
 	})
 }
+
+func TestShareGivesRatesWhateverTheNumbers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		capacities, flows := drawFlows(t)
+		odd := rapid.SampledFrom([]float64{math.NaN(), math.Inf(1), math.Inf(-1), -1, 0, 1e-320, 1e300})
+		capacities[0], flows[0].Bytes, flows[len(flows)-1].Most = odd.Draw(t, "capacity"), odd.Draw(t, "bytes"), odd.Draw(t, "most")
+		for i, rate := range bandwidth.Share(capacities, flows) {
+			if !(rate >= 0) || math.IsInf(rate, 1) {
+				t.Fatalf("flow %d has the rate %v", i, rate)
+			}
+		}
+	})
+}
