@@ -29,17 +29,18 @@ type household struct {
 	gotShare bool
 }
 
-// listen looks out for other traffic. That would leave the sender something, unlike a line that has fallen.
+// listen looks out for other traffic. That usually leaves the sender something, unlike a line that has fallen, so
+// it takes longer to believe in when little is left.
 func (u *Uplink) listen(now time.Time, s Sample, target float64) {
 	h := &u.household
 	offered, delivered := u.mean(2)
-	slowed, draining := u.rate < keepingUp*u.usual && u.rate > u.usual/5, keepingUp*delivered > offered
+	slowed, draining := u.rate < keepingUp*u.usual, keepingUp*delivered > offered
 	lossy := slices.ContainsFunc(u.window, func(s Sample) bool { return s.Lost > 0 })
 	stubborn := s.Queue > u.calm+target && (lossy || u.trim > testTrim/2 || s.Queue > u.calm+10*target)
 	if h.signs = max(0, h.signs-1); slowed && stubborn && !draining {
 		h.signs += 2
 	}
-	if h.signs > spell {
+	if h.signs > 2*spell || (h.signs > spell && u.rate > u.usual/5) {
 		*h = household{signs: spell, queue: s.Queue, until: now.Add(time.Duration(float64(shareFor) * (1 + 4*min(s.Queue, 1))))}
 		u.step, u.trim = 0, 0
 	}

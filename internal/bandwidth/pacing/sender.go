@@ -128,6 +128,7 @@ func (s *Sender) Observe(now time.Time, t *pb.Traffic, seen Seen) {
 	if t.ReceivedBytes > enoughBytes {
 		s.ackShare += (min(float64(seen.AckBytes)/float64(t.ReceivedBytes), mostShare) - s.ackShare) / 4
 	}
+	s.Charge(now, float64(seen.LostBytes)) // TCP sends them again without asking the pacer
 	s.noteClogs(t)
 	sample := s.sample(t, seen.AckBytes)
 	sample.Lost = float64(seen.LostBytes) / sample.Interval.Seconds()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -17,6 +18,8 @@ const (
 	leastFrames = 8
 	// The queue to hold, in seconds, on a line whose delay is steady. It is longer than a busy receiver's delays.
 	shortQueue = 0.012
+	// Jitter that keeps packets in order adds a delay that grows with the rate, but seldom by more than this.
+	mostJitter = 0.03
 	// A line that delivers less than this part of what it is offered is full.
 	keepingUp = 0.88
 	// Bytes that are overdue by this many seconds are in trouble.
@@ -49,6 +52,7 @@ type Uplink struct {
 
 	rate, usual float64 // what it carries for us now, and when it is ours alone
 	budget      float64
+	limit       float64 // what it carried when it was last full beyond doubt
 	step        float64 // by which the rate grows
 	trim        float64
 	trimmed     int // samples in a row
@@ -118,7 +122,9 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 	last := u.window[len(u.window)-2]
 	u.noteLag(s.Queue, last.Queue)
 	offered, delivered := u.mean(2)
-	losing := s.Waited > lossWait && s.Lost+last.Lost > 2*someLoss*delivered
+	// Packets that are lost on other links hold up only some flows, and go with no queue that all have in common.
+	overflows := min(s.Lost, last.Lost) > someLoss*delivered && min(s.Queue, last.Queue)-u.base > shortQueue
+	losing := overflows || (s.Waited > lossWait && s.Lost+last.Lost > 2*someLoss*delivered)
 	if losing { // the buffer holds no more than this, however rough the line has seemed
 		u.noise = min(u.noise, (s.Queue-u.base)/20+u.noise/2)
 	}
@@ -127,18 +133,28 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 		u.share(now, s, delivered, target)
 		return
 	}
-	if len(u.window) == windowSamples {
-		const doubt, forget = 0.97, 0.0005
+	// After a loss, acknowledgements come in heaps.
+	if len(u.window) == windowSamples && !slices.ContainsFunc(u.window, func(s Sample) bool { return s.Lost > 2*someLoss*delivered }) {
+		const caution, forget = 0.97, 0.0005
 		offered, delivered := u.mean(windowSamples)
-		u.rate, u.usual = max(u.rate, doubt*delivered), max(u.usual*(1-forget), min(offered, delivered))
+		u.rate, u.usual = max(u.rate, caution*delivered), max(u.usual*(1-forget), min(offered, delivered))
 	}
 	// Connections that are gathering speed fall behind too, but they lose nothing and make no queue.
-	queued := s.Queue-u.base > target
-	if delivered < keepingUp*min(offered, s.Offered) && (losing || queued) {
+	surelyFull := losing || s.Queue-u.base > target+mostJitter
+	if surelyFull && delivered < keepingUp*min(offered, s.Offered) {
 		u.rate, u.step, u.trim, u.trimmed, u.fullAt = min(u.rate, delivered), 0, max(u.trim, testTrim/3), 0, now
 	}
+	if surelyFull {
+		_, steady := u.mean(windowSamples)
+		u.limit = max(steady, delivered)
+	} else {
+		target += u.doubt()
+	}
 	switch {
-	case queued:
+	case overflows: // the queue can grow no longer, and so no longer says by how much the rate is too high
+		_, steady := u.mean(windowSamples)
+		u.rate, u.step, u.trim, u.fullAt = min(u.rate, max(steady, keepingUp*u.rate)), 0, max(u.trim, testTrim/3), now
+	case s.Queue-u.base > target:
 		u.drain(now, s, target, delivered)
 	case losing: // packets are lost before any queue shows it, as by a policer
 		u.rate, u.step, u.trim, u.fullAt = min(u.rate, max(delivered, keepingUp*u.rate)), 0, testTrim/2, now
@@ -148,6 +164,13 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 	u.listen(now, s, target)
 	// What is too much or too little in the queue is made up within a second.
 	u.budget = u.rate * max(1-2*testTrim, 1-u.trim+target+u.base-s.Queue)
+}
+
+// doubt is how much more delay it takes to believe in a queue, the further the rate is from the line's limit.
+func (u *Uplink) doubt() float64 {
+	const near, far = 0.08, 0.2
+	off := math.Abs(u.rate-u.limit) / max(u.rate, u.limit)
+	return mostJitter * min(1, max(0, off-near)/(far-near))
 }
 
 // noteLag counts as noise only a change that is undone at once. A queue grows and shrinks steadily.

@@ -13,6 +13,7 @@ type line struct {
 	speed  func(at float64) float64
 	delay  func(at float64, random *rand.Rand) float64 // that is no queue
 	others func(at float64) float64                    // the window of somebody else's flow
+	jitter float64                                     // a delay in proportion to the rate, as when packets wait for each other
 }
 
 // drive returns the parts of the line that the sender and the others got in its last minute, and its own mean queue.
@@ -38,7 +39,7 @@ func (l line) drive(u *pacing.Uplink) (got, left, queued float64) {
 			got, left, room, queued = got+ours*sent, left+theirs*sent, room+speed*tick, queued+ours*tick/(end-warmUp)
 		}
 		ours, theirs = ours*(1-sent), theirs*(1-sent)
-		now.Queue = (ours + theirs) / speed
+		now.Queue = (ours+theirs)/speed + l.jitter*offered/tick
 		if underWay = append(underWay, now); len(underWay) > feedbackTicks {
 			seen := underWay[len(underWay)-1-feedbackTicks]
 			sample.Offered, sample.Delivered, sample.Queue = sample.Offered+seen.Offered*usual*4, sample.Delivered+seen.Delivered*usual*4, seen.Queue
@@ -66,6 +67,7 @@ func TestASenderFillsItsOwnLineAndKeepsItsQueueShort(t *testing.T) {
 		"steady":    {line{}, 0.99, 0.03},
 		"rerouted":  {line{delay: func(at float64, _ *rand.Rand) float64 { return from(41, 0.04)(at) }}, 0.97, 0.03},
 		"jittery":   {line{delay: func(_ float64, r *rand.Rand) float64 { return 0.03 + 0.03*r.Float64() }}, 0.95, 0.08},
+		"in order":  {line{jitter: 0.02}, 0.85, 0.03},
 		"wandering": {line{speed: func(at float64) float64 { return []float64{1, 0.6, 0.8, 0.45}[int(at/8)%4] }}, 0.9, 0.08},
 		"fallen":    {line{speed: func(at float64) float64 { return 1 - from(20, 0.95)(at) }}, 0.95, 0.02},
 	} {

@@ -104,7 +104,9 @@ func (s *socket) inspect() kernelInfo {
 	const bytesPerAckByte = 55
 	if info, ok := inspect(s.tcp); ok {
 		s.seen = info
-		return info
+	}
+	if s.seen != (kernelInfo{}) {
+		return s.seen // also once it is closed: what it had yet to send has not been delivered
 	}
 	return kernelInfo{deliveredBytes: s.written.Load(), ackBytes: s.received.Load() / bytesPerAckByte}
 }
