@@ -655,10 +655,12 @@ type Estimate struct {
 	BestUp   float32 `protobuf:"fixed32,8,opt,name=best_up,json=bestUp,proto3" json:"best_up,omitempty"`
 	BestDown float32 `protobuf:"fixed32,9,opt,name=best_down,json=bestDown,proto3" json:"best_down,omitempty"`
 	// The peer's site, and the limits of the link in front of that. Zero is none.
-	Site          *uint32          `protobuf:"varint,10,opt,name=site,proto3,oneof" json:"site,omitempty"`
-	SharedUp      float32          `protobuf:"fixed32,11,opt,name=shared_up,json=sharedUp,proto3" json:"shared_up,omitempty"`
-	SharedDown    float32          `protobuf:"fixed32,12,opt,name=shared_down,json=sharedDown,proto3" json:"shared_down,omitempty"`
-	Paths         []*Estimate_Path `protobuf:"bytes,13,rep,name=paths,proto3" json:"paths,omitempty"`
+	Site       *uint32          `protobuf:"varint,10,opt,name=site,proto3,oneof" json:"site,omitempty"`
+	SharedUp   float32          `protobuf:"fixed32,11,opt,name=shared_up,json=sharedUp,proto3" json:"shared_up,omitempty"`
+	SharedDown float32          `protobuf:"fixed32,12,opt,name=shared_down,json=sharedDown,proto3" json:"shared_down,omitempty"`
+	Paths      []*Estimate_Path `protobuf:"bytes,13,rep,name=paths,proto3" json:"paths,omitempty"`
+	// That link is not the one which the site's peers are first taken to share.
+	SecondPort    bool `protobuf:"varint,14,opt,name=second_port,json=secondPort,proto3" json:"second_port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +784,13 @@ func (x *Estimate) GetPaths() []*Estimate_Path {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *Estimate) GetSecondPort() bool {
+	if x != nil {
+		return x.SecondPort
+	}
+	return false
 }
 
 // A Pace says how fast one peer sends to each other, in bytes a second.
@@ -2390,7 +2399,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\trun_state\x18d \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\brunState\x12\x12\n" +
 	"\x04seal\x18( \x01(\fR\x04seal\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12!\n" +
-	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\"\xbe\x03\n" +
+	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\"\xdf\x03\n" +
 	"\bEstimate\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\x02R\x02up\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\x02R\x04down\x12\x1a\n" +
@@ -2408,7 +2417,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\tshared_up\x18\v \x01(\x02R\bsharedUp\x12\x1f\n" +
 	"\vshared_down\x18\f \x01(\x02R\n" +
 	"sharedDown\x122\n" +
-	"\x05paths\x18\r \x03(\v2\x1c.swarmweave.v1.Estimate.PathR\x05paths\x1a,\n" +
+	"\x05paths\x18\r \x03(\v2\x1c.swarmweave.v1.Estimate.PathR\x05paths\x12\x1f\n" +
+	"\vsecond_port\x18\x0e \x01(\bR\n" +
+	"secondPort\x1a,\n" +
 	"\x04Path\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x02R\x05limitB\a\n" +

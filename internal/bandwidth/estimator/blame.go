@@ -36,7 +36,8 @@ func (f *flow) stands() bool { return f.delivered == 0 && f.lag > swamped }
 type evidence struct {
 	sample
 	witnesses []*flow
-	prompt    int     // how many of them have not queued
+	inside    []*flow // of a shared link: the flows that stay behind it
+	prompt    int     // how many witnesses have not queued
 	brisk     float64 // the rate of those that are not swamped, less that of the others
 	weight    float64
 	// jammedAt is when it last moved bytes while it was too full to answer for any one flow.
@@ -54,6 +55,8 @@ func (g *gauge) hear(f *flow) {
 	}
 }
 
+func (g *gauge) isSuspect() bool { return g.prompt*4 <= len(g.witnesses) }
+
 // answersFor reports whether a flow may have been held up by the link. One that stands while the link's other
 // bytes are brisk has been cut.
 func (g *gauge) answersFor(f *flow) bool { return !f.excused && (!f.stands() || g.brisk <= 0) }
@@ -61,6 +64,7 @@ func (g *gauge) answersFor(f *flow) bool { return !f.excused && (!f.stands() || 
 // commonLag returns what the link's flows have in common and what is typical of them, and how many they are.
 func (e *Estimator) commonLag(g *gauge) (common, typical time.Duration, count int) {
 	var last *flow
+	own := e.insideLag(g)
 	e.lags = e.lags[:0]
 	for _, f := range g.witnesses {
 		if g.answersFor(f) {
@@ -71,7 +75,25 @@ func (e *Estimator) commonLag(g *gauge) (common, typical time.Duration, count in
 		return 0, 0, 0
 	}
 	slices.Sort(e.lags)
-	return e.lags[min(count/5, 3+count/25)], e.lags[count/2], count
+	return e.lags[min(count/5, 3+count/25)] - own, e.lags[count/2] - own, count
+}
+
+// insideLag is typical of the flows that stay behind a shared link. It is that of the peers' own links, which look
+// like a shared one to all other flows if they are full at once. Without such flows, uplinks at their limits must do.
+func (e *Estimator) insideLag(g *gauge) time.Duration {
+	e.lags = e.lags[:0]
+	for _, f := range g.inside {
+		e.lags = append(e.lags, f.rest)
+	}
+	if g.isShared && g.limit == 0 && len(g.inside) == 0 {
+		for _, f := range g.witnesses {
+			if e.lags = append(e.lags, 0); f.from.port != nil && g == &f.from.port.up && f.from.up.isAtLimit(f.from.up.delivered) {
+				e.lags[len(e.lags)-1] = f.rest
+			}
+		}
+	}
+	slices.Sort(e.lags)
+	return append(e.lags, 0)[len(e.lags)/2]
 }
 
 // isBorneOut reports whether the word of one flow is enough: the link is at its known limit, or the other end is clear.
@@ -86,7 +108,7 @@ func (e *Estimator) blame(links []*gauge) {
 	const manyWitnesses = 8
 	var suspects []*gauge
 	for _, g := range links {
-		if g.prompt*4 > len(g.witnesses) {
+		if !g.isSuspect() {
 			continue
 		}
 		if common, _, count := e.commonLag(g); common > crowded {
@@ -99,7 +121,7 @@ func (e *Estimator) blame(links []*gauge) {
 				g.weight *= 2
 			}
 			// If all that cross a shared link have one end in common, it is that end.
-			if g == &first.from.up || g == &first.to.down || g.isCrossedByMany() {
+			if !g.isShared || g.isCrossedByMany() {
 				suspects = append(suspects, g)
 			}
 		}
@@ -111,7 +133,7 @@ func (e *Estimator) blame(links []*gauge) {
 		}
 	}
 	for _, g := range links {
-		if g.queue == 0 && g.isAtItsBest() {
+		if g.queue == 0 && g.isAtItsBest() && e.insideLag(g) <= crowded {
 			g.convict(2*crowded, time.Hour)
 		}
 	}

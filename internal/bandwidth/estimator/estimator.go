@@ -17,7 +17,7 @@ import (
 const (
 	// A peer that nobody has heard for this long is away, and its flows say nothing of any link until as long after.
 	awayAfter = time.Second
-	// Fewer peers than this at a site are better described by their own links, and fewer limits make no typical one.
+	// Fewer limits than this make no typical one, and fewer flows no crowd.
 	several = 3
 )
 
@@ -25,8 +25,8 @@ const (
 type Estimator struct {
 	now   time.Time
 	peers map[uint64]*peer
-	order []*peer // so that the same reports always give the same estimates
-	sites map[int]*site
+	order []*peer       // so that the same reports always give the same estimates
+	sites map[int]*port // the first of each
 
 	typicalUp, typicalDown float64 // 0 until several have been found
 
@@ -38,23 +38,21 @@ type Estimator struct {
 type peer struct {
 	id       uint64
 	up, down gauge
-	site     *site
 	paths    []*path // by the ID at the other end
+
+	port    *port
+	dissent int      // from its place there
+	reach   [2]reach // by way, in the tick in progress
+	votes   int      // likewise: against its place, less those for it
 
 	hello                       *pb.Hello
 	traffic                     *pb.Traffic
 	reportedAt, heardAt, wokeAt time.Time
 }
 
-// A site is some peers that are near each other, and the link that they may share to all others.
-type site struct {
-	up, down gauge
-	peers    int
-}
-
 // New returns an estimator that knows of nobody.
 func New(now time.Time) *Estimator {
-	return &Estimator{now: now, peers: map[uint64]*peer{}, sites: map[int]*site{}}
+	return &Estimator{now: now, peers: map[uint64]*peer{}, sites: map[int]*port{}}
 }
 
 var stranger peer
@@ -75,25 +73,11 @@ func (e *Estimator) meet(id uint64) *peer {
 	return e.peers[id]
 }
 
-// Forget drops all that is known of a peer. Its site's link stays.
+// Forget drops all that is known of a peer. Its port's link stays.
 func (e *Estimator) Forget(id uint64) {
 	e.Place(id, -1)
 	delete(e.peers, id)
 	e.order = slices.DeleteFunc(e.order, func(p *peer) bool { return p.id == id })
-}
-
-// Place says at which site a peer is. A negative one is none.
-func (e *Estimator) Place(id uint64, name int) {
-	p := e.meet(id)
-	if p.site != nil {
-		p.site.peers--
-	}
-	if name >= 0 && e.sites[name] == nil {
-		e.sites[name] = &site{}
-	}
-	if p.site = e.sites[name]; p.site != nil {
-		p.site.peers++
-	}
 }
 
 // Hear takes a peer's report. Its traffic may be nil.
@@ -126,7 +110,7 @@ func (p *peer) isAway(now time.Time) bool {
 
 // isShaken reports whether the peer has had trouble that would explain why a flow of its gets nothing through.
 func (p *peer) isShaken(now time.Time) bool {
-	if p.site != nil && (p.site.up.isJammed(now) || p.site.down.isJammed(now)) {
+	if p.port != nil && (p.port.up.isJammed(now) || p.port.down.isJammed(now)) {
 		return true
 	}
 	return now.Sub(p.reportedAt) > awayAfter || now.Sub(p.wokeAt) < pathPatience || p.up.isJammed(now) || p.down.isJammed(now)
@@ -151,19 +135,14 @@ func (e *Estimator) Tick(now time.Time) {
 	}
 	for _, g := range e.links {
 		// Among many senders into one queue a few always starve. A sender's own queue is short, and starves none.
-		overflows := g.queue > crowded && g.isAtLimit(g.delivered) && g != &g.witnesses[0].from.up
+		overflows := g.queue > crowded && (g.isShared || g.isAtLimit(g.delivered)) && g != &g.witnesses[0].from.up
 		if g.observe(now, interval, g.sample, settleTime); overflows || (g.delivered > 0 && g.queue > swamped) {
 			g.jammedAt = now
 		}
 	}
+	e.sortIntoPorts(now)
 	for _, p := range e.order {
-		p.heedSite(now)
-	}
-	for _, s := range e.sites {
-		s.up.doubt()
-		s.down.doubt()
-	}
-	for _, p := range e.order {
+		p.heedPort(now)
 		p.observePaths(now, interval)
 	}
 	e.typicalUp, e.typicalDown = e.typical(func(p *peer) *gauge { return &p.up }), e.typical(func(p *peer) *gauge { return &p.down })
@@ -172,17 +151,17 @@ func (e *Estimator) Tick(now time.Time) {
 // gather shows every link the flows that cross it.
 func (e *Estimator) gather(now time.Time) {
 	e.flows, e.links = e.flows[:0], e.links[:0]
-	seen := map[*site]bool{}
+	seen := map[*port]bool{}
 	for _, p := range e.order {
-		if e.links = append(e.links, &p.up, &p.down); p.site != nil && !seen[p.site] {
-			e.links, seen[p.site] = append(e.links, &p.site.up, &p.site.down), true
+		if e.links = append(e.links, &p.up, &p.down); p.port != nil && !seen[p.port] {
+			e.links, seen[p.port] = append(e.links, &p.port.up, &p.port.down), true
 		}
 		if now.Sub(p.reportedAt) < 2*min(time.Duration(p.traffic.GetIntervalUs())*time.Microsecond, awayAfter/2) && !p.isAway(now) {
 			e.gatherFrom(now, p)
 		}
 	}
 	for _, g := range e.links {
-		g.evidence = evidence{witnesses: g.witnesses[:0], jammedAt: g.jammedAt}
+		g.evidence = evidence{witnesses: g.witnesses[:0], inside: g.inside[:0], jammedAt: g.jammedAt}
 	}
 	for i := range e.flows {
 		f := &e.flows[i]
@@ -192,10 +171,13 @@ func (e *Estimator) gather(now time.Time) {
 				g.hear(f)
 			}
 		}
+		if s := f.from.port; testifies && s != nil && s == f.to.port {
+			s.up.inside, s.down.inside = append(s.up.inside, f), append(s.down.inside, f)
+		}
 	}
 	for i := range e.flows {
 		f := &e.flows[i]
-		f.hasAlibi = f.from.up.prompt > 0 && f.to.down.prompt > 0
+		f.hasAlibi = f.from.up.prompt > 0 && f.to.down.prompt > 0 && !slices.ContainsFunc(f.links[2:], (*gauge).isSuspect)
 	}
 }
 
@@ -207,8 +189,8 @@ func (e *Estimator) gatherFrom(now time.Time, from *peer) {
 			continue
 		}
 		waited := time.Duration(n.WaitedMs) * time.Millisecond
-		if n.Unheard || (waited > pathPatience && n.DeliveredBytes == 0) {
-			from.trouble(now, to).stands, to.trouble(now, from).stands = true, true
+		if n.Unheard || waited > pathPatience/2 {
+			from.noteWait(now, to, n)
 		}
 		if n.OfferedBytes+n.DeliveredBytes == 0 && waited == 0 && n.LagMs == nil {
 			continue
@@ -219,12 +201,8 @@ func (e *Estimator) gatherFrom(now time.Time, from *peer) {
 			from: from, to: to, links: append(f.links[:0], &from.up, &to.down), lag: bandwidth.Lag(n),
 			offered: float64(n.OfferedBytes) / seconds, delivered: float64(n.DeliveredBytes) / seconds,
 		}
-		if f.rest = f.lag; from.site != to.site && from.site != nil && from.site.peers >= several {
-			f.links = append(f.links, &from.site.up)
-		}
-		if from.site != to.site && to.site != nil && to.site.peers >= several {
-			f.links = append(f.links, &to.site.down)
-		}
+		f.rest = f.lag
+		f.cross()
 	}
 }
 
@@ -240,19 +218,6 @@ func (p *peer) heedUplink(now time.Time) {
 	}
 	if rate := (g.delivered + g.recent[0]) / 2; p.traffic.GetUplink().GetFull() && own > g.delivered/2 && min(g.delivered, g.recent[0]) > 0.88*max(rate, sane(p.traffic.Uplink.Budget)) {
 		g.find(now, rate)
-	}
-}
-
-// heedSite takes back what was put down to a peer's own link before its site's was found, and may have been that.
-func (p *peer) heedSite(now time.Time) {
-	if p.site == nil {
-		return
-	}
-	for _, way := range [...][2]*gauge{{&p.up, &p.site.up}, {&p.down, &p.site.down}} {
-		own, shared := way[0], way[1]
-		if shared.fullAt.Equal(now) && own.best < shared.limit/2 && own.queue <= crowded {
-			own.limit = 0
-		}
 	}
 }
 

@@ -164,11 +164,36 @@ func TestASharedLinkOutlivesItsPeersAndItsEstimator(t *testing.T) {
 	next := estimator.New(s.now)
 	next.Place(2, site)
 	next.Introduce(s.now, 2, &pb.Hello{Estimate: s.Remember(2)})
-	if up, down, _ := next.Shared(site); up.Likely != 8*rate || down.Limited || len(s.limits()) > 0 {
+	if up, down, _ := next.Shared(2); up.Likely != 8*rate || down.Limited || len(s.limits()) > 0 {
 		t.Errorf("it has %+v and %+v, and the other limits are %v", up, down, s.limits())
 	}
 	if was, is := s.Down(2), next.Down(2); is.Limited || float32(is.Proven) != float32(was.Proven) {
 		t.Errorf("the lower bound %+v has become %+v", was, is)
+	}
+}
+
+func TestAPortIsFoundThatOnlySomeOfASiteShare(t *testing.T) {
+	s := newSwarm(9)
+	for id := range 9 {
+		s.Place(uint64(id+1), id/6)
+	}
+	s.run(4*time.Second, where(fate{0.5, long}, func(from, to uint64) bool { return from <= 3 && to > 3 }))
+	if up, _, peers := s.Shared(1); up.Likely != 9*rate || peers != 3 || len(s.limits()) > 0 {
+		t.Errorf("%d peers share %+v, and the other limits are %v", peers, up, s.limits())
+	}
+	if up, _, _ := s.Shared(4); up.Limited || s.PortOf(4) == s.PortOf(1) {
+		t.Errorf("their neighbours share %+v", up)
+	}
+}
+
+func TestOwnLinksThatAreFullAtOnceAreNoPort(t *testing.T) {
+	s := newSwarm(16)
+	for id := range uint64(10) {
+		s.Place(id+1, 0)
+	}
+	s.run(4*time.Second, where(fate{0.9, queue}, func(_, to uint64) bool { return to <= 10 }))
+	if _, down, _ := s.Shared(1); down.Limited {
+		t.Errorf("they share %+v", down)
 	}
 }
 

@@ -35,18 +35,21 @@ type sample struct {
 // A gauge holds the belief about one direction of one link. Any traffic can raise it, but only bytes that were
 // offered and not delivered can lower it.
 type gauge struct {
+	isShared      bool    // it is a port's
 	proven, limit float64 // the limit is 0 until one is found
 	found         float64 // the limit as it was last found
 	best          float64 // the most that it has carried, which tells a fall from a slow line
 	mean, spread  float64 // of the limits found
 	fullAt        time.Time
+	foundAt       time.Time // when it came to have a limit
 	learntAt      time.Time // when that last rose by much
 	learnt        float64   // and to what
 
-	recent [4]float64 // the last rates delivered, newest first
-	smooth float64    // the same over a few seconds
-	jam    jam
-	trial  trial
+	recent   [4]float64    // the last rates delivered, newest first
+	smooth   float64       // the same over a few seconds
+	standing time.Duration // the delay that it has even while it keeps up
+	jam      jam
+	trial    trial
 
 	evidence // of the tick in progress
 }
@@ -77,6 +80,9 @@ func (g *gauge) observe(now time.Time, interval time.Duration, s sample, patienc
 	} else if g.proven = max(g.proven, g.carried()); g.limit > 0 {
 		g.limit = g.proven
 	}
+	if s.delivered > 0 && !g.isShared && !g.isAtLimit(s.delivered) && g.jam.backlog < s.delivered*fullBacklog.Seconds() {
+		g.standing += (min(s.queue, swamped) - g.standing) / 8
+	}
 	g.try(now, s.queue)
 	if g.best = max(g.best, g.proven); g.best > 1.2*g.learnt {
 		g.learnt, g.learntAt = g.best, now
@@ -85,7 +91,7 @@ func (g *gauge) observe(now time.Time, interval time.Duration, s sample, patienc
 
 // isFullAt reports whether a jam at some rate has left enough undelivered.
 func (g *gauge) isFullAt(rate float64, patience time.Duration) bool {
-	needed := fullBacklog + g.jam.queue
+	needed := fullBacklog + g.jam.queue + 3*g.standing // jitter makes the counts of bytes as rough as the delay
 	if rate < 0.8*g.proven || patience == pathPatience {
 		needed = fallenBacklog
 	}
@@ -133,6 +139,9 @@ func (j *jam) observe(now time.Time, interval time.Duration, s sample) float64 {
 func (g *gauge) find(now time.Time, rate float64) {
 	const same, gain, slowGain = 0.1, 0.3, 0.05
 	change := math.Abs(rate-g.limit) / max(rate, g.limit)
+	if g.limit == 0 {
+		g.foundAt = now
+	}
 	if change > same {
 		g.limit, g.trial.rest = rate, 0
 	}
@@ -163,18 +172,18 @@ func (g *gauge) try(now time.Time, queue time.Duration) {
 	case g.recent[0]+g.recent[1] < 2*filled*g.limit:
 		t.excess = 0
 	case t.excess == 0:
-		t.excess, t.blind, t.nextAt = firstStep+g.spread, queue > crowded, now.Add(settleTime)
+		outgrown := min(1, g.limit/g.found-1) // the more that earlier trials have gained, the bolder
+		t.excess, t.blind, t.nextAt = firstStep+g.spread+outgrown/2, queue > crowded, now.Add(settleTime)
 	case g.recent[0] > filled*g.limit*(1+t.excess/2):
 		t.excess, t.nextAt = min(1, 2*t.excess), now.Add(settleTime)
 	}
 }
 
-// doubt gives up a limit that has been far exceeded, for a link that need not exist at all. It reports whether there is none.
-func (g *gauge) doubt() bool {
+// doubt gives up a limit that has been far exceeded, for a link that need not exist at all.
+func (g *gauge) doubt() {
 	if g.proven > 1.5*g.found {
 		g.limit = 0
 	}
-	return g.limit == 0
 }
 
 func (g *gauge) isFallen() bool { return g.limit > 0 && g.found < g.best/2 && g.limit < 0.85*g.best }

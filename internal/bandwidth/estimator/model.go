@@ -2,7 +2,6 @@ package estimator
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/bandwidth"
@@ -30,14 +29,6 @@ func (e *Estimator) Down(id uint64) bandwidth.Link {
 	}
 	return within(link, p.hello.GetDownLimit())
 }
-
-// Shared describes the link in front of a site, and counts the peers behind it. A way that was never full is boundless.
-func (e *Estimator) Shared(name int) (up, down bandwidth.Link, peers int) {
-	s := cmp.Or(e.sites[name], &nowhere)
-	return s.up.link(e.now, math.Inf(1), bandwidth.Shared), s.down.link(e.now, math.Inf(1), bandwidth.Shared), s.peers
-}
-
-var nowhere site
 
 // LearntAt is when any of a peer's links last carried much more than it had, or a new limit was found on one of its paths.
 func (e *Estimator) LearntAt(id uint64) time.Time {
@@ -86,8 +77,9 @@ func (e *Estimator) Remember(id uint64) *pb.Estimate {
 		Up: float32(up.Likely), ProvenUp: float32(up.Proven), UpFilled: p.up.limit > 0, BestUp: float32(p.up.best),
 		Down: float32(down.Likely), ProvenDown: float32(down.Proven), DownFilled: p.down.limit > 0, BestDown: float32(p.down.best),
 	}
-	if p.site != nil {
-		estimate.SharedUp, estimate.SharedDown = float32(p.site.up.limit), float32(p.site.down.limit)
+	if p.port != nil {
+		estimate.SharedUp, estimate.SharedDown = float32(p.port.up.limit), float32(p.port.down.limit)
+		estimate.SecondPort = p.port.second
 	}
 	for _, path := range p.paths {
 		if path.limit > 0 {
@@ -107,9 +99,12 @@ func (e *Estimator) Introduce(now time.Time, id uint64, hello *pb.Hello) {
 	}
 	p.up.recall(now, was.ProvenUp, was.BestUp, was.UpFilled)
 	p.down.recall(now, was.ProvenDown, was.BestDown, was.DownFilled)
-	if s := p.site; s != nil {
-		s.up.recall(now, was.SharedUp, 0, true)
-		s.down.recall(now, was.SharedDown, 0, true)
+	if p.port != nil {
+		if p.port.second != was.SecondPort {
+			p.moveTo(p.port.other)
+		}
+		p.port.up.recall(now, was.SharedUp, 0, true)
+		p.port.down.recall(now, was.SharedDown, 0, true)
 	}
 	const mostPaths = 256
 	for _, path := range was.Paths[:min(len(was.Paths), mostPaths)] {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 const (
@@ -22,10 +23,10 @@ const (
 type path struct {
 	gauge
 	to          *peer
-	foundAt     time.Time // when its limit was first found
 	usedAt      time.Time // when it last gave trouble, or carried about its limit
 	hasAlibi    bool      // both ends have been clear during its present jam
 	standsSince time.Time // since when nothing has got through; zero if something does
+	movedAt     time.Time // when its overdue bytes last moved
 	stands      bool      // in the tick in progress
 }
 
@@ -47,6 +48,17 @@ func (p *peer) trouble(now time.Time, to *peer) *path {
 	}
 	p.paths[i].to, p.paths[i].usedAt = to, now
 	return p.paths[i]
+}
+
+// noteWait tells a cut from a connection that only limps, as a thin one does after a few lost packets.
+func (p *peer) noteWait(now time.Time, to *peer, n *pb.Traffic_Neighbour) {
+	path := p.trouble(now, to)
+	if n.DeliveredBytes > 0 {
+		path.movedAt = now
+	}
+	if n.Unheard || min(time.Duration(n.WaitedMs)*time.Millisecond, now.Sub(path.movedAt)) > pathPatience {
+		path.stands, to.trouble(now, p).stands = true, true
+	}
 }
 
 // explains reports whether a flow's delay is known to be the path's. Otherwise the flows on thin paths, which end
@@ -79,9 +91,7 @@ func (p *peer) observePaths(now time.Time, interval time.Duration) {
 		if path.observe(now, interval, path.sample, pathPatience); path.queue > crowded || path.isAtLimit(path.delivered) {
 			path.usedAt = now
 		}
-		if path.doubt() {
-			path.foundAt = now
-		}
+		path.doubt()
 		if path.stands && !p.isShaken(now) && !path.to.isShaken(now) {
 			path.standsSince = cmp.Or(path.standsSince, now)
 		} else {

@@ -80,13 +80,13 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	}
 	portOf := map[int]uint32{}
 	for _, seat := range s.peers {
-		if up, down, ok := s.sharedLink(seat); ok && portOf[seat.site] == 0 {
+		if up, down, ok := s.sharedLink(seat); ok && portOf[s.port(seat)] == 0 {
 			glance.Ports = append(glance.Ports, &pb.Glance_Port{Up: glanceAt(up, ""), Down: glanceAt(down, "")})
-			portOf[seat.site] = uint32(len(glance.Ports))
+			portOf[s.port(seat)] = uint32(len(glance.Ports))
 		}
 		g := s.glanceAtPeer(now, seat.volunteer)
-		g.Group, g.Port, g.Contributes, g.Drop = uint32(seat.group), portOf[seat.site], seat.contributes(), seat.drop
 		g.Idled = seat.isIdled()
+		g.Group, g.Port, g.Contributes, g.Drop = uint32(seat.group), portOf[s.port(seat)], seat.contributes(), seat.drop
 		if g.Guest = seat.guest; s.started() && seat.Known() {
 			g.HandedInMs = new(intoRound(seat.handedInAt))
 		}

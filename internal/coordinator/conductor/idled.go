@@ -2,7 +2,6 @@ package conductor
 
 import (
 	"slices"
-	"time"
 
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 )
@@ -21,15 +20,6 @@ func (s *stage) idle(peers []dealer.Peer) {
 				peers[i].Idled = seat.isIdled()
 			}
 			return
-		}
-	}
-}
-
-// probeIdled finds out whether an idled peer's uplink could keep up with the round by now. Nothing else would show that.
-func (s *stage) probeIdled(now time.Time) {
-	for _, seat := range s.seats {
-		if s.started() && seat.isIdled() && seat.isActive() && seat.probes[outbound].isWorthRepeating(now, s.up(seat)) {
-			s.probe(now, seat, outbound, provenMargin*float64(s.layout.Bytes())/s.seconds)
 		}
 	}
 }

@@ -41,12 +41,12 @@ func (s *stage) links() links {
 	}
 	shared := map[int]int{}
 	for i, seat := range s.peers {
-		if shared[seat.site] == 0 {
+		if shared[s.port(seat)] == 0 {
 			if up, down, ok := s.sharedLink(seat); ok {
-				shared[seat.site] = l.add(up, down)
+				shared[s.port(seat)] = l.add(up, down)
 			}
 		}
-		l.Shared[i] = shared[seat.site]
+		l.Shared[i] = shared[s.port(seat)]
 		for id, path := range s.paths(seat) {
 			if to := s.seatOf[id]; to != nil && (path.Likely > 0 || s.cutsAreRipe) {
 				l.Paths[forecast.Path{From: i, To: to.index}] = l.add(path)

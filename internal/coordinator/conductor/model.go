@@ -17,15 +17,18 @@ import (
 func (s *stage) up(seat *seat) bandwidth.Link   { return s.estimator.Up(seat.id) }
 func (s *stage) down(seat *seat) bandwidth.Link { return s.estimator.Down(seat.id) }
 
-// sharedLink returns the stage's part of the link that a peer shares with its site, if one has been found.
+// port is the same for peers that may share a link, and negative for those that cannot.
+func (s *stage) port(seat *seat) int { return s.estimator.PortOf(seat.id) }
+
+// sharedLink returns the stage's part of the link that a peer shares with others, if one has been found.
 func (s *stage) sharedLink(seat *seat) (up, down bandwidth.Link, ok bool) {
-	up, down, peers := s.estimator.Shared(seat.site)
+	up, down, peers := s.estimator.Shared(seat.id)
 	if !up.Limited && !down.Limited {
 		return up, down, false
 	}
 	here := 0
 	for _, other := range s.peers {
-		if other.site == seat.site {
+		if s.port(other) == s.port(seat) {
 			here++
 		}
 	}
@@ -61,7 +64,7 @@ func (c *Conductor) logEstimates() {
 					paths = append(paths, other.name, path)
 				}
 			}
-			up, down, _ := c.estimator.Shared(v.site)
+			up, down, _ := c.estimator.Shared(id)
 			c.log.Debug("estimated", "peer", v.name, "up", c.estimator.Up(id), "down", c.estimator.Down(id), "site_up", up, "site_down", down, slog.Group("to", paths...))
 		}
 	}

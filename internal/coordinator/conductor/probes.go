@@ -5,30 +5,43 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
 // A probe offers a link filler, so that the estimator has something to go by. Policy asks for some. The pacer adds
-// those that a second download would need, and those that tell which end of a slow flow is at fault.
+// those that tell which end of a slow flow is at fault, and those that explore links which the round does not fill.
 
 const (
+	// A probe ends when its link has shown nothing new for this long.
 	probeFor = 4 * time.Second
-	// A probe that taught nothing is repeated after this long.
-	staleAfter = 5 * time.Minute
-	// So many links at a time are probed for a second download, each through so many partners.
-	probesAtOnce = 3
+	// A link is explored again after a rest, which grows threefold each time.
+	firstRest, longestRest = 30 * time.Second, 5 * time.Minute
+	// So many links are explored at a time, and each probe goes through so many partners.
+	probesAtOnce, partnersEach = 3, 8
 )
 
 // A probe is the last on one link.
 type probe struct {
-	rate             float64
-	from             float64 // what the link had proven before
-	beganAt, askedAt time.Time
+	rate float64
+	// from is what the link had proven at hopeAt: when the probe began, or last taught something.
+	from            float64
+	hopeAt, askedAt time.Time
+	rest            time.Duration
 }
 
 func (p *probe) isOn(now time.Time) bool {
-	return now.Sub(p.beganAt) < probeFor && now.Sub(p.askedAt) < 2*paceEvery
+	return now.Sub(p.hopeAt) < probeFor && now.Sub(p.askedAt) < 2*paceEvery
+}
+
+// ask keeps the probe on for as long as it teaches, and begins it anew every so often. It reports whether it has.
+func (p *probe) ask(now time.Time, link bandwidth.Link, rate float64, every time.Duration) (anew bool) {
+	const gain = 1.15
+	if anew = now.Sub(p.hopeAt) > every; anew || link.Proven > gain*p.from {
+		p.hopeAt, p.from = now, link.Proven
+	}
+	p.rate, p.askedAt = rate, now
+	return anew
 }
 
 // probe asks whether a link can carry a rate. Ask at every tick, for as long as the answer matters.
@@ -45,19 +58,9 @@ func (s *stage) access(seat *seat, way way) bandwidth.Link {
 	return s.down(seat)
 }
 
-// isWorthRepeating reports whether the probe is still on, or has taught something, or is long ago.
-func (p *probe) isWorthRepeating(now time.Time, link bandwidth.Link) bool {
-	const gain = 1.25
-	return now.Sub(p.beganAt) < probeFor || link.Proven > gain*p.from || now.Sub(p.beganAt) > staleAfter
-}
-
 // fill keeps a probe on, but for a rest in long rounds.
 func (s *stage) fill(now time.Time, seat *seat, way way, rate float64) {
-	p := &seat.probes[way]
-	if now.Sub(p.beganAt) > max(probeFor, seconds(s.seconds/3)) || p.beganAt.Before(s.openedAt) {
-		p.beganAt, p.from = now, s.access(seat, way).Proven
-	}
-	p.rate, p.askedAt = rate, now
+	seat.probes[way].ask(now, s.access(seat, way), rate, min(max(probeFor, seconds(s.seconds/3)), now.Sub(s.openedAt)))
 }
 
 // probeDoubts compares a flow that is too slow for the deadline with others from and to its ends.
@@ -72,64 +75,71 @@ func (s *stage) probeDoubts(now time.Time) {
 	}
 }
 
-// probeForRepairs uses a round that waits on slow uplinks. It never fills its other links, yet a second download needs
-// all that they can carry. A link that has fallen is probed in any round, as it gets no slices with which to show that it
-// is back. The links that have waited longest go first, and of those the ones that have shown least.
-func (s *stage) probeForRepairs(now time.Time, links links) {
+// explore probes the links that are furthest from what the planner could use, since it gives them no traffic with which
+// to show more. Those that are being probed keep their turns.
+func (s *stage) explore(now time.Time, links links) {
 	if !s.started() {
 		return
 	}
-	hasTime, useful := s.uploadsTake >= 2*probeFor && s.repairTakes.Seconds() < eagerPart*s.seconds, s.usefulRates(links)
 	var waiting []int
-	for i, link := range links.all[:2*len(s.peers)] {
+	known := make([]float64, 2*len(s.peers))
+	for i, link := range links.all[:len(known)] {
 		seat, way := s.peers[i/2], way(i%2)
-		rate := useful[way]
-		if way == inbound && seat.aggregates() {
-			rate = max(rate, links.up(seat.index).Proven)
+		if !seat.works() || link.Full {
+			continue
 		}
-		matters := way == inbound || (seat.aggregates() && seat.State() > commit.Uploading)
-		unknown := !link.Full && link.Proven < eagerPart*rate && seat.probes[way].isWorthRepeating(now, link)
-		mayBeBack := link.Cause == bandwidth.Fallen && !link.Full && i < len(s.outlook.Loads) && s.outlook.Loads[i] < s.outlook.End/2
-		if seat.isActive() && (mayBeBack || (hasTime && matters && unknown)) {
+		p, useful := &seat.probes[way], s.usefulRate(links, seat, way)
+		switch age := now.Sub(p.hopeAt); {
+		case link.Cause == bandwidth.Fallen && s.spare(links, i) > link.Likely/2:
+			s.fill(now, seat, way, link.Pace) // it may be back at any moment
+		case link.Proven >= eagerPart*useful:
+		case age < probeFor:
 			waiting = append(waiting, i)
+		case age > p.rest:
+			waiting, known[i] = append(waiting, i), (1+link.Proven)/useful
 		}
 	}
-	turn := func(i int) time.Time {
-		if p := s.peers[i/2].probes[i%2]; !p.isOn(now) {
-			return p.beganAt.Add(probeFor)
-		}
-		return time.Time{}
-	}
-	slices.SortStableFunc(waiting, func(a, b int) int {
-		return cmp.Or(turn(a).Compare(turn(b)), cmp.Compare(links.all[a].Proven, links.all[b].Proven))
-	})
+	slices.SortStableFunc(waiting, func(a, b int) int { return cmp.Compare(known[a], known[b]) })
 	for _, i := range waiting[:min(len(waiting), probesAtOnce)] {
-		s.fill(now, s.peers[i/2], way(i%2), links.all[i].Pace)
-	}
-}
-
-// usefulRates are, by way, those beyond which it is not worth knowing more of an owner's uplink, or of any downlink.
-func (s *stage) usefulRates(links links) (useful [2]float64) {
-	var limits []float64
-	for _, seat := range s.peers {
-		useful[outbound] = max(useful[outbound], links.up(seat.index).Proven/2)
-		if down := links.down(seat.index); seat.isActive() && down.Limited {
-			limits = append(limits, down.Likely)
+		if p, link := &s.peers[i/2].probes[i%2], links.all[i]; p.ask(now, link, link.Pace, probeFor) {
+			p.rest = min(max(firstRest, 3*p.rest), longestRest)
 		}
 	}
-	if s.repairTakes.Seconds() > s.seconds/4 {
-		useful[outbound] = boundless // a late death is dear, so every owner counts
-	}
-	slices.Sort(limits)
-	useful[inbound] = append(limits, boundless)[len(limits)/2] // not the lowest, which may have been found in a bad moment
-	return useful
 }
 
-// fillers has each probe fill its link through the strongest owners, and returns the flows that this adds to the round's.
+// usefulRate is that beyond which it is not worth knowing more of a link. An owner can use all of an uplink that has
+// never been full, and as much downlink. A round that waits long for slow uplinks has time to ask more: whether
+// a downlink would hold up a second download, even if a limit was once found there.
+func (s *stage) usefulRate(links links, seat *seat, way way) (rate float64) {
+	hasTime := s.uploadsTake >= 2*probeFor && s.repairTakes.Seconds() < eagerPart*s.seconds
+	switch up := links.up(seat.index); {
+	case way == outbound && seat.aggregates() && !up.Limited:
+		return boundless
+	case way == outbound && seat.isIdled():
+		return provenMargin / eagerPart * float64(s.layout.Bytes()) / s.seconds // it could keep up with the round by then
+	case way == outbound || (links.down(seat.index).Limited && !hasTime):
+		return 0
+	case seat.aggregates():
+		rate = up.Proven
+	}
+	if hasTime && !seat.guest {
+		rate = max(rate, 2*float64(s.layout.Bytes())/max(s.repairTakes, paceEvery).Seconds())
+	}
+	return rate
+}
+
+// spare is the rate that the rest of the round leaves of a link.
+func (s *stage) spare(links links, link int) float64 {
+	if link >= len(s.outlook.Loads) || s.restTakes == 0 {
+		return links.all[link].Likely
+	}
+	return links.all[link].Likely * max(sliver, 1-s.outlook.Loads[link]/s.restTakes.Seconds())
+}
+
+// fillers has each probe fill its link through the peers with the most room, and returns the flows that this adds to the round's.
 func (s *stage) fillers(now time.Time, links links) (added []*flow, wants []want) {
 	s.probeDoubts(now)
-	s.probeIdled(now)
-	s.probeForRepairs(now, links)
+	s.explore(now, links)
 	between := func(from, to *seat) *flow {
 		f := from.flowTo(to.index)
 		if i := slices.IndexFunc(added, func(f *flow) bool { return f.ends == ends{from.index, to.index} }); i >= 0 {
@@ -145,10 +155,16 @@ func (s *stage) fillers(now time.Time, links links) (added []*flow, wants []want
 		f := between(from, to)
 		f.filler, wants = true, append(wants, want{f, weight, most})
 	}
-	strength := func(seat *seat) float64 {
-		return min(links.up(seat.index).Likely, links.down(seat.index).Likely)
+	// By the way of the probe: what a partner has room for. To receive costs it acknowledgements.
+	const bytesPerAck = 20
+	room, roomiest := make([][2]float64, len(s.peers)), [2][]*seat{}
+	for i := range s.peers {
+		up, down := s.spare(links, forecast.Uplink(i)), s.spare(links, forecast.Downlink(i))
+		room[i] = [2]float64{outbound: min(down, bytesPerAck*up), inbound: up}
 	}
-	strongest := slices.SortedStableFunc(slices.Values(s.peers), func(a, b *seat) int { return cmp.Compare(strength(b), strength(a)) })
+	for way := range roomiest {
+		roomiest[way] = slices.SortedStableFunc(slices.Values(s.peers), func(a, b *seat) int { return cmp.Compare(room[b.index][way], room[a.index][way]) })
+	}
 	for i := range 2 * len(s.peers) {
 		seat, way := s.peers[i/2], way(i%2)
 		p, partners := &seat.probes[way], 0
@@ -156,22 +172,21 @@ func (s *stage) fillers(now time.Time, links links) (added []*flow, wants []want
 		if (!p.isOn(now) && !neighbourly) || seat.IsUnheard(now) {
 			continue
 		}
-		for j := range strongest {
-			other := strongest[j]
+		for j, other := range roomiest[way] {
 			if neighbourly { // the round's own flows may all cross a shared link, which would pass for each peer's own
 				other = s.peers[(seat.index+j)%len(s.peers)]
 			}
-			if other == seat || !other.works() || other.address()+seat.address() == "" || (neighbourly && other.site != seat.site) {
+			if other == seat || !other.works() || other.address()+seat.address() == "" || (neighbourly && s.port(other) != s.port(seat)) {
 				continue
 			}
 			if neighbourly {
 				connect(seat, other, 1, boundless)
 			} else if way == outbound {
-				connect(seat, other, strength(other), 2*p.rate)
+				connect(seat, other, room[other.index][way], 2*p.rate)
 			} else {
-				connect(other, seat, strength(other), 2*p.rate)
+				connect(other, seat, room[other.index][way], 2*p.rate)
 			}
-			if partners++; partners > probesAtOnce {
+			if partners++; partners == partnersEach {
 				break
 			}
 		}

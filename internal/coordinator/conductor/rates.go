@@ -107,7 +107,7 @@ func (s *stage) allowances(now time.Time, links links) []float64 {
 	const margin = 1.25
 	allowances := make([]float64, len(links.all))
 	for i, link := range links.all {
-		if allowances[i] = min(link.Pace, boundless); link.Cause == bandwidth.Shared && s.rehearsing() {
+		if allowances[i] = min(link.Pace, boundless); link.Cause == bandwidth.Shared && link.Full && s.rehearsing() {
 			allowances[i] *= eagerPart // its queue would hide what the links behind it can carry
 		}
 		if i >= 2*len(s.peers) {

@@ -33,7 +33,6 @@ type Survey struct {
 	start     placement.Plan // previous, with the peers that a tie needs in its stage
 	landmarks []uint64
 	samples   []latency.Sample
-	ports     map[uint64]placement.Port // by the peers behind them
 	trial     bool
 	random    bool
 
@@ -81,10 +80,10 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		c.trials, c.settled = 0, false
 	}
 	c.surveyedAt = now
-	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, ports: map[uint64]placement.Port{}, work: c.work()}
+	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, work: c.work()}
 	survey.work.MovesAreFree = trial
-	survey.swarm.Holders = c.census.Holders()
 	hazard := c.hazard()
+	survey.swarm.Holders, survey.swarm.Ports = c.census.Holders(), map[int]placement.Port{}
 	for _, v := range present {
 		survey.add(v, v.form.steadied(now, c.figuresOf(v)), c.estimator, hazard)
 		v.surveyedLandmarks = len(v.landmarks)
@@ -121,8 +120,10 @@ func (s *Survey) add(v *volunteer, form figures, links *estimator.Estimator, haz
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless,
 		JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()),
 	})
-	if up, down, _ := links.Shared(v.site); up.Limited || down.Limited {
-		s.ports[v.id] = placement.Port{Up: min(boundless, up.Likely), Down: min(boundless, down.Likely)}
+	if up, down, _ := links.Shared(v.id); up.Limited || down.Limited {
+		port := links.PortOf(v.id) + 1
+		s.swarm.Peers[len(s.swarm.Peers)-1].Port = port
+		s.swarm.Ports[port] = placement.Port{Up: min(boundless, up.Likely), Down: min(boundless, down.Likely)}
 	}
 	for _, address := range slices.Sorted(maps.Keys(v.landmarks)) {
 		hash := fnv.New64()
@@ -189,14 +190,9 @@ func (s *Survey) Place() (err error) {
 		ids[i] = peer.ID
 	}
 	network := latency.Infer(ids, s.landmarks, s.samples)
-	s.swarm.RTT, s.swarm.Ports = network.RTT, map[int]placement.Port{}
+	s.swarm.RTT = network.RTT
 	for i := range s.swarm.Peers {
-		peer := &s.swarm.Peers[i]
-		peer.Site = network.Site(i)
-		if port, ok := s.ports[peer.ID]; ok {
-			peer.Port = peer.Site + 1
-			s.swarm.Ports[peer.Port] = port
-		}
+		s.swarm.Peers[i].Site = network.Site(i)
 	}
 	s.placed, err = s.search()
 	return err
