@@ -28,7 +28,7 @@ def new_model(seed=0):
 
 
 def loss_of(model, sample):
-    return (model(SAMPLES[sample]) - SAMPLES[sample].flip(1)).square().mean()
+    return (model(SAMPLES[sample]) - SAMPLES[sample].flip(-1)).square().mean()
 
 
 def adam(model):
@@ -212,3 +212,30 @@ def test_status_names_a_slow_trainer(swarm_of, together):
 
     together(train, peers)
     assert "the trainer of eve" in swarmweave.daemon.run("status", dir=swarm.dir / "coordinator-0")
+
+
+@pytest.mark.parametrize("way", ["global batch", "local steps"])
+def test_overlap_learns_with_a_target_through_a_late_join(swarm_of, together, way):
+    swarm, *peers = swarm_of(None, "ada", "ben", target="1ms")  # too short for float32
+    samples = itertools.count()
+
+    def train(peer, seed, pause):
+        model = new_model(seed)
+        if way == "local steps":
+            outer = torch.optim.SGD(model.parameters(), lr=0.7)
+            optimizer = DiLoCo(peer, model, adam(model), outer, local_steps=3, overlap_until=LAST)
+        else:
+            optimizer = Optimizer(peer, model, adam(model), global_batch=24, overlap_until=LAST)
+        while optimizer.steps < LAST:
+            optimizer.zero_grad()
+            loss_of(model, next(samples)).backward()
+            time.sleep(0.01)
+            receipt = optimizer.step()
+            pause(optimizer.steps, receipt)
+        return model
+
+    models = with_a_late_join(swarm, together, peers, train)
+    assert_same(models, models[0])
+    assert loss_of(models[0], slice(-1000, None)) < 0.9 * loss_of(new_model(), slice(-1000, None))
+    assert all(member.bits < 32 for receipt in swarm.receipts() for member in receipt.members)
+    assert counted(swarm)["cai"] > 0
