@@ -124,25 +124,19 @@ def organise(flags):
     run, archive = OUT / "coordinator", OUT / "archive"
     pipeline = {"stages": STAGES, "microbatches": MICROBATCHES, "activation_bytes": size}
     daemon.run("init", dir=run, address=f"{os.environ['LAB_ADDRESS']}:7300", target=flags.target, **pipeline)
-    with contextlib.ExitStack() as running:
-        running.callback(daemon.Daemon("coordinator", OUT / "coordinator.log", {}, dir=run).stop)
-        token = {"SWARMWEAVE_JOIN": once_it_serves("invite", "--coordinator", dir=run)}
-        running.callback(daemon.Daemon("archive", OUT / "archive.log", token, dir=archive).stop)
-        publish("invite", daemon.run("invite", dir=run))
-        while len(records := sorted(OUT.glob("[!.]*.json"))) < HOSTS - 1:
-            time.sleep(1)
-        for record in records:
-            shutil.rmtree(OUT / record.stem)  # the export is to need no volunteer
-        subprocess.run([daemon.binary(), "export", OUT / "export", "--dir", archive], check=True)
+    services = [daemon.Daemon("coordinator", OUT / "coordinator.log", {}, dir=run)]
+    token = {"SWARMWEAVE_JOIN": daemon.run("invite", "--coordinator", dir=run)}
+    services.append(daemon.Daemon("archive", OUT / "archive.log", token, dir=archive))
+    publish("invite", daemon.run("invite", dir=run))
+    while len(records := sorted(OUT.glob("[!.]*.json"))) < HOSTS - 1:
+        time.sleep(1)
+    for record in records:
+        shutil.rmtree(OUT / record.stem)  # the export is to need no volunteer
+    subprocess.run([daemon.binary(), "export", OUT / "export", "--dir", archive], check=True)
+    for service in reversed(services):
+        service.stop()
     shutil.copy(OUT / "first" / "config.json", OUT / "export")
     report({record.stem: json.loads(record.read_text()) for record in records})
-
-
-def once_it_serves(*words, **flags):
-    while True:
-        with contextlib.suppress(swarmweave.Error):
-            return daemon.run(*words, **flags)
-        time.sleep(0.2)
 
 
 @torch.no_grad()

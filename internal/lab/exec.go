@@ -19,10 +19,10 @@ func (run Run) Exec(ctx context.Context, command []string, swarm bool) error {
 			}
 		}
 		err := d.own.Exec(d.ctx, d.cast.JoiningAt(1), command, "LAB_OUT="+run.Out)
+		d.say("done; %.2f%% of the packets were late (above 1%%, times mean nothing)", d.own.Lateness().Percent())
 		if d.ctx.Err() != nil {
 			return context.Cause(d.ctx)
 		}
-		d.say("done; %.2f%% of the packets were late (above 1%%, times mean nothing)", d.own.Lateness().Percent())
 		return err
 	})
 }

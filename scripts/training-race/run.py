@@ -28,9 +28,10 @@ WAYS = {
     "swarmweave": {"color": "#1f5fa8"},
     "swarmweave --overlap": {"color": "#1f5fa8", "linestyle": "--"},
     "hivemind": {"color": "#d98c3f"},
-    "hivemind --overlap": {"color": "#d98c3f", "linestyle": "--"},
+    # Its overlap needs a batch that outlasts a round and the search for the next group.
+    "hivemind --overlap --global-batch=720": {"color": "#d98c3f", "linestyle": "--"},
 }
-WARM_UP_STEPS, PATIENCE_S = 3, 600
+WARM_UP_STEPS, PATIENCE_S = 3, 210
 
 
 @contextlib.contextmanager
@@ -47,7 +48,7 @@ def racing(way, seed, folder):
 
 
 def race(way, seed, goal, folder):
-    """Returns the validation loss by the second, of each model up to the first that reaches the goal."""
+    """Returns the validation loss by the second, of each model up to the first that reaches the goal, if any does in time."""
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     model, curve, give_up_at = lm.build(seed, trainer.WIDTH), [], time.monotonic() + PATIENCE_S
