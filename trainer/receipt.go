@@ -10,6 +10,12 @@ type Receipt struct {
 	Values  uint64 `json:"values"`
 	// ResultBits is the result's bits a value in a run with a target, and 0 in any other.
 	ResultBits int `json:"result_bits,omitempty"`
+	// Count is how many members the average has, and Weight their total.
+	Count  int     `json:"count"`
+	Weight float64 `json:"weight"`
+	// Excerpt says that the lists below have only this peer's group and the keepers, as in a stage of over 256 peers.
+	// They then differ from peer to peer, so nothing that changes the model may depend on them.
+	Excerpt bool `json:"excerpt,omitempty"`
 	// Members are in the order in which they were summed.
 	Members     []Member `json:"members"`
 	Slices      []Slice  `json:"slices"`

@@ -16,6 +16,7 @@ type labSimCommand struct {
 	Failures int         `default:"10" help:"Stop after this many have failed."`
 	Story    []sim.Story `enum:"averaging,training,rough,archive,beginning,ties,ring,idling,guests,attrition" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, an archive with volunteers that are wiped, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, stages that borrow their owners, and many deaths in long rounds."`
 	Target   bool        `help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
+	Large    bool        `help:"Treat stages of five peers as large ones, whose peers get excerpts of schedules and receipts, and work out their own rates."`
 	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
 }
 
@@ -23,9 +24,12 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	if !slices.Contains(c.Story, sim.Attrition) {
 		debug.SetGCPercent(2000) // the heap is tiny, and nearly all garbage
 	}
-	if c.Target {
-		for i, story := range c.Story {
-			c.Story[i] = story.WithTarget()
+	for i := range c.Story {
+		if c.Target {
+			c.Story[i] = c.Story[i].WithTarget()
+		}
+		if c.Large {
+			c.Story[i] = c.Story[i].AsLarge()
 		}
 	}
 	var s sim.Summary

@@ -26,23 +26,23 @@ type Slice struct {
 // A Schedule is a checked pb.Schedule, with the look-ups that a round needs.
 type Schedule struct {
 	*pb.Schedule
+	// Seats has every seat in its place, also those of which an excerpt says nothing.
+	Seats  []*pb.Seat
 	Layout vector.Layout
 	// Moved has the chunks that have changed hands in this attempt.
 	Moved vector.Set
-	// Members lists each group's member seats, in the order in which they are summed.
+	// Members lists each group's member seats, in the order in which they are summed. An excerpt has only some groups'.
 	Members [][]int
 	// Owners lists each group's slices in order. A group has none if nobody can aggregate.
 	Owners [][]Slice
 	// Mirrors lists each group's mirrored chunks in order, with the mirror as their Owner.
 	Mirrors [][]Slice
 	// Codings is by seat. Without a target they are nil.
-	Codings []Coding
-	// CodingsTag hashes those of the members, and the result's bits.
-	CodingsTag uint64
-	spans      []span
-	linked     bool
-	seats      map[uint64]int
-	runChunks  int
+	Codings   []Coding
+	whole     *pb.Schedule_Summary
+	linked    bool
+	seats     map[uint64]int
+	runChunks int
 }
 
 // A Sized is a run's settings, a schedule or a receipt.
@@ -78,20 +78,10 @@ func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
 	}
 	s.runChunks = max(1, s.Layout.Chunks()/fewestRuns)
 	s.Moved, _, _ = vector.ParseSet(message.MovedChunks)
-	for i, seat := range message.Seats {
-		if _, twice := s.seats[seat.GetId()]; twice || int(seat.GetGroup()) >= len(message.Seats) || !vector.ValidWeight(seat.GetWeight()) {
-			return nil, fmt.Errorf("schedule with a bad seat %d", i)
-		}
-		s.seats[seat.Id] = i
-		for len(s.Members) <= int(seat.Group) {
-			s.Members = append(s.Members, nil)
-		}
-		if s.IsMember(i) {
-			s.Members[seat.Group] = append(s.Members[seat.Group], i)
-		}
+	err := s.readSeats()
+	if err == nil {
+		err = s.readCodings()
 	}
-	s.linked = len(slices.DeleteFunc(slices.Clone(s.Members), func(members []int) bool { return len(members) == 0 })) > 1
-	err := s.readCodings()
 	if err != nil {
 		return nil, err
 	}
@@ -101,12 +91,36 @@ func Read(message *pb.Schedule, chunkValues int) (*Schedule, error) {
 	if s.Mirrors, err = s.readSlices(message.Mirrors); err != nil {
 		return nil, err
 	}
-	for _, owners := range s.Owners {
-		if len(owners) > 0 && !Covers(owners, s.Layout.Chunks()) {
+	for group, owners := range s.Owners {
+		if len(owners) > 0 && s.listsGroup(group) && !Covers(owners, s.Layout.Chunks()) {
 			return nil, errors.New("schedule whose slices have a gap or an overlap")
 		}
 	}
 	return s, nil
+}
+
+func (s *Schedule) readSeats() (err error) {
+	if s.Seats, err = placeSeats(s.Schedule); err != nil {
+		return err
+	}
+	for i, seat := range s.Seats {
+		if !s.Lists(i) {
+			continue
+		}
+		if _, twice := s.seats[seat.GetId()]; twice || int(seat.GetGroup()) >= len(s.Seats) || !vector.ValidWeight(seat.GetWeight()) {
+			return fmt.Errorf("schedule with a bad seat %d", i)
+		}
+		s.seats[seat.Id] = i
+		for len(s.Members) <= int(seat.Group) {
+			s.Members = append(s.Members, nil)
+		}
+		if s.IsMember(i) && s.listsGroup(int(seat.Group)) {
+			s.Members[seat.Group] = append(s.Members[seat.Group], i)
+		}
+	}
+	s.summarize()
+	s.linked = len(without(s.whole.Members, func(count uint32) bool { return count == 0 })) > 1
+	return nil
 }
 
 func (s *Schedule) readCodings() error {
@@ -115,11 +129,16 @@ func (s *Schedule) readCodings() error {
 	}
 	s.Codings = make([]Coding, len(s.Seats))
 	for i, seat := range s.Seats {
+		if !s.Lists(i) {
+			continue
+		}
 		if s.Codings[i] = ReadCoding(seat.Coding); (s.Codings[i] != nil) != (s.ResultBits > 0 && !seat.Guest) {
 			return fmt.Errorf("schedule with a bad coding for seat %d", i)
 		}
 	}
-	s.tagCodings()
+	if s.Excerpt == nil {
+		s.tagCodings()
+	}
 	return nil
 }
 
@@ -185,7 +204,7 @@ func (s *Schedule) GroupOf(seat int) int { return int(s.Seats[seat].Group) }
 // Owner returns the seat that reduces a chunk for a group, or -1.
 func (s *Schedule) Owner(group, chunk int) int {
 	owners := s.Owners[group]
-	if i := sort.Search(len(owners), func(i int) bool { return owners[i].To > chunk }); i < len(owners) {
+	if i := sort.Search(len(owners), func(i int) bool { return owners[i].To > chunk }); i < len(owners) && owners[i].From <= chunk {
 		return owners[i].Owner
 	}
 	return -1
@@ -194,7 +213,7 @@ func (s *Schedule) Owner(group, chunk int) int {
 // SameAttempt reports whether results made under one schedule are good under the other.
 func (s *Schedule) SameAttempt(other *Schedule) bool {
 	return s.Plan == other.Plan && s.Step == other.Step && s.Attempt == other.Attempt && s.ResultBits == other.ResultBits &&
-		slices.Equal(slices.Concat(s.Members...), slices.Concat(other.Members...))
+		s.whole.Membership == other.whole.Membership
 }
 
 // Newer reports whether a supersedes b. The step counts before the serial, since a peer that changes

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/blake3"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
@@ -79,12 +80,6 @@ func CodedTag(membership, codings uint64) uint64 {
 	return new(Tag).add(membership, codings).Sum()
 }
 
-// A span is the turns, from one on, over which no member's bits change.
-type span struct {
-	from    float64
-	codings uint64
-}
-
 // tagCodings hashes the members' codings, as a whole and span by span.
 func (s *Schedule) tagCodings() {
 	var members []Coding
@@ -97,22 +92,26 @@ func (s *Schedule) tagCodings() {
 			}
 		}
 	}
-	s.CodingsTag = Codings(s.Layout.Bits, members)
+	s.whole.Codings = Codings(s.Layout.Bits, members)
 	slices.Sort(starts)
 	for _, from := range slices.Compact(starts) {
 		there := make([]Coding, len(members))
 		for i, coding := range members {
 			there[i] = Uniform(coding.At(from))
 		}
-		s.spans = append(s.spans, span{from, Codings(s.Layout.Bits, there)})
+		s.whole.Spans = append(s.whole.Spans, &pb.Schedule_Span{From: from, Codings: Codings(s.Layout.Bits, there)})
 	}
 }
 
 // CodingsOf hashes the bits that go into one chunk's means and result. So a coding that changes in mid-round voids
 // only the chunks that it changes. Without a target it is 0.
 func (s *Schedule) CodingsOf(chunk int) uint64 {
-	if i := sort.Search(len(s.spans), func(i int) bool { return s.spans[i].from > s.TurnOf(chunk) }); i > 0 {
-		return s.spans[i-1].codings
+	spans := s.whole.Spans
+	if i := sort.Search(len(spans), func(i int) bool { return spans[i].GetFrom() > s.TurnOf(chunk) }); i > 0 {
+		return spans[i-1].GetCodings()
 	}
 	return 0
 }
+
+// CodingsTag hashes the codings of the members, and the result's bits.
+func (s *Schedule) CodingsTag() uint64 { return s.whole.Codings }

@@ -167,8 +167,10 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 	}
 	event(time.Now())
 	out := t.conductor.Drain()
+	for _, schedule := range out.Schedules {
+		c.seal(schedule)
+	}
 	for _, dispatch := range out.Orders {
-		c.seal(dispatch.Order.Schedule)
 		if s := t.routes[dispatch.To].session; s != nil {
 			s.send(dispatch.Order)
 		}

@@ -3,7 +3,6 @@ package observe
 import (
 	"slices"
 
-	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -32,7 +31,7 @@ func (r *Record) learn(round *Round, receipt *pb.Receipt) {
 		}
 		round.samplesSoFar = r.samples
 	}
-	if loss := view.Loss(receipt); loss != nil && (len(r.lossCurve) == 0 || r.lossCurve[len(r.lossCurve)-1].Step < round.Step) {
+	if loss := receipt.Totals().Loss; loss != nil && (len(r.lossCurve) == 0 || r.lossCurve[len(r.lossCurve)-1].Step < round.Step) {
 		r.lossCurve = push(r.lossCurve, Loss{round.Step, *loss}, mostLosses)
 	}
 }

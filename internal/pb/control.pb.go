@@ -492,7 +492,9 @@ type Schedule struct {
 	Seal   []byte  `protobuf:"bytes,40,opt,name=seal,proto3" json:"seal,omitempty"`
 	Bounds *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	// The set of chunks that have changed hands in this attempt.
-	MovedChunks   []byte `protobuf:"bytes,42,opt,name=moved_chunks,json=movedChunks,proto3" json:"moved_chunks,omitempty"`
+	MovedChunks []byte `protobuf:"bytes,42,opt,name=moved_chunks,json=movedChunks,proto3" json:"moved_chunks,omitempty"`
+	// Only in a large stage.
+	Excerpt       *Schedule_Excerpt `protobuf:"bytes,43,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +637,13 @@ func (x *Schedule) GetBounds() *Bounds {
 func (x *Schedule) GetMovedChunks() []byte {
 	if x != nil {
 		return x.MovedChunks
+	}
+	return nil
+}
+
+func (x *Schedule) GetExcerpt() *Schedule_Excerpt {
+	if x != nil {
+		return x.Excerpt
 	}
 	return nil
 }
@@ -812,6 +821,8 @@ type Pace struct {
 	MirroredSeats []byte `protobuf:"bytes,9,opt,name=mirrored_seats,json=mirroredSeats,proto3" json:"mirrored_seats,omitempty"`
 	// And after those, everybody else's.
 	MirrorAll bool `protobuf:"varint,11,opt,name=mirror_all,json=mirrorAll,proto3" json:"mirror_all,omitempty"`
+	// Only in a large stage.
+	Level *Pace_Level `protobuf:"bytes,43,opt,name=level,proto3" json:"level,omitempty"`
 	// Somebody has handed in for the step, so its deadline runs.
 	Begun         bool `protobuf:"varint,110,opt,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -909,6 +920,13 @@ func (x *Pace) GetMirrorAll() bool {
 		return x.MirrorAll
 	}
 	return false
+}
+
+func (x *Pace) GetLevel() *Pace_Level {
+	if x != nil {
+		return x.Level
+	}
+	return nil
 }
 
 func (x *Pace) GetBegun() bool {
@@ -1918,6 +1936,202 @@ func (x *Report) GetLandmarksUs() map[string]uint32 {
 	return nil
 }
 
+// An Excerpt says that the schedule lists only the seats and slices that its reader has to do with.
+type Schedule_Excerpt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each seat that is listed, its place among all.
+	Places []uint32 `protobuf:"varint,1,rep,packed,name=places,proto3" json:"places,omitempty"`
+	// The groups of which it has every seat and slice.
+	Groups        []uint32          `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Whole         *Schedule_Summary `protobuf:"bytes,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schedule_Excerpt) Reset() {
+	*x = Schedule_Excerpt{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schedule_Excerpt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schedule_Excerpt) ProtoMessage() {}
+
+func (x *Schedule_Excerpt) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schedule_Excerpt.ProtoReflect.Descriptor instead.
+func (*Schedule_Excerpt) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *Schedule_Excerpt) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *Schedule_Excerpt) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Schedule_Excerpt) GetWhole() *Schedule_Summary {
+	if x != nil {
+		return x.Whole
+	}
+	return nil
+}
+
+// A Span is the turns, from one on, over which no member's bits change.
+type Schedule_Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          float64                `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	Codings       uint64                 `protobuf:"fixed64,2,opt,name=codings,proto3" json:"codings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schedule_Span) Reset() {
+	*x = Schedule_Span{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schedule_Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schedule_Span) ProtoMessage() {}
+
+func (x *Schedule_Span) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schedule_Span.ProtoReflect.Descriptor instead.
+func (*Schedule_Span) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{7, 1}
+}
+
+func (x *Schedule_Span) GetFrom() float64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Schedule_Span) GetCodings() uint64 {
+	if x != nil {
+		return x.Codings
+	}
+	return 0
+}
+
+// A Summary is what every peer must know of the whole stage.
+type Schedule_Summary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seats uint32                 `protobuf:"varint,1,opt,name=seats,proto3" json:"seats,omitempty"`
+	// How many each group has.
+	Members []uint32 `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
+	// A hash of which seats they are.
+	Membership uint64 `protobuf:"fixed64,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	// With a target: a hash of their codings and the result's bits, and the same for each span of turns.
+	Codings       uint64           `protobuf:"fixed64,4,opt,name=codings,proto3" json:"codings,omitempty"`
+	Spans         []*Schedule_Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schedule_Summary) Reset() {
+	*x = Schedule_Summary{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schedule_Summary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schedule_Summary) ProtoMessage() {}
+
+func (x *Schedule_Summary) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schedule_Summary.ProtoReflect.Descriptor instead.
+func (*Schedule_Summary) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{7, 2}
+}
+
+func (x *Schedule_Summary) GetSeats() uint32 {
+	if x != nil {
+		return x.Seats
+	}
+	return 0
+}
+
+func (x *Schedule_Summary) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Schedule_Summary) GetMembership() uint64 {
+	if x != nil {
+		return x.Membership
+	}
+	return 0
+}
+
+func (x *Schedule_Summary) GetCodings() uint64 {
+	if x != nil {
+		return x.Codings
+	}
+	return 0
+}
+
+func (x *Schedule_Summary) GetSpans() []*Schedule_Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 type Estimate_Path struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            uint64                 `protobuf:"fixed64,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -1928,7 +2142,7 @@ type Estimate_Path struct {
 
 func (x *Estimate_Path) Reset() {
 	*x = Estimate_Path{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2154,7 @@ func (x *Estimate_Path) String() string {
 func (*Estimate_Path) ProtoMessage() {}
 
 func (x *Estimate_Path) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2206,7 @@ type Pace_Flow struct {
 
 func (x *Pace_Flow) Reset() {
 	*x = Pace_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2218,7 @@ func (x *Pace_Flow) String() string {
 func (*Pace_Flow) ProtoMessage() {}
 
 func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,6 +2290,69 @@ func (x *Pace_Flow) GetStandsIn() bool {
 	return false
 }
 
+// A Level gives the rates of all the flows that a pace does not name.
+type Pace_Level struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What is left of a flow's parts and means is to go within the first time, and all of it within the second.
+	UrgentS float32 `protobuf:"fixed32,1,opt,name=urgent_s,json=urgentS,proto3" json:"urgent_s,omitempty"`
+	RestS   float32 `protobuf:"fixed32,2,opt,name=rest_s,json=restS,proto3" json:"rest_s,omitempty"`
+	// Its ceiling is this many times its rate.
+	Boost         float32 `protobuf:"fixed32,3,opt,name=boost,proto3" json:"boost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pace_Level) Reset() {
+	*x = Pace_Level{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pace_Level) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pace_Level) ProtoMessage() {}
+
+func (x *Pace_Level) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pace_Level.ProtoReflect.Descriptor instead.
+func (*Pace_Level) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9, 1}
+}
+
+func (x *Pace_Level) GetUrgentS() float32 {
+	if x != nil {
+		return x.UrgentS
+	}
+	return 0
+}
+
+func (x *Pace_Level) GetRestS() float32 {
+	if x != nil {
+		return x.RestS
+	}
+	return 0
+}
+
+func (x *Pace_Level) GetBoost() float32 {
+	if x != nil {
+		return x.Boost
+	}
+	return 0
+}
+
 type Progress_Flow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Seat          uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
@@ -2096,7 +2373,7 @@ type Progress_Flow struct {
 
 func (x *Progress_Flow) Reset() {
 	*x = Progress_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2385,7 @@ func (x *Progress_Flow) String() string {
 func (*Progress_Flow) ProtoMessage() {}
 
 func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2476,7 @@ type Traffic_Neighbour struct {
 
 func (x *Traffic_Neighbour) Reset() {
 	*x = Traffic_Neighbour{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2488,7 @@ func (x *Traffic_Neighbour) String() string {
 func (*Traffic_Neighbour) ProtoMessage() {}
 
 func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2574,7 @@ type Traffic_Uplink struct {
 
 func (x *Traffic_Uplink) Reset() {
 	*x = Traffic_Uplink{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2586,7 @@ func (x *Traffic_Uplink) String() string {
 func (*Traffic_Uplink) ProtoMessage() {}
 
 func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2657,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x14\n" +
 	"\x05guest\x18\b \x01(\bR\x05guest\x12\x12\n" +
 	"\x04norm\x18P \x01(\x02R\x04norm\x12,\n" +
-	"\x06coding\x18\t \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\"\x92\x04\n" +
+	"\x06coding\x18\t \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\"\x9f\a\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -2399,7 +2676,23 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\trun_state\x18d \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\brunState\x12\x12\n" +
 	"\x04seal\x18( \x01(\fR\x04seal\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12!\n" +
-	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\"\xdf\x03\n" +
+	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\x129\n" +
+	"\aexcerpt\x18+ \x01(\v2\x1f.swarmweave.v1.Schedule.ExcerptR\aexcerpt\x1ap\n" +
+	"\aExcerpt\x12\x16\n" +
+	"\x06places\x18\x01 \x03(\rR\x06places\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x125\n" +
+	"\x05whole\x18\x03 \x01(\v2\x1f.swarmweave.v1.Schedule.SummaryR\x05whole\x1a4\n" +
+	"\x04Span\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x01R\x04from\x12\x18\n" +
+	"\acodings\x18\x02 \x01(\x06R\acodings\x1a\xa7\x01\n" +
+	"\aSummary\x12\x14\n" +
+	"\x05seats\x18\x01 \x01(\rR\x05seats\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\rR\amembers\x12\x1e\n" +
+	"\n" +
+	"membership\x18\x03 \x01(\x06R\n" +
+	"membership\x12\x18\n" +
+	"\acodings\x18\x04 \x01(\x06R\acodings\x122\n" +
+	"\x05spans\x18\x05 \x03(\v2\x1c.swarmweave.v1.Schedule.SpanR\x05spans\"\xdf\x03\n" +
 	"\bEstimate\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\x02R\x02up\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\x02R\x04down\x12\x1a\n" +
@@ -2423,7 +2716,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Path\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x02R\x05limitB\a\n" +
-	"\x05_site\"\x89\x04\n" +
+	"\x05_site\"\x8b\x05\n" +
 	"\x04Pace\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12.\n" +
 	"\x05flows\x18\x02 \x03(\v2\x18.swarmweave.v1.Pace.FlowR\x05flows\x123\n" +
@@ -2434,7 +2727,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\acrowded\x18\b \x01(\bR\acrowded\x12%\n" +
 	"\x0emirrored_seats\x18\t \x01(\fR\rmirroredSeats\x12\x1d\n" +
 	"\n" +
-	"mirror_all\x18\v \x01(\bR\tmirrorAll\x12\x14\n" +
+	"mirror_all\x18\v \x01(\bR\tmirrorAll\x12/\n" +
+	"\x05level\x18+ \x01(\v2\x19.swarmweave.v1.Pace.LevelR\x05level\x12\x14\n" +
 	"\x05begun\x18n \x01(\bR\x05begun\x1a\xcb\x01\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
@@ -2445,7 +2739,11 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05flush\x18\x06 \x01(\bR\x05flush\x12 \n" +
 	"\fstand_in_for\x18\a \x03(\rR\n" +
 	"standInFor\x12\x1b\n" +
-	"\tstands_in\x18\b \x01(\bR\bstandsIn\"z\n" +
+	"\tstands_in\x18\b \x01(\bR\bstandsIn\x1aO\n" +
+	"\x05Level\x12\x19\n" +
+	"\burgent_s\x18\x01 \x01(\x02R\aurgentS\x12\x15\n" +
+	"\x06rest_s\x18\x02 \x01(\x02R\x05restS\x12\x14\n" +
+	"\x05boost\x18\x03 \x01(\x02R\x05boost\"z\n" +
 	"\x04Duty\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\bschedule\x18\x02 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12'\n" +
@@ -2595,7 +2893,7 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_control_proto_rawDescData
 }
 
-var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*EnrolRequest)(nil),        // 0: swarmweave.v1.EnrolRequest
 	(*EnrolReply)(nil),          // 1: swarmweave.v1.EnrolReply
@@ -2616,102 +2914,110 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*HandIn)(nil),              // 16: swarmweave.v1.HandIn
 	(*Miss)(nil),                // 17: swarmweave.v1.Miss
 	(*Report)(nil),              // 18: swarmweave.v1.Report
-	(*Estimate_Path)(nil),       // 19: swarmweave.v1.Estimate.Path
-	(*Pace_Flow)(nil),           // 20: swarmweave.v1.Pace.Flow
-	(*Progress_Flow)(nil),       // 21: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil),   // 22: swarmweave.v1.Traffic.Neighbour
-	(*Traffic_Uplink)(nil),      // 23: swarmweave.v1.Traffic.Uplink
-	nil,                         // 24: swarmweave.v1.Report.LandmarksUsEntry
-	(*Mark)(nil),                // 25: swarmweave.v1.Mark
-	(*Drop)(nil),                // 26: swarmweave.v1.Drop
-	(*Range)(nil),               // 27: swarmweave.v1.Range
-	(*Slice)(nil),               // 28: swarmweave.v1.Slice
-	(Controls_State)(0),         // 29: swarmweave.v1.Controls.State
-	(*Bounds)(nil),              // 30: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 31: swarmweave.v1.Receipt
-	(*Course)(nil),              // 32: swarmweave.v1.Course
-	(*Source_Holder)(nil),       // 33: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 34: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 35: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 36: swarmweave.v1.Position
-	(*Sketch)(nil),              // 37: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 38: swarmweave.v1.Shift
-	(*Standing)(nil),            // 39: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 40: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 41: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 42: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 43: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 44: swarmweave.v1.DealRequest
-	(*RecipeReply)(nil),         // 45: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 46: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 47: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 48: swarmweave.v1.Dealt
-	(*Volunteer)(nil),           // 49: swarmweave.v1.Volunteer
+	(*Schedule_Excerpt)(nil),    // 19: swarmweave.v1.Schedule.Excerpt
+	(*Schedule_Span)(nil),       // 20: swarmweave.v1.Schedule.Span
+	(*Schedule_Summary)(nil),    // 21: swarmweave.v1.Schedule.Summary
+	(*Estimate_Path)(nil),       // 22: swarmweave.v1.Estimate.Path
+	(*Pace_Flow)(nil),           // 23: swarmweave.v1.Pace.Flow
+	(*Pace_Level)(nil),          // 24: swarmweave.v1.Pace.Level
+	(*Progress_Flow)(nil),       // 25: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil),   // 26: swarmweave.v1.Traffic.Neighbour
+	(*Traffic_Uplink)(nil),      // 27: swarmweave.v1.Traffic.Uplink
+	nil,                         // 28: swarmweave.v1.Report.LandmarksUsEntry
+	(*Mark)(nil),                // 29: swarmweave.v1.Mark
+	(*Drop)(nil),                // 30: swarmweave.v1.Drop
+	(*Range)(nil),               // 31: swarmweave.v1.Range
+	(*Slice)(nil),               // 32: swarmweave.v1.Slice
+	(Controls_State)(0),         // 33: swarmweave.v1.Controls.State
+	(*Bounds)(nil),              // 34: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 35: swarmweave.v1.Receipt
+	(*Course)(nil),              // 36: swarmweave.v1.Course
+	(*Source_Holder)(nil),       // 37: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 38: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 39: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 40: swarmweave.v1.Position
+	(*Sketch)(nil),              // 41: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 42: swarmweave.v1.Shift
+	(*Standing)(nil),            // 43: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 44: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 45: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 46: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 47: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 48: swarmweave.v1.DealRequest
+	(*RecipeReply)(nil),         // 49: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 50: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 51: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 52: swarmweave.v1.Dealt
+	(*Volunteer)(nil),           // 53: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	25, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
-	26, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	27, // 2: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
+	29, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
+	30, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	31, // 2: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
 	6,  // 3: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	28, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	28, // 5: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	29, // 6: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	30, // 7: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	19, // 8: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	20, // 9: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	8,  // 10: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 11: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
-	9,  // 12: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	31, // 13: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	7,  // 14: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	32, // 15: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	9,  // 16: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	10, // 17: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	33, // 18: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	34, // 19: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	35, // 20: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	36, // 21: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 22: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 23: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	21, // 24: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	14, // 25: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	22, // 26: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	23, // 27: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	37, // 28: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	12, // 29: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	16, // 30: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	17, // 31: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	13, // 32: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	18, // 33: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	38, // 34: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	15, // 35: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	39, // 36: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	40, // 37: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	25, // 38: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	24, // 39: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	0,  // 40: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 41: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	41, // 42: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	42, // 43: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	43, // 44: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	44, // 45: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	18, // 46: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 47: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 48: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 49: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 50: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	45, // 51: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	46, // 52: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	47, // 53: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	48, // 54: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	11, // 55: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	31, // 56: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	49, // 57: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	49, // [49:58] is the sub-list for method output_type
-	40, // [40:49] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	32, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	32, // 5: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	33, // 6: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	34, // 7: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	19, // 8: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
+	22, // 9: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	23, // 10: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	8,  // 11: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	24, // 12: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
+	7,  // 13: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
+	9,  // 14: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
+	35, // 15: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	7,  // 16: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	36, // 17: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	9,  // 18: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	10, // 19: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	37, // 20: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	38, // 21: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	39, // 22: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	40, // 23: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 24: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 25: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	25, // 26: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	14, // 27: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	26, // 28: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	27, // 29: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	41, // 30: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	12, // 31: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	16, // 32: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	17, // 33: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	13, // 34: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	18, // 35: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	42, // 36: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	15, // 37: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	43, // 38: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	44, // 39: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	29, // 40: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	28, // 41: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	21, // 42: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	20, // 43: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	0,  // 44: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 45: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	45, // 46: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	46, // 47: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	47, // 48: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	48, // 49: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	18, // 50: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 51: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 52: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 53: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 54: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	49, // 55: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	50, // 56: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	51, // 57: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	52, // 58: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	11, // 59: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	35, // 60: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	53, // 61: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	53, // [53:62] is the sub-list for method output_type
+	44, // [44:53] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -2729,14 +3035,14 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[12].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[16].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[22].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_control_proto_rawDesc), len(file_swarmweave_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -852,7 +852,9 @@ type Receipt struct {
 	Dropped     []*Drop  `protobuf:"bytes,10,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	// The peers of other stages that own or have owned some of those slices, with only their IDs and names.
 	Guests []*Receipt_Member `protobuf:"bytes,17,rep,name=guests,proto3" json:"guests,omitempty"`
-	Digest []byte            `protobuf:"bytes,11,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Never stored. It marks the excerpt that a peer of a large stage is sent, which lists only its group and the keepers.
+	Whole  *Receipt_Totals `protobuf:"bytes,43,opt,name=whole,proto3" json:"whole,omitempty"`
+	Digest []byte          `protobuf:"bytes,11,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Names the membership under which the result was made.
 	Tag uint64 `protobuf:"fixed64,12,opt,name=tag,proto3" json:"tag,omitempty"`
 	// That of the plan's controls.
@@ -992,6 +994,13 @@ func (x *Receipt) GetDropped() []*Drop {
 func (x *Receipt) GetGuests() []*Receipt_Member {
 	if x != nil {
 		return x.Guests
+	}
+	return nil
+}
+
+func (x *Receipt) GetWhole() *Receipt_Totals {
+	if x != nil {
+		return x.Whole
 	}
 	return nil
 }
@@ -1346,6 +1355,67 @@ func (x *Receipt_Member) GetLoss() float32 {
 	return 0
 }
 
+type Receipt_Totals struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Members uint32                 `protobuf:"varint,1,opt,name=members,proto3" json:"members,omitempty"`
+	Weight  float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	// The weighted mean of the losses that members gave.
+	Loss          *float64 `protobuf:"fixed64,3,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt_Totals) Reset() {
+	*x = Receipt_Totals{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt_Totals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt_Totals) ProtoMessage() {}
+
+func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt_Totals.ProtoReflect.Descriptor instead.
+func (*Receipt_Totals) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9, 1}
+}
+
+func (x *Receipt_Totals) GetMembers() uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+func (x *Receipt_Totals) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Receipt_Totals) GetLoss() float64 {
+	if x != nil && x.Loss != nil {
+		return *x.Loss
+	}
+	return 0
+}
+
 type Account_Line struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1361,7 +1431,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1443,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1575,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xb6\t\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xc9\n" +
+	"\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1520,7 +1591,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\ffirst_slices\x18\t \x03(\v2\x14.swarmweave.v1.SliceR\vfirstSlices\x12-\n" +
 	"\adropped\x18\n" +
 	" \x03(\v2\x13.swarmweave.v1.DropR\adropped\x125\n" +
-	"\x06guests\x18\x11 \x03(\v2\x1d.swarmweave.v1.Receipt.MemberR\x06guests\x12\x16\n" +
+	"\x06guests\x18\x11 \x03(\v2\x1d.swarmweave.v1.Receipt.MemberR\x06guests\x123\n" +
+	"\x05whole\x18+ \x01(\v2\x1d.swarmweave.v1.Receipt.TotalsR\x05whole\x12\x16\n" +
 	"\x06digest\x18\v \x01(\fR\x06digest\x12\x10\n" +
 	"\x03tag\x18\f \x01(\x06R\x03tag\x120\n" +
 	"\x14learning_rate_factor\x18d \x01(\x01R\x12learningRateFactor\x12\x18\n" +
@@ -1548,6 +1620,11 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\aon_disk\x18\a \x01(\bR\x06onDisk\x12,\n" +
 	"\x06coding\x18\b \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x17\n" +
 	"\x04loss\x18d \x01(\x02H\x00R\x04loss\x88\x01\x01B\a\n" +
+	"\x05_loss\x1a\\\n" +
+	"\x06Totals\x12\x18\n" +
+	"\amembers\x18\x01 \x01(\rR\amembers\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x17\n" +
+	"\x04loss\x18\x03 \x01(\x01H\x00R\x04loss\x88\x01\x01B\a\n" +
 	"\x05_loss\"\xd3\x01\n" +
 	"\aAccount\x12\x1b\n" +
 	"\tlast_step\x18\x01 \x01(\x04R\blastStep\x121\n" +
@@ -1574,7 +1651,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Controls_State)(0),    // 0: swarmweave.v1.Controls.State
 	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
@@ -1592,15 +1669,16 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Plan_Group)(nil),     // 13: swarmweave.v1.Plan.Group
 	(*Plan_Stage)(nil),     // 14: swarmweave.v1.Plan.Stage
 	(*Receipt_Member)(nil), // 15: swarmweave.v1.Receipt.Member
-	(*Account_Line)(nil),   // 16: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 17: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 18: swarmweave.v1.Pipeline
-	(*Rollback)(nil),       // 19: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 20: swarmweave.v1.Sketch
+	(*Receipt_Totals)(nil), // 16: swarmweave.v1.Receipt.Totals
+	(*Account_Line)(nil),   // 17: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 18: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 19: swarmweave.v1.Pipeline
+	(*Rollback)(nil),       // 20: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 21: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	17, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	18, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	18, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	19, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
 	14, // 4: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
@@ -1611,19 +1689,20 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	8,  // 9: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	9,  // 10: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
 	15, // 11: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	19, // 12: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	20, // 13: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	20, // 14: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 15: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	10, // 16: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	16, // 17: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	13, // 18: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 19: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 12: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	20, // 13: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	21, // 14: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	21, // 15: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 16: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	10, // 17: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	17, // 18: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	13, // 19: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 20: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -1636,13 +1715,14 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,9 +1,29 @@
 package pb
 
+import "math"
+
 // Rollback returns the rollback that this very step made, or nil.
 func (r *Receipt) Rollback() *Rollback {
 	if all := r.GetRollbacks(); len(all) > 0 && all[len(all)-1].AtStep == r.Step {
 		return all[len(all)-1]
 	}
 	return nil
+}
+
+// Totals are those of the whole stage, also in an excerpt. The loss leaves out what JSON could not carry.
+func (r *Receipt) Totals() *Receipt_Totals {
+	if r.Whole != nil {
+		return r.Whole
+	}
+	totals := &Receipt_Totals{Members: uint32(len(r.Members))}
+	var mean, weight float64
+	for _, m := range r.Members {
+		totals.Weight += m.Weight
+		if loss := float64(m.GetLoss()); m.Loss != nil && m.Weight > 0 && math.Abs(loss) <= math.MaxFloat32 {
+			weight += m.Weight
+			mean += (loss - mean) * (m.Weight / weight) // a sum of products could overflow
+			totals.Loss = &mean
+		}
+	}
+	return totals
 }

@@ -102,7 +102,7 @@ func (p *Peer) noteSchedule() {
 		clear(p.addresses)
 		clear(p.flushedIn)
 	}
-	for _, seat := range s.Seats {
+	for _, seat := range s.Listed() {
 		p.addresses[seat.Id] = seat.Address
 	}
 	for step, input := range p.inputs {

@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, fields
 from typing import Any, Self
 
+from .errors import Error
+
 Json = dict[str, Any]
 
 
@@ -74,6 +76,7 @@ class Receipt(Message):
     """The one outcome of a stage's step, as the coordinators stored it. `aborted` is empty if it committed.
 
     An aborted step changes no state, unless it has `rolled_back_to` an earlier step's, as the later ones were lost.
+    In a stage of over 256 peers it is an `excerpt`: `listed` and `dropped` then differ from peer to peer.
     """
 
     stage: int
@@ -83,7 +86,9 @@ class Receipt(Message):
     epoch: int
     digest: str
     elapsed_s: float
-    members: list[Member]
+    count: int  # of all its members
+    weight: float  # their total
+    listed: list[Member]
     dropped: list[Drop]
     history: str
     learning_rate_factor: float
@@ -92,10 +97,17 @@ class Receipt(Message):
     result_bits: int = 32
     aborted: str = ""
     rolled_back_to: int | None = None
+    excerpt: bool = False
+
+    @property
+    def members(self) -> list[Member]:
+        if self.excerpt:
+            raise Error("a stage this large does not list all its members: use the receipt's `count` and `weight`")
+        return self.listed
 
     @classmethod
     def parse(cls, json: Json) -> Self:
         members = [Member.parse(member) for member in json.get("members") or []]
         dropped = [Drop.parse(drop) for drop in json.get("dropped") or []]
         back = next((b["to_step"] for b in json.get("rollbacks", []) if b["at_step"] == json["step"]), None)
-        return super().parse(json | {"members": members, "dropped": dropped, "rolled_back_to": back})
+        return super().parse(json | {"listed": members, "dropped": dropped, "rolled_back_to": back})

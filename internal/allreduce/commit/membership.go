@@ -30,13 +30,13 @@ type Drop struct {
 // rest are safe. It stays open while the conductor is unsure of a drop that it has made.
 func (r *Round) Review(now time.Time, unsure bool) (drops []Drop) {
 	r.reviewed, r.ledAt = true, now
-	uploads := r.uploads()
+	uploads, settled := r.uploads(), r.IsSettled()
 	for i := range r.seats {
 		p := &r.peers[i]
 		if p.state != Expected && p.state != Dropped {
 			p.state = cmp.Or(r.upload(uploads, i), p.state)
 		}
-		if cause, out := r.mustGo(now, i, uploads.lacking.Has(i)); out {
+		if cause, out := r.mustGo(now, i, uploads.lacking.Has(i) && !settled); out {
 			drops = append(drops, Drop{i, cause})
 		}
 	}
@@ -58,7 +58,7 @@ func (r *Round) drop(i int) {
 	r.retry()
 }
 
-// mustGo takes whether the reports say that a member's parts are lacking. That it was once uploading is not enough.
+// mustGo takes whether the reports say that a member's parts are lacking, and still needed. That it was once uploading is not enough.
 func (r *Round) mustGo(now time.Time, i int, lacking bool) (Cause, bool) {
 	p, late := &r.peers[i], r.isLate(now, i)
 	switch {
@@ -66,7 +66,7 @@ func (r *Round) mustGo(now time.Time, i int, lacking bool) (Cause, bool) {
 		return Lost, true
 	case p.state == Expected:
 		return NoHandIn, late
-	case p.state != Uploading || !lacking || r.IsSettled():
+	case p.state != Uploading || !lacking:
 		return 0, false
 	case p.presence == Gone:
 		// Whoever holds the result can give an owner that, in place of the parts.

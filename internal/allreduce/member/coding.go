@@ -61,8 +61,15 @@ func (s *step) recode(old *allreduce.Schedule) {
 			}
 		}
 		s.forgetParts(seat, changed)
-		if s.IsMember(seat) {
+		if s.IsMember(seat) && old.Lists(seat) {
 			recoded.AddAll(changed)
+		}
+	}
+	if old.CodingsTag() != s.CodingsTag() && old.SameAttempt(s.Schedule) { // perhaps of a member that an excerpt leaves out
+		for chunk := range s.Layout.Chunks() {
+			if old.CodingsOf(chunk) != s.CodingsOf(chunk) {
+				recoded.Add(chunk)
+			}
 		}
 	}
 	if len(recoded) > 0 {
@@ -70,7 +77,7 @@ func (s *step) recode(old *allreduce.Schedule) {
 		s.recoded = recoded
 	}
 	if r := s.result; r != nil {
-		r.tag = allreduce.CodedTag(r.membership, s.CodingsTag)
+		r.tag = allreduce.CodedTag(r.membership, s.CodingsTag())
 	}
 }
 

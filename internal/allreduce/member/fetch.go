@@ -102,7 +102,7 @@ func (f *fetch) add(ids []uint64) {
 func (m *Member) Holders(receipt *pb.Receipt) []uint64 {
 	var heard, silent []uint64
 	if s := m.Schedule(); s != nil && s.Stage == receipt.Stage {
-		for _, seat := range s.Seats {
+		for _, seat := range s.Listed() {
 			if seat.Drop.GetReason() == pb.Drop_REASON_SILENT {
 				silent = append(silent, seat.Id)
 			} else if seat.Id != m.id {
@@ -153,7 +153,7 @@ func (m *Member) othersIn(receipt *pb.Receipt) (ids []uint64) {
 func (m *Member) PossibleHolders(receipt *pb.Receipt) []uint64 {
 	ids := union(m.Holders(receipt), m.othersIn(receipt))
 	if s := m.Schedule(); s != nil {
-		for _, seat := range s.Seats {
+		for _, seat := range s.Listed() {
 			if seat.Id != m.id && !seat.Guest && !slices.Contains(ids, seat.Id) {
 				ids = append(ids, seat.Id)
 			}

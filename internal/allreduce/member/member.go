@@ -89,7 +89,7 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 		m.cache.prune()
 	}
 	m.step.follow(schedule)
-	for _, seat := range schedule.Seats {
+	for _, seat := range schedule.Listed() {
 		// Whatever was sent to an earlier life of this peer is lost too. A guest is new to most steps, and waits to be told.
 		if m.lostFrom[seat.Id] || (old == nil && seat.HandIn != 0 && !schedule.Seats[me].Guest) {
 			m.Lost(seat.Id)
@@ -102,9 +102,13 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 
 // keepsSeats reports whether the next schedule has all the seats of the last, in their places.
 func keepsSeats(last, next *allreduce.Schedule) bool {
+	for i, was := range last.Seats[:min(len(last.Seats), len(next.Seats))] {
+		if is := next.Seats[i]; last.Lists(i) && next.Lists(i) && (is.Id != was.Id || is.Group != was.Group) {
+			return false
+		}
+	}
 	return last.Layout.Plain() == next.Layout.Plain() && (last.ResultBits == 0) == (next.ResultBits == 0) &&
-		last.Stage == next.Stage && len(last.Seats) <= len(next.Seats) &&
-		slices.EqualFunc(last.Seats, next.Seats[:len(last.Seats)], func(x, y *pb.Seat) bool { return x.Id == y.Id && x.Group == y.Group })
+		last.Stage == next.Stage && len(last.Seats) <= len(next.Seats)
 }
 
 func (m *Member) leaveStep() {
@@ -130,6 +134,8 @@ func (m *Member) Lost(from uint64) {
 		m.lostFrom[from] = true
 	} else if seat, ok := s.Seat(from); ok {
 		s.tell(seat, wire.Lost)
+	} else if s.Excerpt != nil {
+		m.lostFrom[from] = true // the next may list it
 	}
 }
 

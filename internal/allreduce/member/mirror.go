@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
-	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -182,7 +181,7 @@ func (s *step) discardCopies(owner *stream) {
 // distrustRefused forgets the copies from owners that were put out as broken or hostile.
 func (s *step) distrustRefused() {
 	for seat, stream := range s.streams {
-		if why := s.Seats[seat].Drop.GetReason(); stream != nil && (why == pb.Drop_REASON_REVOKED || why == pb.Drop_REASON_BAD_INPUT) {
+		if stream != nil && allreduce.IsDistrusted(s.Seats[seat]) {
 			s.discardCopies(stream)
 		}
 	}

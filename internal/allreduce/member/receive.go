@@ -73,6 +73,9 @@ func (s *step) isBefore(f wire.Frame) bool {
 
 func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
 	seat, seated := s.Seat(from)
+	if !seated && s.Excerpt != nil {
+		s.member.keepEarly(from, f) // the next may list it
+	}
 	if !seated || seat == s.me {
 		return
 	}

@@ -112,7 +112,7 @@ func (s *step) combine(chunk int) bool {
 	tag := allreduce.NewTag(s.Plan, s.Step, s.Attempt)
 	var weighty []int
 	for group, held := range s.means {
-		if len(s.Members[group]) == 0 {
+		if !s.HasMembers(group) {
 			continue
 		}
 		if !held.chunks.Has(chunk) {
@@ -146,7 +146,7 @@ func (s *step) combine(chunk int) bool {
 // finish adds a chunk to the result, wherever it was made, and passes it on if this peer owns it.
 func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 	if s.result == nil {
-		result, err := newResult(s.member.storage, s.Layout, s.Step, allreduce.CodedTag(tag, s.CodingsTag))
+		result, err := newResult(s.member.storage, s.Layout, s.Step, allreduce.CodedTag(tag, s.CodingsTag()))
 		if s.failed(err) {
 			return false
 		}

@@ -19,7 +19,7 @@ const (
 
 // tell posts a Have or a Lost.
 func (s *step) tell(seat int, kind wire.Kind) {
-	if seat == s.me {
+	if seat == s.me || !s.Lists(seat) {
 		return
 	}
 	if kind == wire.Lost {
@@ -27,7 +27,7 @@ func (s *step) tell(seat int, kind wire.Kind) {
 	}
 	held := s.parts[seat]
 	s.member.post(s.Seats[seat].Id, wire.Frame{
-		Kind: kind, Plan: s.Plan, Stage: s.Stage, Step: s.Step, Attempt: s.Attempt, Name: held.HandIn, Coding: s.CodingsTag,
+		Kind: kind, Plan: s.Plan, Stage: s.Stage, Step: s.Step, Attempt: s.Attempt, Name: held.HandIn, Coding: s.CodingsTag(),
 		Payload: s.finished().Append(held.chunks.Append(nil)),
 	})
 }
@@ -39,7 +39,7 @@ func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
 	if !ok {
 		return
 	}
-	if f.Coding != s.CodingsTag { // if its codings are the newer, those chunks are struck off when they arrive here
+	if f.Coding != s.CodingsTag() { // if its codings are the newer, those chunks are struck off when they arrive here
 		parts.RemoveAll(s.recoded)
 		results.RemoveAll(s.recoded)
 	}

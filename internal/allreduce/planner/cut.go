@@ -14,6 +14,7 @@ import (
 //
 // There are two candidates. Linked groups, each with its own owners, need the least of the links, and know best what
 // to do about shared ones. One butterfly over the strongest owners has no hop between groups, and the fastest repair.
+// A large stage takes linked groups with as few owners as will do.
 func (s Situation) Cut() Plan {
 	s.Layout, s.Flows = nil, nil
 	if s.Equal {
@@ -21,7 +22,28 @@ func (s Situation) Cut() Plan {
 			return s.best(equal)
 		}
 	}
+	for most := fewestOwners; s.Large && most < s.MostOwners; most *= 2 {
+		if plan := s.best(s.withOwners(most).linked(slicing.Solve)); !plan.WantsOwners() {
+			return plan
+		}
+	}
 	return s.best(s.linked(slicing.Solve), s.deal(s.covered(nil), s.takers()))
+}
+
+// A large stage begins with this many owners in each group. Each more adds a flow from and to every member.
+const fewestOwners = 4
+
+// withOwners returns the situation in which only the strongest few of each group take chunks.
+func (s Situation) withOwners(most int) *Situation {
+	s.Owning = slices.Clone(s.Owning)
+	for _, members := range s.Groups() {
+		members = slices.DeleteFunc(members, func(i int) bool { return s.Owning[i] != Takes })
+		slices.SortStableFunc(members, func(a, b int) int { return cmp.Compare(s.strength(b), s.strength(a)) })
+		for _, i := range members[min(most, len(members)):] {
+			s.Owning[i] = Keeps
+		}
+	}
+	return &s
 }
 
 // takers lists the peers that could be dealt chunks, the strongest first, and no more than one member may send to.

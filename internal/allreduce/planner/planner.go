@@ -46,6 +46,8 @@ type Situation struct {
 	LastCall float64
 	// Equal asks for the unweighted butterfly, for comparison.
 	Equal bool
+	// Large says that the stage has so many members that each flow is a burden on the coordinator.
+	Large bool
 }
 
 // A Plan is a candidate with its price.

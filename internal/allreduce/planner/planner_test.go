@@ -77,6 +77,20 @@ func TestSlackGoesToTheStrongOwners(t *testing.T) {
 	}
 }
 
+func TestALargeStageHasAsFewOwnersAsWillDo(t *testing.T) {
+	for want, rates := range map[int][]float64{
+		4:  slices.Concat(repeat(fast, 20), repeat(slow, 20)),
+		16: slices.Concat(repeat(4*slow, 20), repeat(slow, 20)),
+		40: repeat(slow, 40),
+	} {
+		s := situationOf(calm, rates...)
+		s.Large = true
+		if got := owners(s.Cut().Layout); len(got) != want {
+			t.Errorf("there are %d owners, not %d", len(got), want)
+		}
+	}
+}
+
 func TestAPeerThatFetchesAMissedResultOwnsNothingUnlessItIsNeeded(t *testing.T) {
 	for name, c := range map[string]struct {
 		fasterBy float64

@@ -145,7 +145,7 @@ func (h *Holder) Clear(at *pb.Position, start uint64, waited time.Duration) Clea
 
 // isSafe reports whether enough of the stage's members hold its first weights.
 func (h *Holder) isSafe(first *pb.Snapshot) bool {
-	members := len(slices.Concat(h.member.Schedule().Members...))
+	members := h.member.Schedule().CountMembers()
 	return slices.ContainsFunc(h.advice.GetSources(), func(source *pb.Source) bool {
 		return checkpoint.Same(source.Snapshot, first) && len(source.Holders) >= min(checkpoint.SafeCopies, members)
 	})

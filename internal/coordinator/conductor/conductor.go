@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -34,6 +35,8 @@ type Config struct {
 	// Abreast calls do with every number below count, side by side, and waits for them. If it is nil, the stages
 	// take turns, and the same events always have the same outcome.
 	Abreast func(count int, do func(int))
+	// LargeStage is allreduce.LargeStage, unless a simulation sets a lower one.
+	LargeStage int
 }
 
 // A Dispatch is an order for one peer.
@@ -44,7 +47,9 @@ type Dispatch struct {
 
 // Output is what the conductor wants done.
 type Output struct {
-	Orders []Dispatch
+	// Schedules have just been announced. They are to be sealed before any order goes out.
+	Schedules []*pb.Schedule
+	Orders    []Dispatch
 	// Receipts are to be stored. Call Stored for each, or discard the conductor.
 	Receipts []*pb.Receipt
 	// Record, if any, is to be stored too. Call Recorded for it.
@@ -59,6 +64,7 @@ type Conductor struct {
 	log      *slog.Logger
 	// chunkValues is in float32 values, unlike the layout's.
 	chunkValues int
+	largeStage  int
 
 	estimator   *estimator.Estimator
 	estimatedAt time.Time
@@ -93,8 +99,8 @@ type Conductor struct {
 func New(now time.Time, config Config) *Conductor {
 	c := &Conductor{
 		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: config.Plans, chunkValues: config.ChunkValues,
-		layout:     allreduce.LayoutOf(config.Settings, config.ChunkValues),
-		estimator:  estimator.New(now),
+		layout:    allreduce.LayoutOf(config.Settings, config.ChunkValues),
+		estimator: estimator.New(now), largeStage: cmp.Or(config.LargeStage, allreduce.LargeStage),
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
 	}
 	c.stageByID = placementOf(c.newestPlan()).StageOf()
@@ -258,7 +264,7 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 		seat.learnFrom(receipt)
 		s.noteGain(seat)
 		if seat.isHome() {
-			s.order(seat.volunteer, now, &pb.Order{Receipt: receipt})
+			s.order(seat.volunteer, now, &pb.Order{Receipt: s.receiptFor(seat, receipt)})
 		}
 	}
 	const startsKept = 4

@@ -33,6 +33,7 @@ type flow struct {
 	stalled              bool      // at some time in this step, nothing arrived for a while though both ends were awake
 	standsInFor          []uint32  // the seats whose results it carries too
 	filler               bool
+	named                bool // its rate is its own, and not just its sender's level's
 	rate                 float64
 }
 

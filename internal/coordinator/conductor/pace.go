@@ -43,7 +43,7 @@ func (s *stage) setPace(now time.Time) {
 	demand := s.demand(now, links, s.flows)
 	s.timeFlows(now, links)
 	pacing, flows := s.setRates(now, links, demand)
-	s.writePaces(now, flows, pacing.ceilings(flows))
+	s.writePaces(now, flows, pacing)
 	for _, seat := range s.peers {
 		if (seat.isHome() || seat.guest) && seat.hello != nil && (seat.pace.Busy || seat.sent != s.schedule.Serial) {
 			s.order(seat.volunteer, now, seat.reminder(now))
@@ -72,7 +72,7 @@ func (s *stage) timeFlows(now time.Time, links links) {
 	s.uploadsTake, s.repairTakes = max(seconds(f.Uploaded), paceEvery), seconds(f.Again)
 }
 
-func (s *stage) writePaces(now time.Time, flows []*flow, ceilings []float64) {
+func (s *stage) writePaces(now time.Time, flows []*flow, p *pacing) {
 	busy := s.started() || s.rehearsing() || len(flows) > len(s.flows)
 	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
 	mirrored, all := s.mirroredSeats(now), s.mirroredAll
@@ -82,15 +82,21 @@ func (s *stage) writePaces(now time.Time, flows []*flow, ceilings []float64) {
 			Begun: s.started(), Estimate: s.remember(seat.volunteer),
 		}
 	}
-	lanes, paced := s.lanes(flows), make([]pb.Pace_Flow, len(flows))
+	for i := range p.levels {
+		p.levels[i].Boost, s.peers[i].pace.Level = mostBoost, &p.levels[i]
+	}
+	lanes, ceilings := s.lanes(flows), p.ceilings(flows)
 	for i, f := range flows {
-		paced[i] = pb.Pace_Flow{
-			Seat: uint32(f.to), Rate: float32(f.rate), Ceiling: float32(ceilings[i]), Flush: s.peers[f.to].flush,
-			Filler: f.filler, Lanes: lanes[f.sorted()],
-			StandInFor: f.standsInFor, StandsIn: f.back != nil && f.back.standsInFor != nil,
+		pace, flush, lanes := s.peers[f.from].pace, s.peers[f.to].flush, lanes[f.sorted()]
+		standsIn := f.back != nil && f.back.standsInFor != nil
+		if pace.Level != nil && f.back != nil && !f.named && !flush && !standsIn && lanes == 0 {
+			pace.Level.Boost = min(pace.Level.Boost, float32(ceilings[i]/f.rate))
+			continue
 		}
-		pace := s.peers[f.from].pace
-		pace.Flows = append(pace.Flows, &paced[i])
+		pace.Flows = append(pace.Flows, &pb.Pace_Flow{
+			Seat: uint32(f.to), Rate: float32(f.rate), Ceiling: float32(ceilings[i]), Flush: flush,
+			Filler: f.filler, Lanes: lanes, StandInFor: f.standsInFor, StandsIn: standsIn,
+		})
 	}
 }
 

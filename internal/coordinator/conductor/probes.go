@@ -176,7 +176,7 @@ func (s *stage) fillers(now time.Time, links links) (added []*flow, wants []want
 			if neighbourly { // the round's own flows may all cross a shared link, which would pass for each peer's own
 				other = s.peers[(seat.index+j)%len(s.peers)]
 			}
-			if other == seat || !other.works() || other.address()+seat.address() == "" || (neighbourly && s.port(other) != s.port(seat)) {
+			if other == seat || !other.works() || !s.areAcquainted(seat, other) || other.address()+seat.address() == "" || (neighbourly && s.port(other) != s.port(seat)) {
 				continue
 			}
 			if neighbourly {

@@ -7,6 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // The links go to one class of traffic after another:
@@ -38,7 +39,8 @@ type want struct {
 // A pacing is the division of a stage's links at one moment.
 type pacing struct {
 	bandwidth.Division
-	links links
+	links  links
+	levels []pb.Pace_Level // by sender, in a large stage
 }
 
 // give adds a class's rates to its flows'.
@@ -48,14 +50,14 @@ func (p *pacing) give(wants []want, part func(link int) float64, least float64) 
 		flows[i] = bandwidth.Flow{Links: p.links.Crossed(&room[i], w.from, w.to), Bytes: w.bytes, Most: w.most}
 	}
 	for i, rate := range p.Give(flows, part, least) {
-		wants[i].rate += rate
+		wants[i].rate, wants[i].named = wants[i].rate+rate, true
 	}
 }
 
 // setRates gives each flow its rate, and returns them all, with those that only carry filler.
 func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*pacing, []*flow) {
 	for _, f := range s.flows {
-		f.rate, f.filler, f.standsInFor = 0, s.rehearsing(), nil
+		f.rate, f.named, f.filler, f.standsInFor = 0, false, s.rehearsing(), nil
 	}
 	added, fillers := s.fillers(now, links)
 	p := &pacing{links: links, Division: bandwidth.Division{Capacities: s.allowances(now, links), Used: make([]float64, len(links.all))}}
@@ -68,18 +70,39 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 			return 1
 		case l.Limited:
 			return eagerPart
+		case l.Likely < l.Pace:
+			return l.Likely / l.Pace
 		default:
-			return min(1, l.Likely/l.Pace)
+			return 1
 		}
 	}
-	// One link that has come to seem very slow must not hold the others back.
-	rest, round := s.restTakes.Seconds(), min(s.seconds, s.deadline.Seconds()/2)
-	var needs, urgent, results []want
+	extras := slices.Concat(s.standIns(now), s.copies())
+	if s.isLarge() && !s.rehearsing() {
+		p.give(s.level(now, p, demand), whole, 0)
+		p.give(extras, eager, sliver)
+		p.hasten(s.flows, eager)
+	} else {
+		if s.rehearsing() {
+			p.give(fillers, func(int) float64 { return 0.2 }, 0) // the rest is filler too, and would leave nothing
+		}
+		needs, urgent, results := s.classes(now, links, demand, hurried)
+		p.give(needs, whole, 0)
+		p.give(urgent, eager, 0)
+		p.give(extras, eager, sliver)
+		p.give(results, eager, 0)
+	}
+	p.give(fillers, eager, sliver)
+	return p, slices.Concat(s.flows, added)
+}
+
+// classes says what each flow needs, and what more it could use.
+func (s *stage) classes(now time.Time, links links, demand []bandwidth.Flow, hurried bool) (needs, urgent, results []want) {
+	rest, round := s.restWithin(), s.roundWithin()
 	for i, f := range s.flows {
 		// Even a flow that seems done keeps a trickle: its last frames may have to be sent again.
 		size := s.flowBytes(f) + s.resultsBytes(1)
 		left, early := max(demand[i].Bytes, size/100), min(demand[i].Bytes, s.urgentBytes(f))
-		needs = append(needs, want{f, left, max(left/min(rest, round), early/min(s.uploadsTake.Seconds(), s.timeLeft(now, f.from)))})
+		needs = append(needs, want{f, left, max(left/rest, early/s.urgentWithin(now, f.from))})
 		most := size / max(round/eagerness, min(round*eagerPart, commit.SilentAfter.Seconds()))
 		if most -= size / round; hurried || s.isUnproven(links, f.from) || s.isUnproven(links, f.to) {
 			most = boundless
@@ -90,16 +113,13 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 			results = append(results, want{f, left, min(most, size/paceEvery.Seconds())})
 		}
 	}
-	if s.rehearsing() {
-		p.give(fillers, func(int) float64 { return 0.2 }, 0) // the rest is filler too, and would leave nothing
-	}
-	p.give(needs, whole, 0)
-	p.give(urgent, eager, 0)
-	p.give(slices.Concat(s.standIns(now), s.copies()), eager, sliver)
-	p.give(results, eager, 0)
-	p.give(fillers, eager, sliver)
-	return p, slices.Concat(s.flows, added)
+	return needs, urgent, results
 }
+
+// roundWithin is the seconds for which a whole round is paced. One link that has come to seem very slow must not hold the others back.
+func (s *stage) roundWithin() float64 { return min(s.seconds, s.deadline.Seconds()/2) }
+
+func (s *stage) restWithin() float64 { return min(s.restTakes.Seconds(), s.roundWithin()) }
 
 // allowances says how much may be put on each link. No member's estimate can make it late: its links are offered
 // what the deadline needs, unless they have just been found not to carry that.
@@ -127,12 +147,13 @@ func (s *stage) isTried(now time.Time, link int) bool {
 	return link < 2*len(s.peers) && (!s.peers[link/2].measured || s.peers[link/2].probes[link%2].isOn(now))
 }
 
-// timeLeft is the time, in seconds, within which a member's parts should have left: half of what it has.
-func (s *stage) timeLeft(now time.Time, seat int) float64 {
-	if !s.started() {
-		return s.deadline.Seconds() / 2
+// urgentWithin is the seconds within which a member's parts should have left: with the others', and in half the time that it has.
+func (s *stage) urgentWithin(now time.Time, seat int) float64 {
+	half := s.deadline / 2
+	if s.started() {
+		half = max(paceEvery, s.round.Due(seat).Sub(now)/2)
 	}
-	return max(paceEvery, s.round.Due(seat).Sub(now)/2).Seconds()
+	return min(s.uploadsTake, half).Seconds()
 }
 
 // urgentBytes are those that others wait for: parts and means.

@@ -118,9 +118,9 @@ func (s *seat) order(now time.Time) *pb.Order {
 	behind := s.report().GetEpoch() != schedule.GetEpoch() || s.report().GetSerial() != schedule.GetSerial()
 	newLife := s.toldLife != s.last.GetLife()
 	if behind && (newLife || s.sent != schedule.GetSerial() || now.Sub(s.sentAt) > 2*heartbeatEvery) {
-		order.Schedule = schedule
+		order.Schedule = s.stage.scheduleFor(s)
 		if s.awaits(s.stage.last) && now.After(s.stage.openedAt) {
-			order.Receipt = s.stage.last
+			order.Receipt = s.stage.receiptFor(s, s.stage.last)
 		}
 		s.sent, s.sentAt = schedule.GetSerial(), now
 	}

@@ -20,7 +20,7 @@ func (s *stage) situation(now time.Time) planner.Situation {
 			Network: links.Network, Chunks: s.layout.Chunks(), ChunkBytes: s.resultsBytes(1), Notice: commit.SilentAfter.Seconds(),
 			Layout: allreduce.Overlay(s.slices, s.mirrors), Retrying: s.round.IsRetrying(),
 		},
-		MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices,
+		MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices, Large: s.isLarge(),
 		Begun: s.hasBytesMoving(), LastCall: boundless,
 	}
 	for _, link := range links.all {

@@ -58,6 +58,7 @@ type attempt struct {
 	firstSlices []*pb.Slice
 	flows       []*flow      // by sender
 	schedule    *pb.Schedule // as last announced
+	excerpts    excerpts
 	announcedAt time.Time
 
 	firstHeldAt time.Time // since when some member has held the whole result
@@ -266,12 +267,13 @@ func (s *stage) announce(now time.Time) {
 	}
 	s.share(func(all *shared) {
 		all.serial++
-		s.schedule.Serial = all.serial
+		s.schedule.Serial, all.out.Schedules = all.serial, append(all.out.Schedules, s.schedule)
 	})
 	for _, seat := range s.peers {
 		seat.progress = nil
 		s.schedule.Seats = append(s.schedule.Seats, seat.message())
 	}
+	s.excerptSchedule()
 }
 
 // beginRetry forgets the last attempt's results.

@@ -41,7 +41,7 @@ func (s *stage) standIns(now time.Time) (wants []want) {
 			holder := s.peers[f.to]
 			worth := s.up(holder).Likely / float64(1+served[f.to])
 			switch {
-			case !canServe(holder) || (holder == d.standIn && stalled):
+			case !canServe(holder) || !s.knowsOwnersOf(holder, f) || (holder == d.standIn && stalled):
 				continue
 			case holder == d.standIn:
 				worth *= 2 // a change costs the chunks that both send
@@ -93,4 +93,9 @@ func (s *stage) idleDownlink(now time.Time, seat *seat) float64 {
 		return 0
 	}
 	return idle
+}
+
+// knowsOwnersOf reports whether a holder's schedule has all the owners of the member whose flow to it this is.
+func (s *stage) knowsOwnersOf(holder *seat, f *flow) bool {
+	return !s.isLarge() || holder.group == s.peers[f.from].group || f.back.results > f.back.means
 }

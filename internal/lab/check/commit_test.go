@@ -8,6 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/check"
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
+	"github.com/commonweal/swarmweave/trainer"
 )
 
 func TestDecidedLeavesOutOnlyTheTimeWithoutALeader(t *testing.T) {
@@ -94,5 +95,27 @@ func TestThePaceWithoutABarrier(t *testing.T) {
 	if math.Abs(float64(pace.StepsPerMinute)-2/minutes) > 1e-6 || math.Abs(float64(pace.ContributionsPerMinute)-19/minutes) > 1e-6 ||
 		!slices.Equal(home0.LeftOut, []uint64{2}) || len(home1.LeftOut) > 0 || home1.WaitsS[2] != 7 {
 		t.Errorf("got %+v", pace)
+	}
+}
+
+func TestAnExcerptMustAgreeWithTheLedger(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*trainer.Receipt)
+		broken bool
+	}{
+		"it has only the peer":  {func(*trainer.Receipt) {}, false},
+		"it has another weight": {func(r *trainer.Receipt) { r.Members[0].Weight++ }, true},
+		"it has another total":  {func(r *trainer.Receipt) { r.Weight++ }, true},
+		"it lacks the peer":     {func(r *trainer.Receipt) { r.Members = nil }, true},
+	} {
+		r := newRecord(t, nil)
+		reply := r.event(history.Reply, "nat-0", 2)
+		excerpt := *reply.Receipt
+		excerpt.Members = slices.DeleteFunc(slices.Clone(excerpt.Members), func(m trainer.Member) bool { return m.ID != reply.ID })
+		excerpt.Excerpt, excerpt.Slices, reply.Receipt = true, nil, &excerpt
+		c.change(&excerpt)
+		if violations := r.judge(t).Violations; (len(violations) > 0) != c.broken {
+			t.Errorf("%s: %v", name, violations)
+		}
 	}
 }

@@ -14,12 +14,12 @@ import (
 // recorded contributions, each counted once.
 
 func (r *round) checkOneOutcome() {
-	if r.receipt == nil {
+	if len(r.sightings) == 0 {
 		return
 	}
 	first, stored := r.sightings[0].Name, map[string]bool{}
 	for _, e := range r.sightings {
-		if !sameReceipt(e.Receipt, r.receipt) {
+		if r.receipt != nil && !sameReceipt(e.Receipt, asShown(r.receipt, e)) {
 			r.violate(TwoOutcomes, "%s has another receipt than %s", e.Name, first)
 		}
 		if e.Kind == history.LedgerReceipt {
@@ -36,8 +36,30 @@ func (r *round) checkOneOutcome() {
 	}
 }
 
+// asShown leaves out of a receipt what the excerpt in an event does, but for anything that it says of that peer.
+func asShown(whole *trainer.Receipt, e history.Event) *trainer.Receipt {
+	if !e.Receipt.Excerpt {
+		return whole
+	}
+	shown := *whole
+	shown.Members = among(whole.Members, e.Receipt.Members, func(m trainer.Member) bool { return m.ID == e.ID })
+	shown.Dropped = among(whole.Dropped, e.Receipt.Dropped, func(d trainer.Drop) bool { return d.ID == e.ID })
+	none := func(trainer.Slice) bool { return false }
+	shown.Slices, shown.FirstSlices = among(whole.Slices, e.Receipt.Slices, none), among(whole.FirstSlices, e.Receipt.FirstSlices, none)
+	return &shown
+}
+
+func among[T any](all, shown []T, isOwn func(T) bool) (kept []T) {
+	for _, entry := range all {
+		if isOwn(entry) || slices.ContainsFunc(shown, func(other T) bool { return reflect.DeepEqual(entry, other) }) {
+			kept = append(kept, entry)
+		}
+	}
+	return kept
+}
+
 func sameReceipt(a, b *trainer.Receipt) bool {
-	return a == b || a.Plan == b.Plan && a.Attempt == b.Attempt && a.Epoch == b.Epoch && a.Values == b.Values &&
+	return a == b || a.Plan == b.Plan && a.Attempt == b.Attempt && a.Epoch == b.Epoch && a.Values == b.Values && a.Count == b.Count && a.Weight == b.Weight &&
 		a.Digest == b.Digest && a.Aborted == b.Aborted && a.ElapsedS == b.ElapsedS &&
 		a.ResultBits == b.ResultBits && reflect.DeepEqual(a.Members, b.Members) && slices.Equal(a.Dropped, b.Dropped) &&
 		slices.Equal(a.Slices, b.Slices) && slices.Equal(a.FirstSlices, b.FirstSlices)

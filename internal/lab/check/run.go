@@ -242,7 +242,7 @@ func (r *run) addSighting(e history.Event) {
 	if e.Kind == history.Reply {
 		round.decidedS = min(round.decidedS, e.AtS)
 	}
-	if round.receipt != nil {
+	if round.receipt != nil || e.Receipt.Excerpt {
 		return
 	}
 	round.receipt = e.Receipt

@@ -25,7 +25,7 @@ import (
 type crowd struct {
 	Script
 	invite identity.Invite
-	scenes scenes
+	plays  sync.Map // by epoch and serial
 	fail   context.CancelCauseFunc
 
 	mu       sync.Mutex

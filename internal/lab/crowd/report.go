@@ -70,37 +70,25 @@ func (v *volunteer) addHello(r *pb.Report) {
 	}
 }
 
-// exchanges calls each with every neighbour, and the chunks that it and this volunteer reduce for each other.
-func (v *volunteer) exchanges(each func(seat uint32, theirs, mine float64)) {
-	s := v.scene
-	for _, flow := range v.pace.GetFlows() {
-		if seat := int(flow.Seat); seat < len(s.Seats) && s.IsMember(seat) {
-			theirs, mine := float64(s.owned[seat]), float64(s.owned[v.seat])
-			if s.GroupOf(seat) != s.GroupOf(v.seat) {
-				theirs, mine = 0, min(theirs, mine)/2 // co-owners share some of the smaller slice
-			}
-			each(flow.Seat, theirs, mine)
-		}
-	}
-}
-
 func (v *volunteer) progress(now time.Time) *pb.Progress {
 	s := v.scene
 	if v.holds(now) {
-		return &pb.Progress{Tag: s.tag, Digest: s.digest, OnDisk: v.pace.GetKeeper()}
+		o := s.play.outcome.Load()
+		return &pb.Progress{Tag: o.tag, Digest: o.digest, OnDisk: v.pace.GetKeeper()}
 	}
 	left := min(1, max(0, v.finishAt.Sub(now).Seconds()/v.Transfer.Seconds()))
-	still := func(chunks float64) uint32 { return uint32(math.Ceil(chunks * left)) }
-	p := &pb.Progress{ResultsMissing: max(1, still(float64(s.Layout.Chunks())))}
-	v.exchanges(func(seat uint32, theirs, mine float64) {
+	still := func(chunks int) uint32 { return uint32(math.Ceil(float64(chunks) * left)) }
+	p := &pb.Progress{ResultsMissing: max(1, still(s.Layout.Chunks()))}
+	if victim, found := v.victim(now); found {
+		p.Flows = append(p.Flows, &pb.Progress_Flow{Seat: uint32(victim), PartsMissing: 1})
+	}
+	for _, e := range s.exchanges {
 		if left > 0 {
 			p.Flows = append(p.Flows, &pb.Progress_Flow{
-				Seat: seat, PartsUnsent: still(theirs), ResultsUnsent: still(mine), PartsMissing: still(mine), ResultsMissing: still(theirs),
+				Seat: uint32(e.seat), PartsUnsent: still(e.theirs), ResultsUnsent: still(e.mine + e.shared),
+				PartsMissing: still(e.mine), MeansMissing: still(e.shared), ResultsMissing: still(e.theirs),
 			})
 		}
-	})
-	if v.isStalled(now) {
-		p.Flows = append(p.Flows, &pb.Progress_Flow{Seat: uint32(s.victim), PartsMissing: 1})
 	}
 	return p
 }
@@ -112,17 +100,17 @@ func (v *volunteer) traffic(now time.Time) *pb.Traffic {
 	if !v.hasHandedIn(now) || now.After(v.finishAt) {
 		return t
 	}
-	s := v.scene
-	v.exchanges(func(seat uint32, theirs, mine float64) {
-		if int(seat) == s.victim && now.After(s.victimAt) {
-			return
+	s, o := v.scene, v.scene.play.outcome.Load()
+	for _, e := range s.exchanges {
+		if o != nil && now.After(o.deaths[e.seat]) {
+			continue
 		}
-		bytes := uint32((theirs + mine) * float64(s.Layout.Size(0)) * interval.Seconds() / v.Transfer.Seconds())
-		n := &pb.Traffic_Neighbour{Id: s.Seats[seat].Id, ReceivedBytes: bytes, OfferedBytes: bytes, DeliveredBytes: bytes, LagMs: new(uint32(1))}
+		bytes := uint32(float64((e.theirs+e.mine+e.shared)*s.Layout.Size(0)) * interval.Seconds() / v.Transfer.Seconds())
+		n := &pb.Traffic_Neighbour{Id: s.Seats[e.seat].Id, ReceivedBytes: bytes, OfferedBytes: bytes, DeliveredBytes: bytes, LagMs: new(uint32(1))}
 		if v.readings%roundTripsEvery == 2 {
-			n.RoundTripUs = v.roundTripUs(int(seat))
+			n.RoundTripUs = v.roundTripUs(e.seat)
 		}
 		t.Neighbours, t.ReceivedBytes, t.DeliveredBytes = append(t.Neighbours, n), t.ReceivedBytes+uint64(bytes), t.DeliveredBytes+uint64(bytes)
-	})
+	}
 	return t
 }

@@ -3,7 +3,10 @@ package crowd
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/blake3"
@@ -13,54 +16,105 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// A scene is a schedule, and what would come of it.
+// A scene is a schedule as one volunteer has it.
 type scene struct {
 	*allreduce.Schedule
-	owned  []int // chunks, by seat
-	tag    uint64
-	digest []byte
-	// The member that dies first.
-	victim   int
-	victimAt time.Time
+	seat      int
+	exchanges []exchange
+	play      *play
 }
 
-func (s Script) newScene(message *pb.Schedule) (*scene, error) {
-	schedule, err := allreduce.Read(message, vector.ChunkValues)
-	if err != nil {
-		return nil, fmt.Errorf("the conductor sent a %w", err)
+// An exchange is the chunks that a neighbour reduces for this volunteer, the reverse, and those that both do for two groups.
+type exchange struct{ seat, theirs, mine, shared int }
+
+func (s *scene) findExchanges() {
+	bySeat := map[int]exchange{}
+	add := func(e exchange) {
+		if was := bySeat[e.seat]; e.seat != s.seat && s.Works(s.seat) {
+			bySeat[e.seat] = exchange{e.seat, was.theirs + e.theirs, was.mine + e.mine, was.shared + e.shared}
+		}
 	}
-	c := &scene{Schedule: schedule, owned: make([]int, len(message.Seats)), victimAt: s.end()}
-	tag := allreduce.NewTag(c.Plan, c.Step, c.Attempt)
-	for group, members := range c.Members {
+	all := slices.Concat(s.Owners...)
+	for _, slice := range all {
+		if slice.Group == s.GroupOf(s.seat) {
+			add(exchange{seat: slice.Owner, theirs: slice.Chunks()})
+		}
+		if slice.Owner != s.seat {
+			continue
+		}
+		for _, member := range s.Members[slice.Group] {
+			add(exchange{seat: member, mine: slice.Chunks()})
+		}
+		for _, other := range all {
+			if shared := min(slice.To, other.To) - max(slice.From, other.From); shared > 0 {
+				add(exchange{seat: other.Owner, shared: shared})
+			}
+		}
+	}
+	s.exchanges = slices.Collect(maps.Values(bySeat))
+}
+
+// A play is what the volunteers of one process share of a schedule. A real peer would learn the outcome from its
+// neighbours' bytes. Here it comes from the first volunteer to get the whole schedule.
+type play struct {
+	once    sync.Once
+	whole   *allreduce.Schedule
+	err     error
+	outcome atomic.Pointer[outcome]
+}
+
+// An outcome is what would come of a schedule.
+type outcome struct {
+	tag    uint64
+	digest []byte
+	deaths []time.Time // by seat
+	victim int         // the member that dies first
+}
+
+func (s Script) outcomeOf(c *allreduce.Schedule) *outcome {
+	o, tag := &outcome{deaths: slices.Repeat([]time.Time{s.end()}, len(c.Seats))}, allreduce.NewTag(c.Plan, c.Step, c.Attempt)
+	for _, members := range c.Members {
 		groupTag := allreduce.NewTag(c.Plan, c.Step, c.Attempt)
 		for _, i := range members {
 			groupTag.Member(c.Seats[i].Id, contribution(c.Seats[i].Id, c.Step))
-			if l, ok := lifeNamed(c.Seats[i].Name); ok && s.death(l).Before(c.victimAt) {
-				c.victim, c.victimAt = i, s.death(l)
+			if l, ok := lifeNamed(c.Seats[i].Name); ok {
+				o.deaths[i] = s.death(l)
+			}
+			if o.deaths[i].Before(o.deaths[o.victim]) {
+				o.victim = i
 			}
 		}
 		if len(members) > 0 {
 			tag.Group(groupTag.Sum())
 		}
-		for _, slice := range c.Owners[group] {
-			c.owned[slice.Owner] += slice.To - slice.From
-		}
 	}
-	c.tag = tag.Sum()
-	digest := blake3.Sum256(binary.LittleEndian.AppendUint64(nil, c.tag))
-	c.digest = digest[:]
-	return c, nil
+	digest := blake3.Sum256(binary.LittleEndian.AppendUint64(nil, tag.Sum()))
+	o.tag, o.digest = tag.Sum(), digest[:]
+	return o
 }
 
-// scenes lets the volunteers of a process share the work of reading a schedule.
-type scenes struct{ recent sync.Map }
-
-func (s *scenes) of(script Script, message *pb.Schedule) (*scene, error) {
-	type reading = func() (*scene, error)
-	key := [3]uint64{message.Epoch, uint64(message.Stage), message.Serial}
-	read, known := s.recent.LoadOrStore(key, sync.OnceValues(func() (*scene, error) { return script.newScene(message) }))
+// sceneOf reads a schedule for the volunteer with an ID.
+func (c *crowd) sceneOf(message *pb.Schedule, id uint64) (s *scene, err error) {
+	key := [2]uint64{message.Epoch, message.Serial}
+	shared, known := c.plays.LoadOrStore(key, &play{})
 	if !known {
-		time.AfterFunc(script.Every, func() { s.recent.Delete(key) })
+		time.AfterFunc(6*c.Every, func() { c.plays.Delete(key) })
 	}
-	return read.(reading)()
+	p := shared.(*play)
+	if s = (&scene{play: p}); message.Excerpt != nil {
+		s.Schedule, err = allreduce.Read(message, vector.ChunkValues)
+	} else {
+		p.once.Do(func() {
+			if p.whole, p.err = allreduce.Read(message, vector.ChunkValues); p.err == nil {
+				p.outcome.Store(c.outcomeOf(p.whole))
+			}
+		})
+		s.Schedule, err = p.whole, p.err
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the conductor sent a %w", err)
+	}
+	s.seat, _ = s.Seat(id)
+	s.findExchanges()
+	return s, nil
 }

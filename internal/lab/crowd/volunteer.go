@@ -26,7 +26,6 @@ type volunteer struct {
 	epoch     uint64
 	introduce bool
 	scene     *scene
-	seat      int
 	pace      *pb.Pace
 	work
 
@@ -95,7 +94,7 @@ func (v *volunteer) obey(ctx context.Context, now time.Time, order *pb.Order) {
 }
 
 func (v *volunteer) follow(ctx context.Context, now time.Time, schedule *pb.Schedule) {
-	next, err := v.scenes.of(v.Script, schedule)
+	next, err := v.sceneOf(schedule, v.id)
 	if err != nil {
 		v.fail(err)
 		return
@@ -112,7 +111,6 @@ func (v *volunteer) follow(ctx context.Context, now time.Time, schedule *pb.Sche
 		v.finishAt = later(v.finishAt, now.Add(v.Transfer/4))
 	}
 	v.scene = next
-	v.seat, _ = next.Seat(v.id)
 	v.ring()
 }
 
@@ -140,11 +138,17 @@ func (v *volunteer) learn(now time.Time, receipt *pb.Receipt, finishAt time.Time
 
 func (v *volunteer) hasHandedIn(now time.Time) bool { return v.scene != nil && !now.Before(v.handInAt) }
 
-// isStalled reports whether a member died too soon, and has yet to be dropped.
-func (v *volunteer) isStalled(now time.Time) bool {
-	return v.scene.victimAt.Before(v.finishAt) && v.scene.victimAt.Before(now)
+// victim is a member that died too soon, and has yet to be dropped.
+func (v *volunteer) victim(now time.Time) (seat int, found bool) {
+	o := v.scene.play.outcome.Load()
+	if o == nil {
+		return 0, false
+	}
+	return o.victim, o.deaths[o.victim].Before(v.finishAt) && o.deaths[o.victim].Before(now)
 }
 
 func (v *volunteer) holds(now time.Time) bool {
-	return !now.Before(v.finishAt) && !v.isStalled(now) && v.scene.IsMember(v.seat)
+	known := v.scene.play.outcome.Load() != nil
+	_, stalled := v.victim(now)
+	return known && !stalled && !now.Before(v.finishAt) && v.scene.IsMember(v.scene.seat)
 }

@@ -122,7 +122,7 @@ func (t *trainer) clear(c *call) (cleared, void bool) {
 // checkFirstCopies holds that nobody makes first weights irreplaceable, within the deadline, before they are safe.
 func (j *judge) checkFirstCopies(p *peer, first *pb.Snapshot) {
 	s, data := p.member.Schedule(), model{weights: j.w.offered[string(first.Digest)]}.dump(j.w.stateBytes)
-	members := len(slices.DeleteFunc(slices.Clone(s.Seats), func(seat *pb.Seat) bool { return seat.Drop != nil || seat.Guest }))
+	members := s.CountMembers()
 	copies := len(slices.DeleteFunc(slices.Clone(j.synced), func(c copyOnDisk) bool { return !j.rotted[c.file] && !bytes.Equal(c.synced, data) }))
 	if copies < min(copiesOnDisk, members) {
 		j.violate(stateKept, "%s fixes first weights that are on %d disks, in a stage of %d members", p.name, copies, members)

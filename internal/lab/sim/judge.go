@@ -222,7 +222,7 @@ func (j *judge) sent(p *peer, to uint64, f wire.Frame) {
 func (j *judge) told(p *peer, step uint64, receipt *pb.Receipt) {
 	l := &j.w.ledger
 	stage := l.stageOf(p.id, step, int(receipt.Stage))
-	if stored := l.receipt(stage, step); stored != receipt && !proto.Equal(stored, receipt) {
+	if stored := l.receipt(stage, step); stored != receipt && !proto.Equal(stored, receipt) && (receipt.Whole == nil || !isExcerpt(receipt, stored, p.id)) {
 		j.violate(oneOutcome, "%s, of stage %d, is shown a receipt for step %d of stage %d that is not its stage's stored one",
 			p.name, stage, receipt.Step, receipt.Stage)
 	}

@@ -99,11 +99,7 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 
 // isComplete reports whether a receipt has all the step's microbatches, if there are any.
 func (j *judge) isComplete(r *pb.Receipt) bool {
-	weight := 0.0
-	for _, m := range r.Members {
-		weight += m.Weight
-	}
-	return weight >= float64(j.w.settings.Pipeline.GetMicrobatches())
+	return r.Totals().Weight >= float64(j.w.settings.Pipeline.GetMicrobatches())
 }
 
 // modelAfter works a stage's state out from the averages that the judge has worked out.

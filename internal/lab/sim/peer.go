@@ -147,7 +147,7 @@ func (p *peer) report(traffic *pb.Traffic) {
 	if p.introduce || p.term == nil {
 		report.Hello = &pb.Hello{Declared: p.declared, Estimate: p.pace.GetEstimate()}
 		report.LandmarksUs = map[string]uint32{"coordinator": uint32(2 * p.delay.Microseconds())}
-		if s := p.member.Schedule(); s != nil {
+		if s := p.member.Schedule(); s != nil && s.Excerpt == nil {
 			report.Hello.Schedule = s.Schedule
 		}
 	}
@@ -159,7 +159,7 @@ func (p *peer) report(traffic *pb.Traffic) {
 }
 
 // hasWitness reports whether the round has another member. Nothing could expose the error of a lone one.
-func (p *peer) hasWitness() bool { return len(slices.Concat(p.member.Schedule().Members...)) > 1 }
+func (p *peer) hasWitness() bool { return p.member.Schedule().CountMembers() > 1 }
 
 func (p *peer) obey(from *term, order *pb.Order) {
 	if p.term != nil && from.epoch < p.term.epoch {

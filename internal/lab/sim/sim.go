@@ -61,6 +61,7 @@ type world struct {
 
 	story      Story
 	hasTarget  bool
+	isLarge    bool
 	attrition  attrition
 	stateBytes int
 	isLong     bool // enough for old results to go
@@ -107,10 +108,14 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 }
 
 func tell(seed uint64, name Story, transcript io.Writer) (result Result) {
-	plain, hasTarget := strings.CutSuffix(string(name), withTarget)
+	plain, isLarge := strings.CutSuffix(string(name), asLarge)
+	plain, hasTarget := strings.CutSuffix(plain, withTarget)
 	story := Story(plain)
 	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Ring: 90, Idling: 91}
-	w := &world{dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget, transcript: transcript, byID: map[uint64]*machine{}}
+	w := &world{
+		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget, isLarge: isLarge,
+		transcript: transcript, byID: map[uint64]*machine{},
+	}
 	defer func() {
 		switch failure := recover().(type) {
 		case nil:

@@ -60,6 +60,12 @@ func TestGuestSeeds(t *testing.T) {
 	}
 }
 
+func TestLargeStageSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, Averaging.AsLarge(), *seeds/4)
+	runSeeds(t, Training.AsLarge(), *seeds/20)
+}
+
 func TestArchiveSeeds(t *testing.T) {
 	t.Parallel()
 	summary := runSeeds(t, Archiving, *seeds/10)

@@ -22,7 +22,7 @@ func (s Story) WithTarget() Story { return s + withTarget }
 
 // Flags are those with which `swarmweave lab sim` tells the story.
 func (s Story) Flags() string {
-	return "--story " + strings.Replace(string(s), withTarget, " --target", 1)
+	return "--story " + strings.ReplaceAll(string(s), "+", " --")
 }
 
 // A TargetTally counts what only the stories with a target have.

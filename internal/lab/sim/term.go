@@ -26,7 +26,8 @@ type term struct {
 	barrier   *barrier.Barrier
 	// hiddenUntil is, by machine, when it can first reach this coordinator.
 	hiddenUntil [mostMachines]time.Duration
-	announced   map[uint32]uint64 // by stage: the serial of the last schedule
+	announced   map[uint32]uint64       // by stage: the serial of the last schedule
+	wholes      map[uint64]*pb.Schedule // by serial
 	electedAt   time.Duration
 	reached     map[uint32]time.Duration // by stage: when it first heard one of its peers
 	proposed    uint64                   // the version of its last plan
@@ -37,9 +38,12 @@ func (w *world) elect() *term {
 	l := &w.ledger
 	l.epoch++
 	t := &term{process: w.newProcess(), w: w, epoch: l.epoch, name: fmt.Sprintf("epoch%d", l.epoch), announced: map[uint32]uint64{}}
-	t.electedAt, t.reached = w.now, map[uint32]time.Duration{}
+	t.electedAt, t.reached, t.wholes = w.now, map[uint32]time.Duration{}, map[uint64]*pb.Schedule{}
 	w.judge.noteElection(t)
 	config := conductor.Config{Settings: w.settings, ChunkValues: w.chunkValues, Epoch: t.epoch, Log: t.log(), Record: proto.CloneOf(l.record)}
+	if w.isLarge {
+		config.LargeStage = largeStage
+	}
 	config.RecordedAt = t.clock().Add(l.recordedAt - w.now)
 	for _, plan := range l.plans {
 		config.Plans = append(config.Plans, proto.CloneOf(plan))
@@ -80,8 +84,11 @@ func (t *term) tick() {
 // drain does what the conductor wants done.
 func (t *term) drain() {
 	w, out := t.w, t.conductor.Drain()
+	for _, s := range out.Schedules {
+		t.wholes[s.Serial] = s
+	}
 	for _, dispatch := range out.Orders {
-		if s := dispatch.Order.Schedule; s != nil && s.Serial > t.announced[s.Stage] {
+		if s := t.wholes[dispatch.Order.Schedule.GetSerial()]; s != nil && s.Serial > t.announced[s.Stage] {
 			t.announced[s.Stage] = s.Serial
 			w.judge.announced(t, s)
 			w.noteActivation(s)

@@ -4,7 +4,6 @@ package view
 import (
 	"cmp"
 	"encoding/hex"
-	"math"
 	"strings"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -17,11 +16,13 @@ import (
 
 // Receipt is a stored receipt as trainers see it.
 func Receipt(r *pb.Receipt) *trainer.Receipt {
+	totals := r.Totals()
 	receipt := &trainer.Receipt{
 		Stage: int(r.Stage), Step: r.Step, Plan: r.Plan, Attempt: int(r.Attempt), Epoch: r.Epoch, Values: r.Values,
 		ResultBits: int(r.ResultBits), Slices: slicesOf(r, r.Slices), FirstSlices: slicesOf(r, r.FirstSlices),
 		Digest: hex.EncodeToString(r.Digest), Aborted: r.Aborted, ElapsedS: float64(r.ElapsedMs) / 1000, ForecastS: float64(r.ForecastMs) / 1000,
-		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1), Loss: Loss(r),
+		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1),
+		Count: int(totals.Members), Weight: totals.Weight, Loss: totals.Loss, Excerpt: r.Whole != nil,
 	}
 	for _, g := range r.Guests {
 		receipt.Guests = append(receipt.Guests, trainer.Guest{ID: identity.FormatID(g.Id), Name: g.Name})
@@ -40,21 +41,6 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		receipt.Dropped = append(receipt.Dropped, trainer.Drop{ID: identity.FormatID(d.Id), Name: d.Name, Reason: Reason(d.Reason), Detail: d.Detail})
 	}
 	return receipt
-}
-
-// Loss is the weighted mean of those that a receipt's members gave, or nil. It leaves out what JSON could not carry.
-func Loss(r *pb.Receipt) *float64 {
-	var mean, weight float64
-	for _, m := range r.Members {
-		if loss := float64(m.GetLoss()); m.Loss != nil && m.Weight > 0 && math.Abs(loss) <= math.MaxFloat32 {
-			weight += m.Weight
-			mean += (loss - mean) * (m.Weight / weight) // a sum of products could overflow
-		}
-	}
-	if weight == 0 {
-		return nil
-	}
-	return &mean
 }
 
 // Reason is the word for why a peer was dropped.

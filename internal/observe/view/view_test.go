@@ -13,7 +13,7 @@ func TestTheLossIsTheWeightedMeanOfThoseThatAreNumbers(t *testing.T) {
 	for loss, weight := range map[float64]float64{1: 3, 5: 1, 100: 0, math.NaN(): 1, math.Inf(-1): 1} {
 		receipt.Members = append(receipt.Members, &pb.Receipt_Member{Weight: weight, Loss: new(float32(loss))})
 	}
-	if got := *view.Loss(receipt); got != 2 {
+	if got := *view.Receipt(receipt).Loss; got != 2 {
 		t.Errorf("got %v, want 2", got)
 	}
 }

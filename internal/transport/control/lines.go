@@ -21,10 +21,8 @@ const (
 	// SeekAfter this long without an order: reports go to the other coordinators too, in case one can relay them.
 	SeekAfter = 1200 * time.Millisecond
 	// RedialAfter this long without a heartbeat on a line.
-	RedialAfter = 4 * HeartbeatEvery
-	redialPause = 300 * time.Millisecond
-	// In a larger stage, only about this many peers show a new conductor their schedule.
-	enoughWitnesses = 128
+	RedialAfter     = 4 * HeartbeatEvery
+	redialPause     = 300 * time.Millisecond
 	greetAgainAfter = time.Second
 )
 
@@ -195,7 +193,7 @@ func (l *Lines) Send(report *pb.Report) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	seeking := l.relayed || time.Since(l.orderedAt) > SeekAfter
-	if seats := len(report.Hello.GetSchedule().GetSeats()); seats > enoughWitnesses && l.credentials.ID%uint64(seats) >= enoughWitnesses {
+	if report.Hello.GetSchedule().GetExcerpt() != nil { // only a whole one is of use
 		report.Hello.Schedule = nil
 	}
 	if report.Hello.GetSchedule() != nil && l.current != nil {

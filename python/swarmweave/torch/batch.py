@@ -97,8 +97,7 @@ class Gatherer:
         if not (in_step := self._replica.current().step == step):
             self._clear()  # no gradient is more than one step old
         if self._pace and receipt and in_step:
-            total = sum(member.weight for member in receipt.members)
-            self._pace.follow(self._replica.part.figures, total, self._replica.answered_at)
+            self._pace.follow(self._replica.part.figures, receipt.weight, self._replica.answered_at)
             self._answer_s = self._replica.answered_at - self._given_at
         elif self._pace:
             self._pace.forget()

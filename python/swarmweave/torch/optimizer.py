@@ -98,7 +98,7 @@ class Optimizer(torch.optim.Optimizer):
         else:
             receipt = self._replica.step(weight, mean_loss)
             self._replica.catch_up()
-        hand_ins = [member.hand_in for member in receipt.members if member.weight > 0] if receipt else []
+        hand_ins = [member.hand_in for member in receipt.listed if member.weight > 0] if receipt else []
         if len(set(hand_ins)) < len(hand_ins):
             warnings.warn("peers compute the same gradients: give each its own samples (torch.seed())", stacklevel=2)
         return receipt
