@@ -26,6 +26,8 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Codecs](22-codecs.md)
 - [The coder](73-the-coder.md)
 - [Training at mixed precisions](74-training-at-mixed-precisions.md)
+- [Changing precision in mid-round](75-codings-in-the-protocol.md)
+- [Choosing the bits](76-choosing-the-bits.md)
 
 ## Measured at scale
 
