@@ -16,7 +16,7 @@ import (
 // The conductor prices a way by its bytes, so a replay must not spend round trips on each step.
 const (
 	receiptsAtOnce = checkpoint.SaveEvery
-	// Small results are fetched side by side, up to about what one request for a large one brings.
+	// Small results are fetched side by side, until they are as much as one request for a large one brings.
 	chunksAtOnce, mostAtOnce = 32, 8
 	// The whole stage is asked for a result before its fetch counts as stuck, since no step waits for a peer that is.
 	askAroundAfter = member.StuckAfter / 2
@@ -90,7 +90,7 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 
 // window returns a receipt, and those after it whose results are fetched at the same time.
 func (h *Holder) window(first *pb.Receipt) []*pb.Receipt {
-	size := min(mostAtOnce, chunksAtOnce/allreduce.LayoutOf(first, h.chunkValues).Chunks())
+	size := min(mostAtOnce, 1+(chunksAtOnce-1)/allreduce.LayoutOf(first, h.chunkValues).Chunks())
 	window := []*pb.Receipt{first}
 	for r := first; len(window) < size; {
 		if r = h.receiptOf(r.Stage, checkpoint.Rollbacks(h.advice.Rollbacks).Next(r.Step)); r == nil {
