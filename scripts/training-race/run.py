@@ -48,7 +48,7 @@ def racing(way, seed, folder):
 
 
 def race(way, seed, goal, folder):
-    """Returns the validation loss by the second, of each model up to the first that reaches the goal, if any does in time."""
+    """Returns each model's time and validation loss, until one reaches the goal or the time is up."""
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     model, curve, give_up_at = lm.build(seed, trainer.WIDTH), [], time.monotonic() + PATIENCE_S
