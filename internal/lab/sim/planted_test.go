@@ -286,6 +286,37 @@ func TestPlantedGuestBugs(t *testing.T) {
 	plantAll(t, plantedGuestBugs, Guests, "^TestGuestSeeds$")
 }
 
+var plantedTargetBugs = []plantedBug{
+	{"results from before a recoding are kept", []edit{
+		{"member/coding.go", "\t\ts.forgetSums(recoded)\n", ""},
+	}},
+	{"linked groups keep their means through a recoding", []edit{
+		{"member/coding.go", "s.means[group].forget(chunks)", "_ = group"},
+	}},
+	{"a result that crosses a recoding is taken", []edit{
+		{"member/receive.go", "f.Coding != coding && (isPart || current)", "f.Coding != coding && isPart"},
+	}},
+	{"parts from before a recoding are kept", []edit{
+		{"member/coding.go", "\t\ts.forgetParts(seat, changed)\n", ""},
+	}},
+	{"the receipt has only a member's first bits", []edit{
+		{"../coordinator/conductor/decide.go", "seat.Coding().Message()", "seat.Coding()[:1].Message()"},
+	}},
+	{"all members share a rotation", []edit{
+		{"coding.go", "ofPart, s.Seats[seat].Id)", "ofPart, 0)"},
+	}},
+	{"a group's mean is as coarse as the result", []edit{
+		{"coding.go", "max(quantize.MaxBits, s.Layout.Bits)", "s.Layout.Bits"},
+	}},
+	{"an input that has changed is coded again", []edit{
+		{"member/storage.go", " && s.seals.agree(chunk, data)", " && (s.seals.agree(chunk, data) || true)"},
+	}},
+}
+
+func TestPlantedTargetBugs(t *testing.T) {
+	plantAll(t, plantedTargetBugs, Averaging.WithTarget(), "^TestTargetSeeds$")
+}
+
 func TestPlantedBeginningBugs(t *testing.T) {
 	plantAll(t, plantedBeginningBugs, Beginning, "^TestBeginningSeeds$")
 }

@@ -82,6 +82,27 @@ func TestAttritionSeeds(t *testing.T) {
 	}
 }
 
+func TestTargetSeeds(t *testing.T) {
+	t.Parallel()
+	if s := runSeeds(t, Averaging.WithTarget(), *seeds/2); min(s.Mixed, s.Recoded, s.Coarsened, s.Takeovers) == 0 {
+		t.Errorf("the stories with a target are too tame: %+v", s.TargetTally)
+	}
+}
+
+func TestTrainingSeedsWithATarget(t *testing.T) {
+	t.Parallel()
+	if s := runSeeds(t, Training.WithTarget(), *seeds/10); min(s.Mixed, s.Microbatches, s.Replays) == 0 {
+		t.Errorf("the training stories with a target are too tame: %+v", s.Tally)
+	}
+}
+
+func TestAttritionSeedsWithATarget(t *testing.T) {
+	t.Parallel()
+	if s := runSeeds(t, Attrition.WithTarget(), *seeds/50); min(s.Deaths, s.Falls, s.Recoded) == 0 {
+		t.Errorf("the attrition stories with a target are too tame: %+v", s.TargetTally)
+	}
+}
+
 func TestRoughSeeds(t *testing.T) {
 	t.Parallel()
 	if summary := runSeeds(t, Rough, *seeds/50); summary.Faults == 0 { // each takes some fifty times as long
