@@ -12,7 +12,7 @@ and again when a link falls or a peer dies. Each bit cuts a vector's noise to a 
 | **One threshold of noise for all** | Each takes the fewest bits that put its noise under the threshold, or else all that its link allows. |
 
 The threshold starts where the members that could be finer add a twentieth to the noise that nobody can avoid. If the planner's forecast misses
-the target, it is multiplied by four, which is one bit. One plan is the rule, and nine the most. When the links allow no loss for anybody, the unavoidable
+the target, it is multiplied by four, which is one bit. One plan is the rule, and about ten the most. When the links allow no loss for anybody, the unavoidable
 noise is 0, and so nothing is lost. For `five-gigabytes-64` it gives 1, 2.2, 4, 4, 6 and 6 bits to the six kinds of peer, and 4 to the result.
 
 That the result gets only 4 surprised us. The cause is the acknowledgements: each bit of the result costs a 10 Mbit/s uplink 2.3 s,
