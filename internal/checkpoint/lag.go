@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -25,6 +26,8 @@ func HasJustMoved(s *pb.Standing) bool {
 type Lag struct {
 	// Bytes is what it must download to catch up. StateBytes is the size of the snapshot that it needs, if any.
 	Bytes, StateBytes, ResultBytes uint64
+	// HandInBytes is the least that it could upload for a step, or 0 if that is as much as a result.
+	HandInBytes uint64
 	// WholeBytes is the size of the stage's state, whether or not the peer still needs any of it.
 	WholeBytes uint64
 	// Up and Down are its link's rates in bytes a second, and infinite while no limit has been found.
@@ -63,10 +66,11 @@ func (l Lag) pace() float64 {
 
 // uploadS is the least that its hand-in takes. An uplink that has shown no limit is taken for no faster than the downlink.
 func (l Lag) uploadS() float64 {
+	bytes := float64(cmp.Or(l.HandInBytes, l.ResultBytes))
 	if math.IsInf(l.Up, 1) {
-		return float64(l.ResultBytes) / (l.Down * benefitOfDoubt)
+		return bytes / (l.Down * benefitOfDoubt)
 	}
-	return float64(l.ResultBytes) / (l.Up * benefitOfDoubt)
+	return bytes / (l.Up * benefitOfDoubt)
 }
 
 // DeadlineNeeded is a deadline with which the peer would get in, or 0 if it may with this one.

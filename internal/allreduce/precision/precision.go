@@ -43,8 +43,9 @@ type Situation struct {
 	Target float64
 	// Pulls is by peer: its weight times its vector's norm, as far as they are known.
 	Pulls []float64
-	// Followers are the peers that are no members yet, but must fetch every result to become ones.
+	// Followers are the peers that are catching up. They must fetch the results faster than they come, which is one in each Period.
 	Followers []int
+	Period    float64
 	// Proven is by link: what it is known to carry, which is its rate unless that is a guess.
 	Proven []float64
 }
@@ -126,8 +127,9 @@ func (s Situation) takes(c Choice) float64 {
 // Most is the finest choice that the members' own links allow, whatever the owners could carry.
 func (s Situation) Most() Choice {
 	result := finest(quantize.Lossless, allreduce.LeastResultBits, func(bits quantize.Bits) bool {
+		lags := func(i int) bool { return s.vectorBytes(bits)/s.Rates[forecast.Downlink(i)] > resultShare*s.Period }
 		// Acknowledgements must not crowd out an uplink that has no bit to spare.
-		return s.slowestDownload(bits) <= resultShare*aim*s.Target && s.slowestUpload(bits) <= s.uploadTime()
+		return s.slowestDownload(bits) <= resultShare*aim*s.Target && s.slowestUpload(bits) <= s.uploadTime() && !slices.ContainsFunc(s.Followers, lags)
 	})
 	return s.most(result)
 }
@@ -157,7 +159,7 @@ func (s *Situation) slowestUpload(result quantize.Bits) (seconds float64) {
 
 func (s *Situation) slowestDownload(result quantize.Bits) (seconds float64) {
 	for i, p := range s.Peers {
-		if (p.Receives || slices.Contains(s.Followers, i)) && !p.Gone && !p.Lagging {
+		if p.Receives && !p.Gone && !p.Lagging {
 			seconds = max(seconds, s.vectorBytes(result)/s.Rates[forecast.Downlink(i)])
 		}
 	}

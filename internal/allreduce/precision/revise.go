@@ -46,7 +46,7 @@ func (s Situation) ReviseResult(p Progress) quantize.Bits {
 		left = max(left, takes(allreduce.LeastResultBits))
 		return finest(p.Result, allreduce.LeastResultBits, func(bits quantize.Bits) bool { return takes(bits) <= left })
 	}
-	s.Followers, s.Rates = nil, s.evidentRates(p)
+	s.Rates = s.evidentRates(p)
 	uploads := s.leastUploads(p)
 	bits := finest(p.Result, allreduce.LeastResultBits, func(bits quantize.Bits) bool {
 		return s.slowestDownload(bits) <= max(left-lead-endingTrips*s.RoundTrip, uploads)
@@ -60,7 +60,7 @@ func (s Situation) ReviseResult(p Progress) quantize.Bits {
 // ReviseMembers returns the codings from here on. A member that would miss the target, and hold the others up,
 // sends the rest as finely as will still be in time.
 func (s Situation) ReviseMembers(p Progress) []allreduce.Coding {
-	s.Followers, s.Rates = nil, s.evidentRates(p)
+	s.Rates = s.evidentRates(p)
 	codings, anyway := slices.Clone(p.Codings), max(s.leastUploads(p), s.downloadsLeft())
 	for i, upload := range p.Uploads {
 		within := func(share float64) float64 {
@@ -70,7 +70,9 @@ func (s Situation) ReviseMembers(p Progress) []allreduce.Coding {
 		if takes <= max(0, within(1)) {
 			continue
 		}
-		if next := s.coarsen(p, i, within(aim)); planner.IsWorth(s.uploadTakes(p, i, next), takes) || takes > upload.Due {
+		// Any real gain is worth having for a member that would be dropped.
+		next := s.coarsen(p, i, within(aim))
+		if shorter := s.uploadTakes(p, i, next); planner.IsWorth(shorter, takes) || (takes > upload.Due && shorter < aim*takes) {
 			codings[i] = next
 		}
 	}

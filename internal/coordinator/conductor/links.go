@@ -3,6 +3,7 @@ package conductor
 import (
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A way is one direction of an access link.
@@ -35,7 +36,7 @@ func (s *stage) links() links {
 		l.add(s.up(seat), s.down(seat))
 		busy := s.burdenElsewhere(seat, true)
 		if seat.returning && !s.started() {
-			busy[inbound] += float64(s.layout.Bytes()) // it fetches the last result
+			busy[inbound] += float64(s.layout.In(quantize.Bits(s.last.GetResultBits())).Bytes()) // it fetches the last result
 		}
 		l.Busy = append(l.Busy, busy[outbound]/l.up(i).Likely, busy[inbound]/l.down(i).Likely)
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/precision"
-	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
@@ -82,13 +81,14 @@ func (s *stage) flushStale(was precision.Choice) {
 
 func (s *stage) precisions(now time.Time) precision.Situation {
 	p := precision.Situation{Situation: s.situation(now), Vector: s.layout, Target: float64(s.settings.TargetMs) / 1000, Pulls: s.pulls()}
+	p.Period = (time.Duration(s.last.GetElapsedMs())*time.Millisecond + s.lastIdle).Seconds()
 	for _, link := range s.links().all {
 		if p.Proven = append(p.Proven, link.Likely); !link.Limited {
 			p.Proven[len(p.Proven)-1] = max(1, link.Proven)
 		}
 	}
 	for i, seat := range s.seats {
-		if seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP && seat.measured {
+		if seat.pursuit.behind && seat.absence(now) == nil {
 			p.Followers = append(p.Followers, i)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -78,7 +79,7 @@ func (c *Conductor) pursue(now time.Time, v *volunteer) {
 	p.life, p.goal = v.last.Life, c.goalOf(v)
 	if p.behind = false; p.goal != nil {
 		lagBytes := c.lag(v, p.goal).Bytes
-		p.behind = lagBytes > c.resultBytes()
+		p.behind = lagBytes > c.stages[p.goal.Stage].resultBytes()
 		p.attempts.Observe(lagBytes, now.Sub(c.stages[p.goal.Stage].openedAt))
 	}
 	switch {
@@ -116,7 +117,13 @@ func (s *stage) position() *pb.Position {
 	return &pb.Position{Stage: uint32(s.index), Step: s.last.GetStep()}
 }
 
-func (c *Conductor) resultBytes() uint64 { return uint64(c.layout.Bytes()) }
+// resultBytes is the size of a result that is fetched. With a target, the last stands for them all.
+func (s *stage) resultBytes() uint64 {
+	if s.last.GetResultBits() == 0 {
+		return uint64(s.Conductor.layout.Bytes())
+	}
+	return uint64(allreduce.LayoutOf(s.last, s.chunkValues).Bytes())
+}
 
 // advise answers a volunteer's standing, once a census has counted it.
 func (c *Conductor) advise(v *volunteer) *pb.Advice {
@@ -127,7 +134,7 @@ func (c *Conductor) advise(v *volunteer) *pb.Advice {
 	if goal == nil {
 		return nil
 	}
-	advice := c.census.Advise(v.last.Standing, goal, c.resultBytes())
+	advice := c.census.Advise(v.last.Standing, goal, c.stages[goal.Stage].resultBytes())
 	advice.Tied = len(c.stages[goal.Stage].last.GetTie()) > 0 // the census may be a step old
 	return advice
 }
@@ -139,7 +146,10 @@ func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 		}
 		return math.Inf(1)
 	}
-	lag := c.census.Lag(v.last.Standing, goal, c.resultBytes())
+	lag := c.census.Lag(v.last.Standing, goal, c.stages[goal.Stage].resultBytes())
+	if c.hasTarget() {
+		lag.HandInBytes = uint64(c.stages[goal.Stage].leastBytes(outbound))
+	}
 	lag.Up, lag.Down, lag.Attempts = limit(c.estimator.Up(v.id)), limit(c.estimator.Down(v.id)), v.pursuit.attempts
 	if lag.StateBytes > 0 {
 		lag.Got = v.pursuit.fetch.got()
