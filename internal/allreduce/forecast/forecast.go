@@ -31,9 +31,10 @@ type Forecast struct {
 	// Lost are the members that the layout leaves out, as they are gone and it needs their parts again.
 	Lost []int
 
-	round  Round
-	layout Layout
-	flows  []Flow
+	round   Round
+	layout  Layout
+	flows   []Flow
+	retries float64 // how many second results to expect
 }
 
 // Forecast says how the round would go on under a layout.
@@ -156,6 +157,11 @@ func (f *Forecast) secure() {
 	for _, piece := range f.layout {
 		if piece.Owner != Nobody && piece.Mirror == Nobody && f.round.Peers[piece.Owner].Group == piece.Group {
 			f.Members[piece.Owner].Safe = f.End
+		}
+	}
+	for i, p := range f.round.Peers {
+		if p.Sends && !p.Gone {
+			f.retries += p.Hazard * f.Members[i].Safe
 		}
 	}
 }

@@ -52,6 +52,8 @@ type duty struct {
 	owned, unmirrored []float64
 	// The slowest heir needs this long for its inheritance, and is then done with everything after heirEnds.
 	heirTakes, heirEnds float64
+	// again is how long a second result would take from then on.
+	again float64
 	// copies is the share of the copies for which the links have room.
 	copies float64
 }
@@ -94,7 +96,7 @@ func (f *Forecast) ownerDies(hazard float64, d duty, copied []bool) []exposure {
 	}
 	e.repair += r.Notice
 	both, anew := -math.Expm1(-2*hazards*e.repair), e
-	e.hazard, anew.hazard, anew.repair = hazard*(1-both), hazard*both, e.repair+f.Again
+	e.hazard, anew.hazard, anew.repair = hazard*(1-both), hazard*both, e.repair+max(f.Again, d.again)
 	return []exposure{e, anew}
 }
 
@@ -129,14 +131,15 @@ func (f *Forecast) duties(copied []bool) []duty {
 		}
 		legacy := legacies[Path{piece.Owner, piece.Mirror}]
 		d.heirTakes, d.heirEnds = max(d.heirTakes, legacy), max(d.heirEnds, f.Loads[Uplink(piece.Mirror)]+legacy)
+		d.again = max(d.again, f.Repeats[Uplink(piece.Mirror)]+legacy)
 		d.copies = min(d.copies, f.roomFor(copying, Downlink(piece.Mirror)))
 	}
 	return duties
 }
 
-// roomFor is the share of its copies that a link can carry before the round ends.
+// roomFor is the share of its copies that a link can carry before the round ends, besides the results that deaths will void.
 func (f *Forecast) roomFor(copying []float64, link int) float64 {
-	if room := max(0, f.End-f.Loads[link]); room < copying[link] {
+	if room := max(0, f.End-f.Loads[link]-f.retries*f.Repeats[link]/2); room < copying[link] {
 		return room / copying[link]
 	}
 	return 1

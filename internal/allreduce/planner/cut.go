@@ -27,7 +27,7 @@ func (s Situation) Cut() Plan {
 			return plan
 		}
 	}
-	return s.best(s.linked(slicing.Solve), s.deal(s.covered(nil), s.takers()))
+	return cheaper(s.best(s.linked(slicing.Solve)), s.bestDeal(s.covered(nil)))
 }
 
 // A large stage begins with this many owners in each group. Each more adds a flow from and to every member.

@@ -14,6 +14,8 @@ const (
 	portions = 1024
 	// Mirrors are dealt it in few, as each is one more flow, and one more line in the schedule.
 	mirrorPortions = 24
+	// An owner that is done within this part of the slowest download is as good as a faster one.
+	soonEnough = 0.85
 )
 
 func free(slice allreduce.Slice) allreduce.Piece {
@@ -21,20 +23,43 @@ func free(slice allreduce.Slice) allreduce.Piece {
 	return allreduce.Piece{Slice: slice, Mirror: forecast.Nobody}
 }
 
+func unowned(p allreduce.Piece) bool { return p.Owner == forecast.Nobody }
+
 func hasMirror(layout forecast.Layout) bool {
 	return slices.ContainsFunc(layout, func(p allreduce.Piece) bool { return p.Mirror != forecast.Nobody })
 }
 
+// bestDeal deals a layout's free pieces among the two strongest takers, and among twice as many for as long as that pays.
+// It pays too if it only speeds up a second result. That is too rare to show in the cost, but makes the worst rounds.
+func (s *Situation) bestDeal(layout forecast.Layout) (best Plan) {
+	takers := s.takers()
+	for few := 2; ; few *= 2 {
+		plan := s.best(s.deal(layout, takers[:min(few, len(takers))]))
+		if best.isPossible() && plan.Cost >= best.Cost && (s.Begun || plan.Again > (1-worthShare/2)*best.Again) {
+			return best
+		}
+		if best = plan; few >= len(takers) || !slices.ContainsFunc(layout, unowned) {
+			return best
+		}
+	}
+}
+
 // deal finds owners for the pieces that have none. It returns nil if there are such pieces, and no takers.
 func (s *Situation) deal(layout forecast.Layout, takers []int) forecast.Layout {
-	unowned := func(p allreduce.Piece) bool { return p.Owner == forecast.Nobody }
 	if !slices.ContainsFunc(layout, unowned) {
 		return layout
 	}
 	if len(takers) == 0 {
 		return nil
 	}
-	d := dealer{Situation: s, groups: s.Groups(), loads: s.Forecast(layout).Loads, portion: 1 + s.Chunks/portions}
+	f := s.Forecast(layout)
+	d := dealer{Situation: s, groups: s.Groups(), loads: f.Loads, portion: 1 + s.Chunks/portions, enough: soonEnough * min(f.Again, f.End)}
+	d.owned = make([]int, len(s.Peers))
+	for _, piece := range layout {
+		if !unowned(piece) {
+			d.owned[piece.Owner] += piece.Chunks()
+		}
+	}
 	return d.dealAll(layout, unowned, takers, func(p *allreduce.Piece, taker int) { p.Owner = taker })
 }
 
@@ -46,16 +71,19 @@ func (s *Situation) mirror(plan Plan) forecast.Layout {
 	if len(takers) < 2 || !slices.ContainsFunc(plan.Layout, unmirrored) {
 		return nil
 	}
-	d := dealer{Situation: s, groups: s.Groups(), loads: slices.Clone(plan.Repeats), portion: 1 + s.Chunks/mirrorPortions}
+	d := dealer{Situation: s, groups: s.Groups(), loads: slices.Clone(plan.Repeats), portion: 1 + s.Chunks/mirrorPortions, owned: make([]int, len(s.Peers))}
 	return d.dealAll(plan.Layout, unmirrored, takers, func(p *allreduce.Piece, taker int) { p.Mirror = taker })
 }
 
-// A dealer gives out chunks a portion at a time, each to the taker whose links would then be done soonest.
+// A dealer gives out chunks a portion at a time, each to the taker whose links would then be done soonest. Of those that
+// would be done within enough seconds, it picks the one that has least: a small share is cheap to lose.
 type dealer struct {
 	*Situation
 	groups  [][]int
 	loads   []float64
 	portion int
+	enough  float64
+	owned   []int
 }
 
 // A lot is pieces that are dealt together: some ranges of one owner, alike in each of some groups.
@@ -145,15 +173,16 @@ func (d *dealer) level(l *lot, takers []int, charges [][]forecast.Charge) []int 
 	for left := l.chunks(); left > 0; left -= d.portion {
 		chunks, best, soonest := min(left, d.portion), -1, math.Inf(1)
 		for i, taker := range takers {
-			done := 0.0
+			done := d.enough
 			for _, c := range charges[i] {
 				done = max(done, d.loads[c.Link]+float64(chunks)*c.Seconds)
 			}
-			if taker != l.owner && (done < soonest || best < 0) {
+			if taker != l.owner && (best < 0 || done < soonest || (done == soonest && d.owned[taker] < d.owned[takers[best]])) {
 				best, soonest = i, done
 			}
 		}
 		counts[best] += chunks
+		d.owned[takers[best]] += chunks * len(l.groups)
 		for _, c := range charges[best] {
 			d.loads[c.Link] += float64(chunks) * c.Seconds
 		}

@@ -20,6 +20,8 @@ const (
 	// Copies take only room that is spare, but it is the volunteers' traffic. Copying everybody's parts is priced
 	// as this share of the round, so that it is not done for nothing.
 	copyPrice = 0.002
+	// Each owner is one more flow for every member, and a round ends with its unluckiest flow. That is priced likewise.
+	ownerPrice = 0.001
 )
 
 // Owning says what a peer can do as an owner or a mirror.
@@ -66,7 +68,10 @@ func (s Situation) Keep() Plan { return s.price(s.Layout) }
 // price finds what a layout costs, with the best choice of whose parts to copy.
 func (s *Situation) price(layout forecast.Layout) Plan {
 	plan := Plan{Layout: layout, Forecast: s.Forecast(layout), Cost: math.Inf(1)}
-	omitted := 0.0
+	omitted, owners := 0.0, map[int]bool{}
+	for _, piece := range layout {
+		owners[piece.Owner] = true
+	}
 	for i, m := range plan.Members {
 		if m.Arrives > s.LastCall && s.Peers[i].Sends {
 			omitted += plan.End // to omit a sound member is as bad as to take twice as long
@@ -81,7 +86,7 @@ func (s *Situation) price(layout forecast.Layout) Plan {
 				count++
 			}
 		}
-		cost := plan.End*(1+copyPrice*count/float64(len(s.Peers))) + plan.Risk(copied) + omitted
+		cost := plan.End*(1+ownerPrice*float64(len(owners))+copyPrice*count/float64(len(s.Peers))) + plan.Risk(copied) + omitted
 		if cost < plan.Cost || i == 0 {
 			plan.Cost, plan.Copied, plan.CopiesAll = cost, first, all
 		}

@@ -50,8 +50,11 @@ func (s Situation) Mend() Plan {
 	if len(dealt) > 0 && slices.Equal(dealt, s.Layout) && !s.Retrying {
 		return s.Keep()
 	}
-	takers := s.takers()
-	return s.best(s.deal(inherited, takers), s.deal(dealt, takers))
+	plan := s.bestDeal(inherited)
+	if !slices.Equal(inherited, dealt) {
+		plan = cheaper(plan, s.bestDeal(dealt))
+	}
+	return plan
 }
 
 // lighten returns the best of some plans in which the owners that hold the round up give away what they cannot
@@ -67,7 +70,7 @@ func (s *Situation) lighten(plan Plan) (best Plan) {
 	}
 	last := math.Inf(1)
 	for level := latest * step; level > max(sent*step, worthSeconds); level *= step {
-		candidate := s.best(s.deal(shed(plan, own.Loads, level), s.takers()))
+		candidate := s.bestDeal(shed(plan, own.Loads, level))
 		if candidate.Cost > last {
 			break
 		}
