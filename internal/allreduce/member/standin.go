@@ -24,10 +24,10 @@ func (m *Member) Heed(now time.Time, pace *pb.Pace) {
 	seats, _, _ := vector.ParseSet(pace.MirroredSeats)
 	s.mirror(seats, pace.MirrorAll)
 	for _, flow := range pace.Flows {
-		if int(flow.Seat) >= len(s.streams) || s.streams[flow.Seat] == nil {
+		if int(flow.Seat) >= len(s.streams) || int(flow.Seat) == s.me || (s.streams[flow.Seat] == nil && !flow.StandsIn && len(flow.StandInFor) == 0) {
 			continue
 		}
-		stream := s.streams[flow.Seat]
+		stream := s.stream(int(flow.Seat))
 		if !slices.Equal(flow.StandInFor, stream.standInFor) && m.Holding() != nil {
 			stream.standInQueue, stream.standInFor, m.stirred = s.chunksOf(flow.StandInFor, s.GroupOf(stream.seat)), flow.StandInFor, true
 		}

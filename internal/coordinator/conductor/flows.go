@@ -22,7 +22,7 @@ func (e ends) sorted() ends { return ends{min(e.from, e.to), max(e.from, e.to)} 
 // A flow is what one seat owes another in the current attempt, in chunks.
 type flow struct {
 	ends
-	back                 *flow // the other way; only a flow of filler may lack one
+	back                 *flow // the other way
 	parts, partsSent     int
 	results, resultsSent int       // means for a co-owner count as results
 	means                int       // how many of the results are such
@@ -160,4 +160,21 @@ func (s *stage) noteArrivals(now time.Time, f *flow, r *pb.Progress_Flow) {
 		f.stalled = true
 	}
 	f.missing, f.partsMissing = missing, int(r.GetPartsMissing())
+}
+
+// addedFlows are those that one pace has besides the layout's, for filler and for stand-ins.
+type addedFlows []*flow
+
+// between finds a flow, or adds it. They come in pairs, as whichever end can dial must know of the other.
+func (a *addedFlows) between(from, to *seat) *flow {
+	if f := from.flowTo(to.index); f != nil {
+		return f
+	}
+	if i := slices.IndexFunc(*a, func(f *flow) bool { return f.ends == ends{from.index, to.index} }); i >= 0 {
+		return (*a)[i]
+	}
+	f := &flow{ends: ends{from.index, to.index}}
+	f.back = &flow{ends: ends{to.index, from.index}, back: f}
+	*a = append(*a, f, f.back)
+	return f
 }

@@ -88,8 +88,8 @@ func (s *stage) writePaces(now time.Time, flows []*flow, p *pacing) {
 	lanes, ceilings := s.lanes(flows), p.ceilings(flows)
 	for i, f := range flows {
 		pace, flush, lanes := s.peers[f.from].pace, s.peers[f.to].flush, lanes[f.sorted()]
-		standsIn := f.back != nil && f.back.standsInFor != nil
-		if pace.Level != nil && f.back != nil && !f.named && !flush && !standsIn && lanes == 0 {
+		standsIn := f.back.standsInFor != nil
+		if pace.Level != nil && f.size()+f.back.size() > 0 && !f.named && !flush && !standsIn && lanes == 0 {
 			pace.Level.Boost = min(pace.Level.Boost, float32(ceilings[i]/f.rate))
 			continue
 		}

@@ -136,23 +136,12 @@ func (s *stage) spare(links links, link int) float64 {
 	return links.all[link].Likely * max(sliver, 1-s.outlook.Loads[link]/s.restTakes.Seconds())
 }
 
-// fillers has each probe fill its link through the peers with the most room, and returns the flows that this adds to the round's.
-func (s *stage) fillers(now time.Time, links links) (added []*flow, wants []want) {
+// fillers has each probe fill its link through the peers with the most room.
+func (s *stage) fillers(now time.Time, links links, added *addedFlows) (wants []want) {
 	s.probeDoubts(now)
 	s.explore(now, links)
-	between := func(from, to *seat) *flow {
-		f := from.flowTo(to.index)
-		if i := slices.IndexFunc(added, func(f *flow) bool { return f.ends == ends{from.index, to.index} }); i >= 0 {
-			f = added[i]
-		} else if f == nil {
-			f = &flow{ends: ends{from.index, to.index}}
-			added = append(added, f)
-		}
-		return f
-	}
 	connect := func(from, to *seat, weight, most float64) {
-		between(to, from) // whichever can dial must know of it
-		f := between(from, to)
+		f := added.between(from, to)
 		f.filler, wants = true, append(wants, want{f, weight, most})
 	}
 	// By the way of the probe: what a partner has room for. To receive costs it acknowledgements.
@@ -191,5 +180,5 @@ func (s *stage) fillers(now time.Time, links links) (added []*flow, wants []want
 			}
 		}
 	}
-	return added, wants
+	return wants
 }

@@ -12,7 +12,7 @@ import (
 
 // The links go to one class of traffic after another:
 //
-//  1. what every flow needs to end with the round, and its parts to be in time;
+//  1. what every flow needs to end with the round, and its parts to be in time, and in a long download head starts;
 //  2. parts and means, which are safe the sooner they arrive;
 //  3. stand-ins, and copies for mirrors;
 //  4. results, which mostly wait for the slowest parts, but not in a second download;
@@ -59,7 +59,8 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	for _, f := range s.flows {
 		f.rate, f.named, f.filler, f.standsInFor = 0, false, s.rehearsing(), nil
 	}
-	added, fillers := s.fillers(now, links)
+	var added addedFlows
+	fillers, helpers := s.fillers(now, links, &added), s.helpers(now, links)
 	p := &pacing{links: links, Division: bandwidth.Division{Capacities: s.allowances(now, links), Used: make([]float64, len(links.all))}}
 	hurried := s.round.Attempt() > 1 || (s.rehearsing() && !s.isPipelined())
 	whole := func(int) float64 { return 1 }
@@ -76,7 +77,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 			return 1
 		}
 	}
-	extras := slices.Concat(s.standIns(now), s.copies())
+	extras := slices.Concat(s.standIns(now, links, helpers, &added), s.copies())
 	if s.isLarge() && !s.rehearsing() {
 		p.give(s.level(now, p, demand), whole, 0)
 		p.give(extras, eager, sliver)
@@ -86,6 +87,11 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 			p.give(fillers, func(int) float64 { return 0.2 }, 0) // the rest is filler too, and would leave nothing
 		}
 		needs, urgent, results := s.classes(now, links, demand, hurried)
+		if headStarts := s.headStarts(helpers); len(headStarts) > 0 {
+			p.give(slices.DeleteFunc(slices.Clone(needs), func(w want) bool { return !s.cannotWait(w.to) }), whole, 0)
+			p.give(headStarts, func(int) float64 { return eagerPart }, 0)
+			needs = slices.DeleteFunc(needs, func(w want) bool { return s.cannotWait(w.to) })
+		}
 		p.give(needs, whole, 0)
 		p.give(urgent, eager, 0)
 		p.give(extras, eager, sliver)

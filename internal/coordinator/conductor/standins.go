@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 )
 
 // Slices are cut for the uploads, and a round ends with its slowest flow. So once somebody holds the whole result, it
@@ -18,7 +20,7 @@ const (
 )
 
 // standIns gives a stand-in to each member that waits for results though its downlink has room.
-func (s *stage) standIns(now time.Time) (wants []want) {
+func (s *stage) standIns(now time.Time, links links, helpers []*seat, added *addedFlows) (wants []want) {
 	canServe := func(seat *seat) bool { return seat.isActive() && !seat.IsQuiet(now) && seat.holds() }
 	if !slices.ContainsFunc(s.peers, canServe) {
 		s.firstHeldAt = time.Time{}
@@ -27,6 +29,9 @@ func (s *stage) standIns(now time.Time) (wants []want) {
 	if s.firstHeldAt = cmp.Or(s.firstHeldAt, now); now.Sub(s.firstHeldAt) < standInAfter {
 		return nil
 	}
+	if len(helpers) > 0 && !s.isOwnerBound() {
+		helpers = nil
+	}
 	served := make([]int, len(s.peers))
 	for _, seat := range s.peers {
 		idle, d := s.idleDownlink(now, seat), &seat.download
@@ -34,34 +39,47 @@ func (s *stage) standIns(now time.Time) (wants []want) {
 			d.standIn = nil
 			continue
 		}
-		stalled := now.Sub(latest(d.advancedAt, d.standInAt)) > standInPatience
-		var best *flow
+		former, stalled := d.standIn, now.Sub(latest(d.advancedAt, d.standInAt)) > standInPatience
+		d.standIn = nil
 		bestWorth := 0.0
-		for _, f := range seat.flows {
-			holder := s.peers[f.to]
-			worth := s.up(holder).Likely / float64(1+served[f.to])
+		for _, holder := range s.possibleStandIns(seat, append(slices.Clip(helpers), former)) {
+			f, worth := holder.flowTo(seat.index), s.spare(links, forecast.Uplink(holder.index))/float64(1+served[holder.index])
 			switch {
-			case !canServe(holder) || !s.knowsOwnersOf(holder, f) || (holder == d.standIn && stalled):
+			case !canServe(holder) || (holder == former && stalled):
 				continue
-			case holder == d.standIn:
+			case holder == former:
 				worth *= 2 // a change costs the chunks that both send
-			case f.back.stalled:
+			case f != nil && f.stalled:
 				worth /= 100
 			}
 			if worth > bestWorth {
-				best, bestWorth = f.back, worth
+				d.standIn, bestWorth = holder, worth
 			}
 		}
-		if best == nil {
-			d.standIn = nil
+		if d.standIn == nil {
 			continue
 		}
-		if served[best.from]++; d.standIn != s.peers[best.from] {
-			d.standIn, d.standInAt = s.peers[best.from], now
+		if served[d.standIn.index]++; d.standIn != former {
+			d.standInAt = now
 		}
-		wants = append(wants, s.standIn(best, idle))
+		wants = append(wants, s.standIn(added.between(d.standIn, seat), idle))
 	}
 	return wants
+}
+
+// possibleStandIns lists the peers that a member has flows with, and those of some others that are in its group, and so connected.
+func (s *stage) possibleStandIns(member *seat, others []*seat) (peers []*seat) {
+	for _, f := range member.flows {
+		if s.knowsOwnersOf(s.peers[f.to], f) {
+			peers = append(peers, s.peers[f.to])
+		}
+	}
+	for _, other := range others {
+		if other != nil && other.group == member.group && member.flowTo(other.index) == nil {
+			peers = append(peers, other)
+		}
+	}
+	return peers
 }
 
 // standIn has a flow carry the results of all the owners that its receiver waits for.
