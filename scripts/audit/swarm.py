@@ -246,7 +246,7 @@ class Swarm:
             trainer.habit, trainer.delay_s, trainer.before_hand_in = Trainer.honest, 0, None
         for machine in self.machines:
             if machine.crashed():
-                self.note("stuck", f"{machine.name} exited by itself; see {machine.log}")
+                self.note("stuck", f"{machine.name} exited by itself, with {machine.process.poll()}; see {machine.log}")
                 machine.kill()
             if machine.paused:
                 machine.wake()
