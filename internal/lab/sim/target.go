@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/lab/reference"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -109,6 +111,31 @@ func (w *world) fall() {
 	w.connect(m)
 }
 
+// inspect reads a gradient as package peer does. With a target that may take a while, in which its parts begin to leave.
+func (p *peer) inspect(step uint64, data []byte, weight float64, then func(member.Input, error)) {
+	w, inspector := p.w, p.member.Inspector()
+	if !w.hasTarget || weight <= 0 {
+		then(inspector.Inspect(bytes.NewReader(data), int64(len(data)), weight))
+		return
+	}
+	input, err := inspector.Open(bytes.NewReader(data), int64(len(data)), weight, max(w.Uint64(), allreduce.NoData+1))
+	switch {
+	case err != nil:
+		then(input, err)
+	case w.chance(0.5) && p.member.Preview(step, input):
+		w.say(p.name, "begins to send %016x for step %d, which it has yet to inspect", input.HandIn, step)
+		p.sender.Start(p.clock(), 0)
+		p.settle()
+		p.soon(w.upTo(400*time.Millisecond), func() {
+			then(inspector.Finish(input))
+			p.member.EndPreview(input)
+			p.settle()
+		})
+	default:
+		then(inspector.Finish(input))
+	}
+}
+
 // codedAverage works out the result that a receipt with a target fixes.
 func (j *judge) codedAverage(r *pb.Receipt) reference.Piece {
 	layout := j.w.layoutOf(r.Stage)
@@ -116,17 +143,17 @@ func (j *judge) codedAverage(r *pb.Receipt) reference.Piece {
 		Step: r.Step, Stage: uint64(r.Stage), Values: layout.Values, ChunkValues: layout.ChunkValues, ResultBits: int(r.ResultBits),
 	}
 	for _, m := range r.Members {
-		member := reference.Member{ID: m.Id, Group: int(m.Group), Weight: m.Weight}
+		coded := reference.Member{ID: m.Id, Group: int(m.Group), Weight: m.Weight}
 		for _, next := range m.Coding {
-			member.Coding = append(member.Coding, reference.Range{FromTurn: next.FromTurn, Bits: int(next.Bits)})
+			coded.Coding = append(coded.Coding, reference.Range{FromTurn: next.FromTurn, Bits: int(next.Bits)})
 		}
-		codings.Members = append(codings.Members, member)
+		codings.Members = append(codings.Members, coded)
 	}
 	if err := codings.Validate(); err != nil {
 		j.violate(rightAverage, "the receipt of step %d fixes no result: %v", r.Step, err)
 	}
 	j.countCodings(r, codings.Members)
-	return codings.Result(0, layout.Values, func(member int) []byte { return j.handInOf(r, r.Members[member]).data })
+	return codings.Result(0, layout.Values, func(i int) []byte { return j.handInOf(r, r.Members[i]).data })
 }
 
 func (j *judge) countCodings(r *pb.Receipt, members []reference.Member) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -232,7 +231,12 @@ func (t *trainer) handIn(c *call) {
 		}
 	}
 	p.member.MeetTrainer()
-	input, err := p.member.Inspector().Inspect(bytes.NewReader(data), int64(len(data)), weight)
+	p.inspect(step, data, weight, func(input member.Input, err error) { t.offer(c, data, absurd, input, err) })
+}
+
+// offer gives the member a gradient that has been inspected, or tells it why that failed.
+func (t *trainer) offer(c *call, data []byte, absurd absurdity, input member.Input, err error) {
+	p, w, step := t.peer, t.peer.w, c.step
 	if c.model.at != nil {
 		input.Sketch = c.model.sketch()
 	}
@@ -242,7 +246,7 @@ func (t *trainer) handIn(c *call) {
 		w.say(p.name, "is refused for step %d: %v", step, err)
 		p.member.Refuse(p.clock(), step, err)
 	case bound && p.member.HandIn(p.clock(), step, input):
-		w.say(p.name, "hands in %016x for step %d, with weight %g", input.HandIn, step, weight)
+		w.say(p.name, "hands in %016x for step %d, with weight %g", input.HandIn, step, input.Weight)
 		p.sender.Start(p.clock(), 0)
 		w.judge.handedIn(p, step, input.Contribution, data)
 		w.judge.offered(p, step, input.Contribution, absurd)
