@@ -15,13 +15,15 @@ import (
 )
 
 const (
-	beatEvery       = 50 * time.Millisecond
-	settleTime      = 10 * beatEvery // enough beats for one of them to have been quick
+	beatEvery  = 50 * time.Millisecond
+	settleTime = 10 * beatEvery // enough beats for one of them to have been quick
+	// At the first rate, the beats of 65 machines would take half a core of each.
+	idleBeatEvery   = time.Second
 	joinTimeout     = 3 * time.Minute
 	redialAfter     = 100 * time.Millisecond
 	maxBacklogBytes = 32 << 20
 	// A real packet costs far more than the bytes in it, so records wait for company while they have time to spare.
-	longestHold = 15 * time.Millisecond
+	longestHold = 40 * time.Millisecond
 )
 
 // A tunnel's stream is the sender's machine index, then records. A record starts with three numbers: for a packet
@@ -179,21 +181,31 @@ func (t *tunnel) keepSending(machine int) {
 	}
 }
 
-// send writes to conn until it breaks.
+// send writes to conn until it breaks. Every batch begins with a beat, so that few beats need a packet of their own.
 func (t *tunnel) send(conn net.Conn, machine int) {
-	beats := time.NewTicker(beatEvery)
-	defer beats.Stop()
-	for batch := binary.BigEndian.AppendUint32(nil, uint32(machine)); ; {
-		if _, err := conn.Write(batch); err != nil {
-			return
-		}
+	if err := binary.Write(conn, binary.BigEndian, uint32(machine)); err != nil {
+		return
+	}
+	idle := time.NewTimer(0)
+	defer idle.Stop()
+	var beat, batch []byte
+	for sent := time.Duration(0); ; sent++ {
 		select {
-		case <-beats.C:
-			batch = t.appendBeat(batch[:0])
+		case <-idle.C:
+			batch = batch[:0]
 		case <-t.wake.C:
 			t.mu.Lock()
 			batch, t.backlog = t.backlog, batch[:0]
 			t.mu.Unlock()
+		}
+		beat = t.appendBeat(beat[:0])
+		if _, err := (&net.Buffers{beat, batch}).WriteTo(conn); err != nil {
+			return
+		}
+		if t.joined() && sent*beatEvery > settleTime {
+			idle.Reset(idleBeatEvery)
+		} else {
+			idle.Reset(beatEvery)
 		}
 	}
 }

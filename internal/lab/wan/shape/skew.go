@@ -15,7 +15,7 @@ type Skew struct {
 	heard, answered    bool
 }
 
-// Beat is what machines tell each other many times a second.
+// Beat is what machines tell each other at least once a second.
 type Beat struct {
 	SentAt   time.Duration
 	LeastLag time.Duration
