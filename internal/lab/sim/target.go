@@ -130,6 +130,7 @@ func (p *peer) inspect(step uint64, data []byte, weight float64, then func(membe
 			then(inspector.Finish(input))
 			p.member.EndPreview(input)
 			p.settle()
+			p.trainer.poll()
 		})
 	default:
 		then(inspector.Finish(input))

@@ -47,6 +47,7 @@ type call struct {
 	step      uint64
 	averaging bool // or else it only asks for the result
 	handedIn  bool
+	inspected bool
 	readingAt time.Duration // when the receipt was last asked of the ledger
 	fetching  bool
 
@@ -129,6 +130,9 @@ func (t *trainer) advance() bool {
 		}
 		c.handedIn = true
 		t.handIn(c)
+	}
+	if c.averaging && !c.inspected {
+		return false
 	}
 	if c.model.at != nil && p.holder.IsStale(c.model.at) {
 		p.w.say(p.name, "has computed step %d for a stage that it has left", c.step)
@@ -237,7 +241,7 @@ func (t *trainer) handIn(c *call) {
 // offer gives the member a gradient that has been inspected, or tells it why that failed.
 func (t *trainer) offer(c *call, data []byte, absurd absurdity, input member.Input, err error) {
 	p, w, step := t.peer, t.peer.w, c.step
-	if c.model.at != nil {
+	if c.inspected = true; c.model.at != nil {
 		input.Sketch = c.model.sketch()
 	}
 	bound := c.model.at == nil || p.holder.Bind(c.model.at, input.Sketch)
