@@ -182,9 +182,28 @@ func (s *Sender) sample(t *pb.Traffic, ackBytes uint64) Sample {
 			offered += float64(n.DeliveredBytes)
 		}
 	}
+	if isStalled(t) {
+		delivered = 0
+	}
 	interval := time.Duration(max(1, t.IntervalUs)) * time.Microsecond
 	return Sample{
 		Interval: interval, Offered: offered / interval.Seconds(), Delivered: delivered / interval.Seconds(),
 		Waited: float64(common) / 1e3, Witnessed: len(waits) > 2,
 	}
+}
+
+// isStalled reports whether every flow that is overdue stands still. A slow line would hold all of them up, and move
+// some. So it is the line that has stopped, or those neighbours, and whatever else gets through says nothing of its rate.
+func isStalled(t *pb.Traffic) bool {
+	isOverdue := func(n *pb.Traffic_Neighbour) bool { return float64(n.WaitedMs) > 1e3*lossWait }
+	var standing, moving uint64
+	for _, n := range t.Neighbours {
+		if isOverdue(n) && n.DeliveredBytes > 0 {
+			return false
+		}
+		if moving += uint64(n.DeliveredBytes); isOverdue(n) {
+			standing += uint64(n.OfferedBytes)
+		}
+	}
+	return moving == 0 || standing > moving
 }
