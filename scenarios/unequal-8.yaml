@@ -15,4 +15,4 @@ peers:
   - {name: fay, count: 1, site: tokyo, up_mbit: 100, down_mbit: 100, access_ms: 8, compute: 0.25}
   - {name: gus, count: 1, site: virginia, up_mbit: 10, down_mbit: 100, access_ms: 20, compute: 0.1}
   - {name: hal, count: 1, site: frankfurt, up_mbit: 200, down_mbit: 200, access_ms: 3, compute: 0.1}
-work: {vector_mb: 5.31, rounds: 1, deadline_s: 30}
+work: {vector_mb: 5.35, rounds: 1, deadline_s: 30}

@@ -30,7 +30,7 @@ from swarmweave.torch import Part, Stage, activation_bytes, causal_lm, mean_loss
 RANK, HOSTS = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
 NAME, OUT = os.environ["LAB_NAME"], Path(os.environ["LAB_OUT"])
 STAGES, MICROBATCHES, STEPS = 8, 8, 10
-# The victim dies when the step after this one is under way, and the latecomer starts then.
+# The victim dies when the step after this one is under way, and the latecomer starts soon after.
 VICTIM, LAST_CALM_STEP = "flat-0", 3
 
 
@@ -76,6 +76,7 @@ def volunteer(flags):
     invite, late = wait_for("invite"), RANK == HOSTS - 1
     if late:
         wait_for("killed")
+        time.sleep(10)  # until the victim is missed
     began, record = time.monotonic(), {"most": {}, "steps": []}
 
     def build(stage):
@@ -94,7 +95,7 @@ def volunteer(flags):
             record["stage"], seconds = work.stage, time.monotonic() - began
             if receipt := work.receipt:
                 bits = next(member.bits for member in receipt.members if member.name == NAME)
-                record["steps"].append({"s": seconds, "round_s": receipt.elapsed_s, "bits": bits})
+                record["steps"].append({"s": seconds, "bits": bits})
                 if work.losses:
                     print(f"step {work.step}: loss {mean_loss(work.losses):.2f}, {seconds:.0f} s", flush=True)
         record["digest"], record["names"] = stage.part.digest(), list(stage.part.parameters())
@@ -132,6 +133,7 @@ def organise(flags):
         time.sleep(1)
     for record in records:
         shutil.rmtree(OUT / record.stem)  # the export is to need no volunteer
+    print(f"The archive holds {occupied(archive.rglob('*')) / 1e9:.1f} GB.", flush=True)
     subprocess.run([daemon.binary(), "export", OUT / "export", "--dir", archive], check=True)
     for service in reversed(services):
         service.stop()
@@ -146,7 +148,7 @@ def report(records):
         sizes, steps = [f"{size / 1e9:.2f}" for size in record["most"].values()], record["steps"]
         step_s, bits = (torch.tensor([float(step[key]) for step in steps]).nanmedian() for key in ("s", "bits"))
         times = [f"{record['ready_s']:.0f}", len(steps), f"{step_s:.0f}", f"{bits:.1f}", f"{record['cpu_s']:.0f}"]
-        print("", name, record["stage"], *sizes, *times, "", sep=" | ")
+        print(f"| {name}", record["stage"], *sizes, *times, sep=" | ", end=" |\n")
 
     export = load(OUT / "export")
     for name, record in records.items():
