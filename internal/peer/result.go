@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"os"
 	"slices"
 	"time"
 
@@ -140,13 +141,19 @@ func (c *call) fetch(now time.Time) (*member.Result, error) {
 func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
 	// A snapshot may have the same bytes as a result, but its file comes and goes by other rules, and may be longer.
 	file, isResult := result.File.(*resultstore.File)
-	if !isResult || !allreduce.LayoutOf(receipt, vector.ChunkValues).IsPlain() {
+	if !isResult || !allreduce.LayoutOf(receipt, vector.ChunkValues).IsPlain() || isDeleted(file) {
 		return c.decode(receipt, result, reading)
 	}
 	if !c.passes(result, audit(reading)) {
 		return "", nil
 	}
 	return file.Name(), nil
+}
+
+// isDeleted is true of a file that the volunteer has removed. The peer has it open still, but a trainer needs a name.
+func isDeleted(file *resultstore.File) bool {
+	_, err := os.Stat(file.Name())
+	return err != nil
 }
 
 func audit(reading member.Reading) (damaged []int) {

@@ -76,7 +76,7 @@ class Record:
             if self.coded[key(receipt)] == receipt["digest"]:
                 for m, counted, calls in zip(receipt["members"], chosen, choices, strict=True):
                     for call in calls:
-                        if call["seed"] == counted["seed"]:
+                        if call["seed"] == counted["seed"] or not m["weight"]:
                             call["hand_in"] = m["hand_in"]
                 return
 
