@@ -82,7 +82,7 @@ func (p *peer) newArchivist() *archivist {
 }
 
 func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, error) {
-	made, err := a.machine.newFile(s.Step, int64(s.SizeBytes))
+	made, err := a.newFile(s.Step, int64(s.SizeBytes))
 	if f, ok := made.(*file); ok {
 		if f.archived = s; kind == archive.Snapshot {
 			f.snapshot = s

@@ -56,8 +56,10 @@ def told_the_truth(record):
         if reply.get("error", {}).get("code") == "dropped" and call.get("hand_in") in counted and call["weight"]:
             yield f"{who}: told that it was dropped, but counted"
     for (name, step), calls in record.hand_ins.items():
-        for life in {c["life"] for c in calls}:
-            if len({c["accepted"] for c in calls if c["life"] == life and "accepted" in c}) > 1:
+        # A move to another stage voids a hand-in, and its trainer is told so.
+        standing = [c for c in calls if "accepted" in c and c.get("reply", {}).get("error", {}).get("code") != "stale"]
+        for life in {c["life"] for c in standing}:
+            if len({c["accepted"] for c in standing if c["life"] == life}) > 1:
                 yield f"{name}, step {step}: the first hand-in did not stand"
 
 
