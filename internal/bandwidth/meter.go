@@ -75,6 +75,25 @@ func (m *Meter) Read(now time.Time, c Connection) (r Reading) {
 	return r
 }
 
+// SomeLoss is the part of its bytes that a link must lose for that to be more than bad luck.
+const SomeLoss = 0.03
+
+// Losses are those of the flows across one link.
+type Losses struct {
+	Sum          float64
+	flows, lossy int
+}
+
+// Add takes what one flow has just lost, and whether it has lost anything of late.
+func (l *Losses) Add(lost float64, lossy bool) {
+	if l.Sum, l.flows = l.Sum+lost, l.flows+1; lossy {
+		l.lossy++
+	}
+}
+
+// AreCommon reports whether most flows have a part in them. Otherwise they are some other link's.
+func (l *Losses) AreCommon() bool { return 3*l.lossy > 2*l.flows }
+
 // Lag is how long a flow's bytes queue on their way, or negative if there is no telling. The receiver's word is exact,
 // but it can only speak of what has arrived.
 func Lag(n *pb.Traffic_Neighbour) time.Duration {

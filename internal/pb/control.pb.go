@@ -2468,8 +2468,11 @@ type Traffic_Neighbour struct {
 	// The least time that a frame for the neighbour spent in queues, by its word.
 	LagMs *uint32 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// The neighbour has not answered for seconds.
-	Unheard       bool   `protobuf:"varint,5,opt,name=unheard,proto3" json:"unheard,omitempty"`
-	RoundTripUs   uint32 `protobuf:"varint,6,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	Unheard     bool   `protobuf:"varint,5,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	RoundTripUs uint32 `protobuf:"varint,6,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	// The bytes that had to be sent again, and whether any have in the last seconds.
+	LostBytes     uint32 `protobuf:"varint,9,opt,name=lost_bytes,json=lostBytes,proto3" json:"lost_bytes,omitempty"`
+	Lossy         bool   `protobuf:"varint,10,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2558,6 +2561,20 @@ func (x *Traffic_Neighbour) GetRoundTripUs() uint32 {
 		return x.RoundTripUs
 	}
 	return 0
+}
+
+func (x *Traffic_Neighbour) GetLostBytes() uint32 {
+	if x != nil {
+		return x.LostBytes
+	}
+	return 0
+}
+
+func (x *Traffic_Neighbour) GetLossy() bool {
+	if x != nil {
+		return x.Lossy
+	}
+	return false
 }
 
 // What the peer has found of its own uplink.
@@ -2805,7 +2822,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05Norms\x12!\n" +
 	"\fpart_squares\x18\x01 \x03(\x01R\vpartSquares\x12%\n" +
 	"\x0eresult_squares\x18\x02 \x01(\x01R\rresultSquares\x12#\n" +
-	"\rlargest_chunk\x18\x03 \x01(\rR\flargestChunk\"\xd6\x04\n" +
+	"\rlargest_chunk\x18\x03 \x01(\rR\flargestChunk\"\x8b\x05\n" +
 	"\aTraffic\x12\x1f\n" +
 	"\vinterval_us\x18\x01 \x01(\rR\n" +
 	"intervalUs\x12'\n" +
@@ -2814,7 +2831,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"neighbours\x18\x04 \x03(\v2 .swarmweave.v1.Traffic.NeighbourR\n" +
 	"neighbours\x125\n" +
-	"\x06uplink\x18\x05 \x01(\v2\x1d.swarmweave.v1.Traffic.UplinkR\x06uplink\x1a\x92\x02\n" +
+	"\x06uplink\x18\x05 \x01(\v2\x1d.swarmweave.v1.Traffic.UplinkR\x06uplink\x1a\xc7\x02\n" +
 	"\tNeighbour\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0ereceived_bytes\x18\x02 \x01(\rR\rreceivedBytes\x12#\n" +
@@ -2823,7 +2840,11 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\twaited_ms\x18\x04 \x01(\rR\bwaitedMs\x12\x1a\n" +
 	"\x06lag_ms\x18\x03 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x18\n" +
 	"\aunheard\x18\x05 \x01(\bR\aunheard\x12\"\n" +
-	"\rround_trip_us\x18\x06 \x01(\rR\vroundTripUsB\t\n" +
+	"\rround_trip_us\x18\x06 \x01(\rR\vroundTripUs\x12\x1d\n" +
+	"\n" +
+	"lost_bytes\x18\t \x01(\rR\tlostBytes\x12\x14\n" +
+	"\x05lossy\x18\n" +
+	" \x01(\bR\x05lossyB\t\n" +
 	"\a_lag_ms\x1aL\n" +
 	"\x06Uplink\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x02R\x06budget\x12\x12\n" +

@@ -129,19 +129,20 @@ func (p *Peer) traffic(now time.Time, report *pb.Report) *pb.Traffic {
 	var seen pacing.Seen
 	for id, r := range p.mesh.Read(now, roundTrips) {
 		traffic.DeliveredBytes += r.DeliveredBytes + r.AckBytes
-		seen.AckBytes, seen.LostBytes = seen.AckBytes+r.AckBytes, seen.LostBytes+r.LostBytes
+		seen.AckBytes += r.AckBytes
 		traffic.ReceivedBytes += r.ReceivedBytes
 		if r.DeliveredBytes > chatterBytes {
 			seen.Queues = append(seen.Queues, r.Queue)
 		} else if r.OfferedBytes <= chatterBytes && r.Waited < bandwidth.LongestQueue {
 			r.Reading = bandwidth.Reading{} // so few bytes say nothing of any rate
 		}
-		if r.Queue, r.AckBytes, r.LostBytes = 0, 0, 0; r == (link.Reading{}) {
+		if r.Queue, r.AckBytes = 0, 0; r == (link.Reading{}) {
 			continue
 		}
 		n := &pb.Traffic_Neighbour{
 			Id: id, ReceivedBytes: uint32(r.ReceivedBytes), OfferedBytes: uint32(r.OfferedBytes), DeliveredBytes: uint32(r.DeliveredBytes),
 			WaitedMs: uint32(r.Waited.Milliseconds()), Unheard: r.Unheard, RoundTripUs: uint32(r.RoundTrip.Microseconds()),
+			LostBytes: uint32(r.LostBytes), Lossy: r.Lossy,
 		}
 		if r.Timed {
 			n.LagMs = new(uint32(r.Lag.Milliseconds()))

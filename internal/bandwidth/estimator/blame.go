@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
 // A slow flow has two ends and a way between them. Throughput says that some link is full, and delay says which:
@@ -18,10 +20,11 @@ const (
 
 // A flow is what one peer last said of its bytes to another. Its figures are rates.
 type flow struct {
-	from, to           *peer
-	links              []*gauge // the uplink, the downlink, and any shared links
-	offered, delivered float64
-	lag                time.Duration
+	from, to                 *peer
+	links                    []*gauge // the uplink, the downlink, and any shared links
+	offered, delivered, lost float64
+	lossy                    bool
+	lag                      time.Duration
 
 	rest     time.Duration // of the lag, what no link explains yet
 	culprit  *gauge        // the link that explains the most, or nil
@@ -39,6 +42,7 @@ type evidence struct {
 	inside    []*flow // of a shared link: the flows that stay behind it
 	prompt    int     // how many witnesses have not queued
 	brisk     float64 // the rate of those that are not swamped, less that of the others
+	losses    bandwidth.Losses
 	weight    float64
 	// jammedAt is when it last moved bytes while it was too full to answer for any one flow.
 	jammedAt time.Time
@@ -48,7 +52,7 @@ func (g *gauge) hear(f *flow) {
 	if g.witnesses = append(g.witnesses, f); f.lag <= crowded {
 		g.prompt++
 	}
-	if f.lag < swamped {
+	if g.losses.Add(f.lost, f.lossy); f.lag < swamped {
 		g.brisk += f.delivered
 	} else {
 		g.brisk -= f.delivered
@@ -133,8 +137,11 @@ func (e *Estimator) blame(links []*gauge) {
 		}
 	}
 	for _, g := range links {
-		if g.queue == 0 && g.isAtItsBest() && e.insideLag(g) <= crowded {
+		if g.queue == 0 && (g.isAtItsBest() || g.drops()) && e.insideLag(g) <= crowded {
 			g.convict(2*crowded, time.Hour)
+		}
+		if g.drops() {
+			g.undelivered += g.losses.Sum
 		}
 	}
 }
@@ -155,6 +162,12 @@ func (g *gauge) isAtItsBest() bool {
 		}
 	}
 	return held >= several && rate > 0.7*max(g.delivered, g.best)
+}
+
+// drops reports whether a downlink near its best loses the packets of many senders, as a policer does.
+func (g *gauge) drops() bool {
+	return len(g.witnesses) >= several && g == &g.witnesses[0].to.down && g.losses.AreCommon() &&
+		g.losses.Sum > bandwidth.SomeLoss*g.delivered && g.delivered > 0.7*g.best
 }
 
 // convict takes a link's queue out of its flows' delays.

@@ -200,6 +200,7 @@ func (e *Estimator) gatherFrom(now time.Time, from *peer) {
 		*f = flow{
 			from: from, to: to, links: append(f.links[:0], &from.up, &to.down), lag: bandwidth.Lag(n),
 			offered: float64(n.OfferedBytes) / seconds, delivered: float64(n.DeliveredBytes) / seconds,
+			lost: float64(n.LostBytes) / seconds, lossy: n.Lossy,
 		}
 		f.rest = f.lag
 		f.cross()

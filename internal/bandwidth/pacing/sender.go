@@ -116,8 +116,8 @@ func (s *Sender) Note(bytes float64) { s.charged += bytes }
 
 // Seen is what the connections know beyond what is reported.
 type Seen struct {
-	// Bytes that only acknowledged others, and bytes that had to be sent again.
-	AckBytes, LostBytes uint64
+	// AckBytes only acknowledged others.
+	AckBytes uint64
 	// Queues has, for each flow, how long its packets waited in the network.
 	Queues []time.Duration
 }
@@ -128,10 +128,9 @@ func (s *Sender) Observe(now time.Time, t *pb.Traffic, seen Seen) {
 	if t.ReceivedBytes > enoughBytes {
 		s.ackShare += (min(float64(seen.AckBytes)/float64(t.ReceivedBytes), mostShare) - s.ackShare) / 4
 	}
-	s.Charge(now, float64(seen.LostBytes)) // TCP sends them again without asking the pacer
 	s.noteClogs(t)
 	sample := s.sample(t, seen.AckBytes)
-	sample.Lost = float64(seen.LostBytes) / sample.Interval.Seconds()
+	s.Charge(now, sample.Lost*sample.Interval.Seconds()) // TCP sends them again without asking the pacer
 	if slices.Sort(seen.Queues); len(seen.Queues) > 0 {
 		sample.Queue = seen.Queues[min(2, len(seen.Queues)/6)].Seconds()
 	}
@@ -167,9 +166,11 @@ func (s *Sender) noteClogs(t *pb.Traffic) {
 func (s *Sender) sample(t *pb.Traffic, ackBytes uint64) Sample {
 	const longerMs = 100
 	var waits []uint32
+	var losses bandwidth.Losses
 	for _, n := range t.Neighbours {
 		if n.OfferedBytes > 0 || n.WaitedMs > 0 {
 			waits = append(waits, n.WaitedMs)
+			losses.Add(float64(n.LostBytes), n.Lossy)
 		}
 	}
 	slices.Sort(waits)
@@ -188,7 +189,7 @@ func (s *Sender) sample(t *pb.Traffic, ackBytes uint64) Sample {
 	interval := time.Duration(max(1, t.IntervalUs)) * time.Microsecond
 	return Sample{
 		Interval: interval, Offered: offered / interval.Seconds(), Delivered: delivered / interval.Seconds(),
-		Waited: float64(common) / 1e3, Witnessed: len(waits) > 2,
+		Waited: float64(common) / 1e3, Witnessed: len(waits) > 2, Lost: losses.Sum / interval.Seconds(), AllLose: losses.AreCommon(),
 	}
 }
 

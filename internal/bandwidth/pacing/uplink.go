@@ -1,11 +1,14 @@
 package pacing
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
 // A sender steers its own uplink, since it has the evidence first. It speeds up until a short queue stands, so that
@@ -24,8 +27,6 @@ const (
 	keepingUp = 0.88
 	// Bytes that are overdue by this many seconds are in trouble.
 	lossWait = 0.1
-	// Losing this part of its bytes is more than bad luck.
-	someLoss = 0.03
 	// A queue is tested by trimming this much. At most twice as much is ever trimmed.
 	testTrim = 0.15
 )
@@ -38,8 +39,8 @@ type Sample struct {
 	Queue, Waited float64
 	// Spent is the part of its budget that the sender had bytes and room for.
 	Spent float64
-	// Witnessed says that it had several flows.
-	Witnessed bool
+	// Witnessed says that it had several flows, and AllLose that most of them have lost packets of late.
+	Witnessed, AllLose bool
 }
 
 // An Uplink is one sender's belief about its own line.
@@ -122,9 +123,7 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 	last := u.window[len(u.window)-2]
 	u.noteLag(s.Queue, last.Queue)
 	offered, delivered := u.mean(2)
-	// Packets that are lost on other links hold up only some flows, and go with no queue that all have in common.
-	overflows := min(s.Lost, last.Lost) > someLoss*delivered && min(s.Queue, last.Queue)-u.base > shortQueue
-	losing := overflows || (s.Waited > lossWait && s.Lost+last.Lost > 2*someLoss*delivered)
+	losing := u.isLosing(delivered)
 	if losing { // the buffer holds no more than this, however rough the line has seemed
 		u.noise = min(u.noise, (s.Queue-u.base)/20+u.noise/2)
 	}
@@ -134,7 +133,7 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 		return
 	}
 	// After a loss, acknowledgements come in heaps.
-	if len(u.window) == windowSamples && !slices.ContainsFunc(u.window, func(s Sample) bool { return s.Lost > 2*someLoss*delivered }) {
+	if len(u.window) == windowSamples && !slices.ContainsFunc(u.window, func(s Sample) bool { return s.Lost > 2*bandwidth.SomeLoss*delivered }) {
 		const caution, forget = 0.97, 0.0005
 		offered, delivered := u.mean(windowSamples)
 		u.rate, u.usual = max(u.rate, caution*delivered), max(u.usual*(1-forget), min(offered, delivered))
@@ -151,19 +150,29 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 		target += u.doubt()
 	}
 	switch {
-	case overflows: // the queue can grow no longer, and so no longer says by how much the rate is too high
-		_, steady := u.mean(windowSamples)
-		u.rate, u.step, u.trim, u.fullAt = min(u.rate, max(steady, keepingUp*u.rate)), 0, max(u.trim, testTrim/3), now
+	case losing: // a queue that can grow no longer, or a policer's none, does not say by how much the rate is too high
+		u.rate, u.step, u.trim, u.fullAt = min(u.rate, max(u.limit, keepingUp*u.rate)), 0, max(u.trim, testTrim/3), now
 	case s.Queue-u.base > target:
 		u.drain(now, s, target, delivered)
-	case losing: // packets are lost before any queue shows it, as by a policer
-		u.rate, u.step, u.trim, u.fullAt = min(u.rate, max(delivered, keepingUp*u.rate)), 0, testTrim/2, now
 	default:
 		u.grow(s, target)
 	}
 	u.listen(now, s, target)
 	// What is too much or too little in the queue is made up within a second.
 	u.budget = u.rate * max(1-2*testTrim, 1-u.trim+target+u.base-s.Queue)
+}
+
+// isLosing reports whether this line drops packets for being full. A burst of noise is soon over, and the losses
+// of other links hold up only some flows.
+func (u *Uplink) isLosing(delivered float64) bool {
+	least := func(samples int) float64 {
+		if len(u.window) < samples {
+			return 0
+		}
+		return slices.MinFunc(u.window[len(u.window)-samples:], func(a, b Sample) int { return cmp.Compare(a.Lost, b.Lost) }).Lost
+	}
+	s := u.window[len(u.window)-1]
+	return max(least(3), least(2)/4) > bandwidth.SomeLoss*delivered && (s.AllLose || s.Waited > lossWait || s.Queue-u.base > shortQueue)
 }
 
 // doubt is how much more delay it takes to believe in a queue, the further the rate is from the line's limit.

@@ -14,6 +14,8 @@ const (
 	// Each frame tells the other end how long its own have queued. If none goes that way for this long, an empty one does.
 	echoWithin = 200 * time.Millisecond
 	noEcho     = 1<<32 - 1
+	// A connection may feel a loss for this long.
+	recovery = 2 * time.Second
 )
 
 // A baseline turns the transits of a neighbour's frames into lags. The two clocks need not agree: the shortest transit
@@ -112,6 +114,8 @@ func (m *meter) noteAnswer(roundTrip time.Duration, echoUs uint32) {
 type Reading struct {
 	bandwidth.Reading
 	ReceivedBytes, AckBytes, LostBytes uint64
+	// Lossy means that packets have been lost in the last seconds.
+	Lossy bool
 	// Lag is the least time that a frame for the neighbour spent in queues, if Timed.
 	Lag   time.Duration
 	Timed bool
@@ -182,6 +186,7 @@ func (l *lane) measure(now time.Time, shortest time.Duration, plannedRate float6
 		r.ReceivedBytes += received - m.received
 		r.AckBytes += acks - m.acks
 		r.LostBytes += max(info.lostBytes, m.lost) - m.lost
+		r.Lossy = r.Lossy || now.Sub(m.lostAt) < recovery
 		m.received, m.acks, m.lost = received, acks, max(info.lostBytes, m.lost)
 	}
 	if m.outbound.timed && (!r.Timed || m.outbound.lag < r.Lag) {
@@ -192,7 +197,6 @@ func (l *lane) measure(now time.Time, shortest time.Duration, plannedRate float6
 }
 
 func (m *meter) connection(now time.Time, s *socket, info kernelInfo, plannedRate float64) bandwidth.Connection {
-	const recovery = 2 * time.Second
 	c, interval := bandwidth.Connection{RoundTrip: m.roundTrip, DeliveredBytes: info.deliveredBytes}, now.Sub(m.readAt)
 	if m.blocked > interval*9/10 {
 		c.WantedBytes = uint64(cmp.Or(plannedRate*interval.Seconds(), 2*float64(m.lastDelivered))) // a fetch has no plan
