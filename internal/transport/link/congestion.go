@@ -8,7 +8,7 @@ import (
 // Flows are paced already, so a connection's congestion control should only stay out of the way. Neither kind
 // always does. Reno takes a stray loss for congestion, which starves a thick flow, and starts small after a pause.
 // BBR allows only two of its shortest round trips in flight, which starves a flow that meets any longer delay: on a short
-// path, on a line with jitter, or behind somebody else's queue. It also stalls every ten seconds and spreads a frame out
+// path, on a line with jitter, or behind somebody else's queue. It also spreads a frame out
 // at its own pace, so a slow uplink cannot be kept full. CUBIC is Reno here, but that it takes jitter for a queue.
 const (
 	shortPath = 30 * time.Millisecond
@@ -16,6 +16,8 @@ const (
 	thinBytes = 48 << 10
 	// A connection gets this long to show what a restart has done.
 	restartEvery = time.Second
+	// Ten seconds after it began, BBR all but stops for 200 ms and a round trip. Every result of the round would wait for that.
+	longestBBR = 8 * time.Second
 )
 
 // A congestion is one connection's congestion control.
@@ -57,11 +59,13 @@ func (c *congestion) suitsReno(seen kernelInfo, wish Wish) bool {
 	return !c.outgrown && (c.reno || (inFlight > 0 && inFlight < thinBytes))
 }
 
-// suit changes the congestion control if the flow calls for that.
-func (c *congestion) suit(seen kernelInfo, wish Wish) {
+// suit changes or restarts the congestion control if the flow calls for that.
+func (c *congestion) suit(now time.Time, seen kernelInfo, wish Wish) {
 	c.bound(seen.lately)
 	if reno := c.suitsReno(seen, wish); reno != c.reno {
 		c.use(reno)
+	} else if !reno && wish.PlannedRate > 0 && now.Sub(c.restartedAt) > longestBBR {
+		c.restart(now)
 	}
 }
 

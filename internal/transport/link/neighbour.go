@@ -61,7 +61,7 @@ func (n *neighbour) tend(now time.Time, wish Wish) {
 	}
 	n.wish = wish
 	for _, l := range n.lanes {
-		l.socket.congestion.suit(l.socket.seen, wish)
+		l.socket.congestion.suit(now, l.socket.seen, wish)
 		l.tend(now, wish.Watch)
 		if l.dialled && n.isUnwanted(now) {
 			l.close()
