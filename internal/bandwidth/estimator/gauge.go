@@ -16,8 +16,8 @@ const (
 	fullFor = 4 * time.Second
 	// Flows are paced at this part of a limit, so that no queue stands.
 	headroom = 0.985
-	// A limit is tried again by this much at first, and then by twice as much at each step.
-	firstStep = 0.025
+	// A new limit is tried by the first of these, and by a third as much each time that it holds, down to the second.
+	boldStep, leastStep = 0.3, 0.025
 	// A new pace takes this long to reach the senders and show in their reports.
 	settleTime = 750 * time.Millisecond
 	// The rest between trials doubles, up to this, for as long as they find the same limit.
@@ -64,8 +64,9 @@ type jam struct {
 
 // A trial offers a link more than its limit, because a paced sender never sees that there is more.
 type trial struct {
-	excess float64
-	blind  bool // a delay stood before it began, and says nothing
+	excess float64       // which doubles at each step
+	first  float64       // the first step of the next
+	noise  time.Duration // the longest delay of late without one
 	rest   time.Duration
 	nextAt time.Time
 }
@@ -143,10 +144,9 @@ func (g *gauge) find(now time.Time, rate float64) {
 		g.foundAt = now
 	}
 	if change > same {
-		g.limit, g.trial.rest = rate, 0
-	}
-	if g.trial.excess > 0 || g.trial.rest == 0 {
-		g.trial.rest = min(max(time.Second, 2*g.trial.rest), longestRest)
+		g.limit, g.trial = rate, trial{first: boldStep, noise: g.trial.noise, rest: time.Second}
+	} else if g.trial.excess > 0 {
+		g.trial.fail()
 	}
 	if g.limit += gain * (rate - g.limit); g.isFallen() {
 		g.trial.rest = min(g.trial.rest, fullFor) // it may be back at any moment
@@ -160,23 +160,34 @@ func (g *gauge) find(now time.Time, rate float64) {
 	g.proven, g.fullAt, g.trial.excess, g.trial.nextAt = g.limit, now, 0, now.Add(g.trial.rest)
 }
 
-// try raises the pace of a link that carries all that it is given. A queue that grows ends the trial before packets
+// try raises the pace of a link that carries most of what it may. A queue that grows ends the trial before packets
 // are lost, but takes nothing from the limit.
 func (g *gauge) try(now time.Time, queue time.Duration) {
-	const filled = 0.9
-	switch t := &g.trial; {
-	case t.excess > 0 && !t.blind && queue > 2*crowded:
-		t.rest = min(max(time.Second, 2*t.rest), longestRest)
-		t.excess, t.nextAt = 0, now.Add(t.rest)
+	const filled, outgrown = 0.9, 1.1
+	t, carried := &g.trial, (g.recent[0]+g.recent[1])/2
+	if t.noise -= t.noise / 16; t.excess == 0 && now.Sub(g.fullAt) > settleTime {
+		t.noise = max(t.noise, min(queue, swamped))
+	}
+	switch {
+	case t.excess > 0 && queue > 2*crowded+max(t.noise, 2*g.standing):
+		t.fail()
+		t.nextAt = now.Add(t.rest)
 	case g.limit == 0 || now.Before(t.nextAt):
-	case g.recent[0]+g.recent[1] < 2*filled*g.limit:
+	case !g.isAtLimit(carried):
 		t.excess = 0
 	case t.excess == 0:
-		outgrown := min(1, g.limit/g.found-1) // the more that earlier trials have gained, the bolder
-		t.excess, t.blind, t.nextAt = firstStep+g.spread+outgrown/2, queue > crowded, now.Add(settleTime)
-	case g.recent[0] > filled*g.limit*(1+t.excess/2):
+		if g.limit > outgrown*g.found {
+			t.first = boldStep
+		}
+		t.excess, t.nextAt = max(leastStep, t.first, g.spread), now.Add(settleTime)
+	case carried > filled*g.limit*(1+t.excess/2):
 		t.excess, t.nextAt = min(1, 2*t.excess), now.Add(settleTime)
 	}
+}
+
+// fail ends a trial that has met the limit again.
+func (t *trial) fail() {
+	t.excess, t.first, t.rest = 0, t.first/3, min(max(time.Second, 2*t.rest), longestRest)
 }
 
 // doubt gives up a limit that has been far exceeded, for a link that need not exist at all.

@@ -26,6 +26,7 @@ type household struct {
 	until    time.Time // zero while the line is not shared
 	queue    float64   // when the sharing began
 	unmoved  int       // samples for which it has stayed so, or negative once it has not
+	trough   float64   // its least since it last grew
 	gotShare bool
 }
 
@@ -34,14 +35,14 @@ type household struct {
 func (u *Uplink) listen(now time.Time, s Sample, target float64) {
 	h := &u.household
 	offered, delivered := u.mean(2)
-	slowed, draining := u.rate < keepingUp*u.usual, keepingUp*delivered > offered
+	slowed, draining := u.rate < keepingUp*u.usual, keepingUp*delivered > offered+u.frameRate(s)
 	lossy := slices.ContainsFunc(u.window, func(s Sample) bool { return s.Lost > 0 })
 	stubborn := s.Queue > u.calm+target && (lossy || u.trim > testTrim/2 || s.Queue > u.calm+10*target)
 	if h.signs = max(0, h.signs-1); slowed && stubborn && !draining {
 		h.signs += 2
 	}
 	if h.signs > 2*spell || (h.signs > spell && u.rate > u.usual/5) {
-		*h = household{signs: spell, queue: s.Queue, until: now.Add(time.Duration(float64(shareFor) * (1 + 4*min(s.Queue, 1))))}
+		*h = household{signs: spell, queue: s.Queue, trough: s.Queue, until: now.Add(time.Duration(float64(shareFor) * (1 + 4*min(s.Queue, 1))))}
 		u.step, u.trim = 0, 0
 	}
 }
@@ -57,6 +58,9 @@ func (u *Uplink) share(now time.Time, s Sample, delivered, target float64) {
 	}
 	if h.unmoved++; h.unmoved < 0 || math.Abs(s.Queue-h.queue) > shortQueue/2 {
 		h.unmoved = math.MinInt32
+	}
+	if h.trough = min(h.trough, s.Queue); h.gotShare && s.Queue > h.trough+3*mostJitter {
+		h.trough, h.until = s.Queue, later(h.until, now.Add(2*shareFor)) // it has shrunk and come back, so the others are still there
 	}
 	u.rate, u.fullAt, h.gotShare = min(share, (1+testTrim)*u.rate), now, h.gotShare || delivered > 0.95*share
 	if s.Waited > 2*s.Queue+3*lossWait { // the line does not have that much to give

@@ -140,7 +140,7 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 	}
 	// Connections that are gathering speed fall behind too, but they lose nothing and make no queue.
 	surelyFull := losing || s.Queue-u.base > target+mostJitter
-	if surelyFull && delivered < keepingUp*min(offered, s.Offered) {
+	if surelyFull && delivered+u.frameRate(s) < keepingUp*min(offered, s.Offered) {
 		u.rate, u.step, u.trim, u.trimmed, u.fullAt = min(u.rate, delivered), 0, max(u.trim, testTrim/3), 0, now
 	}
 	if surelyFull {
@@ -161,6 +161,9 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 	// What is too much or too little in the queue is made up within a second.
 	u.budget = u.rate * max(1-2*testTrim, 1-u.trim+target+u.base-s.Queue)
 }
+
+// frameRate is by how much one frame more or less changes a sample.
+func (u *Uplink) frameRate(s Sample) float64 { return float64(u.FrameBytes) / s.Interval.Seconds() }
 
 // isLosing reports whether this line drops packets for being full. A burst of noise is soon over, and the losses
 // of other links hold up only some flows.
