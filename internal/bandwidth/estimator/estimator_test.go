@@ -86,6 +86,7 @@ func (s *swarm) limits() map[[2]uint64]float64 {
 		note(id, 0, s.Up(id))
 		note(0, id, s.Down(id))
 		for to, path := range s.Paths(id) {
+			path.Likely = path.Proven
 			note(id, to, path)
 		}
 	}

@@ -15,6 +15,8 @@ const (
 	pathPatience = 2 * time.Second
 	// It recovers from a loss packet by packet, so a sparse flow takes far longer. A thin path must last for this many bytes too.
 	pathBytes = 1e6
+	// A round should count on this part of a thin path. One connection that loses a packet has no other to make up for it.
+	usable = 0.8
 	// A limit that no traffic has borne out for this long is forgotten, as no slice may ever test it again.
 	forgetPathAfter = 5 * time.Minute
 )
@@ -108,7 +110,7 @@ func (e *Estimator) Paths(from uint64) iter.Seq2[uint64, bandwidth.Link] {
 	return func(yield func(uint64, bandwidth.Link) bool) {
 		for _, p := range e.peer(from).paths {
 			link := p.link(e.now, 0, bandwidth.ThinPath)
-			if !p.standsSince.IsZero() {
+			if link.Likely *= usable; !p.standsSince.IsZero() {
 				link = bandwidth.Link{Limited: true, Full: true, Age: e.now.Sub(p.standsSince), Cause: bandwidth.Cut}
 			}
 			if link.Limited && !yield(p.to.id, link) {

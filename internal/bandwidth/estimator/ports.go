@@ -31,7 +31,7 @@ type port struct {
 // A reach is the least lag of a peer's flows in one way: of those within its site, and of those to others.
 type reach struct {
 	near, far time.Duration
-	heldFor   int // ticks in a row in which the second was the longer by far
+	heldFor   int // ticks in a row in which only the second had queued
 }
 
 // Place says at which site a peer is. A negative one is none.
@@ -131,7 +131,7 @@ func (f *flow) between() time.Duration {
 }
 
 func (r *reach) count() {
-	if r.heldFor++; r.far == unknownLag || r.far-r.near <= 2*crowded {
+	if r.heldFor++; r.far == unknownLag || r.near > crowded/3 || r.far <= 2*crowded {
 		r.heldFor = 0
 	}
 }

@@ -108,24 +108,23 @@ func (s *stage) explore(now time.Time, links links) {
 }
 
 // usefulRate is that beyond which it is not worth knowing more of a link. An owner can use all of an uplink that has
-// never been full, and as much downlink. A round that waits long for slow uplinks has time to ask more: whether
-// a downlink would hold up a second download, even if a limit was once found there.
-func (s *stage) usefulRate(links links, seat *seat, way way) (rate float64) {
+// never been full. A round that waits long for slow uplinks has time to ask more: whether a downlink would hold up a
+// second download, and whether an owner's is really slower than its uplink.
+func (s *stage) usefulRate(links links, seat *seat, way way) float64 {
+	up, bytes := links.up(seat.index), float64(s.layout.Bytes())
 	hasTime := s.uploadsTake >= 2*probeFor && s.repairTakes.Seconds() < eagerPart*s.seconds
-	switch up := links.up(seat.index); {
+	again := 2 * bytes / max(s.repairTakes, paceEvery).Seconds()
+	switch {
 	case way == outbound && seat.aggregates() && !up.Limited:
 		return boundless
 	case way == outbound && seat.isIdled():
-		return provenMargin / eagerPart * float64(s.layout.Bytes()) / s.seconds // it could keep up with the round by then
-	case way == outbound || (links.down(seat.index).Limited && !hasTime):
+		return provenMargin / eagerPart * bytes / s.seconds // it could keep up with the round by then
+	case way == outbound || !hasTime || seat.guest:
 		return 0
-	case seat.aggregates():
-		rate = up.Proven
+	case seat.aggregates() && links.down(seat.index).Limited:
+		return max(again, up.Proven)
 	}
-	if hasTime && !seat.guest {
-		rate = max(rate, 2*float64(s.layout.Bytes())/max(s.repairTakes, paceEvery).Seconds())
-	}
-	return rate
+	return again
 }
 
 // spare is the rate that the rest of the round leaves of a link.
