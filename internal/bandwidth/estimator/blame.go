@@ -83,7 +83,8 @@ func (e *Estimator) commonLag(g *gauge) (common, typical time.Duration, count in
 }
 
 // insideLag is typical of the flows that stay behind a shared link. It is that of the peers' own links, which look
-// like a shared one to all other flows if they are full at once. Without such flows, uplinks at their limits must do.
+// like a shared one to all other flows if they are full at once. Without such flows, it allows for jitter,
+// and for uplinks that are at their limits.
 func (e *Estimator) insideLag(g *gauge) time.Duration {
 	e.lags = e.lags[:0]
 	for _, f := range g.inside {
@@ -91,7 +92,7 @@ func (e *Estimator) insideLag(g *gauge) time.Duration {
 	}
 	if g.isShared && g.limit == 0 && len(g.inside) == 0 {
 		for _, f := range g.witnesses {
-			if e.lags = append(e.lags, 0); f.from.port != nil && g == &f.from.port.up && f.from.up.isAtLimit(f.from.up.delivered) {
+			if e.lags = append(e.lags, 2*crowded); f.from.port != nil && g == &f.from.port.up && f.from.up.isAtLimit(f.from.up.delivered) {
 				e.lags[len(e.lags)-1] = f.rest
 			}
 		}

@@ -17,7 +17,7 @@ import (
 const (
 	// A peer that nobody has heard for this long is away, and its flows say nothing of any link until as long after.
 	awayAfter = time.Second
-	// Fewer limits than this make no typical one, and fewer flows no crowd.
+	// Fewer peers than this are better described by their own links than by a port, and fewer limits make no typical one.
 	several = 3
 )
 

@@ -154,6 +154,18 @@ func TestThePathsThatEndLastDoNotPassForTheirUplink(t *testing.T) {
 	}
 }
 
+func TestAPathThatIsNotFoundThinAgainIsForgotten(t *testing.T) {
+	s, thin := newSwarm(6), func(from, to uint64) bool { return from == 1 && to == 2 }
+	for _, kept := range []time.Duration{30 * time.Second, 2 * time.Minute} {
+		s.run(4*time.Second, where(fate{0.5, long}, thin))
+		s.run(kept-5*time.Second, where(idle, thin))
+		before := len(s.limits())
+		if s.run(10*time.Second, where(idle, thin)); before != 1 || len(s.limits()) > 0 {
+			t.Errorf("it has %d limits just before %v, and then %v", before, kept, s.limits())
+		}
+	}
+}
+
 func TestASharedLinkOutlivesItsPeersAndItsEstimator(t *testing.T) {
 	const site = 7
 	s := newSwarm(8)

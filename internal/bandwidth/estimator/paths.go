@@ -17,19 +17,20 @@ const (
 	pathBytes = 1e6
 	// A round should count on this part of a thin path. One connection that loses a packet has no other to make up for it.
 	usable = 0.8
-	// A limit that no traffic has borne out for this long is forgotten, as no slice may ever test it again.
-	forgetPathAfter = 5 * time.Minute
+	// A limit that is not found again is dropped, as no slice may ever test it. It lasts four times as long if it comes back.
+	firstKeptFor, longestKeptFor = 30 * time.Second, 5 * time.Minute
 )
 
 // A path is the way from one peer to another. It is kept only once a flow has been slow for no link's fault.
 type path struct {
 	gauge
 	to          *peer
-	usedAt      time.Time // when it last gave trouble, or carried about its limit
-	hasAlibi    bool      // both ends have been clear during its present jam
-	standsSince time.Time // since when nothing has got through; zero if something does
-	movedAt     time.Time // when its overdue bytes last moved
-	stands      bool      // in the tick in progress
+	usedAt      time.Time     // when it last gave trouble, or carried about its limit
+	keptFor     time.Duration // 0 until a limit has been dropped
+	hasAlibi    bool          // both ends have been clear during its present jam
+	standsSince time.Time     // since when nothing has got through; zero if something does
+	movedAt     time.Time     // when its overdue bytes last moved
+	stands      bool          // in the tick in progress
 }
 
 func (p *peer) pathTo(to *peer) *path {
@@ -93,6 +94,9 @@ func (p *peer) observePaths(now time.Time, interval time.Duration) {
 		if path.observe(now, interval, path.sample, pathPatience); path.queue > crowded || path.isAtLimit(path.delivered) {
 			path.usedAt = now
 		}
+		if kept := max(firstKeptFor, path.keptFor); path.limit > 0 && now.Sub(path.fullAt) > kept {
+			path.gauge, path.keptFor, path.usedAt = gauge{}, min(4*kept, longestKeptFor), now
+		}
 		path.doubt()
 		if path.stands && !p.isShaken(now) && !path.to.isShaken(now) {
 			path.standsSince = cmp.Or(path.standsSince, now)
@@ -101,7 +105,7 @@ func (p *peer) observePaths(now time.Time, interval time.Duration) {
 		}
 		path.hasAlibi = path.hasAlibi && path.queue > crowded
 		path.sample, path.stands = sample{}, false
-		return now.Sub(path.usedAt) > forgetPathAfter || (path.limit == 0 && now.Sub(path.usedAt) > fullFor)
+		return path.limit == 0 && now.Sub(path.usedAt) > max(fullFor, path.keptFor)
 	})
 }
 

@@ -77,10 +77,10 @@ var nowhere = port{site: -1}
 // cross adds the ports that a flow crosses to its links.
 func (f *flow) cross() {
 	from, to := f.from.port, f.to.port
-	if from != to && from != nil && from.peers > 1 {
+	if from != to && from != nil && from.peers >= several {
 		f.links = append(f.links, &from.up)
 	}
-	if from != to && to != nil && to.peers > 1 {
+	if from != to && to != nil && to.peers >= several {
 		f.links = append(f.links, &to.down)
 	}
 }

@@ -64,7 +64,7 @@ func (u *Uplink) share(now time.Time, s Sample, delivered, target float64) {
 	}
 	u.rate, u.fullAt, h.gotShare = min(share, (1+testTrim)*u.rate), now, h.gotShare || delivered > 0.95*share
 	if s.Waited > 2*s.Queue+3*lossWait { // the line does not have that much to give
-		u.rate = min(u.rate, delivered)
+		u.rate = min(u.rate, max(delivered, (1-2*testTrim)*u.rate))
 	}
 	switch overdue := now.After(h.until); {
 	case h.unmoved >= spell:

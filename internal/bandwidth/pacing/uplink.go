@@ -121,6 +121,7 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 		return // connections that have been idle are still gathering speed
 	}
 	last := u.window[len(u.window)-2]
+	u.rate = max(u.rate, float64(leastFrames*u.FrameBytes))
 	u.noteLag(s.Queue, last.Queue)
 	offered, delivered := u.mean(2)
 	losing := u.isLosing(delivered)

@@ -108,9 +108,10 @@ func (s *stage) classes(now time.Time, links links, demand []bandwidth.Flow, hur
 		// Even a flow that seems done keeps a trickle: its last frames may have to be sent again.
 		size := s.flowBytes(f) + s.resultsBytes(1)
 		left, early := max(demand[i].Bytes, size/100), min(demand[i].Bytes, s.urgentBytes(f))
-		needs = append(needs, want{f, left, max(left/rest, early/s.urgentWithin(now, f.from))})
+		need := max(left/rest, early/s.urgentWithin(now, f.from))
+		needs = append(needs, want{f, left, need})
 		most := size / max(round/eagerness, min(round*eagerPart, commit.SilentAfter.Seconds()))
-		if most -= size / round; hurried || s.isUnproven(links, f.from) || s.isUnproven(links, f.to) {
+		if most -= min(need, size/round); hurried || s.isUnproven(links, f.from) || s.isUnproven(links, f.to) {
 			most = boundless
 		}
 		if early > 0 {
