@@ -13,7 +13,7 @@ is the round's end, plus its risk, plus a price for each member that it would om
 
 | When | Candidates, each with and without mirrors |
 | --- | --- |
-| Before the round (`Cut`) | linked groups by the linear program; one butterfly, dealt out |
+| Before the round (`Cut`) | linked groups by the linear program; one butterfly, dealt to [as few as will do](82-head-starts.md) |
 | An owner is gone (`Mend`) | its pieces go to their mirrors; they are dealt out anew |
 | Twice a second (`Revise`) | those; the owners that hold the round up give away their ends |
 
