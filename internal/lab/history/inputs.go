@@ -61,12 +61,18 @@ func (in Inputs) Seek(b *Block, step, first uint64) {
 	}
 	runs := in.runs[sort.Search(len(in.runs), func(i int) bool { return in.runs[i].end > first }):]
 	normal, seed := quantiles().normal, xxhash.Sum64(fmt.Appendf(nil, "common %d %d", in.seed, step))
-	for i := range min(BlockValues, in.values-first) {
-		index := first + i
-		if index == runs[0].end {
-			runs = runs[1:]
+	length := min(BlockValues, in.values-first)
+	for i, state := uint64(0), seed+first/4*stride; i < length; i, state = i+4, state+stride {
+		cells, four := draw(state), (*[4]float32)(b.common[i:])
+		four[0], four[1] = 0.3*normal[uint16(cells)], 0.3*normal[uint16(cells>>16)]
+		four[2], four[3] = 0.3*normal[uint16(cells>>32)], 0.3*normal[uint16(cells>>48)]
+	}
+	for from := uint64(0); from < length; runs = runs[1:] {
+		scales, scale := b.scales[from:min(length, runs[0].end-first)], runs[0].scale
+		for i := range scales {
+			scales[i] = scale
 		}
-		b.scales[i], b.common[i] = runs[0].scale, 0.3*normal[uint16(draw(seed+index/4*stride)>>(index%4*16))]
+		from += uint64(len(scales))
 	}
 }
 
