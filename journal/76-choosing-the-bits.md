@@ -47,6 +47,7 @@ And each part would be two, with a result that cannot start before the second.
   Two things changed. To lose nothing now needs proven rates, since it costs four times the bytes of 8 bits for no gain that training could see.
   And a member that has used up the target is priced at the rate at which its parts have come, whatever the estimator says.
   To plan all bits on proven rates would be worse: a newcomer on fibre would send signs, and one such member adds half as much noise again.
+  A guess that was too low is mended in the same way as one that was too high, from the turn that the member has reached.
 - **That catching up needed no change.** It took every result for the coarsest, and so had a joiner replay results of 32 bits when a newer state
   was far less. And it took a hand-in to be as large as a result, which shuts out a joiner whose uplink has room for 1 bit. Also, steps may come
   much faster than the target, so the room for a joiner is now measured against the last step.

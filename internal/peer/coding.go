@@ -11,7 +11,7 @@ import (
 )
 
 // Results are kept as they travel. Only the last few that trainers were given are also kept decoded.
-// Of large ones, only the very last is.
+// A large one goes as soon as the next is begun.
 const decodedResults, decodedBudgetBytes = 3, 4 << 30
 
 // coding is what a peer has in a run with a target.
@@ -46,12 +46,17 @@ func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member
 func (c *call) keepDecoded(file *resultstore.File, layout vector.Layout) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.decoded) > 0 && (len(c.decoded) >= decodedResults || int64(len(c.decoded))*layout.Plain().Bytes() > decodedBudgetBytes) {
-		c.decoded[0].Remove()
-		c.decoded = c.decoded[1:]
-	}
+	c.trimDecoded(layout, decodedResults-1)
 	c.decoded = append(c.decoded, file)
 	return file.Name()
+}
+
+// trimDecoded keeps no more than so many decoded results, within the budget. A trainer that has one open can go on reading.
+func (p *Peer) trimDecoded(layout vector.Layout, most int) {
+	for len(p.decoded) > most || int64(len(p.decoded))*layout.Plain().Bytes() > decodedBudgetBytes {
+		p.decoded[0].Remove()
+		p.decoded = p.decoded[1:]
+	}
 }
 
 func (c *call) cannotDecode(receipt *pb.Receipt, err error) error {

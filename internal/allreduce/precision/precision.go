@@ -19,8 +19,8 @@ import (
 
 const (
 	// Rounds are planned for this share of the target. The rest is for estimates that are a little high, and for the
-	// peers' own work at both ends. Only a member that would miss the target itself is made coarser in mid-round.
-	aim = 0.9
+	// peers' own work at both ends. A member is made coarser in mid-round only when it would use up half of that rest.
+	aim, tolerated = 0.9, 0.95
 	// A result takes no more than this share of the round on any downlink, unless it is as coarse as it may be.
 	// The rest is for a joiner, which fetches a state and the results since, and for a second result.
 	resultShare = 0.5

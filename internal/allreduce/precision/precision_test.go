@@ -124,6 +124,18 @@ func TestAFallenUplinkSendsTheRestMoreCoarsely(t *testing.T) {
 	}
 }
 
+func TestALinkThatProvesFasterSendsTheRestMoreFinely(t *testing.T) {
+	s, p := underWay(situationOf(12, fibre...), 1, 0.1)
+	p.Codings[0], s.Proven[forecast.Uplink(0)] = allreduce.Uniform(1), 10*mbit
+	if got := s.ReviseMembers(p); len(got[0]) > 1 {
+		t.Errorf("before the proof: got %v", got[0])
+	}
+	s.Proven[forecast.Uplink(0)] = 40 * mbit
+	if got := s.ReviseMembers(p); got[0].At(0.2) != 1 || got[0].At(1) != 4 {
+		t.Errorf("after it: got %v", got[0])
+	}
+}
+
 func TestAMemberThatHasUsedUpTheTargetIsJudgedByItsProgress(t *testing.T) {
 	s, p := underWay(situationOf(12, fibre...), 13, 0.99)
 	p.Uploads[0].Flows[0].Turn = 0.2

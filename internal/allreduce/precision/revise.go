@@ -1,6 +1,7 @@
 package precision
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -51,23 +52,23 @@ func (s Situation) ReviseResult(p Progress) quantize.Bits {
 	bits := finest(p.Result, allreduce.LeastResultBits, func(bits quantize.Bits) bool {
 		return s.slowestDownload(bits) <= max(left-lead-endingTrips*s.RoundTrip, uploads)
 	})
-	if rest := s.downloadsLeft(); rest > s.Target-p.Elapsed && planner.IsWorth(max(uploads, lead+s.slowestDownload(bits)), rest) {
+	if rest := s.downloadsLeft(); rest > tolerated*s.Target-p.Elapsed && planner.IsWorth(max(uploads, lead+s.slowestDownload(bits)), rest) {
 		return bits
 	}
 	return p.Result
 }
 
 // ReviseMembers returns the codings from here on. A member that would miss the target, and hold the others up,
-// sends the rest as finely as will still be in time.
+// sends the rest as finely as will still be in time. So does one whose link has proved much faster than was thought.
 func (s Situation) ReviseMembers(p Progress) []allreduce.Coding {
 	s.Rates = s.evidentRates(p)
-	codings, anyway := slices.Clone(p.Codings), max(s.leastUploads(p), s.downloadsLeft())
+	codings, anyway := s.refine(p), max(s.leastUploads(p), s.downloadsLeft())
 	for i, upload := range p.Uploads {
 		within := func(share float64) float64 {
 			return min(max(share*s.Target-p.Elapsed-endingTrips*s.RoundTrip, anyway), share*upload.Due)
 		}
 		takes := s.uploadTakes(p, i, p.Codings[i])
-		if takes <= max(0, within(1)) {
+		if takes <= max(0, within(tolerated)) {
 			continue
 		}
 		// Any real gain is worth having for a member that would be dropped.
@@ -79,7 +80,43 @@ func (s Situation) ReviseMembers(p Progress) []allreduce.Coding {
 	return codings
 }
 
-// evidentRates leave out the guesses, since no bit that is given up comes back. But once a member has used up the target,
+// refine spends proven room on the parts that have yet to leave, where that cuts the average's noise by more than is negligible.
+// A newcomer's bits were planned on a guess, and a link that dipped may have recovered.
+func (s Situation) refine(p Progress) []allreduce.Coding {
+	s.Rates = slices.Clone(s.Rates)
+	for link, proven := range s.Proven {
+		s.Rates[link] = min(s.Rates[link], proven)
+	}
+	codings := slices.Clone(p.Codings)
+	noise, noises := s.Noise(p.Choice)
+	finest := Choice{Codings: slices.Repeat([]allreduce.Coding{allreduce.Uniform(quantize.MaxBits)}, len(s.Peers))}
+	enough := s.within(finest, s.negligibleNoise(p.Choice))
+	for i, upload := range p.Uploads {
+		was, rate := p.Codings[i], s.Rates[forecast.Uplink(i)]
+		if noises[i] <= negligible*noise || len(upload.Flows) == 0 {
+			continue
+		}
+		turn := slices.MaxFunc(upload.Flows, func(a, b Flow) int { return cmp.Compare(a.Turn, b.Turn) }).Turn
+		from := turn + lead*rate/s.vectorBytes(was.At(turn))
+		within := min(aim*s.Target-p.Elapsed, aim*upload.Due) - endingTrips*s.RoundTrip - s.repliesLeftFrom(i)/rate
+		c := fit(was.Then(from, enough.Codings[i].At(0)), from, func(c allreduce.Coding) bool { return s.uploadTakes(p, i, c) <= within })
+		if len(c) < allreduce.MostRanges-1 && noises[i]*(1-c.Noise()/was.Noise()) > negligible*noise && s.uploadTakes(p, i, c) <= within {
+			codings[i] = c
+		}
+	}
+	return codings
+}
+
+func (s *Situation) repliesLeftFrom(owner int) (bytes float64) {
+	for i := range s.Flows {
+		if f := &s.Flows[i]; f.From == owner {
+			bytes += f.Replies.Left
+		}
+	}
+	return bytes
+}
+
+// evidentRates leave out the guesses, since a part that has left cannot be made finer. But once a member has used up the target,
 // or half of all its time, its parts are taken to go on as slowly as they have come, whatever holds them up.
 func (s *Situation) evidentRates(p Progress) []float64 {
 	rates := s.Hopeful().Rates

@@ -18,7 +18,7 @@ const replanBitsEvery = time.Second
 
 func (c *Conductor) hasTarget() bool { return c.settings.TargetMs > 0 }
 
-// recode chooses the precisions: afresh before any bytes move, and after that only to make them coarser.
+// recode chooses the precisions: afresh before any bytes move, and after that from how far they have come.
 func (s *stage) recode(now time.Time, due bool) {
 	stale := s.isStale()
 	switch since := now.Sub(s.recodedAt); {
