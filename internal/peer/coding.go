@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"time"
+
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -24,7 +26,7 @@ func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member
 	c.mu.Lock()
 	ready := result.TakeDecoding(receipt)
 	c.mu.Unlock()
-	if ready != nil && ready.IsSound() {
+	if ready != nil && ready.IsStillSound(time.Now()) {
 		return c.keepDecoded(ready.File.(*resultstore.File), layout), nil
 	} else if ready != nil {
 		c.log.Warn("the disk damaged a decoded result; decoding it again")
@@ -40,6 +42,23 @@ func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member
 		return "", c.cannotDecode(receipt, err)
 	}
 	return c.keepDecoded(file, layout), nil
+}
+
+// checkEarly begins to read back a large result that is nearly whole. A small one takes no time after the commit.
+func (p *Peer) checkEarly() {
+	const largeBytes = 1 << 30
+	check := p.member.BeginCheck(largeBytes)
+	if check == nil {
+		return
+	}
+	p.running.Go(func() {
+		defer quick.Hurry()()
+		if begun := time.Now(); check.Run() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			check.Passed(begun, time.Now())
+		}
+	})
 }
 
 // keepDecoded makes room among the decoded results for one more, and returns its path.

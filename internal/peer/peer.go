@@ -221,6 +221,7 @@ func (p *Peer) settle() {
 		ring(p.reportBell)
 		p.announce()
 	}
+	p.checkEarly()
 	if r := p.holding; r != nil && p.pace.GetKeeper() && r.BeginSync() {
 		p.running.Go(func() { p.keep(r) })
 	}

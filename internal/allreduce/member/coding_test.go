@@ -200,3 +200,34 @@ func TestADecodingIsCheckedBeforeItIsUsed(t *testing.T) {
 		t.Error("damage goes unnoticed")
 	}
 }
+
+func TestAnEarlyCheckSparesOnlyWhatItHasJustRead(t *testing.T) {
+	const chunks = 32
+	s := newQuantizedStage(t, allreduce.Uniform(2))
+	s.schedule.Step, s.schedule.Values, s.schedule.Slices, s.schedule.Mirrors = 3, chunks*quantize.BlockValues, []*pb.Slice{{Owner: 1, To: chunks}}, nil
+	for _, seat := range s.schedule.Seats {
+		seat.Group = 0
+	}
+	for seat, m := range s.members {
+		s.follow(m, proto.CloneOf(s.schedule))
+		data := bytes.Repeat([]byte{byte(60 + seat)}, 4*chunks*quantize.BlockValues)
+		m.HandIn(s.now, 3, testkit.Must(m.Inspector().Finish(s.open(seat, data, uint64(100+seat)))))
+	}
+	m := s.members[1]
+	s.settle(func(_, to int, f wire.Frame) bool { return to != 1 || f.Chunk != 0 })
+	check := m.BeginCheck(0)
+	if check == nil || m.BeginCheck(0) != nil || !check.Run() {
+		t.Fatal("want one check, which passes")
+	}
+	check.Passed(s.now, s.now.Add(time.Minute))
+	s.settleWithReminders()
+
+	decoding := m.Holding().TakeDecoding(&pb.Receipt{Step: 3, ResultBits: 4, Digest: s.progressOf(m).Digest})
+	file := decoding.File.(smallFile)
+	if file[len(file)-1]++; !decoding.IsStillSound(s.now) || decoding.IsStillSound(s.now.Add(3*time.Minute)) {
+		t.Error("want a chunk that was checked spared at first, and read again later")
+	}
+	if file[0]++; decoding.IsStillSound(s.now) {
+		t.Error("a chunk that came after the check is not read")
+	}
+}

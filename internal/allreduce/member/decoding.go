@@ -2,6 +2,8 @@ package member
 
 import (
 	"io"
+	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -17,12 +19,16 @@ type Decoding struct {
 	decoder   *vector.Decoder
 	layout    vector.Layout
 	checksums []uint32
+
+	checkBegun   bool
+	checked      vector.Set // by a Check, and not written since
+	checkedUntil time.Time
 }
 
 // beginDecoding takes a result that has no chunk yet.
 func (r *Result) beginDecoding(storage Storage, coder quantize.Coding) {
 	if file, err := storage.NewScratch(r.layout.Plain().Bytes()); err == nil {
-		r.decoding = &Decoding{file, coder, vector.NewDecoder(r.layout), r.layout.Plain(), make([]uint32, r.layout.Chunks())}
+		r.decoding = &Decoding{File: file, coder: coder, decoder: vector.NewDecoder(r.layout), layout: r.layout.Plain(), checksums: make([]uint32, r.layout.Chunks())}
 	}
 }
 
@@ -33,6 +39,7 @@ func (r *Result) decode(chunk int, coded []byte) {
 	}
 	plain := d.decoder.Decode(chunk, coded, d.coder)
 	d.checksums[chunk] = vector.Checksum(plain)
+	d.checked.Remove(chunk)
 	if _, err := d.File.WriteAt(plain, d.layout.Offset(chunk)); err != nil {
 		r.dropDecoding()
 	}
@@ -61,4 +68,60 @@ func (d *Decoding) IsSound() bool {
 		}
 		return nil
 	}) == nil
+}
+
+// IsStillSound is IsSound, but leaves out the chunks that a Check has only just read.
+func (d *Decoding) IsStillSound(now time.Time) bool {
+	if !now.Before(d.checkedUntil) {
+		return d.IsSound()
+	}
+	var rest vector.Set
+	rest.AddRange(0, d.layout.Chunks())
+	rest.RemoveAll(d.checked)
+	return d.readsBack(rest, d.checksums)
+}
+
+func (d *Decoding) readsBack(chunks vector.Set, checksums []uint32) bool {
+	buffer := make([]byte, d.layout.Size(0))
+	for chunk := range chunks.All() {
+		data := buffer[:d.layout.Size(chunk)]
+		if _, err := d.File.ReadAt(data, d.layout.Offset(chunk)); err != nil || vector.Checksum(data) != checksums[chunk] {
+			return false
+		}
+	}
+	return true
+}
+
+// A Check reads most of a decoding back while its last chunks arrive, since for gigabytes that takes seconds.
+type Check struct {
+	decoding  *Decoding
+	result    *Result
+	chunks    vector.Set
+	checksums []uint32
+}
+
+// BeginCheck returns one, once, when the open attempt's result is nearly whole, and otherwise nil.
+func (m *Member) BeginCheck(leastBytes int64) *Check {
+	const lastShare = 16
+	s := m.open()
+	if s == nil || s.result == nil {
+		return nil
+	}
+	r, d := s.result, s.result.decoding
+	if d == nil || d.checkBegun || r.whole() || lastShare*r.missing > r.layout.Chunks() || d.layout.Bytes() < leastBytes {
+		return nil
+	}
+	d.checkBegun, d.checked = true, slices.Clone(r.have)
+	return &Check{d, r, slices.Clone(r.have), slices.Clone(d.checksums)}
+}
+
+// Run needs no lock.
+func (c *Check) Run() (passed bool) { return c.decoding.readsBack(c.chunks, c.checksums) }
+
+// Passed takes the times of a run that has. A chunk is never safe between its reading and the trainer's, and the first
+// of a pass waits as long as the pass takes. So a check is good for only a little longer than that.
+func (c *Check) Passed(begun, ended time.Time) {
+	if c.result.decoding == c.decoding { // or else it has been taken, and may be read without the lock
+		c.decoding.checkedUntil = ended.Add(2 * ended.Sub(begun))
+	}
 }
