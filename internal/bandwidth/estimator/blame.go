@@ -138,11 +138,8 @@ func (e *Estimator) blame(links []*gauge) {
 		}
 	}
 	for _, g := range links {
-		if g.queue == 0 && (g.isAtItsBest() || g.drops()) && e.insideLag(g) <= crowded {
+		if g.undelivered = g.dropped(); g.queue == 0 && (g.undelivered > 0 || g.isAtItsBest()) && e.insideLag(g) <= crowded {
 			g.convict(2*crowded, time.Hour)
-		}
-		if g.drops() {
-			g.undelivered += g.losses.Sum
 		}
 	}
 }
@@ -165,10 +162,19 @@ func (g *gauge) isAtItsBest() bool {
 	return held >= several && rate > 0.7*max(g.delivered, g.best)
 }
 
-// drops reports whether a downlink near its best loses the packets of many senders, as a policer does.
-func (g *gauge) drops() bool {
-	return len(g.witnesses) >= several && g == &g.witnesses[0].to.down && g.losses.AreCommon() &&
-		g.losses.Sum > bandwidth.SomeLoss*g.delivered && g.delivered > 0.7*g.best
+// dropped is the rate at which a downlink near its best loses the packets of many senders, as a policer does. What a
+// sender loses of all its flows alike is its own.
+func (g *gauge) dropped() (rate float64) {
+	if len(g.witnesses) < several || g != &g.witnesses[0].to.down || !g.losses.AreCommon() || g.delivered < 0.7*g.best {
+		return 0
+	}
+	for _, f := range g.witnesses {
+		rate += f.lost - f.delivered*f.from.up.losses.Sum/max(1, f.from.up.delivered)
+	}
+	if rate < bandwidth.SomeLoss*g.delivered {
+		return 0
+	}
+	return rate
 }
 
 // convict takes a link's queue out of its flows' delays.

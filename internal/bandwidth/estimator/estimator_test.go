@@ -24,6 +24,9 @@ type fate struct {
 	lag  time.Duration
 }
 
+// policed is a flow that sends a tenth of its bytes again, and meets no queue.
+var policed = fate{1, time.Millisecond}
+
 var prompt, idle = fate{part: 1}, fate{part: -1}
 
 // A swarm has peers from 1 up that all send to each other.
@@ -50,6 +53,9 @@ func (s *swarm) run(span time.Duration, fateOf func(from, to uint64) fate) {
 			for to := uint64(1); to <= s.peers; to++ {
 				if f := fateOf(from, to); to != from && f != idle {
 					n := &pb.Traffic_Neighbour{Id: to, OfferedBytes: rate / 4, DeliveredBytes: uint32(f.part * rate / 4), LagMs: new(uint32(f.lag.Milliseconds()))}
+					if n.Lossy = f == policed; n.Lossy {
+						n.LostBytes = n.DeliveredBytes / 10
+					}
 					if f.part == 0 {
 						n.LagMs, n.WaitedMs = nil, uint32(s.now.Sub(began).Milliseconds())
 					}
@@ -106,6 +112,8 @@ func TestTheLinkAtFaultGetsALimitAndNoOtherDoes(t *testing.T) {
 	}{
 		"a delay that stands":       {6, where(fate{1, long}, from1), limits{}},
 		"a full downlink":           {6, where(fate{0.9, queue}, to1), limits{{0, 1}: 4.5}},
+		"a policed downlink":        {6, where(policed, to1), limits{{0, 1}: 5}},
+		"policed uplinks":           {6, where(policed, func(from, _ uint64) bool { return from < 6 }), limits{}},
 		"a fallen uplink":           {6, where(fate{0.1, long}, from1), limits{{1, 0}: 0.5}},
 		"the same among three":      {3, where(fate{0.1, long}, from1), limits{{1, 0}: 0.2}},
 		"a thin path":               {6, where(fate{0.5, long}, from1To2), limits{{1, 2}: 0.5}},
