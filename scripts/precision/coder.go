@@ -16,13 +16,16 @@ import (
 const chunkValues = 8192
 
 // Average does to a run of values what a round does: each sender codes its own, they are averaged, and the mean is
-// coded and decoded. The last of bits and of names is the result's.
+// coded and decoded. The last of bits and of names is the result's. A sender with 2.2 bits has 3 in a fifth of the chunks.
 //
 //export Average
-func Average(result, inputs *float32, senders, values, first int, bits *uint8, weights *float64, step uint64, names *uint64) {
-	codings := make([]quantize.Coding, senders+1)
-	for i, name := range unsafe.Slice(names, senders+1) {
-		codings[i] = quantize.Coding{Bits: quantize.Bits(unsafe.Slice(bits, senders+1)[i]), Rotation: quantize.NewRotation(step, name)}
+func Average(result, inputs *float32, senders, values, first int, bits, weights *float64, step uint64, names *uint64) {
+	codingOf := func(sender, start int) quantize.Coding {
+		turn := float64(uint32((first+start)/chunkValues)*2654435769) / (1 << 32)
+		return quantize.Coding{
+			Bits:     quantize.Bits(unsafe.Slice(bits, senders+1)[sender] + turn),
+			Rotation: quantize.NewRotation(step, unsafe.Slice(names, senders+1)[sender]),
+		}
 	}
 	in, out := unsafe.Slice(inputs, senders*values), unsafe.Slice(result, values)
 	var group sync.WaitGroup
@@ -35,10 +38,12 @@ func Average(result, inputs *float32, senders, values, first int, bits *uint8, w
 				end := min(start+chunkValues, values)
 				mean.Reset(first+start, end-start)
 				for sender, weight := range unsafe.Slice(weights, senders) {
-					coded = codings[sender].Encode(coded[:0], in[sender*values:][start:end], first+start)
-					mean.Add(codings[sender], coded, weight)
+					coding := codingOf(sender, start)
+					coded = coding.Encode(coded[:0], in[sender*values:][start:end], first+start)
+					mean.Add(coding, coded, weight)
 				}
-				codings[senders].Decode(out[start:end], mean.Append(coded[:0], codings[senders]), first+start)
+				coding := codingOf(senders, start)
+				coding.Decode(out[start:end], mean.Append(coded[:0], coding), first+start)
 			}
 		})
 	}

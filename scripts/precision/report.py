@@ -10,7 +10,7 @@ import matplotlib.pyplot as plt
 
 LAST_STEP = 1500
 # Seconds a step for 5 GB. Without loss that is the floor of the slowest uplink, and with loss the whole target.
-STEP_S = {"exact": 4000, "fast-only": 400, "coded": 180, "shared-rotation": 180, "top-k": 180}
+STEP_S = {"exact": 4000, "fast-only": 400, "planned": 180, "coded": 180, "shared-rotation": 180, "top-k": 180}
 
 runs = defaultdict(dict)
 for line in map(json.loads, Path(sys.argv[1]).read_text().splitlines()):
@@ -31,8 +31,8 @@ for color, (way, step_s) in enumerate(STEP_S.items()):
     steps, style = list(percent), {"color": f"C{color}", "label": way}
     losses = [statistics.mean(own[step] for own, _ in pairs) for step in steps]
     gaps.plot(steps, [statistics.mean(percent[step]) for step in steps], **style)
-    if way in ("exact", "fast-only", "coded"):  # the rivals would hide behind these
-        by_step.plot(steps, losses, linestyle="--" if way == "coded" else "-", **style)
+    if way in ("exact", "fast-only", "planned"):  # the rivals would hide behind these
+        by_step.plot(steps, losses, linestyle="--" if way == "planned" else "-", **style)
         by_time.semilogx([step * step_s / 86400 for step in steps], losses, **style)
 
 by_step.set(xlabel="steps", ylabel="validation loss, mean of the seeds")

@@ -20,16 +20,17 @@ from torch import Tensor
 class Peer(NamedTuple):
     up_mbit: int
     sequences: int  # in each step, in proportion to the scenario's weights
-    bits: int
+    bits: int  # a round figure that its uplink carries in time
+    planned_bits: float  # what `swarmweave plan` gives it
 
 
 PEERS = [
-    *[Peer(10, 1, 1)] * 10,
-    *[Peer(20, 4, 2)] * 19,
-    *[Peer(50, 2, 4)] * 13,
-    *[Peer(100, 2, 8)] * 9,
-    *[Peer(400, 8, 8)] * 8,
-    *[Peer(500, 8, 8)] * 5,
+    *[Peer(10, 1, 1, 1)] * 10,
+    *[Peer(20, 4, 2, 2.19)] * 19,
+    *[Peer(50, 2, 4, 4)] * 13,
+    *[Peer(100, 2, 8, 4)] * 9,
+    *[Peer(400, 8, 8, 6)] * 8,
+    *[Peer(500, 8, 8, 6)] * 5,
 ]
 RESULT_BITS, LOSSLESS = 4, 32
 FAST_MBIT = 100
@@ -55,7 +56,7 @@ class Coded:
         self.library, self.step = ctypes.CDLL(str(library.resolve())), 0
         self.tokens = [CONTEXT * peer.sequences for peer in peers]
         self.weights = torch.tensor(self.tokens, dtype=torch.float64)
-        self.bits = torch.tensor([peer.bits for peer in peers] + [RESULT_BITS], dtype=torch.uint8)
+        self.bits = torch.tensor([peer.bits for peer in peers] + [RESULT_BITS], dtype=torch.float64)
         self.names = torch.arange(len(peers) + 1) + (seed << 32)
         self.first, values = {}, 0
         for weight in model.parameters():  # all are whole blocks
@@ -79,6 +80,12 @@ class Coded:
         """Lets a rival change what a peer sends."""
 
 
+class Planned(Coded):
+    def __init__(self, peers: list[Peer], *arguments) -> None:
+        super().__init__(peers, *arguments)
+        self.bits[:-1] = torch.tensor([peer.planned_bits for peer in peers])
+
+
 class SharedRotation(Coded):
     def __init__(self, *arguments) -> None:
         super().__init__(*arguments)
@@ -97,13 +104,14 @@ class TopK(Coded):
     def prepare(self, peer: int, weight: Tensor, gradient: Tensor) -> None:
         if peer in self.kept:
             rest = self.rest[peer, weight].add_(gradient)
-            sample = rest.view(-1)[:: (weight.numel() // 2048) // 6 * 6 + 1].abs().numpy()  # a stride that visits every column
+            stride = (weight.numel() // 2048) // 6 * 6 + 1  # it visits every column
+            sample = rest.view(-1)[::stride].abs().numpy()
             rank = int((1 - self.kept[peer]) * len(sample))
             gradient.copy_(rest.hardshrink(float(numpy.partition(sample, rank)[rank])))
             rest.sub_(gradient)
 
 
-CODED = {"coded": Coded, "shared-rotation": SharedRotation, "top-k": TopK}
+CODED = {"planned": Planned, "coded": Coded, "shared-rotation": SharedRotation, "top-k": TopK}
 
 
 def main() -> None:

@@ -34,6 +34,7 @@ type Upgrade struct {
 // Advise adds advice to a report. A target of 0 is none, and one that no precision would meet is refused.
 func (p *Problem) Advise(r *Report, targetS float64) error {
 	plan, work := p.planOf(r.Stages, r.Idled), workOf(p.asked)
+	work.TargetS = 0 // first see what the links do without loss
 	predicted, err := placement.Predict(plan, p.Swarm, work)
 	if err != nil {
 		return err
