@@ -7,11 +7,16 @@ import (
 )
 
 type labDrawCommand struct {
-	Seed uint64 `required:"" help:"Fixes the swarm. Seeds 1 to 40 are for the final measurement: tune on others."`
+	Seed     uint64 `required:"" help:"Fixes the swarm. Seeds 1 to 40 are for the final measurement: tune on others."`
+	Pipeline bool   `help:"Draw a swarm with stages, microbatches and churn."`
 }
 
 func (c labDrawCommand) Run() error {
-	text, err := draw.Swarm(c.Seed).Text()
+	drawn := draw.Swarm
+	if c.Pipeline {
+		drawn = draw.Pipeline
+	}
+	text, err := drawn(c.Seed).Text()
 	if err != nil {
 		return err
 	}

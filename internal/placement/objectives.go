@@ -1,10 +1,6 @@
 package placement
 
-import (
-	"math"
-
-	"github.com/commonweal/swarmweave/internal/placement/search"
-)
+import "github.com/commonweal/swarmweave/internal/placement/search"
 
 // exact is the cost model as an objective for the search.
 type exact struct{ *model }
@@ -40,19 +36,6 @@ func (r rough) Stage(position int, peers []int) load {
 // Boundary leaves the links to the stages' accessS.
 func (rough) Boundary(_, _ []int) float64 { return 0 }
 
-// Total softens the maxima: with eight stages nearly level, no single move lowers the highest, but a move that
-// helps the second highest is still progress.
 func (r rough) Total(stages []load, boundaries []float64) search.Cost {
-	s := r.step(stages, boundaries)
-	s.busyS = soften(s.busyS, len(stages), func(i int) float64 { return stages[i].busyS - s.overlapS(stages, i) })
-	return s.cost()
-}
-
-// soften blends the highest of the stages' figures with their root mean square.
-func soften(highest float64, stages int, figure func(stage int) float64) float64 {
-	squares := 0.0
-	for i := range stages {
-		squares += figure(i) * figure(i)
-	}
-	return (highest + math.Sqrt(squares/float64(stages))) / 2
+	return r.step(stages, boundaries).cost()
 }

@@ -8,11 +8,10 @@ import (
 
 // A Prediction is how one undisturbed step would go under a plan.
 type Prediction struct {
-	// StepS is the sum of the next four.
+	// StepS is the sum of the next three.
 	StepS      float64 `json:"step_s"`
 	BusyS      float64 `json:"busy_s"`      // the busiest stage works through the microbatches
-	FillS      float64 `json:"fill_s"`      // the pipeline fills and drains
-	WaitS      float64 `json:"wait_s"`      // microbatches queue, and the coordinator is heard from
+	FillS      float64 `json:"fill_s"`      // the pipeline fills and drains, and the coordinator is heard from
 	AveragingS float64 `json:"averaging_s"` // the stages average; the later ones have begun sooner
 	// RoundS is the slowest stage's whole averaging.
 	RoundS float64 `json:"round_s"`
@@ -30,6 +29,7 @@ type StageLoad struct {
 	Owners       int     `json:"owners"` // peers that can aggregate
 	Sites        int     `json:"sites"`  // that hold its weights
 	BusyS        float64 `json:"busy_s"`
+	HandsInS     float64 `json:"hands_in_s"`     // when its microbatches are over
 	AveragingS   float64 `json:"averaging_s"`    // for the vector's bytes alone
 	SlowestLinkS float64 `json:"slowest_link_s"` // to the next stage: an activation there and its gradient back
 	// Neighbours pairs each serving peer with at least one of the next stage, so that the slowest pair is as fast
@@ -61,8 +61,11 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 		}
 	}
 	step := m.step(loads, linksS)
-	p.StepS, p.CostS = step.seconds(), step.cost().Seconds
-	p.BusyS, p.FillS, p.WaitS, p.AveragingS = step.busyS, step.fillS, step.waitS, step.averagingS
+	for s, t := range step.stages {
+		p.BusyS, p.Stages[s].HandsInS = max(p.BusyS, t.busyS), t.doneS
+	}
+	p.StepS, p.CostS = step.seconds, step.cost().Seconds
+	p.FillS, p.AveragingS = step.stages[0].doneS-p.BusyS, step.seconds-step.stages[0].doneS
 	p.Bottleneck = m.bottleneck(&p, groups, loads)
 	return p, nil
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/placement/search"
@@ -133,14 +134,13 @@ func (m *model) fetchS(p *peer, l *load, size int) float64 {
 }
 
 func (t tolled) Total(stages []tolledLoad, boundaries []float64) search.Cost {
-	loads, toll, longestS := make([]load, len(stages)), 0.0, 0.0
+	loads, toll, squaresS := make([]load, len(stages)), 0.0, 0.0
 	for s, l := range stages {
 		loads[s] = l.load
 		toll += moveToll*float64(l.arrivals)/float64(len(t.home)) + steepToll*(float64(l.again)+l.shortfall)
-		longestS = max(longestS, l.fetchS)
+		squaresS += l.fetchS * l.fetchS
 	}
-	// All stages fetch at once, so the step loses what the worst does.
-	fetchS := soften(longestS, len(stages), func(s int) float64 { return stages[s].fetchS })
+	fetchS := math.Sqrt(squaresS) // all stages fetch at once, so the step loses little more than the worst does
 	cost := t.Objective.Total(loads, boundaries)
 	cost.Seconds = cost.Seconds*(1+toll) + fetchS/paybackSteps
 	return cost

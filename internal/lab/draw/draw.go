@@ -1,5 +1,5 @@
 // Package draw makes up swarms at random, so that the system can be measured on networks that nobody tuned it for.
-// Nothing fails in them. Any change here changes what every seed means, and voids the figures published for them.
+// Nothing fails in them but by churn. Any change here changes what every seed means, and voids the figures published for them.
 package draw
 
 import (

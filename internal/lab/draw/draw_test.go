@@ -46,3 +46,15 @@ func TestSwarmsAreValidVariedAndRepeat(t *testing.T) {
 		}
 	}
 }
+
+func TestPipelinesAreValidAndRepeat(t *testing.T) {
+	for seed := uint64(1000); seed < 1030; seed++ {
+		text, err := Pipeline(seed).Text()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s, err := scenario.Parse(text, ""); err != nil || !reflect.DeepEqual(s, Pipeline(seed)) {
+			t.Fatalf("seed %d does not come back from its file: %v\n%s", seed, err, text)
+		}
+	}
+}

@@ -18,7 +18,7 @@ func (r *Report) String() string {
 	say("Plan %d: a step should take %.2f s.", r.Version, p.StepS)
 	if p.BusyS > 0 {
 		say("That is %.2f s of microbatches, %.2f s to fill and drain the pipeline, and %.2f s of averaging.",
-			p.BusyS, p.FillS+p.WaitS, p.AveragingS)
+			p.BusyS, p.FillS, p.AveragingS)
 	}
 	say("Bottleneck: %s.\n\n%s", p.Bottleneck, r.table())
 	if len(r.Idled) > 0 {

@@ -1,0 +1,66 @@
+package placement
+
+const (
+	// linkOverhead is what pacing and acknowledgements add to the microbatches of a peer that its link holds back.
+	linkOverhead = 0.13
+
+	// A stage that cannot work is worse than any number of stages that are merely unsafe.
+	unsafeFlaw = 1
+	brokenFlaw = 1 << 10
+)
+
+// A load is what the cost model needs to know of one stage.
+type load struct {
+	flaws          int
+	boundaries     int
+	servers, idled int
+
+	rate          float64 // microbatches a second
+	busyS         float64 // for all of a step's microbatches
+	computeS      float64 // for one microbatch, on average
+	serviceS      float64 // the same, with its peers' own links
+	accessS       float64 // its slowest peer's, which no matching can beat
+	linkShare     float64 // of its microbatches, on peers whose link is slower than their compute
+	natShare      float64 // of its microbatches, on peers behind NAT
+	reachableRate float64 // bytes a second, of its reachable peers together
+
+	round
+}
+
+// tally returns a stage's load, all but its averaging time.
+func (m *model) tally(position int, peers []int) load {
+	l := load{boundaries: m.work.boundariesAt(position)}
+	var sites siteCount
+	var owners int
+	for _, i := range peers {
+		p := &m.peers[i]
+		rate := p.rate[l.boundaries]
+		l.rate += rate
+		l.computeS += rate / p.Compute
+		l.serviceS += rate * p.accessS
+		if rate < p.rate[0] {
+			l.linkShare += rate
+		}
+		if p.Reachable {
+			l.reachableRate += p.pipelineRate()
+		} else {
+			l.natShare += rate
+		}
+		l.servers, l.idled, l.accessS = l.servers+count(p.works()), l.idled+count(p.idled), max(l.accessS, p.accessS)
+		if p.serves {
+			sites.add(p.Site)
+		}
+		owners += count(p.owns)
+	}
+	if l.rate > 0 {
+		l.computeS *= m.work.ComputeS / l.rate
+		l.serviceS = l.serviceS/l.rate + l.computeS
+		l.natShare /= l.rate
+		l.linkShare /= l.rate
+		l.busyS = float64(m.work.Microbatches) / l.rate * (1 + linkOverhead*l.linkShare)
+	}
+	oneSite := m.severalSites && sites.upToTwo < 2
+	fewOwners := len(peers) > owners*m.work.GroupMax
+	l.flaws = brokenFlaw*count(l.servers == 0) + unsafeFlaw*(count(l.servers < 2)+count(oneSite)+count(fewOwners))
+	return l
+}

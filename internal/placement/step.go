@@ -1,0 +1,116 @@
+package placement
+
+import (
+	"math"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/placement/search"
+)
+
+const (
+	// unevenToll keeps stages about the same size when there are no microbatches to do it. Each stage is an equal
+	// part of the model, and wants an equal part of the gradients. It also spreads the idled, who may work again.
+	unevenToll = 0.25
+	// forwardShare is a forward pass's part of a microbatch's compute.
+	forwardShare = 1.0 / 3
+
+	// These are fitted to steps in made-up time.
+	firstWay     = 0.65 // of the slowest way to a stage: the first microbatches take the fastest
+	lastWay      = 1.45 // the same for the last gradient, which waits behind others
+	lastServices = 0.8  // a stage's peers do not end together: the last takes so many of its microbatches longer
+	feedingShare = 0.83 // of its work, after which a stage has passed on its last activation, unless its links hold it back
+	spread       = 0.07 // of the busiest stage's work: how much the times stray
+	conductingS  = 0.8  // the round trips that begin and end a step's microbatches
+	settlingS    = 0.3  // all stages but the first must also hear that their gradients have arrived
+)
+
+// A step is how one step goes. Each stage averages as soon as its microbatches are over, and the step waits for the worst.
+type step struct {
+	flaws      int
+	stages     []timing
+	seconds    float64
+	riskS      float64 // the delay to expect from deaths; it is no part of an undisturbed step
+	unevenness float64
+}
+
+// A timing is one stage's part in a step.
+type timing struct {
+	busyS float64 // its own work, or its relays'
+	backS float64 // for a gradient to come from the next stage, and be worked on here
+	doneS float64 // when its microbatches are over
+}
+
+func (m *model) step(stages []load, slowestLinksS []float64) step {
+	s := step{stages: make([]timing, len(stages))}
+	if m.work.Microbatches > 0 {
+		m.pipe(s.stages, stages, slowestLinksS)
+		s.unevenness = unevenness(stages, func(l *load) int { return l.idled })
+	} else {
+		s.unevenness = unevenness(stages, func(l *load) int { return l.servers })
+	}
+	for i := range stages {
+		s.flaws, s.seconds = s.flaws+stages[i].flaws, max(s.seconds, s.stages[i].doneS+stages[i].roundS)
+	}
+	s.riskS = m.riskS(&s, stages)
+	return s
+}
+
+// pipe follows the microbatches out and back. A stage begins when the first has reached it, and ends when it has done
+// its own work and has had the last gradient. The last stage has to wait for the last activation instead.
+func (m *model) pipe(timings []timing, stages []load, slowestLinksS []float64) {
+	spreadS := 0.0
+	for i := range stages {
+		if timings[i].busyS = stages[i].busyS; i > 0 {
+			timings[i].busyS = max(stages[i].busyS, m.relayS(&stages[i-1], &stages[i]))
+		}
+		spreadS = max(spreadS, spread*timings[i].busyS)
+	}
+	last, reachedS, feedingS := len(stages)-1, conductingS+settlingS, 0.0
+	for i := range last {
+		l, t := &stages[i], &timings[i]
+		wayS := max(slowestLinksS[i], l.accessS, stages[i+1].accessS) / 2
+		t.doneS, t.backS = reachedS+t.busyS+lastServices*l.serviceS, lastWay*((1-forwardShare)*l.computeS+wayS)
+		reachedS += firstWay * (forwardShare*l.computeS + wayS)
+		feedingS = max(feedingS, t.busyS*(feedingShare+(1-feedingShare)*l.linkShare))
+	}
+	timings[last].doneS = reachedS + later(timings[last].busyS, feedingS, spreadS) + lastServices*stages[last].serviceS
+	for i := last - 1; i >= 0; i-- {
+		timings[i].doneS = later(timings[i].doneS, timings[i+1].doneS+timings[i].backS, spreadS)
+	}
+	timings[0].doneS -= settlingS
+}
+
+// later is the later of two times that both stray, on average. With a plain maximum the search would load every stage
+// until it was just not the bottleneck, and predict that this costs nothing.
+func later(a, b, spread float64) float64 { return (a + b + math.Sqrt((a-b)*(a-b)+spread*spread)) / 2 }
+
+// riskS is the delay to expect from deaths. A pipeline waits for a death in any stage, but one that is done early has time
+// for a repair. Stages that only average do not wait for each other, so the worst counts, and being early earns nothing.
+func (m *model) riskS(s *step, stages []load) (riskS float64) {
+	if m.work.Microbatches == 0 {
+		for i := range stages {
+			riskS = max(riskS, forecast.Risk([]forecast.Turn{{Outline: &stages[i].outline, Takes: s.seconds}}))
+		}
+		return riskS
+	}
+	turns := make([]forecast.Turn, len(stages))
+	for i := range stages {
+		l := &stages[i]
+		turns[i] = forecast.Turn{Outline: &l.outline, Takes: l.roundS, Slack: s.seconds - s.stages[i].doneS - l.roundS}
+	}
+	return forecast.Risk(turns)
+}
+
+// unevenness is the variance of some count over the stages, relative to the mean of their trainers.
+func unevenness(stages []load, of func(*load) int) float64 {
+	var trainers, sum, squares int
+	for i := range stages {
+		n := of(&stages[i])
+		trainers, sum, squares = trainers+stages[i].servers+stages[i].idled, sum+n, squares+n*n
+	}
+	return float64(len(stages)*squares-sum*sum) / float64(max(1, trainers*trainers))
+}
+
+func (s step) cost() search.Cost {
+	return search.Cost{Flaws: s.flaws, Seconds: s.seconds*(1+unevenToll*s.unevenness) + s.riskS}
+}
