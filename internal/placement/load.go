@@ -2,7 +2,7 @@ package placement
 
 const (
 	// linkOverhead is what pacing and acknowledgements add to the microbatches of a peer that its link holds back.
-	linkOverhead = 0.13
+	linkOverhead = 0.11
 
 	// A stage that cannot work is worse than any number of stages that are merely unsafe.
 	unsafeFlaw = 1

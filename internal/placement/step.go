@@ -15,13 +15,13 @@ const (
 	forwardShare = 1.0 / 3
 
 	// These are fitted to steps in made-up time.
-	firstWay     = 0.65 // of the slowest way to a stage: the first microbatches take the fastest
-	lastWay      = 1.45 // the same for the last gradient, which waits behind others
-	lastServices = 0.8  // a stage's peers do not end together: the last takes so many of its microbatches longer
+	firstWay     = 0.8  // of the slowest way to a stage: the first microbatches take the fastest
+	lastWay      = 1.8  // the same for the last gradient, which waits behind others, if its stage is as busy as any
+	lastServices = 0.7  // a stage's peers do not end together: the last takes so many of its microbatches longer
 	feedingShare = 0.83 // of its work, after which a stage has passed on its last activation, unless its links hold it back
 	spread       = 0.07 // of the busiest stage's work: how much the times stray
 	conductingS  = 0.8  // the round trips that begin and end a step's microbatches
-	settlingS    = 0.3  // all stages but the first must also hear that their gradients have arrived
+	settlingS    = 0.4  // all stages but the first must also hear that their gradients have arrived
 )
 
 // A step is how one step goes. Each stage averages as soon as its microbatches are over, and the step waits for the worst.
@@ -58,18 +58,19 @@ func (m *model) step(stages []load, slowestLinksS []float64) step {
 // pipe follows the microbatches out and back. A stage begins when the first has reached it, and ends when it has done
 // its own work and has had the last gradient. The last stage has to wait for the last activation instead.
 func (m *model) pipe(timings []timing, stages []load, slowestLinksS []float64) {
-	spreadS := 0.0
+	busiestS := math.SmallestNonzeroFloat64
 	for i := range stages {
 		if timings[i].busyS = stages[i].busyS; i > 0 {
 			timings[i].busyS = max(stages[i].busyS, m.relayS(&stages[i-1], &stages[i]))
 		}
-		spreadS = max(spreadS, spread*timings[i].busyS)
+		busiestS = max(busiestS, timings[i].busyS)
 	}
-	last, reachedS, feedingS := len(stages)-1, conductingS+settlingS, 0.0
+	last, spreadS, reachedS, feedingS := len(stages)-1, spread*busiestS, conductingS+settlingS, 0.0
 	for i := range last {
 		l, t := &stages[i], &timings[i]
 		wayS := max(slowestLinksS[i], l.accessS, stages[i+1].accessS) / 2
-		t.doneS, t.backS = reachedS+t.busyS+lastServices*l.serviceS, lastWay*((1-forwardShare)*l.computeS+wayS)
+		t.doneS = reachedS + t.busyS + lastServices*l.serviceS
+		t.backS = lastWay * t.busyS / busiestS * ((1-forwardShare)*l.computeS + wayS)
 		reachedS += firstWay * (forwardShare*l.computeS + wayS)
 		feedingS = max(feedingS, t.busyS*(feedingShare+(1-feedingShare)*l.linkShare))
 	}

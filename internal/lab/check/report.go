@@ -80,6 +80,8 @@ type Step struct {
 	Ratio           Figure `json:"ratio"`
 	// PredictedS is what the planner's model gives for the plan in force, on the scenario's true links.
 	PredictedS Figure `json:"predicted_s"`
+	// FreshS is the step that it predicts for a new plan of all the peers that ran, without their faults.
+	FreshS Figure `json:"fresh_s"`
 	// Microbatches is the fewest that any stage committed, and Lost the rest.
 	Microbatches     int    `json:"microbatches"`
 	Lost             int    `json:"lost"`

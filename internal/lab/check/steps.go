@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/planning"
@@ -13,10 +14,27 @@ func (r *run) steps(rows []Round) (steps []Step) {
 	if r.Work.Microbatches == 0 {
 		return nil
 	}
+	var present []scenario.Peer
+	var freshS float64
 	for rows := range slices.Chunk(rows, r.Work.Stages) {
-		steps = append(steps, r.sumUp(rows))
+		step := r.sumUp(rows)
+		if now := r.runningAt(r.stepStartS[step.Round]); !slices.EqualFunc(now, present, func(a, b scenario.Peer) bool { return a.Name == b.Name }) {
+			present, freshS = now, planning.FreshS(r.Scenario, now)
+		}
+		step.FreshS = Figure(freshS)
+		steps = append(steps, step)
 	}
 	return steps
+}
+
+// runningAt lists the peers that ran at some moment, placed or not, by name.
+func (r *run) runningAt(atS float64) (peers []scenario.Peer) {
+	for _, name := range slices.Sorted(maps.Keys(r.firstStartS)) {
+		if peer, isPeer := r.peers[name]; isPeer && r.runsThrough(name, span{atS, atS}) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
 }
 
 // sumUp scores one step from the rows of its stages.

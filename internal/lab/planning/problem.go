@@ -47,6 +47,17 @@ func PredictS(s *scenario.Scenario, peers []scenario.Peer, stages [][][]string, 
 	return predictedS
 }
 
+// FreshS is the same for the plan that would be made for the peers if nobody had a stage yet.
+func FreshS(s *scenario.Scenario, peers []scenario.Peer) float64 {
+	p := newProblem(s, peers, func(scenario.Peer) bool { return true })
+	plan, err := placement.Place(p.Swarm, p.Work, s.Seed)
+	if err != nil {
+		return math.Inf(1)
+	}
+	freshS, _ := stepS(plan, p.Swarm, p.Work) // what can be placed can be predicted
+	return freshS
+}
+
 func newProblem(s *scenario.Scenario, everyone []scenario.Peer, isPresent func(scenario.Peer) bool) *Problem {
 	p := &Problem{Work: workOf(s.Work), asked: s.Work, Swarm: placement.Swarm{Ports: map[int]placement.Port{}}}
 	links := slices.Sorted(maps.Keys(s.Network.SharedLinks))
