@@ -13,10 +13,14 @@ import (
 const (
 	// idleToll is the share of a step charged for idling everybody: a volunteer came to compute.
 	idleToll = 0.1
+	// firstIdleToll is charged as well for beginning to idle anybody.
+	firstIdleToll = 0.01
 	// mostIdled is the share of the trainers that may be idled, whatever that gains.
 	mostIdled = 0.5
 	// Uplinks that differ by less than this are of one kind, for all that the measurements can tell.
 	cutoffStep = 1.1
+	// The slowest uplink that works is this many times the usual idled one, or they would be those that read low by chance.
+	leastGap = 1.25
 )
 
 // idling returns the model in which just some peers are idled.
@@ -76,6 +80,9 @@ func (m *model) promisingIdling(previous Plan) *model {
 		if n, _ = slices.BinarySearch(ups, cutoff); float64(n) > mostIdled*float64(len(ups)) {
 			break
 		}
+		if ups[n] < leastGap*ups[n/2] {
+			continue
+		}
 		// One slow newcomer would undo the gain, so each waits until its uplink has been probed.
 		idling := m.idling(func(p *peer) bool { return p.Up < cutoff || p.Untried })
 		if s := idling.evenStepS() * (1 + idling.idlingToll(previous)); s < bestS {
@@ -102,5 +109,5 @@ func (m *model) idlingToll(previous Plan) float64 {
 			tolls += 1 / float64(1+count(previous.Idles(p.ID)))
 		}
 	}
-	return idleToll*tolls/float64(len(m.peers)) + replanGain*float64(count(len(previous.Idled) == 0))
+	return idleToll*tolls/float64(len(m.peers)) + firstIdleToll*float64(count(len(previous.Idled) == 0))
 }

@@ -52,3 +52,14 @@ func TestMostPeersAreNeverIdled(t *testing.T) {
 		t.Errorf("%v are idled", plan.Idled)
 	}
 }
+
+func TestNobodyIsIdledForTheNoiseInAMeasurement(t *testing.T) {
+	swarm, noise := alike(60, 10, 400), seeded(1)
+	for i := range swarm.Peers {
+		swarm.Peers[i].Up *= 0.85 + 0.2*noise.Float64()
+	}
+	swarm.Peers[0].Up, swarm.Peers[1].Up = 1000*mbit, 1000*mbit
+	if plan := must(Place(swarm, pipeline(2, 10), 1)); plan.Idled != nil {
+		t.Errorf("%v are idled", plan.Idled)
+	}
+}

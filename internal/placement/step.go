@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// unevenToll keeps stages about the same size when there are no microbatches to do it. Each stage is an equal
-	// part of the model, and wants an equal part of the gradients. It also spreads the idled, who may work again.
+	// unevenToll keeps stages about the same size. Without microbatches, each wants an equal part of the gradients. With them,
+	// a stage of a few fast computers is at the mercy of each, and of whatever slows them all. It also spreads the idled.
 	unevenToll = 0.25
 	// forwardShare is a forward pass's part of a microbatch's compute.
 	forwardShare = 1.0 / 3
@@ -44,10 +44,8 @@ func (m *model) step(stages []load, slowestLinksS []float64) step {
 	s := step{stages: make([]timing, len(stages))}
 	if m.work.Microbatches > 0 {
 		m.pipe(s.stages, stages, slowestLinksS)
-		s.unevenness = unevenness(stages, func(l *load) int { return l.idled })
-	} else {
-		s.unevenness = unevenness(stages, func(l *load) int { return l.servers })
 	}
+	s.unevenness = unevenness(stages, func(l *load) int { return l.servers }) + unevenness(stages, func(l *load) int { return l.idled })
 	for i := range stages {
 		s.flaws, s.seconds = s.flaws+stages[i].flaws, max(s.seconds, s.stages[i].doneS+stages[i].roundS)
 	}

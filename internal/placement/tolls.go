@@ -15,7 +15,7 @@ const (
 	steepToll = 1
 	// paybackSteps is the number of steps within which a move must earn back the fetching of its state.
 	paybackSteps = 20
-	// leastKept is the part of its strength that a stage keeps while its newcomers fetch the state.
+	// leastKept is the part of its new strength that a stage must have in holders, if it had so much, while its newcomers fetch the state.
 	leastKept = 0.75
 
 	// Risking a stage's weights is worse than any other flaw. Their second site is given up only to mend a stage
@@ -33,7 +33,7 @@ type tolled struct {
 	home      []int       // each peer's stage in the previous plan
 	holders   []siteCount // of each stage's weights
 	served    []bool      // by stage: a peer of the previous plan is left to serve it
-	strengths []float64   // by stage, of those peers
+	strengths []float64   // by stage, of its holders
 }
 
 // A tolledLoad is a stage's load, with what the moves into it cost.
@@ -53,9 +53,9 @@ func (m *model) tolled(objective search.Objective[load], home []int) search.Obje
 		if stage == joiner {
 			continue
 		}
-		t.strengths[stage] += m.strength(&m.peers[i], stage)
 		if t.served[stage] = t.served[stage] || m.peers[i].serves; m.holds(&m.peers[i], stage) {
 			t.holders[stage].add(m.peers[i].Site)
+			t.strengths[stage] += m.strength(&m.peers[i], stage)
 		}
 	}
 	return t
@@ -84,13 +84,12 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 	var kept, all float64
 	for _, i := range peers {
 		p := &t.m.peers[i]
-		if all += t.m.strength(p, position); t.home[i] == position {
-			kept += t.m.strength(p, position)
-		}
+		all += t.m.strength(p, position)
 		l.flaws += outOfStepFlaw * count(t.served[position] && t.m.isOutOfStep(t.home[i], position))
 		switch {
 		case t.home[i] == position && t.m.holds(p, position):
 			staying.add(p.Site)
+			kept += t.m.strength(p, position)
 		case t.home[i] != position && t.home[i] != joiner:
 			l.arrivals++
 			l.again += count(p.JustMoved)
@@ -100,7 +99,8 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 	if lost := t.holders[position].upToTwo - staying.upToTwo; lost > 0 {
 		l.flaws += secondCopyFlaw*lost + lastCopyFlaw*count(staying.upToTwo == 0)
 	}
-	if needed := leastKept * min(all, t.strengths[position]); kept < needed && t.m.work.StateBytes > 0 {
+	// A stage whose last newcomers are still fetching has none to spare.
+	if needed := min(t.strengths[position], leastKept*all); kept < needed && t.m.work.StateBytes > 0 {
 		l.shortfall = 1 - kept/needed
 	}
 	return l

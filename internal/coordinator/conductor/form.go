@@ -14,10 +14,14 @@ type figures struct {
 	measured        bool // or else the link's are guesses
 }
 
-// A form is a volunteer's figures at two earlier surveys.
+// A figure must change by this factor before placement hears of it. A stage is as slow as its slowest peer, so every
+// reading that is low by chance would be a reason to move somebody.
+const noticeable = 1.08
+
+// A form is a volunteer's figures at two earlier surveys, and those that placement was last shown.
 type form struct {
-	older, old figures
-	notedAt    time.Time
+	older, old, shown figures
+	notedAt           time.Time
 }
 
 func (c *Conductor) figuresOf(v *volunteer) figures {
@@ -36,5 +40,12 @@ func (f *form) steadied(now time.Time, latest figures) figures {
 	if latest.speed = max(latest.speed, f.older.speed); f.older.measured {
 		latest.up, latest.down = max(latest.up, f.older.up), max(latest.down, f.older.down)
 	}
-	return latest
+	settle := func(shown, latest float64) float64 {
+		if shown < noticeable*latest && latest < noticeable*shown {
+			return shown
+		}
+		return latest
+	}
+	f.shown = figures{settle(f.shown.up, latest.up), settle(f.shown.down, latest.down), settle(f.shown.speed, latest.speed), latest.measured}
+	return f.shown
 }

@@ -9,7 +9,7 @@ func TestPlacementBelievesASlowdownOnlyAfterItHasLasted(t *testing.T) {
 	var f form
 	guess, fast, slow := figures{up: 500, down: 500}, figures{100, 100, 5, true}, figures{10, 100, 1, true}
 	for i, survey := range []struct{ seen, want figures }{
-		{guess, guess}, {fast, fast}, {slow, fast}, {fast, fast}, {slow, fast}, {slow, slow}, {fast, fast},
+		{guess, guess}, {fast, fast}, {slow, fast}, {fast, fast}, {slow, fast}, {slow, slow}, {fast, fast}, {figures{104, 103, 5.2, true}, fast},
 	} {
 		now := time.Unix(1e6, 0).Add(time.Duration(i) * surveyEvery)
 		for _, at := range []time.Time{now, now.Add(time.Second)} { // somebody comes or goes, and calls for another survey
