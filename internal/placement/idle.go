@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/commonweal/swarmweave/internal/placement/search"
 )
@@ -21,6 +23,8 @@ const (
 	cutoffStep = 1.1
 	// The slowest uplink that works is this many times the usual idled one, or they would be those that read low by chance.
 	leastGap = 1.25
+	// A second cutoff is worth a search only if it idles less than this share of the peers that the first does.
+	clearlyFewer = 0.85
 )
 
 // idling returns the model in which just some peers are idled.
@@ -51,22 +55,24 @@ type solution struct {
 	cost   search.Cost
 }
 
-// idleIfWorthIt solves the model as it is, and with the most promising peers idled, and returns the cheaper.
-func (m *model) idleIfWorthIt(previous Plan, solve func(*model) (search.Layout, search.Cost)) solution {
-	best := solution{model: m}
-	best.layout, best.cost = solve(m)
-	if idling := m.promisingIdling(previous); idling != m {
-		other := solution{model: idling}
-		other.layout, other.cost = solve(idling)
-		if other.cost.Seconds *= 1 + idling.idlingToll(previous); other.cost.Compare(best.cost) < 0 {
-			return other
-		}
+// cheapestOf solves some models that idle different peers, and returns the best.
+func cheapestOf(models []*model, previous Plan, solve func(*model) (search.Layout, search.Cost)) solution {
+	solutions := make([]solution, len(models))
+	var solving sync.WaitGroup
+	for i, m := range models {
+		solving.Go(func() {
+			layout, cost := solve(m)
+			cost.Seconds *= 1 + m.idlingToll(previous)
+			solutions[i] = solution{m, layout, cost}
+		})
 	}
-	return best
+	solving.Wait()
+	return slices.MinFunc(solutions, func(a, b solution) int { return a.cost.Compare(b.cost) })
 }
 
-// promisingIdling tries every cutoff for the uplinks, on stages that are all alike.
-func (m *model) promisingIdling(previous Plan) *model {
+// idlings tries every cutoff for the uplinks on stages that are all alike. That overrates idling, as a search would put slow
+// uplinks where they do least harm. So beside the best model it returns the best of those that idle clearly fewer, if there is one.
+func (m *model) idlings(previous Plan) []*model {
 	var ups []float64
 	for _, p := range m.peers {
 		if p.serves && m.work.Microbatches > 0 {
@@ -74,22 +80,29 @@ func (m *model) promisingIdling(previous Plan) *model {
 		}
 	}
 	slices.Sort(ups)
-	best, bestS := m, m.evenStepS()
+	type option struct {
+		*model
+		slow    int
+		seconds float64
+	}
+	options := []option{{m, 0, m.evenStepS()}}
 	for n := 0; n < len(ups); {
 		cutoff := cutoffStep * ups[n]
 		if n, _ = slices.BinarySearch(ups, cutoff); float64(n) > mostIdled*float64(len(ups)) {
 			break
 		}
-		if ups[n] < leastGap*ups[n/2] {
-			continue
-		}
-		// One slow newcomer would undo the gain, so each waits until its uplink has been probed.
-		idling := m.idling(func(p *peer) bool { return p.Up < cutoff || p.Untried })
-		if s := idling.evenStepS() * (1 + idling.idlingToll(previous)); s < bestS {
-			best, bestS = idling, s
+		if ups[n] >= leastGap*ups[n/2] {
+			// One slow newcomer would undo the gain, so each waits until its uplink has been probed.
+			idling := m.idling(func(p *peer) bool { return p.Up < cutoff || p.Untried })
+			options = append(options, option{idling, n, idling.evenStepS() * (1 + idling.idlingToll(previous))})
 		}
 	}
-	return best
+	slices.SortStableFunc(options, func(a, b option) int { return cmp.Compare(a.seconds, b.seconds) })
+	best := options[0]
+	if rival := slices.IndexFunc(options, func(o option) bool { return float64(o.slow) < clearlyFewer*float64(best.slow) }); rival > 0 {
+		return []*model{options[rival].model, best.model}
+	}
+	return []*model{m}
 }
 
 // evenStepS is the part of a step that idling changes, if the peers are spread evenly.
@@ -109,5 +122,5 @@ func (m *model) idlingToll(previous Plan) float64 {
 			tolls += 1 / float64(1+count(previous.Idles(p.ID)))
 		}
 	}
-	return idleToll*tolls/float64(len(m.peers)) + firstIdleToll*float64(count(len(previous.Idled) == 0))
+	return idleToll*tolls/float64(len(m.peers)) + firstIdleToll*float64(count(tolls > 0 && len(previous.Idled) == 0))
 }

@@ -25,8 +25,8 @@ func Place(swarm Swarm, work Work, seed uint64) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	if m.promisingIdling(Plan{}) != m {
-		m = m.idleIfWorthIt(Plan{}, func(m *model) (search.Layout, search.Cost) {
+	if models := m.idlings(Plan{}); len(models) > 1 {
+		m = cheapestOf(models, Plan{}, func(m *model) (search.Layout, search.Cost) {
 			layout := m.fresh(screeningEffort, seed)
 			return layout, search.Price(exact{m}, layout)
 		}).model

@@ -37,7 +37,7 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 		return Plan{}, err
 	}
 	survivors, home := m.survivors(groups)
-	best := m.idleIfWorthIt(previous, func(m *model) (search.Layout, search.Cost) {
+	best := cheapestOf(m.idlings(previous), previous, func(m *model) (search.Layout, search.Cost) {
 		layout := m.admit(survivors, home)
 		if work.Stages > 1 {
 			layout = m.rebalance(layout, home, seed)

@@ -70,7 +70,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		return len(s.seats) > 0 && !s.isRehearsed()
 	})
 	isNewlyTied := func(s *stage) bool { return len(s.last.GetTie()) > 0 && s.openedAt.After(c.surveyedAt) }
-	routine := c.hasBegun() && (now.Sub(c.surveyedAt) > surveyEvery || slices.ContainsFunc(c.stages, isNewlyTied)) && now.Sub(c.bornAt) > commit.SilentAfter
+	routine := c.hasBegun() && (now.Sub(c.surveyedAt) > surveyEvery || c.hasFirstFigures(now) || slices.ContainsFunc(c.stages, isNewlyTied)) && now.Sub(c.bornAt) > commit.SilentAfter
 	// A newcomer may be placed before it has timed every coordinator, and a rehearsal finds no port of a wrong site.
 	sighted = sighted && !c.hasBegun()
 	if len(present) == 0 || (!changed && !trial && !routine && !sighted) {
@@ -95,6 +95,17 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	}
 	survey.addPipeline(c.settings.Pipeline, present, c.hasBegun())
 	return survey
+}
+
+// hasFirstFigures reports whether a pipeline's first round has just shown what the rehearsals could only hint at.
+// The next step begins with its receipt, so a plan that waited for that would come a step late.
+func (c *Conductor) hasFirstFigures(now time.Time) bool {
+	s := c.stages[0]
+	if !c.isPipelined() || s.last != nil || !s.started() {
+		return false
+	}
+	mostlyOver := s.round.StartedAt().Add(seconds(s.seconds * 2 / 3))
+	return now.After(mostlyOver) && c.surveyedAt.Before(mostlyOver)
 }
 
 func (c *Conductor) work() placement.Work {
