@@ -30,6 +30,9 @@ type household struct {
 	gotShare bool
 }
 
+// isBacklogged reports whether bytes wait far longer than the queue explains: the line does not have that much to give.
+func (s Sample) isBacklogged() bool { return s.Waited > 2*s.Queue+3*lossWait }
+
 // listen looks out for other traffic. That usually leaves the sender something, unlike a line that has fallen, so
 // it takes longer to believe in when little is left.
 func (u *Uplink) listen(now time.Time, s Sample, target float64) {
@@ -38,7 +41,7 @@ func (u *Uplink) listen(now time.Time, s Sample, target float64) {
 	slowed, draining := u.rate < keepingUp*u.usual, keepingUp*delivered > offered+u.frameRate(s)
 	lossy := slices.ContainsFunc(u.window, func(s Sample) bool { return s.Lost > 0 })
 	stubborn := s.Queue > u.calm+target && (lossy || u.trim > testTrim/2 || s.Queue > u.calm+10*target)
-	if h.signs = max(0, h.signs-1); slowed && stubborn && !draining {
+	if h.signs = max(0, h.signs-1); slowed && stubborn && !draining && !s.isBacklogged() {
 		h.signs += 2
 	}
 	if h.signs > 2*spell || (h.signs > spell && u.rate > u.usual/5) {
@@ -63,7 +66,7 @@ func (u *Uplink) share(now time.Time, s Sample, delivered, target float64) {
 		h.trough, h.until = s.Queue, later(h.until, now.Add(2*shareFor)) // it has shrunk and come back, so the others are still there
 	}
 	u.rate, u.fullAt, h.gotShare = min(share, (1+testTrim)*u.rate), now, h.gotShare || delivered > 0.95*share
-	if s.Waited > 2*s.Queue+3*lossWait { // the line does not have that much to give
+	if s.isBacklogged() {
 		u.rate = min(u.rate, max(delivered, (1-2*testTrim)*u.rate))
 	}
 	switch overdue := now.After(h.until); {

@@ -54,6 +54,7 @@ type Uplink struct {
 	rate, usual float64 // what it carries for us now, and when it is ours alone
 	budget      float64
 	limit       float64 // what it carried when it was last full beyond doubt
+	hope        float64 // that it has more again, which falls each time that it meets the same limit
 	step        float64 // by which the rate grows
 	trim        float64
 	trimmed     int // samples in a row
@@ -70,7 +71,7 @@ type Uplink struct {
 // Raise has the rate begin at no less than the line is known to carry.
 func (u *Uplink) Raise(rate float64) {
 	if u.rate == 0 {
-		u.step = 1
+		u.step, u.hope = 1, 1
 	}
 	if rate > u.rate && !u.IsShared() {
 		u.rate, u.budget, u.trim = rate, rate, 0
@@ -110,7 +111,7 @@ func (u *Uplink) mean(samples int) (offered, delivered float64) {
 
 // Observe takes the next sample.
 func (u *Uplink) Observe(now time.Time, s Sample) {
-	const windowSamples = 4
+	const windowSamples, leastHope = 4, 0.05
 	behind := s.Witnessed && s.Waited > lossWait && s.Delivered < keepingUp*s.Offered
 	if s.Delivered == 0 || (s.Spent < 0.7 && !behind) {
 		u.window, u.trimmed = u.window[:0], 0 // a stall, or a sender with little to send, says nothing of the line
@@ -140,7 +141,13 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 		u.rate, u.usual = max(u.rate, caution*delivered), max(u.usual*(1-forget), min(offered, delivered))
 	}
 	// Connections that are gathering speed fall behind too, but they lose nothing and make no queue.
-	surelyFull := losing || s.Queue-u.base > target+mostJitter
+	atLimit := math.Abs(delivered-u.limit) < (1-keepingUp)*u.limit
+	surelyFull := losing || s.Queue-u.base > target+mostJitter || (atLimit && delivered < keepingUp*offered && s.Queue-u.base > shortQueue)
+	if surelyFull && !atLimit {
+		u.hope = 1
+	} else if surelyFull && u.step > 0 {
+		u.hope = max(u.hope/3, leastHope)
+	}
 	if surelyFull && delivered+u.frameRate(s) < keepingUp*min(offered, s.Offered) {
 		u.rate, u.step, u.trim, u.trimmed, u.fullAt = min(u.rate, delivered), 0, max(u.trim, testTrim/3), 0, now
 	}
@@ -209,7 +216,7 @@ func (u *Uplink) grow(s Sample, target float64) {
 	if s.Queue-u.base > 0.6*target {
 		faster = 1.1
 	}
-	u.step = min(1, max(faster*u.step, 0.0004+(target-shortQueue)/4+max(0, 0.95-u.rate/max(u.usual, u.rate))/15))
+	u.step = min(1, max(faster*u.step, 0.0004+(target-shortQueue)/4+u.hope*max(0, 0.95-u.rate/max(u.usual, u.rate))/15))
 	if !u.Confirmed {
 		u.step = max(u.step, testTrim/2)
 	}
