@@ -26,6 +26,9 @@ type Pace struct {
 // Links within this of the slowest are as slow, for all that the estimates can tell.
 const alike = 0.8
 
+// A hand-in within this of the round's start is not late.
+const noticedS = 0.5
+
 // slowest returns the link that needs longest for its part in the attempt, or nil.
 func (l links) slowest() (pace *Pace) {
 	consider := func(kind string, seat *pb.Glance_Seat, link *pb.Glance_Link) {
@@ -87,7 +90,6 @@ func (l links) explain(round *Round, t *Timeline) *Pace {
 
 // latest returns the trainer whose hand-in could be uploaded last, if it came late.
 func (l links) latest(lanes []*Lane) (pace *Pace) {
-	const noticedS = 0.5
 	handedInS := map[uint64]float64{} // the first time: a peer that restarts hands in again
 	for _, lane := range lanes {
 		if lane.HandedInS != nil {

@@ -223,7 +223,8 @@ func (t *Timeline) close(round *Round, receipt *pb.Receipt) {
 
 // noteLastHandIns dates those that came after the last glance. On fast links, the round ends as soon as they have come.
 func (t *Timeline) noteLastHandIns(receipt *pb.Receipt) {
-	sawFirst := slices.ContainsFunc(t.Lanes, func(lane *Lane) bool { return lane.HandedInS != nil && *lane.HandedInS == 0 })
+	// Each report dates a hand-in anew, so even the first need not be at exactly 0.
+	sawFirst := slices.ContainsFunc(t.Lanes, func(lane *Lane) bool { return lane.HandedInS != nil && *lane.HandedInS <= noticedS })
 	if !sawFirst || t.hasTakeover() {
 		return
 	}

@@ -55,7 +55,7 @@ func TestWhatSetsThePace(t *testing.T) {
 		}},
 		{"a trainer that ends the round between two glances", "trainer", "peer-0-9", "handed in 60 s after", func(r *staged.Run) {
 			for i := range 9 {
-				seat(r, i).HandedInMs = new(uint32(0))
+				seat(r, i).HandedInMs = new(uint32(i + 1)) // a later report was slower than the first
 			}
 			r.Work(60)
 		}},
