@@ -93,7 +93,12 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 			needs = slices.DeleteFunc(needs, func(w want) bool { return s.cannotWait(w.to) })
 		}
 		p.give(needs, whole, 0)
-		p.give(urgent, eager, 0)
+		p.give(urgent, func(link int) float64 {
+			if link < 2*len(s.peers) && way(link%2) == outbound && links.all[link].Limited {
+				return 1 // its sender keeps its queue short. Held to the slowest, it would lose time whenever that estimate dips.
+			}
+			return eager(link)
+		}, 0)
 		p.give(extras, eager, sliver)
 		p.give(results, eager, 0)
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
-	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -93,8 +92,8 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 		s.log.Info("resliced", "stage", s.index, "step", s.step, "after", s.elapsed(now), "slices", len(owners),
 			"was_to_take", seconds(lightened.End), "takes", seconds(s.outlook.End))
 		for _, seat := range s.seats {
-			if down := s.down(seat); down.Cause == bandwidth.Fallen && down.Full {
-				seat.flush = true // seconds of its downlink are taken up by parts that it no longer needs
+			if hasJustFallen(s.down(seat)) || hasJustFallen(s.up(seat)) {
+				seat.flush = true // seconds of its line are taken up by the bytes of slices that it no longer owns
 			}
 		}
 	}
