@@ -14,8 +14,9 @@ const (
 	portions = 1024
 	// Mirrors are dealt it in few, as each is one more flow, and one more line in the schedule.
 	mirrorPortions = 24
-	// An owner that is done within this part of the slowest download is as good as a faster one.
-	soonEnough = 0.85
+	// A sender with few flows leaves its line idle whenever one of them stalls. So the search for owners begins with this
+	// many, but for those that have less than this part of the strongest one's rate.
+	firstTakers, weak = 8, 0.1
 )
 
 func free(slice allreduce.Slice) allreduce.Piece {
@@ -29,11 +30,15 @@ func hasMirror(layout forecast.Layout) bool {
 	return slices.ContainsFunc(layout, func(p allreduce.Piece) bool { return p.Mirror != forecast.Nobody })
 }
 
-// bestDeal deals a layout's free pieces among the two strongest takers, and among twice as many for as long as that pays.
+// bestDeal deals a layout's free pieces among the strongest few takers, and among twice as many for as long as that pays.
 // It pays too if it only speeds up a second result. That is too rare to show in the cost, but makes the worst rounds.
 func (s *Situation) bestDeal(layout forecast.Layout) (best Plan) {
 	takers := s.takers()
-	for few := 2; ; few *= 2 {
+	few := min(firstTakers, len(takers))
+	for few > 2 && s.strength(takers[few-1]) < weak*s.strength(takers[0]) {
+		few--
+	}
+	for ; ; few *= 2 {
 		plan := s.best(s.deal(layout, takers[:min(few, len(takers))]))
 		if best.isPossible() && plan.Cost >= best.Cost && (s.Begun || plan.Again > (1-worthShare/2)*best.Again) {
 			return best
@@ -53,7 +58,7 @@ func (s *Situation) deal(layout forecast.Layout, takers []int) forecast.Layout {
 		return nil
 	}
 	f := s.Forecast(layout)
-	d := dealer{Situation: s, groups: s.Groups(), loads: f.Loads, portion: 1 + s.Chunks/portions, enough: soonEnough * min(f.Again, f.End)}
+	d := dealer{Situation: s, groups: s.Groups(), loads: f.Loads, portion: 1 + s.Chunks/portions, enough: min(f.Again, f.End) - s.Notice}
 	d.owned = make([]int, len(s.Peers))
 	for _, piece := range layout {
 		if !unowned(piece) {
@@ -173,7 +178,7 @@ func (d *dealer) level(l *lot, takers []int, charges [][]forecast.Charge) []int 
 	for left := l.chunks(); left > 0; left -= d.portion {
 		chunks, best, soonest := min(left, d.portion), -1, math.Inf(1)
 		for i, taker := range takers {
-			done := d.enough
+			done := max(0, d.enough)
 			for _, c := range charges[i] {
 				done = max(done, d.loads[c.Link]+float64(chunks)*c.Seconds)
 			}
