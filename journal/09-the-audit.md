@@ -432,3 +432,50 @@ Somebody who wrote none of them read three more changes to tests. No bug was pla
 - **The judge reads the receipt after a disputed snapshot** (`9ff9058`). This is right, and stricter, and uses the holder's own bound
   on drift. But **it leaves a gap**. A holder looks past aborted steps for a receipt with a sketch, and the judge reads only the very
   next one. A holder that failed to look further would still be excused for a stall. The judge [now reads on](54-ties-and-joiners.md).
+
+## The changes since b454166, reviewed
+
+Somebody who wrote none of them read the changes to the judges, the audit, the search and the fault tests, up to `599eb12`.
+The planted bugs were read, but not run again.
+
+**Looser than they had to be, and tightened.** The system passes each.
+
+| Change | Now |
+| --- | --- |
+| In a pipeline, the lab and the audit let one stage that was in time excuse all others. | It excuses their wait, but not the `elapsed_s` of their own receipts. |
+| The simulator did not judge admission in a round that another stage had aborted. | It judges every stage's own verdict (400 seeds each of `training` and `ring`). |
+| The audit let any hand-in that was answered `stale` be replaced. | Only if the trainer handed in on another state. |
+| The audit excused refusals in any abort whose dropped peers split evenly. | Only if the receipt says that it is a tie. |
+| Every hostile search jumped over the due times after the deadline. | The two scopes with one slice and no fault visit them all again. |
+| No search gave a lone member bad memory. | Only the scopes with a guest leave that out. |
+| A takeover could move the hard end by the core's own `RecordEvery`. | The test has its own 500 ms. |
+| The test of clipped gradients had a target that needs no loss. | It also runs at the coarsest bits. |
+
+**Right, and as strict or stricter.**
+
+- The simulator's pump paces fetches, as a real peer's already did.
+- A sketch that comes after the round's verdict is no witness, as no conductor could heed it. A suspect's sketch now is one.
+- The excuses `inVain` and `wasSuspect` are gone, the judge looks past aborts for a sketch, and an owner in any stage makes an abort a fault.
+- Guests may own slices, but only if the receipt names them. Excerpts are held against the stored receipt.
+- The third-replica test was wrong: a faulty trainer that has just loaded the true state has a true gradient. It now compares the weights of each step that counts it.
+- A cut that a flow crosses need no longer cost its member the round, but it must be gone from the layout.
+
+**Still looser than at `b454166`.**
+
+- **A pipeline's round is timed from outside only together with the other stages'.** The promise changed with [all or none](69-all-stages-or-none.md).
+  Its own time is the receipt's word. Only the simulator times it independently.
+- **An organiser ends ties in the simulator**, knowing who is faulty. The promise changed, since no seat may win a tie. But it also
+  revokes a sound replica that is stuck for 40 s, or whose rounding has added up in a story without saves. Without those two excuses 2 of 1,000 `ties` seeds
+  stall (5441 and 5921), and none of 300 of `training` or `archive`. In 5921 the revoked peer had the only state, and the judge puts that loss down to faults.
+- **After a takeover the hard end may come 500 ms early**, but no longer late. A conductor that no peer heard for 3 s no longer counts as
+  having led, and its test is gone. Both follow from [the record](55-the-round-record.md). The judges' own rule is unchanged.
+- **A rough line's window grows with its path.** Eight frames cannot fill a long, fast path, and the floor assumes that it is full, as TCP would have it.
+  But it is an easier workload: with the old window 4 of the seeds 1 to 40 take 1.9 to 2.1 times their floor.
+- **The hostile searches with a fault, a guest or two slices** still jump over those due times. The deadline of all searches is now 2.2 s.
+- **With a target, a part may be sent again after a takeover**, to another owner or in another coding. Without one the rule is as it was.
+- **Three seeds in five used a lossy codec, and now use none.** The tests tell `averaging`, `training` and `attrition` with a target, but not `archive` or `beginning`.
+  Of 200 seeds of those, `archive` 157 fails: a joiner's fetches of a small state take up to 20 s, and it never gets in.
+- **A pinned seed proves less than it seems**, as each change of timing retells its story. `ties` 3001544 passes for that reason alone.
+- **Unit tests went with their rules**, and some stories have no direct heir: that a cut passes for neither a jam nor a fallen uplink, that
+  a stalled flow is no alibi, that a fetch is not judged by its start, and the two on the choice of probes.
+- `scripts/test` runs at most eight swarms at once, after two tests failed on a starved machine. Their limits are unchanged.

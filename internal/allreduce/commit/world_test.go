@@ -360,7 +360,8 @@ func (w *world) receiveResult(i, from name, result average) {
 	w.carry(from, i)
 	w.peers[i].result = result
 	w.say("%v gets the result from %v", i, from)
-	hasWitness := w.count(func(name) bool { return true }) > 1 // nothing can show that a lone member's memory is bad
+	// Nothing can show that the memory of a guest's lone member is bad.
+	hasWitness := !w.begins.employs(guest) || w.count(func(name) bool { return true }) > 1
 	if w.peers[i].result.garbled = hasWitness && w.strikes(i, badMemory); w.peers[i].result.garbled {
 		w.say("FAULT: %v gets its digest wrong", i)
 	}
@@ -438,7 +439,7 @@ func (w *world) wait(name) {
 	}
 	if w.now <= searchDeadline {
 		next = searchDeadline + time.Millisecond
-		if w.hostile {
+		if w.hostile && !w.everyDueTime {
 			next = lastCall - commit.RoundTrips // or each retry would add a due time to tell apart
 		}
 	}

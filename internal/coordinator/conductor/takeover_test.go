@@ -20,7 +20,7 @@ func TestASuccessorGoesOnWithTheClockTheCloseAndAPlannedTime(t *testing.T) {
 	s.now = s.now.Add(time.Minute)
 	s.takeOver()
 	s.play(paceEvery, waiting)
-	if now := s.round.HardEnd().Sub(s.now); now > left || now < left-commit.RecordEvery {
+	if now := s.round.HardEnd().Sub(s.now); now > left || now < left-500*time.Millisecond {
 		t.Errorf("%v were left before the takeover, and %v after it", left, now)
 	}
 	if !s.round.IsClosed() {

@@ -36,9 +36,7 @@ func (r *round) checkDeadline() {
 			}
 		}
 	}
-	// A pipeline's stages hear their outcomes together, so one round that is in time explains the wait of all.
-	isInTime := func(other *round) bool { rule, _ := other.overrun(); return rule == "" }
-	if rule, what := r.overrun(); rule != "" && (r.Work.Microbatches == 0 || !slices.ContainsFunc(r.roundsOf(r.step), isInTime)) {
+	if rule, what := r.overrun(r.ownS()); rule != "" {
 		r.violate(rule, "%s", what)
 	}
 	r.checkDroppedAreTold()
@@ -48,14 +46,28 @@ func (r *round) deadlineS(during span) float64 {
 	return r.Work.DeadlineS + hearingS + r.electionsS(during)
 }
 
-// overrun says which rule the time of the round's decision breaks, if any.
-func (r *round) overrun() (_ Rule, what string) {
+// ownS is the most of its wait for which the round itself must answer. A pipeline's stages hear their outcomes together,
+// so one round that is in time explains the wait of all, but not the time that a receipt says its own round took.
+func (r *round) ownS() float64 {
+	isInTime := func(other *round) bool { rule, _ := other.overrun(never); return rule == "" }
+	switch {
+	case r.Work.Microbatches == 0 || !slices.ContainsFunc(r.roundsOf(r.step), isInTime):
+		return never
+	case r.receipt == nil:
+		return 0
+	default:
+		return r.receipt.ElapsedS
+	}
+}
+
+// overrun says which rule the time of the round's decision breaks, if any. It counts mostS at most.
+func (r *round) overrun(mostS float64) (_ Rule, what string) {
 	whole := span{r.clockStartS(), min(r.decidedS, r.endS)}
 	if whole.fromS == never {
 		return "", ""
 	}
-	tookS, allowedS := whole.toS-whole.fromS, max(r.deadlineS(whole), r.lastDownloadS(whole))+r.retriesS(whole)+commitS
-	switch ledS := r.ledS(whole); {
+	tookS, allowedS := min(mostS, whole.toS-whole.fromS), max(r.deadlineS(whole), r.lastDownloadS(whole))+r.retriesS(whole)+commitS
+	switch ledS := min(mostS, r.ledS(whole)); {
 	case !r.someoneListened(whole):
 	case ledS > r.Work.HardEndS():
 		return MissedHardEnd, fmt.Sprintf("the round was still undecided after %.1f s with a leader; its hard end is at %.1f s",

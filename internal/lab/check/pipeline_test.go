@@ -89,6 +89,26 @@ func TestAStepThatOnlyOneStageAbortsIsFound(t *testing.T) {
 	}
 }
 
+func TestALateStageExplainsAnothersWaitButNotItsOwnOverrun(t *testing.T) {
+	for _, overran := range []bool{false, true} {
+		r := newPipeline(t)
+		last, lateS := uint64(r.Work.Rounds), 2*r.Work.HardEndS()
+		for i, p := range r.Peers() {
+			r.event(history.Reply, p.Name, last).AtS += lateS
+			if i%2 == 1 {
+				r.event(history.HandIn, p.Name, last).AtS += lateS
+			}
+		}
+		if overran {
+			r.event(history.Reply, "uni-0", last).Receipt.ElapsedS = lateS
+		}
+		got := r.judge(t).Violations
+		if slices.ContainsFunc(got, func(v check.Violation) bool { return v.Rule == check.MissedHardEnd }) != overran {
+			t.Errorf("the first stage overran: %v; got %v", overran, got)
+		}
+	}
+}
+
 // Being named in the plan must not lower a floor, or list a peer as idled, unless the peer really sent nothing.
 func TestOnlyAWeightlessMemberCountsAsIdled(t *testing.T) {
 	r := newRecord(t, nil)

@@ -236,9 +236,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	j.checkTime(verdict)
 	j.checkDrops(verdict)
 	j.countAvoidable(r)
-	if r.Aborted == verdict.Aborted {
-		j.checkAdmission(r)
-	}
+	j.checkAdmission(verdict)
 	j.checkRollback(verdict)
 	if w.hasState() && !j.checkRefusals(verdict) {
 		return

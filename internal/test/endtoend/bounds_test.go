@@ -12,7 +12,7 @@ import (
 // All hand in the same vector, so that the average is at the bound too. The disk limit is the least that is allowed.
 func TestClippedGradientsPassWithinTheLeastDisk(t *testing.T) {
 	t.Parallel()
-	for name, targetMs := range map[string]uint32{"no target": 0, "a target": 1000} {
+	for name, targetMs := range map[string]uint32{"no target": 0, "a target": 1000, "the coarsest bits": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := newSwarm(t, 2, func(s *pb.Settings) { s.TargetMs, s.Bounds = targetMs, &pb.Bounds{Norm: 1, Weight: 1} })
 			vectors := int64(12)

@@ -47,6 +47,12 @@ def same_bytes(record):
             yield f"{who}: a reply needs either an error or a result"
 
 
+def is_void(call, calls):
+    """A move to another stage voids a hand-in. Its trainer is told so, and hands in again on another state."""
+    is_stale = call.get("reply", {}).get("error", {}).get("code") == "stale"
+    return is_stale and any((c.get("state"), c.get("weights")) != (call.get("state"), call.get("weights")) for c in calls)
+
+
 def told_the_truth(record):
     for call in record.told:
         reply, who = call["reply"], f"{call['name']}, step {call['step']}"
@@ -56,8 +62,7 @@ def told_the_truth(record):
         if reply.get("error", {}).get("code") == "dropped" and call.get("hand_in") in counted and call["weight"]:
             yield f"{who}: told that it was dropped, but counted"
     for (name, step), calls in record.hand_ins.items():
-        # A move to another stage voids a hand-in, and its trainer is told so.
-        standing = [c for c in calls if "accepted" in c and c.get("reply", {}).get("error", {}).get("code") != "stale"]
+        standing = [c for c in calls if "accepted" in c and not is_void(c, calls)]
         for life in {c["life"] for c in standing}:
             if len({c["accepted"] for c in standing if c["life"] == life}) > 1:
                 yield f"{name}, step {step}: the first hand-in did not stand"
@@ -79,10 +84,12 @@ def slices_cover(record):
 
 
 def overruns(record, timed, allowed_s):
-    """A pipeline's stages hear their outcomes together, so one round that is in time explains the wait of all."""
+    """A pipeline's stages hear their outcomes together, so one round that is in time explains the wait of all.
+    It does not explain the time that a receipt says its own round took."""
     late = [(r, took_s) for r, took_s in timed if took_s > allowed_s(r)]
     stages = collections.Counter(r["step"] for r, _ in late)
-    return [(r, s) for r, s in late if not record.settings.microbatches or stages[r["step"]] == record.settings.stages]
+    explained = {step for step, count in stages.items() if record.settings.microbatches and count < record.settings.stages}
+    return [(r, took_s) for r, took_s in late if r["step"] not in explained or r["elapsed_s"] > allowed_s(r)]
 
 
 def waits(record):

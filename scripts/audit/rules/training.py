@@ -69,7 +69,7 @@ def is_tied(record, receipt):
         for call in record.hand_ins[drop["name"], receipt["step"]]:
             camps[call.get("weights")].add(call["name"])
     sizes = sorted(map(len, camps.values()))
-    return receipt.get("aborted") and len(sizes) > 1 and sizes[-1] == sizes[-2]
+    return "nothing shows whose are right" in receipt.get("aborted", "") and len(sizes) > 1 and sizes[-1] == sizes[-2]
 
 
 def only_the_diverged_are_refused(record):
