@@ -446,7 +446,7 @@ The planted bugs were read, but not run again.
 | The simulator did not judge admission in a round that another stage had aborted. | It judges every stage's own verdict (400 seeds each of `training` and `ring`). |
 | The audit let any hand-in that was answered `stale` be replaced. | Only if the trainer handed in on another state. |
 | The audit excused refusals in any abort whose dropped peers split evenly. | Only if the receipt says that it is a tie. |
-| Every hostile search jumped over the due times after the deadline. | The two scopes with one slice and no fault visit them all again. |
+| Every hostile search jumped over the due times after the deadline. | The two with one slice and no fault, and the batched one with a fault, visit them all again. |
 | No search gave a lone member bad memory. | Only the scopes with a guest leave that out. |
 | A takeover could move the hard end by the core's own `RecordEvery`. | The test has its own 500 ms. |
 | The test of clipped gradients had a target that needs no loss. | It also runs at the coarsest bits. |
@@ -471,7 +471,7 @@ The planted bugs were read, but not run again.
   having led, and its test is gone. Both follow from [the record](55-the-round-record.md). The judges' own rule is unchanged.
 - **A rough line's window grows with its path.** Eight frames cannot fill a long, fast path, and the floor assumes that it is full, as TCP would have it.
   But it is an easier workload: with the old window 4 of the seeds 1 to 40 take 1.9 to 2.1 times their floor.
-- **The hostile searches with a fault, a guest or two slices** still jump over those due times. The deadline of all searches is now 2.2 s.
+- **The four other hostile searches** still jump over those due times. The deadline of all searches is now 2.2 s.
 - **With a target, a part may be sent again after a takeover**, to another owner or in another coding. Without one the rule is as it was.
 - **Three seeds in five used a lossy codec, and now use none.** The tests tell `averaging`, `training` and `attrition` with a target, but not `archive` or `beginning`.
   Of 200 seeds of those, `archive` 157 fails: a joiner's fetches of a small state take up to 20 s, and it never gets in.

@@ -72,7 +72,7 @@ No scope breaks a promise. All 39 planted bugs are found, 17 of them new.
 member that holds only part of the result, which is no safer than holding none.
 
 - Our first hostile world grew forty times. The core's 2 s after each retry made a new due time to tell apart. Its clock now jumps
-  from the start to 2 s before the last call. Only the fair worlds, and the hostile ones with one slice and no fault, look at the moment just after the deadline.
+  from the start to 2 s before the last call. Only the fair worlds, and three of the hostile ones, look at the moment just after the deadline.
 - With a deadline of 2 s the search missed a planted hard end of two deadlines, as the core's margin hid it. It uses 2.2 s.
 - **A lone member whose memory is bad commits a wrong digest.** With a guest as its owner, the search found that in three moves.
   It was always so for a lone member that reduces by itself. Nothing can contradict it, so the model leaves that fault out.

@@ -62,7 +62,7 @@ var largeScopes = []scope{
 	{name: "fair, a guest owns, one fault", begins: guestOwns, mostFaults: 1, findings: true},
 	{name: "fair with mirrors, one fault", begins: mirrored, mostFaults: 1, findings: true},
 	{name: "fair, a guest mirrors, one fault", begins: guestMirrors, mostFaults: 1, findings: true},
-	{name: "hostile, one fault, batched", hostile: true, begins: plain, mostFaults: 1, batches: true},
+	{name: "hostile, one fault, batched", hostile: true, begins: plain, mostFaults: 1, batches: true, everyDueTime: true},
 	{name: "fair, one fault, batched", begins: plain, mostFaults: 1, batches: true},
 	{name: "fair, two faults", begins: plain, mostFaults: 2},
 	{name: "hostile, two slices, no fault, one proposal", hostile: true, begins: twoPlain, mostProposals: 1},
