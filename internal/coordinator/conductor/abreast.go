@@ -13,12 +13,12 @@ type shared struct {
 	rehearsals int // in seats
 }
 
-// inStages does the same work in some stages. Those that share a volunteer with another, or may be about to, take turns.
+// inStages does the same work in some stages. Those that share a volunteer with another take turns.
 func (c *Conductor) inStages(stages []*stage, work func(*stage)) {
 	c.begun = c.hasBegun()
 	var abreast []*stage
 	for _, s := range stages {
-		if c.abreast == nil || s.entangled || s.recovering || len(stages) == 1 {
+		if c.abreast == nil || s.entangled || len(stages) == 1 {
 			work(s)
 		} else {
 			abreast = append(abreast, s)

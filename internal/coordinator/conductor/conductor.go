@@ -212,6 +212,9 @@ func (c *Conductor) Tick(now time.Time) {
 	c.beginTick(now)
 	c.estimate(now)
 	c.invite(now, c.stages)
+	for _, s := range c.stages {
+		s.recover(now)
+	}
 	c.inStages(c.stages, func(s *stage) { s.tick(now) })
 	c.recordRounds(now)
 	c.runPipeline(now)

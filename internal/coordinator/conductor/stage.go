@@ -138,10 +138,7 @@ func (s *stage) open(now time.Time) {
 }
 
 func (s *stage) tick(now time.Time) {
-	if s.recovering && !s.recover(now) {
-		return
-	}
-	if s.decided || s.canWait(now) || s.catchUp(now) || s.rollBack(now) || len(s.seats) == 0 {
+	if s.recovering || s.decided || s.canWait(now) || s.catchUp(now) || s.rollBack(now) || len(s.seats) == 0 {
 		return
 	}
 	due := s.isDue(now)

@@ -47,8 +47,11 @@ func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) 
 
 // recover carries on with what the stage's peers were doing under the last conductor, so that nobody sends
 // anything twice. Of their word it takes only a schedule that a coordinator has sealed, and that is newer than the
-// ledger's. It reports whether the stage is ready to be conducted.
-func (s *stage) recover(now time.Time) bool {
+// ledger's. It may enlist other stages' peers, so none may be at work meanwhile.
+func (s *stage) recover(now time.Time) {
+	if !s.recovering {
+		return
+	}
 	var newest *allreduce.Schedule
 	consider := func(m *pb.Schedule) {
 		if s.isOwn(m) && (newest == nil || allreduce.Newer(m, newest.Schedule)) {
@@ -81,7 +84,7 @@ func (s *stage) recover(now time.Time) bool {
 	// A peer that is heard but cannot hear never says hello.
 	mayYetHear := heard == 0 && !s.isSilent(now) && now.Sub(cmp.Or(s.legacy.reachedAt, now)) < recoverWithin
 	if 10*unheard > heard && (s.awaitsHellos(now) || mayYetHear) {
-		return false
+		return
 	}
 	s.recovering = false
 	for _, was := range s.last.GetDropped() {
@@ -102,7 +105,6 @@ func (s *stage) recover(now time.Time) bool {
 	for _, seat := range s.seats {
 		s.noteHandIn(now, seat)
 	}
-	return true
 }
 
 // oldestHandIn is how long before this conductor took over a member says that it handed in, if any did.

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -21,9 +22,10 @@ const (
 	// SeekAfter this long without an order: reports go to the other coordinators too, in case one can relay them.
 	SeekAfter = 1200 * time.Millisecond
 	// RedialAfter this long without a heartbeat on a line.
-	RedialAfter     = 4 * HeartbeatEvery
-	redialPause     = 300 * time.Millisecond
-	greetAgainAfter = time.Second
+	RedialAfter        = 4 * HeartbeatEvery
+	redialPause        = 300 * time.Millisecond
+	longestRedialPause = 5 * time.Second
+	greetAgainAfter    = time.Second
 )
 
 // Lines are a peer's standing streams to all coordinators. Whichever of them comes to conduct can speak
@@ -96,23 +98,37 @@ func (l *Lines) keep(addresses []string) {
 	}
 }
 
-// hold keeps one line up.
+// hold keeps one line up. While orders come on another, it tries more seldom the longer it has been down, or ten thousand
+// peers would each dial a dead coordinator three times a second.
 func (l *Lines) hold(ctx context.Context, line *line) {
+	downSince := time.Now()
 	for {
-		l.lose(line, l.attend(ctx, line))
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(redialPause):
+		if wasUp := l.lose(line, l.attend(ctx, line)); wasUp {
+			downSince = time.Now()
+		}
+		retryAt := time.Now().Add(rand.N(1 + min(time.Since(downSince), longestRedialPause)))
+		for waits := true; waits; waits = time.Now().Before(retryAt) && l.isServed() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(redialPause):
+			}
 		}
 	}
 }
 
-// lose marks a line as down, and passes on any reason that dialling again will not mend.
-func (l *Lines) lose(line *line, err error) {
+// isServed reports whether a conductor's orders come straight to this peer.
+func (l *Lines) isServed() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	line.client = nil
+	return l.current != nil && l.current.client != nil && !l.relayed && time.Since(l.orderedAt) < SeekAfter
+}
+
+// lose marks a line as down, and passes on any reason that dialling again will not mend.
+func (l *Lines) lose(line *line, err error) (wasUp bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	wasUp, line.client = line.client != nil, nil
 	switch why := status.Convert(err); why.Code() {
 	case codes.Unimplemented:
 		if l.news.Mismatch == "" {
@@ -125,6 +141,7 @@ func (l *Lines) lose(line *line, err error) {
 		default:
 		}
 	}
+	return wasUp
 }
 
 // attend dials a line, and takes its orders until it breaks or goes quiet.

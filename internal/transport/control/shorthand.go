@@ -82,17 +82,21 @@ func newDraft(message proto.Message, dictionary []byte) draft {
 	if err != nil {
 		return draft{err: err}
 	}
-	window := zstd.MinWindowSize // Its memory is allocated whole.
-	for window < len(full)+len(dictionary) {
-		window *= 2
-	}
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderDictRaw(dictionaryID, dictionary), zstd.WithWindowSize(window), zstd.WithZeroFrames(true),
-		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true))
-	if err != nil {
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
+	if err := encoder.ResetWithOptions(nil, zstd.WithEncoderDictRaw(dictionaryID, dictionary)); err != nil {
 		return draft{err: err}
 	}
 	return draft{full: full, short: encoder.EncodeAll(full, nil), hash: xxhash.Sum64(full)}
 }
+
+// An encoder takes a megabyte, and each schedule of a large stage has hundreds of excerpts.
+var encoders = sync.Pool{New: func() any {
+	const windowBytes = 1 << 20
+	encoder, _ := zstd.NewWriter(nil, zstd.WithWindowSize(windowBytes), zstd.WithZeroFrames(true), // only other options could fail
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true))
+	return encoder
+}}
 
 // A reader is the other end of a Sender.
 type reader struct {
