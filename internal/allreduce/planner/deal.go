@@ -34,6 +34,15 @@ func hasMirror(layout forecast.Layout) bool {
 // It pays too if it only speeds up a second result. That is too rare to show in the cost, but makes the worst rounds.
 func (s *Situation) bestDeal(layout forecast.Layout) (best Plan) {
 	takers := s.takers()
+	if s.Large { // it has time for one deal: among two takers for each group in need
+		inNeed := map[int]bool{}
+		for _, piece := range layout {
+			if unowned(piece) {
+				inNeed[piece.Group] = true
+			}
+		}
+		return s.best(s.deal(layout, takers[:min(2*len(inNeed), len(takers))]))
+	}
 	few := min(firstTakers, len(takers))
 	for few > 2 && s.strength(takers[few-1]) < weak*s.strength(takers[0]) {
 		few--

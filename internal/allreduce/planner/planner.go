@@ -48,7 +48,7 @@ type Situation struct {
 	LastCall float64
 	// Equal asks for the unweighted butterfly, for comparison.
 	Equal bool
-	// Large says that the stage has so many members that each flow is a burden on the coordinator.
+	// Large says that the stage has so many members that each flow is a burden on the coordinator, and each candidate is.
 	Large bool
 }
 

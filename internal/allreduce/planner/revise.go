@@ -13,7 +13,7 @@ import (
 // gains enough to pay for the parts that are sent again. The plan has no layout if nobody can own.
 func (s Situation) Revise() Plan {
 	plan := s.Mend()
-	if plan.Layout == nil || s.Equal {
+	if plan.Layout == nil || s.Equal || (s.Large && !plan.WantsOwners()) {
 		return plan
 	}
 	hopeful := s.Hopeful()
@@ -67,6 +67,9 @@ func (s *Situation) lighten(plan Plan) (best Plan) {
 	own, latest, sent := s.Forecast(plan.Layout.Unowned()), 0.0, 0.0
 	for _, m := range plan.Members {
 		latest, sent = max(latest, min(m.Served, 2*s.LastCall)), max(sent, m.Sent)
+	}
+	if s.Large { // it has time for one level, and goes halfway
+		return cheaper(best, s.bestDeal(shed(plan, own.Loads, math.Sqrt(latest*max(sent, worthSeconds)))))
 	}
 	last := math.Inf(1)
 	for level := latest * step; level > max(sent*step, worthSeconds); level *= step {

@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -163,18 +164,18 @@ func (s *stage) noteArrivals(now time.Time, f *flow, r *pb.Progress_Flow) {
 }
 
 // addedFlows are those that one pace has besides the layout's, for filler and for stand-ins.
-type addedFlows []*flow
+type addedFlows struct {
+	all    []*flow
+	byEnds map[ends]*flow
+}
 
 // between finds a flow, or adds it. They come in pairs, as whichever end can dial must know of the other.
 func (a *addedFlows) between(from, to *seat) *flow {
-	if f := from.flowTo(to.index); f != nil {
+	if f := cmp.Or(from.flowTo(to.index), a.byEnds[ends{from.index, to.index}]); f != nil {
 		return f
-	}
-	if i := slices.IndexFunc(*a, func(f *flow) bool { return f.ends == ends{from.index, to.index} }); i >= 0 {
-		return (*a)[i]
 	}
 	f := &flow{ends: ends{from.index, to.index}}
 	f.back = &flow{ends: ends{to.index, from.index}, back: f}
-	*a = append(*a, f, f.back)
+	a.all, a.byEnds[f.ends], a.byEnds[f.back.ends] = append(a.all, f, f.back), f, f.back
 	return f
 }

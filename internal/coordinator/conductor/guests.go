@@ -24,7 +24,10 @@ func (c *Conductor) invite(now time.Time, stages []*stage) {
 		if !s.wantsGuests || len(c.stages) == 1 || len(s.seats) == 0 || s.recovering || s.decided || s.round.IsSettled() || now.Sub(s.invitedAt) < reviseEvery {
 			continue
 		}
-		if s.invitedAt = now; pool == nil {
+		if s.invitedAt = now; s.isLarge() && s.count(s.mayOwn) > mostOwners {
+			continue // a dozen more would not show
+		}
+		if pool == nil {
 			pool = c.pool(now)
 		}
 		alone, enlisted := s.situation(now).Unheard().Best(), len(s.peers)

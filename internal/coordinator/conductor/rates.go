@@ -59,7 +59,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	for _, f := range s.flows {
 		f.rate, f.named, f.filler, f.standsInFor = 0, false, s.rehearsing(), nil
 	}
-	var added addedFlows
+	added := addedFlows{byEnds: map[ends]*flow{}}
 	fillers, helpers := s.fillers(now, links, &added), s.helpers(now, links)
 	p := &pacing{links: links, Division: bandwidth.Division{Capacities: s.allowances(now, links), Used: make([]float64, len(links.all))}}
 	hurried := s.round.Attempt() > 1 || (s.rehearsing() && !s.isPipelined())
@@ -103,7 +103,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 		p.give(results, eager, 0)
 	}
 	p.give(fillers, eager, sliver)
-	return p, slices.Concat(s.flows, added)
+	return p, slices.Concat(s.flows, added.all)
 }
 
 // classes says what each flow needs, and what more it could use.

@@ -55,6 +55,11 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 	if seat.isFitToOwn() {
 		owning = planner.Takes
 	}
+	if s.isLarge() && s.admittingAt.Equal(now) {
+		seat.declinedAt = time.Time{} // it has time to think about one in a tick
+		return false
+	}
+	s.admittingAt = now
 	return s.situation(now).Admits(seat.index, seat.contributes(), owning, s.round.Due(seat.index).Sub(now).Seconds(), s.lacksQuorum || seat.isNewcomer)
 }
 

@@ -18,6 +18,7 @@ const (
 
 // callRoll finds who is gone and who is back. A member that is gone stays in the average if its parts do.
 func (s *stage) callRoll(now time.Time) {
+	s.presumptions = map[suspect]bool{}
 	s.spareTheUnreached(now)
 	s.spareTheMute(now)
 	running := s.isRunning(now)
@@ -96,13 +97,30 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 // is decided on a presumption: a peer that only had a hiccup is back in before the step can end.
 func (s *stage) presumesGone(now time.Time, seat *seat) bool {
 	switch unheard := seat.Unheard(now); {
-	case !seat.presumed && unheard > presumeAfter && s.started() && (seat.isMember() || seat.guest) && s.isDue(now) &&
-		s.situation(now).Presumes(seat.index, s.churn.fatality(now, seat.volunteer), (commit.SilentAfter-unheard).Seconds()):
+	case !seat.presumed && unheard > presumeAfter && s.started() && (seat.isMember() || seat.guest) && s.isWorthPresuming(now, seat):
 		seat.presumed, seat.presumedAt = true, now
 	case seat.presumed && (seat.isMember() || seat.guest) && seat.ReportedAt.After(seat.presumedAt):
 		seat.presumed = false
 	}
 	return seat.presumed && !seat.ReportedAt.After(seat.presumedAt)
+}
+
+// A suspect is a kind of peer that nobody hears. In a large stage one answer serves for all of a kind, or a hundred
+// that fell silent together would hold the conductor up for seconds.
+type suspect struct{ owns, isLikelyDead bool }
+
+// isWorthPresuming asks the planner at the stage's beat. A crowd's is slow, so there it asks at once too.
+func (s *stage) isWorthPresuming(now time.Time, seat *seat) bool {
+	unheard, fatality := seat.Unheard(now), s.churn.fatality(now, seat.volunteer)
+	if !s.isDue(now) && (!s.crowded || now.Sub(seat.doubtedAt) < unheard) {
+		return false
+	}
+	seat.doubtedAt = now
+	kind := suspect{s.owns(seat), fatality > 0.5}
+	if _, asked := s.presumptions[kind]; !asked || !s.isLarge() {
+		s.presumptions[kind] = s.situation(now).Presumes(seat.index, fatality, (commit.SilentAfter - unheard).Seconds())
+	}
+	return s.presumptions[kind]
 }
 
 // isLeftBehind reports whether a peer that the conductor does not hear, though others do, holds the round up.

@@ -22,6 +22,7 @@ type seat struct {
 	droppedAt  time.Time
 	gone       *pb.Drop // why a member does nothing any more; it stays while its contribution is safe
 	flush      bool
+	doubtedAt  time.Time // when the planner last thought about presuming it gone
 	presumedAt time.Time
 	presumed   bool // it is treated as gone, though it has not been silent for long enough to be sure
 	keeper     bool

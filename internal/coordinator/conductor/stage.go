@@ -77,7 +77,8 @@ type attempt struct {
 	foretold               time.Duration // how long the round was to take in all, when foretoldAfter members had died
 	foretoldAfter          int
 	outlook                forecast.Forecast // of the layout as it is
-	invitedAt              time.Time
+	invitedAt, admittingAt time.Time
+	presumptions           map[suspect]bool // in this tick
 	recodedAt              time.Time
 	leastTarget            float64 // in seconds, as the precisions were planned
 	revisedAt              time.Time

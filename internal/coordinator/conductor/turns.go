@@ -35,15 +35,23 @@ func (c *Conductor) beginTick(now time.Time) {
 func (c *Conductor) takeTurns(now time.Time, stages []*stage) {
 	for _, s := range slices.SortedStableFunc(slices.Values(stages), func(a, b *stage) int { return a.pacedAt.Compare(b.pacedAt) }) {
 		if s.postponed = c.flowsPaced >= flowsPerTick; s.isDue(now) {
-			c.flowsPaced += s.mostFlows()
+			c.flowsPaced += s.flowsToPace()
 			if s.crowded && s.schedule == nil {
-				c.flowsPaced += 2 * s.mostFlows() // it is sliced and announced too
+				c.flowsPaced += 2 * s.flowsToPace() // it is sliced and announced too
 			}
 		}
 	}
 }
 
 func (s *stage) mostFlows() int { return len(s.seats) * min(len(s.seats), int(s.settings.GroupMax)) }
+
+// flowsToPace is far below the most in a large stage, if it has few owners.
+func (s *stage) flowsToPace() int {
+	if s.isLarge() {
+		return len(s.flows)
+	}
+	return s.mostFlows()
+}
 
 func (s *stage) isDue(now time.Time) bool {
 	every := paceEvery
