@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -22,6 +23,8 @@ const (
 // links as the rounds will use them, and leaves the connections warm.
 type rehearsal struct {
 	rehearsalBeganAt time.Time // zero while there is none
+	steadySince      time.Time // since when a round has looked as long as it does
+	steadySeconds    float64
 	rehearsedSeats   int
 	rehearsedPlan    uint64
 	rehearsedAt      time.Time
@@ -42,9 +45,7 @@ func (s *stage) rehearse(now time.Time) {
 		return
 	}
 	if s.rehearsing() {
-		learning := s.count(func(seat *seat) bool { return now.Sub(s.estimator.LearntAt(seat.id)) < steadyFor })
-		steady := now.Sub(latest(s.rehearsalBeganAt, s.openedAt)) > steadyFor && learning <= len(s.seats)/20
-		if steady || now.Sub(s.rehearsalBeganAt) > s.longestRehearsal() {
+		if s.isSteady(now) || now.Sub(s.rehearsalBeganAt) > s.longestRehearsal() {
 			s.log.Info("rehearsed", "stage", s.index, "plan", s.plan.Version, "took", now.Sub(s.rehearsalBeganAt))
 			s.endRehearsal()
 			s.finishRehearsal(now)
@@ -61,6 +62,19 @@ func (s *stage) rehearse(now time.Time) {
 			}
 		})
 	}
+}
+
+// isSteady reports whether the rehearsal has stopped teaching what a plan needs: how long a round takes, and what each
+// peer could carry for others. The rounds find out the rest.
+func (s *stage) isSteady(now time.Time) bool {
+	const much = 0.1
+	if math.Abs(s.seconds-s.steadySeconds) > much*s.seconds {
+		s.steadySeconds, s.steadySince = s.seconds, now
+	}
+	learning := s.count(func(seat *seat) bool {
+		return (seat.aggregates() || s.isPipelined()) && now.Sub(s.estimator.LearntAt(seat.id)) < steadyFor
+	})
+	return now.Sub(latest(s.rehearsalBeganAt, s.openedAt, s.steadySince)) > steadyFor && learning <= len(s.seats)/20
 }
 
 // longestRehearsal is shorter in a pipeline. There a plan made from measurements moves most peers, which would have
