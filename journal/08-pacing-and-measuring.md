@@ -1,5 +1,7 @@
 # Pacing and measuring
 
+This design has been replaced: see [58](58-one-estimator.md) and [59](59-steering-an-uplink.md).
+
 **Problem.** The prototype reached 1.2 x the floor by pacing each flow in the kernel from the *true* rates. The
 product must learn the rates, and a paced sender sees neither spare capacity nor which end of a slow flow is slow.
 

@@ -1,5 +1,7 @@
 # BBR or CUBIC
 
+Reno has since taken the place of CUBIC: see [59](59-steering-an-uplink.md#the-kernel).
+
 **Problem.** Flows are paced already, so TCP's congestion control should only stay out of the way. The prototype found
 CUBIC steadier on clean links and hopeless with loss. The swarms are those of [31](31-plan-or-credits.md); in commit
 `009eaa6`, `TRIAL_CONGESTION=bbr` or `cubic` forces one kind. "By path" was the rule until now: CUBIC under 30 ms.

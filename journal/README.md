@@ -8,6 +8,9 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [The design](01-the-design.md)
 - [Spending the slack](02-spending-slack.md)
 - [Pacing and measuring](08-pacing-and-measuring.md)
+- [One estimator: throughput is the measure](58-one-estimator.md)
+- [Each sender steers its own uplink](59-steering-an-uplink.md)
+- [Rates for flows, or levels for links](60-rates-or-levels.md)
 - [Repair: what a death costs](17-repair.md)
 - [The last flow](36-the-last-flow.md)
 - [Membership closes once](47-membership-closes-once.md)

@@ -1,0 +1,78 @@
+# One estimator: throughput is the measure
+
+**Problem.** [Rough lines](50-rough-lines.md) took `rough-24` from 24 s a round to 80, and one household's upload took
+`household-16` to 64 s. A delay lowered an estimate, the estimate lowered the pace, and the slower link confirmed the
+estimate. Gauges, ports, paths and suspects each had rules of their own, and policy wrote to all of them.
+
+Unless a row says otherwise, a figure is one run's median of wait / floor from round 3 on, on a virtual machine of 8 cores.
+A "half" scenario has every rate and the vector halved, to fit such a machine. Numbered swarms are those of `lab draw`.
+Like runs differ by about 0.03 on steady lines, and by 0.2 on fast rough ones.
+
+## The design
+
+- **Senders report bytes**: for each flow, those offered, delivered and lost. A byte counts as offered once it should
+  have been acknowledged, so a delay that stands makes no difference between the counts.
+- **Any traffic raises an estimate, and only undelivered bytes lower one.** Delay says which of a flow's links to lower:
+  the one whose flows nearly all share it. What no link answers for is the path's.
+- **A limit is tried again**, since a paced sender never sees that there is more.
+- **Policy reads a `bandwidth.Link`, and may ask for a probe.** It cannot write. Each peer keeps its own estimates for the
+  next leader, a lower bound as a lower bound and a limit as a limit.
+
+## Three estimators
+
+The rivals are in commit `a900153`; run the lab with `TRIAL_ESTIMATOR=delay` or `bytes`. *Delay* takes any queue that stands
+for a full link, as we used to. *Bytes* reads no clocks, and tells the link at fault from the flows' backlogs alone.
+
+First we recorded all reports of some runs and played them to each, with the rivals carried onto the later estimator. The
+cells are the share of downlinks, over time, with a limit under 0.8 of the least that they ever had, and the mean number of thin paths.
+
+| Recording | True thin paths | Ours | Delay | Bytes |
+| --- | --- | --- | --- | --- |
+| `rough-24` | none | 7%, 0 | 21%, 0 | 7%, 5 |
+| 1005, a port | none | 0%, 0 | 30%, 0 | 15%, 1 |
+| 1000, fast lines with jitter | none | 40%, 0 | 49%, 0 | 29%, 1 |
+| half `mixed-64` | none | 0%, 0 | 0%, 0 | 0%, **491** |
+| half `thin-paths-40` | yes | 0%, 13 | 0%, 12 | 0%, 86 |
+
+Delay finds a steady link's limit sooner (60% of them on `mixed-64`, against 30%), and is wrong on rough ones. Bytes cannot
+tell which end is at fault. A recording flatters both, as their mistakes do not change the traffic. Live, at that commit:
+
+| | Ours | Delay | Bytes |
+| --- | --- | --- | --- |
+| `rough-24`, 7 rounds: median, worst | **1.14, 1.30** | 1.35, 1.94 | 1.19, 1.34 |
+| the same, four runs on one machine, 80 to 93% busy | **1.30, 1.62** | 1.61, 2.52 | 1.60, and a peer left out |
+| half `thin-paths-40`, 6 rounds | **1.25, 1.29** | 1.31, 1.48 | 1.39, 1.43 |
+
+## What the recordings showed of ours
+
+The first version passed `rough-24`, and we took it for done. Then we played back a stage under churn, and twenty random swarms.
+Each row is one false assumption.
+
+| Seen | We had assumed | Now | After |
+| --- | --- | --- | --- |
+| `attrition-80`: 285 cuts and 55 thin paths, all false. Each capped a large owner's share. | A flow whose bytes are 2 s late is cut. Most were limping behind [an uplink that lost 18%](59-steering-an-uplink.md#what-went-wrong). | A cut moves nothing for 2 s. | 0 and 0 |
+| The same: a gigabit newcomer stayed at 250 Mbit/s, and owned little. | Probes can take turns. Its turn came after 60 downlinks that did not matter. | The link furthest from what the planner could use goes first, and stays for as long as it shows more. | 630 to 690 Mbit/s in 6 to 9 s |
+| 1005 took 1.61, with 429 false paths. | All peers of a site share its port. Here seven of ten did. | A site has two ports. A peer that queues towards all other sites votes on who is behind the same queue. | 1.11 |
+| Half `campus-48` took 0.22, for a false port in front of twelve homes. | Flows that all queue have one link in common. Here twelve downlinks were full at once. | The delay of the flows that stay inside is subtracted, and a rehearsal tries a port's limit again. | 0.18 |
+| 1016 took 1.37. Its policed downlinks were overfilled all round, with bytes 3 s late. | A full link has a queue. | A downlink is also full if most of its flows lose more than their senders lose elsewhere. | 1.29 |
+| 1025 took 2.11, and 1007 1.50. Wandering lines stayed at limits that they had long left. | A trial can begin at 2.5% and double. In a short round, or amid jitter, it never got anywhere. | A new limit is tried by 30%, and by a third as much each time that it holds. | 1.63 and 1.26 |
+| Half `thin-paths-40` took 1.41, and ended on flows that mended a loss. | A round can use all of a thin path. | It counts on 0.8, and drops a limit that is not found again in 30 s. | 1.30, and 1.21 with [BBR restarted](59-steering-an-uplink.md#the-kernel) |
+
+**Wrong guesses.** A forecast of 277 hours looked like a link estimated at zero, and was a dead owner. To sort peers into ports
+we first asked of each whether its own flows were prompt. The least of a few lags is too noisy for that: it split true ports,
+and made 19 false moves in one run. The votes made none in ten recordings. On fast lines with jitter TCP's window is often the limit,
+so we tried seven times as many connections. Swarm 1007 went from 1.50 to 1.39, but half `fast-16` from 1.35 to 1.59.
+
+**Two mends did harm at first.** Ports of two peers turned up in front of any two lines with jitter, and took swarm 1018 from 1.23 to 1.91,
+so a port needs three again. Believing in none without flows inside would have been simpler, but took two true ports of peers behind NAT from 1.12 to 1.28.
+And the first rule for policers put the losses of twenty policed uplinks down to every downlink that they fed: swarm 1036 took 1.44, and now takes 1.22.
+
+## The bars
+
+These are at `bbf26ee`, with the lab's own scenarios. No run broke a promise or omitted a peer.
+
+| Median, worst | Bar | `b454166` | Now |
+| --- | --- | --- | --- |
+| `household-16` | 1.2, 1.6 | 1.16, 4.44 | 1.10, 1.20; 1.12, 1.21 |
+| `rough-24` | 1.2, 1.45 | 4.35, 4.69 | 1.15, 1.37; 1.15, **1.52** |
+| `volunteers-16` | 1.08 | 1.078 | 1.076; 1.074 |
