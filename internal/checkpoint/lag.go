@@ -37,6 +37,8 @@ type Lag struct {
 	// HeadStart is how long it had been able to fetch when the stage's last step began. It may be negative.
 	HeadStart time.Duration
 	Attempts
+	// Period is the time from one step to the next in a run whose results leave a downlink room, or 0.
+	Period time.Duration
 	// Sourceless means that nobody gives what it needs next. Then no link is fast enough.
 	Sourceless bool
 	// RolledBack means that the stage's last step took the state from all its trainers at once, so none has had a head start.
@@ -99,12 +101,27 @@ func (l Lag) Expected(deadline time.Duration) bool {
 	if l.Sourceless || l.DeadlineNeeded(deadline) > 0 {
 		return false
 	}
-	if l.Bytes <= l.ResultBytes || l.gaining {
-		return true // the first is true of any member that has just been given the last result
+	if l.Bytes <= l.ResultBytes {
+		return true // as is any member that has just been given the last result
+	}
+	if l.gainsAlone() {
+		return false
+	}
+	if l.gaining {
+		return true
 	}
 	hadTime := float64(l.StateBytes)/(l.Down*benefitOfDoubt) < l.HeadStart.Seconds() || (l.HeadStart > -noticeTakes && l.StateBytes == 0)
 	isStalled := 2*float64(max(l.WholeBytes, l.Bytes))/l.pace() < l.HeadStart.Seconds()
 	return (hadTime || l.RolledBack) && (float64(l.Bytes)/l.pace()+l.uploadS() < deadline.Seconds() || isStalled)
+}
+
+// gainsAlone reports whether the peer can fetch results so much faster than they come that no step need wait for it.
+// That is believed for a few times as long as it should take.
+func (l Lag) gainsAlone() bool {
+	const room, patience = 0.75, 4
+	rate := l.pace() / benefitOfDoubt
+	takesS := float64(max(l.WholeBytes, l.Bytes))/rate + l.Period.Seconds()
+	return !l.RolledBack && float64(l.ResultBytes)/rate < room*l.Period.Seconds() && l.HeadStart.Seconds() < patience*takesS && l.HeadStart > 0
 }
 
 // Attempts are what has come of the steps that waited for a peer since it was last a member.

@@ -81,7 +81,7 @@ func (s *stage) flushStale(was precision.Choice) {
 
 func (s *stage) precisions(now time.Time) precision.Situation {
 	p := precision.Situation{Situation: s.situation(now), Vector: s.layout, Target: float64(s.settings.TargetMs) / 1000, Pulls: s.pulls()}
-	p.Period = (time.Duration(s.last.GetElapsedMs())*time.Millisecond + s.lastIdle).Seconds()
+	p.Period = s.period().Seconds()
 	for _, link := range s.links().all {
 		if p.Proven = append(p.Proven, link.Likely); !link.Limited {
 			p.Proven[len(p.Proven)-1] = max(1, link.Proven)
@@ -93,6 +93,11 @@ func (s *stage) precisions(now time.Time) precision.Situation {
 		}
 	}
 	return p
+}
+
+// period is how long the last step took, with the wait for its first hand-in.
+func (s *stage) period() time.Duration {
+	return time.Duration(s.last.GetElapsedMs())*time.Millisecond + s.lastIdle
 }
 
 // pulls goes by each peer's last hand-in. One that has had none is taken to be like the others.
@@ -129,9 +134,11 @@ func (s *stage) uploads(now time.Time) precision.Progress {
 				upload.Flows = append(upload.Flows, precision.Flow{Chunks: float64(f.parts), Turn: 1 - min(1, float64(f.partsLeft())/float64(f.parts))})
 			}
 		}
-		if p.Uploads = append(p.Uploads, upload); seat.State() == commit.Expected {
+		switch p.Uploads = append(p.Uploads, upload); {
+		case seat.returning: // it is late for having to fetch the last result, and makes up for that in bits
+		case seat.State() == commit.Expected:
 			lastHandIn = now
-		} else if seat.isMember() {
+		case seat.isMember():
 			lastHandIn = latest(lastHandIn, seat.handedInAt)
 		}
 	}

@@ -148,7 +148,7 @@ func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 	}
 	lag := c.census.Lag(v.last.Standing, goal, c.stages[goal.Stage].resultBytes())
 	if c.hasTarget() {
-		lag.HandInBytes = uint64(c.stages[goal.Stage].leastBytes(outbound))
+		lag.HandInBytes, lag.Period = uint64(c.stages[goal.Stage].leastBytes(outbound)), c.stages[goal.Stage].period()
 	}
 	lag.Up, lag.Down, lag.Attempts = limit(c.estimator.Up(v.id)), limit(c.estimator.Down(v.id)), v.pursuit.attempts
 	if lag.StateBytes > 0 {
