@@ -40,14 +40,14 @@ func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 	}
 	offer := own.offer
 	if standing.Stuck && offer.GetSnapshot().GetStep() <= standing.Trainer.GetStep() {
-		offer = own.newest // one peer's word is better than no way at all, unless another has disputed it
+		offer = own.newest // it may have fewer holders, but it is the only way on
 	}
 	var first *pb.Source
 	if own.safeStep == 0 {
 		first = own.find(standing.First) // the ledger vouches for it, however few hold it
 	}
 	begun := own.find(standing.Fetching)
-	if own.isDisputed(begun.GetSnapshot()) {
+	if begun != nil && !IsVouched(begun.Snapshot) {
 		begun = nil
 	}
 	for _, source := range slices.Compact([]*pb.Source{begun, offer, first}) {

@@ -35,7 +35,7 @@ type loss struct {
 	step       uint64
 	since      time.Time
 	rollBackAt time.Time // zero while no archive answers
-	disputed   bool      // a later snapshot is withheld
+	unvouched  bool      // a later snapshot is withheld
 }
 
 // Hear takes an archive's report, and answers it for each stage.
@@ -93,7 +93,7 @@ func (a *Archives) Watch(now time.Time, census Census, deadline time.Duration) {
 			continue
 		}
 		l := loss{step: s.furthest, since: now}
-		l.disputed = slices.ContainsFunc(s.sources, func(o *pb.Source) bool { return o.Snapshot.Step > l.step && s.isDisputed(o.Snapshot) })
+		l.unvouched = slices.ContainsFunc(s.sources, func(o *pb.Source) bool { return o.Snapshot.Step > l.step })
 		if was, ok := before[stage]; ok && was.step == l.step {
 			l.since = was.since
 		}
@@ -135,7 +135,7 @@ func (a *Archives) Glance(now time.Time) *pb.ArchiveGlance {
 	}
 	for _, stage := range slices.Sorted(maps.Keys(a.losses)) {
 		l := a.losses[stage]
-		shown := &pb.ArchiveGlance_Loss{At: &pb.Position{Stage: uint32(stage), Step: l.step}, Disputed: l.disputed}
+		shown := &pb.ArchiveGlance_Loss{At: &pb.Position{Stage: uint32(stage), Step: l.step}, Unvouched: l.unvouched}
 		if !l.rollBackAt.IsZero() {
 			shown.RollbackInMs = new(uint64(max(0, l.rollBackAt.Sub(now).Milliseconds())))
 		}

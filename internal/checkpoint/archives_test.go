@@ -41,6 +41,28 @@ func TestWhenAStageRollsBack(t *testing.T) {
 	}
 }
 
+func TestAStageWithOnlyAnUnvouchedStateWaitsUntilAnArchiveIsStarted(t *testing.T) {
+	stuck := holder(2, snapshot(0, 9, "agreed"))
+	stuck.Standing.Trainer, stuck.Standing.Stuck = &pb.Position{Step: 9}, true
+	var archives checkpoint.Archives
+	now, last, peers := time.Unix(1e9, 0), &pb.Receipt{Step: 10}, []checkpoint.Peer{holder(1, unvouched("a", 1)), stuck}
+	wait := func() *pb.Rollback {
+		now = now.Add(time.Hour)
+		archives.Watch(now, checkpoint.Take(peers, []*pb.Receipt{last}), time.Minute)
+		return archives.Rollback(now, last)
+	}
+	if wait() != nil || wait() != nil {
+		t.Error("it rolls back by itself")
+	}
+	if losses := archives.Glance(now).GetLosses(); len(losses) != 1 || losses[0].At.Step != 9 || !losses[0].Unvouched {
+		t.Errorf("the organiser is shown %v", losses)
+	}
+	peers = append(peers, checkpoint.Peer{ID: 3, Stage: -1, Archive: true, Standing: &pb.Standing{}})
+	if rollback := wait(); rollback.GetToStep() != 9 {
+		t.Errorf("with an archive, the rollback is %v", rollback)
+	}
+}
+
 func TestARollbackReplacesThoseThatItUndoes(t *testing.T) {
 	var rollbacks checkpoint.Rollbacks
 	for _, r := range [][2]uint64{{2, 5}, {8, 10}, {7, 12}} {

@@ -114,17 +114,15 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 }
 
 // choose picks the snapshot to offer, and the newest, which a peer gets if that one is of no use to it.
+// One that nothing vouches for may be a diverged replica's. It is never offered, even if the stage must then wait.
 func (s *stock) choose() {
 	for _, source := range s.sources {
-		// An older one may need results that are gone.
-		if IsVouched(source.Snapshot) && source.Snapshot.Step >= s.safeStep && (s.offer == nil || s.isBetterOffer(source)) {
-			s.offer = source
-		}
-		if s.isDisputed(source.Snapshot) {
+		if !IsVouched(source.Snapshot) {
 			continue
 		}
-		if !IsVouched(source.Snapshot) && (len(s.archives) > 0 || s.furthest >= source.Snapshot.Step) {
-			continue // it may be a diverged replica's, and a rollback, or a trainer that has come as far, is a sure way on
+		// An older one may need results that are gone.
+		if source.Snapshot.Step >= s.safeStep && (s.offer == nil || s.isBetterOffer(source)) {
+			s.offer = source
 		}
 		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), compareTrust(source, s.newest)) > 0 {
 			s.newest = source

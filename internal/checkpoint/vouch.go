@@ -19,10 +19,10 @@ func IsVouched(s *pb.Snapshot) bool { return s.Sketch == nil }
 // isDoubted reports whether a snapshot's holder came to a wrong state from it, and so has given it an empty sketch.
 func isDoubted(s *pb.Snapshot) bool { return s.Sketch != nil && len(s.Sketch.Parts) == 0 }
 
-// isDisputed reports whether a snapshot may be the wrong side of a tie, or a receipt speaks against it. No single peer's word
-// is taken for such a one, even if the stage must then wait for good.
+// isDisputed reports whether a snapshot may be the wrong side of a tie, or a receipt speaks against it. Not even a stage's only
+// replica may vouch for such a one.
 func (s *stock) isDisputed(snapshot *pb.Snapshot) bool {
-	return snapshot != nil && !IsVouched(snapshot) && (snapshot.Contradicted || (s.disputed > 0 && snapshot.Step <= s.disputed))
+	return !IsVouched(snapshot) && (snapshot.Contradicted || (s.disputed > 0 && snapshot.Step <= s.disputed))
 }
 
 // WithSketch returns a copy of a snapshot that has another sketch. With none, it is vouched for.

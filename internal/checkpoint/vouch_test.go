@@ -51,23 +51,24 @@ func TestAReplicaThatHasDriftedIsOfferedACloseAndRecentState(t *testing.T) {
 	}
 }
 
-func TestAStuckPeerWaitsWhileATrainerCanStillVouch(t *testing.T) {
-	for want, trainer := range map[int]*pb.Position{0: {Step: 10}, 1: nil} {
-		ada := holder(1, unvouched("a", 1))
-		ada.Standing.Trainer = trainer
-		if sources := advise(&pb.Standing{Trainer: &pb.Position{}, Stuck: true}, 0, ada, holder(2)).Sources; len(sources) != want {
-			t.Errorf("with a trainer at %v, it is offered %v", trainer, sources)
-		}
-	}
-}
-
-func TestAStateFromATieIsNoLastResort(t *testing.T) {
+func TestNotEvenAStuckPeerIsOfferedAStateThatNothingVouchesFor(t *testing.T) {
 	ada, ben := holder(1, unvouched("a", 1)), holder(2, unvouched("b", 2))
-	for _, peers := range [][]checkpoint.Peer{{ada, ben}, {ada}} {
-		census := checkpoint.Take(peers, []*pb.Receipt{{Step: 12, DisputedStep: 11}})
-		stuck := &pb.Standing{Trainer: &pb.Position{}, Stuck: true, Fetching: unvouched("a", 1)}
-		if sources := census.Advise(stuck, &pb.Position{Step: 12}, resultBytes).Sources; len(sources) > 0 {
-			t.Errorf("with %d of the two sides left, it is offered %v", len(peers), sources)
+	training := holder(1, unvouched("a", 1))
+	training.Standing.Trainer = &pb.Position{Step: 10}
+	afterATie := &pb.Receipt{Step: 12, DisputedStep: 11}
+	for name, c := range map[string]struct {
+		peers []checkpoint.Peer
+		last  *pb.Receipt
+	}{
+		"its trainer is there":       {[]checkpoint.Peer{training, holder(2)}, &pb.Receipt{Step: 10}},
+		"there is no other way":      {[]checkpoint.Peer{ada, holder(2)}, &pb.Receipt{Step: 10}},
+		"both sides of a tie":        {[]checkpoint.Peer{ada, ben}, afterATie},
+		"the side that outlasted it": {[]checkpoint.Peer{ada}, afterATie},
+	} {
+		stuck := &pb.Standing{Trainer: &pb.Position{}, Stuck: true, Saved: ada.Standing.Saved, Fetching: unvouched("a", 1)}
+		advice := checkpoint.Take(c.peers, []*pb.Receipt{c.last}).Advise(stuck, &pb.Position{Step: c.last.Step}, resultBytes)
+		if way := checkpoint.Cheapest(stuck, advice); len(advice.Sources) > 0 || way.Start != checkpoint.Trainer {
+			t.Errorf("%s: it is offered %v, and starts from %v", name, advice.Sources, way.Source)
 		}
 	}
 }

@@ -101,8 +101,8 @@ func (r *Record) losses() (stalls []string) {
 		if loss.RollbackInMs != nil {
 			outlook = fmt.Sprintf("Otherwise it gives up the later steps in %s, and goes on from there.", Duration(float64(*loss.RollbackInMs)/1000))
 		}
-		if loss.Disputed {
-			outlook += " A later state is saved, but the replicas differed and nothing shows that it is the right one, so it is not used."
+		if loss.Unvouched {
+			outlook += " A later state is saved, but no receipt and no second replica shows that it is the right one, so it is not used."
 		}
 		stalls = append(stalls, fmt.Sprintf("Nobody who answers can take stage %d beyond step %d: bring back its peers with their disks. %s",
 			loss.At.GetStage(), loss.At.GetStep(), outlook))

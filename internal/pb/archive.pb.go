@@ -364,8 +364,8 @@ type ArchiveGlance_Loss struct {
 	At    *Position              `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	// Absent if no archive answers, so that it can only wait.
 	RollbackInMs *uint64 `protobuf:"varint,2,opt,name=rollback_in_ms,json=rollbackInMs,proto3,oneof" json:"rollback_in_ms,omitempty"`
-	// A later state exists, but it is from a dispute that nothing has resolved.
-	Disputed      bool `protobuf:"varint,3,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// A later state exists, but nothing vouches for it.
+	Unvouched     bool `protobuf:"varint,3,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,9 +414,9 @@ func (x *ArchiveGlance_Loss) GetRollbackInMs() uint64 {
 	return 0
 }
 
-func (x *ArchiveGlance_Loss) GetDisputed() bool {
+func (x *ArchiveGlance_Loss) GetUnvouched() bool {
 	if x != nil {
-		return x.Disputed
+		return x.Unvouched
 	}
 	return false
 }
@@ -441,7 +441,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
 	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\x12/\n" +
-	"\aparting\x18\x04 \x01(\v2\x15.swarmweave.v1.SourceR\aparting\"\x87\x04\n" +
+	"\aparting\x18\x04 \x01(\v2\x15.swarmweave.v1.SourceR\aparting\"\x89\x04\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x1a\xec\x01\n" +
@@ -453,11 +453,11 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vexport_step\x18\x05 \x01(\x04H\x00R\n" +
 	"exportStep\x88\x01\x01\x124\n" +
 	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atroubleB\x0e\n" +
-	"\f_export_step\x1a\x89\x01\n" +
+	"\f_export_step\x1a\x8b\x01\n" +
 	"\x04Loss\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12)\n" +
-	"\x0erollback_in_ms\x18\x02 \x01(\x04H\x00R\frollbackInMs\x88\x01\x01\x12\x1a\n" +
-	"\bdisputed\x18\x03 \x01(\bR\bdisputedB\x11\n" +
+	"\x0erollback_in_ms\x18\x02 \x01(\x04H\x00R\frollbackInMs\x88\x01\x01\x12\x1c\n" +
+	"\tunvouched\x18\x03 \x01(\bR\tunvouchedB\x11\n" +
 	"\x0f_rollback_in_msB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (

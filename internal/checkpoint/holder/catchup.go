@@ -63,8 +63,7 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 		return Leg{}, nil
 	}
 	standing := h.Standing(now)
-	advice := h.heededAdvice(now, standing.Stuck)
-	if whole := h.wholeFetch(); whole != nil && mayKeep(whole, advice) {
+	if whole := h.fetching; whole != nil && whole.Result() != nil {
 		h.fetching = nil
 		return Leg{Move: Seal, Snapshot: whole}, nil
 	}
@@ -75,7 +74,7 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	if h.isOutdated(at, h.trainerStart) {
 		standing.Trainer = nil
 	}
-	way, goal := checkpoint.Cheapest(standing, advice), h.advice.Goal
+	way, goal := checkpoint.Cheapest(standing, h.advice), h.advice.Goal
 	if way.Start == checkpoint.Trainer {
 		h.goalOrigin().found()
 	}
@@ -100,14 +99,6 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 		return Leg{Move: Train, Save: h.advice.SaveWanted && !isSaved && way.Step > 0}, nil
 	}
 	return Leg{}, nil
-}
-
-// wholeFetch returns the snapshot that is being fetched, if all of it has arrived.
-func (h *Holder) wholeFetch() *Snapshot {
-	if h.fetching == nil || h.fetching.Result() == nil {
-		return nil
-	}
-	return h.fetching
 }
 
 func (h *Holder) abandonFetch() {

@@ -50,7 +50,7 @@ func (d detour) has(s *pb.Snapshot) bool {
 // Loaded says that the trainer is given a snapshot, or nil for the first state, in place of its own.
 func (h *Holder) Loaded(s *Snapshot) {
 	was := h.replica
-	h.replica = replica{loaded: s, opening: s, hasDrifted: was.hasDrifted, traced: s == nil || !checkpoint.Same(s.Snapshot, h.lastResort.snapshot)}
+	h.replica = replica{loaded: s, opening: s, hasDrifted: was.hasDrifted, traced: true}
 	if s == nil {
 		return
 	}

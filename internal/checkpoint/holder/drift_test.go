@@ -25,7 +25,7 @@ func save(h *Holder, step uint64, sketch *pb.Sketch) *Snapshot {
 	return s
 }
 
-func TestWhatALoneReplicaContradictsIsNoLastResort(t *testing.T) {
+func TestAStagesOnlyPeerCannotVouchForWhatALoneReplicaContradicts(t *testing.T) {
 	for lone, offered := range map[float32]bool{1: true, 2: false} {
 		now := time.Unix(1e9, 0)
 		h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
@@ -33,7 +33,7 @@ func TestWhatALoneReplicaContradictsIsNoLastResort(t *testing.T) {
 		save(h, 3, sketchOf(5))
 		last := &pb.Receipt{Step: 3, LoneSketch: sketchOf(lone)}
 		h.Learn(last)
-		census := checkpoint.Take([]checkpoint.Peer{{ID: 1, Stage: -1, Standing: h.Standing(now)}}, []*pb.Receipt{last})
+		census := checkpoint.Take([]checkpoint.Peer{{ID: 1, Standing: h.Standing(now)}}, []*pb.Receipt{last})
 		if sources := census.Advise(&pb.Standing{Stuck: true}, &pb.Position{Step: 3}, 1).Sources; (len(sources) > 0) != offered {
 			t.Errorf("after a step on the weight %v, a stuck peer is offered %v", lone, sources)
 		}
@@ -48,24 +48,6 @@ func TestASourceIsDoubtedOnlyWhileThereIsAnotherWay(t *testing.T) {
 	for _, h.stuck = range []bool{false, true} {
 		if shown := h.Standing(now).Saved[0]; checkpoint.IsVouched(shown) != h.stuck {
 			t.Errorf("stuck is %v, and it shows %v", h.stuck, shown)
-		}
-	}
-}
-
-func TestALastResortIsNotTakenBeforeItsHolderWasAskedForTheResult(t *testing.T) {
-	began := time.Unix(1e9, 0)
-	h := New(began, member.New(1, 1, unanswered{}), 1, unanswered{})
-	offered := save(h, 2, sketchOf(1))
-	h.saved = nil
-	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 2}, Sources: []*pb.Source{{Snapshot: offered.Snapshot}}}})
-	if len(h.heededAdvice(began, false).Sources) > 0 || len(h.heededAdvice(began, true).Sources) == 0 {
-		t.Error("it is fetched by a peer that is not stuck, or not by one that is")
-	}
-	arrived := began.Add(time.Minute)
-	h.fetching = offered
-	for _, after := range []time.Duration{0, member.StuckAfter, member.StuckAfter + time.Second} {
-		if kept := mayKeep(offered, h.heededAdvice(arrived.Add(after), true)); kept != (after > member.StuckAfter) {
-			t.Errorf("%v after it has arrived, kept is %v", after, kept)
 		}
 	}
 }

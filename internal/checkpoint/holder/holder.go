@@ -50,7 +50,6 @@ type Holder struct {
 	replica    replica
 	detour     detour
 	stuck      bool
-	lastResort lastResort
 	movedAfter uint64
 	stay       bool // as the conductor last said
 	parting    bool

@@ -186,6 +186,6 @@ func (h *Holder) lost(step uint64) error {
 	if len(h.advice.Archives) > 0 {
 		otherwise = "wait until the stage rolls back, which the organiser's `swarmweave status` counts down"
 	}
-	return fmt.Errorf("no peer that answers has the result of step %d, or a state that contains it and that no other replica has disputed; "+
+	return fmt.Errorf("no peer that answers has the result of step %d, or a state that contains it and is vouched for; "+
 		"bring back the stage's peers with their disks, or %s, and ask again", step, otherwise)
 }

@@ -132,28 +132,27 @@ func (j *judge) isRuined() bool {
 				}
 			}
 		}
-		files = j.withoutDisputed(int(s.Stage), files)
+		files = j.withoutUnvouched(int(s.Stage), files)
 		current := at != nil && at.Stage == s.Stage && at.Step+1 >= s.Step
 		return !current && !j.leadsToPresent(int(s.Stage), files, func(f *file, data []byte) bool { return !f.removed && bytes.Equal(f.data, data) })
 	})
 }
 
-// withoutDisputed leaves out the snapshots that were one side of a tie, unless a receipt or a second disk bears them out.
-// Such a one may be right, but nobody can know, so the state must be recomputed.
-func (j *judge) withoutDisputed(stage int, files []*file) []*file {
-	tie := j.w.ledger.openStep(stage) - 1
-	for ; tie > 0; tie-- {
-		r := j.w.ledger.receipt(stage, tie)
-		if r.GetSketch() == nil && slices.ContainsFunc(r.GetDropped(), func(d *pb.Drop) bool { return d.Reason == pb.Drop_REASON_DIVERGED }) {
-			break
-		}
+// withoutUnvouched leaves out the snapshots that neither a receipt nor a second disk bears out, unless their holder
+// has the stage to itself. Such a one may be right, but nobody can know, so the state must be recomputed.
+func (j *judge) withoutUnvouched(stage int, files []*file) []*file {
+	open := j.w.ledger.openStep(stage)
+	last := j.w.ledger.receipt(stage, open-1)
+	isAlone := func(f *file) bool {
+		return len(last.GetMembers()) == 1 && len(last.Dropped) == 0 && f.step > last.DisputedStep &&
+			slices.Equal(j.w.ledger.placed(stage, open), []uint64{f.machine.id})
 	}
 	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool {
 		isSecond := func(o *file) bool {
 			return o.machine != f.machine && !o.removed && o.snapshot != nil && o.step == f.step &&
 				len(o.data) >= 8 && len(f.data) >= 8 && bytes.Equal(o.data[1:8], f.data[1:8]) // the weights, however they were rounded
 		}
-		if tie == 0 || f.step > tie || f.snapshot.GetSketch() == nil {
+		if f.snapshot.GetSketch() == nil || isAlone(f) {
 			return false
 		}
 		elected := j.electedAfter(stage, f.step)

@@ -133,7 +133,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		Averaging: {627, 3707, 11810, 28910, 51760, 53225, 85221},
 		Archiving: {254, 434, 1234, 1508, 22103, 22582, 800598, 810751, 810994, 830340, 1202615, 832328, 2003427, 2100797, 2210088, 3100296},
 		Attrition: {357, 544, 582, 629, 867},
-		Beginning: {557, 1500, 20513, 800894, 831216},
+		Beginning: {557, 1500, 20513, 800894, 831216, 2211235},
 		Ties:      {517, 810061, 831141, 2000783, 2001882, 2201254, 2210670, 2211297, 2212034, 3001544},
 		Training:  {1902, 2642, 5332, 7145, 7156, 22212, 58747, 67221, 22416, 41344, 48687, 23490, 42251, 60680, 21235, 43710, 54219, 94054, 10276, 69848, 75016, 38543, 111246, 113303, 2000552, 2206992, 2306143},
 	} {
@@ -153,7 +153,7 @@ func TestTheJudgeLooksPastAbortsForTheReceiptThatBearsASnapshotOut(t *testing.T)
 	tie := &pb.Receipt{Step: 2, Aborted: "tie", Dropped: []*pb.Drop{{Reason: pb.Drop_REASON_DIVERGED}}}
 	w.ledger.receipts = [][]*pb.Receipt{{{Step: 1}, tie, {Step: 3, Sketch: state.sketch()}}}
 	j, saved := newJudge(w), &file{step: 1, snapshot: &pb.Snapshot{Sketch: state.sketch()}}
-	if len(j.withoutDisputed(0, []*file{saved})) == 0 {
+	if len(j.withoutUnvouched(0, []*file{saved})) == 0 {
 		t.Error("a stall would be excused, though step 3 vouches for the snapshot")
 	}
 }
