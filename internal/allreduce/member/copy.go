@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -28,10 +29,24 @@ func (m *Member) AddCopy(step uint64, digest vector.Digest, file File, layout ve
 
 // DropCopy removes a copy, and its file unless Fetch has made that a step's result.
 func (m *Member) DropCopy(c *Copy) {
+	m.StopFetching(c)
 	m.cache.copies = slices.DeleteFunc(m.cache.copies, func(other *Copy) bool { return other == c })
 	if !slices.Contains(m.cache.results, c.result) {
 		c.result.discard()
 	}
+}
+
+// StopFetching takes back what was asked for a copy. A holder answers in order, so that would hold up the next fetch.
+func (m *Member) StopFetching(c *Copy) {
+	if c.fetch == nil || c.Result() != nil {
+		return
+	}
+	for _, h := range c.fetch.holders {
+		if h.silences > 0 || h.asked.CountWithout(c.result.have) > 0 {
+			m.want(h.id, wire.Frame{Kind: wire.Want, Step: c.Receipt.Step, Name: c.fetch.name, Payload: vector.Set{}.Append(nil)})
+		}
+	}
+	c.fetch = nil
 }
 
 // HeldBytes is about how much of the copy is here.
@@ -72,7 +87,7 @@ type inflow struct {
 	chunksPerS float64
 }
 
-// batch sizes a copy's requests so that less than a second's worth is on its way. What has been asked for
+// batch sizes a copy's requests so that less than a second's worth is on its way. What has left its holder
 // comes even if the copy is given up, and on a slow link a fixed window would then block the next one for long.
 func (in *inflow) batch(now time.Time, c *Copy, holders int) int {
 	const aheadS, leastSample = 0.75, 100 * time.Millisecond

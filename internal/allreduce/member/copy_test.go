@@ -92,3 +92,28 @@ func TestAFetchSoonReturnsToHoldersThatWereSlowToConnect(t *testing.T) {
 		t.Errorf("the fetch took %v", took)
 	}
 }
+
+func TestAHolderSendsNothingTwiceNorWhatWasGivenUp(t *testing.T) {
+	layout := vector.Layout{Values: 8, ChunkValues: 8}
+	for givenUp, want := range map[bool]int{false: 1, true: 0} {
+		_, digest, holders := heldByThree(layout)
+		fetcher, now := member.New(fetcherID, layout.ChunkValues, nil), time.Unix(0, 0)
+		wanted := fetcher.AddCopy(step, digest, make(smallFile, layout.Bytes()), layout, vector.NewFingerprint(layout), nil)
+		for ; now.Unix() < 10; now = now.Add(250 * time.Millisecond) { // the holder is busy, and so is asked again and again
+			fetcher.FetchCopy(now, wanted, []uint64{1})
+		}
+		if givenUp {
+			fetcher.StopFetching(wanted)
+		}
+		for _, letter := range fetcher.Letters() {
+			holders[1].Receive(now, fetcherID, letter.Frame)
+		}
+		sent := 0
+		for _, ok := holders[1].NextKept(fetcherID, nil); ok; _, ok = holders[1].NextKept(fetcherID, nil) {
+			sent++
+		}
+		if sent != want {
+			t.Errorf("given up is %v, and the only chunk is sent %d times", givenUp, sent)
+		}
+	}
+}

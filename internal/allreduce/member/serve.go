@@ -39,10 +39,23 @@ func (a *cache) takeRequest(now time.Time, from uint64, f wire.Frame) {
 	}
 	set, _, _ := vector.ParseSet(f.Payload)
 	r := &request{result: result, back: back, madeAt: now}
-	for i := range batchChunks {
-		if set.Has(i) {
-			r.chunks = append(r.chunks, int(f.Chunk)+i)
+	isAlike := func(earlier *request) bool { return earlier.result == result && earlier.back == back }
+	if set.CountWithout() == 0 { // the fetcher has given up
+		if a.wanted[from] = slices.DeleteFunc(a.wanted[from], isAlike); len(a.wanted[from]) == 0 {
+			delete(a.wanted, from)
 		}
+		return
+	}
+	for i := range batchChunks {
+		// One that is kept waiting asks again. To answer it twice would keep its other requests waiting in turn.
+		chunk := int(f.Chunk) + i
+		isDue := func(earlier *request) bool { return isAlike(earlier) && slices.Contains(earlier.chunks, chunk) }
+		if set.Has(i) && !slices.ContainsFunc(a.wanted[from], isDue) {
+			r.chunks = append(r.chunks, chunk)
+		}
+	}
+	if len(r.chunks) == 0 {
+		return
 	}
 	a.member.stirred = true
 	requests := append(a.wanted[from], r)

@@ -124,6 +124,19 @@ func (p *Pacer) Sent(now time.Time, f *Flow, bytes int) {
 	gap := time.Duration(float64(bytes) / f.Ceiling * float64(time.Second))
 	f.readyAt = later(f.readyAt, now.Add(-max(burst, gap/2))).Add(gap)
 	p.Charge(now, float64(bytes))
+	if f.Fetch {
+		p.matchFetch(f.To, bytes)
+	}
+}
+
+// matchFetch lets the round's flow to a peer send as much as that peer has just been sent of its fetch. The two share one
+// connection. If that is slower than the uplink, their rates would leave the round next to nothing of it.
+func (p *Pacer) matchFetch(to uint64, bytes int) {
+	for _, f := range p.flows {
+		if f.To == to && !f.Fetch {
+			f.turn -= float64(bytes) / f.Rate
+		}
+	}
 }
 
 // Charge takes bytes out of the budget, whoever sent them.

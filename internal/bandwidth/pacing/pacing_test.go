@@ -65,6 +65,19 @@ func TestAFlowAloneTakesItsCeilingOrTheBudget(t *testing.T) {
 	wantNear(t, "under the budget, a flow", s.run(10*time.Second, only(2))[2], 4e7)
 }
 
+func TestAFetchLeavesTheRoundHalfOfASlowConnection(t *testing.T) {
+	const frames = 1000
+	s := newSender(1e8, pacing.Flow{To: 1, Rate: 1e5, Ceiling: 1e6}, pacing.Flow{To: 1, Fetch: true, Rate: 15e6, Ceiling: 1e8})
+	sent := map[bool]float64{}
+	for range frames {
+		s.now = s.now.Add(100 * time.Millisecond) // only then has the connection room for another frame
+		flow, _ := s.Next(s.now, all)
+		s.Sent(s.now, flow, frameBytes)
+		sent[flow.Fetch] += frameBytes
+	}
+	wantNear(t, "the round's flow", sent[false], frames/2*frameBytes)
+}
+
 func TestIdleTimeIsNotSavedUp(t *testing.T) {
 	s := newSender(2e6, pacing.Flow{To: 1, Rate: 1e6, Ceiling: 8e6}, pacing.Flow{To: 2, Rate: 1e6, Ceiling: 8e6})
 	s.run(time.Minute, only(1))

@@ -88,6 +88,9 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	}
 	switch s := h.member.Schedule(); {
 	case way.Start == checkpoint.Holders:
+		for _, result := range h.replay.results {
+			h.member.StopFetching(result)
+		}
 		return h.fetchSnapshot(now, way.Source)
 	case way.Start == checkpoint.Disk:
 		saved := h.find(way.Source.Snapshot)

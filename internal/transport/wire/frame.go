@@ -22,7 +22,7 @@ const (
 	Have
 	// Lost is a Have that adds: whatever else was sent will never arrive.
 	Lost
-	// Want asks for a set of chunks of a committed result, named by its digest.
+	// Want asks for a set of chunks of a committed result, named by its digest. An empty set takes back all that was asked of it.
 	Want
 	// Kept is a chunk that was wanted.
 	Kept
