@@ -184,7 +184,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"../checkpoint/holder/drift.go", "case named == nil || r.diverged:", "case named == nil:"},
 	}},
 	{"any snapshot is offered", []edit{
-		{"../checkpoint/census.go", "if IsVouched(source.Snapshot) && source", "if source"},
+		{"../checkpoint/census.go", "if !IsVouched(source.Snapshot) {", "if false {"},
 	}},
 	{"a peer throws away its snapshots", []edit{
 		{"../checkpoint/advice.go", "if c.isSpare(saved, standing, goal) {", "if saved.Step < goal.Step {"},
