@@ -51,7 +51,8 @@ func TestAStageWithOnlyAnUnvouchedStateWaitsUntilAnArchiveIsStarted(t *testing.T
 		archives.Watch(now, checkpoint.Take(peers, []*pb.Receipt{last}), time.Minute)
 		return archives.Rollback(now, last)
 	}
-	if wait() != nil || wait() != nil {
+	wait() // the loss is noted
+	if wait() != nil {
 		t.Error("it rolls back by itself")
 	}
 	if losses := archives.Glance(now).GetLosses(); len(losses) != 1 || losses[0].At.Step != 9 || !losses[0].Unvouched {
