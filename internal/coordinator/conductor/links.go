@@ -32,6 +32,7 @@ func (l *links) add(links ...bandwidth.Link) (first int) {
 
 func (s *stage) links() links {
 	l := links{Network: forecast.Network{Shared: make([]int, len(s.peers)), Paths: map[forecast.Path]int{}}}
+	l.all, l.Rates = make([]bandwidth.Link, 0, 2*len(s.peers)), make([]float64, 0, 2*len(s.peers))
 	for i, seat := range s.peers {
 		l.add(s.up(seat), s.down(seat))
 		busy := s.burdenElsewhere(seat, true)

@@ -57,10 +57,26 @@ func (s *scene) findExchanges() {
 // A play is what the volunteers of one process share of a schedule. A real peer would learn the outcome from its
 // neighbours' bytes. Here it comes from the first volunteer to get the whole schedule.
 type play struct {
-	once    sync.Once
-	whole   *allreduce.Schedule
-	err     error
-	outcome atomic.Pointer[outcome]
+	readings sync.Map // of the whole, and of the excerpts that a group shares
+	outcome  atomic.Pointer[outcome]
+}
+
+func (p *play) read(script Script, message *pb.Schedule) (*allreduce.Schedule, error) {
+	read := func() (*allreduce.Schedule, error) {
+		s, err := allreduce.Read(message, vector.ChunkValues)
+		if err == nil && message.Excerpt == nil {
+			p.outcome.Store(script.outcomeOf(s))
+		}
+		return s, err
+	}
+	key := -1
+	if groups := message.Excerpt.GetGroups(); len(groups) > 0 {
+		if key = int(groups[0]); len(groups) > 1 || slices.ContainsFunc(message.Slices, func(s *pb.Slice) bool { return s.Group != groups[0] }) {
+			return read()
+		}
+	}
+	once, _ := p.readings.LoadOrStore(key, sync.OnceValues(read))
+	return once.(func() (*allreduce.Schedule, error))()
 }
 
 // An outcome is what would come of a schedule.
@@ -100,18 +116,8 @@ func (c *crowd) sceneOf(message *pb.Schedule, id uint64) (s *scene, err error) {
 	if !known {
 		time.AfterFunc(6*c.Every, func() { c.plays.Delete(key) })
 	}
-	p := shared.(*play)
-	if s = (&scene{play: p}); message.Excerpt != nil {
-		s.Schedule, err = allreduce.Read(message, vector.ChunkValues)
-	} else {
-		p.once.Do(func() {
-			if p.whole, p.err = allreduce.Read(message, vector.ChunkValues); p.err == nil {
-				p.outcome.Store(c.outcomeOf(p.whole))
-			}
-		})
-		s.Schedule, err = p.whole, p.err
-	}
-	if err != nil {
+	s = &scene{play: shared.(*play)}
+	if s.Schedule, err = s.play.read(c.Script, message); err != nil {
 		return nil, fmt.Errorf("the conductor sent a %w", err)
 	}
 	s.seat, _ = s.Seat(id)
