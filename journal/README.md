@@ -40,6 +40,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Five gigabytes](25-five-gigabytes.md)
 - [A light peer](26-a-light-peer.md)
 - [Ten thousand volunteers](28-ten-thousand.md)
+- [Eight stages of 1,250](80-large-stages.md)
 - [Against gloo](21-against-gloo.md)
 
 ## Placement and the pipeline
