@@ -32,17 +32,9 @@ func hasMirror(layout forecast.Layout) bool {
 
 // bestDeal deals a layout's free pieces among the strongest few takers, and among twice as many for as long as that pays.
 // It pays too if it only speeds up a second result. That is too rare to show in the cost, but makes the worst rounds.
+// A large stage stops at the first deal that will do.
 func (s *Situation) bestDeal(layout forecast.Layout) (best Plan) {
 	takers := s.takers()
-	if s.Large { // it has time for one deal: among two takers for each group in need
-		inNeed := map[int]bool{}
-		for _, piece := range layout {
-			if unowned(piece) {
-				inNeed[piece.Group] = true
-			}
-		}
-		return s.best(s.deal(layout, takers[:min(2*len(inNeed), len(takers))]))
-	}
 	few := min(firstTakers, len(takers))
 	for few > 2 && s.strength(takers[few-1]) < weak*s.strength(takers[0]) {
 		few--
@@ -52,7 +44,7 @@ func (s *Situation) bestDeal(layout forecast.Layout) (best Plan) {
 		if best.isPossible() && plan.Cost >= best.Cost && (s.Begun || plan.Again > (1-worthShare/2)*best.Again) {
 			return best
 		}
-		if best = plan; few >= len(takers) || !slices.ContainsFunc(layout, unowned) {
+		if best = plan; few >= len(takers) || !slices.ContainsFunc(layout, unowned) || (s.Large && !plan.WantsOwners()) {
 			return best
 		}
 	}
