@@ -47,8 +47,9 @@ func (s *stage) mostFlows() int { return len(s.seats) * min(len(s.seats), int(s.
 
 // flowsToPace is far below the most in a large stage, if it has few owners.
 func (s *stage) flowsToPace() int {
+	const usual = 12 // for each seat, before there are slices
 	if s.isLarge() {
-		return len(s.flows)
+		return max(len(s.flows), usual*len(s.seats))
 	}
 	return s.mostFlows()
 }
@@ -64,7 +65,7 @@ func (s *stage) isDue(now time.Time) bool {
 // canWait reports whether the stage may sit this tick out altogether.
 func (s *stage) canWait(now time.Time) bool {
 	if s.schedule == nil {
-		return s.postponed && s.mayWait
+		return s.mayWait && (s.postponed || (s.isLarge() && now.Equal(s.openedAt))) // its own receipts go first too
 	}
 	troubled := func(seat *seat) bool { return seat.presumed || seat.isMember() == seat.IsQuiet(now) } // it may be going, or coming back
 	overdue := s.started() && s.elapsed(now) >= s.deadline
