@@ -6,7 +6,7 @@ again within 5 s of the leader's death. At the start, 2,560 were too many.
 **Where it stands.** In stages of 80, every step commits and nobody living is dropped. On one machine of 32 cores the p99
 is **0.74 s**, in both of two runs. Spread over seven small machines it is **missed**: 1.20 s in the last run, and under 1 s in
 one of four. Commits resume 1.4 to 2.4 s after the leader's death, but the last few stages of 125 need 5 s or more: up to 6.5.
-**In 8 stages of 1,250 it does not work.**
+In 8 stages of 1,250 it did not work, until [journal 80](80-large-stages.md).
 
 ## The load
 
