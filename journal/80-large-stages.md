@@ -4,7 +4,7 @@
 recovered from the leader's death. The aim: every step commits, with a p99 latency of at most 2 s, and all stages commit
 again within 10 s of that death.
 
-RESULTS
+**Where it stands.** One run at `e31c15e`, on one idle machine of 32 cores, met all three narrowly: 48 of 48 steps, 1.94 s and 5.7 s.
 
 ## Finding the cost
 
@@ -62,12 +62,19 @@ peer to peer without a word. So receipts now carry their totals, and Python's `r
 **Levels.** The leader no longer gives each flow of a large stage a rate. A sender gets two times and a bound, and divides what
 it has left by them. The leader still reads every flow's report, and adds the flows up by link, to find those that would overfill one.
 In the simulator, with stages of five counting as large (`lab sim --large`), the attrition story's wait / floor was 2.00 at the
-median and 2.65 at p99, against 1.90 and 2.80 without; 58 of 60 rough seeds passed either way. LAB
+median and 2.65 at p99, against 1.90 and 2.80 without; 58 of 60 rough seeds passed either way.
+With 32 real peers on emulated links, in groups of at most 12, a build in which that counted as large took a median 1.17 times the floor
+(1.14 to 1.19), and the usual one 1.13 (1.07 to 1.18). That is one run of six rounds each, on a busy machine, with the deaths of an owner and of the leader.
+Every average was right.
 
 **A bounded tick.** With all that, three real runs at 10,000 still committed only 11 to 14 of 48 steps. The benchmark, whose clock
 waits for the conductor, had hidden a loop: a slow tick makes peers look silent, and each silent peer costs another plan. And one
-revision could try dozens of candidates. A large stage now tries one deal and one level, and only if boundless owners would gain
-enough; it asks once in a tick whether to presume a kind of peer dead; and it invites no guests while it has owners to spare.
+revision could try dozens of candidates. A large stage now revises only if boundless owners would gain enough, tries one level, and
+stops at the first deal that will do. It asks once in a tick whether to presume a kind of peer dead, and invites no guests while it has owners to spare.
+I read that loop from the code and from the benchmark's longest ticks, and changed all this at once, so which part mattered most is not shown.
+
+My first bound went too far: one deal, among two takers for each group (`e31c15e`). Six of 40 attrition seeds then missed a deadline or aborted, as two
+modest peers were given all of a dead owner's chunks. With the present rule, 60 of 60 pass.
 
 **Smaller things.** Compressors are kept, not made for each excerpt (430 µs and 700 kB, now 48 µs and 4 kB). Stages recover from a takeover
 before they work side by side, and not while they take turns. And every peer dialled the dead leader three times a second, which took about a
