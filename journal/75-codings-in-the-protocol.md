@@ -47,11 +47,13 @@ A chunk must have the same values at every precision. With the usual 4,096, a pa
 ## Nothing before the first byte, and little after the last
 
 A hand-in was named by its hash, so no byte could leave until all 5 GB had been read. With a target the name is random, and parts leave
-if the inspection has not ended within 0.1 s. The inspection and the sending share each chunk's checksum, whichever reads it first, so a trainer that changes its
+if the inspection has not ended within 20 ms. The inspection and the sending share each chunk's checksum, whichever reads it first, so a trainer that changes its
 file is still caught. The conductor hears of the hand-in only when it has passed. The price: a restarted peer cannot take up its own hand-in again.
 
 The result is decoded as it arrives. That file may lie on the disk for minutes, so it is read back against checksums before a trainer gets it.
-That is one pass after the commit, which we kept: without it a bad disk could give a wrong average.
+Without that, a bad disk could give a wrong average. But on a machine of one core the pass took 7.3 s after the commit, of a round of 179.6.
+So a large file is now read back while its last sixteenth arrives, and again whenever that reading grows stale. Our first version made it worse, 10 to 15 s:
+a check that had not ended by the commit was joined by a second whole pass. The reply now waits for the first.
 
 ## Wrong guesses
 

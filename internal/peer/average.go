@@ -128,7 +128,7 @@ func (c *call) inspect(inspector member.Inspector, layout vector.Layout) (file *
 // preview has an input's parts leave before its inspection is over, unless that is at once: if the input then
 // fails, it costs the stage a retry.
 func (c *call) preview(input member.Input) (end func()) {
-	const patience = 100 * time.Millisecond
+	const patience = 20 * time.Millisecond
 	ended := false
 	timer := time.AfterFunc(patience, func() {
 		c.mu.Lock()

@@ -23,9 +23,17 @@ type coding struct{ decoded []*resultstore.File }
 func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
 	defer quick.Hurry()()
 	layout := allreduce.LayoutOf(receipt, vector.ChunkValues)
-	c.mu.Lock()
-	ready := result.TakeDecoding(receipt)
-	c.mu.Unlock()
+	var ready *member.Decoding
+	err := c.await(func(now time.Time) (bool, error) {
+		if result.AwaitsCheck(now) {
+			return false, nil
+		}
+		ready = result.TakeDecoding(receipt)
+		return true, nil
+	})
+	if err != nil {
+		return "", err
+	}
 	if ready != nil && ready.IsStillSound(time.Now()) {
 		return c.keepDecoded(ready.File.(*resultstore.File), layout), nil
 	} else if ready != nil {
@@ -47,17 +55,17 @@ func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member
 // checkEarly begins to read back a large result that is nearly whole. A small one takes no time after the commit.
 func (p *Peer) checkEarly() {
 	const largeBytes = 1 << 30
-	check := p.member.BeginCheck(largeBytes)
+	check := p.member.BeginCheck(time.Now(), largeBytes)
 	if check == nil {
 		return
 	}
 	p.running.Go(func() {
 		defer quick.Hurry()()
-		if begun := time.Now(); check.Run() {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			check.Passed(begun, time.Now())
-		}
+		passed := check.Run()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		check.End(time.Now(), passed)
+		p.announce()
 	})
 }
 

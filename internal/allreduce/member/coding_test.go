@@ -215,16 +215,22 @@ func TestAnEarlyCheckSparesOnlyWhatItHasJustRead(t *testing.T) {
 	}
 	m := s.members[1]
 	s.settle(func(_, to int, f wire.Frame) bool { return to != 1 || f.Chunk != 0 })
-	check := m.BeginCheck(0)
-	if check == nil || m.BeginCheck(0) != nil || !check.Run() {
+	check := m.BeginCheck(s.now, 0)
+	if check == nil || m.BeginCheck(s.now, 0) != nil || !check.Run() {
 		t.Fatal("want one check, which passes")
 	}
-	check.Passed(s.now, s.now.Add(time.Minute))
 	s.settleWithReminders()
+	if !m.Holding().AwaitsCheck(s.now) {
+		t.Error("a second pass would run beside the first")
+	}
+	s.now = s.now.Add(time.Minute)
+	if check.End(s.now, true); m.Holding().AwaitsCheck(s.now) || m.BeginCheck(s.now, 0) != nil {
+		t.Error("want no other check yet")
+	}
 
 	decoding := m.Holding().TakeDecoding(&pb.Receipt{Step: 3, ResultBits: 4, Digest: s.progressOf(m).Digest})
 	file := decoding.File.(smallFile)
-	if file[len(file)-1]++; !decoding.IsStillSound(s.now) || decoding.IsStillSound(s.now.Add(3*time.Minute)) {
+	if file[len(file)-1]++; !decoding.IsStillSound(s.now) || decoding.IsStillSound(s.now.Add(5*time.Minute)) {
 		t.Error("want a chunk that was checked spared at first, and read again later")
 	}
 	if file[0]++; decoding.IsStillSound(s.now) {

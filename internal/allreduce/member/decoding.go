@@ -20,9 +20,9 @@ type Decoding struct {
 	layout    vector.Layout
 	checksums []uint32
 
-	checkBegun   bool
-	checked      vector.Set // by a Check, and not written since
-	checkedUntil time.Time
+	checking                  *Check
+	checked                   vector.Set // by a Check, and not written since
+	nextCheckAt, checkedUntil time.Time
 }
 
 // beginDecoding takes a result that has no chunk yet.
@@ -39,7 +39,9 @@ func (r *Result) decode(chunk int, coded []byte) {
 	}
 	plain := d.decoder.Decode(chunk, coded, d.coder)
 	d.checksums[chunk] = vector.Checksum(plain)
-	d.checked.Remove(chunk)
+	if d.checked.Remove(chunk); d.checking != nil {
+		d.checking.rewritten.Add(chunk)
+	}
 	if _, err := d.File.WriteAt(plain, d.layout.Offset(chunk)); err != nil {
 		r.dropDecoding()
 	}
@@ -98,30 +100,43 @@ type Check struct {
 	result    *Result
 	chunks    vector.Set
 	checksums []uint32
+	begun     time.Time
+	rewritten vector.Set // since it began
 }
 
-// BeginCheck returns one, once, when the open attempt's result is nearly whole, and otherwise nil.
-func (m *Member) BeginCheck(leastBytes int64) *Check {
+// BeginCheck returns one if the open attempt's result is nearly whole, and the last would be stale before another ended.
+func (m *Member) BeginCheck(now time.Time, leastBytes int64) *Check {
 	const lastShare = 16
 	s := m.open()
 	if s == nil || s.result == nil {
 		return nil
 	}
 	r, d := s.result, s.result.decoding
-	if d == nil || d.checkBegun || r.whole() || lastShare*r.missing > r.layout.Chunks() || d.layout.Bytes() < leastBytes {
+	if d == nil || d.checking != nil || lastShare*r.missing > r.layout.Chunks() || d.layout.Bytes() < leastBytes || now.Before(d.nextCheckAt) {
 		return nil
 	}
-	d.checkBegun, d.checked = true, slices.Clone(r.have)
-	return &Check{d, r, slices.Clone(r.have), slices.Clone(d.checksums)}
+	d.checking = &Check{decoding: d, result: r, chunks: slices.Clone(r.have), checksums: slices.Clone(d.checksums), begun: now}
+	return d.checking
 }
 
 // Run needs no lock.
 func (c *Check) Run() (passed bool) { return c.decoding.readsBack(c.chunks, c.checksums) }
 
-// Passed takes the times of a run that has. A chunk is never safe between its reading and the trainer's, and the first
-// of a pass waits as long as the pass takes. So a check is good for only a little longer than that.
-func (c *Check) Passed(begun, ended time.Time) {
-	if c.result.decoding == c.decoding { // or else it has been taken, and may be read without the lock
-		c.decoding.checkedUntil = ended.Add(2 * ended.Sub(begun))
+// End takes the outcome of Run. No chunk is safe between its reading and the trainer's, and the first of a pass waits
+// as long as the pass takes. So a check is good for only a little longer than that.
+func (c *Check) End(now time.Time, passed bool) {
+	d, took := c.decoding, now.Sub(c.begun)
+	switch {
+	case c.result.decoding != d: // it has been taken, and may be read without the lock
+	case passed:
+		c.chunks.RemoveAll(c.rewritten)
+		d.checking, d.checked, d.nextCheckAt, d.checkedUntil = nil, c.chunks, now.Add(took), now.Add(2*took)
+	default:
+		c.result.dropDecoding()
 	}
+}
+
+// AwaitsCheck reports whether a check is under way that would spare IsStillSound a whole pass.
+func (r *Result) AwaitsCheck(now time.Time) bool {
+	return r.decoding != nil && r.decoding.checking != nil && !now.Before(r.decoding.checkedUntil)
 }

@@ -46,6 +46,8 @@ type Situation struct {
 	// Followers are the peers that are catching up. They must fetch the results faster than they come, which is one in each Period.
 	Followers []int
 	Period    float64
+	// Overrun is how much longer than its forecast the last undisturbed round took: the peers' own work, which no link shows.
+	Overrun float64
 	// Proven is by link: what it is known to carry, which is its rate unless that is a guess.
 	Proven []float64
 }
@@ -135,9 +137,9 @@ func (s Situation) Most() Choice {
 }
 
 func (s *Situation) most(result quantize.Bits) Choice {
-	c := Choice{Result: result}
+	c, uploadTime := Choice{Result: result}, s.uploadTime()
 	for i := range s.Peers {
-		room := s.uploadTime()*s.Rates[forecast.Uplink(i)] - ackShare*s.vectorBytes(result)
+		room := uploadTime*s.Rates[forecast.Uplink(i)] - ackShare*s.vectorBytes(result)
 		c.Codings = append(c.Codings, fit(allreduce.Uniform(quantize.Lossless), 0, func(c allreduce.Coding) bool {
 			return c.Sum(0, s.vectorBytes) <= room
 		}))
@@ -145,7 +147,11 @@ func (s *Situation) most(result quantize.Bits) Choice {
 	return c
 }
 
-func (s *Situation) uploadTime() float64 { return aim*s.Target - endingTrips*s.RoundTrip }
+// uploadTime leaves room for an overrun like the last, but not at the price of bits that would end the round no sooner.
+func (s *Situation) uploadTime() float64 {
+	planned := aim*s.Target - endingTrips*s.RoundTrip
+	return max(planned-min(s.Overrun, (1-aim)*s.Target), min(planned, s.slowestUpload(allreduce.LeastResultBits)))
+}
 
 // slowestUpload is the longest that a member needs for one bit a value, beside the acknowledgements of a result.
 func (s *Situation) slowestUpload(result quantize.Bits) (seconds float64) {

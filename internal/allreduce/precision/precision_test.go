@@ -72,6 +72,17 @@ func TestAnImpossibleTargetNamesTheLeast(t *testing.T) {
 	}
 }
 
+func TestAnOverrunCostsBitsOnlyUntilTheSlowestSetsThePace(t *testing.T) {
+	for target, want := range map[float64]bool{15: true, 13: false} {
+		s := situationOf(target, homes...)
+		before, _ := s.Plan()
+		s.Overrun = 1
+		if after, _ := s.Plan(); (after.Codings[4].MeanBits() < before.Codings[4].MeanBits()) != want {
+			t.Errorf("in %v s: %v before, and %v after", target, before.Codings[4], after.Codings[4])
+		}
+	}
+}
+
 func TestNothingIsLosslessOnAGuess(t *testing.T) {
 	s := situationOf(1000, homes...)
 	s.Proven[forecast.Uplink(0)] = 1

@@ -81,7 +81,9 @@ func (s *stage) flushStale(was precision.Choice) {
 
 func (s *stage) precisions(now time.Time) precision.Situation {
 	p := precision.Situation{Situation: s.situation(now), Vector: s.layout, Target: float64(s.settings.TargetMs) / 1000, Pulls: s.pulls()}
-	p.Period = s.period().Seconds()
+	if p.Period = s.period().Seconds(); s.last.GetAttempt() == 1 && s.last.ForecastMs > 0 {
+		p.Overrun = max(0, float64(s.last.ElapsedMs)-float64(s.last.ForecastMs)) / 1000
+	}
 	for _, link := range s.links().all {
 		if p.Proven = append(p.Proven, link.Likely); !link.Limited {
 			p.Proven[len(p.Proven)-1] = max(1, link.Proven)
