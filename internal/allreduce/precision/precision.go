@@ -22,8 +22,10 @@ const (
 	// peers' own work at both ends. A member is made coarser in mid-round only when it would use up half of that rest.
 	aim, tolerated = 0.9, 0.95
 	// A result takes no more than this share of the round on any downlink, unless it is as coarse as it may be.
-	// The rest is for a joiner, which fetches a state and the results since, and for a second result.
+	// The rest is for a second result, and for whoever must fetch one that it has missed.
 	resultShare = 0.5
+	// A joiner must gain on the steps, and its fetches come well below its link's speed. So its share is less.
+	followerShare = 1.0 / 3
 	// The members that could be finer stop when together they add this share to the noise that nobody can avoid.
 	// So does the result. They are safe the sooner, and the owners have room for a repair.
 	negligible = 0.05
@@ -129,7 +131,7 @@ func (s Situation) takes(c Choice) float64 {
 // Most is the finest choice that the members' own links allow, whatever the owners could carry.
 func (s Situation) Most() Choice {
 	result := finest(quantize.Lossless, allreduce.LeastResultBits, func(bits quantize.Bits) bool {
-		lags := func(i int) bool { return s.vectorBytes(bits)/s.Rates[forecast.Downlink(i)] > resultShare*s.Period }
+		lags := func(i int) bool { return s.vectorBytes(bits)/s.Rates[forecast.Downlink(i)] > followerShare*s.Period }
 		// Acknowledgements must not crowd out an uplink that has no bit to spare.
 		return s.slowestDownload(bits) <= resultShare*aim*s.Target && s.slowestUpload(bits) <= s.uploadTime() && !slices.ContainsFunc(s.Followers, lags)
 	})

@@ -95,7 +95,7 @@ func TestTheResultLeavesAJoinerRoom(t *testing.T) {
 	s := situationOf(30, kind{8, 1000, 1000}, kind{1, 40, 40})
 	s.Peers[8], s.Owning[8] = forecast.Peer{}, planner.Cannot
 	without, _ := s.Plan()
-	s.Followers, s.Period = []int{8}, 27
+	s.Followers, s.Period = []int{8}, 40.5
 	if with, _ := s.Plan(); without.Result != quantize.Lossless || with.Result != 5 {
 		t.Errorf("the result has %d bits without it, and %d with it", without.Result, with.Result)
 	}
