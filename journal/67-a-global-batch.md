@@ -44,8 +44,8 @@ gradients, and a target of 300 batches. The figures are of steps 5 to 12.
 | The same once more, under the new estimator and pacer | 96% | 4.6 s | 274 to 387 |
 
 This shows the scheduling, and no more. A batch is a sleep. The links are loopback held to each peer's own limit, with no
-delay or loss, and other work kept the machine's 32 cores full. It has not been run behind the lab's links or with
-real compute, and it has not been raced against hivemind's `Optimizer`.
+delay or loss, and other work kept the machine's 32 cores full. [A later race](81-training-behind-the-labs-links.md)
+has the lab's links, real gradients and hivemind's `Optimizer`.
 
 ## What it does not do
 

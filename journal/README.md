@@ -81,6 +81,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Other people's training loops, and samples without repeats](65-frameworks.md)
 - [Overlap and local steps](66-overlap-and-local-steps.md)
 - [A global batch with nobody in charge](67-a-global-batch.md)
+- [Training behind the lab's links: a race against hivemind, and a Llama in 8 stages](81-training-behind-the-labs-links.md)
 - [Strangers, hostile members and home routers](24-hostile-members.md)
 - [Absurd contributions, and steps with too little weight](44-safe-defaults.md)
 - [The organiser's controls, and the volunteer's one line](68-the-organisers-controls.md)

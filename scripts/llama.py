@@ -3,7 +3,7 @@
     PYTHONPATH=examples swarmweave lab exec scenarios/llama-16.yaml --out out/llama -- python scripts/llama.py
 
 The first host is the organiser, with the coordinator and the archive. The last one joins late. The full size needs
-about 60 GB of memory, and as much disk under --out. With `--width 512` the model has 84M parameters.
+about 60 GB of memory, and 110 GB of disk under --out. `--width 1024` has 369M parameters, and needs 25 and 35.
 """
 
 import argparse

@@ -91,7 +91,8 @@ def plot(runs, goal, path):
     axes.axhline(goal, color="grey", linewidth=0.5)
     axes.set(xlabel="seconds", ylabel="validation loss", xlim=0, ylim=(goal - 0.1, 4.5), title=SCENARIO.stem)
     axes.legend()
-    figure.savefig(path, metadata={"Date": None})
+    with plt.rc_context({"svg.fonttype": "none"}):
+        figure.savefig(path, metadata={"Date": None})
 
 
 def summarise(runs):
