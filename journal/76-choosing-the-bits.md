@@ -34,11 +34,35 @@ A flow model of `five-gigabytes-64`, with scales, frames and acknowledgements, 1
 | **6, and the second anew** | 166 | 208 | 222 | 17% |
 | 4, with signs first | 169 | 186 | 217 | 6% |
 
-So choosing anew has nearly the tail of 4 bits, and the precision of 8 in the rounds without a late death. It needs no estimate of the churn.
+The real rounds with deaths were much slower than this model: see [below](#what-the-first-real-runs-showed). In it, choosing anew has nearly the tail of 4 bits, and the precision of 8 in the rounds without a late death. It needs no estimate of the churn.
 
 **Signs first was modelled, and not built.** A member whose signs have arrived could count although it dies. That cuts p95 by 19 s, but not the
 worst round: the slowest members send nothing but signs, and are exposed to the end either way. It costs the median 8 s, or the same in bits, for a second scale in each block.
 And each part would be two, with a result that cannot start before the second.
+
+## What the first real runs showed
+
+Journal 77 has the runs at full size. These are the changes that they led to.
+
+**`target-64` overran its forecast by 1.1 to 1.5 s**, on one machine of 32 cores that were 70% busy: 64 peers inspect 200 MB each at the same moment.
+The owners were suspected, so we tried a bit less for every member that could spare one. Waits of the calm rounds from the second on, three runs each, alternately:
+
+| | First run | Second | Third | Error |
+| --- | --- | --- | --- | --- |
+| As it is | 10.1 to 17.1 s (its host was starved) | 9.3 to 9.6 | 9.1 | 0.010 to 0.018 |
+| A bit less | 9.3 to 10.0 | 9.3 to 9.7 | 8.8 to 9.6 | 0.018 to 0.019 |
+
+That gained nothing, and was not kept. It was one factor of four in the threshold. Instead, uploads now leave room for an overrun like the last round's, down to
+the time that the slowest member needs anyway.
+
+**A second result took 105 s, where the forecast says 58 to 63.** Our best guess is the owner's loop, which made one write for each chunk that it reduced.
+A chunk of 64 quantized parts takes milliseconds, and its result is 63 frames. So an owner with a whole slice to do again sent little until that was done.
+The log fits that: 28 s after one retry, 69 s were left where 48 should have been.
+Sending now goes first after a long reduction. One small trial on a machine that was 95% busy showed no difference (13.5 and 12.0 s before, 11.9 and 13.7 after),
+and the run at full size could not be repeated. So this is not known to be the cause.
+
+**Steps waited for a joiner**, for 21 and 15 s, since without a target some step must. Now none does while the joiner gains by itself, and its results take at most a third
+of a step. Once it lacks only the last, it is expected, and pays for its lateness in bits.
 
 ## Wrong guesses
 
