@@ -193,4 +193,5 @@ conductor cannot tell a lost result from one whose holder is away, so a run with
 The judge counts such a story as a state destroyed only if no disk within reach has what is needed to recompute it.
 
 **The last resort can still be wrong where nobody disputed it**: a replica skips a step and saves, and the result and every other
-replica's state are lost before any two sketches are compared. No seed that we know of fails by that.
+replica's state are lost before any two sketches are compared. One seed later failed by that, and
+[the last resort is now gone](71-the-last-seeds.md#no-last-resort).

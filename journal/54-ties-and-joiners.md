@@ -47,6 +47,7 @@ The holder now notes which step it has really given out.
 
 The last resort stays, and with it most of the rest. Deleting it would make a stage wait for an organiser whenever one peer has the only way on.
 That is a change of promise, and not a simplification. So `internal/checkpoint` did not shrink: this work adds about 60 lines to it.
+[Journal 71](71-the-last-seeds.md#no-last-resort) later made that change.
 
 ## A joiner that cannot get in
 

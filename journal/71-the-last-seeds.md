@@ -16,6 +16,21 @@ Nearly all failures had five peers or fewer, and those stories are the cheap one
 
 A lone sketch neither vouches for a snapshot nor deletes one. If the lone replica is the faulty one, the first would spread its state, and the second would destroy the true one.
 
+## No last resort
+
+Those two mends only made a wrong last resort rarer. In `beginning` 2211235 a step's only member skips it, the way to recompute it is lost, and a stuck peer loads that member's state.
+No check can catch this, as a right state and a wrong one look alike. We had assumed that one peer's word is better than a stage that waits, though a fault may cost only time.
+
+| Option | |
+| --- | --- |
+| Roll back at once | A lost result looks like one whose holder is away, so it would give up steps that were confirmed as saved. Not built. |
+| A command by which the organiser accepts a snapshot | They know no more of it than we do. Not built. |
+| **Offer nothing that is not vouched for** | Chosen (`53d4206`). A run with an archive did so already. The stage waits, `status` says why, and starting an archive rolls it back. The holder's 3 s of waiting are deleted with it. |
+
+[Journal 54](54-ties-and-joiners.md) feared that stages would then often wait for an organiser. They do not. Of 1,500 seeds each of `ties`, `beginning` and `training`,
+33, 21 and 9 ended with a state that the faults had destroyed, both before and after. The judge had demanded progress if the unvouched state happened to be right. It no longer does,
+and is as strict about wrong states. Lone sketches stay, since they keep a stage's only peer from vouching for a state that another has contradicted.
+
 ## Time that was lost
 
 **A replay spent three round trips on each step.** This was the commonest failure: 3 of 1,400 `archive` seeds on one build. A dead peer's seat keeps a lone replica's
@@ -38,6 +53,15 @@ It also mended `ties` 2001882. A restarted peer had waited for good beside its o
 - **A trainer that only follows the steps drifted until it was refused** (`ties` 3001544). Its snapshots had shown that all along, and it now acts on them.
 - A tie's moved party waited up to 30 s for the next survey, while the whole pipeline stood still. A tie now calls for one.
 
+**A state of 3.8 kB took 4 to 20 s to fetch** (`archive` 157 with a target). We suspected the pacer, but the frames showed that the holder was busy with results which the fetcher had given up
+seconds before. A holder answers in order. The fetcher took the wait for silence and asked again, and each repeat was answered too, so the queue fed itself.
+Now a fetcher takes back what it gives up, and a chunk is queued only once. Of the seeds 1 to 600 of that story, 4 failed before and 1 after.
+Letting requests lapse would have needed no message, but no one time suits both a large result and a small state. We did not build that.
+
+**A fetch starved the parts that were owed to the same peer**, at 87 frames a second against 1 (`guests` 96). The rates divide the uplink, and there the one connection was the limit.
+Now each fetched byte earns the round's flow to that peer one too. Putting the parts first would make a fetch seem stuck for a whole round.
+That seed had been retold by then, so the evidence is a unit test, and that the mend alone makes `training` 5551 pass with a target on `52ccaeb`.
+
 ## A stage that ran out of peers
 
 With real processes, and one volunteer after another leaving and joining, one of two stages lost every holder. A peer that had left kept its seat for 30 s, like one that
@@ -54,14 +78,40 @@ The same script then ran twice for 200 s, with 19 such changes and 24 killed lea
 
 ## What was measured
 
-MEASURED
+On `938fc46`, with `swarmweave lab sim --story STORY --seed 6000000`. No wrong state was loaded or counted.
+
+| Story | Seeds | Passed | Of those, ended by a destroyed state |
+| --- | --- | --- | --- |
+| `training` | 3,000 | 3,000 | 17 |
+| `archive` | 3,000 | 3,000 | 0 |
+| `ties` | 3,000 | 3,000 | 37 |
+| `ring` | 3,000 | 2,999 | 35 |
+| `beginning` | 3,000 | 3,000 | 35 |
+| `archive`, with a target | 1,000 | 997 | 0 |
+| `beginning`, with a target | 1,000 | 999 | 9 |
+
+That is well short of the 100,000 that we aim for.
 
 ## What still fails
 
-- **A last resort can be wrong, and nothing can show it** (`beginning` 2211235). A step's only member skips it, and then the way to recompute it is lost. The judge wants a stage
-  to go on if that one state is right, and to wait if it is wrong, and the two look alike. Only giving up the last resort would mend it. With an archive, none is taken.
-- **Two honest replicas tie by rounding** (`ties` 2305699), if one of them was faulty and handed nothing in for 40 steps. Nothing was vouched for meanwhile, so both replay all of them.
-- **A snapshot that was recomputed during a tie stays disputed** after the organiser has revoked the other side (`ties` 2405574). If the results are lost too, the stage waits.
+These seeds fail on `938fc46`. All cost time, and none the model.
+
+- **Two honest replicas tie by rounding** (`ties` 2305699), if one of them handed nothing in for 40 steps. Nothing was vouched for meanwhile, so both replay all of them.
+  A mend would have a follower's snapshot bear out a lone sketch. That is a new kind of trust, and we did not build it.
 - **A mover's replay can be too many bytes for one deadline** (`training` 2312787), and it misses that step.
+- **With a target, joiners can stay out.** In `archive` 363, six of them catch up from one slow member, and none gets in. In `archive` 6000615, 6000871 and 6000917 a peer is dropped
+  after the faults have ended, and `beginning` 6000988 never has two full rounds in a row. We have not traced these to their causes.
+- **A step aborts 83 ms before its deadline** by the judge's clock, after several takeovers (`ring` 6000095).
+- The simulated organiser revokes one of a pipeline's last two peers, and finds no other (`archive` 5000216).
+
+These were never mended, and their seeds now tell other stories or are excused:
+
+- **A snapshot that was recomputed during a tie stays disputed** after the organiser has revoked the other side (`ties` 2405574). If the results are lost too, the stage waits.
+- **A sound party to a tie can get stuck** (`ties` 5441 and 5921). The simulated organiser revokes it: see [journal 09](09-the-audit.md).
 - **A run ends while a stage has no peers**, and the one that was just moved there leaves before it has that stage's state (`archive` 2308637). The judge wants that state in the archive.
+- **A member that serves three fetches misses the deadline with its own parts** (`training` 10546 with a target, on `52ccaeb`). Sharing the connection does not mend that one.
+
+And these are limits of the design:
+
+- A stage's only peer still vouches for itself, so a faulty one is believed. If the only state that is left is one that nothing vouches for, and the first weights are gone too, the run cannot go on.
 - A killed peer still keeps its seat for 30 s, and a stage's last holder may still leave at once if no archive runs.
