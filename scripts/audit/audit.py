@@ -36,6 +36,7 @@ def main():
         return audit(args, args.inside, chosen[args.inside])
     if not any(chosen.values()):
         parser.error("there is no such trial: see scripts/audit/trials")
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # or each swarm's judge spins on every core, and starves the other swarms
     runs = [subprocess.Popen([*ISOLATED, sys.executable, *sys.argv, "--inside", n]) for n in chosen if chosen[n]]
     failed = [run for run in runs if run.wait() != 0]
     print(f"The audit failed. The logs and records are in {args.out}." if failed else "Every promise held.")
