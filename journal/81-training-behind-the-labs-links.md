@@ -20,16 +20,16 @@ judges each model on held-out text. The clock starts once all peers are connecte
 | **Swarmweave** | **66, 70, 73** | 8, 9, 9 | 7.5 to 7.7 | 57, 57, 58% |
 | Swarmweave with overlap | 122, 122, 139 | 23, 23, 25 | 5.0 | **95, 94, 94%** |
 | hivemind 1.1.12 | 119, 106, 106 | 11, 10, 10 | 10.5 to 10.9 | 41, 42, 42% |
-| hivemind with overlap | not reached in 3 minutes: 3.4, 4.0 | | 20 to 25 | 52, 41% |
+| hivemind with overlap | not reached in 3 minutes: 3.4, 4.0, 3.4 | | 20 to 25 | 52, 41, 48% |
 
 Steps and compute are counted after the third step. For Swarmweave, "used" is what the receipts count. hivemind does not say,
 so it is credited with every batch that it computed. [The raw figures](../docs/training-race.jsonl) have each curve.
-The machine was busy (a load of 6 to 45 on 32 cores), but at most 0.06% of the packets were late. The systems were meant to take
+The machine was busy (a load of 6 to 45 on 32 cores, and over 100 in the last run of hivemind with overlap), but at most 0.06% of the packets were late. The systems were meant to take
 turns. A wrong vector length spoilt our first runs, so ours came half an hour after hivemind's.
 
 **Overlap uses 94% of the compute, and loses the race.** We had taken the one figure for a measure of the other. So early in
 training, a gradient that is one step old costs far more than the time that it saves. These are held-out losses after 30
-steps in one process, of one run each:
+steps in one process, of one run each. The batch was 64, but 96 in the second row.
 
 | The gradient is | AdamW's rate and first beta | Loss |
 | --- | --- | --- |
