@@ -62,7 +62,8 @@ Sending now goes first after a long reduction. One small trial on a machine that
 and the run at full size could not be repeated. So this is not known to be the cause.
 
 **Steps waited for a joiner**, for 21 and 15 s, since without a target some step must. Now none does while the joiner gains by itself, and its results take at most a third
-of a step. Once it lacks only the last, it is expected, and pays for its lateness in bits.
+of a step. Once it lacks only the last, it is expected, and pays for its lateness in bits. That was still a round of 19 s, in which it began
+at 4 bits on a guess. So a joiner with an unproven uplink now begins at 1 bit, and is refined if its link proves faster.
 
 ## Wrong guesses
 

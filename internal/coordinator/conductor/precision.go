@@ -26,6 +26,12 @@ func (s *stage) recode(now time.Time, due bool) {
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (stale || (due && s.rehearsing() && since >= replanBitsEvery))):
 		var choice precision.Choice
 		choice, s.leastTarget = s.precisions(now).Plan()
+		for i, seat := range s.seats {
+			// A joiner hands in late, as it must fetch the last result first. It has no time to find out that a guess was high.
+			if seat.returning && seat.last.GetStanding() != nil && !s.up(seat).Limited {
+				choice.Codings[i] = allreduce.Uniform(quantize.MinBits)
+			}
+		}
 		s.recodeResult(choice.Result)
 		s.recodeMembers(now, choice.Codings)
 		s.recodedAt = now
