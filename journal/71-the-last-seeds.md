@@ -115,3 +115,5 @@ And these are limits of the design:
 
 - A stage's only peer still vouches for itself, so a faulty one is believed. If the only state that is left is one that nothing vouches for, and the first weights are gone too, the run cannot go on.
 - A killed peer still keeps its seat for 30 s, and a stage's last holder may still leave at once if no archive runs.
+- **A lone replica and a joiner tie by rounding** (`ties` 3001544 on `0b3b352`), if a peer that follows the steps but hands nothing in keeps its seat for 40 steps.
+  Its snapshots agree with the lone sketches, but nothing takes that for a second witness, so the joiner replays every step. A step aborts, and no average is wrong.
