@@ -20,24 +20,20 @@ from torch import Tensor
 class Peer(NamedTuple):
     up_mbit: int
     sequences: int  # in each step, in proportion to the scenario's weights
-    bits: int  # a round figure that its uplink carries in time
-    planned_bits: float  # what `swarmweave plan` gives it
+    bits: float  # what `swarmweave plan` gives it
 
 
 PEERS = [
-    *[Peer(10, 1, 1, 1)] * 10,
-    *[Peer(20, 4, 2, 2.19)] * 19,
-    *[Peer(50, 2, 4, 4)] * 13,
-    *[Peer(100, 2, 8, 4)] * 9,
-    *[Peer(400, 8, 8, 6)] * 8,
-    *[Peer(500, 8, 8, 6)] * 5,
+    *[Peer(10, 1, 1)] * 10,
+    *[Peer(20, 4, 2.19)] * 19,
+    *[Peer(50, 2, 4)] * 13,
+    *[Peer(100, 2, 4)] * 9,
+    *[Peer(400, 8, 6)] * 8,
+    *[Peer(500, 8, 6)] * 5,
 ]
-RESULT_BITS, LOSSLESS = 4, 32
+RESULT_BITS = 4
 FAST_MBIT = 100
 VALIDATION_WINDOWS = 4096
-
-# What top-k keeps in the bytes of 1 and of 2 bits, if positions cost their entropy and values cost 4 bits but lose nothing.
-KEPT = {1: 0.14, 2: 0.31}
 
 
 class Exact:
@@ -68,7 +64,7 @@ class Coded:
         start = 0
         for peer, tokens in enumerate(self.tokens):
             gradient(slice(start, start + tokens), inputs[peer])
-            self.prepare(peer, weight, inputs[peer].div_(tokens))
+            inputs[peer].div_(tokens)
             start += tokens
         result = torch.empty_like(weight)
         arguments = (result, inputs, len(inputs), weight.numel(), self.first[weight])
@@ -76,47 +72,10 @@ class Coded:
         self.library.Average(*(ctypes.c_uint64(x.data_ptr() if isinstance(x, Tensor) else x) for x in arguments))
         return result
 
-    def prepare(self, peer: int, weight: Tensor, gradient: Tensor) -> None:
-        """Lets a rival change what a peer sends."""
-
-
-class Planned(Coded):
-    def __init__(self, peers: list[Peer], *arguments) -> None:
-        super().__init__(peers, *arguments)
-        self.bits[:-1] = torch.tensor([peer.planned_bits for peer in peers])
-
-
-class SharedRotation(Coded):
-    def __init__(self, *arguments) -> None:
-        super().__init__(*arguments)
-        self.names[:-1] = self.names[0].item()
-
-
-class TopK(Coded):
-    """The peers with 1 or 2 bits send the largest values of each tensor, and keep the rest for the next step."""
-
-    def __init__(self, *arguments) -> None:
-        super().__init__(*arguments)
-        self.kept = {peer: KEPT[bits] for peer, bits in enumerate(self.bits.tolist()) if bits in KEPT}
-        self.bits[list(self.kept)] = LOSSLESS
-        self.rest = {(peer, weight): torch.zeros_like(weight) for peer in self.kept for weight in self.first}
-
-    def prepare(self, peer: int, weight: Tensor, gradient: Tensor) -> None:
-        if peer in self.kept:
-            rest = self.rest[peer, weight].add_(gradient)
-            stride = (weight.numel() // 2048) // 6 * 6 + 1  # it visits every column
-            sample = rest.view(-1)[::stride].abs().numpy()
-            rank = int((1 - self.kept[peer]) * len(sample))
-            gradient.copy_(rest.hardshrink(float(numpy.partition(sample, rank)[rank])))
-            rest.sub_(gradient)
-
-
-CODED = {"planned": Planned, "coded": Coded, "shared-rotation": SharedRotation, "top-k": TopK}
-
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("way", choices=["exact", "fast-only", *CODED])
+    parser.add_argument("way", choices=["exact", "fast-only", "planned"])
     parser.add_argument("--tokens", type=Path, required=True, help="from tokenize_text.py")
     parser.add_argument("--library", type=Path, default=Path("coder.so"))
     parser.add_argument("--seed", type=int, default=1)
@@ -136,8 +95,8 @@ def main() -> None:
     order = torch.cat([torch.randperm(len(training)) for _ in range(math.ceil(needed / len(training)))])
     batches = order[:needed].view(options.steps, -1)
 
-    if options.way in CODED:
-        average = CODED[options.way](PEERS, model, options.library, options.seed)
+    if options.way == "planned":
+        average = Coded(PEERS, model, options.library, options.seed)
     else:
         least_mbit = FAST_MBIT if options.way == "fast-only" else 0
         batches = batches[:, [peer.up_mbit >= least_mbit for peer in owners]]
