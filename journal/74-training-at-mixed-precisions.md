@@ -20,7 +20,7 @@ is taken peer by peer. A run takes about 3 core-hours.
 
 | Way | Bits at 10, 20, 50, 100 and 400 or 500 Mbit/s |
 | --- | --- |
-| `planned` | 1, 2.19, 4, 4 and 6, which is what `swarmweave plan --target 3m` gives |
+| `planned` | 1, 2.19, 4, 4 and 6, which is what `swarmweave plan --target 3m` gave on `2d73d45` |
 | `coded` | 1, 2, 4, 8 and 8, the design's figures. The planner was not there yet, so the rivals have these. |
 | `shared-rotation` | as `coded`, with one rotation for all senders in a step |
 | `top-k` | as `coded`, but the peers with 1 and 2 bits send the largest 14% and 31% of each tensor, with error feedback |
@@ -32,16 +32,34 @@ The learning rate was tuned on seed 1, for exact averaging and for `fast-only`. 
 
 | Peak rate | 0.001 | **0.002** | 0.004 | 0.008 |
 | --- | --- | --- | --- | --- |
-| `exact` | 2.770 | **2.721** | 2.761 | stopped at step 800, 0.3 behind |
-| `fast-only` | 3.023 | **3.000** | 3.116 | stopped at step 900, 0.4 behind |
+| `exact` | 2.770 | **2.721** | 2.761 | stopped at step 800, 0.37 behind |
+| `fast-only` | 3.023 | **3.000** | 3.116 | stopped at step 900, 0.46 behind |
 
 ## Results
 
-RESULTS
+At a rate of 0.002:
+
+| Way | Loss, by seed | Mean | Against exact, by seed | Mean |
+| --- | --- | --- | --- | --- |
+| exact | 2.7208, 2.7263, 2.7230 | 2.7234 | +0.00%, +0.00%, +0.00% | +0.00% |
+| fast-only | 2.9995, 3.0000, 2.9982 | 2.9992 | +10.24%, +10.04%, +10.11% | +10.13% |
+| planned | 2.7279, 2.7231, 2.7289 | 2.7266 | +0.26%, -0.12%, +0.22% | +0.12% |
+| coded | 2.7282, 2.7236, 2.7266 | 2.7261 | +0.27%, -0.10%, +0.13% | +0.10% |
+| shared-rotation | 2.7291, 2.7246, 2.7268 | 2.7268 | +0.31%, -0.06%, +0.14% | +0.13% |
+| top-k | 2.7361, 2.7333, 2.7380 | 2.7358 | +0.56%, +0.26%, +0.55% | +0.46% |
 
 ![Validation loss against steps and against the links' time](../docs/benchmarks/precision.svg)
 
-FINDINGS
+- **The coding costs 0.12%**, where 1% was allowed. The seeds disagree about its sign, so three can hardly measure it.
+- **Leaving the slow peers out costs 10.1%.** That is the price of half the text, and ten of those peers send only signs.
+- On these links the 1,500 steps take 3.1 days with the target, 6.9 without the slow peers, and 69 exactly.
+- **Top-k with feedback loses on every seed**, by 0.36% on average, in spite of its terms. It would also need a 5 GB residual on each slow peer, and could not
+  change its rate in mid-round as freely.
+- **A shared rotation trains as well as one for each peer.** We had guessed that training would tell them apart, and it did not: these peers' gradients hardly
+  agree, so their errors hardly do. One step's error was 0.0155 against 0.0136. We keep a rotation for each because of
+  [what happens when peers do agree](73-the-coder.md#a-rotation-for-each-sender), and because it costs an owner only seconds.
+
+The rivals are in `2d73d45`, and have been removed.
 
 ## What this does not show
 
