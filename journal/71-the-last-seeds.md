@@ -106,6 +106,8 @@ These seeds fail on `938fc46`. All cost time, and none the model.
 
 These were never mended, and their seeds now tell other stories or are excused:
 
+- **A lone replica and a joiner tie by rounding** (`ties` 3001544 on `0b3b352`), if a peer that follows the steps but hands nothing in keeps its seat for 40 steps.
+  Its snapshots agree with the lone sketches, but nothing takes that for a second witness, so the joiner replays every step. A step aborts, and no average is wrong.
 - **A snapshot that was recomputed during a tie stays disputed** after the organiser has revoked the other side (`ties` 2405574). If the results are lost too, the stage waits.
 - **A sound party to a tie can get stuck** (`ties` 5441 and 5921). The simulated organiser revokes it: see [journal 09](09-the-audit.md).
 - **A run ends while a stage has no peers**, and the one that was just moved there leaves before it has that stage's state (`archive` 2308637). The judge wants that state in the archive.
@@ -115,5 +117,3 @@ And these are limits of the design:
 
 - A stage's only peer still vouches for itself, so a faulty one is believed. If the only state that is left is one that nothing vouches for, and the first weights are gone too, the run cannot go on.
 - A killed peer still keeps its seat for 30 s, and a stage's last holder may still leave at once if no archive runs.
-- **A lone replica and a joiner tie by rounding** (`ties` 3001544 on `0b3b352`), if a peer that follows the steps but hands nothing in keeps its seat for 40 steps.
-  Its snapshots agree with the lone sketches, but nothing takes that for a second witness, so the joiner replays every step. A step aborts, and no average is wrong.
