@@ -1,5 +1,7 @@
 # The cost of a step
 
+[Journal 78](78-placing-by-the-forecast.md) has since replaced the averaging, the fill and the allowance for repairs.
+
 ## The problem
 
 DT-FM prices a placement by the paths between devices. Among volunteers the paths hardly matter: a home uplink

@@ -38,6 +38,8 @@ Under DT-FM's cost the tour is everything. Without it the totals were 8.11, 38.3
 
 ## Replanning
 
+[Journal 79](79-idling-and-replanning.md) has since removed the cap, and changed the tolls.
+
 Joiners go where they help most. Then a downhill search may move up to 5% of the others. Each move pays a toll, and
 its share of the stage's work for as long as it fetches the state, spread over 20 steps. Moves that would leave a
 stage's weights on fewer than two sites are ruled out, unless another stage cannot work without them; the last copy

@@ -43,6 +43,6 @@ one for each peer, but the conductor gives all the same.
 
 - Processors and disks. Where they set the pace, as in `mixed-64` on eight cores, it is too hopeful.
 - The time that a connection needs to reach its rate.
-- Placement still has its own model of averaging (`placement/averaging.go`).
+- Placement had its own model of averaging [until later](78-placing-by-the-forecast.md).
 
 [Journal 62](62-one-planner.md#results) has its error in the lab.

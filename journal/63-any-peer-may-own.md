@@ -43,6 +43,6 @@ Within a stage nothing new was needed: the planner's second candidate is one but
 ## Left
 
 - A stage borrows only for its links' sake. If its only owner is stuck on its disk or processor, the members wait for the deadline.
-- Placement does not know about guests, and still gives each stage owners of its own.
+- Placement did not know about guests [until later](78-placing-by-the-forecast.md).
 
 [Journal 62](62-one-planner.md#results) has the figures.

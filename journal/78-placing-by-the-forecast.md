@@ -43,3 +43,44 @@ and now counts each member's own bytes. So the two *can* disagree, but not unnot
   and the even mix is kept unless the search gains 0.5%.
 - **One flaw for "one peer or one site".** A stage on one site lost nothing by shrinking to one peer, which needs no averaging.
   The simulator showed such a plan. They are two flaws now.
+
+## The microbatches, stage by stage
+
+The old model gave the pipeline one time, and each later stage a head start of up to one fill. We ran the product's stations and dealer in
+made-up time on 60 swarms from `lab draw --pipeline` (seeds 1000 to 1059) and a dozen scenarios, planned and placed by chance. The pipeline's time was
+good on planned layouts, but the head starts were about twice too long, and steps of random layouts were up to 30% too long.
+
+The model now follows the microbatches out and back (`placement/step.go`). A stage ends when it has done its own work and has had the last gradient.
+
+| On the 60 planned swarms | Mean error | Beyond 10% | Step, against the old model's plans |
+| --- | --- | --- | --- |
+| The old pipeline, with the new averaging | -5.1% | 9 | 1.000 |
+| Stage by stage, fitted to the old model's plans | -8.9% | 25 | 1.004 |
+| With soft maxima, fitted to both | -5.2% | 7 | 0.994 |
+| A gradient waits longer in a busy stage; fitted to all three | -4.5% | 7 | 0.998 |
+| With stages of a size (kept) | -4.3% | 6 | 1.002 |
+
+**The second row was my wrong guess.** It fitted far better, and predicted worse: the search loaded every stage until it was just
+not the bottleneck. A model must be fitted to the plans that it makes itself. And **none of this made steps faster.** It is kept because it
+says when each stage hands in, which the risk and the idling need, and because its worst error over all the layouts fell from 30% to 15%.
+It has eight fitted constants where the old had two. In these runs the averaging was not simulated, but added from the model.
+
+## Filling and draining: nothing gained
+
+They are still a quarter to a third of a short step. Mean steps over 40 of the same swarms, in made-up time, against the rules as they are:
+
+| Change | Step |
+| --- | --- |
+| Gradients first while the next stage has a queue, at five settings | 1.000 to 1.018 |
+| Gradients always first | 1.050 |
+| A queued microbatch counts 1 or 6 more, and not 3 | 1.002, 1.014 |
+| Slow peers are shunned half or twice as long before the end | 1.013, 1.008 |
+| A peer's own delay counts in the choice | 1.005, 1.016 |
+| A window of 1.8 or 3.5, and not 2.3 | 1.015, 1.007 |
+| Four layers of edges, and not two | 1.016 |
+
+The plans were made for the present rules, which favours those a little. These were trials of a few lines, and were not committed.
+
+## On pipelines that it had never seen
+
+RESULTS

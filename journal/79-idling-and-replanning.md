@@ -20,7 +20,14 @@ is not worth its toll, by swapping the mover with the peer most like it. The cap
 - Meanwhile each stage keeps three quarters of its strength. So a large change takes several replans.
 
 A slowdown is believed only after it has lasted: the planner is shown the better of a peer's figures now and 30 to 60 s ago.
-Good news counts at once.
+Good news counts at once. A pipeline is also surveyed before its first round ends, which is when the figures become good.
+
+Two things that I got wrong, and that the first runs showed:
+
+- **Without the cap, noise moved people.** In `scarce-240` 7 to 68 peers moved at most surveys, for no gain. The cap had been the
+  damper. Now a figure must change by 8% before placement hears of it, and moves must gain 3%, where it was 1%.
+- **Small stages are brittle.** A plan gave four of the fastest computers a stage of six, and when they slowed down, steps took 38 s where 21.5 would
+  do. The toll for uneven stages now holds for pipelines too. It costs `pipeline-640` 0.8 s by the model (35.5 to 36.3), and 1.5 s in one run in made-up time.
 
 ## Idling
 
@@ -28,11 +35,24 @@ Whoever computes must upload a whole vector. In `cities-640` the step waits 40 s
 now *idle* the slowest uplinks: they get no microbatches, so they hand in weight 0, and the others do that work. The step has as many
 microbatches as before. They still get every result, hold their stage's state, and may own and relay.
 
-- The planner tries every cutoff on even stages, searches with the most promising one and without any, and takes the cheaper.
-  Idling must gain 1% of a step, and another 1% for each tenth of the peers. At most half of them are idled.
+- The planner tries every cutoff on even stages, searches with the most promising one and with the best that idles clearly fewer,
+  and takes the cheaper. Idling must gain 1% of a step, and another 1% for each tenth of the peers. At most half of them are idled.
+- The slowest uplink that works must be a quarter faster than the usual idled one. At first it need not be, and `scarce-240` idled
+  between 0 and 51 peers from one plan to the next: those whose 10 Mbit/s happened to read 9.
 - The peer says so in its log and its status, the page in its remark, and `swarmweave plan` and the lab's report list them.
 - An idled uplink carries nothing, so it is probed during the round, and again every five minutes. A newcomer is idled with the
   others until it has been through one round.
 - If all the others of a stage are gone, its idled peers work after all, in the same step.
 
 Vectors in the simulator are too small for any of this, so its story `idling` idles a third of the peers by chance.
+
+## Overlap was not built
+
+A slow uplink could instead work for the start of a step, and upload while the others compute. That would keep some of what idling gives up, which is
+a sixth of the compute in `few-owners-120`, or 1 s of a step. It could keep about half of that, since those peers would have to stop halfway.
+But no result can leave an owner before the last hand-in, so where the owners are the limit, as in `scarce-240`, it gains little. And it
+moves the start of the deadline, which is in the commit core. Those figures are arithmetic, not measurements.
+
+## Results
+
+RESULTS

@@ -34,11 +34,13 @@ func expectedDelay(exposures []exposure, end float64) (risk float64) {
 		// The steps are shortest where the delays are, as those are the most likely.
 		from, to := worst*float64(i*i)/(steps*steps), worst*float64((i+1)*(i+1))/(steps*steps)
 		delay, deaths := (from+to)/2, 0.0
-		for _, e := range exposures {
-			if delay < e.least {
+		for j := range exposures {
+			// A death in the last so many seconds of the exposure causes at least this delay.
+			e := &exposures[j]
+			if window := e.until + e.repair - end - delay; delay < e.least || window > e.until {
 				deaths += e.hazard * e.until
-			} else {
-				deaths += e.hazard * max(0, min(e.until, e.until+e.repair-end-delay))
+			} else if window > 0 {
+				deaths += e.hazard * window
 			}
 		}
 		risk += (to - from) * -math.Expm1(-deaths)
