@@ -92,10 +92,10 @@ func (m *model) riskS(s *step, stages []load) (riskS float64) {
 		}
 		return riskS
 	}
-	turns := make([]forecast.Turn, len(stages))
+	turns := make([]forecast.Turn, 0, 8) // on the stack
 	for i := range stages {
 		l := &stages[i]
-		turns[i] = forecast.Turn{Outline: &l.outline, Takes: l.roundS, Slack: s.seconds - s.stages[i].doneS - l.roundS}
+		turns = append(turns, forecast.Turn{Outline: &l.outline, Takes: l.roundS, Slack: s.seconds - s.stages[i].doneS - l.roundS})
 	}
 	return forecast.Risk(turns)
 }

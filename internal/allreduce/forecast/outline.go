@@ -123,7 +123,7 @@ type Turn struct {
 
 // Risk is the delay that a step can expect from deaths in any of its rounds.
 func Risk(turns []Turn) float64 {
-	exposures := make([]exposure, 0, 2*len(turns))
+	exposures := make([]exposure, 0, 16) // on the stack, for up to eight stages
 	for _, t := range turns {
 		for _, e := range [...]exposure{t.member, t.owner} {
 			// No repair takes longer than the round itself. Each round's times are shifted, so that the step ends at 0.
