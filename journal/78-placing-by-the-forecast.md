@@ -83,4 +83,28 @@ The plans were made for the present rules, which favours those a little. These w
 
 ## On pipelines that it had never seen
 
-RESULTS
+The model was frozen at `5948080`. Seeds 1 to 20 of `lab draw --pipeline` were then run once each, on virtual machines of 4 cores with the peers'
+disks in memory: five steps as planned, and three with `--placement random`. No promise was broken, and nobody was omitted.
+
+| | |
+| --- | --- |
+| Median step predicted within 10% | 18 of 20. The other two were 10.8 and 11.7% too short. |
+| Random placement over planned, both with weighted microbatches | 1.04 to 1.44, and 1.15 on average |
+| Mean error on the 11 runs in which nobody was ever idled | 5.1%, and 10 within 10% |
+| The old model's, for the same plans | 3.9%, and all 11 within 10% |
+
+So where the old model applies, it predicts these swarms no worse. It cannot price the other nine. And placement is worth 15% on top of
+weighting, which is what it was worth on `pipeline-640` before: when compute, links and NAT are independent, most of a step is what it is.
+
+    swarmweave lab draw --pipeline --seed 1 > drawn.yaml
+    swarmweave lab run drawn.yaml --out out/planned --rounds 5
+    swarmweave lab run drawn.yaml --out out/random --rounds 3 --placement random
+
+## What the search costs
+
+On three idle virtual machines of 4 cores, six times each, a plan for `cities-640` took at most 1.39 s, and a replan after 5% had left
+at most 0.73 s. That replan was at most 2.7% slower than a fresh plan. Before, on a busy machine, they took 0.9 and 0.06 s: the risk is an
+integral, and a replan now searches from two starts for each of two cutoffs.
+
+Of 120 swarms of 10 to 12 peers, 115 were placed as well as exhaustive search would, and the worst was 0.5% above it. That is for the peers
+that the plan idles: the choice of those is not searched exhaustively.

@@ -55,4 +55,32 @@ moves the start of the deadline, which is in the commit core. Those figures are 
 
 ## Results
 
-RESULTS
+All on virtual machines of 4 cores, with the peers' disks in memory. No promise was broken, and nobody was omitted. `few-owners-120` and
+`scarce-240` had six machines. They need that: one machine of 8 cores was saturated, and between two the tunnel seems to have been.
+
+| | Wanted | Measured |
+| --- | --- | --- |
+| `slowdown-48`, seeds 11 to 13: the worst step, over a fresh plan's 21.5 s | 1.6 | 1.23, 1.34, 1.30 |
+| `sunset-60`, seeds 11 to 13: the worst step over a fresh plan's | 1.6 | **1.62**, 1.34, 1.38 |
+| The same, from the third step after the last change | 1.15 | 1.10, **1.16**, 1.13 |
+| `few-owners-120`, seeds 201 to 203: undisturbed steps | 20 s | **19.6 to 23.5, 21.6 to 24.7, 20.5 to 23.8** |
+| Their slowest stages' waits | 12.5 s | **11.0 to 13.8, 12.7 to 15.0, 11.3 to 14.7** |
+| `scarce-240`, seed 201: median stage-round, and median worst stage, over the floor | 1.25, 1.5 | **1.59, 1.64** |
+| Its median step | 37 s | **43.4** |
+
+A fresh plan's step is the model's, and calm steps before the changes took 0.97 to 1.13 times that. Seed 203 overloaded its emulator.
+Before the toll for uneven stages, and before a stage's strength was counted in holders, the worst steps of four seeds of `sunset-60` were 1.35 to 1.77.
+
+- **`few-owners-120`** waits for the estimates. Some downlinks of 80 to 300 Mbit/s are taken to be full at 20 to 50, and stay so. Idling
+  a 20 Mbit/s uplink then seems to gain nothing. Two seeds began to idle after three or four steps, and ended at 19.6 and 20.5 s. The third never did.
+- **`scarce-240`** waits for repairs. A peer dies in most steps, and the owners' uplinks are nearly full even without a second result.
+  Idling cannot help, as the idled get results too. Its microbatches also take 16 to 19 s, where the model says 16. It still moved 17 to 84
+  peers at five surveys of 33, in a run with no states to fetch.
+- **Idling** has run in the lab on `few-owners-120` and on nine drawn pipelines. Its largest gain is only predicted: `cities-640` from 71.6 to 49.5 s.
+
+## Left
+
+- A peer that leaves politely takes its microbatches with it: about a quarter of each such step in `sunset-60`.
+- A fast peer behind NAT still owns nothing, even for members that it could dial.
+- A stage that averages in a pipeline may be lent owners whose links are still busy with microbatches. Neither model knows that.
+- `pipeline-640` was not run.
