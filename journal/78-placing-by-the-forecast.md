@@ -90,10 +90,10 @@ disks in memory: five steps as planned, and three with `--placement random`. No 
 | --- | --- |
 | Median step predicted within 10% | 18 of 20. The other two were 10.8 and 11.7% too short. |
 | Random placement over planned, both with weighted microbatches | 1.04 to 1.44, and 1.15 on average |
-| Mean error on the 11 runs in which nobody was ever idled | 5.1%, and 10 within 10% |
+| Mean error on the 11 runs in which no plan idled anybody | 5.1%, and 10 within 10% |
 | The old model's, for the same plans | 3.9%, and all 11 within 10% |
 
-So where the old model applies, it predicts these swarms no worse. It cannot price the other nine. And placement is worth 15% on top of
+So where the old model applies, it predicts these swarms no worse. It cannot read the other nine runs. And placement is worth 15% on top of
 weighting, which is what it was worth on `pipeline-640` before: when compute, links and NAT are independent, most of a step is what it is.
 
     swarmweave lab draw --pipeline --seed 1 > drawn.yaml

@@ -75,8 +75,8 @@ Before the toll for uneven stages, and before a stage's strength was counted in 
   a 20 Mbit/s uplink then seems to gain nothing. Two seeds began to idle after three or four steps, and ended at 19.6 and 20.5 s. The third never did.
 - **`scarce-240`** waits for repairs. A peer dies in most steps, and the owners' uplinks are nearly full even without a second result.
   Idling cannot help, as the idled get results too. Its microbatches also take 16 to 19 s, where the model says 16. It still moved 17 to 84
-  peers at five surveys of 33, in a run with no states to fetch.
-- **Idling** has run in the lab on `few-owners-120` and on nine drawn pipelines. Its largest gain is only predicted: `cities-640` from 71.6 to 49.5 s.
+  peers at five surveys of 35, in a run with no states to fetch.
+- **Idling** has run in the lab on `few-owners-120` and on five of the drawn pipelines. Its largest gain is only predicted: `cities-640` from 71.6 to 49.5 s.
 
 ## Left
 
