@@ -73,6 +73,7 @@ Before the toll for uneven stages, and before a stage's strength was counted in 
 
 - **`few-owners-120`** waits for the estimates. Some downlinks of 80 to 300 Mbit/s are taken to be full at 20 to 50, and stay so. Idling
   a 20 Mbit/s uplink then seems to gain nothing. Two seeds began to idle after three or four steps, and ended at 19.6 and 20.5 s. The third never did.
+  One run of `b812892` on the same machines, with seed 201, had undisturbed steps of 22.7 to 24.7 s. So the gain is small, and not proven by so few runs.
 - **`scarce-240`** waits for repairs. A peer dies in most steps, and the owners' uplinks are nearly full even without a second result.
   Idling cannot help, as the idled get results too. Its microbatches also take 16 to 19 s, where the model says 16. It still moved 17 to 84
   peers at five surveys of 35, in a run with no states to fetch.
