@@ -85,7 +85,7 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 func (s *stage) countVotes() {
 	b := &s.ballot
 	toCome := s.count(func(seat *seat) bool {
-		return seat.isActive() && b.sketches[seat] == nil && !seat.hasNamed(seat.handIn())
+		return seat.isActive() && b.sketches[seat] == nil && !seat.withholdsSketch()
 	})
 	if !b.news && toCome == b.toCome {
 		return
@@ -153,6 +153,13 @@ func (s *seat) hasNamed(h *pb.HandIn) bool {
 	return s.Known() && h.GetId() == s.Contribution().HandIn && h.GetWeight() == s.Weight()
 }
 
+// withholdsSketch reports whether a seat's hand-in came without a sound sketch. That the ballot has none does not show it:
+// a new conductor counts no report from before a peer's hello.
+func (s *seat) withholdsSketch() bool {
+	h := s.handIn()
+	return s.hasNamed(h) && (h.GetSketch() == nil || drift.Check(h.GetSketch()) != nil)
+}
+
 // verdict says why a member's hand-in cannot count, or is nil.
 func (b *ballot) verdict(seat *seat) *pb.Drop {
 	sketch := b.sketches[seat]
@@ -161,7 +168,7 @@ func (b *ballot) verdict(seat *seat) *pb.Drop {
 		return seat.silence(seat.ReportedAt)
 	case sketch == nil && seat.Weight() == 0:
 		return nil
-	case sketch == nil && seat.hasNamed(seat.handIn()):
+	case sketch == nil && seat.withholdsSketch():
 		return seat.dropped(pb.Drop_REASON_BAD_INPUT, "it sent no sketch of its weights, as its stage's other trainers do: use the same client")
 	case sketch == nil:
 		return seat.gone // it showed its sketch only to an earlier conductor

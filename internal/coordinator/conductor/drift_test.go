@@ -21,6 +21,23 @@ func TestAPartyToATieIsRefusedThoughItWasOutAlready(t *testing.T) {
 	}
 }
 
+func TestASketchThatComesBeforeItsPeersHelloIsNotMissing(t *testing.T) {
+	s := newScript(t, mixedLinks...)
+	s.play(5*time.Second, waiting) // the record has the hand-ins, and no sketch
+	s.takeOver()
+	for _, p := range s.peers {
+		p.sketch = &pb.Sketch{Parts: []*pb.Sketch_Part{{Name: "weights", Tolerance: 1e-5, Values: []float32{1}}}}
+	}
+	s.peers[0].dead = true
+	s.play(recoverWithin+paceEvery, waiting)
+	s.peers[0].dead, s.peers[0].unasked = false, true
+	s.play(2*paceEvery, waiting)
+	s.peers[0].unasked = false
+	s.play(time.Second, waiting)
+	s.play(time.Second, s.holding)
+	s.checkAllCount()
+}
+
 // A plan may have moved one of its parties away, and in a pipeline no stage goes on until that one is back.
 func TestATieCallsForASurvey(t *testing.T) {
 	s := newScript(t, fastLink, fastLink)

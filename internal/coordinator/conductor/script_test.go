@@ -36,6 +36,7 @@ type scriptedPeer struct {
 	hello      *pb.Hello
 	address    string
 	dead       bool
+	unasked    bool   // it has yet to be asked for its hello
 	idle       bool   // it has no hand-in, or has lost it
 	refused    string // if set, it has restarted, and has refused its trainer's next input
 	schedule   *pb.Schedule
@@ -97,6 +98,9 @@ func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 		p.handedInAt = cmp.Or(p.handedInAt, now)
 		r.Epoch, r.Serial, r.Plan, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Step, progress
 		r.HandIn = &pb.HandIn{Id: 7, Weight: 1, Sketch: p.sketch, AgeMs: uint32(now.Sub(p.handedInAt).Milliseconds())}
+	}
+	if p.unasked {
+		r.Hello = nil
 	}
 	if p.idle {
 		r.HandIn = nil
