@@ -6,7 +6,7 @@ import pathlib
 import sys
 
 from record import Record
-from rules import admission, controls, guests, ledger, recipe, rounds, training
+from rules import admission, controls, excerpts, guests, ledger, recipe, rounds, training
 
 ALWAYS = {"from": 0, "to": float("inf")}
 
@@ -48,6 +48,8 @@ LIES = {
     controls.halts_hold: lambda e, call, r: e.update(halt=[ALWAYS | {"step": r["step"], "how": "pause"}]),
     controls.stopped_only_if_told: lambda e, call, r: call["reply"].update(error={"code": "stopped"}),
     controls.one_factor: lambda e, call, r: r.update(learning_rate_factor=99),
+    excerpts.true_totals: lambda e, call, r: r.update(count=0),
+    excerpts.true_excerpt: lambda e, call, r: call.update(excerpt=r | {"digest": "00"}),
     ledger.nothing_lost: lambda e, call, r: e["listing"].append({"name": "", "asked_at": float("inf"), "steps": []}),
     ledger.minority_commits_nothing: lambda e, call, r: e.update(nothing_may_commit=[ALWAYS]),
     ledger.recovers: lambda e, call, r: e.update(stuck=["a lie"]),
@@ -96,6 +98,7 @@ def blind_rules(entries):
 
 def report(name, entries):
     """Prints the verdict, and returns whether anything was broken."""
+    excerpts.unfold(entries)
     record = Record(entries)
     found = [f"{rule.__name__}: {line}" for rule in lies_for(record.settings) for line in dict.fromkeys(rule(record))]
     found += [f"{rule} missed a planted lie" for rule in blind_rules(entries)]
@@ -108,6 +111,7 @@ def report(name, entries):
         "aborts": len(record.receipts) - len(record.commits),
         "plans": len({plan["version"] for plan in record.entries["plan"]}),
         "results read": sum("got" in c for c in record.calls),
+        "excerpts": sum("excerpt" in c for c in record.calls),
         "states loaded": sum(state["loaded"] for state in record.entries["state"]),
         "tasks": len(record.entries["task"]),
     }

@@ -25,6 +25,7 @@ class Settings:
     recipe: bool = False  # its trainers give one, and each makes other first weights
     link_share: float = 1  # of the usual limits on the peers' links
     in_step: bool = False  # no stage runs far ahead of another, even without microbatches
+    large: bool = False  # its coordinators take a stage of five for a large one
     dialable: tuple = ()  # if it names any peers, by number, all others are behind NAT
 
     def init_flags(self):

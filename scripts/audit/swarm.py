@@ -22,7 +22,7 @@ OWNER_MBIT = 60  # where few can be dialled, one of them must carry the whole ru
 
 class Swarm:
     def __init__(self, binary, disks, out, seed, settings, liar):
-        self.liar = liar  # a build that lies to the coordinators
+        self.liar = liar  # made by build-liar
         self.binary, self.disks, self.out, self.seed, self.settings = binary, disks, out, seed, settings
         self.random, self.numbers, self.peer_numbers = random.Random(seed), itertools.count(1), itertools.count()
         self.record = collections.defaultdict(list, settings=[dataclasses.asdict(settings)])
@@ -63,7 +63,7 @@ class Swarm:
 
     def add_coordinator(self):
         c = self.add_machine(f"coordinator-{len(self.readers)}", 600)
-        c.command = [self.binary, "coordinator", "--dir", c.dir, "--address", f"{c.ip}:7300"]
+        c.command = [self.liar if self.settings.large else self.binary, "coordinator", "--dir", c.dir, "--address", f"{c.ip}:7300"]
         if self.coordinators:
             c.command += ["--join", self.run(self.coordinators[0], "invite", "--coordinator")]
         else:
@@ -90,13 +90,13 @@ class Swarm:
     def receipts(self, last=0):
         return wait_for("the receipts", lambda: self.leader().get(f"/receipts?last={last}"))
 
-    def add_peer(self, invite=None, dialable=False):
+    def add_peer(self, invite=None, dialable=False, up_mbit=0):
         """The limits keep bytes in flight for most of a step. Peer 1 has zero throughput, and peer 2 no weight."""
         i = next(self.peer_numbers)
         peer = self.add_machine(f"peer-{i}", 100)
         peer.command = [self.binary, "peer", invite or self.invite, "--dir", peer.dir, "--name", peer.name]
         share = self.settings.link_share
-        up_mbit, down_mbit = share * (20 + 10 * (i % 4)), share * 60
+        up_mbit, down_mbit = up_mbit or share * (20 + 10 * (i % 4)), share * 60
         if dialable or i in self.settings.dialable:
             up_mbit = down_mbit = OWNER_MBIT
         elif self.settings.dialable:

@@ -106,6 +106,17 @@ SWARMS = {
         Settings(target_s=1, stateful=True, stages=3, peers=12, microbatches=24, link_share=0.25, dialable=(1, 3, 4)),
         [guests.guests_are_killed, plans.mayhem],
     ),
+    "target-admission": (Settings(target_s=1.5, link_share=0.06, coordinators=1), [admission.absurd_hand_ins]),
+    "large": (
+        Settings(large=True, peers=12),
+        [*RESTARTS, disks.missed_commit, coordinators.leader_sleeps, plans.mayhem],
+    ),
+    "large-target": (
+        Settings(large=True, peers=12, target_s=1.5, link_share=0.06, stateful=True),
+        [training.late_joiners, disks.everything_dies, plans.mayhem],
+    ),
+    "idling": (Settings(stateful=True, stages=2, peers=8, microbatches=24), [plans.slow_uplinks_are_idled, plans.mayhem]),
+    "unvouched": (Settings(stateful=True, peers=3, coordinators=1), [archive.only_a_wrong_state_is_left]),
     "state": (
         Settings(stateful=True),
         [

@@ -87,8 +87,7 @@ def the_run_just_ends(s):
     with contextlib.ExitStack() as resting:
         with s.cut([s.archive], [t.peer for t in s.trainers]):
             last = resting.enter_context(at_rest(s))
-            wait_for("the trainers to end", lambda: all(t.state and t.state["step"] == last for t in s.trainers))
-            time.sleep(1)  # for the saves that the last replies asked for
+            await_states(s, last)
             for trainer in s.trainers:
                 trainer.peer.process.terminate()
             time.sleep(1)
@@ -122,6 +121,36 @@ def wiped_ahead_of_the_archive(s):
     s.note("may_roll_back", {"least": step, "last": last_step(s)})
     if not all(r.get("rollbacks") for r in s.leader().get("/receipts?last=1")):
         raise Stuck("a stage went on with no rollback, so the trial lost nothing")
+
+
+def only_a_wrong_state_is_left(s):
+    """One trainer spoils the last update and alone saves it, and that step's result is lost. Nobody may load that state.
+    The stage waits until an archive is started, and then gives up that one step."""
+    culprit = s.trainers[0]
+    with at_rest(s) as sound:
+        await_states(s, sound)
+        culprit.skips = True
+        for trainer in s.trainers:
+            trainer.saves, trainer.rests_after = trainer is culprit, sound + 1
+        await_states(s, sound + 1)
+        if not any(c["op"] == "save" and c["state"]["step"] > sound for c in s.record["call"]):
+            raise Stuck("nobody saved the wrong state, so the trial showed nothing")
+        kill(s.trainers, wipe=False)
+    for trainer in s.trainers:
+        for path in list(trainer.peer.dir.rglob(f"results/step-{sound + 1}-*")):
+            path.unlink()
+        trainer.saves = True
+        trainer.peer.start()
+    with s.during("nothing_may_commit"):
+        time.sleep(90)
+    s.add_archive()
+    s.await_commit(s.trainers, patience_s=120)
+    s.note("may_roll_back", {"least": sound, "last": last_step(s)})
+
+
+def await_states(s, step):
+    wait_for("the trainers to end", lambda: all(t.state and t.state["step"] == step for t in s.trainers))
+    time.sleep(1)  # for the saves that the last replies asked for
 
 
 def the_archive_loses_its_files(s):
