@@ -61,6 +61,9 @@ func (s *Situation) takers() (peers []int) {
 	if uncut := slices.DeleteFunc(slices.Clone(peers), isCut); len(uncut) > 0 {
 		peers = uncut
 	}
+	if never := slices.DeleteFunc(slices.Clone(peers), func(i int) bool { return i < len(s.WasCut) && s.WasCut[i] }); len(never) > 0 {
+		peers = never
+	}
 	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(s.strength(b), s.strength(a)) })
 	return peers[:min(len(peers), s.MostOwners)]
 }
