@@ -69,10 +69,51 @@ And the first rule for policers put the losses of twenty policed uplinks down to
 
 ## The bars
 
-These are at `bbf26ee`, with the lab's own scenarios. No run broke a promise or omitted a peer.
+Each cell has three runs of `swarmweave lab run`, from round 3 on. None broke a promise or omitted a peer.
 
-| Median, worst | Bar | `b454166` | Now |
+These are at `bbf26ee`, on machines of 8 cores that ran the first three scenarios side by side, about 55% busy. The two commits took turns.
+The old one ran only 8 rounds of `rough-24`, and 4 of `volunteers-16`.
+
+| | Bar | `b454166` | Now |
 | --- | --- | --- | --- |
-| `household-16` | 1.2, 1.6 | 1.16, 4.44 | 1.10, 1.20; 1.12, 1.21 |
-| `rough-24` | 1.2, 1.45 | 4.35, 4.69 | 1.15, 1.37; 1.15, **1.52** |
-| `volunteers-16` | 1.08 | 1.078 | 1.076; 1.074 |
+| `household-16`: median | 1.2 | 1.16, 1.21, 1.21 | 1.10, 1.12, 1.12 |
+| over the contested rounds | 1.2 | 0.89, 1.18, 1.03 | 1.05, 1.11, 1.04 |
+| worst | 1.6 | 4.44, 4.15, 3.47 | 1.20, 1.21, 1.20 |
+| worst from the second round after the reroute | 1.2 | 4.44, 2.15, 2.02 | 1.14, 1.15, 1.15 |
+| the least that a household kept | 0.3 | 0.28, 0.45, 0.42 | 0.39, 0.39, 0.34 |
+| `rough-24`: median | 1.2 | 4.35, 3.33, 3.69 | 1.15, 1.15, 1.14 |
+| worst | 1.45 | 4.69, 4.17, 4.95 | 1.37, **1.52**, 1.30 |
+| `volunteers-16` | 1.08 | 1.078, 1.086, 1.088 | 1.076, 1.074, 1.074 |
+| the same with 0.1% loss, one run | 1.5 | | 1.085 |
+| `stale-keep`, the round of the fall | no slower | 1.21, 1.25, 1.17 | **1.32**, 1.20, 1.22 |
+| `stale-drop`, the same | no slower | 2.13, 2.06, 2.13 | 2.06, 2.04, 2.06 |
+
+These are at `6b7339e`, in turns on one machine of 32 cores, with 10, 5, 6 and 1 rounds. Its host was busy with other work.
+A star marks a run in which the emulator was overloaded, and whose times mean little.
+
+| | Bar | `b454166` | Now |
+| --- | --- | --- | --- |
+| `fast-16` | 1.22 | 1.24, 1.29\*, 1.28 | **1.28, 1.37\*, 1.25** |
+| `mixed-64` | 1.15 | 1.19, 1.47\*, 1.20 | **1.32\*, 1.26, 1.22\*** |
+| `thin-paths-40`: median | 1.25 | 1.33, 1.33, 1.40\* | 1.22, 1.21, 1.19\* |
+| worst | 1.5 | 1.69, 1.42, 1.65\* | **1.58**, 1.25, 1.35\* |
+| `campus-48`, round 1 | 0.2 in ten starts | | 0.18, **0.31\***, 0.19; only three were made |
+
+**`fast-16` has gained nothing, and `mixed-64` is slower than it was**, by about 0.05. Headers, the hash, the last round trip and the commit alone
+make 1.2 of [such a short round](59-steering-an-uplink.md#the-fixed-costs). In `mixed-64` all 64 peers own, so most flows have a frame or two a second,
+and results wait for the last of them. Its rounds end a second after the forecast. With 0.1% loss we ran only half of it, which took 1.44 against 1.41.
+
+**The simulator's rough story** passes 99 of seeds 1 to 100, and 994 of 1,000 from 50,000, where 23 of 100 failed before. Every failure is a round of
+1.9 to 2.6 floors, and none omits a peer. In two, a line's first stall is taken for a death, and the result is sent again. We did not trace
+the others (34, 50148, 50189, 50391 and 50506). The three that we looked at have a household's upload.
+
+**The rough soak misses its bar.** `lab soak --rough --minutes 30 --peers 32 --seed 7` made 283 rounds with 432 faults and no wrong average, but five omitted somebody.
+
+- Round 27 lost all coordinators, and the next refused seven peers for showing no sketch. Their reports had come before their hellos. That is mended.
+- Round 139 dropped a peer with a household as too slow. Rounds 24 and 157 left out one that had been cut or throttled just before. We did not trace round 193.
+- **Two peers were told too late that they had been dropped**, which breaks a promise: after 10 and 20 s. Their uplinks had been throttled to 0.1 and 0.2 Mbit/s, at
+  which a router's buffer holds five to ten seconds. We believe that the line to the coordinator was stuck in it. That is not mended.
+
+**Left open.** A limit that was found while a machine was short of CPU stays until traffic or a probe comes near it. In `few-owners-120` up to 30 downlinks
+stayed far too low. A site can have only two ports. A fast line with heavy jitter is held by TCP's window, and still passes for a slow one.
+
