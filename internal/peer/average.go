@@ -65,6 +65,9 @@ func (c *call) awaitSeat() (missed *pb.Receipt, err error) {
 
 // handIn gives the trainer's vector to the member, and returns the name of the hand-in that stands.
 func (c *call) handIn(layout vector.Layout) (string, error) {
+	if missed, stale := c.miss(); missed {
+		return "", stale
+	}
 	c.mu.Lock()
 	inspector := c.member.Inspector()
 	c.trimDecoded(layout, decodedResults)
@@ -103,6 +106,22 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 	}
 	c.emit(trainer.Reply{Event: trainer.EventAccepted, HandIn: identity.FormatID(stands)})
 	return identity.FormatID(stands), nil
+}
+
+// miss reports whether the step has been decided already. Its input is then not read, which would keep the outcome
+// from the trainer for as long as that takes.
+func (c *call) miss() (missed bool, stale error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.member.IsPast(c.Step) || c.member.HandedIn(c.Step) != 0 {
+		return false, nil
+	}
+	if stale = c.bind(); stale == nil {
+		c.member.HandIn(time.Now(), c.Step, member.Input{}) // the conductor learns that the trainer is back
+	}
+	c.settle()
+	ring(c.reportBell)
+	return true, stale
 }
 
 // inspect reads the trainer's vector. Call endPreview with the lock held, before the file is closed.

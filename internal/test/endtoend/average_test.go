@@ -135,6 +135,17 @@ func TestAJoinerHearsOfAMissedStepBeforeItHasASeat(t *testing.T) {
 	s.wantAverage(append(early, s.handIn(all[2], 2, gradient(), 1))...)
 }
 
+// Reading 5 GB takes longer than a dropped trainer may be kept waiting. Had this input been read, it would be refused.
+func TestTheInputOfAMissedStepIsNotRead(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	all := s.add(3)
+	s.settle()
+	s.wantAverage(s.handInAll(1, all)...)
+	joiner := s.add(1)[0]
+	s.settle()
+	s.wantRefusal(s.handIn(joiner, 1, gradient()[:1], 1), trainer.CodeDropped, "joined after", "result")
+}
+
 func TestOwnersWithoutMemorySpillToDisk(t *testing.T) {
 	s := newSwarm(t, oneGroup)
 	all := s.add(3, withoutMemory)
