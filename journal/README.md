@@ -32,6 +32,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Training at mixed precisions](74-training-at-mixed-precisions.md)
 - [Changing precision in mid-round](75-codings-in-the-protocol.md)
 - [Choosing the bits](76-choosing-the-bits.md)
+- [Judging rounds with a target, and 5 GB among 64 peers](77-judging-targets.md)
 
 ## Measured at scale
 
