@@ -182,8 +182,12 @@ func (b *ballot) verdict(seat *seat) *pb.Drop {
 		drift.Between(sketch, b.votes[b.winner[0]]))
 }
 
-// awaitsSketch reports whether a member's hand-in is known only from an earlier conductor's schedule, and so unjudged.
+// awaitsSketch reports whether a member is unjudged: its hand-in is known only from an earlier conductor's schedule,
+// or the replicas differ, and the vote of such a one could still decide between them.
 func (s *stage) awaitsSketch() bool {
+	if b := &s.ballot; !b.settled && len(drift.Camps(b.votes)) > 1 {
+		return true
+	}
 	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
 		return seat.isMember() && seat.Weight() > 0 && len(s.ballot.votes) > 0 && s.ballot.sketches[seat] == nil
 	})
