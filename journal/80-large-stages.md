@@ -4,7 +4,21 @@
 recovered from the leader's death. The aim: every step commits, with a p99 latency of at most 2 s, and all stages commit
 again within 10 s of that death.
 
-**Where it stands.** One run at `e31c15e`, on one idle machine of 32 cores, met all three narrowly: 48 of 48 steps, 1.94 s and 5.7 s.
+**Where it stands.** Both times are met in all four runs. Every step committed in three; **in one, a step of 96 was not seen to commit.**
+These are of `scripts/crowd 10000 8 ROUNDS` on one otherwise idle machine of 32 cores, half of which it uses:
+
+| Commit | Steps committed | Commit: median / p99, s | From the death: first / last stage, s | Leader: cores, mean / busiest second | MB |
+| --- | --- | --- | --- | --- | --- |
+| `e31c15e` with a cheaper generator, under a profiler | 48 of 48 | 0.61 / 1.94 | 2.8 / 5.7 | 5.2 / 7.7 | 4,420 |
+| `270d897` | 96 of 96 | 0.50 / 1.32 | 2.3 / 7.0 | 4.9 / 8.0 | 5,020 |
+| `270d897` | **95 of 96** | 0.50 / 1.24 | 2.6 / 5.4 | 5.0 / 8.5 | 4,670 |
+| `270d897` | 96 of 96 | 0.50 / 1.88 | 2.1 / 4.3 | 5.0 / 8.3 | 4,440 |
+
+Before each run of `270d897` came one of `b812892`, of four rounds, in which no volunteer saw any step decided.
+No living volunteer was dropped. With fewer than 100 steps, the p99 is the worst. It leaves out the missing step.
+The crowd goes home 10 s after the last round opens, and a chain of deaths has made a step last 15.7 s. So the missing step was probably
+a last one that was still being repaired, but its logs were not kept, and that is not shown. The seed of the deaths is fixed, and
+no run was on several machines.
 
 ## Finding the cost
 
@@ -63,6 +77,7 @@ peer to peer without a word. So receipts now carry their totals, and Python's `r
 it has left by them. The leader still reads every flow's report, and adds the flows up by link, to find those that would overfill one.
 In the simulator, with stages of five counting as large (`lab sim --large`), the attrition story's wait / floor was 2.00 at the
 median and 2.65 at p99, against 1.90 and 2.80 without; 58 of 60 rough seeds passed either way.
+After the planner's later changes, 100 fresh seeds gave 2.05 and 3.00 against 1.90 and 2.90.
 With 32 real peers on emulated links, in groups of at most 12, a build in which that counted as large took a median 1.17 times the floor
 (1.14 to 1.19), and the usual one 1.13 (1.07 to 1.18). That is one run of six rounds each, on a busy machine, with the deaths of an owner and of the leader.
 Every average was right.
@@ -85,6 +100,7 @@ fifth of the generator's time. A line that is not needed now backs off, to five 
 - One leader still hears every report, and forecasts every flow.
 - The ledger keeps whole receipts and memberships, and takes 1.5 MB in one write. By arithmetic, some 18,000 seats in all fill that.
 - A rehearsal is paced flow by flow.
+- `lab sim --story averaging --target --large --seed 873` drops a sound peer from a first step on unmeasured links. It passes without `--large`.
 - No real peers have averaged in a stage of more than 256. They have done so in a smaller one that counted as large.
 - A made-up volunteer that dies during a repair stalls its stage, though a real one's parts would be safe by then. I left that as it was, so the crowd is
   harsher than life: a step can take six attempts.
