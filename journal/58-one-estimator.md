@@ -117,3 +117,30 @@ the others (34, 50148, 50189, 50391 and 50506). The three that we looked at have
 **Left open.** A limit that was found while a machine was short of CPU stays until traffic or a probe comes near it. In `few-owners-120` up to 30 downlinks
 stayed far too low. A site can have only two ports. A fast line with heavy jitter is held by TCP's window, and still passes for a slow one.
 
+
+## Forty random swarms
+
+We ran `lab draw --seed N` for seeds 1 to 40 once, at commit 270d897, and had not looked at them before. Each had an 8-core VM to itself, though draws are sized
+for 32 cores. A star marks a run that overloaded the emulator. The figures are the median and the worst round, in floors.
+
+| Seeds | | | | | |
+| --- | --- | --- | --- | --- | --- |
+| 1-5 | 1.18, 1.23\* | 1.27, 1.35\* | 1.34, 1.37 | 1.09, 1.10 | 1.19, 1.24\* |
+| 6-10 | 1.08, 1.08 | **1.56**, 1.78 | 1.30, 1.50 | 1.38, 2.05\* | 1.13, 1.21 |
+| 11-15 | 1.20, 1.37 | 1.40, 1.93 | 1.14, 1.15\* | 1.39, 1.47 | **1.54**, 1.68 |
+| 16-20 | 1.26, 1.78 | 1.08, 1.08 | 1.21, 1.24 | 1.13, 1.15 | 1.17, 1.29 |
+| 21-25 | 1.21, 1.24 | 1.12, 1.13 | 1.34, 1.45 | 1.17, 1.23 | 1.21, 1.28 |
+| 26-30 | 1.35, 1.45 | 1.17, 1.31 | 1.24, 1.31 | 1.14, 1.30 | 1.12, 1.30 |
+| 31-35 | 1.11, 1.21 | 1.14, 1.15 | **2.15**, 2.37\* | 1.09, 1.17 | 1.24, 1.28 |
+| 36-40 | 1.11, 1.19 | 1.20, 1.26 | 1.37, 1.50 | 1.29, 1.34 | 1.24, 1.44 |
+
+**The bar is missed.** The median of the medians is 1.204, and three are above 1.5. No promise was broken, but seed 7 omitted a peer in its first round: a Wi-Fi line
+behind a shared port was dropped as too slow, at 1.1 Mbit/s.
+
+The code from before this work (b454166) ran the first ten, less the line `values: uniform`, which it does not know. We stopped seeds 7 and 9 after five minutes, and have no figure for them.
+It is slower on four seeds, about as fast on three, and faster on seed 5.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 8 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 1.17, 1.20 | 1.87, 2.25 | 1.46, 1.49 | 1.10, 1.11 | 1.12, 1.15 | 1.11, 1.15\* | 1.49, 1.64 | 1.42, 1.46\* |
+| Now | 1.18, 1.23\* | 1.27, 1.35\* | 1.34, 1.37 | 1.09, 1.10 | 1.19, 1.24\* | 1.08, 1.08 | 1.30, 1.50 | 1.13, 1.21 |
