@@ -67,3 +67,59 @@ owner among them, and the last repair ends just after the hard end.
 Three rules that were to go are still in the conductor, though they now read the estimator and the forecast: the quarantine of a
 link that is too slow for the deadline, the return after a hiccup, and the blame for an owner that is stuck on something
 other than its link. The forecast knows only links and one round, and these are about time between rounds, or about disks.
+
+## Results
+
+These are wait / floor, from `swarmweave lab run SCENARIO --seed N`, on machines of 8 cores. They are of `d849f2e`, but for the main job,
+which is of `7261c8f`. Every round committed, with no violation and nobody omitted. † means that the lab marked the run overloaded.
+The last column is [journal 47's](47-membership-closes-once.md#results), from other machines, so small differences mean nothing.
+
+| Run | Median | Worst, by seed | Bars | Before |
+| --- | --- | --- | --- | --- |
+| `attrition-80`, seeds 401 to 405 | 1.26 | **1.80**, 1.55, 1.39, **1.71**, 1.45 | 1.3 and 1.65 | |
+| `attrition-56`, seeds 406 to 410 | 1.35 | 1.60, 1.60, 1.65, 1.67, 1.61 | 1.45 and 1.85 | |
+| `attrition-80`, seeds 201 to 205 | 1.20 | 1.43, 1.43, 1.35, 1.57, 1.45 | 1.3 and 1.65 | 1.20, worst 1.74 |
+| `attrition-80`, seed 216 | **1.36** | 1.54 | 1.3 and 1.65 | 1.30 and 1.70 |
+| `attrition-56`, seeds 206 to 210 | 1.17 | 1.62, 1.54, 1.78, 1.72, 1.64 | 1.45 and 1.85 | 1.31, worst 1.66 |
+| `attrition-80 --churn 39`, seeds 211 and 212 | 1.44, 1.70 | 1.51, **2.34** | 2.0 | 2.17, and two aborts |
+| `attrition-56 --churn 45`, seeds 213 and 214 | 1.44, 1.55 | 1.72, 1.78 | 2.0 | 2.02, 2.59† |
+| `last-owner-48`, seeds 41 to 43 | 1.05 | 19.0, 18.6, 18.7 s with the death; otherwise at most 11.4 s | 20 and 12.5 s | it stopped for good |
+| `few-owners-120`, seeds 61 to 63, three machines each | | 18.3†, 18.3†, **23.0†** s | 22 s | 45 s |
+| `commonweal-640`, seed 2027, 41 machines, from round 3 | **1.093†** (44.05 s) | p99 1.16†, worst 1.19† | 1.09 and 1.27 | 1.095†, p99 1.17† and 1.19† |
+
+The main job's machines were 31 to 59% busy. Of all packets 0.7% were late, and 3.8% on the worst machine, which is why it has its mark.
+In seed 63 of `few-owners-120` a tenth of the packets were late. Seeds 201 to 203, on six machines and `8f91488`, took at most 16.1, 19.7 and 16.2 s.
+`real-stage-80` was not run again.
+
+Once each, within the hour before that build: `owner-dies` took at most 44.7 s, `seven-deaths` 46.6 s, and `stale-drop` 6.8 s.
+`stale-keep` took 24.6, 24.7, 24.9 and **25.2** s in four runs, and `b454166` 24.6 s in one.
+
+**The forecast** was within a tenth of the wait in 291 of the main job's 304 stage-rounds, in 190 of the 200 rounds of attrition,
+and in 68 of `last-owner-48`'s 72. It misses where rounds are short or the machines are overloaded: 2 of 12 on `stale-keep`, where it lacks
+half a second of starting up, and 40 of 150 on `few-owners-120`.
+
+**The simulator** passes 99,992 of seeds 1 to 100,000 on `d849f2e`. One of the eight counted a wrong gradient, and [is mended](71-the-last-seeds.md#one-more-wrong-gradient).
+On `63a3790` the attrition seeds 20001 to 21000 all pass, and 999 of 1,000 fresh ones. These still fail, and cost time or a place, but no right answer:
+
+| Seeds | What happens |
+| --- | --- |
+| `training` 48856, 81530, 84103 | Sound replicas are refused after some 50 steps or more. It looks like [the tie by rounding](71-the-last-seeds.md#what-still-fails), but was not traced. |
+| `training` 30899, 43153 | The run makes no progress after the faults. Not traced. |
+| `averaging` 49239 | A successor that was paused as it took a stage over drops a member whose hand-in it has yet to hear of. |
+| `averaging` 52629 | A member is dropped as late just after a slow owner was relieved, with no time to send again. |
+| `attrition` 60489 | A sound slow member is dropped as late. Not traced. |
+| `attrition` 50015, on `e4759d5` | Eight of 14 peers die, with 99% of the weight. The quorum forbids the commit that the judge asks for. |
+| `rough` 3172, 3247 and about one in a hundred | A round takes twice its floor. Mostly a stall on Wi-Fi is presumed a death, and the result is sent twice. |
+
+**The code has grown.** By `shape`, the work of three packages with 1,746 branches and 156 constants was to be done with 1,100 and 70.
+
+| | Branches | Constants |
+| --- | --- | --- |
+| `conductor` | 1,505 | 74 |
+| `commit` | 163 | 7 |
+| `forecast` and `planner` | 344 | 17 |
+| `bandwidth`, `estimator` and `pacing` | 421 | 66 |
+| All | 2,433 | 164 |
+
+Some of that is new work: guests, ties, the round record, targets and large stages. But the planner replaced only the rules about slices and mirrors.
+What the conductor has most of is rules about who has been heard and since when, and no forecast of links can replace those.

@@ -92,6 +92,13 @@ On `938fc46`, with `swarmweave lab sim --story STORY --seed 6000000`. No wrong s
 
 That is well short of the 100,000 that we aim for.
 
+## One more wrong gradient
+
+A later sweep of 100,000 seeds counted a gradient from a replica that had skipped a step (`training` 95953). Two sound replicas had outvoted it.
+But after a takeover the vote of a fourth was still to come, which could have made a tie, so nobody had been refused yet. That one had weight 0,
+and the commit waited only for the sketches of members with weight. The false assumption was that a member who adds nothing decides nothing.
+Now nothing commits while replicas differ and the vote is open.
+
 ## What still fails
 
 These seeds fail on `938fc46`. All cost time, and none the model.

@@ -51,6 +51,16 @@ until then. Now, once the parts are in, the four members with the roomiest uplin
 two, and costs nothing: the slowest downlinks keep their rates, and the rest have time to spare. After it no death changes a byte.
 If the owners are the bottleneck, more members follow, and stand in for them over the connections that a group has anyway.
 
+## Back in the lab
+
+**Too few owners cost the slow uplinks.** With two, a calm round of `seven-deaths` took 48.2 s, and with eight 45.5. A sender with few flows
+has nothing to fill its line with while one of them stalls, and the forecast knows nothing of that. So the search begins with eight.
+In the simulator that changed little: a mean of 1.27, 5 bad rounds of 480, and a worst of 2.14. The two runs also differ by the next change.
+
+**The leader held slow uplinks to the slowest estimate.** An uplink that was a little ahead got only 85% of its rate, as links that many send into do.
+So each dip in one estimate slowed all the others, which could never make that up. Its sender keeps its queue short anyway, so it now gets all.
+In one stage of the main job, uplinks of 10 Mbit/s then delivered 9.53 where they had delivered 9.40. [Journal 62](62-one-planner.md#results) has the results.
+
 ## Wrong guesses
 
 - **That the heirs' uplinks were the tail.** Five of the six bad rounds that we read had a second download of over 20 s, so stand-ins
@@ -58,6 +68,7 @@ If the owners are the bottleneck, more members follow, and stand in for them ove
 - **That the risk would choose small shares by itself.** It is an expectation, and a large share is bad only after two deaths.
   For the same reason it does not see the 99th percentile of the main job, where a second result is rare. So the search for owners
   also goes on while it shortens a second result by a twentieth.
+- **That short stalls would foretell long ones.** Sparing a peer the presumption of death after a stall of 0.6 s mended none of two failures in 300 rough seeds.
 - **A price of 0.3% for each owner.** It was fitted to runs in which the flows to many owners were failing for the reasons above.
 
 ## Left alone
