@@ -71,7 +71,7 @@ other than its link. The forecast knows only links and one round, and these are 
 ## Results
 
 These are wait / floor, from `swarmweave lab run SCENARIO --seed N`, on machines of 8 cores. They are of `d849f2e`, but for the main job,
-which is of `7261c8f`. Every round committed, with no violation and nobody omitted. † means that the lab marked the run overloaded.
+which is of `7261c8f`. In this table every round committed, with no violation and nobody omitted. † means that the lab marked the run overloaded.
 The last column is [journal 47's](47-membership-closes-once.md#results), from other machines, so small differences mean nothing.
 
 | Run | Median | Worst, by seed | Bars | Before |
@@ -110,6 +110,15 @@ On `63a3790` the attrition seeds 20001 to 21000 all pass, and 999 of 1,000 fresh
 | `attrition` 60489 | A sound slow member is dropped as late. Not traced. |
 | `attrition` 50015, on `e4759d5` | Eight of 14 peers die, with 99% of the weight. The quorum forbids the commit that the judge asks for. |
 | `rough` 3172, 3247 and about one in a hundred | A round takes twice its floor. Mostly a stall on Wi-Fi is presumed a death, and the result is sent twice. |
+
+**The soaks omit peers, which `b454166` did not.** Of five runs of `lab soak --minutes 30 --peers 48` on `d849f2e`, two were lost with their machines.
+Seeds 521, 523 and 524 had no violation, but omitted somebody in 10 of their 1,162 rounds.
+
+| Rounds | Cause |
+| --- | --- |
+| 2 | All coordinators restarted, and the new leader missed some sketches. `2fee9fb` mends that. |
+| 4 | A throttled uplink had recovered, and its peer was dropped or kept out as too slow (seed 524, rounds 24, 122, 123 and 227). The leader offers such a link what the deadline needs. But the sender now has a budget of its own, which probably climbs back too slowly. It should be told that floor. |
+| 4 | The peer was out from the start of the round (521: 219; 523: 233 and 326; 524: 101). Not traced. |
 
 **The code has grown.** By `shape`, the work of three packages with 1,746 branches and 156 constants was to be done with 1,100 and 70.
 
