@@ -99,7 +99,7 @@ and in 68 of `last-owner-48`'s 72. It misses where rounds are short or the machi
 half a second of starting up, and 40 of 150 on `few-owners-120`.
 
 **The simulator** passes 99,992 of seeds 1 to 100,000 on `d849f2e`. One of the eight counted a wrong gradient, and [is mended](71-the-last-seeds.md#one-more-wrong-gradient).
-On `63a3790` the attrition seeds 20001 to 21000 all pass, and 999 of 1,000 fresh ones. These still fail, and cost time or a place, but no right answer:
+On `63a3790` the other seven still fail, the attrition seeds 20001 to 21000 all pass, and so do 999 of 1,000 fresh ones. These still fail, and cost time or a place, but no right answer:
 
 | Seeds | What happens |
 | --- | --- |
