@@ -94,6 +94,15 @@ In seed 63 of `few-owners-120` a tenth of the packets were late. Seeds 201 to 20
 Once each, within the hour before that build: `owner-dies` took at most 44.7 s, `seven-deaths` 46.6 s, and `stale-drop` 6.8 s.
 `stale-keep` took 24.6, 24.7, 24.9 and **25.2** s in four runs, and `b454166` 24.6 s in one.
 
+**Short rounds have become slower, and cost more.** These ran in turn on one idle machine of 32 cores, and none was overloaded.
+The six runs of `63a3790` took 23% more processor time. We have not profiled that.
+
+| From round 3 | `b454166` | `63a3790` |
+| --- | --- | --- |
+| `commonweal-640-small --seed 71 --rounds 12`, median | 1.24, 1.22, 1.22 | 1.31, 1.25, 1.26 |
+| Its worst of 80, against a bar of 1.5 for p99 | 1.40, 1.53, 1.40 | **1.66**, 1.47, **1.54** |
+| `mixed-64-faults --seed 72 --rounds 10`, worst | 13.5, 13.2, 14.2 s | 12.8, 12.9, 13.2 s |
+
 **The forecast** was within a tenth of the wait in 291 of the main job's 304 stage-rounds, in 190 of the 200 rounds of attrition,
 and in 68 of `last-owner-48`'s 72. It misses where rounds are short or the machines are overloaded: 2 of 12 on `stale-keep`, where it lacks
 half a second of starting up, and 40 of 150 on `few-owners-120`.
