@@ -38,7 +38,7 @@ func (s Situation) withOwners(most int) *Situation {
 	s.Owning = slices.Clone(s.Owning)
 	for _, members := range s.Groups() {
 		members = slices.DeleteFunc(members, func(i int) bool { return s.Owning[i] != Takes })
-		slices.SortStableFunc(members, func(a, b int) int { return cmp.Compare(s.strength(b), s.strength(a)) })
+		s.sortByStrength(members)
 		for _, i := range members[min(most, len(members)):] {
 			s.Owning[i] = Keeps
 		}
@@ -58,14 +58,23 @@ func (s *Situation) takers() (peers []int) {
 	isCut := func(i int) bool {
 		return slices.ContainsFunc(cuts, func(p forecast.Path) bool { return p.From == i || p.To == i })
 	}
-	if uncut := slices.DeleteFunc(slices.Clone(peers), isCut); len(uncut) > 0 {
-		peers = uncut
-	}
-	if never := slices.DeleteFunc(slices.Clone(peers), func(i int) bool { return i < len(s.WasCut) && s.WasCut[i] }); len(never) > 0 {
-		peers = never
-	}
-	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(s.strength(b), s.strength(a)) })
+	peers = avoiding(peers, isCut)
+	peers = avoiding(peers, func(i int) bool { return i < len(s.WasCut) && s.WasCut[i] })
+	s.sortByStrength(peers)
 	return peers[:min(len(peers), s.MostOwners)]
+}
+
+// avoiding leaves some peers out, unless none would be left.
+func avoiding(peers []int, avoid func(int) bool) []int {
+	if rest := slices.DeleteFunc(slices.Clone(peers), avoid); len(rest) > 0 {
+		return rest
+	}
+	return peers
+}
+
+// sortByStrength puts the strongest first.
+func (s *Situation) sortByStrength(peers []int) {
+	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(s.strength(b), s.strength(a)) })
 }
 
 func (s *Situation) strength(peer int) float64 {

@@ -16,29 +16,29 @@ import (
 // So many get a head start at a time: enough for a commit, and one to spare.
 const headStartsAtOnce = commit.Copies + 1
 
-// helpers lists the members that could pass the result on, the roomiest uplink first. It is empty until the parts are in.
-func (s *stage) helpers(now time.Time, links links) (helpers []*seat) {
+// seeders lists the members that could pass the result on, the roomiest uplink first. It is empty until the parts are in.
+func (s *stage) seeders(now time.Time, links links) (seeders []*seat) {
 	if !s.started() || s.isLarge() || len(s.outlook.Loads) < 2*len(s.peers) || s.uploadsTake > time.Second || s.restTakes < commit.RoundTrips {
 		return nil
 	}
 	for _, seat := range s.seats {
 		if seat.isActive() && seat.aggregates() && !seat.IsQuiet(now) {
-			helpers = append(helpers, seat)
+			seeders = append(seeders, seat)
 		}
 	}
 	room := func(seat *seat) float64 { return s.spare(links, forecast.Uplink(seat.index)) }
-	slices.SortStableFunc(helpers, func(a, b *seat) int { return cmp.Compare(room(b), room(a)) })
-	return helpers
+	slices.SortStableFunc(seeders, func(a, b *seat) int { return cmp.Compare(room(b), room(a)) })
+	return seeders
 }
 
-// headStarts goes on to further helpers only while the owners need them.
-func (s *stage) headStarts(helpers []*seat) (wants []want) {
-	if len(helpers) == 0 || (s.round.IsSettled() && !s.isOwnerBound()) {
+// headStarts goes on to further seeders only while the owners need them.
+func (s *stage) headStarts(seeders []*seat) (wants []want) {
+	if len(seeders) == 0 || (s.round.IsSettled() && !s.isOwnerBound()) {
 		return nil
 	}
-	waiting := slices.DeleteFunc(slices.Clone(helpers), (*seat).holds)
-	for _, helper := range waiting[:min(len(waiting), headStartsAtOnce)] {
-		for _, f := range helper.flows {
+	waiting := slices.DeleteFunc(slices.Clone(seeders), (*seat).holds)
+	for _, seeder := range waiting[:min(len(waiting), headStartsAtOnce)] {
+		for _, f := range seeder.flows {
 			if left := s.left(f.back); left > 0 && s.peers[f.to].works() {
 				wants = append(wants, want{f.back, left, left / paceEvery.Seconds()})
 			}

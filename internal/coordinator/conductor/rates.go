@@ -60,10 +60,9 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 		f.rate, f.named, f.filler, f.standsInFor = 0, false, s.rehearsing(), nil
 	}
 	added := addedFlows{byEnds: map[ends]*flow{}}
-	fillers, helpers := s.fillers(now, links, &added), s.helpers(now, links)
+	fillers, seeders := s.fillers(now, links, &added), s.seeders(now, links)
 	p := &pacing{links: links, Division: bandwidth.Division{Capacities: s.allowances(now, links), Used: make([]float64, len(links.all))}}
 	hurried := s.round.Attempt() > 1 || (s.rehearsing() && !s.isPipelined())
-	whole := func(int) float64 { return 1 }
 	eager := func(link int) float64 {
 		// Only by being filled can a link show that it has more.
 		switch l := links.all[link]; {
@@ -77,7 +76,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 			return 1
 		}
 	}
-	extras := slices.Concat(s.standIns(now, links, helpers, &added), s.copies())
+	extras := slices.Concat(s.standIns(now, links, seeders, &added), s.copies())
 	if s.isLarge() && !s.rehearsing() {
 		p.give(s.level(now, p, demand), whole, 0)
 		p.give(extras, eager, sliver)
@@ -87,12 +86,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 			p.give(fillers, func(int) float64 { return 0.2 }, 0) // the rest is filler too, and would leave nothing
 		}
 		needs, urgent, results := s.classes(now, links, demand, hurried)
-		if headStarts := s.headStarts(helpers); len(headStarts) > 0 {
-			p.give(slices.DeleteFunc(slices.Clone(needs), func(w want) bool { return !s.cannotWait(w.to) }), whole, 0)
-			p.give(headStarts, func(int) float64 { return eagerPart }, 0)
-			needs = slices.DeleteFunc(needs, func(w want) bool { return s.cannotWait(w.to) })
-		}
-		p.give(needs, whole, 0)
+		s.giveNeeds(p, needs, s.headStarts(seeders))
 		p.give(urgent, func(link int) float64 {
 			if link < 2*len(s.peers) && way(link%2) == outbound && links.all[link].Limited {
 				return 1 // its sender keeps its queue short. Held to the slowest, it would lose time whenever that estimate dips.
@@ -104,6 +98,19 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	}
 	p.give(fillers, eager, sliver)
 	return p, slices.Concat(s.flows, added.all)
+}
+
+// whole lets a class fill every link.
+func whole(int) float64 { return 1 }
+
+// giveNeeds puts any head starts before the needs of all members but those that cannot wait.
+func (s *stage) giveNeeds(p *pacing, needs, headStarts []want) {
+	if len(headStarts) > 0 {
+		p.give(slices.DeleteFunc(slices.Clone(needs), func(w want) bool { return !s.cannotWait(w.to) }), whole, 0)
+		p.give(headStarts, func(int) float64 { return eagerPart }, 0)
+		needs = slices.DeleteFunc(needs, func(w want) bool { return s.cannotWait(w.to) })
+	}
+	p.give(needs, whole, 0)
 }
 
 // classes says what each flow needs, and what more it could use.

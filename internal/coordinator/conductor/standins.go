@@ -20,7 +20,7 @@ const (
 )
 
 // standIns gives a stand-in to each member that waits for results though its downlink has room.
-func (s *stage) standIns(now time.Time, links links, helpers []*seat, added *addedFlows) (wants []want) {
+func (s *stage) standIns(now time.Time, links links, seeders []*seat, added *addedFlows) (wants []want) {
 	canServe := func(seat *seat) bool { return seat.isActive() && !seat.IsQuiet(now) && seat.holds() }
 	if !slices.ContainsFunc(s.peers, canServe) {
 		s.firstHeldAt = time.Time{}
@@ -29,8 +29,8 @@ func (s *stage) standIns(now time.Time, links links, helpers []*seat, added *add
 	if s.firstHeldAt = cmp.Or(s.firstHeldAt, now); now.Sub(s.firstHeldAt) < standInAfter {
 		return nil
 	}
-	if len(helpers) > 0 && !s.isOwnerBound() {
-		helpers = nil
+	if len(seeders) > 0 && !s.isOwnerBound() {
+		seeders = nil
 	}
 	served := make([]int, len(s.peers))
 	for _, seat := range s.peers {
@@ -42,7 +42,7 @@ func (s *stage) standIns(now time.Time, links links, helpers []*seat, added *add
 		former, stalled := d.standIn, now.Sub(latest(d.advancedAt, d.standInAt)) > standInPatience
 		d.standIn = nil
 		bestWorth := 0.0
-		for _, holder := range s.possibleStandIns(seat, append(slices.Clip(helpers), former)) {
+		for _, holder := range s.possibleStandIns(seat, append(slices.Clip(seeders), former)) {
 			f, worth := holder.flowTo(seat.index), s.spare(links, forecast.Uplink(holder.index))/float64(1+served[holder.index])
 			switch {
 			case !canServe(holder) || (holder == former && stalled):
