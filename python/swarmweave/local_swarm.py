@@ -34,7 +34,8 @@ class LocalSwarm:
         with contextlib.ExitStack() as self._cleanup:
             self.dir = Path(self._cleanup.enter_context(tempfile.TemporaryDirectory(prefix="swarm-")))
             first = self._folder(0)
-            daemon.run("init", dir=first, address=_free_address(), values=values, coordinators=coordinators, **settings)
+            address = self._reserve_address()
+            daemon.run("init", dir=first, address=address, values=values, coordinators=coordinators, **settings)
             for index in range(coordinators):
                 self._add_coordinator(index)
             self.invite = daemon.run("invite", dir=first)
@@ -83,11 +84,24 @@ class LocalSwarm:
     def _folder(self, coordinator: int) -> Path:
         return self.dir / f"coordinator-{coordinator}"
 
+    def _reserve_address(self) -> str:
+        """Finds a coordinator's three ports, below those that the system gives to outgoing connections.
+
+        It holds a fourth until the swarm ends. That keeps other swarms off the three while nothing listens on them.
+        """
+        for first in random.SystemRandom().sample(range(10000, 30000, 4), 100):
+            with contextlib.suppress(OSError):
+                self._cleanup.enter_context(socket.create_server(("127.0.0.1", first + 3)))
+                for port in range(first, first + 3):
+                    socket.create_server(("127.0.0.1", port)).close()
+                return f"127.0.0.1:{first}"
+        raise Error("found no free ports on 127.0.0.1: is loopback up, and may this program listen?")
+
     def _add_coordinator(self, index: int) -> None:
         folder, joining = self._folder(index), {}
         if index > 0:
             token = daemon.run("invite", "--coordinator", dir=self._folder(0))
-            joining = {"SWARMWEAVE_JOIN": token, "SWARMWEAVE_ADDRESS": _free_address()}
+            joining = {"SWARMWEAVE_JOIN": token, "SWARMWEAVE_ADDRESS": self._reserve_address()}
         self.coordinators.append(Daemon("coordinator", folder.with_suffix(".log"), joining, dir=folder))
         self._cleanup.callback(self.coordinators[-1].kill)
         if index > 0:
@@ -113,13 +127,3 @@ class LocalSwarm:
             if response.status != http.HTTPStatus.OK:
                 raise Error(response.read().decode())
             return json.load(response)
-
-
-def _free_address() -> str:
-    """Finds a coordinator's three ports, below those that the system gives to outgoing connections."""
-    for first in random.SystemRandom().sample(range(16000, 20000, 3), 100):
-        with contextlib.suppress(OSError):
-            for port in range(first, first + 3):
-                socket.create_server(("127.0.0.1", port)).close()
-            return f"127.0.0.1:{first}"
-    raise Error("found no free ports on 127.0.0.1: is loopback up, and may this program listen?")
