@@ -52,8 +52,11 @@ func (p Plan) Slack() float64 { return p.Uploaded - p.Again }
 // Presumes reports whether to repair the round now, for a peer that is dead with some chance, although that will be
 // known only after some seconds.
 func (s Situation) Presumes(peer int, dead, within float64) bool {
-	keep, repair := s.Keep(), s.Losing(peer).Mend()
-	saved := max(0, min(within, within-repair.Slack()))
+	without := s.Losing(peer)
+	keep, repair := s.Keep(), without.Mend()
+	// To wait is free only while the uplinks have parts for other owners.
+	free := min(repair.Slack(), without.Forecast(s.Layout).Uploaded)
+	saved := max(0, min(within, within-free))
 	return repair.Layout != nil && dead*saved > (1-dead)*max(0, repair.End-keep.End)
 }
 

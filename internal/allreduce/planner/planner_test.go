@@ -233,6 +233,20 @@ func TestRepairRunsAheadOfTheVerdictOnlyWhereThatSavesTime(t *testing.T) {
 	}
 }
 
+func TestPartsAreSentAgainAheadOfTheVerdictOnceTheUplinksIdle(t *testing.T) {
+	for left, want := range map[float64]bool{0.9: false, 0.01: true} {
+		s := situationOf(0, fast, fast, slow, slow)
+		s.Rates[forecast.Downlink(2)], s.Rates[forecast.Downlink(3)] = fast, fast
+		s = begun(s, left)
+		for i := range s.Flows {
+			s.Flows[i].Replies.Left = s.Flows[i].Replies.All // so that no result can stand in for parts
+		}
+		if presumed := s.Presumes(0, 0.95, 1.75); presumed != want {
+			t.Errorf("with %v of the parts left, presumed: %v", left, presumed)
+		}
+	}
+}
+
 func TestEveryPlanCoversTheVectorWithOwnersThatCanOwn(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rates := rapid.SliceOfN(rapid.Float64Range(slow, fast), 1, 12).Draw(t, "rates")

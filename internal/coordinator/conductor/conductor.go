@@ -77,10 +77,10 @@ type Conductor struct {
 	proposal     *pb.Plan       // on its way into the ledger
 	controls     *pb.Controls   // the organiser's latest, which the next plan is to have
 	surveyedAt   time.Time
-	trials       int  // plans made from rehearsals, before the first step
-	settled      bool // the rehearsed plan is the one to start with
-	begun        bool // hasBegun, as the stages last saw it
-	bornAt       time.Time
+	trials       int       // plans made from rehearsals, before the first step
+	settled      bool      // the rehearsed plan is the one to start with
+	begun        bool      // hasBegun, as the stages last saw it
+	bornAt       time.Time // put off by its pauses
 	tickedAt     time.Time
 	introducedAt time.Time // when a peer with a seat last said hello
 	heardAt      time.Time // the last report from anyone
@@ -243,6 +243,9 @@ func (c *Conductor) wake(now time.Time) {
 			s.round.Pause(c.tickedAt, now)
 			s.reprieve(now)
 		}
+	}
+	if paused := now.Sub(c.tickedAt); paused > commit.QuietAfter {
+		c.bornAt = c.bornAt.Add(paused)
 	}
 	c.tickedAt = now
 }

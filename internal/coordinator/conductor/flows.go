@@ -92,7 +92,7 @@ func (s *stage) connect(routes []forecast.Flow) {
 		for i, to := range all {
 			flows[i].ends, s.flows = ends{from, to}, append(s.flows, &flows[i])
 		}
-		s.peers[from].flows = s.flows[first:]
+		s.peers[from].flows, s.peers[from].owed = s.flows[first:], 0
 	}
 	for _, f := range s.flows {
 		f.back = s.peers[f.to].flowTo(f.from)

@@ -95,8 +95,8 @@ func (s *stage) recover(now time.Time) {
 	if newest != nil {
 		s.adopt(now, newest)
 	}
-	if age, found := s.oldestHandIn(); found && !s.started() {
-		s.round.ResumeClock(s.bornAt, commit.Clock{}, age) // the last conductor was lost before its first record
+	if at := s.firstHandIn(); !at.IsZero() && !s.started() {
+		s.round.ResumeClock(s.bornAt, commit.Clock{}, s.bornAt.Sub(at)) // the last conductor was lost before its first record
 	}
 	if s.started() {
 		s.start(now, s.round.StartedAt())
@@ -107,15 +107,20 @@ func (s *stage) recover(now time.Time) {
 	}
 }
 
-// oldestHandIn is how long before this conductor took over a member says that it handed in, if any did.
-func (s *stage) oldestHandIn() (age time.Duration, found bool) {
+// firstHandIn is when a member first handed in, by its own word, or zero if none has.
+func (s *stage) firstHandIn() (first time.Time) {
 	for _, seat := range s.seats {
-		if h := seat.handIn(); seat.isMember() && h.GetId() != 0 {
-			age = max(age, s.bornAt.Sub(seat.ReportedAt)+time.Duration(h.AgeMs)*time.Millisecond)
+		at := s.bornAt // it may never say again
+		if h := seat.handIn(); h.GetId() != 0 {
+			at = seat.ReportedAt.Add(-time.Duration(h.AgeMs) * time.Millisecond)
+		} else if !seat.Known() {
+			continue
 		}
-		found = found || (seat.isMember() && seat.Known()) // and may never say so again
+		if seat.isMember() && (first.IsZero() || at.Before(first)) {
+			first = at
+		}
 	}
-	return age, found || age > 0
+	return first
 }
 
 func (c *Conductor) awaitsHellos(now time.Time) bool {

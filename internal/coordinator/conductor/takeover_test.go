@@ -44,6 +44,34 @@ func TestAChainOfTakeoversDoesNotMoveTheHardEnd(t *testing.T) {
 	}
 }
 
+func TestASuccessorsOwnPauseIsNoPartOfARoundThatItHasYetToTakeOver(t *testing.T) {
+	s := newScript(t, mixedLinks...)
+	s.ledgerIsDown = true
+	s.play(time.Second, waiting)
+	s.takeOver()
+	s.now = s.now.Add(time.Minute)
+	s.play(time.Second, waiting)
+	if elapsed := s.elapsed(s.now); elapsed > 2*time.Second {
+		t.Errorf("the round has run for %v", elapsed)
+	}
+}
+
+func TestARoundDoesNotBeginBeforeItsFirstHandInUnderASuccessor(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	for _, p := range s.peers {
+		p.idle = true
+	}
+	s.play(time.Second, waiting)
+	s.takeOver()
+	s.peers[1].dead, s.peers[2].dead = true, true
+	s.play(2*paceEvery, waiting)
+	s.peers[0].idle, s.peers[0].handedInAt = false, s.now
+	s.play(time.Second, waiting)
+	if early := s.peers[0].handedInAt.Sub(s.round.StartedAt()); early != 0 {
+		t.Errorf("it began %v early", early)
+	}
+}
+
 func TestOneLiarCannotEndARoundWhileTheRestHiccupDuringAFailover(t *testing.T) {
 	s := newScript(t, slices.Repeat([]float32{fastLink}, 14)...)
 	s.play(2*time.Second, waiting)

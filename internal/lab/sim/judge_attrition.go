@@ -35,13 +35,18 @@ func (t *AttritionTally) WaitRatio(share float64) float64 {
 	return float64(last+1) / waitsPerFloor
 }
 
-// checkSurvivors sees that a round commits, and counts every peer that has lived through it.
+// checkSurvivors sees that a round commits, and counts every peer that has lived through it. Only if the dead were
+// most of the stage must it abort instead. checkShortfall sees that they were, and no survivor may be among the missing.
 func (j *judge) checkSurvivors(r *pb.Receipt) {
-	if r.Aborted != "" {
+	if r.Aborted != "" && !fellShort(r) {
 		j.violate(commits, "step %d is aborted: %s", r.Step, r.Aborted)
 	}
 	for _, m := range j.w.machines {
-		if !m.isEligible(r.Step) || slices.ContainsFunc(r.Members, func(in *pb.Receipt_Member) bool { return in.Id == m.id }) {
+		counts := slices.ContainsFunc(r.Members, func(in *pb.Receipt_Member) bool { return in.Id == m.id })
+		if r.Aborted != "" { // it names no members
+			counts = slices.Contains(j.w.ledger.placed(0, r.Step), m.id) && !slices.ContainsFunc(r.Dropped, func(d *pb.Drop) bool { return d.Id == m.id })
+		}
+		if !m.isEligible(r.Step) || counts {
 			continue
 		}
 		why := "the plan has no place for it"
