@@ -107,15 +107,16 @@ func (s *stage) explore(now time.Time, links links) {
 	}
 }
 
-// usefulRate is that beyond which it is not worth knowing more of a link. An owner can use all of an uplink that has
-// never been full. A round that waits long for slow uplinks has time to ask more: whether a downlink would hold up a
-// second download, and whether an owner's is really slower than its uplink.
+// usefulRate is that beyond which it is not worth knowing more of a link. Filler delays the bytes that share its
+// links, so a round asks only if it is short of owners, or waits long for slow uplinks. An owner can use all of an
+// uplink that has never been full. A long round also asks whether a downlink would hold up a second download, and
+// whether an owner's is really slower than its uplink.
 func (s *stage) usefulRate(links links, seat *seat, way way) float64 {
 	up, bytes := links.up(seat.index), float64(s.layout.Bytes())
 	hasTime := s.uploadsTake >= 2*probeFor && s.repairTakes.Seconds() < eagerPart*s.seconds
 	again := 2 * bytes / max(s.repairTakes, paceEvery).Seconds()
 	switch {
-	case way == outbound && seat.aggregates() && !up.Limited:
+	case way == outbound && seat.aggregates() && !up.Limited && (hasTime || s.wantsGuests):
 		return boundless
 	case way == outbound && seat.isIdled():
 		return provenMargin / eagerPart * bytes / s.seconds // it could keep up with the round by then
