@@ -467,6 +467,7 @@ The planted bugs were read, but not run again.
 - **An organiser ends ties in the simulator**, knowing who is faulty. The promise changed, since no seat may win a tie. But it also
   revokes a sound replica that is stuck for 40 s, or whose rounding has added up in a story without saves. Without those two excuses 2 of 1,000 `ties` seeds
   stall (5441 and 5921), and none of 300 of `training` or `archive`. In 5921 the revoked peer had the only state, and the judge puts that loss down to faults.
+  The stuck replica is [no longer revoked](90-the-last-seeds-again.md#the-simulated-organiser).
 - **After a takeover the hard end may come 500 ms early**, but no longer late. A conductor that no peer heard for 3 s no longer counts as
   having led, and its test is gone. Both follow from [the record](55-the-round-record.md). The judges' own rule is unchanged.
 - **A rough line's window grows with its path.** Eight frames cannot fill a long, fast path, and the floor assumes that it is full, as TCP would have it.

@@ -61,6 +61,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Saving in the background](64-saving-in-the-background.md)
 - [A tie that recurs, and a joiner that cannot get in](54-ties-and-joiners.md)
 - [The last failing seeds of the stories with states](71-the-last-seeds.md)
+- [Rounding that nobody checked, and steps that nobody could end](90-the-last-seeds-again.md)
 - [The archive, and the steps that it lacks](43-the-archive.md)
 - [The last step of a run, and an archive whose disk goes bad](53-the-last-step.md)
 

@@ -24,10 +24,12 @@ type Peer struct {
 	Relay *pb.Source_Holder
 	Up    float64
 	// Stage is where it is placed, or -1.
-	Stage    int
-	Silent   bool
-	Archive  bool
-	Standing *pb.Standing
+	Stage int
+	// HasOnlySeat is of that stage's open step. The peers of a later plan cannot come in before that has ended.
+	HasOnlySeat bool
+	Silent      bool
+	Archive     bool
+	Standing    *pb.Standing
 }
 
 // A Census says who holds what. The zero value is that of a run without state.
@@ -48,6 +50,7 @@ type stock struct {
 	decided    uint64
 	disputed   uint64 // the last step in which replicas differed and none won
 	drifting   bool   // a replica waits for a fresh snapshot
+	hasSilent  bool   // a peer that is placed there
 	awaited    bool   // somebody needs results from before the safe step
 	rollbacks  Rollbacks
 	common     *pb.Source // of a step that all stages have
@@ -84,7 +87,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 	placed := 0
 	for _, p := range peers {
 		if p.Stage == stage {
-			placed++
+			placed, s.hasSilent = placed+1, s.hasSilent || p.Silent
 			s.drifting = s.drifting || (p.Standing.Drifted && !p.Silent)
 		}
 		for _, saved := range p.Standing.Saved {
@@ -94,7 +97,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 		}
 	}
 	wasAlone := last.GetAborted() == "" && len(last.GetMembers())+len(last.GetDropped()) <= 1 // an abort lists no members
-	s.vouchByVote(held, func(p Peer) bool { return p.Stage == stage && placed == 1 && wasAlone })
+	s.vouchByVote(held, len(last.GetTie()), func(p Peer) bool { return p.Stage == stage && (placed == 1 || p.HasOnlySeat) && wasAlone })
 	s.vouchForLastReplica(held, peers, last)
 	newestOf := map[uint64]uint64{} // by holder
 	for _, h := range held {
@@ -116,12 +119,18 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 // choose picks the snapshot to offer, and the newest, which a peer gets if that one is of no use to it.
 // One that nothing vouches for may be a diverged replica's. It is never offered, even if the stage must then wait.
 func (s *stock) choose() {
+	var borneOut uint64
+	for _, source := range s.sources {
+		if source.Snapshot.Close {
+			borneOut = max(borneOut, source.Snapshot.Step)
+		}
+	}
 	for _, source := range s.sources {
 		if !IsVouched(source.Snapshot) {
 			continue
 		}
 		// An older one may need results that are gone.
-		if source.Snapshot.Step >= s.safeStep && (s.offer == nil || s.isBetterOffer(source)) {
+		if source.Snapshot.Step >= s.safeStep && (s.offer == nil || s.isBetterOffer(source, borneOut)) {
 			s.offer = source
 		}
 		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), compareTrust(source, s.newest)) > 0 {
@@ -131,9 +140,13 @@ func (s *stock) choose() {
 }
 
 // isBetterOffer puts a doubted snapshot last, however many hold it, or the refused would load it again and again.
-func (s *stock) isBetterOffer(source *pb.Source) bool {
+// Nor do more holders make up for a long replay, in which rounding adds up, if a receipt has borne a later step out.
+func (s *stock) isBetterOffer(source *pb.Source, borneOut uint64) bool {
 	if doubted := slices.Contains(s.doubted, s.offer); doubted != slices.Contains(s.doubted, source) {
 		return doubted
+	}
+	if isOld := s.offer.Snapshot.Step+SaveEvery < borneOut; isOld != (source.Snapshot.Step+SaveEvery < borneOut) {
+		return isOld
 	}
 	return compareTrust(source, s.offer) > 0
 }
@@ -197,6 +210,13 @@ func (c Census) leavesBehind(standing *pb.Standing, way Way, stage uint32) bool 
 	return way.isBlocked(standing) && furthest >= c.stock(stage).decided
 }
 
+// AwaitsReplicas reports whether all who can be heard are far behind their stage, and a silent peer may not be.
+// Nobody should set out then: the way is much shorter once that peer is back, and rounding adds up on a long one.
+func (c Census) AwaitsReplicas(stage uint32) bool {
+	s := c.stock(stage)
+	return s.hasSilent && s.rollbacks.Results(s.furthest, s.decided) > 2*SaveEvery
+}
+
 // LargestBytes is the size of the largest stage's state, or 0 if none has been saved.
 func (c Census) LargestBytes() (largest uint64) {
 	for _, s := range c.stages {
@@ -212,8 +232,10 @@ func (c Census) Holders() (holders map[uint64]int) {
 	for stage, s := range c.stages {
 		var ids []uint64
 		for _, source := range s.sources {
+			step := source.Snapshot.Step
+			leadsOn := step >= s.safeStep && !slices.ContainsFunc(s.stuckAt, func(at uint64) bool { return step <= at })
 			for _, holder := range source.Holders {
-				if source.Snapshot.Step >= s.safeStep && !slices.Contains(ids, holder.Id) {
+				if leadsOn && !slices.Contains(ids, holder.Id) {
 					ids = append(ids, holder.Id)
 				}
 			}

@@ -137,6 +137,9 @@ type Attempts struct {
 	missedDeadline time.Duration
 }
 
+// SetOut begins the attempts of a peer that is new to its stage, so that its first step can show a gain too.
+func SetOut(lag Lag) Attempts { return Attempts{lagBytes: lag.Bytes - min(lag.Bytes, lag.ResultBytes)} }
+
 // Observe takes what the peer lacks at some time into its stage's open step.
 func (a *Attempts) Observe(lagBytes uint64, into time.Duration) {
 	if lagBytes > 0 {

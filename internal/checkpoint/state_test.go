@@ -188,3 +188,35 @@ func TestTheStepAfterARollbackWaitsForThoseWhoReload(t *testing.T) {
 		}
 	}
 }
+
+func TestMoreHoldersDoNotMakeUpForALongReplay(t *testing.T) {
+	for step, want := range map[uint64]uint64{22: 57, 50: 50} {
+		older, borneOut := snapshot(0, step, "older"), snapshot(0, 57, "borne out")
+		borneOut.Close = true
+		census := checkpoint.Take([]checkpoint.Peer{holder(1, older, borneOut), holder(2, older)}, []*pb.Receipt{{Step: 60}})
+		if got := census.Advise(&pb.Standing{}, &pb.Position{Step: 60}, resultBytes).Sources[0].Snapshot.Step; got != want {
+			t.Errorf("two hold step %d, and step %d is offered", step, got)
+		}
+	}
+}
+
+// Or the planner would move the one peer away that has a state from after the lost result.
+func TestASnapshotFromBeforeALostResultMakesNoHolder(t *testing.T) {
+	early := snapshot(0, 1, "early")
+	stuck := holder(2, early)
+	stuck.Standing.Trainer, stuck.Standing.Stuck = &pb.Position{Step: 5}, true
+	holders := checkpoint.Take([]checkpoint.Peer{holder(1, early, unvouched("late", 1)), stuck}, []*pb.Receipt{{Step: 10}}).Holders()
+	if !maps.Equal(holders, map[uint64]int{1: 0}) {
+		t.Errorf("the holders are %v", holders)
+	}
+}
+
+// It has missed the deadline by catching up, which is no reason to think that it will miss the next.
+func TestANewcomerCanGainInItsFirstStep(t *testing.T) {
+	for behind, gains := range map[uint64]bool{1: false, 18: true} {
+		attempts := checkpoint.SetOut(checkpoint.Lag{Bytes: behind * resultBytes, ResultBytes: resultBytes})
+		if gained := attempts.EndStep(checkpoint.Lag{ResultBytes: resultBytes}, true, time.Second); gained != gains {
+			t.Errorf("it has made up for %d steps, and gained is %v", behind, gained)
+		}
+	}
+}

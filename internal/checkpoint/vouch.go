@@ -39,8 +39,8 @@ type holding struct {
 }
 
 // vouchByVote lets the snapshots of one step vouch for each other, as the last step of a run has no next receipt.
-// That takes two, or the one peer that is alone in a stage whose last step had no other.
-func (s *stock) vouchByVote(held []holding, isAlone func(Peer) bool) {
+// That takes two and most parties to any tie, or the one peer that is alone in a stage whose last step had no other.
+func (s *stock) vouchByVote(held []holding, parties int, isAlone func(Peer) bool) {
 	byStep := map[uint64][]*holding{}
 	for i := range held {
 		byStep[held[i].Step] = append(byStep[held[i].Step], &held[i])
@@ -51,7 +51,7 @@ func (s *stock) vouchByVote(held []holding, isAlone func(Peer) bool) {
 		for _, h := range voters {
 			votes = append(votes, h.Sketch)
 		}
-		needed := vouchers
+		needed := max(vouchers, parties/2+1)
 		if len(voters) == 1 && isAlone(voters[0].holder) && !s.isDisputed(voters[0].Snapshot) { // outlasting the other side does not win a tie
 			needed = 1
 		}

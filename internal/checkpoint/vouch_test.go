@@ -72,3 +72,36 @@ func TestNotEvenAStuckPeerIsOfferedAStateThatNothingVouchesFor(t *testing.T) {
 		}
 	}
 }
+
+// Its newcomers get their seats only after the open step, which cannot end without its state.
+func TestAStagesOnlySeatVouchesForItselfThoughAPlanBringsOthers(t *testing.T) {
+	only := holder(1, unvouched("a", 1))
+	only.HasOnlySeat = true
+	if sources := advise(only.Standing, 0, only, holder(2)).Sources; len(sources) != 1 {
+		t.Errorf("it is offered %v", sources)
+	}
+}
+
+func TestNobodySetsOutOnALongWayWhileASilentPeerMayHaveAShortOne(t *testing.T) {
+	silent, last := checkpoint.Peer{ID: 2, Silent: true, Standing: &pb.Standing{}}, []*pb.Receipt{{Step: 84}}
+	for _, c := range []struct {
+		peers []checkpoint.Peer
+		waits bool
+	}{
+		{[]checkpoint.Peer{holder(1), silent}, true},
+		{[]checkpoint.Peer{holder(1, snapshot(0, 80, "near")), silent}, false},
+		{[]checkpoint.Peer{holder(1)}, false},
+	} {
+		if waits := checkpoint.Take(c.peers, last).AwaitsReplicas(0); waits != c.waits {
+			t.Errorf("with %v, waiting is %v", c.peers, waits)
+		}
+	}
+}
+
+func TestOneSideOfATieCannotVouchForItself(t *testing.T) {
+	tied := &pb.Receipt{Step: 10, Aborted: "tied", Tie: []*pb.Volunteer{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}}}
+	census := checkpoint.Take([]checkpoint.Peer{holder(1, unvouched("a", 1)), holder(2, unvouched("a", 1)), holder(3), holder(4)}, []*pb.Receipt{tied})
+	if sources := census.Advise(&pb.Standing{}, &pb.Position{Step: 10}, resultBytes).Sources; len(sources) > 0 {
+		t.Errorf("it offers %v", sources)
+	}
+}

@@ -2,7 +2,7 @@
 // how a peer gets from where it is to where its stage is, and from when the stage expects it. It is pure.
 //
 // A stage's state after a step follows from any earlier state and the results committed since. So an old
-// snapshot is never wrong, only further from the goal.
+// snapshot is only further from the goal, as long as rounding cannot add up on the way to more than sketches allow.
 package checkpoint
 
 import (

@@ -92,7 +92,7 @@ func (h host) NewResult(step uint64, layout vector.Layout) (member.File, error) 
 	return storage{results: h.results}.NewFile(step, layout)
 }
 
-func (h host) CanReach(id uint64) bool { return h.addresses[id] != "" || h.mesh.CanSend(id) }
+func (h host) CanReach(id uint64) bool { return h.addresses[id] != "" || h.mesh.IsConnected(id) }
 
 func (host) Vouch(snapshot member.File) { snapshot.(*checkpointstore.File).ForgetSketch() }
 

@@ -41,7 +41,6 @@ type Member struct {
 	paced  *allreduce.Schedule
 
 	cache   cache
-	through map[uint64]uint64   // relays, by holder
 	relayed map[uint64]*relayed // by the fetcher
 	letters []Letter
 	stirred bool

@@ -22,12 +22,9 @@ type relayed struct {
 	queuedAt time.Time
 }
 
-// Relay names, by holder, the peers through which those of other stages are to be asked.
-func (m *Member) Relay(through map[uint64]uint64) { m.through = through }
-
 // WayTo is a holder itself if the two can connect, and otherwise the relay.
 func (m *Member) WayTo(holder uint64) uint64 {
-	return cmp.Or(m.relayInStage(holder), m.search.relays[holder], m.through[holder], holder)
+	return cmp.Or(m.relayInStage(holder), m.search.relays[holder], m.search.detours[holder], holder)
 }
 
 // relayInStage is an owner that the schedule has the holder dial, if neither the holder nor this peer can be dialled, or 0.

@@ -35,3 +35,15 @@ func TestAPeerAsksTheWayToHoldersOutsideItsStage(t *testing.T) {
 		}
 	}
 }
+
+// The relay may have stopped serving the holder's stage by the time of the next fetch.
+func TestADetourEndsWithItsFetch(t *testing.T) {
+	const me, holder, relay = 1, 2, 3
+	m, now := member.New(me, fuzzedChunkValues, smallStorage{}), time.Unix(1e9, 0)
+	m.Relay(now, map[uint64]uint64{holder: relay})
+	m.Report(now, &pb.Report{})
+	during := m.WayTo(holder)
+	if m.Report(now.Add(time.Minute), &pb.Report{}); during != relay || m.WayTo(holder) != holder {
+		t.Errorf("it asks through %d, and a minute later through %d", during, m.WayTo(holder))
+	}
+}

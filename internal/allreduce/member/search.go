@@ -16,6 +16,9 @@ const MostSought = 64
 type search struct {
 	until  map[uint64]time.Time // by holder
 	relays map[uint64]uint64    // likewise
+	// detours are the relays of holders that a fetch cannot reach just now.
+	detours      map[uint64]uint64
+	detoursUntil time.Time
 }
 
 // Seek has the reports ask for the way to a holder, unless the schedule shows it. Call it for as long as the way is wanted.
@@ -28,7 +31,15 @@ func (m *Member) Seek(now time.Time, holder uint64) {
 	}
 }
 
+// Relay names, by holder, the peers through which to ask. Call it for as long as that holds.
+func (m *Member) Relay(now time.Time, through map[uint64]uint64) {
+	m.search.detours, m.search.detoursUntil = through, now.Add(fetchLease)
+}
+
 func (s *search) sought(now time.Time) []uint64 {
+	if now.After(s.detoursUntil) {
+		s.detours = nil
+	}
 	maps.DeleteFunc(s.until, func(_ uint64, until time.Time) bool { return now.After(until) })
 	return slices.Sorted(maps.Keys(s.until))
 }

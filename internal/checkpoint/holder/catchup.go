@@ -12,7 +12,11 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-const giveUpAfter = 20 * time.Second
+const (
+	giveUpAfter = 20 * time.Second
+	// A regular save has this many steps from the last to be written and vouched for.
+	saveOverdueAfter = checkpoint.SaveEvery * 3 / 2
+)
 
 // ErrNoRoom is what Next wraps when a file cannot be made. Its other errors say that nobody gives what is needed.
 var ErrNoRoom = errors.New("cannot store what the trainer needs to catch up")
@@ -98,10 +102,30 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	case way.Step < goal.Step:
 		return h.replayStep(now, &pb.Position{Stage: goal.Stage, Step: way.Step + 1})
 	case s != nil && s.Stage == goal.Stage && s.Step == way.Step+1 && !h.member.IsPast(s.Step):
-		isSaved := slices.ContainsFunc(h.saved, func(s *Snapshot) bool { return s.Stage == goal.Stage && s.Step == way.Step })
-		return Leg{Move: Train, Save: h.advice.SaveWanted && !isSaved && way.Step > 0}, nil
+		return Leg{Move: Train, Save: h.wantsSave(&pb.Position{Stage: goal.Stage, Step: way.Step})}, nil
 	}
 	return Leg{}, nil
+}
+
+// wantsSave reports whether a trainer that has reached the goal should save it.
+//
+// Rounding adds up, so no replica may go far from its last state that was vouched for. A snapshot is the only sketch of
+// one that hands nothing in, and the shortest way for one that must recompute. In a tie, only such a vote is of use.
+func (h *Holder) wantsSave(at *pb.Position) bool {
+	var vouchedAt uint64
+	for _, s := range h.saved {
+		if s.Stage == at.Stage && s.Step == at.Step {
+			return false
+		} else if s.Stage == at.Stage && checkpoint.IsVouched(s.shown) {
+			vouchedAt = max(vouchedAt, s.Step)
+		}
+	}
+	isOverdue := at.Step > vouchedAt+saveOverdueAfter
+	if h.advice.Tied {
+		seat, seated := h.member.Schedule().Seat(h.member.ID())
+		isOverdue = seated && !h.member.Schedule().IsMember(seat)
+	}
+	return at.Step > 0 && (h.advice.SaveWanted || isOverdue)
 }
 
 func (h *Holder) abandonFetch() {
@@ -127,7 +151,7 @@ func (h *Holder) fetchSnapshot(now time.Time, source *pb.Source) (Leg, error) {
 			relays[holder.Id] = holder.Relay.GetId()
 		}
 	}
-	h.member.Relay(relays)
+	h.member.Relay(now, relays)
 	leg, stalled := h.fetch(now, h.fetching.Copy, holders)
 	if stalled > giveUpAfter {
 		return leg, errors.New("no holder of the stage's state answers, or this disk is full; check both, and ask again")

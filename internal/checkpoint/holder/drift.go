@@ -13,17 +13,17 @@ import (
 
 // A replica is what the receipts have shown of the trainer's state.
 type replica struct {
-	// The last hand-in's sketch and the state that it is of, until the step's receipt is here.
+	// The last sketch that was shown and the state that it is of, until the step's receipt is here.
 	sketch     *pb.Sketch
 	sketchedAt *pb.Position
 	// A replica that has diverged counts as having no state. One that has drifted works on while it fetches another.
 	diverged, drifted bool
-	// hasDrifted outlasts a reload, as the machine goes on rounding in its own way.
-	hasDrifted bool
 	// traced says that the state began as an agreed one, which this peer gave the trainer.
 	traced bool
-	// loadedAt is the step from which the trainer has computed the state, and judgedAt the last that a receipt has judged.
-	loadedAt, judgedAt uint64
+	// loadedAt is the step from which the trainer has computed the state, and checkedAt the last of which its snapshots tell nothing new.
+	loadedAt, checkedAt uint64
+	// gaveUpAt is how far the trainer had come before that. Its snapshots up to there may be of either state.
+	gaveUpAt uint64
 	// sameAt is the last step at which the state was the reference itself.
 	sameAt uint64
 	// replaying is the last step whose result it was given to replay. It may not have said yet that it has.
@@ -50,13 +50,14 @@ func (d detour) has(s *pb.Snapshot) bool {
 // Loaded says that the trainer is given a snapshot, or nil for the first state, in place of its own.
 func (h *Holder) Loaded(s *Snapshot) {
 	was := h.replica
-	h.replica = replica{loaded: s, opening: s, hasDrifted: was.hasDrifted, traced: true}
+	h.replica = replica{loaded: s, opening: s, traced: true, gaveUpAt: h.trainer.GetStep()}
 	if s == nil {
 		return
 	}
 	if h.replica.loadedAt = s.Step; checkpoint.Same(s.Snapshot, was.fresh) && !was.diverged {
 		h.replica.resumeAt = h.trainer.GetStep()
 	}
+	h.replica.checkedAt = max(s.Step, h.replica.resumeAt) // its snapshots up to there are of the state that it gave up
 }
 
 // review compares the trainer's state, and the snapshots that it saved, with the receipts that have come since.
@@ -90,8 +91,8 @@ func (h *Holder) refutes(s *Snapshot) bool {
 		// A trainer that replays steps hands nothing in, and a lone one's next hand-in would be believed.
 		r.diverged, h.detour = true, detour{s.Stage, s.Step, max(at.Step, r.replaying)}
 		r.doubtSource()
-	case trainerMadeIt && !r.hasDrifted: // one that only follows the steps shows it in no other way
-		r.drifted, r.hasDrifted = true, true
+	case trainerMadeIt && s.Step > r.checkedAt: // one that only follows the steps shows it in no other way
+		r.drifted = true
 	}
 	return gap.Diverged()
 }
@@ -120,7 +121,8 @@ func (h *Holder) isContradicted(s *pb.Snapshot) bool {
 		return drift.Between(s.Sketch, lone).Diverged()
 	}
 	return s.Contradicted || slices.ContainsFunc(h.saved, func(earlier *Snapshot) bool {
-		return earlier.Stage == s.Stage && earlier.Step < s.Step && earlier.shown.Contradicted && !checkpoint.IsVouched(earlier.shown)
+		leadsTo := earlier.Stage == s.Stage && earlier.Step < s.Step && (s.Step <= h.replica.gaveUpAt || h.replica.gaveUpAt < earlier.Step)
+		return leadsTo && earlier.shown.Contradicted && !checkpoint.IsVouched(earlier.shown)
 	})
 }
 
@@ -156,18 +158,11 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 	if r.diverged {
 		r.doubtSource()
 	}
-	r.hasDrifted, r.judgedAt = r.hasDrifted || (r.drifted && !r.diverged), r.sketchedAt.Step
-	r.sketch, r.loaded = nil, nil
+	r.checkedAt, r.sketch, r.loaded = r.sketchedAt.Step, nil, nil
 }
 
 // mayVote is false in a tie for a state that may be a mere copy of one side's. The trainer must then recompute it.
 func (h *Holder) mayVote() bool { return h.replica.traced || !h.advice.GetTied() }
-
-// presumeDrift covers a trainer that follows the steps but hands nothing in, and so shows no sketch.
-// If it has drifted before, it must not go on unchecked until its rounding amounts to divergence.
-func (r *replica) presumeDrift(at *pb.Position) {
-	r.drifted = r.drifted || (r.hasDrifted && at.GetStep() > max(r.loadedAt, r.judgedAt)+checkpoint.SaveEvery)
-}
 
 // referenceFor returns the sketch that the stage elected for a snapshot's state, if the snapshot waits for one.
 func (h *Holder) referenceFor(s *pb.Snapshot) *pb.Sketch {

@@ -62,3 +62,67 @@ func TestATrainerThatHandsNothingInLearnsOfItsDriftFromItsSnapshot(t *testing.T)
 		t.Errorf("its standing is %v", standing)
 	}
 }
+
+func TestATrainerSavesUntilOneOfItsRecentStatesIsVouchedFor(t *testing.T) {
+	for _, c := range []struct {
+		step        uint64
+		drop        *pb.Drop
+		tied, saves bool
+	}{
+		{step: 16 + saveOverdueAfter}, {step: 17 + saveOverdueAfter, saves: true},
+		{step: 17 + saveOverdueAfter, tied: true}, {step: 17, tied: true, drop: &pb.Drop{}, saves: true},
+	} {
+		now, m := time.Unix(1e9, 0), member.New(1, 1, unanswered{})
+		h, at := New(now, m, 1, unanswered{}), &pb.Position{Step: c.step}
+		m.Follow(now, &pb.Schedule{Serial: 1, Step: c.step + 1, Values: 1000, Seats: []*pb.Seat{{Id: 1, Drop: c.drop}}})
+		h.Loaded(save(h, 16, nil))
+		save(h, 32, sketchOf(1))
+		h.Heed(&pb.Order{Advice: &pb.Advice{Goal: at, Tied: c.tied}})
+		if leg, _ := h.Next(now, at); leg.Move != Train || leg.Save != c.saves {
+			t.Errorf("in the case %+v, its leg is %+v", c, leg)
+		}
+	}
+}
+
+func TestAFollowerLearnsOfItsDriftAgainAfterAReload(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	for step := uint64(16); step <= 32; step += 16 {
+		h.NoteTrainer(&pb.Position{Step: step + 1})
+		save(h, step, sketchOf(1.0005))
+		h.Learn(&pb.Receipt{Step: step + 1, Sketch: sketchOf(1)})
+		if !h.Standing(now).Drifted {
+			t.Errorf("its snapshot of step %d shows it nothing", step)
+		}
+		fresh := save(h, step-1, nil)
+		h.replica.fresh = fresh.Snapshot
+		if h.Loaded(fresh); h.Standing(now).Drifted {
+			t.Errorf("its snapshot of step %d speaks against the state that has replaced it", step)
+		}
+	}
+}
+
+func TestAFollowerRecomputesWhenItsSnapshotHasCausedATie(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	h.NoteTrainer(&pb.Position{Step: 16})
+	save(h, 16, sketchOf(1))
+	h.Learn(&pb.Receipt{Step: 17, Aborted: "tied", Dropped: []*pb.Drop{{Id: 1, Reason: pb.Drop_REASON_DIVERGED}}})
+	if at := h.Standing(now).Trainer; at != nil {
+		t.Errorf("it still counts on its state after step %d", at.Step)
+	}
+}
+
+func TestAContradictedSnapshotDoesNotSpeakAgainstARecomputedState(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	agreed := save(h, 1, nil)
+	save(h, 2, sketchOf(1))
+	h.Learn(&pb.Receipt{Step: 3, LoneSketch: sketchOf(2)})
+	h.NoteTrainer(&pb.Position{Step: 4})
+	h.Loaded(agreed)
+	late, recomputed := save(h, 4, sketchOf(3)), save(h, 5, sketchOf(4))
+	if h.Standing(now); !late.shown.Contradicted || recomputed.shown.Contradicted {
+		t.Errorf("it shows %v and %v", late.shown, recomputed.shown)
+	}
+}

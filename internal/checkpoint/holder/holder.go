@@ -87,6 +87,9 @@ func (h *Holder) Hold(s *pb.Snapshot, file member.File, fingerprint vector.Finge
 func (h *Holder) Add(added *Snapshot) {
 	h.drop(func(s *Snapshot) bool { return s.Stage == added.Stage && s.Step == added.Step })
 	h.saved = append(h.saved, added)
+	if at := h.trainer; at != nil && at.Stage == added.Stage && at.Step == added.Step && h.replica.sketch == nil {
+		h.replica.sketch, h.replica.sketchedAt = added.Sketch, at // it is the vote of a trainer that hands nothing in
+	}
 }
 
 // Resume takes a snapshot that an earlier life left unfinished, and reports whether its fetch may go on.
@@ -191,7 +194,6 @@ func (h *Holder) NoteTrainer(at *pb.Position) {
 		h.movedAfter = at.Step
 	}
 	h.trainer = at
-	h.replica.presumeDrift(at)
 }
 
 // Bind comes before the hand-in of a gradient that was computed on a state, and sees that no other stage can count it.

@@ -111,7 +111,7 @@ func New(now time.Time, config Config) *Conductor {
 			s.layout.Values = int(c.settings.StageValues[index])
 		}
 		if index < len(config.LastReceipts) {
-			s.last = config.LastReceipts[index]
+			s.last, s.lastBeforeTerm = config.LastReceipts[index], config.LastReceipts[index]
 		}
 		c.stages = append(c.stages, s)
 	}

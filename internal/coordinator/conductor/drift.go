@@ -43,8 +43,8 @@ func (b *ballot) note(from *seat, h *pb.HandIn) {
 	}
 }
 
-// inherit takes the ledger's word for a seat's sketch, until the seat shows it again.
-func (b *ballot) inherit(from *seat, sketch *pb.Sketch) {
+// presume takes a seat's sketch from the ledger or a snapshot, until a hand-in shows it.
+func (b *ballot) presume(from *seat, sketch *pb.Sketch) {
 	if b.sketches == nil {
 		b.sketches, b.lives = map[*seat]*pb.Sketch{}, map[*seat]uint64{}
 	}
@@ -69,7 +69,7 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 	for _, seat := range s.seats {
 		// All parties to a tie must recompute, also those that were out of the step already.
 		isParty := b.winner == nil && seat.drop.GetReason() != pb.Drop_REASON_DIVERGED && b.sketches[seat] != nil && !seat.revoked
-		if (!seat.isMember() && !isParty) || !seat.Known() {
+		if !isParty && (!seat.isMember() || !seat.Known()) {
 			continue
 		}
 		if why := b.verdict(seat); why != nil {
@@ -84,6 +84,7 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 // countVotes hears the peers that are no members too: a late hand-in is as good a witness as any.
 func (s *stage) countVotes() {
 	b := &s.ballot
+	s.hearFollowers()
 	toCome := s.count(func(seat *seat) bool {
 		return seat.isActive() && b.sketches[seat] == nil && !seat.withholdsSketch()
 	})
@@ -109,6 +110,25 @@ func (s *stage) countVotes() {
 		}
 	}
 	b.winner, b.settled = drift.Elect(b.votes, toCome)
+}
+
+// hearFollowers lets replicas that hand nothing in vote by their snapshots, while nobody else bears the stage's state out.
+// One member could otherwise go on unchecked for ever, and no replay of so many steps would agree with it.
+func (s *stage) hearFollowers() {
+	b := &s.ballot
+	if len(b.sketches) == 0 || s.last.GetSketch() != nil {
+		return
+	}
+	for _, seat := range s.seats {
+		if seat.isMember() || seat.Known() || b.sketches[seat] != nil {
+			continue
+		}
+		for _, saved := range seat.last.GetStanding().GetSaved() {
+			if int(saved.Stage) == s.index && saved.Step+1 == s.step && drift.Check(saved.Sketch) == nil {
+				b.presume(seat, saved.Sketch)
+			}
+		}
+	}
 }
 
 // withRefused adds to a tie the replicas that this step has refused. Only an earlier conductor may have seen why.
@@ -200,7 +220,7 @@ func (s *stage) awaitsSketch() bool {
 func (s *stage) reference() (elected, lone *pb.Sketch) {
 	b := &s.ballot
 	unheard := func(seat *seat) bool {
-		at, stuck := seat.last.GetStanding().GetTrainer(), seat.last.GetStanding().GetStuck()
+		at, stuck := s.lastStateOf(seat), seat.last.GetStanding().GetStuck()
 		_, placed := s.stageByID[seat.id]
 		return placed && b.sketches[seat] == nil && !seat.revoked && !stuck && at != nil && int(at.Stage) == s.index && at.Step+checkpoint.SaveEvery >= s.step
 	}
@@ -211,4 +231,14 @@ func (s *stage) reference() (elected, lone *pb.Sketch) {
 		return nil, b.votes[b.winner[0]]
 	}
 	return drift.Reference(b.votes, b.winner), nil
+}
+
+// lastStateOf is where a seat's trainer was last known to be, or nil. A new conductor takes those that it has yet to hear
+// for current, unless they were gone before.
+func (s *stage) lastStateOf(seat *seat) *pb.Position {
+	wasGone := func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason <= pb.Drop_REASON_LEFT }
+	if seat.hasUnknownState() && !slices.ContainsFunc(s.lastBeforeTerm.GetDropped(), wasGone) {
+		return &pb.Position{Stage: uint32(s.index), Step: s.lastBeforeTerm.GetStep()}
+	}
+	return seat.last.GetStanding().GetTrainer()
 }

@@ -8,12 +8,16 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
+func sketchOf(value float32) *pb.Sketch {
+	return &pb.Sketch{Parts: []*pb.Sketch_Part{{Name: "weights", Tolerance: 1e-3, Values: []float32{value}}}}
+}
+
 func TestAPartyToATieIsRefusedThoughItWasOutAlready(t *testing.T) {
 	s := newScript(t, fastLink, fastLink)
 	s.refuse(s.now, s.seats[1], s.seats[1].dropped(pb.Drop_REASON_CUT_OFF, ""))
 	s.seats[1].cutOff = s.seats[1].drop
 	for i, p := range s.peers {
-		p.sketch = &pb.Sketch{Parts: []*pb.Sketch_Part{{Name: "weights", Tolerance: 1e-5, Values: []float32{float32(i + 1)}}}}
+		p.sketch = sketchOf(float32(i + 1))
 	}
 	s.play(2*scriptedDeadline+time.Second, waiting)
 	if !drift.WasRefused(s.outcome, 1) || !drift.WasRefused(s.outcome, 2) {
@@ -26,7 +30,7 @@ func TestASketchThatComesBeforeItsPeersHelloIsNotMissing(t *testing.T) {
 	s.play(5*time.Second, waiting) // the record has the hand-ins, and no sketch
 	s.takeOver()
 	for _, p := range s.peers {
-		p.sketch = &pb.Sketch{Parts: []*pb.Sketch_Part{{Name: "weights", Tolerance: 1e-5, Values: []float32{1}}}}
+		p.sketch = sketchOf(1)
 	}
 	s.peers[0].dead = true
 	s.play(recoverWithin+paceEvery, waiting)
@@ -47,5 +51,35 @@ func TestATieCallsForASurvey(t *testing.T) {
 	s.Stored(s.now, &pb.Receipt{Step: 1, Plan: 1, Aborted: "tied", Tie: drift.Tie{{Id: 1}, {Id: 2}}})
 	if first, second := s.Survey(s.now), s.Survey(s.now.Add(time.Second)); first == nil || second != nil {
 		t.Errorf("the surveys are %v and %v, want only one", first, second)
+	}
+}
+
+func TestOneReplicasSketchIsElectedOnlyIfNoOtherCouldContradictIt(t *testing.T) {
+	following := func(saved ...*pb.Snapshot) *pb.Standing { return &pb.Standing{Trainer: &pb.Position{}, Saved: saved} }
+	for name, c := range map[string]struct {
+		other   *pb.Standing
+		elected bool
+	}{
+		"has no state":             {&pb.Standing{}, true},
+		"has never been heard":     {nil, false},
+		"follows the steps":        {following(), false},
+		"has saved the same state": {following(&pb.Snapshot{Sketch: sketchOf(1.0005)}), true},
+	} {
+		s := newScript(t, fastLink, fastLink)
+		s.peers[0].sketch = sketchOf(1)
+		s.peers[1].idle, s.peers[1].dead, s.peers[1].standing = true, c.other == nil, c.other
+		s.play(2*scriptedDeadline, s.holding)
+		if elected := s.outcome.GetSketch() != nil; elected != c.elected || elected == (s.outcome.GetLoneSketch() != nil) {
+			t.Errorf("if the other peer %s, the outcome is %v", name, s.outcome)
+		}
+	}
+}
+
+func TestAFollowersSnapshotThatContradictsTheOnlyMemberIsATie(t *testing.T) {
+	s := newScript(t, fastLink, fastLink)
+	s.peers[0].sketch = sketchOf(1)
+	s.peers[1].idle, s.peers[1].standing = true, &pb.Standing{Trainer: &pb.Position{}, Saved: []*pb.Snapshot{{Sketch: sketchOf(2)}}}
+	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetTie()) != 2 || !drift.WasRefused(s.outcome, 1) || !drift.WasRefused(s.outcome, 2) {
+		t.Errorf("the outcome is %v", s.outcome)
 	}
 }

@@ -18,18 +18,19 @@ const paceEvery = 250 * time.Millisecond
 // A stage is one pipeline stage at its open step.
 type stage struct {
 	*Conductor
-	layout       vector.Layout // its own, where the conductor's is the longest stage's; with a target, the coarsest result's
-	index        int
-	last         *pb.Receipt
-	recentStarts map[uint64]time.Time // by step
-	recovering   bool
-	postponed    bool                // others are paced first
-	entangled    bool                // one of its volunteers has a seat in another stage too
-	heard        []*seat             // whose reports it has yet to take in
-	reported     []*pb.Progress_Flow // by seat: scratch for noteProgress
-	churn        churn
-	wantsGuests  bool              // more owners would gain it time, or did in its last step
-	firstBurdens map[uint64]burden // by ID, as its last round began
+	layout         vector.Layout // its own, where the conductor's is the longest stage's; with a target, the coarsest result's
+	index          int
+	last           *pb.Receipt
+	recentStarts   map[uint64]time.Time // by step
+	recovering     bool
+	postponed      bool                // others are paced first
+	entangled      bool                // one of its volunteers has a seat in another stage too
+	heard          []*seat             // whose reports it has yet to take in
+	reported       []*pb.Progress_Flow // by seat: scratch for noteProgress
+	churn          churn
+	wantsGuests    bool              // more owners would gain it time, or did in its last step
+	firstBurdens   map[uint64]burden // by ID, as its last round began
+	lastBeforeTerm *pb.Receipt       // all that this conductor knows of a peer that it has yet to hear
 	rehearsal
 
 	attempt
@@ -298,12 +299,13 @@ func (s *stage) isSilent(now time.Time) bool {
 	return !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.absence(now) == nil })
 }
 
-// catchUp aborts the steps of a stage that has nobody while others go on, since a plan takes effect at
+// catchUp aborts the steps of a stage in which nobody can train while a newer plan waits, since that takes effect at
 // one step in all stages.
 func (s *stage) catchUp(now time.Time) bool {
-	if !s.isSilent(now) || s.plan == nil || s.step >= s.newestPlan().FirstStep || s.awaitsHolders(now) {
+	mayTrain := func(seat *seat) bool { return s.mayTrain(now, seat) }
+	if s.plan == nil || s.step >= s.newestPlan().FirstStep || slices.ContainsFunc(s.seats, mayTrain) {
 		return false
 	}
-	s.abort(now, "the stage had no peers")
+	s.abort(now, "the stage had no peers that could train")
 	return s.decided
 }

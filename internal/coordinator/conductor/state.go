@@ -46,6 +46,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		v.pursuit.placed = stage
 		peers = append(peers, checkpoint.Peer{
 			ID: v.id, Address: v.address(), Relay: v.relay(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now), Standing: v.last.Standing,
+			HasOnlySeat: v.seat != nil && len(v.seat.stage.seats) == 1 && v.seat.stage.index == stage,
 		})
 	}
 	last := make([]*pb.Receipt, len(c.stages))
@@ -66,25 +67,31 @@ func (c *Conductor) takeCensus(now time.Time) {
 // Without them, a stage of several would pass for a stage of one, for which one copy is enough.
 func (c *Conductor) unheardReplicas() (peers []checkpoint.Peer) {
 	for id, stage := range c.stageByID {
-		if v := c.volunteers[id]; v == nil || (v.hello == nil && v.last.GetStanding() == nil) {
+		if v := c.volunteers[id]; v == nil || v.hasUnknownState() {
 			peers = append(peers, checkpoint.Peer{ID: id, Stage: stage, Silent: true, Standing: &pb.Standing{}})
 		}
 	}
 	return peers
 }
 
+// hasUnknownState reports whether this conductor has yet to learn what state a volunteer has, if any.
+func (v *volunteer) hasUnknownState() bool { return v.hello == nil && v.last.GetStanding() == nil }
+
 // pursue keeps the time from which a volunteer has been catching up, and tells it as soon as it must.
 func (c *Conductor) pursue(now time.Time, v *volunteer) {
 	p, was := &v.pursuit, v.pursuit
 	p.life, p.goal = v.last.Life, c.goalOf(v)
 	if p.behind = false; p.goal != nil {
-		lagBytes := c.lag(v, p.goal).Bytes
-		p.behind = lagBytes > c.stages[p.goal.Stage].resultBytes()
-		p.attempts.Observe(lagBytes, now.Sub(c.stages[p.goal.Stage].openedAt))
+		lag := c.lag(v, p.goal)
+		if p.life != was.life || was.goal == nil || was.goal.Stage != p.goal.Stage {
+			p.attempts = checkpoint.SetOut(lag)
+		}
+		p.behind = lag.Bytes > lag.ResultBytes
+		p.attempts.Observe(lag.Bytes, now.Sub(c.stages[p.goal.Stage].openedAt))
 	}
 	switch {
 	case p.life != was.life:
-		p.since, p.attempts = v.ReportedAt.Add(-time.Duration(v.last.Standing.AgeMs)*time.Millisecond), checkpoint.Attempts{}
+		p.since = v.ReportedAt.Add(-time.Duration(v.last.Standing.AgeMs) * time.Millisecond)
 	case p.goal == nil:
 		return
 	case v.silence(now) != nil:
@@ -131,7 +138,7 @@ func (c *Conductor) advise(v *volunteer) *pb.Advice {
 		return nil
 	}
 	goal := c.goalOf(v)
-	if goal == nil {
+	if goal == nil || c.census.AwaitsReplicas(goal.Stage) {
 		return nil
 	}
 	advice := c.census.Advise(v.last.Standing, goal, c.stages[goal.Stage].resultBytes())
@@ -198,12 +205,14 @@ func (s *stage) catchingUp(seat *seat) *pb.Drop {
 	return drop
 }
 
-// awaitsHolders gives a silent stage with a state one deadline to come back, as after a loss of power.
-// Whoever a new plan puts there could do nothing without it.
-func (s *stage) awaitsHolders(now time.Time) bool {
-	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
-		return len(seat.last.GetStanding().GetSaved()) > 0 && !seat.hasMovedOn() && now.Sub(seat.ReportedAt) < s.deadline
-	})
+// mayTrain reports whether a seat is there and has a way to the state. A silent one with a state gets one deadline to
+// come back, as after a loss of power. Whoever a new plan puts there could do nothing without it.
+func (s *stage) mayTrain(now time.Time, seat *seat) bool {
+	standing := seat.last.GetStanding()
+	if seat.absence(now) != nil {
+		return len(standing.GetSaved()) > 0 && !seat.hasMovedOn() && now.Sub(seat.ReportedAt) < s.deadline
+	}
+	return !standing.GetStuck() || !s.lag(seat.volunteer, s.position()).Sourceless
 }
 
 // awaitsOwner gives a peer that could aggregate until the deadline to catch up or to move in. Only a step without any owner

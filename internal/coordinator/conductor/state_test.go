@@ -52,3 +52,20 @@ func TestAStepWithoutAnOwnerAdmitsOneUntilTheDeadline(t *testing.T) {
 		}
 	}
 }
+
+// The peer that has the state was given up, and a plan that brings it back cannot begin before this step has ended.
+func TestAStepInWhichNobodyCanTrainMakesWayForTheNextPlan(t *testing.T) {
+	for _, stuck := range []bool{false, true} {
+		s := newScript(t, fastLink, fastLink)
+		placing := func(version, firstStep uint64, ids ...uint64) *pb.Plan {
+			return &pb.Plan{Version: version, FirstStep: firstStep, Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: ids}}}}}
+		}
+		s.config.Plans, s.config.LastReceipts = []*pb.Plan{placing(1, 1, 1), placing(2, 7, 1, 2)}, []*pb.Receipt{{Step: 5, Plan: 1}}
+		s.takeOver()
+		s.peers[0].idle, s.peers[0].standing = true, &pb.Standing{Trainer: &pb.Position{Step: 1}, Stuck: stuck}
+		s.peers[1].idle, s.peers[1].standing = true, &pb.Standing{Trainer: &pb.Position{Step: 5}}
+		if s.play(scriptedDeadline, waiting); (s.outcome.GetAborted() != "") != stuck {
+			t.Errorf("stuck is %v, and the outcome is %v", stuck, s.outcome)
+		}
+	}
+}

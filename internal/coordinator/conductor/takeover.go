@@ -153,7 +153,7 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 	for i, seat := range s.seats {
 		was := schedule.Seats[i]
 		if agreeing.Has(i) {
-			s.ballot.inherit(seat, record.Sketch)
+			s.ballot.presume(seat, record.Sketch)
 		}
 		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, was.Norm
 		// The last conductor may only have presumed it gone.

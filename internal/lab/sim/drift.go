@@ -91,13 +91,13 @@ func (j *judge) checkRefusals(r *pb.Receipt) bool {
 			continue
 		}
 		j.w.tally.Refusals++
-		if j.handedInAstray(r, func(id uint64) bool { return id == d.Id }) {
+		if j.votedAstray(r, func(id uint64) bool { return id == d.Id }) {
 			bothRefused = true
 		} else {
 			refusedSound, j.wronged[r.Stage] = append(refusedSound, d.Name), append(j.wronged[r.Stage], d.Id)
 		}
 	}
-	tied := len(refusedSound) == 1 && (r.Aborted != "" || bothRefused) && j.handedInAstray(r, func(uint64) bool { return true })
+	tied := len(refusedSound) == 1 && (r.Aborted != "" || bothRefused) && j.votedAstray(r, func(uint64) bool { return true })
 	if len(refusedSound) > 0 && !tied {
 		j.violate(rightState, "step %d refuses %v, whose weights are the stage's", r.Step, refusedSound)
 	}
@@ -157,16 +157,24 @@ func (j *judge) noteWitness(from *peer, report *pb.Report) {
 	}
 }
 
-// handedInAstray reports whether one of some peers computed the receipt's step on weights that had missed a step.
+// saved notes a snapshot, which may be its peer's vote in the next step.
+func (j *judge) saved(p *peer, m model) {
+	if key := (stepKey{m.at.Stage, m.at.Step + 1}); m.astray {
+		j.savedAstray[key] = append(j.savedAstray[key], p.id)
+	}
+}
+
+// votedAstray reports whether one of some peers computed the receipt's step on weights that had missed a step, or
+// saved such weights for it and is refused for that.
 // Rounding amounts to as much in the end, in a story whose trainers save nothing to reload.
-func (j *judge) handedInAstray(r *pb.Receipt, among func(id uint64) bool) bool {
+func (j *judge) votedAstray(r *pb.Receipt, among func(id uint64) bool) bool {
 	for key, c := range j.origins {
 		astray := c.model.astray || (c.model.rounded >= roundingSteps && j.w.saveless.share == 1)
 		if key.step == r.Step && astray && c.model.at.Stage == r.Stage && among(key.id) {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(j.savedAstray[stepKey{r.Stage, r.Step}], func(id uint64) bool { return among(id) && drift.WasRefused(r, id) })
 }
 
 // isReloading reports whether a peer is left out because it was refused, in this step or one of the two before.

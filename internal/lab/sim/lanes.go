@@ -60,13 +60,13 @@ func (p *peer) window(to *machine) int {
 	return windowFrames + int(min(p.up.rate, to.down.rate)*2*(p.delay+to.delay).Seconds()/frameBytes)
 }
 
+func (p *peer) isConnected(to *peer) bool {
+	return p.connects(to) && (p.w.now-p.lanes[to.index].answeredAt < abandonedAfter || p.isAnswered(to))
+}
+
 func (p *peer) canSend(id uint64) bool {
 	to := p.w.running(id)
-	if !p.connects(to) {
-		return false
-	}
-	lane := &p.lanes[to.index]
-	return lane.inFlight < p.window(to.machine) && (p.w.now-lane.answeredAt < abandonedAfter || p.isAnswered(to))
+	return p.isConnected(to) && p.lanes[to.index].inFlight < p.window(to.machine)
 }
 
 func (p *peer) receive(from *peer, sent *parcel) {

@@ -147,6 +147,7 @@ func (t *trainer) apply(receipt *pb.Receipt, average []byte, save bool) {
 func (p *peer) save(m model) {
 	if saved := p.write(m); saved != nil {
 		p.holder.Add(saved)
+		p.w.judge.saved(p, m)
 		p.ring()
 	}
 }
@@ -213,4 +214,4 @@ func (p *peer) Vouch(snapshot member.File) {
 	f.snapshot = checkpoint.WithSketch(f.snapshot, nil)
 }
 
-func (p *peer) CanReach(id uint64) bool { return p.w.byID[id].open || p.canSend(id) }
+func (p *peer) CanReach(id uint64) bool { return p.w.byID[id].open || p.isConnected(p.w.running(id)) }

@@ -30,8 +30,8 @@ func (t *trainer) spoil(step uint64, average []byte) []byte {
 	return binary.LittleEndian.AppendUint64(slices.Clip(average), p.id)
 }
 
-// endTie does what an organiser is told to when a tie recurs. It revokes the parties that are faulty, gone or cannot
-// recompute their state. It finds another volunteer if one has been moved to a stage that cannot spare it.
+// endTie does what an organiser is told to when a tie recurs. It revokes the parties that are faulty or gone.
+// It finds another volunteer if one has been moved to a stage that cannot spare it.
 func (w *world) endTie(r *pb.Receipt) {
 	if len(r.Tie) == 0 {
 		return
@@ -48,10 +48,10 @@ func (w *world) endTie(r *pb.Receipt) {
 	for _, party := range r.Tie {
 		m, stage := w.byID[party.Id], w.ledger.stageOf(party.Id, r.Step, int(r.Stage))
 		// Rounding is a fault like any other once a replay adds it up to more than the tolerance.
-		isFaulty := w.now < m.habits.faultyUntil || (m.habits.roundsDifferently && w.judge.handedInAstray(r, func(id uint64) bool { return id == m.id }))
+		isFaulty := w.now < m.habits.faultyUntil || (m.habits.roundsDifferently && w.judge.votedAstray(r, func(id uint64) bool { return id == m.id }))
 		switch {
 		case slices.Contains(w.revoked, party.Id):
-		case m.gone || m.id != party.Id || isFaulty || (isOld && m.peer != nil && m.peer.holder.Standing(m.peer.clock()).GetStuck()):
+		case m.gone || m.id != party.Id || isFaulty:
 			w.revoke(party.Id)
 		case stage != int(r.Stage) && (isOld || len(w.ledger.placed(stage, r.Step)) == 1):
 			w.recruit()

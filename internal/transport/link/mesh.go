@@ -101,6 +101,13 @@ func (m *Mesh) Bar(id uint64) {
 	m.Reset(id)
 }
 
+// IsConnected reports whether a lane to the neighbour is open, though it may be busy.
+func (m *Mesh) IsConnected(to uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.neighbours[to] != nil && len(m.neighbours[to].lanes) > 0
+}
+
 // CanSend reports whether a lane to the neighbour would take a batch now.
 func (m *Mesh) CanSend(to uint64) bool {
 	m.mu.Lock()

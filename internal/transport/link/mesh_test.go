@@ -87,6 +87,19 @@ func TestALetterWaitsForTheFirstLane(t *testing.T) {
 	b.await(a.id, 1)
 }
 
+// A fetch forgets what it has asked of a holder that it cannot reach, and asks it all again.
+func TestANeighbourWhoseLanesAreBusyIsConnected(t *testing.T) {
+	a, b := newNode(t), newNode(t)
+	before := a.IsConnected(b.id)
+	b.connectTo(a, 1)
+	a.mu.Lock()
+	a.neighbour(b.id).lanes[0].busySince.Store(time.Now().UnixNano())
+	a.mu.Unlock()
+	if before || !a.IsConnected(b.id) {
+		t.Errorf("it is connected before the dial: %v, and after: %v", before, a.IsConnected(b.id))
+	}
+}
+
 func TestBothEndsHearOfALossOnceTheyCanAct(t *testing.T) {
 	a, b := newNode(t), newNode(t)
 	a.connectTo(b, 1)
