@@ -3,7 +3,8 @@
     PYTHONPATH=examples swarmweave lab exec scenarios/llama-16.yaml --out out/llama -- python scripts/llama.py
 
 The first host is the organiser, with the coordinator and the archive. The last one joins late. The full size needs
-about 60 GB of memory, and 110 GB of disk under --out. `--width 1024` has 369M parameters, and needs 25 and 35.
+about 60 GB of memory, and 40 GB of disk under --out. To fit that, the optimizer is Adafactor, and the archive starts
+only after the last step. `--width 1024` has 369M parameters.
 """
 
 import argparse
@@ -45,7 +46,7 @@ def load(folder):
 
 
 def publish(name, value):
-    (hidden := OUT / f".{name}").write_text(json.dumps(value))
+    (hidden := OUT / f".{name}-{NAME}").write_text(json.dumps(value))
     hidden.rename(OUT / name)
 
 
@@ -61,22 +62,24 @@ def private_memory(pid):
 
 def watch(peer, most):
     """Keeps the peaks of what a volunteer's machine must have."""
-    with contextlib.suppress(OSError, TypeError):  # the peer has ended
-        while True:
+    while True:
+        time.sleep(0.2)
+        with contextlib.suppress(OSError, TypeError):  # a file or the peer has just gone
             now = {
                 "trainer": private_memory(os.getpid()) + in_memory_files(),
                 "peer": private_memory(peer.daemon.process.pid),
                 "disk": occupied(peer.dir.rglob("*")),
             }
+            now["state"] = max((file.stat().st_size for file in peer.dir.glob("state/*")), default=0)
             most.update({what: max(size, most.get(what, 0)) for what, size in now.items()})
-            time.sleep(0.2)
 
 
 def volunteer(flags):
     invite, late = wait_for("invite"), RANK == HOSTS - 1
     if late:
         wait_for("killed")
-        time.sleep(10)  # until the victim is missed
+        shutil.rmtree(OUT / VICTIM)
+        time.sleep(35)  # until the victim has lost its seat
     began, record = time.monotonic(), {"most": {}, "steps": []}
 
     def build(stage):
@@ -100,6 +103,8 @@ def volunteer(flags):
                     print(f"step {work.step}: loss {mean_loss(work.losses):.2f}, {seconds:.0f} s", flush=True)
         record["digest"], record["names"] = stage.part.digest(), list(stage.part.parameters())
         record["cpu_s"] = time.process_time()
+        publish("trained", True)
+        wait_for("archive-is-up")  # a peer that leaves then waits until the archive has its state
     publish(f"{NAME}.json", record)
 
 
@@ -126,13 +131,17 @@ def organise(flags):
     pipeline = {"stages": STAGES, "microbatches": MICROBATCHES, "activation_bytes": size}
     daemon.run("init", dir=run, address=f"{os.environ['LAB_ADDRESS']}:7300", target=flags.target, **pipeline)
     services = [daemon.Daemon("coordinator", OUT / "coordinator.log", {}, dir=run)]
+    publish("invite", daemon.run("invite", dir=run))
+    wait_for("trained")
     token = {"SWARMWEAVE_JOIN": daemon.run("invite", "--coordinator", dir=run)}
     services.append(daemon.Daemon("archive", OUT / "archive.log", token, dir=archive))
-    publish("invite", daemon.run("invite", dir=run))
+    while not json.loads(daemon.run("status", "--json", dir=run)).get("archive", {}).get("running"):
+        time.sleep(1)
+    publish("archive-is-up", True)
     while len(records := sorted(OUT.glob("[!.]*.json"))) < HOSTS - 1:
         time.sleep(1)
     for record in records:
-        shutil.rmtree(OUT / record.stem)  # the export is to need no volunteer
+        shutil.rmtree(OUT / record.stem, ignore_errors=True)  # the export is to need no volunteer
     print(f"The archive holds {occupied(archive.rglob('*')) / 1e9:.1f} GB.", flush=True)
     subprocess.run([daemon.binary(), "export", OUT / "export", "--dir", archive], check=True)
     for service in reversed(services):
@@ -143,7 +152,7 @@ def organise(flags):
 
 @torch.no_grad()
 def report(records):
-    print("| Peer | Stage | Trainer, GB | Peer, GB | Disk, GB | Ready after, s | Steps | A step, s | Bits | CPU, s |")
+    print("| Peer | Stage | Trainer | Peer | Disk | A state | Ready after, s | Steps | A step, s | Bits | CPU, s |")
     for name, record in sorted(records.items(), key=lambda item: item[1]["stage"]):
         sizes, steps = [f"{size / 1e9:.2f}" for size in record["most"].values()], record["steps"]
         step_s, bits = (torch.tensor([float(step[key]) for step in steps]).nanmedian() for key in ("s", "bits"))
@@ -164,7 +173,7 @@ def report(records):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--width", type=int, default=2048, help="of the model: a multiple of 128")
-    parser.add_argument("--target", default="30s", help="for a round")
+    parser.add_argument("--target", default="15s", help="for a round")
     parser.add_argument("--rate", type=float, default=0.01, help="Adafactor's, relative to each tensor's size")
     logging.basicConfig(format=f"{NAME}: %(message)s")
     transformers.utils.logging.disable_progress_bar()

@@ -35,7 +35,7 @@ func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member
 		return "", err
 	}
 	if ready != nil && ready.IsStillSound(time.Now()) {
-		return c.keepDecoded(ready.File.(*resultstore.File), layout), nil
+		return c.keepDecoded(ready.File.(*resultstore.File), receipt.Step, layout), nil
 	} else if ready != nil {
 		c.log.Warn("the disk damaged a decoded result; decoding it again")
 		ready.File.Remove()
@@ -49,7 +49,7 @@ func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member
 		file.Remove()
 		return "", c.cannotDecode(receipt, err)
 	}
-	return c.keepDecoded(file, layout), nil
+	return c.keepDecoded(file, receipt.Step, layout), nil
 }
 
 // checkEarly begins to read back a large result that is nearly whole. A small one takes no time after the commit.
@@ -70,12 +70,22 @@ func (p *Peer) checkEarly() {
 }
 
 // keepDecoded makes room among the decoded results for one more, and returns its path.
-func (c *call) keepDecoded(file *resultstore.File, layout vector.Layout) string {
+func (c *call) keepDecoded(file *resultstore.File, step uint64, layout vector.Layout) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.trimDecoded(layout, decodedResults-1)
-	c.decoded = append(c.decoded, file)
+	file.Step, c.decoded = step, append(c.decoded, file)
 	return file.Name()
+}
+
+// dropApplied removes the decoded results that the trainer's state contains, which leaves their room for its snapshot.
+func (c *call) dropApplied() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.State != nil && len(c.decoded) > 0 && c.decoded[0].Step <= c.State.Step {
+		c.decoded[0].Remove()
+		c.decoded = c.decoded[1:]
+	}
 }
 
 // trimDecoded keeps no more than so many decoded results, within the budget. A trainer that has one open can go on reading.
