@@ -4,10 +4,13 @@ It then trains one process on the same batches, and compares. The lines marked "
 """
 
 import argparse
+import copy
 import json
 import logging
 import time
+import warnings
 from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -23,11 +26,28 @@ import language_model as lm
 import swarmweave.lightning
 import swarmweave.torch
 import swarmweave.transformers
+from swarmweave.torch.method import nesterov
+from swarmweave.torch.wrapper import Wrapper
 from volunteers import PROCESSES, Volunteers
 
-STEPS, ACCUMULATED, SAVE_EVERY, MAX_NORM = 24, 2, 2, 0.5
-DATA: Any = [{"input_ids": window[:16], "labels": window[:16]} for window in lm.TRAINING]
+ACCUMULATED, SAVE_EVERY, MAX_NORM, TOKENS = 2, 2, 0.5, 16
+DATA: Any = [{"input_ids": window[:TOKENS], "labels": window[:TOKENS]} for window in lm.TRAINING]
 BATCH_SIZES = {"ada": 2, "ben": 3, "cai": 5, "dee": 3}
+
+
+@dataclass(frozen=True)
+class Way:
+    """How the swarm trains. Overlap can be compared only for a lone peer without local steps: its guesses come true."""
+
+    mixed: bool = False
+    global_batch: int | None = None  # in samples
+    local_steps: int | None = None
+    overlap: bool = False
+    steps: int = 24
+
+    @property
+    def max_steps(self) -> int:
+        return self.steps * (self.local_steps or 1)
 
 
 def new_model(seed: int) -> Any:
@@ -36,82 +56,91 @@ def new_model(seed: int) -> Any:
     return transformers.LlamaForCausalLM(transformers.LlamaConfig(vocab_size=lm.BYTES, **sizes))
 
 
-def new_optimizer(model: torch.nn.Module) -> tuple[torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler]:
+def new_optimizer(model: Any, way: Way) -> tuple[torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler]:
     optimizer = torch.optim.AdamW(model.parameters(), lr=0.01, eps=1e-3, weight_decay=0)
-    return optimizer, transformers.get_linear_schedule_with_warmup(optimizer, 3, STEPS)
+    return optimizer, transformers.get_linear_schedule_with_warmup(optimizer, 3, way.max_steps)
 
 
-def with_trainer(peer: swarmweave.Peer, model: Any, batch_size: int, mixed: bool, folder: Path) -> None:
+def with_trainer(peer: swarmweave.Peer, model: Any, batch_size: int, way: Way, folder: Path) -> None:
     args = transformers.TrainingArguments(
         folder,
-        max_steps=STEPS,
+        max_steps=way.max_steps,
         per_device_train_batch_size=batch_size,
         gradient_accumulation_steps=ACCUMULATED,
         learning_rate=0.01,
         adam_epsilon=1e-3,
         warmup_steps=3,
         max_grad_norm=MAX_NORM,
-        bf16=mixed,
+        bf16=way.mixed,
         save_steps=SAVE_EVERY,
         use_cpu=True,
         disable_tqdm=True,
     )
-    trainer = swarmweave.transformers.Trainer(model, args, train_dataset=DATA, peer=peer)  # swarm
+    tokens = way.global_batch and way.global_batch * (TOKENS - 1)
+    options: Any = {"global_batch": tokens, "local_steps": way.local_steps, "overlap": way.overlap}
+    trainer = swarmweave.transformers.Trainer(model, args, train_dataset=DATA, peer=peer, **options)  # swarm
     saved = [path.parent for path in folder.glob("*/trainer_state.json") if path.stat().st_size]
     trainer.train(resume_from_checkpoint=str(min(saved)) if saved else None)
 
 
-def with_accelerate(peer: swarmweave.Peer, model: Any, batch_size: int, mixed: bool, folder: Path) -> None:
-    precision = "bf16" if mixed else "no"
+def with_accelerate(peer: swarmweave.Peer, model: Any, batch_size: int, way: Way, folder: Path) -> None:
+    precision = "bf16" if way.mixed else "no"
     accelerator = accelerate.Accelerator(gradient_accumulation_steps=ACCUMULATED, mixed_precision=precision, cpu=True)
     loader = DataLoader(DATA, batch_size, sampler=swarmweave.torch.Sampler(peer, len(DATA)))  # swarm
-    weight = batch_size * ACCUMULATED
-    swarm = swarmweave.torch.Optimizer(
-        peer, model, *new_optimizer(model), weight=weight, max_grad_norm=MAX_NORM
-    )  # swarm
+    optimizer, scheduler = new_optimizer(model, way)
+    options: Any = {"weight": batch_size * ACCUMULATED, "max_grad_norm": MAX_NORM}
+    options["overlap_until"] = way.steps if way.overlap else 0
+    swarm: swarmweave.torch.Optimizer | swarmweave.torch.DiLoCo
+    if way.local_steps:
+        outer, options["local_steps"] = nesterov(list(model.parameters())), way.local_steps
+        swarm = swarmweave.torch.DiLoCo(peer, model, optimizer, outer, scheduler, **options)  # swarm
+    else:
+        options["global_batch"] = way.global_batch
+        swarm = swarmweave.torch.Optimizer(peer, model, optimizer, scheduler, **options)  # swarm
     model, optimizer, scheduler, loader = accelerator.prepare(model, swarm, swarm.scheduler, loader)  # swarm
     if folder.exists():
         accelerator.load_state(min(folder.iterdir(), key=lambda path: int(path.name)))
     for batch in loader:
-        if swarm.steps >= STEPS:  # swarm
+        if swarm.steps >= way.steps:  # swarm
             break
         with accelerator.accumulate(model):
             accelerator.backward(model(**batch).loss)
             optimizer.step()
             scheduler.step()
             optimizer.zero_grad()
-        if accelerator.sync_gradients and swarm.steps % SAVE_EVERY == 0:
+        if swarm.steps % SAVE_EVERY == 0 and swarm.steps and not (folder / str(swarm.steps)).exists():
             accelerator.save_state(folder / str(swarm.steps))
 
 
 class Module(lightning.LightningModule):
-    def __init__(self, model: Any) -> None:
+    def __init__(self, model: Any, way: Way) -> None:
         super().__init__()
-        self.model = model
+        self.model, self.way = model, way
 
     def training_step(self, batch: Any) -> Any:
         return self.model(**batch).loss
 
     def configure_optimizers(self) -> Any:
-        optimizer, scheduler = new_optimizer(self)
+        optimizer, scheduler = new_optimizer(self, self.way)
         return {"optimizer": optimizer, "lr_scheduler": {"scheduler": scheduler, "interval": "step"}}
 
 
-def with_lightning(peer: swarmweave.Peer, model: Any, batch_size: int, mixed: bool, folder: Path) -> None:
+def with_lightning(peer: swarmweave.Peer, model: Any, batch_size: int, way: Way, folder: Path) -> None:
+    options: Any = {"global_batch": way.global_batch, "local_steps": way.local_steps, "overlap": way.overlap}
     loader = DataLoader(DATA, batch_size, sampler=swarmweave.torch.Sampler(peer, len(DATA)))  # swarm
     saving = lightning.pytorch.callbacks.ModelCheckpoint(folder, every_n_train_steps=SAVE_EVERY, save_top_k=-1)
     trainer = lightning.Trainer(
-        callbacks=[saving, swarmweave.lightning.Callback(peer)],  # swarm
-        max_steps=STEPS,
+        callbacks=[saving, swarmweave.lightning.Callback(peer, **options)],  # swarm
+        max_steps=way.max_steps,
         accumulate_grad_batches=ACCUMULATED,
         gradient_clip_val=MAX_NORM,
-        precision="bf16-mixed" if mixed else "32-true",
+        precision="bf16-mixed" if way.mixed else "32-true",
         accelerator="cpu",
         logger=False,
         enable_progress_bar=False,
         enable_model_summary=False,
     )
-    trainer.fit(Module(model), loader, ckpt_path=min(folder.glob("*.ckpt"), default=None))
+    trainer.fit(Module(model, way), loader, ckpt_path=min(folder.glob("*.ckpt"), default=None))
 
 
 FRAMEWORKS: dict[str, Callable[..., None]] = {
@@ -121,66 +150,105 @@ FRAMEWORKS: dict[str, Callable[..., None]] = {
 }
 
 
-def volunteer(peer: swarmweave.Peer, framework: str, mixed: bool, checkpoints_of: str) -> torch.Tensor:
-    """Trains, and notes the batches behind each hand-in."""
+def volunteer(peer: swarmweave.Peer, framework: str, way: Way, checkpoints_of: str, awaited: int = 3) -> torch.Tensor:
+    """Trains, and notes the batches behind each hand-in: a line for each call of the optimizer."""
     logging.getLogger("lightning.pytorch").setLevel(logging.WARNING)
     transformers.logging.disable_progress_bar()
-    name, batches, step = peer.dir.name, [], swarmweave.torch.Optimizer.step
+    name, batches, step = peer.dir.name, [], Wrapper.step
     model = new_model(seed=0 if name in ("ada", "ben") else 1)
     model.model.embed_tokens.register_forward_pre_hook(lambda _, inputs: batches.append(inputs[0].tolist()))
 
-    def noted_step(optimizer: swarmweave.torch.Optimizer, closure: Callable[[], Any] | None = None) -> None:
+    def noted_step(optimizer: Any, closure: Callable[[], Any] | None = None) -> None:
         if closure:
             closure()
-        (peer.dir / f"step-{optimizer.steps + 1}.json").write_text(json.dumps(batches))
+        with (peer.dir / f"step-{optimizer.next_step}.jsonl").open("a") as notes:
+            print(json.dumps(batches), file=notes)
         batches.clear()
         receipt = step(optimizer)
-        if receipt and receipt.step >= STEPS // 4 and len(receipt.members) < 3:
+        if receipt and receipt.step >= way.steps // 4 and len(receipt.members) < awaited:
             time.sleep(1.5)  # or the run would be over before the others are in
 
-    with mock.patch.object(swarmweave.torch.Optimizer, "step", noted_step):
-        FRAMEWORKS[framework](peer, model, BATCH_SIZES[name], mixed, peer.dir.parent / f"checkpoints-{checkpoints_of}")
+    with mock.patch.object(
+        swarmweave.torch.DiLoCo if way.local_steps else swarmweave.torch.Optimizer, "step", noted_step
+    ):
+        FRAMEWORKS[framework](peer, model, BATCH_SIZES[name], way, peer.dir.parent / f"checkpoints-{checkpoints_of}")
     return parameters_to_vector(model.parameters()).detach()
 
 
-def in_one_process(swarm: swarmweave.LocalSwarm, mixed: bool) -> torch.Tensor:
+def noted(swarm: swarmweave.LocalSwarm, name: str, step: int) -> list[list[torch.Tensor]]:
+    path = swarm.dir / name / f"step-{step}.jsonl"
+    lines = path.read_text().split("\n")[:-1] if path.exists() else []
+    return [[torch.tensor(batch) for batch in json.loads(line)] for line in lines]
+
+
+def take_step(model: Any, optimizer: Any, scheduler: Any, batches: list[torch.Tensor], way: Way) -> float:
+    optimizer.zero_grad()
+    mean_loss = 0.0
+    for batch in batches:
+        with torch.autocast("cpu", enabled=way.mixed):
+            loss = model(batch, labels=batch).loss * len(batch) / sum(map(len, batches))
+        loss.backward()
+        mean_loss += loss.item()
+    torch.nn.utils.clip_grad_norm_(model.parameters(), MAX_NORM)
+    optimizer.step()
+    scheduler.step()
+    return mean_loss
+
+
+def in_one_process(swarm: swarmweave.LocalSwarm, way: Way) -> Any:
     model = new_model(seed=0)
-    optimizer, scheduler = new_optimizer(model)
+    optimizer, scheduler = new_optimizer(model, way)
     for receipt in filter(lambda receipt: not receipt.aborted, swarm.receipts()):
-        noted = [swarm.dir / member.name / f"step-{receipt.step}.json" for member in receipt.members]
-        batches = [torch.tensor(batch) for path in noted for batch in json.loads(path.read_text())]
-        optimizer.zero_grad()
-        mean_loss = 0.0
-        for batch in batches:
-            with torch.autocast("cpu", enabled=mixed):
-                loss = model(batch, labels=batch).loss * len(batch) / sum(map(len, batches))
-            loss.backward()
-            mean_loss += loss.item()
+        batches = [b for member in receipt.members for call in noted(swarm, member.name, receipt.step) for b in call]
+        mean_loss = take_step(model, optimizer, scheduler, batches, way)
         if receipt.loss is not None and abs(receipt.loss / mean_loss - 1) > 0.01:
             raise SystemExit(f"The organiser was shown a loss of {receipt.loss} in place of {mean_loss}.")
-        torch.nn.utils.clip_grad_norm_(model.parameters(), MAX_NORM)
-        optimizer.step()
-        scheduler.step()
-    return parameters_to_vector(model.parameters()).detach()
+    return model
 
 
-def run(framework: str, mixed: bool) -> None:
+def plain_diloco(swarm: swarmweave.LocalSwarm, way: Way) -> Any:
+    shared = new_model(seed=0)
+    outer = nesterov(list(shared.parameters()))
+    workers = {name: (model := copy.deepcopy(shared), *new_optimizer(model, way)) for name in BATCH_SIZES}
+    for receipt in swarm.receipts():
+        outer.zero_grad()
+        shares = {member.name: member.weight / receipt.weight for member in receipt.members}
+        for name, (model, inner, scheduler) in workers.items():
+            model.load_state_dict(shared.state_dict())
+            while scheduler.last_epoch < (receipt.step - 1) * (way.local_steps or 1):
+                with warnings.catch_warnings(action="ignore"):  # it has not stepped yet
+                    scheduler.step()
+            for batches in noted(swarm, name, receipt.step):
+                take_step(model, inner, scheduler, batches, way)
+            for start, end in zip(shared.parameters(), model.parameters(), strict=True):
+                if name in shares:
+                    start.grad = shares[name] * (start - end).detach() + (0 if start.grad is None else start.grad)
+        outer.step()
+    return shared
+
+
+def distance(ends: list[torch.Tensor], swarm: swarmweave.LocalSwarm, way: Way) -> float:
+    """How far the furthest replica ends from one process, where 1 is the way that the weights have come."""
+    models = new_model(seed=0), (plain_diloco if way.local_steps else in_one_process)(swarm, way)
+    first, alone = (parameters_to_vector(model.parameters()).detach() for model in models)
+    return float(max((end - alone).norm() for end in ends) / (alone - first).norm())
+
+
+def run(framework: str, way: Way) -> None:
     with swarmweave.LocalSwarm() as swarm, Volunteers(swarm) as volunteers:
         for name in ("ada", "ben"):
             volunteers.join(name, up_limit_mbit=50, down_limit_mbit=50)
-            volunteers.train(name, volunteer, framework, mixed, name, together=2)
-        volunteers.await_step(STEPS // 4 + 1)
+            volunteers.train(name, volunteer, framework, way, name, together=2)
+        volunteers.await_step(way.steps // 4 + 1)
         volunteers.kill("ben")
         for name, checkpoints_of in {"cai": "cai", "dee": "ben"}.items():  # dee resumes from an old checkpoint of ben's
             volunteers.join(name, up_limit_mbit=50, down_limit_mbit=50)
-            volunteers.train(name, volunteer, framework, mixed, checkpoints_of)
-        ends, receipts, alone = volunteers.results(), swarm.receipts(), in_one_process(swarm, mixed)
+            volunteers.train(name, volunteer, framework, way, checkpoints_of)
+        apart, receipts = distance(list(volunteers.results().values()), swarm, way), swarm.receipts()
     counted = {name: sum(m.name == name for receipt in receipts for m in receipt.members) for name in BATCH_SIZES}
-    moved = (alone - parameters_to_vector(new_model(seed=0).parameters())).norm()
-    apart = max(((end - alone).norm() / moved).item() for end in ends.values())
     print(f"{framework}: {len(receipts)} steps, which counted {counted}.")
     print(f"The replicas end {apart:.1e} from one process, where 1 is the way that the weights have come.")
-    if len(receipts) != STEPS or not all(counted.values()) or apart > (2**-7 if mixed else 1e-5):
+    if len(receipts) != way.steps or not all(counted.values()) or apart > (2**-7 if way.mixed else 1e-5):
         raise SystemExit("That is wrong.")
 
 
@@ -188,7 +256,9 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("frameworks", nargs="*", default=FRAMEWORKS, help=f"of {', '.join(FRAMEWORKS)} (default: all)")
     parser.add_argument("--mixed", action="store_true", help="compute in bfloat16")
+    parser.add_argument("--global-batch", type=int, help="in samples")
+    parser.add_argument("--local-steps", type=int, help="and compare with a plain DiLoCo")
     flags = parser.parse_args()
     PROCESSES.set_forkserver_preload(["frameworks", "transformers.models.llama.modeling_llama"])
     for chosen in flags.frameworks:
-        run(chosen, flags.mixed)
+        run(chosen, Way(flags.mixed, flags.global_batch, flags.local_steps))

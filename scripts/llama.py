@@ -174,7 +174,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--width", type=int, default=2048, help="of the model: a multiple of 128")
     parser.add_argument("--target", default="15s", help="for a round")
-    parser.add_argument("--rate", type=float, default=0.01, help="Adafactor's, relative to each tensor's size")
+    parser.add_argument("--rate", type=float, default=0.002, help="Adafactor's, relative to each tensor's size")
     logging.basicConfig(format=f"{NAME}: %(message)s")
     transformers.utils.logging.disable_progress_bar()
     torch.manual_seed(0)

@@ -21,6 +21,9 @@ func (c Census) economise(advice *pb.Advice, standing *pb.Standing) {
 	results := max(stateBytes/max(advice.ResultBytes, 1), 2) - 1 // another is always on its way
 	// With a power of two, stages of different sizes still have snapshots of the same steps.
 	advice.SaveEvery = min(uint64(1)<<(bits.Len64(results)-1), SaveEvery)
+	if c.mayRollBackPast(advice.SafeStep) {
+		return
+	}
 	if !s.awaited {
 		advice.MostResults = advice.SaveEvery
 	}
@@ -31,6 +34,14 @@ func (c Census) economise(advice *pb.Advice, standing *pb.Standing) {
 			advice.Spare = append(advice.Spare, saved)
 		}
 	}
+}
+
+// mayRollBackPast reports whether the loss of another stage could take a pipeline back to before a step.
+// All stages then go back to the archive's copy of the lost one.
+func (c Census) mayRollBackPast(step uint64) bool {
+	return len(c.stages) > 1 && slices.ContainsFunc(c.stages, func(s stock) bool {
+		return slices.ContainsFunc(s.archives, func(archive *pb.ArchiveCopy) bool { return archive.Step < step })
+	})
 }
 
 // SaveMayWait reports whether a step's state is needed only if the run rests or ends there. The advice may be nil.

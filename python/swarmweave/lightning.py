@@ -8,15 +8,29 @@ from lightning.pytorch.utilities.data import extract_batch_size
 
 from .errors import Error
 from .peer import Peer
-from .torch import Optimizer
+from .torch.method import Method, Outer, nesterov
+from .torch.wrapper import Wrapper
 
 
 class Callback(lightning.Callback):
-    """Makes a `lightning.Trainer`'s steps the swarm's. It serves for one `fit`."""
+    """Makes a `lightning.Trainer`'s steps the swarm's. It serves for one `fit`.
 
-    optimizer: Optimizer
+    `global_batch` counts samples. With `local_steps`, the trainer's steps are the local ones, and `outer` makes the
+    outer optimizer of some parameters.
+    """
 
-    def __init__(self, peer: Peer) -> None:
+    optimizer: Wrapper
+
+    def __init__(
+        self,
+        peer: Peer,
+        *,
+        global_batch: float | None = None,
+        overlap: bool = False,
+        local_steps: int | None = None,
+        outer: Outer = nesterov,
+    ) -> None:
+        self._method = Method(global_batch, overlap, local_steps, outer)
         self.peer, self._samples, self._loss = peer, 0, 0.0
 
     def on_fit_start(self, trainer: lightning.Trainer, module: lightning.LightningModule) -> None:
@@ -33,7 +47,9 @@ class Callback(lightning.Callback):
             weights, value, limit = list(module.parameters()), limit, None
             optimizer.register_step_pre_hook(lambda *_: torch.nn.utils.clip_grad_value_(weights, value))
         scheduler = schedules[0].scheduler if schedules else None
-        self.optimizer = Optimizer(self.peer, module, optimizer, scheduler, max_grad_norm=limit)
+        self.optimizer = self._method.wrap(
+            self.peer, module, optimizer, scheduler, max_grad_norm=limit, max_steps=trainer.max_steps
+        )
         trainer.optimizers = [self.optimizer]
         for schedule in schedules:
             schedule.scheduler = self.optimizer.scheduler
@@ -59,4 +75,4 @@ class Callback(lightning.Callback):
     def _follow(self, trainer: lightning.Trainer) -> None:
         """Sets `global_step`, and so what `max_steps` and checkpoints go by, to the swarm's steps."""
         counts = trainer.fit_loop.epoch_loop.automatic_optimization.optim_progress.optimizer.step.total
-        counts.ready = counts.completed = self.optimizer.steps
+        counts.ready = counts.completed = self.optimizer.updates

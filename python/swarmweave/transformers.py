@@ -1,5 +1,6 @@
 """Training with Hugging Face's `Trainer`. docs/frameworks.md is the guide."""
 
+import sys
 from typing import Any
 
 import torch
@@ -7,40 +8,63 @@ import transformers
 
 from .errors import Error
 from .peer import Peer
-from .torch import Optimizer, Sampler
+from .torch import Sampler
+from .torch.method import Method, Outer, nesterov
+from .torch.wrapper import Wrapper
 
 
 class Trainer(transformers.Trainer):
     """A `transformers.Trainer` whose steps are the swarm's.
 
+    `global_batch` counts labelled tokens if the model does, as language models do, and otherwise samples. With
+    `local_steps`, the trainer's steps are the local ones, and `outer` makes the outer optimizer of some parameters.
+
     For another trainer, name both as bases: `class Mine(swarmweave.transformers.Trainer, trl.SFTTrainer)`.
     """
 
-    def __init__(self, *arguments: Any, peer: Peer, **settings: Any) -> None:
+    def __init__(
+        self,
+        *arguments: Any,
+        peer: Peer,
+        global_batch: float | None = None,
+        overlap: bool = False,
+        local_steps: int | None = None,
+        outer: Outer = nesterov,
+        **settings: Any,
+    ) -> None:
         super().__init__(*arguments, **settings)
         if self.args.max_steps <= 0:
             raise Error("set max_steps: it counts the swarm's steps, and an epoch is of another length on every peer")
         if self.args.world_size > 1:
             raise Error("a peer serves one process: start a peer and a trainer for each device")
         self.args.ignore_data_skip = True  # the samples that come after a resume are new anyway
-        self.peer = peer
+        self.peer, self._method = peer, Method(global_batch, overlap, local_steps, outer)
         self._follower = _Follower(self)
         self.add_callback(self._follower)
 
-    def create_optimizer(self, *arguments: Any, **settings: Any) -> Optimizer:
+    def create_optimizer(self, *arguments: Any, **settings: Any) -> Wrapper:
         if self._follower.optimizer is None:
             optimizer = super().create_optimizer(*arguments, **settings)
             scheduler = self.create_scheduler(self.args.max_steps, optimizer)
-            self.optimizer = self._follower.optimizer = Optimizer(
-                self.peer, self.model, optimizer, scheduler, max_grad_norm=self.args.max_grad_norm or None
+            self.optimizer = self._follower.optimizer = self._method.wrap(
+                self.peer,
+                self.model,
+                optimizer,
+                scheduler,
+                max_grad_norm=self.args.max_grad_norm or None,
+                max_steps=self.args.max_steps,
             )
         self.lr_scheduler = self._follower.optimizer.scheduler
         return self._follower.optimizer
 
+    def set_initial_training_values(self, *arguments: Any, **settings: Any) -> Any:
+        """Lifts the limit on epochs, as nobody knows how many batches this peer will give to `max_steps` steps."""
+        return sys.maxsize, *super().set_initial_training_values(*arguments, **settings)[1:]
+
     def get_batch_samples(self, *arguments: Any, **settings: Any) -> tuple[list[Any], Any]:
         """Weighs a step as the trainer weighs its batches: by their labelled tokens, or else by their samples."""
         optimizer = self.create_optimizer()
-        if optimizer.steps >= self.args.max_steps:  # the run was over when this peer came
+        if optimizer.updates >= self.args.max_steps:  # the run was over when this peer came
             self.control.should_training_stop = True
             return [], None
         batches, tokens = super().get_batch_samples(*arguments, **settings)
@@ -62,13 +86,14 @@ class Trainer(transformers.Trainer):
         return Sampler(self.peer, size, seed=self.args.data_seed or 0)
 
     def _clip_grad_norm(self, model: torch.nn.Module) -> None:
-        """The average is clipped instead, as one process would clip the whole batch's gradient."""
+        """The average is clipped instead, as one process would clip the whole batch's. Local steps clip their own."""
 
 
 class _Follower(transformers.TrainerCallback):
     """Keeps the trainer's count of steps at the swarm's."""
 
-    optimizer: Optimizer | None = None
+    optimizer: Wrapper | None = None
+    _counted = 0  # as the last batch began
 
     def __init__(self, trainer: Trainer) -> None:
         self._trainer = trainer
@@ -76,13 +101,21 @@ class _Follower(transformers.TrainerCallback):
     def on_train_begin(self, *_: Any, **__: Any) -> None:
         self._follow(yet_to_count=0)
 
+    def on_step_begin(self, _: Any, state: Any, *__: Any, **___: Any) -> None:
+        self._counted = state.global_step
+
+    def on_step_end(self, _: Any, state: Any, control: Any, **__: Any) -> None:
+        """While gradients are gathered, the trainer would log, evaluate and save the same step after every batch."""
+        if state.global_step == self._counted:
+            control.should_log = control.should_evaluate = control.should_save = False
+
     def on_optimizer_step(self, *_: Any, **__: Any) -> None:
         self._follow(yet_to_count=1)
 
     def _follow(self, yet_to_count: int) -> None:
         """The trainer divides its summed losses by the steps since two marks, so those must move along."""
         assert self.optimizer
-        jump = self.optimizer.steps - yet_to_count - self._trainer.state.global_step
+        jump = self.optimizer.updates - yet_to_count - self._trainer.state.global_step
         self._trainer.state.global_step += jump
         self._trainer._globalstep_last_logged += jump
         self._trainer._initial_global_step += jump

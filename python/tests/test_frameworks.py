@@ -1,6 +1,7 @@
 """Frameworks bring their own accumulation, clipping, schedulers, mixed precision and checkpoints."""
 
 import copy
+import math
 import subprocess
 import sys
 from pathlib import Path
@@ -8,13 +9,61 @@ from pathlib import Path
 import pytest
 import torch
 
+from swarmweave import Error
 from swarmweave.torch import Optimizer
+from swarmweave.torch.method import Method, nesterov
 
 
 @pytest.mark.parametrize("framework", ["trainer", "accelerate", "lightning"])
 def test_a_framework_matches_one_process_through_a_kill_a_resume_and_a_late_join(framework):
     example = Path(__file__).parents[2] / "examples" / "frameworks.py"
     subprocess.run([sys.executable, example, framework], check=True)  # --mixed rounds too much to show small faults
+
+
+@pytest.mark.parametrize("option", [{"global_batch": 16, "overlap": True}, {"local_steps": 3}], ids=str)
+@pytest.mark.parametrize("framework", ["trainer", "accelerate", "lightning"])
+def test_a_framework_gathers_with_overlap_or_takes_local_steps(swarm_of, framework, option):
+    import frameworks
+
+    swarm, ada = swarm_of(None, "ada")
+    way = frameworks.Way(steps=4, **option)
+    assert frameworks.distance([frameworks.volunteer(ada, framework, way, "ada", awaited=1)], swarm, way) < 1e-5
+    assert len(swarm.receipts()) == 4
+    assert len(frameworks.noted(swarm, "ada", 1)) == option.get("local_steps", 4)
+
+
+def test_a_trainer_that_gathers_outlasts_its_data_and_logs_and_saves_each_step_once(swarm_of, tmp_path):
+    import transformers
+
+    import frameworks
+    from swarmweave.transformers import Trainer
+
+    class Note(transformers.TrainerCallback):
+        def on_save(self, args, state, control, **_):
+            saved.append(state.global_step)
+
+    (_, ada), saved = swarm_of(None, "ada"), []
+    args = transformers.TrainingArguments(tmp_path, max_steps=4, logging_steps=1, save_steps=2, use_cpu=True)
+    trainer = Trainer(
+        frameworks.new_model(0), args, train_dataset=frameworks.DATA[:16], callbacks=[Note], peer=ada, global_batch=600
+    )
+    trainer.train()
+    losses = {entry["step"]: entry["loss"] for entry in trainer.state.log_history if "loss" in entry}
+    assert losses == pytest.approx(dict.fromkeys([1, 2, 3, 4], math.log(256)), rel=0.05)
+    assert saved == [2, 4]
+
+
+@pytest.mark.parametrize(
+    ("options", "max_steps", "advice"),
+    [
+        ((8, False, 2), 4, "choose global_batch or local_steps"),
+        ((None, True, None), -1, "set max_steps"),
+        ((None, False, 3), 4, "a multiple of local_steps"),
+    ],
+)
+def test_options_that_make_no_sense_are_declined(options, max_steps, advice):
+    with pytest.raises(Error, match=advice):
+        Method(*options, nesterov).wrap(None, None, None, None, max_grad_norm=None, max_steps=max_steps)
 
 
 @pytest.mark.parametrize("fused", [False, True])
@@ -80,7 +129,6 @@ def test_a_trainer_that_joins_logs_its_own_losses_and_takes_no_step_past_the_end
 def test_lightning_clips_the_average_by_value_and_declines_a_schedule_of_epochs(swarm_of):
     import lightning
 
-    from swarmweave import Error
     from swarmweave.lightning import Callback
 
     class Module(lightning.LightningModule):

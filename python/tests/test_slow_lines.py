@@ -2,6 +2,7 @@
 
 import collections
 import copy
+import functools
 import itertools
 import random
 import threading
@@ -66,13 +67,15 @@ def counted(swarm):
 @pytest.mark.parametrize(("global_batch", "overlap_until"), [(None, LAST), (24, 0), (24, LAST)])
 def test_gathered_gradients_count_once_and_are_at_most_one_step_old(swarm_of, together, global_batch, overlap_until):
     swarm, *peers = swarm_of(None, "ada", "ben", deadline="4s")
-    samples, batches = itertools.count(), collections.defaultdict(list)
+    samples, batches, shown = itertools.count(), collections.defaultdict(list), collections.defaultdict(list)
 
     def train(peer, seed, pause):
         model, name = new_model(seed), peer.dir.name
         optimizer = Optimizer(peer, model, adam(model), global_batch=global_batch, overlap_until=overlap_until)
         while optimizer.steps < LAST:
             batches[name, optimizer.next_step].append((sample := next(samples), optimizer.steps))
+            with optimizer.run_weights():
+                shown[optimizer.steps].append(copy.deepcopy(model))
             optimizer.zero_grad()
             loss_of(model, sample).backward()
             time.sleep(0.1 if name == "ben" else 0.01)
@@ -84,25 +87,54 @@ def test_gathered_gradients_count_once_and_are_at_most_one_step_old(swarm_of, to
 
     models = with_a_late_join(swarm, together, peers, train)
     alone = new_model()
-    optimizer, states, weights, ages = adam(alone), [new_model()], collections.Counter(), set()
-    for receipt in swarm.receipts():
-        assert all(member.weight == len(batches[member.name, receipt.step]) for member in receipt.members)
-        used = [batch for member in receipt.members for batch in batches[member.name, receipt.step]]
-        weights.update({member.name: member.weight for member in receipt.members})
+    states, weights, ages = [(alone, adam(alone))], collections.Counter(), set()
+
+    def stepped(step, used):
+        """The model and the optimizer of a step, given the names and the batches that went into it."""
+        model, optimizer = copy.deepcopy(states[step - 1])
         optimizer.zero_grad()
-        for sample, on in used:
-            ages.add(receipt.step - 1 - on)
-            own = torch.autograd.grad(loss_of(states[on], sample), list(states[on].parameters())[1:])
-            for parameter, gradient in zip(list(alone.parameters())[1:], own, strict=True):
+        for name, (sample, on) in used:
+            ages.add(step - 1 - on)
+            at = states[on][0] if on == step - 1 else guess(name, step - 1)
+            own = torch.autograd.grad(loss_of(at, sample), list(at.parameters())[1:])
+            for parameter, gradient in zip(list(model.parameters())[1:], own, strict=True):
                 parameter.grad = gradient / len(used) + (0 if parameter.grad is None else parameter.grad)
         optimizer.step()
-        states.append(copy.deepcopy(alone))
+        return model, optimizer
+
+    @functools.cache
+    def guess(name, step):
+        return stepped(step, [(name, batch) for batch in batches[name, step]])[0]
+
+    for receipt in swarm.receipts():
+        assert all(member.weight == len(batches[member.name, receipt.step]) for member in receipt.members)
+        used = [(member.name, batch) for member in receipt.members for batch in batches[member.name, receipt.step]]
+        weights.update({member.name: member.weight for member in receipt.members})
+        states.append(stepped(receipt.step, used))
     assert len(states) == LAST + 1
-    assert_same(models, alone)
+    assert_same(models, states[-1][0])
+    for step, copies in shown.items():
+        assert_same(copies, states[step][0])
     assert ages == ({0, 1} if overlap_until else {0})
     assert weights["cai"] > 0
     assert counted(swarm)["ben"] < LAST
     assert not global_batch or weights["ada"] > 2 * weights["ben"]
+
+
+def test_looking_ahead_calls_no_hook_outlives_a_nan_and_hides_no_change(swarm_of, caplog):
+    _, ada = swarm_of(None, "ada")
+    inner, hooked = adam(model := new_model()), []
+    inner.register_step_post_hook(lambda *_: hooked.append(True))
+    optimizer = Optimizer(ada, model, inner, overlap_until=LAST)
+    for scale in (1, 1, torch.nan, 1):
+        optimizer.zero_grad()
+        (scale * loss_of(model, 0)).backward()
+        optimizer.step()
+        assert loss_of(model, 0).isfinite()
+    assert (optimizer.steps, len(hooked)) == (3, 2)
+    model.spare.data.clamp_(max=0)
+    optimizer.step()
+    assert "changed outside" in caplog.text
 
 
 @pytest.mark.parametrize("target", [None, "1ms"])

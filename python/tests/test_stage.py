@@ -2,8 +2,10 @@ import collections
 import threading
 import time
 
+import pytest
 import torch
 
+import swarmweave
 from swarmweave.torch import Part, Stage, activation_bytes
 
 
@@ -78,3 +80,9 @@ def test_a_peer_that_is_moved_after_the_last_step_finishes(swarm_of, together):
 
     together(train, peers)
     assert moved.is_set()
+
+
+@pytest.mark.parametrize("option", ["global_batch", "overlap_until", "local_steps"])
+def test_a_pipeline_says_why_it_lacks_the_options_for_slow_lines(option):
+    with pytest.raises(swarmweave.Error, match=f"a pipeline has no {option}, as"):
+        Stage(None, None, None, None, **{option: 2})

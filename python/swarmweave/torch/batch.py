@@ -2,6 +2,7 @@
 
 import math
 import time
+import warnings
 from collections.abc import Callable
 from concurrent import futures
 
@@ -109,6 +110,10 @@ class Gatherer:
         self._weight = self._compute_s = 0.0
 
     def _add(self, weight: float, loss: float | None, batch_s: float) -> None:
+        if self._pace and weight > self._pace.target:
+            warnings.warn(
+                "one batch outweighs global_batch: give that in the weight's unit, such as tokens", stacklevel=1
+            )
         self._losses += [] if loss is None else [Loss(loss, weight)]
         self._weight, self._compute_s = self._weight + weight, self._compute_s + batch_s
         for name, parameter in self._replica.part.parameters().items():

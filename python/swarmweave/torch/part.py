@@ -47,6 +47,7 @@ class Part:
         self.arithmetic: str | None = None
         self.max_grad_norm: float | None = None
         self.settings: dict[str, object] = {}  # whatever else the recipe is to hold
+        self.guesser: torch.optim.Optimizer | None = None  # looks ahead in a copy's place, with overlap
         self.figures: list[float] = []  # numbers that are averaged along with the gradients
 
     def weights(self) -> dict[str, torch.Tensor]:
@@ -69,15 +70,19 @@ class Part:
         """The buffers that each peer moves with its own samples, such as batch norm's."""
         return [tensor for _, tensor in _tensors(self.module) if _is_statistic(tensor)]
 
-    def update(self, learning_rate_factor: float = 1.0, norm: float | None = None) -> None:
-        """Steps with the gradients as they are. In a pipeline, `norm` is that of all the stages' together."""
+    def clip(self, norm: float | None = None) -> None:
+        """In a pipeline, `norm` is that of all the stages' gradients together."""
         if self.max_grad_norm and norm is not None:
             for parameter in self.parameters().values():
                 if parameter.grad is not None:
                     parameter.grad.mul_(min(1, self.max_grad_norm / (norm + 1e-6)))  # as clip_grad_norm_ does
         elif self.max_grad_norm:
             torch.nn.utils.clip_grad_norm_(self.parameters().values(), self.max_grad_norm)
-        with self._learning_rate_times(learning_rate_factor):
+
+    def update(self, learning_rate_factor: float = 1.0, norm: float | None = None) -> None:
+        """Clips the gradients, and steps with them."""
+        self.clip(norm)
+        with rates_times(self.optimizer, learning_rate_factor):
             if self.arithmetic:
                 self.optimizer.step()
             else:
@@ -96,18 +101,6 @@ class Part:
             gradients[name] = parameter.grad
         return gradients
 
-    @contextlib.contextmanager
-    def _learning_rate_times(self, factor: float) -> Iterator[None]:
-        """Scales the rates for one update. The scheduler and the saved state never see it."""
-        rates = [(group, group["lr"]) for group in self.optimizer.param_groups if factor != 1 and group.get("lr")]
-        for group, rate in rates:
-            group["lr"] = rate * factor
-        try:
-            yield
-        finally:
-            for group, rate in rates:
-                group["lr"] = rate
-
     def digest(self) -> str:
         """Hashes the trained weights. Replicas that agree on it are byte-identical."""
         digest = hashlib.sha256()
@@ -124,6 +117,19 @@ class Part:
 
     def load(self, path: str) -> None:
         self.arithmetic = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
+
+
+@contextlib.contextmanager
+def rates_times(optimizer: torch.optim.Optimizer, factor: float) -> Iterator[None]:
+    """Scales the learning rates for one update. The scheduler and the saved state never see it."""
+    rates = [(group, group["lr"]) for group in optimizer.param_groups if factor != 1 and group.get("lr")]
+    for group, rate in rates:
+        group["lr"] = rate * factor
+    try:
+        yield
+    finally:
+        for group, rate in rates:
+            group["lr"] = rate
 
 
 class _Types(TorchFunctionMode):

@@ -14,6 +14,7 @@ from ..errors import Aborted, BadInput, Dropped, Error, Stale, Timeout, Unavaila
 from ..messages import Json, Receipt
 from ..peer import Peer, in_background
 from . import recipe, usage
+from .lookahead import Lookahead
 from .part import Part
 from .saver import Saver
 from .seal import Seal
@@ -47,6 +48,8 @@ class Replica:
         # None while the part holds no whole state, as after an interrupted update. Catching up then loads one.
         self.state: State | None = None
         self.under_way: futures.Future[Json] | None = None  # between `begin` and `finish`
+        self.lookahead: Lookahead | None = None  # likewise
+        self._learning_rate_factor = 1.0  # of the last step
         self.answered_at = 0.0  # when the last average arrived, on the monotonic clock
         self._settled: recipe.Dials | None = None  # as the last load or update left them
         self._unavailable_since: float | None = None
@@ -93,10 +96,11 @@ class Replica:
         return self._conclude(lambda: self._pack(weight, loss)())
 
     def begin(self, weight: float, loss: float | None) -> None:
-        """Is the first half of `step`. The gradients may then change. Call `finish` before any other method."""
+        """Is the first half of `step`, and looks ahead to its weights. Call `finish` before any other method."""
         self.verify()
         if self.state:
             self.under_way = in_background(self._pack(weight, loss))
+            self.lookahead = Lookahead(self.part, self._learning_rate_factor)
         else:
             self.catch_up()
 
@@ -104,6 +108,9 @@ class Replica:
         """Is the second half of `step`."""
         if not (under_way := self.under_way):
             return None
+        lookahead, self.lookahead = self.lookahead, None
+        if lookahead:
+            lookahead.end()
         futures.wait([under_way])
         self.under_way = None
         return self._conclude(under_way.result)
@@ -193,7 +200,7 @@ class Replica:
             self._check_dials()
             usage.read_average(self.peer, reply["result"], self.part)
             self._saver.before_update()
-            self.state = None
+            self.state, self._learning_rate_factor = None, receipt.learning_rate_factor
             self.part.update(receipt.learning_rate_factor, receipt.norm)
             self._seal.renew()
         self._reach(State(receipt.stage, receipt.step, receipt.history))

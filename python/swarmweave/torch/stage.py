@@ -1,17 +1,24 @@
 """Pipeline-parallel training."""
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Never
 
 import torch
 
-from ..errors import Stale, Unavailable
+from ..errors import Error, Stale, Unavailable
 from ..peer import Peer
 from . import recipe
 from .activations import Activation, Codec
 from .part import Part
 from .passes import Job, Passes, Work, mean_loss
 from .replica import Replica
+
+# Options of the data-parallel wrappers, and why a pipeline has none of them.
+DECLINED = {
+    "global_batch": "its batch is global already: the run's --microbatches go to each stage's peers by their speed",
+    "overlap_until": "a step's microbatches begin once all stages have applied the last: give the run a --target",
+    "local_steps": "a microbatch takes any peer of each stage, so their weights must agree: raise --microbatches",
+}
 
 
 class Stage:
@@ -39,7 +46,13 @@ class Stage:
         max_grad_norm: float | None = None,
         codec: Codec = None,
         most_graphs: int = 8,
+        **declined: Never,
     ) -> None:
+        for option in declined:
+            if option in DECLINED:
+                raise Error(f"a pipeline has no {option}, as {DECLINED[option]}")
+            raise TypeError(f"Stage has no option {option}")
+
         def build_part(stage: int) -> Part:
             part = build(stage)
             part.max_grad_norm = max_grad_norm

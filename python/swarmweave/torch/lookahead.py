@@ -1,0 +1,49 @@
+"""A guess at the weights that a round will bring, on which a peer computes while that round is under way."""
+
+import copy
+
+import torch
+
+from .part import Part, rates_times
+from .seal import fingerprint
+
+
+class Lookahead:
+    """Moves the weights by the step that this peer's own gradient would give. Nothing else of the state changes.
+
+    On the old weights, the next gradient would find the same way again, and the two steps would overshoot together.
+    """
+
+    @torch.no_grad()
+    def __init__(self, part: Part, learning_rate_factor: float) -> None:
+        self._weights = list(part.parameters().values())
+        self._others = [weight.clone() for weight in self._weights]
+        part.clip()
+        with rates_times(guesser := part.guesser or _twin(part.optimizer), learning_rate_factor):
+            guesser.step()
+        if not all(weight.isfinite().all() for weight in self._weights):  # or every later gradient would be NaN too
+            for weight, old in zip(self._weights, self._others, strict=True):
+                weight.copy_(old)
+        self._guess = fingerprint(self._weights)
+
+    @torch.no_grad()
+    def swap(self) -> None:
+        """Puts the run's weights in the guess's place, or the other way round."""
+        for weight, other in zip(self._weights, self._others, strict=True):
+            held = weight.clone()
+            weight.copy_(other)
+            other.copy_(held)
+
+    def end(self) -> None:
+        """Puts the run's weights back. A change that the training loop has made is left for the seal to find."""
+        if fingerprint(self._weights) == self._guess:
+            self.swap()
+
+
+def _twin(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer:
+    """Copies an optimizer, but not its parameters, nor its hooks, nor the `step` that a scheduler has wrapped."""
+    own = {name: value for name, value in vars(optimizer).items() if name != "step" and not name.endswith("_hooks")}
+    shared = {id(parameter): parameter for group in optimizer.param_groups for parameter in group["params"]}
+    twin = object.__new__(type(optimizer))
+    twin.__setstate__(copy.deepcopy(own, shared))
+    return twin

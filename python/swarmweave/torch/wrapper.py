@@ -1,0 +1,94 @@
+"""What makes a swarm's optimizer a torch optimizer, so that training loops and frameworks take it for their own."""
+
+import abc
+from collections.abc import Callable
+from typing import Any, NoReturn
+
+import torch
+
+from ..errors import Error
+from ..messages import Receipt
+
+
+class Wrapper(torch.optim.Optimizer, abc.ABC):
+    """Shows the wrapped optimizer's groups and state. `scheduler` is what to give a framework in place of one."""
+
+    # A GradScaler then unscales the gradients before they are handed in, even for a fused optimizer.
+    _step_supports_amp_scaling = False
+    # For the next `step`, if that is given none.
+    loss: torch.Tensor | float | None = None
+
+    def __init__(
+        self, optimizer: torch.optim.Optimizer, scheduler: torch.optim.lr_scheduler.LRScheduler | None, weight: float
+    ) -> None:
+        # The base class is not initialised: its groups, state and hooks are the wrapped optimizer's.
+        if hasattr(optimizer, "gradient_state"):
+            raise Error("wrap the optimizer first, and give the wrapper to accelerator.prepare")
+        self._wrapped, self.weight = optimizer, weight
+        self.scheduler = scheduler and Schedule(self, scheduler)
+
+    @property
+    @abc.abstractmethod
+    def updates(self) -> int:
+        """How far the run has come in the scheduler's steps, which are those that a framework counts."""
+
+    @abc.abstractmethod
+    def _step(self, weight: float, loss: float | None) -> Receipt | None: ...
+
+    def step(  # type: ignore[override]
+        self,
+        closure: Callable[[], Any] | None = None,
+        *,
+        weight: float | None = None,
+        loss: torch.Tensor | float | None = None,
+    ) -> Receipt | None:
+        """Takes a batch's gradients. `weight` is usually the batch's size, and `loss` is only shown to the organiser.
+
+        Returns the receipt of the swarm's step that this has applied. That is None if there was none yet, as with a
+        global batch, overlap or local steps. It is None too if the step did not commit with this peer in it: the peer
+        was late or its gradient had a NaN, or the step aborted. That is logged, and the model is current all the same.
+        A closure is called once, to compute the gradients.
+        """
+        if closure is not None:
+            if not callable(closure):
+                raise TypeError("give the weight by its name: step(weight=...)")
+            with torch.enable_grad():
+                closure()
+        loss, self.loss = self.loss if loss is None else loss, None
+        mean_loss = None if loss is None else torch.as_tensor(loss).detach().float().mean().item()
+        return self._step(self.weight if weight is None else weight, mean_loss)
+
+    def zero_grad(self, set_to_none: bool = True) -> None:
+        self._wrapped.zero_grad(set_to_none)
+
+    def state_dict(self) -> dict[str, Any]:
+        return self._wrapped.state_dict()
+
+    def register_step_pre_hook(self, hook: Any) -> NoReturn:
+        raise Error("register the hook before you wrap the optimizer, or the steps that it has replayed would lack it")
+
+    def __getattr__(self, name: str) -> Any:
+        if name == "_wrapped":  # there is none yet
+            raise AttributeError(name)
+        return getattr(self._wrapped, name)
+
+
+class Schedule(torch.optim.lr_scheduler.LRScheduler):
+    """Stands in for the scheduler where a framework wants to step it and load it. The wrapper does both."""
+
+    def __init__(self, optimizer: Wrapper, scheduler: torch.optim.lr_scheduler.LRScheduler) -> None:
+        self.optimizer, self._scheduler = optimizer, scheduler
+
+    def step(self, epoch: int | None = None) -> None:
+        pass
+
+    def state_dict(self) -> dict[str, Any]:
+        return self._scheduler.state_dict()
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        pass
+
+    def __getattr__(self, name: str) -> Any:
+        if name == "_scheduler":  # there is none yet
+            raise AttributeError(name)
+        return getattr(self._scheduler, name)
