@@ -13,17 +13,18 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
+import torch
 from torch import nn
 
 import language_model as lm
 import swarmweave
 import swarmweave.torch
-from swarmweave.torch import sketch
+from swarmweave.torch import Part, Stage, activation_bytes, sketch
 from swarmweave.torch.saver import Saver
 from swarmweave.torch.seal import Seal
 from volunteers import Volunteers
 
-LINK_MBIT = 2000
+LINK_MBIT, MICROBATCHES = 2000, 4
 
 
 def wide(width: int, blocks: int, *, frozen: bool = False) -> nn.Sequential:
@@ -32,7 +33,7 @@ def wide(width: int, blocks: int, *, frozen: bool = False) -> nn.Sequential:
     return nn.Sequential(lm.Embedding(lm.WIDTH), nn.Linear(lm.WIDTH, width), base, nn.Linear(width, lm.BYTES))
 
 
-MODELS: dict[str, Callable[[], nn.Module]] = {
+MODELS: dict[str, Callable[[], nn.Sequential]] = {
     "small": lm.build,
     "frozen": functools.partial(wide, 512, 6, frozen=True),
     "large": functools.partial(wide, 1024, 8),
@@ -82,10 +83,10 @@ def in_memory_files() -> int:
     return occupied(files)
 
 
-def train(peer: swarmweave.Peer, name: str, steps: int, samples: int) -> str:
-    model, checks, saving = MODELS[name](), Stopwatch(), Stopwatch()
+def whole(peer: swarmweave.Peer, name: str, samples: int) -> Callable[[int], None]:
+    """Returns a function that trains up to a step."""
+    model = MODELS[name]()
     optimizer = swarmweave.torch.Optimizer(peer, model, lm.optimizer(model))
-    most_memory = most_disk = 0
 
     def run(last_step: int) -> None:
         while optimizer.steps < last_step:
@@ -93,6 +94,31 @@ def train(peer: swarmweave.Peer, name: str, steps: int, samples: int) -> str:
             optimizer.zero_grad()
             lm.loss(model(inputs), labels).backward()
             optimizer.step(weight=samples)
+
+    return run
+
+
+def staged(peer: swarmweave.Peer, name: str, samples: int) -> Callable[[int], None]:
+    """The same for a pipeline. Each stage is the whole model, and the later ones take logits in place of text."""
+
+    def build(stage: int) -> Part:
+        model = MODELS[name]()
+        if stage:
+            model[0] = nn.Linear(lm.BYTES, lm.WIDTH)
+        return Part(model, lm.optimizer(model))
+
+    stage = Stage(peer, build, functools.partial(lm.batch, samples), lm.loss)
+
+    def run(last_step: int) -> None:
+        while stage.steps < last_step:
+            stage.step()
+
+    return run
+
+
+def train(peer: swarmweave.Peer, name: str, stages: int, steps: int, samples: int) -> str:
+    run, checks, saving = (staged if stages > 1 else whole)(peer, name, samples), Stopwatch(), Stopwatch()
+    most_memory = most_disk = 0
 
     def watch() -> None:
         nonlocal most_memory, most_disk
@@ -116,14 +142,20 @@ def train(peer: swarmweave.Peer, name: str, steps: int, samples: int) -> str:
     )
 
 
-def measure(name: str, peers: int, steps: int, samples: int) -> None:
+def measure(name: str, peers: int, stages: int, steps: int, samples: int, target: str | None) -> None:
     weights = list(MODELS[name]().parameters())
     trained, frozen = (sum(w.numel() for w in weights if w.requires_grad == on) for on in (True, False))
-    print(f"{trained:,} trained and {frozen:,} frozen values, {samples * lm.CONTEXT} tokens a step on each peer")
-    with swarmweave.LocalSwarm(deadline="5m") as swarm, Volunteers(swarm) as volunteers:
-        for index in range(peers):
+    print(f"{trained:,} trained and {frozen:,} frozen values, {samples * lm.CONTEXT} tokens in a batch")
+    settings: dict[str, Any] = {"deadline": "5m", "target": target}
+    if stages > 1:
+        size = activation_bytes(torch.zeros(samples, lm.CONTEXT, lm.BYTES))
+        settings |= {"stages": stages, "microbatches": MICROBATCHES, "activation_bytes": size}
+    with swarmweave.LocalSwarm(**settings) as swarm, Volunteers(swarm) as volunteers:
+        if stages > 1:
+            swarm.add_archive()  # a pipeline keeps more while that lags
+        for index in range(peers * stages):
             volunteers.join(f"peer-{index}", up_limit_mbit=LINK_MBIT, down_limit_mbit=LINK_MBIT)
-            volunteers.train(f"peer-{index}", train, name, steps, samples, together=peers)
+            volunteers.train(f"peer-{index}", train, name, stages, steps, samples, together=peers)
         for peer, figures in volunteers.results().items():
             print(f"{peer}: {figures}")
 
@@ -131,8 +163,10 @@ def measure(name: str, peers: int, steps: int, samples: int) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("model", choices=MODELS)
-    parser.add_argument("--peers", type=int, default=3)
+    parser.add_argument("--peers", type=int, default=3, help="in a stage")
+    parser.add_argument("--stages", type=int, default=1, help="each of which is as large as the model")
+    parser.add_argument("--target", help="for a round, such as 5s")
     parser.add_argument("--steps", type=int, default=16)
-    parser.add_argument("--samples", type=int, default=32, help=f"in a step, of {lm.CONTEXT} tokens each")
+    parser.add_argument("--samples", type=int, default=32, help=f"in a batch, of {lm.CONTEXT} tokens each")
     flags = parser.parse_args()
-    measure(flags.model, flags.peers, flags.steps, flags.samples)
+    measure(flags.model, flags.peers, flags.stages, flags.steps, flags.samples, flags.target)

@@ -31,7 +31,7 @@ WAYS = {
     # Its overlap needs a batch that outlasts a round and the search for the next group.
     "hivemind --overlap --global-batch=720": {"color": "#d98c3f", "linestyle": "--"},
 }
-WARM_UP_STEPS, PATIENCE_S = 3, 210
+WARM_UP_STEPS, GOALS = 3, (2.9, 2.6)
 
 
 @contextlib.contextmanager
@@ -47,13 +47,13 @@ def racing(way, seed, folder):
                 lab.terminate()
 
 
-def race(way, seed, goal, folder):
-    """Returns each model's time and validation loss, until one reaches the goal or the time is up."""
+def race(way, seed, patience_s, folder):
+    """Returns each model's time and validation loss, until one reaches the last goal or the time is up."""
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
-    model, curve, give_up_at = lm.build(seed, trainer.WIDTH), [], time.monotonic() + PATIENCE_S
+    model, curve, give_up_at = lm.build(seed, trainer.WIDTH), [], time.monotonic() + patience_s
     with racing(way, seed, folder) as lab:
-        while time.monotonic() < give_up_at and not (curve and curve[-1][1] <= goal):
+        while time.monotonic() < give_up_at and not (curve and curve[-1][1] <= GOALS[-1]):
             if lab.poll() is not None:
                 sys.exit(f"the lab has ended: see {folder}/lab.log")
             if not (path := min(folder.glob("[0-9]*.pt"), default=None)):
@@ -83,13 +83,14 @@ def use_of_compute(folder):
     }
 
 
-def plot(runs, goal, path):
+def plot(runs, path):
     figure, axes = plt.subplots(figsize=(7, 4), layout="tight")
     for way, style in WAYS.items():
         for number, run in enumerate(run for run in runs if run["way"] == way):
             axes.plot(*zip(*run["curve"], strict=True), **style, linewidth=1, label=None if number else way)
-    axes.axhline(goal, color="grey", linewidth=0.5)
-    axes.set(xlabel="seconds", ylabel="validation loss", xlim=0, ylim=(goal - 0.1, 4.5), title=SCENARIO.stem)
+    for goal in GOALS:
+        axes.axhline(goal, color="grey", linewidth=0.5)
+    axes.set(xlabel="seconds", ylabel="validation loss", xlim=0, ylim=(GOALS[-1] - 0.1, 4.5), title=SCENARIO.stem)
     axes.legend()
     with plt.rc_context({"svg.fonttype": "none"}):
         figure.savefig(path, metadata={"Date": None})
@@ -99,10 +100,10 @@ def summarise(runs):
     for way in dict.fromkeys(run["way"] for run in runs):
         print(way)
         for run in (run for run in runs if run["way"] == way):
-            at_s, loss = run["curve"][-1]
+            times = [next((f"{s:.0f} s" for s, loss in run["curve"] if loss <= goal), "never") for goal in GOALS]
             counted = f", and {run['counted']:.1%} counted" if run["counted"] else ""
             print(
-                f"  seed {run['seed']}: loss {loss:.2f} after {at_s:.0f} s, in {len(run['curve'])} steps of "
+                f"  seed {run['seed']}: losses of {GOALS} after {' and '.join(times)}, in {len(run['curve'])} steps of "
                 f"{run['step_s']} s. {run['computed']:.1%} of the compute was used{counted}."
             )
 
@@ -111,19 +112,24 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("ways", nargs="*", default=WAYS, help="trainer.py's arguments (default: four ways, in turn)")
     parser.add_argument("--seeds", nargs="*", type=int, default=[1, 2, 3], help="none: only draw the plot")
-    parser.add_argument("--goal", type=float, default=2.9, help="the validation loss")
+    parser.add_argument("--patience-s", type=float, default=300, help="for one race")
     parser.add_argument("--out", type=Path, default=Path("out/training-race"))
     flags = parser.parse_args()
     results = flags.out / "runs.jsonl"
     for seed in flags.seeds:
         for way in flags.ways:
             folder = flags.out.resolve() / f"{way.replace(' --', '-')}-{seed}"
-            run = {"way": way, "seed": seed, "curve": race(way, seed, flags.goal, folder), **use_of_compute(folder)}
+            run = {
+                "way": way,
+                "seed": seed,
+                "curve": race(way, seed, flags.patience_s, folder),
+                **use_of_compute(folder),
+            }
             with results.open("a") as file:
                 print(json.dumps(run), file=file)
     runs = list(map(json.loads, results.read_text().splitlines()))
     summarise(runs)
-    plot(runs, flags.goal, flags.out / "race.svg")
+    plot(runs, flags.out / "race.svg")
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ processors do not matter.
 """
 
 import argparse
+import contextlib
 import itertools
 import json
 import os
@@ -22,9 +23,9 @@ WIDTH, BATCH, FASTEST_BATCH_S = 160, 2, 0.1
 GLOBAL_BATCH = 320
 
 
-def adamw(parameters, overlap):
-    """The best of a few settings in one process. An old gradient acts as momentum, so overlap wants no more of it."""
-    return torch.optim.AdamW(parameters, lr=1e-3 if overlap else 3e-3, betas=(0.0 if overlap else 0.9, 0.95))
+def adamw(parameters, stale=False):
+    """The best of a few settings in one process. A stale gradient acts as momentum, and so wants no more of it."""
+    return torch.optim.AdamW(parameters, lr=1e-3 if stale else 3e-3, betas=(0.0 if stale else 0.9, 0.95))
 
 
 def publish(path, write):
@@ -39,16 +40,17 @@ class Swarmweave:
         self.optimizer = swarmweave.torch.Optimizer(
             peer,
             model,
-            adamw(model.parameters(), flags.overlap),
+            adamw(model.parameters()),
             weight=BATCH,
             global_batch=flags.global_batch,
             overlap_until=10**9 if flags.overlap else 0,
         )
+        self.run_weights = self.optimizer.run_weights  # a peer's guess at the next ones must not be judged
 
     def step(self):
-        """Returns each member's samples, if a step has ended."""
-        receipt = self.optimizer.step()
-        return receipt and {member.name: member.weight for member in receipt.members}
+        """Says whether a step has ended, and gives each member's samples."""
+        before, receipt = self.optimizer.steps, self.optimizer.step()
+        return self.optimizer.steps > before, receipt and {member.name: member.weight for member in receipt.members}
 
 
 class Hivemind:
@@ -71,7 +73,7 @@ class Hivemind:
             dht=dht,
             run_id="race",
             params=list(model.parameters()),
-            optimizer=lambda parameters: adamw(parameters, flags.overlap),
+            optimizer=lambda parameters: adamw(parameters, stale=flags.overlap),
             batch_size_per_step=BATCH,
             target_batch_size=flags.global_batch,
             delay_grad_averaging=flags.overlap,
@@ -83,10 +85,13 @@ class Hivemind:
             tracker_opts={"default_refresh_period": 0.5, "max_refresh_period": 1},
             verbose=True,
         )
+        self.watched, self.run_weights = model[-1][-1].bias, contextlib.nullcontext
 
     def step(self):
         """It does not say whose samples have counted."""
+        before = self.watched.detach().clone()
         self.optimizer.step()
+        return not torch.equal(self.watched, before), None
 
 
 def wait_for_the_others(flags):
@@ -98,18 +103,18 @@ def wait_for_the_others(flags):
 def train(model, system, flags, record):
     """Trains until it is killed, and records every batch. The first peer saves each new model, for run.py to judge."""
     batch_s, began = FASTEST_BATCH_S / float(os.environ["LAB_COMPUTE"]), time.monotonic()
-    watched = model[-1][-1].bias
     for number in itertools.count():
-        due, before = time.monotonic() + batch_s, watched.detach().clone()
+        due = time.monotonic() + batch_s
         inputs, labels = lm.batch(BATCH, flags.seed, flags.rank, number)
         model.zero_grad()
         lm.loss(model(inputs), labels).backward()
         time.sleep(max(0, due - time.monotonic()))
-        counted = system.step()
-        at_s, stepped = time.monotonic() - began, not torch.equal(watched, before)
+        stepped, counted = system.step()
+        at_s = time.monotonic() - began
         print(json.dumps({"at_s": at_s, "batch_s": batch_s, "stepped": stepped, "counted": counted}), file=record)
         if stepped and flags.rank == 0:
-            publish(flags.out / f"{at_s:07.2f}.pt", lambda path: torch.save(model.state_dict(), path))
+            with system.run_weights():
+                publish(flags.out / f"{at_s:07.2f}.pt", lambda path: torch.save(model.state_dict(), path))
 
 
 def main():

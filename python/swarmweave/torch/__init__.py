@@ -6,7 +6,7 @@ from .diloco import DiLoCo
 from .optimizer import Optimizer
 from .part import Ends, Part
 from .passes import Loss, Work, mean_loss
-from .sampler import Sampler
+from .sampler import Sampler, sample_at
 from .stage import Stage
 
 __all__ = [
@@ -21,4 +21,5 @@ __all__ = [
     "activation_bytes",
     "causal_lm",
     "mean_loss",
+    "sample_at",
 ]

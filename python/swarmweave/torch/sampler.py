@@ -26,8 +26,7 @@ class Sampler(torch.utils.data.Sampler[int]):
 
     def __iter__(self) -> Iterator[int]:
         for _ in range(self._size):
-            epoch, index = divmod(self._next_place(), self._size)
-            yield shuffled(index, self._size, f"{self._seed} {epoch}")
+            yield sample_at(self._next_place(), self._size, seed=self._seed)
 
     def _next_place(self) -> int:
         while (place := next(self._places, None)) is None:
@@ -35,6 +34,12 @@ class Sampler(torch.utils.data.Sampler[int]):
             self._count = min(2 * self._count, self._size) if lasted_s < DEAL_S else max(self._count // 2, 1)
             self._places = iter(self._peer.deal(self._count))
         return place
+
+
+def sample_at(place: int, size: int, *, seed: int = 0) -> int:
+    """Gives the index at a place in an endless stream, which is one shuffled epoch after another."""
+    epoch, index = divmod(place, size)
+    return shuffled(index, size, f"{seed} {epoch}")
 
 
 def shuffled(index: int, size: int, key: str) -> int:
