@@ -51,9 +51,22 @@ func TestALoneReplicaKeepsALargeSnapshotUntilAReceiptVouchesForTheNext(t *testin
 }
 
 func TestAPipelineKeepsWhatARollbackMayNeed(t *testing.T) {
-	keeper := holder(1, large(8), large(10))
-	if advice := advise(keeper.Standing, 0, keeper, holder(2, large(10)), holder(3, large(10))); advice.Spare != nil || advice.MostResults != 0 {
-		t.Errorf("%v are spare, and the limit on results is %d", advice.Spare, advice.MostResults)
+	inSecond := func(step uint64) *pb.Snapshot {
+		return &pb.Snapshot{Stage: 1, Step: step, Digest: []byte{byte(step)}, SizeBytes: largeBytes}
+	}
+	archived := func(stage uint32, step uint64) checkpoint.Peer {
+		return checkpoint.Peer{ID: 9, Stage: -1, Archive: true, Standing: &pb.Standing{Trainer: &pb.Position{Stage: stage, Step: step}}}
+	}
+	for name, test := range map[string]struct {
+		saved, archived uint64 // of the second stage
+		spare           int
+	}{"nothing lags": {10, 10, 1}, "the other stage lags": {8, 10, 0}, "its archive lags": {10, 9, 0}} {
+		keeper, other := holder(1, large(8), large(10)), holder(4, inSecond(test.saved))
+		other.Stage = 1
+		advice := advise(keeper.Standing, 0, keeper, holder(2, large(10)), holder(3, large(10)), other, archived(0, 10), archived(1, test.archived))
+		if len(advice.Spare) != test.spare || (advice.MostResults == 0) != (test.archived < 10) {
+			t.Errorf("when %s, %v are spare, and the limit on results is %d", name, advice.Spare, advice.MostResults)
+		}
 	}
 }
 
