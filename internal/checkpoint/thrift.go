@@ -21,7 +21,7 @@ func (c Census) economise(advice *pb.Advice, standing *pb.Standing) {
 	results := max(stateBytes/max(advice.ResultBytes, 1), 2) - 1 // another is always on its way
 	// With a power of two, stages of different sizes still have snapshots of the same steps.
 	advice.SaveEvery = min(uint64(1)<<(bits.Len64(results)-1), SaveEvery)
-	if c.mayRollBackPast(advice.SafeStep) {
+	if c.mayRollBackPast(s.safeStep) {
 		return
 	}
 	if !s.awaited {
@@ -30,7 +30,7 @@ func (c Census) economise(advice *pb.Advice, standing *pb.Standing) {
 	for _, saved := range standing.Saved {
 		newer, vouched := countNewer(saved, standing)
 		isReplaced := vouched || (newer > 0 && s.safeCopies >= vouchers) // a lone replica's word may yet be checked
-		if isReplaced && saved.Stage == advice.Goal.Stage && saved.Step < advice.SafeStep && !c.isWanted(saved) && !slices.Contains(advice.Spare, saved) {
+		if isReplaced && saved.Stage == advice.Goal.Stage && saved.Step < s.safeStep && !c.isWanted(saved) && !slices.Contains(advice.Spare, saved) {
 			advice.Spare = append(advice.Spare, saved)
 		}
 	}

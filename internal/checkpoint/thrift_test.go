@@ -60,7 +60,7 @@ func TestAPipelineKeepsWhatARollbackMayNeed(t *testing.T) {
 	for name, test := range map[string]struct {
 		saved, archived uint64 // of the second stage
 		spare           int
-	}{"nothing lags": {10, 10, 1}, "the other stage lags": {8, 10, 0}, "its archive lags": {10, 9, 0}} {
+	}{"nothing lags": {10, 10, 1}, "the only whole model is older": {8, 10, 0}, "the archive lags": {10, 9, 0}} {
 		keeper, other := holder(1, large(8), large(10)), holder(4, inSecond(test.saved))
 		other.Stage = 1
 		advice := advise(keeper.Standing, 0, keeper, holder(2, large(10)), holder(3, large(10)), other, archived(0, 10), archived(1, test.archived))
