@@ -41,8 +41,8 @@ const (
 type Situation struct {
 	planner.Situation
 	// Vector is the quantized layout. Its bits do not matter.
-	Vector vector.Layout
-	Target float64
+	Vector           vector.Layout
+	Target, Deadline float64
 	// Pulls is by peer: its weight times its vector's norm, as far as they are known.
 	Pulls []float64
 	// Followers are the peers that are catching up. They must fetch the results faster than they come, which is one in each Period.
@@ -87,6 +87,8 @@ func (s Situation) With(c Choice) planner.Situation {
 func (s Situation) Plan() (c Choice, leastTarget float64) {
 	// The target counts from the last hand-in, and no passing burden is worth a whole round's precision.
 	s.Round, s.Busy = s.Change(s.all(), func(p *forecast.Peer) { p.ReadyIn = 0 }), nil
+	likely := s
+	s.Rates = s.trusted()
 	most := s.Most()
 	coarsest := s.within(most, math.Inf(1))
 	least := sync.OnceValue(func() float64 { return s.takes(coarsest) })
@@ -94,13 +96,28 @@ func (s Situation) Plan() (c Choice, leastTarget float64) {
 	for each := s.negligibleNoise(most); ; each = max(4*each, quantize.Bits(quantize.MaxBits).Noise()/s.senders()) {
 		c = s.within(most, each)
 		if takes := s.takes(c); takes <= aim*s.Target || takes <= least()*(1+negligible) || c.equal(coarsest) {
-			leastTarget = s.slowestUpload(allreduce.LeastResultBits) + endingTrips*s.RoundTrip
+			leastTarget = likely.slowestUpload(allreduce.LeastResultBits) + endingTrips*s.RoundTrip
 			if takes > aim*s.Target {
-				leastTarget = max(leastTarget, least())
+				leastTarget = max(leastTarget, likely.takes(coarsest))
 			}
 			return c, leastTarget
 		}
 	}
+}
+
+// trusted is the rates on which bits may be spent. A guess can be too high by any factor. It may cost the target, but
+// never a member's place: if the link carries only what it has proven, half the deadline must do.
+// As far as the coarsest precision needs it, any guess is taken, since there is no choice.
+func (s *Situation) trusted() []float64 {
+	rates := slices.Clone(s.Rates)
+	for link, proven := range s.Proven {
+		least := s.vectorBytes(allreduce.LeastResultBits)
+		if link == forecast.Uplink(link/2) {
+			least = s.vectorBytes(quantize.MinBits)
+		}
+		rates[link] = min(rates[link], max(proven, proven*s.Deadline/2/s.Target, least/(aim*s.Target)))
+	}
+	return rates
 }
 
 // Wanted is what Plan chooses if the owners can carry it.

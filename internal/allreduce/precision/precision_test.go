@@ -85,9 +85,19 @@ func TestAnOverrunCostsBitsOnlyUntilTheSlowestSetsThePace(t *testing.T) {
 
 func TestNothingIsLosslessOnAGuess(t *testing.T) {
 	s := situationOf(1000, homes...)
-	s.Proven[forecast.Uplink(0)] = 1
+	s.Proven[forecast.Uplink(0)], s.Deadline = 2*mbit, 10_000
 	if c, _ := s.Plan(); c.Result != quantize.MaxBits || c.Codings[0].MeanBits() != quantize.MaxBits {
 		t.Errorf("got %v, and a result of %d bits", c.Codings[0], c.Result)
+	}
+}
+
+func TestAWrongGuessCostsAtMostHalfTheDeadline(t *testing.T) {
+	for proven, want := range map[float64]quantize.Bits{0: 1, 5: 2, 10: 4} {
+		s := situationOf(15, kind{8, 1000, 1000})
+		s.Proven[forecast.Uplink(0)], s.Deadline = max(1, proven*mbit), 100
+		if c, least := s.Plan(); c.Codings[0].At(0) != want || least > 1 {
+			t.Errorf("with %v Mbit/s proven: got %v, and a least target of %v s", proven, c.Codings[0], least)
+		}
 	}
 }
 
@@ -142,7 +152,7 @@ func TestALinkThatProvesFasterSendsTheRestMoreFinely(t *testing.T) {
 		t.Errorf("before the proof: got %v", got[0])
 	}
 	s.Proven[forecast.Uplink(0)] = 40 * mbit
-	if got := s.ReviseMembers(p); got[0].At(0.2) != 1 || got[0].At(1) != 4 {
+	if got := s.ReviseMembers(p); got[0].At(0.5) != 1 || got[0].At(1) != 5 { // at its likely rate, half has left
 		t.Errorf("after it: got %v", got[0])
 	}
 }

@@ -61,8 +61,9 @@ func (s Situation) ReviseResult(p Progress) quantize.Bits {
 // ReviseMembers returns the codings from here on. A member that would miss the target, and hold the others up,
 // sends the rest as finely as will still be in time. So does one whose link has proved much faster than was thought.
 func (s Situation) ReviseMembers(p Progress) []allreduce.Coding {
+	likely := s.Rates
 	s.Rates = s.evidentRates(p)
-	codings, anyway := s.refine(p), max(s.leastUploads(p), s.downloadsLeft())
+	codings, anyway := s.refine(p, likely), max(s.leastUploads(p), s.downloadsLeft())
 	for i, upload := range p.Uploads {
 		within := func(share float64) float64 {
 			return min(max(share*s.Target-p.Elapsed-endingTrips*s.RoundTrip, anyway), share*upload.Due)
@@ -81,8 +82,9 @@ func (s Situation) ReviseMembers(p Progress) []allreduce.Coding {
 }
 
 // refine spends proven room on the parts that have yet to leave, where that cuts the average's noise by more than is negligible.
-// A newcomer's bits were planned on a guess, and a link that dipped may have recovered.
-func (s Situation) refine(p Progress) []allreduce.Coding {
+// A newcomer's bits were planned without proof, and a link that dipped may have recovered. Which parts have left by the time
+// that their sender hears of it goes by the likely rates, since it is paced by those.
+func (s Situation) refine(p Progress, likely []float64) []allreduce.Coding {
 	s.Rates = slices.Clone(s.Rates)
 	for link, proven := range s.Proven {
 		s.Rates[link] = min(s.Rates[link], proven)
@@ -97,7 +99,7 @@ func (s Situation) refine(p Progress) []allreduce.Coding {
 			continue
 		}
 		turn := slices.MaxFunc(upload.Flows, func(a, b Flow) int { return cmp.Compare(a.Turn, b.Turn) }).Turn
-		from := turn + lead*rate/s.vectorBytes(was.At(turn))
+		from := turn + lead*likely[forecast.Uplink(i)]/s.vectorBytes(was.At(turn))
 		within := min(aim*s.Target-p.Elapsed, aim*upload.Due) - endingTrips*s.RoundTrip - s.repliesLeftFrom(i)/rate
 		c := fit(was.Then(from, enough.Codings[i].At(0)), from, func(c allreduce.Coding) bool { return s.uploadTakes(p, i, c) <= within })
 		if len(c) < allreduce.MostRanges-1 && noises[i]*(1-c.Noise()/was.Noise()) > negligible*noise && s.uploadTakes(p, i, c) <= within {

@@ -26,12 +26,6 @@ func (s *stage) recode(now time.Time, due bool) {
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (stale || (due && s.rehearsing() && since >= replanBitsEvery))):
 		var choice precision.Choice
 		choice, s.leastTarget = s.precisions(now).Plan()
-		for i, seat := range s.seats {
-			// A joiner hands in late, as it must fetch the last result first. It has no time to find out that a guess was high.
-			if seat.returning && seat.last.GetStanding() != nil && !s.up(seat).Limited {
-				choice.Codings[i] = allreduce.Uniform(quantize.MinBits)
-			}
-		}
 		s.recodeResult(choice.Result)
 		s.recodeMembers(now, choice.Codings)
 		s.recodedAt = now
@@ -86,7 +80,9 @@ func (s *stage) flushStale(was precision.Choice) {
 }
 
 func (s *stage) precisions(now time.Time) precision.Situation {
-	p := precision.Situation{Situation: s.situation(now), Vector: s.layout, Target: float64(s.settings.TargetMs) / 1000, Pulls: s.pulls()}
+	p := precision.Situation{
+		Situation: s.situation(now), Vector: s.layout, Target: float64(s.settings.TargetMs) / 1000, Deadline: s.deadline.Seconds(), Pulls: s.pulls(),
+	}
 	if p.Period = s.period().Seconds(); s.last.GetAttempt() == 1 && s.last.ForecastMs > 0 {
 		p.Overrun = max(0, float64(s.last.ElapsedMs)-float64(s.last.ForecastMs)) / 1000
 	}
