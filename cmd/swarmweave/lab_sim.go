@@ -14,14 +14,14 @@ type labSimCommand struct {
 	Seed     uint64      `default:"1" help:"The first seed."`
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
-	Story    []sim.Story `enum:"averaging,training,rough,archive,beginning,ties,ring,idling,guests,attrition" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, an archive with volunteers that are wiped, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, stages that borrow their owners, and many deaths in long rounds."`
+	Story    []sim.Story `enum:"averaging,training,rough,archive,beginning,ties,ring,idling,guests,attrition,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, an archive with volunteers that are wiped, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, stages that borrow their owners, many deaths in long rounds, and 5 GB among 64 homes."`
 	Target   bool        `help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
 	Large    bool        `help:"Treat stages of five peers as large ones, whose peers get excerpts of schedules and receipts, and work out their own rates."`
 	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
 }
 
 func (c labSimCommand) Run(ctx context.Context) error {
-	if !slices.Contains(c.Story, sim.Attrition) {
+	if !slices.Contains(c.Story, sim.Attrition) && !slices.Contains(c.Story, sim.Gigabytes) {
 		debug.SetGCPercent(2000) // the heap is tiny, and nearly all garbage
 	}
 	for i := range c.Story {
@@ -58,6 +58,9 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	if s.Deaths > 0 {
 		fmt.Printf("%d deaths by attrition; wait / floor in their rounds: median %.2f, p99 %.2f, worst %.2f\n",
 			s.Deaths, s.WaitRatio(0.5), s.WaitRatio(0.99), s.WaitRatio(1))
+	}
+	if s.MostNoise > 0 {
+		fmt.Printf("seconds for 5 GB: median %d, p90 %d, worst %d; the most noise was %.3f\n", s.Within(0.5), s.Within(0.9), s.Within(1), s.MostNoise)
 	}
 	if c.Target {
 		fmt.Printf("%d commits at mixed precisions, %d members that changed theirs in mid-round, %d results made coarser, %d links fell\n",

@@ -91,6 +91,10 @@ func (w *world) newVolunteer(kind volunteer) *machine {
 
 // connect gives a machine the link of its kind.
 func (w *world) connect(m *machine) {
+	if w.story == Gigabytes {
+		w.settle(m)
+		return
+	}
 	slowest := float64(w.layout.Bytes()) / w.attrition.floor.Seconds()
 	if w.hasTarget {
 		slowest = float64(w.layout.In(1).Bytes()+int64(headBytes*w.layout.Chunks())) / slowestTakes / w.attrition.floor.Seconds()
@@ -101,6 +105,10 @@ func (w *world) connect(m *machine) {
 // planDeaths is called as each round opens. Two in three deaths are bunched, and the others come at any time.
 func (w *world) planDeaths() {
 	a := &w.attrition
+	if w.story == Gigabytes {
+		w.planGigabytesFaults()
+		return
+	}
 	if w.round > a.rounds {
 		return
 	}
@@ -130,11 +138,19 @@ func (w *world) replaceOne() {
 		w.say("world", "%s is spared, as the stage cannot do without it", victim.name)
 		return
 	}
+	w.replace(victim)
+}
+
+func (w *world) kill(victim *machine) {
 	w.tally.Faults++
 	w.tally.Deaths++
 	w.judge.disturbances = append(w.judge.disturbances, span{w.now, w.now})
 	victim.gone = true
 	victim.stop()
+}
+
+func (w *world) replace(victim *machine) {
+	w.kill(victim)
 	heir := w.newVolunteer(victim.kind)
 	heir.newcomerIn = w.round + 1
 	w.say("FAULT", "%s dies (%v), and %s takes its place", victim.name, victim.kind, heir.name)

@@ -259,6 +259,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	j.checkAverage(r)
 	j.checkOrigins(r)
 	j.checkCopies(r)
+	j.noteGigabytes(r)
 }
 
 // checkMembers holds a receipt against its plan, and returns each member's group.

@@ -27,12 +27,16 @@ func (t *AttritionTally) add(other AttritionTally) {
 
 // WaitRatio is the wait, in floors, within which a share of the rounds ended.
 func (t *AttritionTally) WaitRatio(share float64) float64 {
-	rounds, within := 0, 0
-	for _, n := range t.Waits {
-		rounds += n
+	return float64(quantile(t.Waits[:], share)) / waitsPerFloor
+}
+
+// quantile is how many of a histogram's first slots hold some share of its counts.
+func quantile(counts []int, share float64) int {
+	all, within := 0, 0
+	for _, n := range counts {
+		all += n
 	}
-	last := slices.IndexFunc(t.Waits[:], func(n int) bool { within += n; return float64(within) >= share*float64(rounds) })
-	return float64(last+1) / waitsPerFloor
+	return 1 + slices.IndexFunc(counts, func(n int) bool { within += n; return float64(within) >= share*float64(all) })
 }
 
 // checkSurvivors sees that a round commits, and counts every peer that has lived through it. Only if the dead were

@@ -50,13 +50,13 @@ func (p *peer) isAnswered(by *peer) bool {
 	return p.connects(by) && !w.isCut(p.index, by.index) && !w.isCut(by.index, p.index) && p.held()+by.held() == 0 && by.pausedUntil <= w.now
 }
 
-// window is how many frames may be under way to a machine. The rough story judges rounds by the links alone, so there
+// window is how many frames may be under way to a machine. Two stories judge rounds by the links alone, so there
 // it grows with the path, as TCP's does.
 func (p *peer) window(to *machine) int {
-	if p.w.story != Rough {
+	if p.w.story != Rough && p.w.story != Gigabytes {
 		return windowFrames
 	}
-	frameBytes := float64(p.w.layout.Bytes()) / float64(p.w.layout.Chunks())
+	frameBytes := float64(p.w.magnified()) * float64(p.w.layout.Bytes()) / float64(p.w.layout.Chunks())
 	return windowFrames + int(min(p.up.rate, to.down.rate)*2*(p.delay+to.delay).Seconds()/frameBytes)
 }
 
@@ -74,7 +74,8 @@ func (p *peer) receive(from *peer, sent *parcel) {
 	if err != nil {
 		panic(err)
 	}
-	p.lanes[from.index].receivedBytes += uint32(len(sent.bytes))
+	p.lanes[from.index].receivedBytes += uint32(sent.size)
+	p.sender.Received(p.clock(), sent.size)
 	sent.lane.noteLag(sent.lag)
 	if f.Kind.IsPipeline() {
 		p.station.Receive(p.clock(), from.id, f)
@@ -160,7 +161,7 @@ func (p *peer) traffic(interval time.Duration) *pb.Traffic {
 			t.DeliveredBytes += uint64(n.DeliveredBytes)
 		}
 	}
-	p.sender.Observe(p.clock(), t, pacing.Seen{Queues: queues})
+	p.sender.Observe(p.clock(), t, pacing.Seen{Queues: queues, AckBytes: uint64(p.w.ackShare * float64(t.ReceivedBytes))})
 	return t
 }
 

@@ -22,6 +22,7 @@ type machine struct {
 	pathsTroubled bool // by a cut from some peer, a slow link or a hiccup
 
 	kind     volunteer // in the attrition story
+	weight   float64   // or 0 for one by chance in each step
 	open     bool      // others can dial it
 	declared *float32
 	up, down link

@@ -68,6 +68,7 @@ func (t *Tally) add(other Tally) {
 	t.Simulated += other.Simulated
 	t.TrainingTally.add(other.TrainingTally)
 	t.AttritionTally.add(other.AttritionTally)
+	t.GigabytesTally.add(other.GigabytesTally)
 	t.TargetTally.add(other.TargetTally)
 	t.StormTally.add(other.StormTally)
 }

@@ -13,6 +13,7 @@ const coordinators = mostMachines
 type network struct {
 	cutUntil                       [mostMachines + 1][mostMachines + 1]time.Duration // from, to
 	loss, echo, jitter, corruption spell
+	ackShare                       float64 // of what a downlink receives: what its uplink spends on acknowledging it
 }
 
 // A spell is a time during which something befalls a share of all messages.
@@ -50,6 +51,8 @@ type link struct {
 	slowRate  float64
 	slowUntil time.Duration
 	queue     []crossing
+	owed      float64 // bytes of acknowledgements that go before the next frame
+	owedAt    time.Duration
 	roughness
 }
 
@@ -62,6 +65,7 @@ type crossing struct {
 // A parcel is an encoded frame on its way.
 type parcel struct {
 	bytes  []byte
+	size   int // on a link
 	lag    time.Duration
 	lane   *lane
 	resets int
@@ -76,7 +80,16 @@ func (l *link) rateAt(now time.Duration) float64 {
 	return l.rate * l.share(now)
 }
 
+// owe adds acknowledgements to an uplink. One that is idle has sent the earlier ones meanwhile.
+func (l *link) owe(now time.Duration, bytes float64) {
+	if len(l.queue) == 0 {
+		l.owed = max(0, l.owed-l.rate*(now-l.owedAt).Seconds())
+	}
+	l.owed, l.owedAt = l.owed+bytes, now
+}
+
 func (m *machine) cross(l *link, p *parcel, then func()) {
+	l.owe(m.w.now, 0)
 	if l.queue = append(l.queue, crossing{p, m.w.now, then}); len(l.queue) == 1 {
 		m.serve(l)
 	}
@@ -85,10 +98,13 @@ func (m *machine) cross(l *link, p *parcel, then func()) {
 func (m *machine) serve(l *link) {
 	w, c := m.w, l.queue[0]
 	c.lag += w.now + m.held() - c.queuedAt
-	takes := m.held() + time.Duration(float64(len(c.bytes))/l.rateAt(w.now)*float64(time.Second))
+	takes := m.held() + time.Duration((float64(c.size)+l.owed)/l.rateAt(w.now)*float64(time.Second))
+	if l.owed = 0; l == &m.down {
+		m.up.owe(w.now, w.ackShare*float64(c.size))
+	}
 	// A frame that began on a slow link stays slow through any later fault, but not once the faults are over.
 	if left := max(0, w.calmAt-w.now-m.held()); w.now < l.slowUntil && takes > m.held()+left {
-		takes = m.held() + left + time.Duration((float64(len(c.bytes))-left.Seconds()*l.slowRate)/l.rate*float64(time.Second))
+		takes = m.held() + left + time.Duration((float64(c.size)-left.Seconds()*l.slowRate)/l.rate*float64(time.Second))
 	}
 	if c.isVoid() {
 		takes = 0
@@ -116,16 +132,18 @@ func (p *peer) transmit(id uint64, f wire.Frame) {
 	}
 	lane := &p.lanes[to.index]
 	sent := &parcel{lane: lane, resets: lane.resets, bytes: append(f.AppendHead(make([]byte, 0, 48+len(f.Payload))), f.Payload...)}
+	payload, head := w.sizes(f)
+	sent.size = payload + head
 	// Microbatches have no checksum but that of TLS, as they are never stored.
 	if len(f.Payload) > 0 && !f.Kind.IsPipeline() && w.befalls(w.corruption) {
 		sent.bytes[len(sent.bytes)-1-w.IntN(len(f.Payload))] ^= 1 << w.IntN(8)
 	}
 	lane.inFlight++
-	lane.meter.Wrote(p.clock(), len(sent.bytes))
+	lane.meter.Wrote(p.clock(), sent.size)
 	landed := false
 	land := func(count *uint64) {
 		if !landed {
-			landed, *count = true, *count+uint64(len(sent.bytes))
+			landed, *count = true, *count+uint64(sent.size)
 			lane.inFlight--
 			p.wake()
 		}

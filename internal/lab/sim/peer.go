@@ -67,7 +67,7 @@ func (m *machine) boot() {
 	}
 	p := &peer{machine: m, process: w.newProcess(), id: m.id, life: w.Uint64() | 1, pumpAt: never, readAt: w.now, startedAt: w.now}
 	p.member, p.trainer = member.New(m.id, w.chunkValues, m), trainer{peer: p}
-	p.sender.Uplink.FrameBytes = max(w.layout.Size(0), 1000)
+	p.sender.Uplink.FrameBytes = max(w.magnified()*w.layout.Size(0), 1000)
 	p.station, p.holder = station.New(m.id, p.life), holder.New(p.clock(), p.member, w.chunkValues, p)
 	if w.isPipelined() && w.chance(0.8) {
 		p.station.Trial(m.computeTakes)

@@ -33,8 +33,9 @@ func (p *peer) pump() {
 	for ; flow != nil; flow, wake = next() {
 		if f, ok := p.nextFrame(now, flow); ok {
 			// Only the payload is charged to the flow, as a real frame's head is next to nothing beside it.
-			p.sender.Sent(now, flow, len(f.Payload))
-			p.sender.Charge(now, float64(len(f.AppendHead(nil))))
+			payload, head := p.w.sizes(f)
+			p.sender.Sent(now, flow, payload)
+			p.sender.Charge(now, float64(head))
 			p.transmit(flow.To, f)
 		}
 	}

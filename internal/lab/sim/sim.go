@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// The attrition story needs room for its dead. The others keep to a few machines.
-	mostMachines = 64
+	// The stories with deaths need room for their dead. The others keep to a few machines.
+	mostMachines = 112
 	fewMachines  = 18
 	mostStages   = 3
 	bootWithin   = 200 * time.Millisecond // of the first peers
@@ -46,6 +46,7 @@ type Tally struct {
 	Absurd, Shortfalls                                                   int // hand-ins that were left out, and steps with too little of their stage
 	TrainingTally
 	AttritionTally
+	GigabytesTally
 	StormTally
 	TargetTally
 }
@@ -111,9 +112,9 @@ func tell(seed uint64, name Story, transcript io.Writer) (result Result) {
 	plain, isLarge := strings.CutSuffix(string(name), asLarge)
 	plain, hasTarget := strings.CutSuffix(plain, withTarget)
 	story := Story(plain)
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Ring: 90, Idling: 91}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Ring: 90, Idling: 91}
 	w := &world{
-		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget, isLarge: isLarge,
+		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge,
 		transcript: transcript, byID: map[uint64]*machine{},
 	}
 	defer func() {
@@ -166,7 +167,7 @@ func (w *world) populate(seed uint64) {
 		w.after(w.upTo(bootWithin), w.newStarter(i).boot)
 	}
 	w.elect()
-	if w.story == Attrition {
+	if w.climate == deaths {
 		w.after(measuredAfter, w.openRound)
 	} else {
 		w.after(pick(w.dice, time.Second/2, time.Second, time.Second, 4*time.Second), w.openRound)
@@ -174,7 +175,7 @@ func (w *world) populate(seed uint64) {
 }
 
 func (w *world) newStarter(i int) *machine {
-	if kinds := w.attrition.kinds; w.story == Attrition {
+	if kinds := w.attrition.kinds; w.climate == deaths {
 		return w.newVolunteer(kinds[i%len(kinds)])
 	}
 	return w.newMachine()
@@ -187,6 +188,9 @@ func (w *world) chooseRun(seed uint64) int {
 	}
 	if w.story == Attrition {
 		return w.chooseAttrition()
+	}
+	if w.story == Gigabytes {
+		return w.chooseGigabytes(seed)
 	}
 	peers, stages := pick(w.dice, 1, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 9, 12), 1
 	if peers > 1 && w.chance(0.25) {

@@ -60,7 +60,7 @@ func (w *world) bulkValues() int {
 // chooseTarget picks one that may be anything from out of reach to ample for no loss.
 func (w *world) chooseTarget() time.Duration {
 	switch w.story {
-	case Attrition:
+	case Attrition, Gigabytes:
 		return w.attrition.floor
 	case Rough:
 		return w.roughFloor

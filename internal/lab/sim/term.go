@@ -40,7 +40,9 @@ func (w *world) elect() *term {
 	t := &term{process: w.newProcess(), w: w, epoch: l.epoch, name: fmt.Sprintf("epoch%d", l.epoch), announced: map[uint32]uint64{}}
 	t.electedAt, t.reached, t.wholes = w.now, map[uint32]time.Duration{}, map[uint64]*pb.Schedule{}
 	w.judge.noteElection(t)
-	config := conductor.Config{Settings: w.settings, ChunkValues: w.chunkValues, Epoch: t.epoch, Log: t.log(), Record: proto.CloneOf(l.record)}
+	settings := proto.CloneOf(w.settings)
+	settings.Values *= uint64(w.magnified())
+	config := conductor.Config{Settings: settings, ChunkValues: w.chunkValues * w.magnified(), Epoch: t.epoch, Log: t.log(), Record: proto.CloneOf(l.record)}
 	if w.isLarge {
 		config.LargeStage = largeStage
 	}
@@ -115,6 +117,7 @@ func (t *term) commit(receipts []*pb.Receipt) {
 	for _, receipt := range receipts {
 		t.w.say(t.name, "writes a receipt for step %d of stage %d", receipt.Step, receipt.Stage)
 		written = append(written, proto.CloneOf(receipt))
+		t.w.reduce(nil, written[len(written)-1])
 	}
 	t.w.ledger.write(t, t.w.dice, func() { t.w.ledger.commit(written) }, func() {
 		t.conductor.Stored(t.clock(), receipts...)
@@ -157,6 +160,7 @@ func (t *term) sendOrder(to *peer, order *pb.Order) {
 		return
 	}
 	sent := proto.CloneOf(order)
+	t.w.reduce(sent.Schedule, sent.Receipt)
 	t.w.travel(to.held()+to.delay+t.w.extraDelay(&to.down), func() { to.soon(0, func() { to.obey(t, sent) }) })
 }
 

@@ -213,7 +213,7 @@ func (t *trainer) handIn(c *call) {
 	if c.model.at != nil {
 		stage = c.model.at.Stage
 	}
-	data, weight := w.gradient(stage), pick(w.dice, 1, 32, 0.1+w.Float64(), 4096)
+	data, weight := w.gradient(stage), cmp.Or(p.weight, pick(w.dice, 1, 32, 0.1+w.Float64(), 4096))
 	if w.isPipelined() {
 		if weight = float64(c.tally.Finished); w.settings.Pipeline.Ring && len(c.finished) > 0 && c.finished[0].stage%int(w.settings.Stages) == 0 {
 			weight = (weight + float64(c.losses)) / 2
