@@ -63,8 +63,8 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		fmt.Printf("seconds for 5 GB: median %d, p90 %d, worst %d; the most noise was %.3f\n", s.Within(0.5), s.Within(0.9), s.Within(1), s.MostNoise)
 	}
 	if c.Target {
-		fmt.Printf("%d commits at mixed precisions, %d members that changed theirs in mid-round, %d results made coarser, %d links fell\n",
-			s.Mixed, s.Recoded, s.Coarsened, s.Falls)
+		fmt.Printf("%d commits at mixed precisions, %d members that changed theirs in mid-round, %d results made coarser, %d chunks corrected, %d links fell\n",
+			s.Mixed, s.Recoded, s.Coarsened, s.Corrections, s.Falls)
 	}
 	if len(s.Failures) > 0 {
 		return fmt.Errorf("a promise was broken: see how with `swarmweave lab sim --seed %d %s -v`", s.Failures[0].Seed, s.Failures[0].Story.Flags())

@@ -12,6 +12,12 @@ type Amount struct{ All, Left float64 }
 
 func (a *Amount) add(bytes, left float64) { a.All, a.Left = a.All+bytes, a.Left+bytes*left }
 
+// LeftBeside is what must yet travel of some results, if a share of them has drafts, each of which spares a share of its bytes.
+// Results come in the same order in every attempt, so the drafts are of the first.
+func (a Amount) LeftBeside(drafted, spared float64) float64 {
+	return a.Left - spared*max(0, a.Left-(1-drafted)*a.All)
+}
+
 // A Flow is what one peer owes another. Replies are results for a member, and means for an owner in another group.
 type Flow struct {
 	Path

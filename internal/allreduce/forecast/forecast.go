@@ -26,7 +26,7 @@ type Forecast struct {
 	Loads, Repeats []float64
 	// Uploaded is when the last part arrives, and End when the last member that is waited for has the receipt.
 	Uploaded, End float64
-	// Again is how long a second result takes to reach those members.
+	// Again is how long a second result takes to reach those members, if they have no drafts.
 	Again float64
 	// Lost are the members that the layout leaves out, as they are gone and it needs their parts again.
 	Lost []int
@@ -46,6 +46,11 @@ func (r Round) Forecast(layout Layout) Forecast {
 		return f
 	}
 	flows = slices.DeleteFunc(flows, func(f Flow) bool { return f.To != Nobody && r.Peers[f.To].Gone })
+	for i := range flows {
+		if flow := &flows[i]; r.Spared > 0 && flow.To != Nobody && flow.Means == 0 {
+			flow.Replies.Left = flow.Replies.LeftBeside(r.Peers[flow.To].Drafted, r.Spared)
+		}
+	}
 	f := Forecast{round: r, layout: layout, flows: flows, Members: make([]Times, len(r.Peers))}
 	parts := r.times(flows, func(f *Flow) float64 { return f.Parts.Left })
 	f.Loads = r.times(flows, func(f *Flow) float64 { return f.Parts.Left + f.Replies.Left })

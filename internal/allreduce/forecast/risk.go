@@ -65,13 +65,21 @@ func (f *Forecast) exposures(copied []bool) (exposures []exposure) {
 	for i, d := range f.duties(copied) {
 		p := r.Peers[i]
 		if p.Sends && !p.Gone {
-			exposures = append(exposures, exposure{hazard: p.Hazard, until: f.Members[i].Safe, repair: r.Notice + f.Again})
+			exposures = append(exposures, exposure{hazard: p.Hazard, until: f.Members[i].Safe, repair: r.Notice + f.Again*f.unsparedAt(f.Members[i].Safe)})
 		}
 		if d.owned != nil {
 			exposures = append(exposures, f.ownerDies(p.Hazard, d, copied)...)
 		}
 	}
 	return exposures
+}
+
+// unsparedAt is the share of a second result that must travel, if the first is given up at some time.
+func (f *Forecast) unsparedAt(time float64) float64 {
+	if time >= f.End {
+		return 1 - f.round.Spared
+	}
+	return 1 - f.round.Spared*time/f.End
 }
 
 // ownerDies has the members send again what no mirror has. If one of them has died too, the result is made anew.
@@ -98,7 +106,7 @@ func (f *Forecast) ownerDies(hazard float64, d duty, copied []bool) []exposure {
 	}
 	e.repair += r.Notice
 	both, anew := -math.Expm1(-2*hazards*e.repair), e
-	e.hazard, anew.hazard, anew.repair = hazard*(1-both), hazard*both, e.repair+max(f.Again, d.again)
+	e.hazard, anew.hazard, anew.repair = hazard*(1-both), hazard*both, e.repair+max(f.Again, d.again)*f.unsparedAt(f.End)
 	return []exposure{e, anew}
 }
 
@@ -141,7 +149,7 @@ func (f *Forecast) duties(copied []bool) []duty {
 
 // roomFor is the share of its copies that a link can carry before the round ends, besides the results that deaths will void.
 func (f *Forecast) roomFor(copying []float64, link int) float64 {
-	if room := max(0, f.End-f.Loads[link]-f.retries*f.Repeats[link]/2); room < copying[link] {
+	if room := max(0, f.End-f.Loads[link]-f.retries*f.Repeats[link]*f.unsparedAt(f.End)/2); room < copying[link] {
 		return room / copying[link]
 	}
 	return 1

@@ -28,6 +28,8 @@ type Peer struct {
 	Hazard float64
 	// PartBytes is the mean size of its parts, or 0 for that of the results.
 	PartBytes float64
+	// Drafted is the share of the result that it has had in some attempt.
+	Drafted float64
 }
 
 // A Round is all that a forecast is made from.
@@ -37,6 +39,8 @@ type Round struct {
 	// The vector has so many chunks, and the result of each has ChunkBytes.
 	Chunks     int
 	ChunkBytes float64
+	// Spared is the share of a result's bytes that need not travel to a member which has a draft of it.
+	Spared float64
 	// Notice is how long a death goes unrepaired.
 	Notice float64
 

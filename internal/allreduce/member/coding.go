@@ -110,6 +110,9 @@ func (s *step) forgetSums(chunks vector.Set) {
 	for group := range s.means {
 		s.means[group].forget(chunks)
 	}
+	for _, d := range s.drafts {
+		d.corrections.RemoveAll(chunks)
+	}
 	for _, stream := range s.streams {
 		if stream != nil {
 			stream.results.RemoveAll(chunks)

@@ -79,6 +79,12 @@ func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
 	if !seated || seat == s.me {
 		return
 	}
+	if f.Kind == wire.Correction {
+		if f.Attempt != s.Attempt {
+			return
+		}
+		s.correct(&f)
+	}
 	if vector.Checksum(f.Payload) != f.Checksum {
 		s.tell(seat, wire.Lost)
 		return

@@ -148,6 +148,7 @@ func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 	if s.result == nil {
 		result, err := newResult(s.member.storage, s.Layout, s.Step, allreduce.CodedTag(tag, s.CodingsTag()))
 		if s.failed(err) {
+			s.dropDrafts(anyDraft) // they may be in its way
 			return false
 		}
 		if s.result, result.membership = result, tag; s.isQuantized() && !s.Layout.IsPlain() && s.IsMember(s.me) {

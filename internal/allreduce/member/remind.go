@@ -28,17 +28,18 @@ func (s *step) tell(seat int, kind wire.Kind) {
 	held := s.parts[seat]
 	s.member.post(s.Seats[seat].Id, wire.Frame{
 		Kind: kind, Plan: s.Plan, Stage: s.Stage, Step: s.Step, Attempt: s.Attempt, Name: held.HandIn, Coding: s.CodingsTag(),
-		Payload: s.finished().Append(held.chunks.Append(nil)),
+		Payload: s.appendDrafts(s.finished().Append(held.chunks.Append(nil))),
 	})
 }
 
 // hear takes a neighbour's word for what it has.
 func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
 	parts, rest, _ := vector.ParseSet(f.Payload)
-	results, _, ok := vector.ParseSet(rest)
+	results, rest, ok := vector.ParseSet(rest)
 	if !ok {
 		return
 	}
+	stream.drafts = parseDrafts(rest)
 	if f.Coding != s.CodingsTag() { // if its codings are the newer, those chunks are struck off when they arrive here
 		parts.RemoveAll(s.recoded)
 		results.RemoveAll(s.recoded)
@@ -67,7 +68,7 @@ func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
 
 // remindOf tells a neighbour what is here, unless it was told too lately.
 func (s *step) remindOf(now time.Time, stream *stream) {
-	reminderBytes := s.finished().Bytes() + s.parts[stream.seat].chunks.Bytes()
+	reminderBytes := (1+len(s.drafts))*s.finished().Bytes() + s.parts[stream.seat].chunks.Bytes()
 	if now.Sub(stream.remindedAt).Seconds() >= float64(reminderBytes)/reminderBytesPerSecond {
 		s.tell(stream.seat, wire.Have)
 		stream.remindedAt = now

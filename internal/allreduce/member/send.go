@@ -31,6 +31,9 @@ func (s *step) next(now time.Time, stream *stream, buffer []byte) (f wire.Frame,
 		f.Plan, f.Stage, f.Step, f.Attempt = s.Plan, s.Stage, s.Step, s.Attempt
 		f.Coding, _ = s.shape(s.me, &f)
 	}
+	if ok && f.Kind == wire.Result {
+		s.shorten(stream, &f)
+	}
 	if ok && f.Kind != wire.Copy {
 		stream.sentAt = now
 	}

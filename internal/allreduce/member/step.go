@@ -28,6 +28,7 @@ type step struct {
 
 	means         []pile // by group
 	result        *Result
+	drafts        []*draft // the newest first
 	conflict      bool
 	resultSquares squares
 	recoded       vector.Set // the chunks whose codings were the last to change
@@ -99,11 +100,11 @@ func (s *step) follow(schedule *allreduce.Schedule) {
 	s.takeDuty()
 	s.contribute()
 	moved := !slices.EqualFunc(old.Owners, schedule.Owners, slices.Equal)
-	if moved && ((sameAttempt && s.result != nil) || s.ownsAnyOf(mirrored)) {
-		for seat, stream := range s.streams {
-			if stream != nil && schedule.Works(seat) {
-				s.tell(seat, wire.Have) // so that the results and the copies that are here are not moved again
-			}
+	tellsAll := moved && ((sameAttempt && s.result != nil) || s.ownsAnyOf(mirrored))
+	tellsOwners := (moved || !sameAttempt) && len(s.drafts) > 0
+	for seat, stream := range s.streams {
+		if stream != nil && schedule.Works(seat) && (tellsAll || (tellsOwners && len(stream.theirs) > 0)) {
+			s.tell(seat, wire.Have) // so that the results, drafts and copies that are here are not moved again
 		}
 	}
 }
@@ -114,7 +115,7 @@ func (s *step) ownsAnyOf(chunks []vector.Set) bool {
 }
 
 func (s *step) beginAttempt() {
-	s.member.cache.retire(s.result, false)
+	s.keepDraft(s.result)
 	s.means, s.result, s.resultSquares, s.conflict = make([]pile, len(s.Members)), nil, nil, false
 	for _, stream := range s.streams {
 		if stream != nil {
@@ -126,6 +127,7 @@ func (s *step) beginAttempt() {
 func (s *step) end() {
 	s.over = true
 	s.store.Close()
+	s.dropDrafts(anyDraft)
 	s.member.cache.retire(s.result, true)
 }
 

@@ -17,7 +17,7 @@ type Storage interface {
 	NewScratch(sizeBytes int64) (File, error)
 }
 
-// A Key names a chunk in a part store. A source is a seat, or for a mean, -1 less its group.
+// A Key names a chunk in a part store. A source is a seat, or for a mean, -1 less its group. Corrections have the lowest.
 type Key struct{ Source, Chunk int }
 
 // A PartStore keeps chunks until the round ends, so that a repair need not move them again.

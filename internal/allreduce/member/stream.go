@@ -14,8 +14,9 @@ type stream struct {
 	// What the neighbour has, or will have once the bytes in flight arrive.
 	parts     vector.Set
 	results   vector.Set
-	means     map[int]vector.Set // by group
-	abstained bool               // it knows that this peer's weight is 0
+	drafts    map[uint64]vector.Set // by tag
+	means     map[int]vector.Set    // by group
+	abstained bool                  // it knows that this peer's weight is 0
 
 	theirs     vector.Set         // the chunks that it owns for this peer's group
 	shared     vector.Set         // the chunks that both own, for different groups

@@ -66,6 +66,14 @@ func FrameBytes(layout vector.Layout, bits quantize.Bits) float64 {
 	return float64(layout.In(bits).Size(0) + frameBytes)
 }
 
+// Spared is the share of a result that a correction saves, after one of some members has come or gone.
+func Spared(result quantize.Bits, members int) float64 {
+	if result == 0 {
+		return 0
+	}
+	return 1 - result.CorrectionShare(1/float64(max(1, members)))
+}
+
 func (s *Situation) frameBytes(bits quantize.Bits) float64 { return FrameBytes(s.Vector, bits) }
 
 func (s *Situation) vectorBytes(bits quantize.Bits) float64 {
@@ -75,9 +83,11 @@ func (s *Situation) vectorBytes(bits quantize.Bits) float64 {
 // With returns the planner's situation for the bytes that a choice would move.
 func (s Situation) With(c Choice) planner.Situation {
 	with := s.Situation
-	with.ChunkBytes, with.Peers = s.frameBytes(c.Result), slices.Clone(s.Peers)
+	with.ChunkBytes, with.Spared, with.Peers = s.frameBytes(c.Result), Spared(c.Result, len(s.Peers)), slices.Clone(s.Peers)
 	for i, coding := range c.Codings {
-		with.Peers[i].PartBytes = coding.Sum(0, s.frameBytes)
+		if with.Peers[i].PartBytes = coding.Sum(0, s.frameBytes); with.ChunkBytes != s.ChunkBytes {
+			with.Peers[i].Drafted = 0
+		}
 	}
 	return with
 }
@@ -148,11 +158,25 @@ func (s Situation) takes(c Choice) float64 {
 // Most is the finest choice that the members' own links allow, whatever the owners could carry.
 func (s Situation) Most() Choice {
 	result := finest(quantize.Lossless, allreduce.LeastResultBits, func(bits quantize.Bits) bool {
-		lags := func(i int) bool { return s.vectorBytes(bits)/s.Rates[forecast.Downlink(i)] > followerShare*s.Period }
+		serving := s.vectorBytes(bits) / s.holdersRate()
+		lags := func(i int) bool {
+			return max(serving, s.vectorBytes(bits)/s.Rates[forecast.Downlink(i)]) > followerShare*s.Period
+		}
 		// Acknowledgements must not crowd out an uplink that has no bit to spare.
-		return s.slowestDownload(bits) <= resultShare*aim*s.Target && s.slowestUpload(bits) <= s.uploadTime() && !slices.ContainsFunc(s.Followers, lags)
+		return max(serving, s.slowestDownload(bits)) <= resultShare*aim*s.Target && s.slowestUpload(bits) <= s.uploadTime() &&
+			!slices.ContainsFunc(s.Followers, lags)
 	})
 	return s.most(result)
+}
+
+// holdersRate is how fast the members could together serve the result to a peer that has missed it.
+func (s *Situation) holdersRate() (rate float64) {
+	for i, p := range s.Peers {
+		if p.Receives && !p.Gone {
+			rate += s.Rates[forecast.Uplink(i)]
+		}
+	}
+	return rate
 }
 
 func (s *Situation) most(result quantize.Bits) Choice {

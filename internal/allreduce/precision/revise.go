@@ -38,8 +38,8 @@ type Flow struct{ Chunks, Turn float64 }
 
 // ReviseResult returns the bits for the result from here on. If they differ, every member downloads it again.
 //
-// A retry costs that anyway, so it takes whatever bits the time left allows. That is how deaths are planned for: the
-// first result is a bet that may be fine, since a second one can be as coarse as the moment of the death demands.
+// A retry takes whatever bits the time left allows. With the same bits it needs only corrections, which may be quicker
+// than the coarsest new result.
 func (s Situation) ReviseResult(p Progress) quantize.Bits {
 	left := aim*s.Target - p.Elapsed
 	if s.Retrying {
@@ -206,5 +206,5 @@ func (s *Situation) resultLeft(member int) float64 {
 	if s.Retrying || replies.All == 0 {
 		replies = forecast.Amount{All: 1, Left: 1}
 	}
-	return float64(s.Chunks) * s.ChunkBytes * replies.Left / replies.All
+	return float64(s.Chunks) * s.ChunkBytes * replies.LeftBeside(s.Peers[member].Drafted, s.Spared) / replies.All
 }

@@ -48,10 +48,10 @@ func (f *flow) partsLeft() int { return max(f.parts-f.partsSent, f.partsMissing)
 // lacks counts too, beyond what could be under way.
 func (s *stage) left(f *flow) float64 {
 	const underWay = 0.75 // seconds, with the age of the reports
-	unsent := s.partsBytes(f, f.parts-f.partsSent) + s.resultsBytes(f.results-f.resultsSent)
+	unsent := s.partsBytes(f, f.parts-f.partsSent) + s.repliesBytes(f, f.results-f.resultsSent)
 	missing := min(f.missing, f.size())
 	parts := min(f.partsMissing, missing)
-	return max(unsent, s.partsBytes(f, parts)+s.resultsBytes(missing-parts)-underWay*f.rate)
+	return max(unsent, s.partsBytes(f, parts)+s.repliesBytes(f, missing-parts)-underWay*f.rate)
 }
 
 // resultsLeft counts those that are under way too.
@@ -126,6 +126,9 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 	p := seat.report().Progress
 	if p.ResultsMissing < seat.progress.GetResultsMissing() {
 		seat.download.advancedAt = now
+	}
+	if !s.round.IsRetrying() {
+		seat.drafted = max(seat.drafted, 1-float64(p.ResultsMissing)/float64(s.layout.Chunks()))
 	}
 	seat.progress, seat.progressAt, seat.owing, seat.full = p, now, false, seat.full || p.PartsFull
 	s.reported = slices.Grow(s.reported[:0], len(s.peers))[:len(s.peers)]

@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/precision"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
@@ -49,6 +50,9 @@ func (s *stage) hasReported() bool {
 
 func (s *stage) recodeResult(bits quantize.Bits) {
 	if was := s.round.ResultBits(); bits != was && s.round.RecodeResult(bits) {
+		for _, seat := range s.seats {
+			seat.drafted = 0
+		}
 		if s.changed = true; s.started() {
 			s.log.Info("recoded the result", "stage", s.index, "step", s.step, "from_bits", was, "to_bits", bits)
 		}
@@ -171,6 +175,18 @@ func (s *stage) partsBytes(f *flow, last int) float64 {
 	}
 	return float64(max(last, f.parts)) * coding.Sum(1-float64(last)/float64(f.parts), s.frameBytes)
 }
+
+// repliesBytes is the size of the last of a flow's results or means, some of which may travel as corrections.
+func (s *stage) repliesBytes(f *flow, last int) float64 {
+	replies := forecast.Amount{All: s.resultsBytes(max(last, f.results)), Left: s.resultsBytes(last)}
+	if f.means > 0 {
+		return replies.Left
+	}
+	return replies.LeftBeside(s.peers[f.to].drafted, s.spared())
+}
+
+// spared is the share of a second result that corrections save.
+func (s *stage) spared() float64 { return precision.Spared(s.round.ResultBits(), len(s.seats)) }
 
 // flowBytes is the size of all that a flow carries.
 func (s *stage) flowBytes(f *flow) float64 {

@@ -18,7 +18,7 @@ func (s *stage) situation(now time.Time) planner.Situation {
 	situation := planner.Situation{
 		Round: forecast.Round{
 			Network: links.Network, Chunks: s.layout.Chunks(), ChunkBytes: s.resultsBytes(1), Notice: commit.SilentAfter.Seconds(),
-			Layout: allreduce.Overlay(s.slices, s.mirrors), Retrying: s.round.IsRetrying(),
+			Spared: s.spared(), Layout: allreduce.Overlay(s.slices, s.mirrors), Retrying: s.round.IsRetrying(),
 		},
 		MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices, Large: s.isLarge(),
 		Begun: s.hasBytesMoving(), LastCall: boundless,
@@ -35,7 +35,7 @@ func (s *stage) situation(now time.Time) planner.Situation {
 		peer := forecast.Peer{
 			Group: seat.group, Sends: seat.isMember() && seat.contributes(), Receives: seat.isMember(), Gone: seat.gone != nil,
 			Lagging: s.isHopeless(seat, inbound), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard,
-			PartBytes: seat.Coding().Sum(0, s.frameBytes),
+			PartBytes: seat.Coding().Sum(0, s.frameBytes), Drafted: seat.drafted,
 		}
 		if seat.isMember() && !seat.Known() {
 			peer.ReadyIn = max(0, seat.lateBy-elapsed).Seconds()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -101,6 +102,15 @@ func (w *world) planGigabytesFaults() {
 			m.up.rate *= 15 / m.kind.up
 		})
 	}
+}
+
+// likelyGradient agrees with the others as far as the scenario's do, since the size of a correction depends on that.
+func (w *world) likelyGradient() []byte {
+	common, data := rand.New(rand.NewPCG(w.round, 0)), make([]byte, 0, w.layout.Plain().Bytes())
+	for range w.layout.Values {
+		data = binary.LittleEndian.AppendUint32(data, math.Float32bits(float32(0.3*common.NormFloat64()+math.Sqrt2*w.NormFloat64())))
+	}
+	return data
 }
 
 // magnified is how many values each of a member's stands for.

@@ -124,6 +124,9 @@ func (p *peer) connects(to *peer) bool { return to != nil && (p.open || to.open)
 func (p *peer) transmit(id uint64, f wire.Frame) {
 	w, to := p.w, p.w.running(id)
 	w.judge.sent(p, id, f)
+	if f.Kind == wire.Correction {
+		w.tally.Corrections++
+	}
 	if f.Kind == wire.Result && w.chance(0.2) {
 		w.strikeAt(sendingResult)
 	}

@@ -84,7 +84,7 @@ func TestAttritionSeeds(t *testing.T) {
 
 func TestTargetSeeds(t *testing.T) {
 	t.Parallel()
-	if s := runSeeds(t, Averaging.WithTarget(), *seeds/2); min(s.Mixed, s.Recoded, s.Coarsened, s.Takeovers) == 0 {
+	if s := runSeeds(t, Averaging.WithTarget(), *seeds/2); min(s.Mixed, s.Recoded, s.Coarsened, s.Corrections, s.Takeovers) == 0 {
 		t.Errorf("the stories with a target are too tame: %+v", s.TargetTally)
 	}
 }

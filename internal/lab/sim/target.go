@@ -32,10 +32,13 @@ type TargetTally struct {
 	// Falls are of links in the attrition story. Mixed counts the commits whose members sent at different precisions,
 	// Recoded the members that changed theirs within a round, and Coarsened the results that lost bits within one.
 	Falls, Mixed, Recoded, Coarsened int
+	// Corrections are the chunks of second results that travelled as such.
+	Corrections int
 }
 
 func (t *TargetTally) add(other TargetTally) {
 	t.Falls += other.Falls
+	t.Corrections += other.Corrections
 	t.Mixed += other.Mixed
 	t.Recoded += other.Recoded
 	t.Coarsened += other.Coarsened

@@ -270,6 +270,9 @@ func (t *trainer) offer(c *call, data []byte, absurd absurdity, input member.Inp
 // gradient has values of many sizes, so that the order of a sum shows in its bits. The first is always among the
 // larger, or a short vector's norm would be absurd beside another's by chance.
 func (w *world) gradient(stage uint32) []byte {
+	if w.story == Gigabytes {
+		return w.likelyGradient()
+	}
 	const signAndFraction, exponents, larger = 0x807fffff, 0x1f << 23, 0x1c << 23
 	data := make([]byte, 0, w.layout.Plain().Bytes())
 	for i := range w.layoutOf(stage).Values {

@@ -18,7 +18,7 @@ const (
 	Mean
 	// Result is a chunk of the stage's average, named by the membership's tag.
 	Result
-	// Have lists the receiver's parts, named by their hand-in, and the results that the sender holds.
+	// Have lists the receiver's parts, named by their hand-in, and the results and drafts that the sender holds.
 	Have
 	// Lost is a Have that adds: whatever else was sent will never arrive.
 	Lost
@@ -32,12 +32,15 @@ const (
 	Filler
 	// Copy is a Part that its owner passes on to the chunk's mirror. Group is the seat that it came from.
 	Copy
+	// Correction is a Result whose payload is its difference from a draft that the receiver has listed in a Have.
+	// Group names that draft, and Checksum is still the Result's.
+	Correction
 )
 
 // IsFetch reports whether frames of this kind are about a committed result or a state.
 func (k Kind) IsFetch() bool { return k >= Want && k <= Lack }
 
-func (k Kind) isKnown() bool { return k >= Part && k <= Copy || k.IsPipeline() }
+func (k Kind) isKnown() bool { return k >= Part && k <= Correction || k.IsPipeline() }
 
 // A Frame is one message between peers.
 type Frame struct {
