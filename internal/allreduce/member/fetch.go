@@ -14,6 +14,8 @@ import (
 const (
 	batchChunks   = 32
 	holdersAtOnce = 6
+	// A holder is slow if another has given this many times as much.
+	slowerBy = 4
 	// A holder that sends nothing for this long loses its requests to others, and rests as long again.
 	holderPatience = 1500 * time.Millisecond
 	// A fetch goes on for this long after the last call to Fetch.
@@ -40,6 +42,7 @@ type holder struct {
 	heardAt   time.Time
 	restUntil time.Time
 	silences  int
+	given     int // chunks
 }
 
 // Fetch asks for a decided step's result; call it again for as long as the result is wanted.
@@ -178,8 +181,16 @@ func (a *cache) ask(now time.Time, o *Outcome) {
 			f.passOver(now, h)
 		}
 	}
-	busy, chunks := f.front(), o.result.layout.Chunks()
-	taken := slices.Clone(o.result.have)
+	// What a slow holder has yet to send would keep the end waiting, so the others are asked for that too.
+	if busy := f.front(); a.deal(now, o, busy) {
+		most := slices.MaxFunc(busy, func(a, b *holder) int { return a.given - b.given }).given
+		a.deal(now, o, slices.DeleteFunc(slices.Clone(busy), func(h *holder) bool { return slowerBy*h.given < most }))
+	}
+}
+
+// deal asks some holders for the chunks that none of them has been asked for, and reports whether those have run out.
+func (a *cache) deal(now time.Time, o *Outcome, busy []*holder) bool {
+	f, chunks, taken := o.fetch, o.result.layout.Chunks(), slices.Clone(o.result.have)
 	for _, h := range busy {
 		taken.AddAll(h.asked)
 	}
@@ -194,7 +205,7 @@ func (a *cache) ask(now time.Time, o *Outcome) {
 				first++
 			}
 			if first >= chunks {
-				return
+				return true
 			}
 			if pending == 0 {
 				h.heardAt = now
@@ -204,6 +215,7 @@ func (a *cache) ask(now time.Time, o *Outcome) {
 			first += f.batch
 		}
 	}
+	return false
 }
 
 // front is the holders whose turn it is to be asked.
@@ -293,7 +305,7 @@ func (a *cache) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Frame)
 	if (o.fetch.wary && !h.asked.Has(chunk)) || chunk >= r.layout.Chunks() || len(f.Payload) != r.layout.Size(chunk) {
 		return
 	}
-	h.heardAt = now
+	h.heardAt, h.given = now, h.given+1
 	if !r.have.Has(chunk) && r.add(chunk, f.Payload) == nil {
 		o.fetch.gainedAt = now
 	}

@@ -47,6 +47,7 @@ func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
 	}
 	if result := h.member.Find(at.Step, receipt.Digest); result != nil {
 		h.replica.replaying = at.Step
+		h.fetchAhead(now, h.following(receipt))
 		return Leg{Move: Apply, Receipt: receipt, Result: result, Save: h.isUnexported(receipt)}, nil
 	}
 	return h.fetchResult(now, receipt)
@@ -77,15 +78,28 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 		return leg, h.lost(receipt.Step)
 	}
 	for _, later := range window[1:] {
-		if h.stuck || h.member.Find(later.Step, later.Digest) != nil {
-			continue
-		}
-		if c, err := h.copyOf(later); err == nil { // or it fails in its turn
-			also, _ := h.fetch(now, c, h.holdersOf(later))
-			leg.Asked = append(leg.Asked, also.Asked...)
-		}
+		leg.Asked = append(leg.Asked, h.fetchAhead(now, later)...)
 	}
 	return leg, nil
+}
+
+// fetchAhead keeps the link busy with a result that the trainer will need later, and returns whom it asks.
+// The receipt may be nil.
+func (h *Holder) fetchAhead(now time.Time, later *pb.Receipt) []uint64 {
+	if h.stuck || len(later.GetDigest()) != len(vector.Digest{}) || h.member.Find(later.Step, later.Digest) != nil {
+		return nil
+	}
+	c, err := h.copyOf(later)
+	if err != nil {
+		return nil // it fails in its turn
+	}
+	leg, _ := h.fetch(now, c, h.holdersOf(later))
+	return leg.Asked
+}
+
+// following returns the receipt to replay after one, if it is at hand.
+func (h *Holder) following(r *pb.Receipt) *pb.Receipt {
+	return h.receiptOf(r.Stage, checkpoint.Rollbacks(h.advice.Rollbacks).Next(r.Step))
 }
 
 // window returns a receipt, and those after it whose results are fetched at the same time.
@@ -93,7 +107,7 @@ func (h *Holder) window(first *pb.Receipt) []*pb.Receipt {
 	size := min(mostAtOnce, 1+(chunksAtOnce-1)/allreduce.LayoutOf(first, h.chunkValues).Chunks())
 	window := []*pb.Receipt{first}
 	for r := first; len(window) < size; {
-		if r = h.receiptOf(r.Stage, checkpoint.Rollbacks(h.advice.Rollbacks).Next(r.Step)); r == nil {
+		if r = h.following(r); r == nil {
 			break
 		}
 		if len(r.Digest) == len(vector.Digest{}) {

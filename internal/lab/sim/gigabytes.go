@@ -181,8 +181,11 @@ func (j *judge) noteGigabytes(r *pb.Receipt) {
 	j.forget(r.Step)
 }
 
-// forget frees the hand-ins of a step, which in that story take hundreds of megabytes.
+// forget frees what nobody will read after a step, which in that story is gigabytes.
 func (j *judge) forget(step uint64) {
+	for _, m := range j.w.machines {
+		m.files = slices.DeleteFunc(m.files, func(f *file) bool { return f.removed })
+	}
 	for key := range j.handIns {
 		if key.step <= step {
 			delete(j.handIns, key)
