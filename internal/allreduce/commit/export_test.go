@@ -5,8 +5,9 @@ package commit
 // CopyFrom reuses the round's memory. Reports and pieces are never changed in place, so they may be shared.
 func (r *Round) CopyFrom(other *Round) {
 	peers := append(r.peers[:0], other.peers...)
+	codings := append(r.codings[:0], other.codings...)
 	*r = *other
-	r.peers = peers
+	r.peers, r.codings = peers, codings
 }
 
 // Anonymous is all that the round knows of a peer but for names, hashes, times, and what it has reported of parts.

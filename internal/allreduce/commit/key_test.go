@@ -30,6 +30,7 @@ func (w *world) key() uint64 {
 			flags(s.lagging, s.relieved, s.reported, s.owing, s.reduced, s.arrived, s.holds, p.result.exists(), p.disk.exists(),
 				s.lacked[0], s.lacked[1], s.copied[0], s.copied[1], s.copyLacked[0], s.copyLacked[1]))
 		if i != guest {
+			own[i] = mix(own[i], flags(w.codings.coarse[i], w.schedule.coarse[i], old.coarse[i]))
 			due := max(w.round.Due(int(i)).Sub(w.round.StartedAt()), w.now-1) // all that have passed are alike
 			own[i] = mix(own[i], uint64(due), uint64(max(s.due, w.now-1)), w.partsOf(i, &w.schedule)<<32|w.partsOf(i, old)*pending)
 		}
@@ -38,12 +39,13 @@ func (w *world) key() uint64 {
 	slices.SortFunc(order[:size], func(a, b name) int { return cmp.Compare(own[a], own[b]) })
 	rename := func(a average) uint64 {
 		return pack(uint8(a.of[order[0]]), uint8(a.of[order[1]]), uint8(a.of[order[2]]), uint8(a.of[order[3]]),
-			uint8(flags(a.garbled, a.mixed, a.attempt == w.schedule.attempt, a.attempt == old.attempt)))
+			uint8(flags(a.garbled, a.mixed, a.attempt == w.schedule.attempt, a.attempt == old.attempt)),
+			uint8(flags(a.coarse[order[0]], a.coarse[order[1]], a.coarse[order[2]], a.coarse[order[3]], a.coarseResult)))
 	}
 	key := mix(uint64(w.now), uint64(w.takeover.elapsed),
 		pack(uint8(w.faults), uint8(w.proposals), uint8(w.ledger.epoch), uint8(w.ledger.outcomes), uint8(w.round.Disagreements()), uint8(w.closure.absorbed), uint8(w.takeover.closure.absorbed)),
 		flags(w.round.IsStarted(), w.round.IsFixed(), w.round.IsRetrying(), w.changed, w.mustRetry, w.closure.closed, old.attempt == w.schedule.attempt,
-			w.takeover.pending, w.takeover.started, w.takeover.closed, w.takeover.closure.closed))
+			w.takeover.pending, w.takeover.started, w.takeover.closed, w.takeover.closure.closed, w.codings.coarseResult, w.schedule.coarseResult, old.coarseResult))
 	for _, i := range order {
 		key = mix(key, own[i], rename(w.peers[i].result), rename(w.peers[i].disk), rename(reported[i]))
 	}
@@ -99,7 +101,7 @@ func mix(words ...uint64) (hash uint64) {
 }
 
 func TestTheKeyCoversTheRound(t *testing.T) {
-	for i, want := range [...]int{16, 14} { // the codings are only for a target, which the search does not have
+	for i, want := range [...]int{16, 14} {
 		if fields := reflect.TypeOf(commit.Fields[i]); fields.NumField() != want {
 			t.Errorf("%v now has %d fields: see that world.key tells its states apart, and change the number here", fields, fields.NumField())
 		}

@@ -36,6 +36,7 @@ type leader struct {
 	paused time.Duration
 
 	planned          layout
+	codings          codings // as the core has allowed them
 	changed          bool
 	decided, aborted bool
 	mustRetry        bool // the membership has changed or the results are in doubt, since the last schedule
@@ -78,33 +79,35 @@ func (h handIn) contribution() allreduce.Contribution {
 
 // tag is worked out as a peer does, from the parts that it has added up.
 func (a average) tag() uint64 {
-	known := &tags[a.attempt][a.of[0]][a.of[1]][a.of[2]][a.of[3]]
+	known := &tags[a.attempt][a.of[0]][a.of[1]][a.of[2]][a.of[3]][a.number()]
 	if known.Load() == 0 {
 		known.Store(a.hash())
 	}
 	return known.Load()
 }
 
-var tags [256][3][3][3][3]atomic.Uint64
+var tags [256][3][3][3][3][1 << (size + 2)]atomic.Uint64
 
 func (a average) hash() uint64 {
 	group, stage := allreduce.NewTag(plan, step, uint32(a.attempt)), allreduce.NewTag(plan, step, uint32(a.attempt))
+	var members []allreduce.Coding
 	for i, h := range a.of {
 		if h != none {
 			group.Member(id(i), h.contribution())
+			members = append(members, a.coding(i))
 		}
 	}
 	stage.Group(group.Sum())
-	return stage.Sum()
+	return allreduce.CodedTag(stage.Sum(), allreduce.Codings(a.resultBits(), members))
 }
 
 // digest spells the average out, so that a commit's digest says what was committed.
 func (a average) digest() vector.Digest {
-	return vector.Digest{byte(a.of[0]), byte(a.of[1]), byte(a.of[2]), byte(a.of[3]), a.attempt, byte(bit(a.garbled))}
+	return vector.Digest{byte(a.of[0]), byte(a.of[1]), byte(a.of[2]), byte(a.of[3]), a.attempt, byte(bit(a.garbled)), a.number()}
 }
 
 func averageOf(d vector.Digest) average {
-	return average{of: [size]handIn{handIn(d[0]), handIn(d[1]), handIn(d[2]), handIn(d[3])}, attempt: d[4], garbled: d[5] == 1}
+	return average{of: [size]handIn{handIn(d[0]), handIn(d[1]), handIn(d[2]), handIn(d[3])}, attempt: d[4], garbled: d[5] == 1, codings: numbered(d[6])}
 }
 
 func (w *world) clock() time.Time     { return origin.Add(w.now + w.paused) }
@@ -362,7 +365,8 @@ func (w *world) announce() {
 		}
 	}
 	w.round.Announce(w.clock(), owners, mirrors)
-	w.mustRetry, w.changed, w.schedule = false, false, schedule{attempt: uint8(w.round.Attempt()), layout: w.planned}
+	w.forgetRecodedParts()
+	w.mustRetry, w.changed, w.schedule = false, false, schedule{attempt: uint8(w.round.Attempt()), layout: w.planned, codings: w.codings}
 	for _, i := range everybody {
 		if w.hostile {
 			w.peers[i] = peer{faults: w.peers[i].faults} // nothing is owed, and it may all arrive again at once

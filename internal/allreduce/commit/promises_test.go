@@ -30,17 +30,19 @@ func (w *world) checkDecision(d commit.Decision) {
 	if w.say("the core commits"); !w.hostile && w.now >= hardEnd {
 		w.breaks("the round idled until the hard end, though the planner was honest")
 	}
-	named := average{attempt: uint8(w.round.Attempt())}
+	named := average{attempt: uint8(w.round.Attempt()), codings: codings{targeted: w.targeted, coarseResult: w.codings.coarseResult}}
 	for _, i := range seated {
 		if w.isMember(i) {
 			if named.of[i] = w.known(i); named.of[i] == none {
 				w.breaks("the commit names %v, which has not handed in", i)
 			}
+			named.coarse[i] = w.codings.coarse[i]
 			if w.isBarred(i) {
 				w.breaks("the commit names %v, in spite of a finding against it", i)
 			}
 		}
 	}
+	w.checkCodings()
 	if got := averageOf(d.Digest); got != named || d.Tag != named.tag() {
 		w.breaks("the commit names %v, but its digest is of %v", named, got)
 	}

@@ -25,6 +25,8 @@ type scope struct {
 	begins layout
 	// findings makes faults of revoking a peer, and of finding a hand-in invalid.
 	findings bool
+	// targeted gives the round codings, which the planner may change.
+	targeted bool
 	// everyDueTime keeps a hostile world from jumping over the times between the deadline and the last retry.
 	everyDueTime bool
 	// batches lets any number of events pass between two of the leader's ticks. Otherwise it ticks after each.
@@ -54,9 +56,13 @@ var quickScopes = []scope{
 	{name: "fair, two slices with mirrors, no fault", begins: twoMirrored},
 	{name: "hostile, no fault, one proposal", hostile: true, begins: plain, mostProposals: 1, everyDueTime: true},
 	{name: "fair, one fault", begins: plain, mostFaults: 1, findings: true},
+	{name: "hostile, a target, no fault, one proposal", hostile: true, targeted: true, begins: plain, mostProposals: 1},
 }
 
 var largeScopes = []scope{
+	{name: "hostile, a target, no fault, two proposals, batched", hostile: true, targeted: true, begins: plain, mostProposals: 2, batches: true},
+	{name: "hostile, a target, one fault, one proposal", hostile: true, targeted: true, begins: plain, mostFaults: 1, mostProposals: 1},
+	{name: "fair with mirrors, a target, one fault, one proposal", targeted: true, begins: mirrored, mostFaults: 1, mostProposals: 1},
 	{name: "hostile, no fault, any proposals", hostile: true, begins: plain, mostProposals: unbounded, everyDueTime: true},
 	{name: "hostile, a guest owns, one fault, one proposal", hostile: true, begins: guestOwns, mostFaults: 1, findings: true, mostProposals: 1},
 	{name: "fair, a guest owns, one fault", begins: guestOwns, mostFaults: 1, findings: true},

@@ -58,10 +58,14 @@ func (w *world) succeed() {
 	w.say("the second leader resumes attempt %d at %v", was.schedule.attempt, was.elapsed)
 	w.elect(was.schedule.layout)
 	w.takeover, w.schedule, w.now, w.closure = takeover{}, was.schedule, was.elapsed, was.closure
-	handover := commit.Handover{Attempt: uint32(was.schedule.attempt), Closed: was.closed}
+	handover := commit.Handover{Attempt: uint32(was.schedule.attempt), Closed: was.closed, ResultBits: was.schedule.resultBits()}
+	w.codings = was.schedule.codings
 	for i, named := range was.schedule.named {
 		dropped := was.schedule.dropped[i]
 		handover.Seats = append(handover.Seats, commit.Inherited{Contribution: named.contribution(), Dropped: dropped})
+		if w.targeted {
+			handover.Codings = append(handover.Codings, w.codings.coding(i))
+		}
 		w.seats[i].arrived = named != none && !dropped
 	}
 	if w.round.Resume(handover); was.started {

@@ -56,8 +56,24 @@ const (
 type average struct {
 	attempt uint8
 	of      [size]handIn
+	codings
 	garbled bool
 	mixed   bool // its slices were made of different hand-ins, which a peer notices
+}
+
+// codings say, with a target, which members send coarsely, and whether the result is coarse. All begin finely.
+type codings struct {
+	targeted     bool
+	coarse       [size]bool
+	coarseResult bool
+}
+
+// among leaves out the codings of those that are dropped.
+func (c codings) among(dropped [size]bool) codings {
+	for i := range c.coarse {
+		c.coarse[i] = c.coarse[i] && !dropped[i]
+	}
+	return c
 }
 
 func (a average) exists() bool { return a.attempt > 0 }
@@ -70,6 +86,12 @@ func (a average) String() string {
 		if h != none {
 			text += fmt.Sprintf(" %v%d", name(i), h)
 		}
+		if a.coarse[i] {
+			text += " (coarse)"
+		}
+	}
+	if a.coarseResult {
+		text += ", coarse"
 	}
 	if a.garbled {
 		text += ", garbled"
@@ -124,6 +146,7 @@ type schedule struct {
 	layout
 	dropped [size]bool
 	named   [size]handIn
+	codings
 }
 
 // fits reports whether a peer that follows the schedule keeps a result.
@@ -133,7 +156,7 @@ func (s *schedule) fits(a average) bool {
 			return false
 		}
 	}
-	return a.attempt == s.attempt
+	return a.attempt == s.attempt && a.codings == s.among(s.dropped)
 }
 
 // A world is one state of the search. It is copied by value.
@@ -156,6 +179,7 @@ type world struct {
 func newWorld(s *scope) *world {
 	w := &world{scope: s, ledger: ledger{epoch: 1}}
 	w.elect(s.begins)
+	w.chooseCodings()
 	w.announce()
 	return w
 }
@@ -190,6 +214,7 @@ var events = []event{
 	{(*world).canReturn, (*world).comeBack},
 	{(*world).canSuspect, (*world).suspect},
 	{(*world).canPropose, (*world).propose},
+	{(*world).canRecode, (*world).recode},
 	{(*world).canTakeOver, (*world).takeOver},
 	{func(_ *world, i name) bool { return i == 0 }, func(*world, name) {}}, // only the leader's tick
 	{(*world).canWait, (*world).wait},
@@ -338,7 +363,7 @@ func (w *world) assemble(i name) {
 
 func (w *world) reduce(slice int) average {
 	owner := w.schedule.layout[slice].owner
-	p, result := &w.peers[owner], average{attempt: w.schedule.attempt}
+	p, result := &w.peers[owner], average{attempt: w.schedule.attempt, codings: w.schedule.among(w.schedule.dropped)}
 	if w.follow(owner); p.result.isWhole() {
 		return p.result
 	}
