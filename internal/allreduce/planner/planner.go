@@ -61,7 +61,8 @@ type Plan struct {
 	Copied    []bool
 	CopiesAll bool
 	forecast.Forecast
-	Cost float64
+	// Expected is its end and its risk. Cost adds the prices to that.
+	Expected, Cost float64
 }
 
 // Keep is the plan that changes nothing but whose parts are copied.
@@ -88,9 +89,10 @@ func (s *Situation) price(layout forecast.Layout) Plan {
 				count++
 			}
 		}
-		cost := plan.End*(1+ownerPrice*float64(len(owners))+copyPrice*count/float64(len(s.Peers))) + plan.Risk(copied) + omitted
+		risk := plan.Risk(copied)
+		cost := plan.End*(1+ownerPrice*float64(len(owners))+copyPrice*count/float64(len(s.Peers))) + risk + omitted
 		if cost < plan.Cost || i == 0 {
-			plan.Cost, plan.Copied, plan.CopiesAll = cost, first, all
+			plan.Expected, plan.Cost, plan.Copied, plan.CopiesAll = plan.End+risk, cost, first, all
 		}
 		if !hasMirror(layout) {
 			break

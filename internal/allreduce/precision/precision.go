@@ -101,18 +101,29 @@ func (s Situation) Plan() (c Choice, leastTarget float64) {
 	s.Rates = s.trusted()
 	most := s.Most()
 	coarsest := s.within(most, math.Inf(1))
-	least := sync.OnceValue(func() float64 { return s.takes(coarsest) })
+	least := sync.OnceValue(func() float64 { return s.cut(coarsest).End })
 	// Four times the noise is a bit less for everybody who was not at the limit of its own link.
 	for each := s.negligibleNoise(most); ; each = max(4*each, quantize.Bits(quantize.MaxBits).Noise()/s.senders()) {
 		c = s.within(most, each)
-		if takes := s.takes(c); takes <= aim*s.Target || takes <= least()*(1+negligible) || c.equal(coarsest) {
+		if plan := s.cut(c); plan.End <= aim*s.Target || plan.End <= least()*(1+negligible) || c.equal(coarsest) {
 			leastTarget = likely.slowestUpload(allreduce.LeastResultBits) + endingTrips*s.RoundTrip
-			if takes > aim*s.Target {
-				leastTarget = max(leastTarget, likely.takes(coarsest))
+			if plan.End > aim*s.Target {
+				leastTarget = max(leastTarget, likely.cut(coarsest).End)
+			}
+			if plan.Expected > tolerated*s.Target {
+				c.Result = s.saferResult(c)
 			}
 			return c, leastTarget
 		}
 	}
+}
+
+// saferResult weighs the result's bits against the risk of sending it twice. It returns the most with which the round,
+// deaths included, can be expected to end in time, or else as soon as with any.
+func (s Situation) saferResult(c Choice) quantize.Bits {
+	expected := func(bits quantize.Bits) float64 { return s.cut(Choice{c.Codings, bits}).Expected }
+	limit := sync.OnceValue(func() float64 { return max(tolerated*s.Target, expected(allreduce.LeastResultBits)) })
+	return finest(c.Result, allreduce.LeastResultBits, func(bits quantize.Bits) bool { return expected(bits) <= limit() })
 }
 
 // trusted is the rates on which bits may be spent. A guess can be too high by any factor. It may cost the target, but
@@ -142,9 +153,9 @@ func (s *Situation) negligibleNoise(most Choice) float64 {
 	return negligible * unavoidable / s.senders()
 }
 
-// takes is how long a round would take. To lose nothing costs four times the bytes of 8 bits, and gains next to
+// cut plans the round for a choice. To lose nothing costs four times the bytes of 8 bits, and gains next to
 // nothing, so it is not done on the strength of a guess.
-func (s Situation) takes(c Choice) float64 {
+func (s Situation) cut(c Choice) planner.Plan {
 	lossless := c.Result == quantize.Lossless
 	for i, coding := range c.Codings {
 		lossless = lossless || (s.sends(i) && coding.At(0) == quantize.Lossless)
@@ -152,7 +163,7 @@ func (s Situation) takes(c Choice) float64 {
 	if lossless {
 		s.Rates = s.Proven
 	}
-	return s.With(c).Cut().End
+	return s.With(c).Cut()
 }
 
 // Most is the finest choice that the members' own links allow, whatever the owners could carry.

@@ -101,6 +101,21 @@ func TestAWrongGuessCostsAtMostHalfTheDeadline(t *testing.T) {
 	}
 }
 
+func TestTheResultHasFewerBitsWhereDeathsAreLikely(t *testing.T) {
+	var got []quantize.Bits
+	for _, perMinute := range []float64{0, 0.01, 0.3, 1} {
+		s := situationOf(25, kind{12, 20, 100}, kind{4, 1000, 1000})
+		for i := range s.Peers {
+			s.Peers[i].Hazard = perMinute / 60
+		}
+		c, _ := s.Plan()
+		got = append(got, c.Result)
+	}
+	if got[0] != got[1] || got[2] > got[1] || got[3] >= got[1] {
+		t.Errorf("got %v bits", got)
+	}
+}
+
 func TestTheResultLeavesAJoinerRoom(t *testing.T) {
 	s := situationOf(30, kind{8, 1000, 1000}, kind{1, 40, 40})
 	s.Peers[8], s.Owning[8] = forecast.Peer{}, planner.Cannot
