@@ -120,7 +120,7 @@ func TestBeginningSeeds(t *testing.T) {
 
 func TestTieSeeds(t *testing.T) {
 	t.Parallel()
-	summary := runSeeds(t, Ties, *seeds/5)
+	summary := runSeeds(t, Ties, *seeds/3)
 	if s := summary.TrainingTally; s.Tied < summary.Seeds || s.Revoked == 0 || s.Unopposed > summary.Seeds/2 {
 		t.Errorf("the ties are too tame, or too cruel: %+v", s)
 	}
