@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -38,7 +37,7 @@ func (s *step) keepDraft(r *Result) {
 		r.dropDecoding()
 		s.drafts = slices.Insert(s.drafts, 0, &draft{Result: r, cached: r.whole(), usable: slices.Clone(r.have)})
 	}
-	s.dropDrafts(func(d *draft) bool { return d.layout != s.Layout || allreduce.Rival != "" })
+	s.dropDrafts(func(d *draft) bool { return d.layout != s.Layout })
 	if len(s.drafts) > mostDrafts {
 		least := slices.MaxFunc(s.drafts, func(a, b *draft) int { return cmp.Compare(a.missing, b.missing) })
 		s.dropDrafts(func(d *draft) bool { return d == least })

@@ -68,7 +68,7 @@ func FrameBytes(layout vector.Layout, bits quantize.Bits) float64 {
 
 // Spared is the share of a result that a correction saves, after one of some members has come or gone.
 func Spared(result quantize.Bits, members int) float64 {
-	if result == 0 || allreduce.Rival != "" {
+	if result == 0 {
 		return 0
 	}
 	return 1 - result.CorrectionShare(1/float64(max(1, members)))

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
@@ -121,10 +120,6 @@ func (s *stage) classes(now time.Time, links links, demand []bandwidth.Flow, hur
 		// Even a flow that seems done keeps a trickle: its last frames may have to be sent again.
 		size := s.flowBytes(f) + s.resultsBytes(1)
 		left, early := max(demand[i].Bytes, size/100), min(demand[i].Bytes, s.urgentBytes(f))
-		late := (allreduce.Rival == "late" || allreduce.Rival == "signs") && s.started() && s.uploadsTake > s.repairTakes*5/4
-		if late {
-			left = max(early, size/100)
-		}
 		need := max(left/rest, early/s.urgentWithin(now, f.from))
 		needs = append(needs, want{f, left, need})
 		most := size / max(round/eagerness, min(round*eagerPart, commit.SilentAfter.Seconds()))
@@ -133,7 +128,7 @@ func (s *stage) classes(now time.Time, links links, demand []bandwidth.Flow, hur
 		}
 		if early > 0 {
 			urgent = append(urgent, want{f, early, min(most, eagerness*early/paceEvery.Seconds())})
-		} else if !late {
+		} else {
 			results = append(results, want{f, left, min(most, size/paceEvery.Seconds())})
 		}
 	}

@@ -75,18 +75,7 @@ func (w *world) settle(m *machine) {
 // churn has dice of its own, so that two builds meet the same deaths.
 func (w *world) churn(d dice) {
 	w.after(time.Duration(d.ExpFloat64()/deathsPerPeerMinute/float64(len(w.attrition.kinds))*float64(time.Minute)), func() {
-		victim, step := pick(d, w.living()...), w.ledger.openStep(0)
-		clock, signsTake := w.judge.clocks[stepKey{0, step}], time.Duration(1530/victim.kind.up*float64(time.Second))
-		spared := allreduce.Rival == "signs" && victim.kind.up < 100 && clock != nil && w.now-clock.startedAt > signsTake
-		var strike func()
-		strike = func() {
-			if spared && w.ledger.openStep(0) == step {
-				w.after(reportBusy, strike)
-			} else if !victim.gone {
-				w.replace(victim)
-			}
-		}
-		strike()
+		w.replace(pick(d, w.living()...))
 		w.churn(d)
 	})
 }
