@@ -35,7 +35,7 @@ type home struct {
 	volunteer
 	count   int
 	weight  float64
-	delayMs time.Duration
+	delayMs int
 }
 
 var homes = []home{
@@ -69,7 +69,7 @@ func (w *world) chooseGigabytes(seed uint64) int {
 func (w *world) settle(m *machine) {
 	const mbit = goodput * 1e6 / 8
 	h := homeOf(m.kind)
-	m.up.rate, m.down.rate, m.delay, m.weight = h.up*mbit, h.down*mbit, h.delayMs*time.Millisecond, h.weight
+	m.up.rate, m.down.rate, m.delay, m.weight = h.up*mbit, h.down*mbit, time.Duration(h.delayMs)*time.Millisecond, h.weight
 }
 
 // churn has dice of its own, so that two builds meet the same deaths.
