@@ -126,18 +126,23 @@ func (s Situation) saferResult(c Choice) quantize.Bits {
 	return finest(c.Result, allreduce.LeastResultBits, func(bits quantize.Bits) bool { return expected(bits) <= limit() })
 }
 
-// trusted is the rates on which bits may be spent. A guess can be too high by any factor. It may cost the target, but
-// never a member's place: if the link carries only what it has proven, half the deadline must do.
+// trusted is the rates on which bits may be spent. A guess can be too high by any factor, so it is believed only as far
+// as most links like it have proven, or as being wrong could cost no more than half the deadline.
 // As far as the coarsest precision needs it, any guess is taken, since there is no choice.
 func (s *Situation) trusted() []float64 {
-	rates := slices.Clone(s.Rates)
-	for link, proven := range s.Proven {
-		least := s.vectorBytes(allreduce.LeastResultBits)
-		if link == forecast.Uplink(link/2) {
-			least = s.vectorBytes(quantize.MinBits)
-		}
-		rates[link] = min(rates[link], max(proven, proven*s.Deadline/2/s.Target, least/(aim*s.Target)))
+	var ups, downs []float64
+	for i := range s.Peers {
+		ups, downs = append(ups, s.Proven[forecast.Uplink(i)]), append(downs, s.Proven[forecast.Downlink(i)])
 	}
+	rates := slices.Clone(s.Rates)
+	trust := func(link func(int) int, proven []float64, coarsest quantize.Bits) {
+		usual := slices.Sorted(slices.Values(proven))[(len(proven)-1)/2]
+		for i, own := range proven {
+			rates[link(i)] = min(rates[link(i)], max(usual, own*max(1, s.Deadline/2/s.Target), s.vectorBytes(coarsest)/(aim*s.Target)))
+		}
+	}
+	trust(forecast.Uplink, ups, quantize.MinBits)
+	trust(forecast.Downlink, downs, allreduce.LeastResultBits)
 	return rates
 }
 

@@ -94,7 +94,9 @@ func TestNothingIsLosslessOnAGuess(t *testing.T) {
 func TestAWrongGuessCostsAtMostHalfTheDeadline(t *testing.T) {
 	for proven, want := range map[float64]quantize.Bits{0: 1, 5: 2, 10: 4} {
 		s := situationOf(15, kind{8, 1000, 1000})
-		s.Proven[forecast.Uplink(0)], s.Deadline = max(1, proven*mbit), 100
+		for i := range 4 { // or the others would vouch for it
+			s.Proven[forecast.Uplink(i)], s.Deadline = max(1, proven*mbit), 100
+		}
 		if c, least := s.Plan(); c.Codings[0].At(0) != want || least > 1 {
 			t.Errorf("with %v Mbit/s proven: got %v, and a least target of %v s", proven, c.Codings[0], least)
 		}

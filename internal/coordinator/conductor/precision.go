@@ -27,13 +27,19 @@ func (s *stage) recode(now time.Time, due bool) {
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (stale || (due && s.rehearsing() && since >= replanBitsEvery))):
 		var choice precision.Choice
 		choice, s.leastTarget = s.precisions(now).Plan()
+		for i, seat := range s.seats {
+			// A joiner hands in late, as it must fetch the last result first. It has no time to find out that a guess was high.
+			if seat.returning && seat.last.GetStanding() != nil && !s.up(seat).Limited {
+				choice.Codings[i] = allreduce.Uniform(quantize.MinBits)
+			}
+		}
 		s.recodeResult(choice.Result)
 		s.recodeMembers(now, choice.Codings)
 		s.recodedAt = now
 	case s.started() && len(s.slices) > 0 && !s.round.IsFixed() && (s.round.IsRetrying() || (due && since >= reviseEvery && s.hasReported())):
 		was := s.choice()
-		s.recodeResult(s.precisions(now).ReviseResult(s.uploads(now)))
-		s.recodeMembers(now, s.precisions(now).ReviseMembers(s.uploads(now)))
+		s.recodeResult(s.withoutDips(now).ReviseResult(s.uploads(now)))
+		s.recodeMembers(now, s.withoutDips(now).ReviseMembers(s.uploads(now)))
 		if s.recodedAt = now; s.isStale() && !stale {
 			s.flushStale(was)
 		}
@@ -99,6 +105,31 @@ func (s *stage) precisions(now time.Time) precision.Situation {
 		if seat.pursuit.behind && seat.absence(now) == nil {
 			p.Followers = append(p.Followers, i)
 		}
+	}
+	return p
+}
+
+// A peak is the highest that a link's estimate has lately been.
+type peak struct {
+	rate float64
+	at   time.Time
+}
+
+// withoutDips is precisions, but a link has fallen only once that has lasted for a small share of the time left.
+// Bits that were given up do not come back, while to give them up that much later costs little.
+func (s *stage) withoutDips(now time.Time) precision.Situation {
+	const share = 1.0 / 16
+	p := s.precisions(now)
+	patience := seconds(share * (p.Target - s.elapsed(now).Seconds()))
+	for link := range 2 * len(s.seats) {
+		high := &s.seats[link/2].peaks[link%2]
+		if p.Guessed[link] {
+			continue
+		}
+		if p.Rates[link] >= high.rate || now.Sub(high.at) > patience {
+			*high = peak{p.Rates[link], now}
+		}
+		p.Rates[link] = high.rate
 	}
 	return p
 }

@@ -41,6 +41,7 @@ type seat struct {
 	mirrored    bool   // its parts are copied to their chunks' mirrors
 	relieved    bool   // it was in trouble as an owner, and owns nothing more in this step
 	download    download
+	peaks       [2]peak  // by way
 	drafted     float64  // the most of the result that it has had in one attempt, in the present bits
 	cutOff      *pb.Drop // why it can do no more while its cuts last
 	appealUntil time.Time
