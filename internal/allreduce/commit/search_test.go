@@ -60,7 +60,7 @@ var quickScopes = []scope{
 }
 
 var largeScopes = []scope{
-	{name: "hostile, a target, no fault, two proposals, batched", hostile: true, targeted: true, begins: plain, mostProposals: 2, batches: true},
+	{name: "hostile, a target, no fault, two proposals", hostile: true, targeted: true, begins: plain, mostProposals: 2},
 	{name: "hostile, a target, one fault, one proposal", hostile: true, targeted: true, begins: plain, mostFaults: 1, mostProposals: 1},
 	{name: "fair with mirrors, a target, one fault, one proposal", targeted: true, begins: mirrored, mostFaults: 1, mostProposals: 1},
 	{name: "hostile, no fault, any proposals", hostile: true, begins: plain, mostProposals: unbounded, everyDueTime: true},

@@ -87,7 +87,9 @@ func fieldOf(field int) (start, size int) {
 // addPlaneBefore is one step to or from the Gray code, in every block.
 func (b Bits) addPlaneBefore(coded []byte, plane int) {
 	for at := scaleBytes + plane*planeBytes; at < len(coded); at += b.blockBytes() {
-		subtle.XORBytes(coded[at:at+planeBytes], coded[at:at+planeBytes], coded[at-planeBytes:at])
+		for word := at; word < at+planeBytes; word += 8 {
+			binary.LittleEndian.PutUint64(coded[word:], binary.LittleEndian.Uint64(coded[word:])^binary.LittleEndian.Uint64(coded[word-planeBytes:]))
+		}
 	}
 }
 
@@ -142,17 +144,25 @@ func (r *bitReader) peek() uint64 {
 
 func (r *bitReader) read(count int) int {
 	value := int(r.peek() & (1<<count - 1))
-	r.at += count
-	r.overran = r.at > 8*len(r.bytes)
+	r.skip(count)
 	return value
 }
 
-func (r *bitReader) readGap(parameter int) int {
-	const window = 56
-	high := 0
-	for zeros := window; zeros == window && r.at <= 8*len(r.bytes); high += zeros {
-		zeros = min(window, bits.TrailingZeros64(r.peek()))
-		r.at += zeros
+func (r *bitReader) skip(count int) {
+	r.at += count
+	r.overran = r.at > 8*len(r.bytes)
+}
+
+func (r *bitReader) readGap(parameter int) (gap int) {
+	const window = 56 - 1<<parameterBits // so that the low bits are in the same peek
+	for !r.overran {
+		next := r.peek()
+		zeros := min(window, bits.TrailingZeros64(next))
+		if gap += zeros << parameter; zeros < window {
+			r.skip(zeros + 1 + parameter)
+			return gap | int(next>>(zeros+1))&(1<<parameter-1)
+		}
+		r.skip(zeros)
 	}
-	return high<<parameter | r.read(1+parameter)>>1
+	return gap
 }
