@@ -48,6 +48,10 @@ func (w *world) newMachine() *machine {
 		slowest = max(20e3, 80*float64(w.layout.In(1).Size(0)))
 	}
 	m.up.rate = slowest * pick(w.dice, 1.0, 2, 5, 20)
+	if w.hasTarget && w.story == Guests && m.isNeeded() {
+		// It may have to send every peer the result, which is larger than signs. No protocol could make up for that.
+		m.up.rate = max(m.up.rate, min(80*float64(w.layout.Size(0)), fewMachines*w.trickle(1)))
+	}
 	m.down.rate = m.up.rate * pick(w.dice, 1.0, 1, 5)
 	switch {
 	case m.isNeeded():
