@@ -306,6 +306,7 @@ func (w *world) review() {
 		w.say("the core drops %v (%s)", name(drop.Member), causes[drop.Cause])
 	}
 	w.round.Propose(int(phantom), commit.Terms{Relieved: true})
+	w.noteCoarsening(verdicts)
 	w.checkReview(verdicts)
 	w.checkClockIsSealed()
 }

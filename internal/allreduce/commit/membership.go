@@ -3,6 +3,8 @@ package commit
 import (
 	"cmp"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
 )
 
 // A Cause says why the round itself has dropped a member.
@@ -83,6 +85,11 @@ func (r *Round) withoutCopies() (drops []Drop) {
 		return p.presence != Gone && !p.report.Result.DiskFailed && (p.holds || !p.terms.Lagging)
 	}
 	if r.retrying || r.count(able) >= r.copies() {
+		return nil
+	}
+	if r.resultBits > allreduce.LeastResultBits && r.count(func(p *peer) bool { return p.presence != Gone }) >= r.copies() {
+		r.resultBits = allreduce.LeastResultBits // a drop would cost a new result too, and they may be able to keep this one
+		r.retry()
 		return nil
 	}
 	for i := range r.peers {

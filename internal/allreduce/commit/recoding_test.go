@@ -70,6 +70,19 @@ func (w *world) recode(i name) {
 	}
 }
 
+// noteCoarsening follows a review, in which the core may have made the result coarse rather than drop somebody.
+func (w *world) noteCoarsening(verdicts [size]verdict) {
+	if w.round.ResultBits() == w.codings.resultBits() {
+		return
+	}
+	w.say("the core makes the result coarse")
+	if !slices.ContainsFunc(verdicts[:], func(v verdict) bool { return v.cannotKeep }) {
+		w.breaks("the result is made anew, though enough members can keep it")
+	}
+	w.codings.coarseResult, w.closure = true, closure{}
+	w.retried()
+}
+
 // forgetRecodedParts comes with a new schedule. It is the worst case, in which every peer hears of it at once.
 func (w *world) forgetRecodedParts() {
 	for _, from := range seated {

@@ -117,3 +117,27 @@ func TestAHolderSendsNothingTwiceNorWhatWasGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAFetchDoesNotWaitForASlowHolder(t *testing.T) {
+	layout := vector.Layout{Values: 8000, ChunkValues: 8}
+	_, digest, holders := heldByThree(layout)
+	fetcher, began := member.New(fetcherID, layout.ChunkValues, nil), time.Unix(0, 0)
+	wanted := fetcher.AddCopy(step, digest, make(smallFile, layout.Bytes()), layout, vector.NewFingerprint(layout), nil)
+	now := began
+	for ; wanted.Result() == nil && now.Unix() < 60; now = now.Add(100 * time.Millisecond) {
+		fetcher.FetchCopy(now, wanted, []uint64{1, 2, 3})
+		for _, letter := range fetcher.Letters() {
+			holders[letter.To].Receive(now, fetcherID, letter.Frame)
+		}
+		for i, chunks := range []int{20, 20, 1} {
+			for range chunks {
+				if f, ok := holders[uint64(i+1)].NextKept(fetcherID, nil); ok {
+					fetcher.Receive(now, uint64(i+1), f)
+				}
+			}
+		}
+	}
+	if took := now.Sub(began); took > 4*time.Second {
+		t.Errorf("the fetch took %v", took)
+	}
+}

@@ -29,7 +29,7 @@ type Progress struct {
 // An Upload is how far one member's parts have come.
 type Upload struct {
 	Flows []Flow
-	// Age is the time since its hand-in, and Due the time left until it would be dropped.
+	// Age is the time for which they have had somewhere to go, and Due the time left until it would be dropped.
 	Age, Due float64
 }
 

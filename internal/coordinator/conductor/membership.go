@@ -16,6 +16,7 @@ func (s *stage) review(now time.Time) {
 		s.round.Observe(i, seat.presence(now))
 		s.round.Propose(i, s.terms(seat))
 	}
+	defer s.noteResultBits(s.round.ResultBits())
 	for _, drop := range s.round.Review(now, s.lacksQuorum || s.awaitsVerdict(now)) {
 		switch seat := s.peers[drop.Member]; {
 		case seat.gone != nil:

@@ -55,13 +55,22 @@ func (s *stage) hasReported() bool {
 }
 
 func (s *stage) recodeResult(bits quantize.Bits) {
-	if was := s.round.ResultBits(); bits != was && s.round.RecodeResult(bits) {
-		for _, seat := range s.seats {
-			seat.drafted = 0
-		}
-		if s.changed = true; s.started() {
-			s.log.Info("recoded the result", "stage", s.index, "step", s.step, "from_bits", was, "to_bits", bits)
-		}
+	if was := s.round.ResultBits(); bits != was {
+		s.round.RecodeResult(bits)
+		s.noteResultBits(was)
+	}
+}
+
+// noteResultBits follows anything that may have changed them.
+func (s *stage) noteResultBits(was quantize.Bits) {
+	if s.round.ResultBits() == was {
+		return
+	}
+	for _, seat := range s.seats {
+		seat.drafted = 0
+	}
+	if s.changed = true; s.started() {
+		s.log.Info("recoded the result", "stage", s.index, "step", s.step, "from_bits", was, "to_bits", s.round.ResultBits())
 	}
 }
 
@@ -166,7 +175,7 @@ func (s *stage) uploads(now time.Time) precision.Progress {
 	for i, seat := range s.seats {
 		upload := precision.Upload{Due: s.round.Due(i).Sub(now).Seconds()}
 		if seat.Known() && !seat.handedInAt.IsZero() {
-			upload.Age = now.Sub(seat.handedInAt).Seconds()
+			upload.Age = now.Sub(latest(seat.handedInAt, s.ownedAt)).Seconds()
 		}
 		for _, f := range seat.flows {
 			if f.parts > 0 {

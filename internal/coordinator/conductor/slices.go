@@ -78,6 +78,9 @@ func (s *stage) mirroredSeats(now time.Time) []byte {
 
 func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 	owners, mirrors := layout.Slices()
+	if len(s.slices) == 0 {
+		s.ownedAt = now
+	}
 	moved := !slices.Equal(owners, s.slices)
 	if !moved && slices.Equal(mirrors, s.mirrors) && !s.round.IsRetrying() && s.started() {
 		return

@@ -73,7 +73,7 @@ type attempt struct {
 	inherited              bool // bytes may be moving along the slices, though no hand-in has been heard of
 	mirroredAll            bool // owners have been told to copy everybody's parts
 	cutsAreRipe            bool
-	ownerlessAt            time.Time
+	ownerlessAt, ownedAt   time.Time // since when it has had no owners, or has had some
 	pacedAt                time.Time
 	foretold               time.Duration // how long the round was to take in all, when foretoldAfter members had died
 	foretoldAfter          int
