@@ -77,11 +77,6 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	if r.askAround = r.askAround || h.stuck || stalled > askAroundAfter; stalled > giveUpAfter {
 		return leg, h.lost(receipt.Step)
 	}
-	// A large result's last chunks leave the link half idle, so the next begins before that.
-	layout := allreduce.LayoutOf(receipt, h.chunkValues)
-	if layout.Chunks() >= chunksAtOnce && held < layout.Bytes()*2/3 {
-		return leg, nil
-	}
 	for _, later := range window[1:] {
 		leg.Asked = append(leg.Asked, h.fetchAhead(now, later)...)
 	}
@@ -109,7 +104,7 @@ func (h *Holder) following(r *pb.Receipt) *pb.Receipt {
 
 // window returns a receipt, and those after it whose results are fetched at the same time.
 func (h *Holder) window(first *pb.Receipt) []*pb.Receipt {
-	size := min(mostAtOnce, 1+max(1, (chunksAtOnce-1)/allreduce.LayoutOf(first, h.chunkValues).Chunks()))
+	size := min(mostAtOnce, 1+(chunksAtOnce-1)/allreduce.LayoutOf(first, h.chunkValues).Chunks())
 	window := []*pb.Receipt{first}
 	for r := first; len(window) < size; {
 		if r = h.following(r); r == nil {
