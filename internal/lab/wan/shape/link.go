@@ -52,6 +52,7 @@ type link struct {
 	mu     sync.Mutex
 	mbit   float64       // 0: unlimited
 	freeAt time.Duration // in the line's airtime
+	booked float64       // the rate by which that was worked out
 
 	// Only an access link may be rough.
 	line   line.Line
@@ -85,6 +86,7 @@ func (l *link) carry(p *Packet, mtu int) bool {
 		return true
 	}
 	now := l.trace.Airtime(p.At)
+	l.speedUp(now)
 	start := max(now, l.freeAt)
 	kept := p.segmentsWithin(l.roomBytes(mtu) - l.bytesIn(start-now))
 	if kept == 0 {
@@ -98,6 +100,15 @@ func (l *link) carry(p *Packet, mtu int) bool {
 	}
 	p.At = max(p.At, l.trace.When(crossed))
 	return !l.line.IsRough() || l.roughen(p)
+}
+
+// speedUp has a link that has become faster work off its queue at the new rate. Otherwise a queue of a few packets
+// would pass for seconds of the fast line's bytes, and the link would drop everything for that long.
+func (l *link) speedUp(now time.Duration) {
+	if l.mbit > l.booked && l.freeAt > now {
+		l.freeAt, l.lastAt = now+time.Duration(float64(l.freeAt-now)*l.booked/l.mbit), 0
+	}
+	l.booked = l.mbit
 }
 
 // roomBytes is the size of the queue, or of the token bucket.

@@ -149,7 +149,7 @@ func New(t Topology) *Model {
 	return m
 }
 
-// Throttle changes a host's access link. What is already queued leaves at the old rate.
+// Throttle changes a host's access link. What is already queued leaves at the old rate, so later packets may overtake it.
 func (m *Model) Throttle(host int, upMbit, downMbit float64) {
 	m.hosts[host].up.setRate(upMbit)
 	m.hosts[host].down.setRate(downMbit)

@@ -166,3 +166,13 @@ func TestSkewFollowsADriftingClockThroughJitter(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkIsFastAgainAsSoonAsItsThrottleEnds(t *testing.T) {
+	m := New(topology())
+	m.Throttle(0, 0.1, 0)
+	deliver(m, Packet{To: 1, Train: full(10)})
+	m.Throttle(0, 10, 0)
+	if got := deliver(m, Packet{To: 1, Train: full(1), At: 100 * ms}); len(got) != 1 || got[0].At != 104*ms {
+		t.Errorf("behind three packets that take 1 ms each, got %+v", got)
+	}
+}
