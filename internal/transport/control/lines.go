@@ -63,6 +63,7 @@ type line struct {
 	roundTrip   time.Duration
 	whereabouts string
 	greeted     uint64 // the epoch of the last hello
+	heardAt     time.Time
 	triedAt     time.Time
 	greetedAt   time.Time
 }
@@ -157,8 +158,11 @@ func (l *Lines) attend(ctx context.Context, line *line) error {
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(RedialAfter, cancel)
-	defer watchdog.Stop()
+	watchdog := time.NewTimer(RedialAfter / 2)
+	l.running.Go(func() {
+		defer cancel()
+		l.watch(ctx, line, watchdog)
+	})
 
 	client := pb.NewCoordinatorClient(conn)
 	stream, err := client.Attend(metadata.AppendToOutgoingContext(ctx, shorthandHeader, "1"))
@@ -174,10 +178,31 @@ func (l *Lines) attend(ctx context.Context, line *line) error {
 		if err != nil {
 			return err
 		}
-		watchdog.Reset(RedialAfter)
+		watchdog.Reset(RedialAfter / 2)
 		if l.accept(line, client, order) {
 			l.obey(order)
 		}
+	}
+}
+
+// watch returns when a line has gone quiet: its watchdog has fired twice, and not one packet has come in between.
+// A coordinator that only repeats its packets waits for acknowledgements, as those in the queue of an uplink that has
+// fallen. They need one trip through that queue, and a new line would need four.
+func (l *Lines) watch(ctx context.Context, line *line, watchdog *time.Timer) {
+	var firedAt time.Time
+	for before := uint32(0); ; watchdog.Reset(RedialAfter / 2) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-watchdog.C:
+		}
+		l.mu.Lock()
+		packets, heardAt := link.PacketsIn(line.conn), line.heardAt
+		l.mu.Unlock()
+		if packets == before && firedAt.After(heardAt) {
+			return
+		}
+		before, firedAt = packets, time.Now()
 	}
 }
 
@@ -185,7 +210,7 @@ func (l *Lines) attend(ctx context.Context, line *line) error {
 func (l *Lines) accept(line *line, client pb.CoordinatorClient, order *pb.Order) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	line.client = client
+	line.client, line.heardAt = client, time.Now()
 	l.note(line, order)
 	if order.Epoch != 0 && order.Epoch < l.epoch {
 		return false

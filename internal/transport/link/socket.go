@@ -117,6 +117,7 @@ type kernelInfo struct {
 	ackBytes       uint64 // of the packets that only acknowledged
 	sentBytes      uint64 // for the first time
 	lostBytes      uint64 // that were sent again
+	packetsIn      uint32 // with data, even if that had come before
 	unsentBytes    int
 	roundTrip      time.Duration // the shortest
 	lately         time.Duration // the round trip as it is now
@@ -135,4 +136,11 @@ func (k kernelInfo) holdsBack(plannedRate float64) bool {
 func RoundTrip(conn net.Conn) (time.Duration, bool) {
 	info, ok := inspect(conn)
 	return info.roundTrip, ok && info.roundTrip > 0
+}
+
+// PacketsIn counts the packets with data that have come on a TCP connection, also those that were repeats. It is 0 where
+// the system will not say.
+func PacketsIn(conn net.Conn) uint32 {
+	info, _ := inspect(conn)
+	return info.packetsIn
 }

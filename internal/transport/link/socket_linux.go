@@ -40,6 +40,7 @@ func inspect(conn net.Conn) (info kernelInfo, ok bool) {
 				ackBytes:       ackPacketBytes * uint64(tcp.Segs_out-tcp.Data_segs_out),
 				sentBytes:      tcp.Bytes_sent - tcp.Bytes_retrans,
 				lostBytes:      tcp.Bytes_retrans,
+				packetsIn:      tcp.Data_segs_in,
 				unsentBytes:    int(tcp.Notsent_bytes),
 				roundTrip:      time.Duration(tcp.Min_rtt) * time.Microsecond,
 				lately:         time.Duration(tcp.Rtt) * time.Microsecond,
