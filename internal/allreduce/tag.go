@@ -56,6 +56,21 @@ func (t *Tag) add(words ...uint64) *Tag {
 	return t
 }
 
+// MembershipTag is that of the hand-ins that a whole schedule names, in some attempt.
+func (s *Schedule) MembershipTag(attempt uint32) uint64 {
+	tag := NewTag(s.Plan, s.Step, attempt)
+	for _, members := range s.Members {
+		group := NewTag(s.Plan, s.Step, attempt)
+		for _, i := range members {
+			group.Member(s.Seats[i].Id, Contribution{s.Seats[i].HandIn, s.Seats[i].Weight})
+		}
+		if len(members) > 0 {
+			tag.Group(group.Sum())
+		}
+	}
+	return tag.Sum()
+}
+
 // Codings hashes the precisions of an attempt: the result's, and those of its members in order of seat.
 // Without a target it is 0.
 func Codings(resultBits quantize.Bits, members []Coding) uint64 {

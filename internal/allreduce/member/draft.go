@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -13,13 +15,24 @@ import (
 // One member more or less changes few of a quantized result's codes. So the results of earlier attempts are kept as
 // drafts, and a chunk that both ends have in one of them travels as a correction. Its receiver ends up with just the
 // bytes that it would have been sent, and checks them in the same way.
+//
+// A peer that was taken for dead may also be back a moment later. The round then has the members that it had before, and
+// goes on with their draft, quantized or not.
 
-// The last attempt's result is the nearest, but one before it may have come much further.
-const mostDrafts = 2
+const (
+	// The last attempt's result is the nearest, but one before it may have come much further.
+	mostDrafts = 2
+	// Such a peer is back within this time, or not at all.
+	plainDraftLasts = 6 * time.Second
+)
 
 // A draft is the result of an attempt that was given up. Its tag fixes its bytes.
 type draft struct {
 	*Result
+	squares     squares
+	attempt     uint32
+	endedAt     time.Time
+	void        bool       // the round has asked for the same average anew
 	cached      bool       // it was whole, so the cache has the say over its file
 	usable      vector.Set // its chunks, but for those to which a correction has not fitted
 	corrections vector.Set // to the open attempt's result, in the part store
@@ -29,13 +42,15 @@ type draft struct {
 func (d *draft) number() uint32 { return uint32(d.tag) & math.MaxInt32 }
 
 // keepDraft takes the result of the attempt that has just ended.
-func (s *step) keepDraft(r *Result) {
-	if r != nil && (r.whole() || r.layout.IsPlain()) {
-		s.member.cache.retire(r, false)
-	}
-	if r != nil && !r.layout.IsPlain() {
-		r.dropDecoding()
-		s.drafts = slices.Insert(s.drafts, 0, &draft{Result: r, cached: r.whole(), usable: slices.Clone(r.have)})
+func (s *step) keepDraft(last *draft) {
+	if r := last.Result; r != nil {
+		if last.cached = r.whole(); last.cached {
+			s.member.cache.retire(r, false)
+		}
+		if r.dropDecoding(); !r.layout.IsPlain() {
+			last.usable = slices.Clone(r.have)
+		}
+		s.drafts = slices.Insert(s.drafts, 0, last)
 	}
 	s.dropDrafts(func(d *draft) bool { return d.layout != s.Layout })
 	if len(s.drafts) > mostDrafts {
@@ -45,6 +60,23 @@ func (s *step) keepDraft(r *Result) {
 	for _, d := range s.drafts {
 		d.corrections = nil
 	}
+}
+
+// resume goes on with a draft that sums the very hand-ins that the schedule names, in the same codings. But an attempt
+// that follows straight on one with the same members is there to void its result.
+func (s *step) resume() bool {
+	for i, d := range s.drafts {
+		if s.Excerpt != nil || d.tag != allreduce.CodedTag(s.MembershipTag(d.attempt), s.CodingsTag()) {
+			continue
+		}
+		if d.void = d.void || s.Attempt <= d.attempt+1; !d.void {
+			s.result, s.resultSquares, s.drafts = d.Result, d.squares, slices.Delete(s.drafts, i, i+1)
+			s.result.membership = s.MembershipTag(s.Attempt)
+			s.member.cache.results = slices.DeleteFunc(s.member.cache.results, func(r *Result) bool { return r == s.result })
+			return true
+		}
+	}
+	return false
 }
 
 func (s *step) dropDrafts(doomed func(*draft) bool) {

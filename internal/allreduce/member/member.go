@@ -87,7 +87,7 @@ func (m *Member) Follow(now time.Time, message *pb.Schedule) bool {
 		m.forgetHandIns()
 		m.cache.prune()
 	}
-	m.step.follow(schedule)
+	m.step.follow(now, schedule)
 	for _, seat := range schedule.Listed() {
 		// Whatever was sent to an earlier life of this peer is lost too. A guest is new to most steps, and waits to be told.
 		if m.lostFrom[seat.Id] || (old == nil && seat.HandIn != 0 && !schedule.Seats[me].Guest) {

@@ -79,6 +79,7 @@ func (s *step) remindOf(now time.Time, stream *stream) {
 // remind is the net under every other recovery: whatever was lost, wherever, its receiver asks again.
 func (s *step) remind(now time.Time) {
 	s.tasks, s.lostTasks = append(s.tasks, s.lostTasks...), nil
+	s.dropDrafts(func(d *draft) bool { return d.layout.IsPlain() && now.Sub(d.endedAt) > plainDraftLasts })
 	if !s.Works(s.me) || !s.hasBegun() {
 		s.begun = now
 		return

@@ -70,7 +70,7 @@ func newStep(now time.Time, m *Member, schedule *allreduce.Schedule, me int) *st
 }
 
 // follow moves to another schedule of the same step, keeping all that is still good.
-func (s *step) follow(schedule *allreduce.Schedule) {
+func (s *step) follow(now time.Time, schedule *allreduce.Schedule) {
 	old := s.Schedule
 	s.Schedule = schedule
 	if s.over {
@@ -81,8 +81,9 @@ func (s *step) follow(schedule *allreduce.Schedule) {
 	s.means = append(s.means, make([]pile, len(schedule.Members)-len(s.means))...)
 	sameAttempt := old != schedule && old.SameAttempt(schedule)
 	if !sameAttempt {
-		s.beginAttempt()
+		s.beginAttempt(now, old.Attempt)
 	}
+	resumed := !sameAttempt && s.resume()
 	s.recode(old)
 	for seat, given := range schedule.Seats {
 		named := allreduce.Contribution{HandIn: given.HandIn, Weight: given.Weight}
@@ -100,8 +101,8 @@ func (s *step) follow(schedule *allreduce.Schedule) {
 	s.takeDuty()
 	s.contribute()
 	moved := !slices.EqualFunc(old.Owners, schedule.Owners, slices.Equal)
-	tellsAll := moved && ((sameAttempt && s.result != nil) || s.ownsAnyOf(mirrored))
-	tellsOwners := (moved || !sameAttempt) && len(s.drafts) > 0
+	tellsAll := resumed || (moved && ((sameAttempt && s.result != nil) || s.ownsAnyOf(mirrored)))
+	tellsOwners := (moved || !sameAttempt) && len(s.drafts) > 0 && !s.Layout.IsPlain()
 	for seat, stream := range s.streams {
 		if stream != nil && schedule.Works(seat) && (tellsAll || (tellsOwners && len(stream.theirs) > 0)) {
 			s.tell(seat, wire.Have) // so that the results, drafts and copies that are here are not moved again
@@ -114,8 +115,8 @@ func (s *step) ownsAnyOf(chunks []vector.Set) bool {
 	return slices.ContainsFunc(s.dutyOrder, func(t task) bool { return t.group < len(chunks) && chunks[t.group].Has(t.chunk) })
 }
 
-func (s *step) beginAttempt() {
-	s.keepDraft(s.result)
+func (s *step) beginAttempt(now time.Time, ended uint32) {
+	s.keepDraft(&draft{Result: s.result, squares: s.resultSquares, attempt: ended, endedAt: now})
 	s.means, s.result, s.resultSquares, s.conflict = make([]pile, len(s.Members)), nil, nil, false
 	for _, stream := range s.streams {
 		if stream != nil {
