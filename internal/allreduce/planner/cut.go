@@ -58,18 +58,11 @@ func (s *Situation) takers() (peers []int) {
 	isCut := func(i int) bool {
 		return slices.ContainsFunc(cuts, func(p forecast.Path) bool { return p.From == i || p.To == i })
 	}
-	peers = avoiding(peers, isCut)
-	peers = avoiding(peers, func(i int) bool { return i < len(s.WasCut) && s.WasCut[i] })
+	if uncut := slices.DeleteFunc(slices.Clone(peers), isCut); len(uncut) > 0 {
+		peers = uncut
+	}
 	s.sortByStrength(peers)
 	return peers[:min(len(peers), s.MostOwners)]
-}
-
-// avoiding leaves some peers out, unless none would be left.
-func avoiding(peers []int, avoid func(int) bool) []int {
-	if rest := slices.DeleteFunc(slices.Clone(peers), avoid); len(rest) > 0 {
-		return rest
-	}
-	return peers
 }
 
 // sortByStrength puts the strongest first.

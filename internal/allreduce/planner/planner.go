@@ -39,8 +39,6 @@ type Situation struct {
 	forecast.Round
 	// Owning is by peer.
 	Owning []Owning
-	// WasCut is by peer, or nil. A cut shows only while bytes wait on it, so it may last although the links have none.
-	WasCut []bool
 	// Guessed is by link: it has never been full, so it may be much faster than its rate.
 	Guessed []bool
 	// MostOwners bounds the peers to which one member sends.

@@ -77,14 +77,6 @@ func TestSlackGoesToTheStrongOwners(t *testing.T) {
 	}
 }
 
-func TestNothingMovesToAPeerWhoseCutIsOnlyOutOfSight(t *testing.T) {
-	s := situationOf(calm, fast, fast, fast, fast, slow, slow)
-	s.WasCut = []bool{true, true, false, false, false, false}
-	if got := owners(s.bestDeal(s.covered(nil)).Layout); !slices.Equal(got, []int{2, 3}) {
-		t.Errorf("the owners are %v", got)
-	}
-}
-
 func TestALargeStageHasAsFewOwnersAsWillDo(t *testing.T) {
 	for want, rates := range map[int][]float64{
 		4:  slices.Concat(repeat(fast, 20), repeat(slow, 20)),

@@ -192,6 +192,10 @@ func (e *Estimator) gatherFrom(now time.Time, from *peer) {
 		if n.Unheard || waited > pathPatience/2 {
 			from.noteWait(now, to, n)
 		}
+		if path := from.pathTo(to); path.isCut() && n.ReceivedBytes+n.DeliveredBytes > 0 {
+			path.crossed = true
+			to.trouble(now, from).crossed = true
+		}
 		if n.OfferedBytes+n.DeliveredBytes == 0 && waited == 0 && n.LagMs == nil {
 			continue
 		}

@@ -153,6 +153,36 @@ func TestAHiccupLowersNothing(t *testing.T) {
 	}
 }
 
+func TestACutIsKeptUntilBytesCrossIt(t *testing.T) {
+	s, between := newSwarm(6), func(from, to uint64) bool { return from+to == 3 }
+	s.run(4*time.Second, where(fate{}, between))
+	if s.run(6*time.Second, where(idle, between)); len(s.limits()) != 2 {
+		t.Errorf("with no bytes waiting on it, the limits are %v", s.limits())
+	}
+	if s.run(every, where(idle, func(from, to uint64) bool { return from == 1 && to == 2 })); len(s.limits()) > 0 {
+		t.Errorf("once bytes have crossed one way, the limits are %v", s.limits())
+	}
+}
+
+func TestALimitIsTriedAgainBehindADelayThatStands(t *testing.T) {
+	s, to1 := newSwarm(6), func(_, to uint64) bool { return to == 1 }
+	s.run(4*time.Second, where(fate{0.5, long}, to1))
+	limit := s.Down(1).Likely
+	for range 8 * time.Second / every {
+		for from := uint64(1); from <= s.peers; from++ {
+			bytes := uint32(s.Down(1).Pace / 5 * every.Seconds())
+			s.Hear(s.now, from, &pb.Traffic{IntervalUs: uint32(every.Microseconds()), Neighbours: []*pb.Traffic_Neighbour{
+				{Id: 1, OfferedBytes: bytes, DeliveredBytes: bytes, LagMs: new(uint32(long.Milliseconds()))},
+			}})
+		}
+		s.now = s.now.Add(every)
+		s.Tick(s.now)
+	}
+	if proven := s.Down(1).Proven; proven < 2*limit {
+		t.Errorf("a limit of %.0f has only risen to %.0f", limit, proven)
+	}
+}
+
 func TestThePathsThatEndLastDoNotPassForTheirUplink(t *testing.T) {
 	s, thin := newSwarm(8), func(from, to uint64) bool { return from == 1 && to > 5 }
 	s.run(time.Second, where(fate{0.5, long}, thin))

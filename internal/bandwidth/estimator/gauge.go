@@ -148,16 +148,15 @@ func (g *gauge) find(now time.Time, rate float64) {
 	} else if g.trial.excess > 0 {
 		g.trial.fail()
 	}
-	if g.limit += gain * (rate - g.limit); g.isFallen() {
-		g.trial.rest = min(g.trial.rest, fullFor) // it may be back at any moment
-	}
+	g.limit += gain * (rate - g.limit)
 	if rate < g.mean/3 || rate > 3*g.mean {
 		g.mean, g.spread = rate, 0
 	}
 	g.mean += slowGain * (rate - g.mean)
 	g.spread += slowGain * (math.Abs(rate-g.mean)/g.mean - g.spread)
 	g.found, g.smooth = g.limit, min(g.smooth, g.limit)
-	g.proven, g.fullAt, g.trial.excess, g.trial.nextAt = g.limit, now, 0, now.Add(g.trial.rest)
+	g.proven, g.fullAt, g.trial.excess = g.limit, now, 0
+	g.rest(now)
 }
 
 // try raises the pace of a link that carries most of what it may. A queue that grows ends the trial before packets
@@ -165,13 +164,13 @@ func (g *gauge) find(now time.Time, rate float64) {
 func (g *gauge) try(now time.Time, queue time.Duration) {
 	const filled, outgrown = 0.9, 1.1
 	t, carried := &g.trial, (g.recent[0]+g.recent[1])/2
-	if t.noise -= t.noise / 16; t.excess == 0 && now.Sub(g.fullAt) > settleTime {
-		t.noise = max(t.noise, min(queue, swamped))
+	if t.excess == 0 && now.Sub(g.fullAt) > settleTime {
+		t.noise = max(t.noise-t.noise/16, queue)
 	}
 	switch {
 	case t.excess > 0 && queue > 2*crowded+max(t.noise, 2*g.standing):
 		t.fail()
-		t.nextAt = now.Add(t.rest)
+		g.rest(now)
 	case g.limit == 0 || now.Before(t.nextAt):
 	case !g.isAtLimit(carried):
 		t.excess = 0
@@ -183,6 +182,16 @@ func (g *gauge) try(now time.Time, queue time.Duration) {
 	case carried > filled*g.limit*(1+t.excess/2):
 		t.excess, t.nextAt = min(1, 2*t.excess), now.Add(settleTime)
 	}
+}
+
+// rest puts the next trial off. A link that has been much faster may be so again at any moment, so that one comes
+// soon, and goes a quarter of the way back.
+func (g *gauge) rest(now time.Time) {
+	t := &g.trial
+	if g.limit < 0.7*g.best {
+		t.rest, t.first = min(t.rest, fullFor), max(t.first, min(boldStep, (g.best/g.limit-1)/4))
+	}
+	t.nextAt = now.Add(t.rest)
 }
 
 // fail ends a trial that has met the limit again.

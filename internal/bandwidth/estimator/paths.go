@@ -19,6 +19,8 @@ const (
 	usable = 0.8
 	// A limit that is not found again is dropped, as no slice may ever test it. It lasts four times as long if it comes back.
 	firstKeptFor, longestKeptFor = 30 * time.Second, 5 * time.Minute
+	// Two peers that need each other ping or dial within this time. Nothing will ever cross a cut between any others.
+	cutKeptFor = 10 * time.Second
 )
 
 // A path is the way from one peer to another. It is kept only once a flow has been slow for no link's fault.
@@ -30,7 +32,24 @@ type path struct {
 	hasAlibi    bool          // both ends have been clear during its present jam
 	standsSince time.Time     // since when nothing has got through; zero if something does
 	movedAt     time.Time     // when its overdue bytes last moved
-	stands      bool          // in the tick in progress
+	stoodAt     time.Time     // when that was last seen
+	// In the tick in progress.
+	stands, crossed bool
+}
+
+func (p *path) isCut() bool { return p != nil && !p.standsSince.IsZero() }
+
+// observeCut keeps a cut until bytes cross it, since it shows only while some wait to. It takes two sound ends to find one.
+func (p *path) observeCut(now time.Time, from *peer) {
+	switch {
+	case from.isAway(now) || p.to.isAway(now):
+		p.standsSince = time.Time{}
+	case p.stands && (p.isCut() || (!from.isShaken(now) && !p.to.isShaken(now))):
+		p.standsSince, p.stoodAt = cmp.Or(p.standsSince, now), now
+	case p.crossed || now.Sub(p.stoodAt) > cutKeptFor:
+		p.standsSince = time.Time{}
+	}
+	p.stands, p.crossed = false, false
 }
 
 func (p *peer) pathTo(to *peer) *path {
@@ -98,14 +117,10 @@ func (p *peer) observePaths(now time.Time, interval time.Duration) {
 			path.gauge, path.keptFor, path.usedAt = gauge{}, min(4*kept, longestKeptFor), now
 		}
 		path.doubt()
-		if path.stands && !p.isShaken(now) && !path.to.isShaken(now) {
-			path.standsSince = cmp.Or(path.standsSince, now)
-		} else {
-			path.standsSince = time.Time{}
-		}
+		path.observeCut(now, p)
 		path.hasAlibi = path.hasAlibi && path.queue > crowded
-		path.sample, path.stands = sample{}, false
-		return path.limit == 0 && now.Sub(path.usedAt) > max(fullFor, path.keptFor)
+		path.sample = sample{}
+		return path.limit == 0 && !path.isCut() && now.Sub(path.usedAt) > max(fullFor, path.keptFor)
 	})
 }
 
@@ -114,7 +129,7 @@ func (e *Estimator) Paths(from uint64) iter.Seq2[uint64, bandwidth.Link] {
 	return func(yield func(uint64, bandwidth.Link) bool) {
 		for _, p := range e.peer(from).paths {
 			link := p.link(e.now, 0, bandwidth.ThinPath)
-			if link.Likely *= usable; !p.standsSince.IsZero() {
+			if link.Likely *= usable; p.isCut() {
 				link = bandwidth.Link{Limited: true, Full: true, Age: e.now.Sub(p.standsSince), Cause: bandwidth.Cut}
 			}
 			if link.Limited && !yield(p.to.id, link) {

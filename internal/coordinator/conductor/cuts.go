@@ -40,7 +40,6 @@ func (s *stage) findCuts(now time.Time) {
 			}
 			if seat.works() && other.works() && seat.index < other.index {
 				alive := seat.ReportedAt.After(since) && other.ReportedAt.After(since) // or it is a death
-				seat.wasCut, other.wasCut = seat.wasCut || alive, other.wasCut || alive
 				found, ripe = true, ripe && alive && path.Age >= cutPatience
 				overripe = overripe || (alive && path.Age >= 3*cutPatience)
 			}

@@ -50,8 +50,7 @@ type seat struct {
 	declinedAt  time.Time     // when the planner last thought about letting it in
 	isNewcomer  bool          // it was left out for having no trainer yet
 	doomedAt    time.Time     // since when it has looked unable to make the deadline
-	wasCut      bool          // from a live peer, at some time in this step
-	cuts        int           // from how many
+	cuts        int           // from how many peers it is cut
 	cutAt       time.Time     // since when it has been cut from others
 
 	pace     *pb.Pace

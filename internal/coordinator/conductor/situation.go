@@ -41,7 +41,6 @@ func (s *stage) situation(now time.Time) planner.Situation {
 			peer.ReadyIn = max(0, seat.lateBy-elapsed).Seconds()
 		}
 		situation.Peers, situation.Owning = append(situation.Peers, peer), append(situation.Owning, s.owning(now, seat))
-		situation.WasCut = append(situation.WasCut, seat.wasCut)
 	}
 	situation.Flows = make([]forecast.Flow, len(s.flows))
 	for i, f := range s.flows {

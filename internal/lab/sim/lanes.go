@@ -99,6 +99,9 @@ func (p *peer) tendLanes() {
 		if lane.broken || p.w.now-lane.answeredAt > abandonedAfter {
 			p.member.Lost(m.id)
 		}
+		if p.w.now-lane.answeredAt > unheardAfter {
+			lane.receivedBytes++ // the answer itself
+		}
 		lane.answeredAt, lane.broken = p.w.now, false
 		lane.delivered, lane.cutBytes = lane.delivered+lane.cutBytes, 0
 	}
