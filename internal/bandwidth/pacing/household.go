@@ -38,7 +38,7 @@ func (s Sample) isBacklogged() bool { return s.Waited > 2*s.Queue+3*lossWait }
 func (u *Uplink) listen(now time.Time, s Sample, target float64) {
 	h := &u.household
 	offered, delivered := u.mean(2)
-	slowed, draining := u.rate < keepingUp*u.usual, keepingUp*delivered > offered+u.frameRate(s)
+	slowed, draining := u.rate < keepingUp*u.usual, delivered > offered+max((1-keepingUp)*delivered, u.frameRate(s))
 	lossy := slices.ContainsFunc(u.window, func(s Sample) bool { return s.Lost > 0 })
 	stubborn := s.Queue > u.calm+target && (lossy || u.trim > testTrim/2 || s.Queue > u.calm+10*target)
 	if h.signs = max(0, h.signs-1); slowed && stubborn && !draining && !s.isBacklogged() {
@@ -52,10 +52,11 @@ func (u *Uplink) listen(now time.Time, s Sample, target float64) {
 
 // share holds the rate at the sender's part of the line, for as long as the other traffic's queue stands.
 func (u *Uplink) share(now time.Time, s Sample, delivered, target float64) {
-	h, share := &u.household, fairShare*u.usual
+	h, share := &u.household, fairShare*max(u.usual, u.Best) // a line that wanders may not have been at its best of late
 	if u.Yields {
 		share = yieldedShare * u.usual
 	}
+	share = max(share, min(u.Least, u.usual))
 	if h.signs--; s.Queue > u.calm+target {
 		h.signs = spell
 	}

@@ -38,7 +38,7 @@ type Sender struct {
 
 // Follow takes the conductor's paces: one for each stage in which the peer with this ID has flows.
 func (s *Sender) Follow(now time.Time, id uint64, paces iter.Seq2[*allreduce.Schedule, *pb.Pace]) {
-	s.planned, s.filling, s.fillUntil = s.planned[:0], map[uint64]bool{}, now.Add(fillerLease)
+	s.planned, s.filling, s.fillUntil, s.Uplink.Least = s.planned[:0], map[uint64]bool{}, now.Add(fillerLease), 0
 	for schedule, pace := range paces {
 		mine, _ := schedule.Seat(id)
 		earlier := len(s.planned)
@@ -56,7 +56,8 @@ func (s *Sender) Follow(now time.Time, id uint64, paces iter.Seq2[*allreduce.Sch
 				s.filling[f.To] = true
 			}
 		}
-		s.Uplink.Confirmed = pace.Estimate.GetUpFilled()
+		s.Uplink.Confirmed, s.Uplink.Best = pace.Estimate.GetUpFilled(), positive(pace.Estimate.GetBestUp())
+		s.Uplink.Least = max(s.Uplink.Least, positive(pace.LeastUp))
 		if s.proven = positive(pace.Estimate.GetProvenUp()); s.Uplink.usual == 0 && pace.Estimate != nil {
 			s.Uplink.Raise(positive(pace.Estimate.Up))
 		}

@@ -25,6 +25,8 @@ const (
 	mostJitter = 0.03
 	// A line that delivers less than this part of what it is offered is full.
 	keepingUp = 0.88
+	// A sender that spends less than this part of its budget has had little to send.
+	busy = 0.7
 	// Bytes that are overdue by this many seconds are in trouble.
 	lossWait = 0.1
 	// A queue is tested by trimming this much. At most twice as much is ever trimmed.
@@ -50,6 +52,8 @@ type Uplink struct {
 	FrameBytes int
 	// Confirmed says that the conductor, which sees all links, agrees that it is this one that has been full.
 	Confirmed bool
+	// Least is what the deadline needs of it, and Best the most that the conductor has seen it carry.
+	Least, Best float64
 
 	rate, usual float64 // what it carries for us now, and when it is ours alone
 	budget      float64
@@ -111,9 +115,18 @@ func (u *Uplink) mean(samples int) (offered, delivered float64) {
 
 // Observe takes the next sample.
 func (u *Uplink) Observe(now time.Time, s Sample) {
+	u.steer(now, s)
+	// Below what the deadline needs there is nothing to lose by a queue, and a place in the round to lose by caution.
+	if isClear := s.Waited < u.base+lossWait && s.Spent > busy; isClear && u.Budget() < u.Least {
+		u.budget = min(u.Least, 2*u.Budget())
+		u.rate, u.step, u.trim = max(u.rate, u.budget), 1, 0
+	}
+}
+
+func (u *Uplink) steer(now time.Time, s Sample) {
 	const windowSamples, leastHope = 4, 0.05
 	behind := s.Witnessed && s.Waited > lossWait && s.Delivered < keepingUp*s.Offered
-	if s.Delivered == 0 || (s.Spent < 0.7 && !behind) {
+	if s.Delivered == 0 || (s.Spent < busy && !behind) {
 		u.window, u.trimmed = u.window[:0], 0 // a stall, or a sender with little to send, says nothing of the line
 		return
 	}
@@ -122,7 +135,7 @@ func (u *Uplink) Observe(now time.Time, s Sample) {
 		return // connections that have been idle are still gathering speed
 	}
 	last := u.window[len(u.window)-2]
-	u.rate = max(u.rate, float64(leastFrames*u.FrameBytes))
+	u.rate = max(u.rate, float64(leastFrames*u.FrameBytes), min(s.Delivered, last.Delivered)/2) // even amid losses
 	u.noteLag(s.Queue, last.Queue)
 	offered, delivered := u.mean(2)
 	losing := u.isLosing(delivered)
@@ -193,13 +206,14 @@ func (u *Uplink) doubt() float64 {
 	return mostJitter * min(1, max(0, off-near)/(far-near))
 }
 
-// noteLag counts as noise only a change that is undone at once. A queue grows and shrinks steadily.
+// noteLag counts as noise only a change that is undone at once. A queue grows and shrinks steadily. One low sample is
+// no new base either: it may have had a frame of a flow with a shorter route than the rest.
 func (u *Uplink) noteLag(lag, last float64) {
 	rise, jump := lag-last, 0.0
 	if rise*u.lastRise < 0 {
 		jump = min(math.Abs(rise), math.Abs(u.lastRise), 2*u.noise+shortQueue)
 	}
-	u.noise, u.lastRise, u.base = u.noise+(2*jump-u.noise)/16, rise, min(u.base, lag)
+	u.noise, u.lastRise, u.base = u.noise+(2*jump-u.noise)/16, rise, min(u.base, max(lag, last))
 }
 
 // grow speeds up ever faster. It begins the more boldly, the rougher the line is, and the more it has carried before.
@@ -212,17 +226,14 @@ func (u *Uplink) grow(s Sample, target float64) {
 	if s.Spent+u.window[len(u.window)-2].Spent < 2*0.95 {
 		return // a budget that is not used up has not been put to the test
 	}
-	faster := 1.6
-	if s.Queue-u.base > 0.6*target {
-		faster = 1.1
-	}
+	faster := 1.1 + 1.2*min(1, max(0, 1-(s.Queue-u.base)/(0.6*target))) // the emptier the queue
 	u.step = min(1, max(faster*u.step, 0.0004+(target-shortQueue)/4+u.hope*max(0, 0.95-u.rate/max(u.usual, u.rate))/15))
 	if !u.Confirmed {
 		u.step = max(u.step, testTrim/2)
 	}
 	next := max(u.rate, min(u.rate*(1+u.step), (1.5+2*u.step)*s.Delivered))
 	if u.Confirmed && u.rate < 0.97*u.usual && next > 0.97*u.usual {
-		next, u.step = 0.97*u.usual, 0 // stop first where the limit used to be
+		next, u.step = 0.97*u.usual, u.step/16 // stop first where the limit used to be
 	}
 	u.rate = next
 }

@@ -86,3 +86,17 @@ func TestASenderSharesItsLineWithAHouseholdOrGivesWay(t *testing.T) {
 		t.Errorf("it was to give way, and left %.2f", left)
 	}
 }
+
+func TestALineThatIsBackCarriesWhatTheDeadlineNeedsWithinTwoSeconds(t *testing.T) {
+	const needed, back = 0.2e6, 95
+	u, soon := &pacing.Uplink{Least: needed}, 0.0
+	line{speed: func(at float64) float64 {
+		if at < back+2 {
+			soon = u.Budget()
+		}
+		return 1 - from(70, 0.98)(at) + from(back, 0.98)(at)
+	}}.drive(u)
+	if soon < needed {
+		t.Errorf("its budget is %.0f", soon)
+	}
+}

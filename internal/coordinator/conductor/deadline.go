@@ -140,7 +140,7 @@ func (s *stage) tooSlow(seat *seat) *pb.Drop {
 		s.up(seat).Likely/mbit, s.neededRate(outbound)/mbit)
 }
 
-// reviewSlowLinks has the links that were too slow probed until they are not. If nobody else could aggregate, or be
+// reviewSlowLinks has the uplinks of those who are out probed until they could meet the deadline. If nobody else could aggregate, or be
 // the other end of a probe, the next round is their trial.
 func (s *stage) reviewSlowLinks(now time.Time) {
 	serves := func(seat *seat) bool {
@@ -148,8 +148,12 @@ func (s *stage) reviewSlowLinks(now time.Time) {
 	}
 	trial := !s.started() && !slices.ContainsFunc(s.seats, serves)
 	for _, seat := range s.seats {
-		if seat.quarantined = seat.quarantined && !trial && !s.canMeetDeadline(seat); seat.quarantined {
+		slow := !s.canMeetDeadline(seat)
+		if seat.quarantined = seat.quarantined && !trial && slow; seat.quarantined || (slow && !seat.isMember() && s.up(seat).Limited) {
 			s.probe(now, seat, outbound, provenMargin*s.neededRate(outbound))
+		}
+		if s.isAppealing(now, seat) && seat.probes[outbound].isRising(now) {
+			seat.appealUntil = latest(seat.appealUntil, now.Add(paceEvery))
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -139,6 +140,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 		if f != nil && int(f.Seat) < len(s.peers) && reported[f.Seat] == nil {
 			reported[f.Seat], sound = f, append(sound, f)
 			seat.owing = seat.owing || f.PartsMissing > 0
+			s.changed = s.changed || (f.PartsMissing > 0 && s.isAwaitedForNothing(now, s.peers[f.Seat]))
 		}
 	}
 	p.Flows = sound
@@ -153,6 +155,13 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 		f.resultsSent = max(0, f.results-int(r.GetResultsUnsent()))
 		f.copies = int(r.GetCopiesUnsent())
 	}
+}
+
+// isAwaitedForNothing reports whether a member has handed in a weight of 0, and its word to the owners is overdue.
+// The next schedule tells them as well, so that it need not depend on that member's uplink.
+func (s *stage) isAwaitedForNothing(now time.Time, seat *seat) bool {
+	unnamed := seat.index < len(s.schedule.Seats) && s.schedule.Seats[seat.index].HandIn == 0
+	return unnamed && seat.isMember() && !seat.contributes() && seat.Known() && now.Sub(latest(seat.handedInAt, s.announcedAt)) > commit.RoundTrips
 }
 
 // noteArrivals takes what a flow's receiver says of it.

@@ -81,6 +81,9 @@ func (s *stage) writePaces(now time.Time, flows []*flow, p *pacing) {
 			MirroredSeats: mirrored, MirrorAll: all, Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,
 			Begun: s.started(), Estimate: s.remember(seat.volunteer),
 		}
+		if !seat.guest && seat.contributes() {
+			seat.pace.LeastUp = float32(s.leastRate(outbound))
+		}
 	}
 	for i := range p.levels {
 		p.levels[i].Boost, s.peers[i].pace.Level = mostBoost, &p.levels[i]

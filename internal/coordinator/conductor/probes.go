@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
@@ -27,6 +28,7 @@ type probe struct {
 	// from is what the link had proven at hopeAt: when the probe began, or last taught something.
 	from            float64
 	hopeAt, askedAt time.Time
+	roseAt          time.Time // when it last taught something
 	rest            time.Duration
 }
 
@@ -34,12 +36,20 @@ func (p *probe) isOn(now time.Time) bool {
 	return now.Sub(p.hopeAt) < probeFor && now.Sub(p.askedAt) < 2*paceEvery
 }
 
+// isRising reports whether the link has shown more within the time that it takes to prove a rate.
+func (p *probe) isRising(now time.Time) bool { return now.Sub(p.roseAt) < time.Second }
+
 // ask keeps the probe on for as long as it teaches, and begins it anew every so often. It reports whether it has.
 func (p *probe) ask(now time.Time, link bandwidth.Link, rate float64, every time.Duration) (anew bool) {
 	const gain = 1.15
-	if anew = now.Sub(p.hopeAt) > every; anew || link.Proven > gain*p.from {
+	rose := link.Proven > gain*p.from
+	if rose && p.isOn(now) {
+		p.roseAt = now
+	}
+	if anew = now.Sub(p.hopeAt) > every; anew || rose {
 		p.hopeAt, p.from = now, link.Proven
 	}
+	p.from = min(p.from, link.Proven)
 	p.rate, p.askedAt = rate, now
 	return anew
 }
@@ -82,13 +92,14 @@ func (s *stage) explore(now time.Time, links links) {
 		return
 	}
 	var waiting []int
+	shortOfOwners := s.wantsGuests || slices.ContainsFunc(s.slices, func(slice allreduce.Slice) bool { return s.isWeak(links, slice.Owner) })
 	known := make([]float64, 2*len(s.peers))
 	for i, link := range links.all[:len(known)] {
 		seat, way := s.peers[i/2], way(i%2)
 		if !seat.works() || link.Full {
 			continue
 		}
-		p, useful := &seat.probes[way], s.usefulRate(links, seat, way)
+		p, useful := &seat.probes[way], s.usefulRate(links, seat, way, shortOfOwners)
 		switch age := now.Sub(p.hopeAt); {
 		case link.Cause == bandwidth.Fallen && s.spare(links, i) > link.Likely/2:
 			s.fill(now, seat, way, link.Pace) // it may be back at any moment
@@ -107,16 +118,22 @@ func (s *stage) explore(now time.Time, links links) {
 	}
 }
 
+// isWeak reports whether a peer's own vector takes a good part of the round. As an owner it has no room for a bad spell.
+func (s *stage) isWeak(links links, seat int) bool {
+	const goodPart = 0.25
+	return s.leastBytes(outbound) > goodPart*s.seconds*links.up(seat).Likely
+}
+
 // usefulRate is that beyond which it is not worth knowing more of a link. Filler delays the bytes that share its
 // links, so a round asks only if it is short of owners, or waits long for slow uplinks. An owner can use all of an
 // uplink that has never been full. A long round also asks whether a downlink would hold up a second download, and
 // whether an owner's is really slower than its uplink.
-func (s *stage) usefulRate(links links, seat *seat, way way) float64 {
+func (s *stage) usefulRate(links links, seat *seat, way way, shortOfOwners bool) float64 {
 	up, bytes := links.up(seat.index), float64(s.layout.Bytes())
 	hasTime := s.uploadsTake >= 2*probeFor && s.repairTakes.Seconds() < eagerPart*s.seconds
 	again := 2 * bytes / max(s.repairTakes, paceEvery).Seconds()
 	switch {
-	case way == outbound && seat.aggregates() && !up.Limited && (hasTime || s.wantsGuests):
+	case way == outbound && seat.aggregates() && !up.Limited && (hasTime || shortOfOwners):
 		return boundless
 	case way == outbound && seat.isIdled():
 		return provenMargin / eagerPart * bytes / s.seconds // it could keep up with the round by then
@@ -165,7 +182,8 @@ func (s *stage) fillers(now time.Time, links links, added *addedFlows) (wants []
 			if neighbourly { // the round's own flows may all cross a shared link, which would pass for each peer's own
 				other = s.peers[(seat.index+j)%len(s.peers)]
 			}
-			if other == seat || !other.works() || !s.areAcquainted(seat, other) || other.address()+seat.address() == "" || (neighbourly && s.port(other) != s.port(seat)) {
+			takes := other.works() || (other.quarantined && way == outbound && !other.IsUnheard(now)) // its downlink is idle
+			if other == seat || !takes || !s.areAcquainted(seat, other) || other.address()+seat.address() == "" || (neighbourly && s.port(other) != s.port(seat)) {
 				continue
 			}
 			if neighbourly {

@@ -143,7 +143,6 @@ func (s *stage) restWithin() float64 { return min(s.restTakes.Seconds(), s.round
 // allowances says how much may be put on each link. No member's estimate can make it late: its links are offered
 // what the deadline needs, unless they have just been found not to carry that.
 func (s *stage) allowances(now time.Time, links links) []float64 {
-	const margin = 1.25
 	allowances := make([]float64, len(links.all))
 	for i, link := range links.all {
 		if allowances[i] = min(link.Pace, boundless); link.Cause == bandwidth.Shared && link.Full && s.rehearsing() {
@@ -154,11 +153,17 @@ func (s *stage) allowances(now time.Time, links links) []float64 {
 		}
 		seat, least := s.peers[i/2], 0.0
 		if (seat.works() || seat.probes[i%2].isOn(now)) && !link.Full {
-			least = s.neededRate(way(i % 2))
+			least = s.leastRate(way(i % 2))
 		}
-		allowances[i] = max(allowances[i], margin*least) * s.partOf(seat, way(i%2))
+		allowances[i] = max(allowances[i], least) * s.partOf(seat, way(i%2))
 	}
 	return allowances
+}
+
+// leastRate is what the deadline needs of a link, and enough more for it to prove that.
+func (s *stage) leastRate(way way) float64 {
+	const margin = 1.25
+	return margin * s.neededRate(way)
 }
 
 // isTried reports whether a link is being probed, or is a newcomer's.

@@ -38,9 +38,11 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 		return false
 	case !s.started():
 		return true
+	case seat.hadHiccup():
+		return true
 	case s.isAppealing(now, seat):
 		return s.canMeetDeadline(seat) && !seat.IsQuiet(now) && seat.cuts == 0
-	case seat.hadHiccup() || s.awaitsReturn(now, seat):
+	case s.awaitsReturn(now, seat):
 		return true
 	case reason == pb.Drop_REASON_CUT_OFF || ((reason == pb.Drop_REASON_TOO_SLOW || reason == pb.Drop_REASON_DISK_FULL) && seat.wasDroppedInRound()):
 		return false // nothing has shown that the cause is gone

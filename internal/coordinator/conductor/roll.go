@@ -49,6 +49,9 @@ func (s *stage) callRoll(now time.Time) {
 			s.refuse(now, seat, why)
 		default:
 			// If others still hear it, its reports may be stuck behind chunks that nobody needs any more.
+			if why.Reason == pb.Drop_REASON_SILENT && seat.IsQuiet(now) && !seat.IsUnheard(now) && s.started() {
+				seat.appealUntil = latest(seat.ReportedAt, s.round.StartedAt()).Add(appealFor)
+			}
 			seat.gone, seat.flush = why, seat.flush || (seat.IsQuiet(now) && !seat.IsUnheard(now))
 		}
 	}

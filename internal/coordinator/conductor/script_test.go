@@ -38,6 +38,7 @@ type scriptedPeer struct {
 	dead       bool
 	unasked    bool   // it has yet to be asked for its hello
 	idle       bool   // it has no hand-in, or has lost it
+	weightless bool
 	refused    string // if set, it has restarted, and has refused its trainer's next input
 	schedule   *pb.Schedule
 	reports    uint64
@@ -99,6 +100,9 @@ func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 		p.handedInAt = cmp.Or(p.handedInAt, now)
 		r.Epoch, r.Serial, r.Plan, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Step, progress
 		r.HandIn = &pb.HandIn{Id: 7, Weight: 1, Sketch: p.sketch, AgeMs: uint32(now.Sub(p.handedInAt).Milliseconds())}
+	}
+	if p.weightless && r.HandIn != nil {
+		r.HandIn.Id, r.HandIn.Weight = allreduce.NoData, 0
 	}
 	if p.unasked {
 		r.Hello = nil

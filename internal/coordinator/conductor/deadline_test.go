@@ -1,0 +1,41 @@
+package conductor
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// lacking is the progress of peers that wait for one member's parts.
+func lacking(member uint32) func(int) *pb.Progress {
+	return func(int) *pb.Progress {
+		return &pb.Progress{ResultsMissing: scriptedChunks, Flows: []*pb.Progress_Flow{{Seat: member, PartsMissing: 1}}}
+	}
+}
+
+func TestAPeerThatFellSilentOnASlowLinkIsProbedWhenItIsBack(t *testing.T) {
+	const slow = 3
+	s := newScript(t, fastLink, fastLink, fastLink, slowLink/100)
+	s.play(time.Second, lacking(slow))
+	s.peers[slow].dead = true
+	s.play(longestHiccup+time.Second, lacking(slow))
+	s.peers[slow].dead = false
+	s.play(time.Second, waiting)
+	seat := s.seats[slow]
+	if seat.isMember() || !slices.ContainsFunc(seat.pace.Flows, (*pb.Pace_Flow).GetFiller) || float64(seat.pace.LeastUp) < s.neededRate(outbound) {
+		t.Errorf("it is a member: %v, with the pace %v", seat.isMember(), seat.pace)
+	}
+}
+
+func TestOwnersHearOfAWeightOfZeroThoughItsUplinkIsStuck(t *testing.T) {
+	const helper = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.peers[helper].weightless = true
+	s.play(commit.RoundTrips+time.Second, lacking(helper))
+	if named := s.schedule.Seats[helper]; named.HandIn == 0 || named.Drop != nil {
+		t.Errorf("the schedule has %v", named)
+	}
+}
