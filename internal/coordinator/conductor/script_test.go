@@ -36,8 +36,8 @@ type scriptedPeer struct {
 	hello      *pb.Hello
 	address    string
 	dead       bool
-	unasked    bool   // it has yet to be asked for its hello
-	idle       bool   // it has no hand-in, or has lost it
+	unasked    bool // it has yet to be asked for its hello
+	idle       bool // it has no hand-in, or has lost it
 	weightless bool
 	refused    string // if set, it has restarted, and has refused its trainer's next input
 	schedule   *pb.Schedule

@@ -42,6 +42,9 @@ func (j *judge) checkDrops(r *pb.Receipt) {
 	if w.climate == stormy || w.now < warmUp {
 		return
 	}
+	if w.climate == trickles {
+		j.checkDips(r)
+	}
 	if w.climate == households {
 		j.checkHouseholds(r)
 	}

@@ -18,6 +18,7 @@ type machine struct {
 	struck     bool   // by a fault; or it joined late, or claims more than it has
 	newcomerIn uint64 // the first round to open after it was recruited, which need not count it
 
+	dips          []span
 	handicaps     []handicap
 	pathsTroubled bool // by a cut from some peer, a slow link or a hiccup
 

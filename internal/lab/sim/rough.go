@@ -54,22 +54,29 @@ var householdFaults = []fault{
 
 // chooseRough decides the settings, and returns the number of peers.
 func (w *world) chooseRough() int {
+	floor := pick[time.Duration](w.dice, 4, 8) * time.Second
+	w.climate = households
+	return w.chooseSteady(128, floor, 10*floor)
+}
+
+// chooseSteady sizes the vector for a floor.
+func (w *world) chooseSteady(chunkValues int, floor, deadline time.Duration) (peers int) {
 	const chunksPerS = 80 // as on 10 Mbit/s
-	w.climate, w.chunkValues, w.roughFloor = households, 128, pick[time.Duration](w.dice, 4, 8)*time.Second
+	w.chunkValues, w.roughFloor = chunkValues, floor
 	w.layout = w.chunked()
 	w.layout.Values = int(chunksPerS*w.roughFloor.Seconds()) * w.layout.ChunkValues
 	w.settings = &pb.Settings{
 		Values: uint64(w.layout.Values), Stages: 1, GroupMin: 16, GroupMax: 64,
-		DeadlineMs: uint32(10 * w.roughFloor.Milliseconds()),
+		DeadlineMs: uint32(deadline.Milliseconds()),
 	}
 	w.calmAt = roughWarmUp + roughFloors*w.roughFloor
 	return pick(w.dice, 6, 8, 12)
 }
 
-// brewRough gives the machines their lines, and plans what their households do. The first two are fast and steady,
-// and could aggregate for all, so the floor is always that of some other peer's own vector.
-func (w *world) brewRough() {
-	slowest, roughShare := float64(w.layout.Bytes())/w.roughFloor.Seconds(), pick(w.dice, 0, 0.4, 0.8)
+// layLines gives the machines their lines. The first two are fast and steady, and could aggregate for all, so the floor
+// is always that of some other peer's own vector.
+func (w *world) layLines(roughShare float64) {
+	slowest := float64(w.layout.Bytes()) / w.roughFloor.Seconds()
 	for i, m := range w.machines {
 		m.declared, m.struck = nil, false
 		if i < 2 {
@@ -85,6 +92,11 @@ func (w *world) brewRough() {
 			w.say("world", "%s has the line %+v", m.name, l)
 		}
 	}
+}
+
+// brewRough plans what the households do.
+func (w *world) brewRough() {
+	w.layLines(pick(w.dice, 0, 0.4, 0.8))
 	for range w.IntN(5) {
 		kind, lasts := pick(w.dice, householdFaults...), w.upTo(w.calmAt)
 		w.after(roughWarmUp+w.upTo(w.calmAt/2), func() { w.strike(kind, lasts) })

@@ -112,7 +112,7 @@ func tell(seed uint64, name Story, transcript io.Writer) (result Result) {
 	plain, isLarge := strings.CutSuffix(string(name), asLarge)
 	plain, hasTarget := strings.CutSuffix(plain, withTarget)
 	story := Story(plain)
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Ring: 90, Idling: 91}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91}
 	w := &world{
 		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge,
 		transcript: transcript, byID: map[uint64]*machine{},
@@ -183,6 +183,9 @@ func (w *world) newStarter(i int) *machine {
 
 // chooseRun decides the settings, the climate and the number of peers. Most runs are small, as most bugs need only a few.
 func (w *world) chooseRun(seed uint64) int {
+	if w.story == Dips {
+		return w.chooseDips()
+	}
 	if w.story == Rough {
 		return w.chooseRough()
 	}

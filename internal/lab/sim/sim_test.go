@@ -103,6 +103,13 @@ func TestAttritionSeedsWithATarget(t *testing.T) {
 	}
 }
 
+func TestDipSeeds(t *testing.T) {
+	t.Parallel()
+	if summary := runSeeds(t, Dips, *seeds/25); summary.Retried == 0 {
+		t.Error("no dip cost anybody its place")
+	}
+}
+
 func TestRoughSeeds(t *testing.T) {
 	t.Parallel()
 	if summary := runSeeds(t, Rough, *seeds/50); summary.Faults == 0 { // each takes some fifty times as long

@@ -44,6 +44,9 @@ func (w *world) brew() {
 	case hiccups:
 		w.brewHiccups(length)
 		return
+	case trickles:
+		w.brewDips()
+		return
 	case households:
 		w.brewRough()
 		return

@@ -65,7 +65,7 @@ func (w *world) chooseTarget() time.Duration {
 	switch w.story {
 	case Attrition, Gigabytes:
 		return w.attrition.floor
-	case Rough:
+	case Rough, Dips:
 		return w.roughFloor
 	default:
 		return pick[time.Duration](w.dice, 300, 600, 1000, 2000) * time.Millisecond
