@@ -173,6 +173,9 @@ func (s *stage) noteArrivals(now time.Time, f *flow, r *pb.Progress_Flow) {
 		f.stalled = true
 	}
 	f.missing, f.partsMissing = missing, int(r.GetPartsMissing())
+	if s.peers[f.from].gone != nil {
+		f.partsSent = max(0, f.parts-f.partsMissing) // its own last word would stand for ever
+	}
 }
 
 // addedFlows are those that one pace has besides the layout's, for filler and for stand-ins.

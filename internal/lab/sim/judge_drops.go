@@ -97,7 +97,20 @@ func (j *judge) isStillCutOff(r *pb.Receipt, id, from uint64) bool {
 func (j *judge) couldCommit(r *pb.Receipt) bool {
 	w := j.w
 	placed := w.ledger.placed(int(r.Stage), r.Step)
+	if len(placed) == 0 && j.wereAllLost(r) {
+		return false
+	}
 	sound := slices.DeleteFunc(slices.Clone(placed), func(id uint64) bool { return w.byID[id].struck && w.climate != hiccups })
 	return (len(sound) >= min(copiesOnDisk, len(placed)) || w.climate == stragglers) &&
 		slices.ContainsFunc(w.machines, func(m *machine) bool { return m.mayOwn() && (!m.struck || w.climate == hiccups) })
+}
+
+// wereAllLost reports whether faults had struck all of the last peers that a stage had before some step.
+func (j *judge) wereAllLost(r *pb.Receipt) bool {
+	for step := r.Step - 1; step > 0; step-- {
+		if placed := j.w.ledger.placed(int(r.Stage), step); len(placed) > 0 {
+			return j.w.climate != hiccups && !slices.ContainsFunc(placed, func(id uint64) bool { return !j.w.byID[id].struck })
+		}
+	}
+	return false
 }
