@@ -71,6 +71,24 @@ func TestASlowOwnerLosesItsSlicesAndNotItsPlace(t *testing.T) {
 	}
 }
 
+func TestADeadMemberWhosePartsHaveArrivedIsNotForecastToBeLost(t *testing.T) {
+	const dead = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.peers[dead].address = ""
+	s.play(time.Second, func(seat int) *pb.Progress {
+		p := waiting(seat)
+		if seat == dead {
+			p.Flows = []*pb.Progress_Flow{{Seat: 0, PartsUnsent: 1}}
+		}
+		return p
+	})
+	s.peers[dead].dead = true
+	s.play(5*time.Second, waiting)
+	if lost := s.outlook.Lost; !s.seats[dead].isMember() || len(lost) > 0 {
+		t.Errorf("it is dropped for %v, and %v are forecast to be lost", s.seats[dead].drop, lost)
+	}
+}
+
 func TestTheOnlyOwnerKeepsItsSlicesHoweverSlow(t *testing.T) {
 	const only = 0
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
