@@ -12,9 +12,8 @@ import (
 const (
 	// Owners are dealt the vector in this many portions at most, which is fine enough to level 64 of them.
 	portions = 1024
-	// Mirrors are dealt it in few, as each is one more line in the schedule. But where owners are many and busy, it takes
-	// many for several heirs to share each owner's work.
-	fewPortions, manyPortions = 24, 384
+	// Mirrors are dealt it in few, as each is one more flow, and one more line in the schedule.
+	mirrorPortions = 24
 	// A sender with few flows leaves its line idle whenever one of them stalls. So the search for owners begins with this
 	// many, but for those that have less than this part of the strongest one's rate.
 	firstTakers, weak = 8, 0.1
@@ -71,15 +70,15 @@ func (s *Situation) deal(layout forecast.Layout, takers []int) forecast.Layout {
 }
 
 // mirror names each owner's heirs in advance: those who would be dealt its pieces for a second result.
-// It returns no plan if that changes nothing.
-func (s *Situation) mirror(plan Plan, portions int) Plan {
+// It returns nil if that changes nothing.
+func (s *Situation) mirror(plan Plan) forecast.Layout {
 	takers := s.takers()
 	unmirrored := func(p allreduce.Piece) bool { return p.Mirror == forecast.Nobody }
 	if len(takers) < 2 || !slices.ContainsFunc(plan.Layout, unmirrored) {
-		return Plan{}
+		return nil
 	}
-	d := dealer{Situation: s, groups: s.Groups(), loads: slices.Clone(plan.Repeats), portion: 1 + s.Chunks/portions, owned: make([]int, len(s.Peers))}
-	return s.price(d.dealAll(plan.Layout, unmirrored, takers, func(p *allreduce.Piece, taker int) { p.Mirror = taker }))
+	d := dealer{Situation: s, groups: s.Groups(), loads: slices.Clone(plan.Repeats), portion: 1 + s.Chunks/mirrorPortions, owned: make([]int, len(s.Peers))}
+	return d.dealAll(plan.Layout, unmirrored, takers, func(p *allreduce.Piece, taker int) { p.Mirror = taker })
 }
 
 // A dealer gives out chunks a portion at a time, each to the taker whose links would then be done soonest. Of those that

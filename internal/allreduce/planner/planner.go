@@ -109,20 +109,13 @@ func (s *Situation) best(layouts ...forecast.Layout) (best Plan) {
 		if layout == nil || slices.ContainsFunc(layouts[:i], func(l forecast.Layout) bool { return slices.Equal(l, layout) }) {
 			continue
 		}
-		best = cheaper(best, s.mirrored(s.price(layout)))
+		plan := s.price(layout)
+		if mirrored := s.mirror(plan); mirrored != nil {
+			plan = cheaper(plan, s.price(mirrored))
+		}
+		best = cheaper(best, plan)
 	}
 	return best
-}
-
-// mirrored adds mirrors to a plan if they pay. Many must pay well.
-func (s *Situation) mirrored(bare Plan) Plan {
-	plan := cheaper(bare, s.mirror(bare, fewPortions))
-	if enough := plan.Cost - worthSeconds; !s.Large && bare.End+worthSeconds < enough {
-		if fine := s.mirror(bare, manyPortions); fine.Layout != nil && fine.Cost < enough {
-			return fine
-		}
-	}
-	return plan
 }
 
 func cheaper(a, b Plan) Plan {

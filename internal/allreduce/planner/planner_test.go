@@ -239,22 +239,6 @@ func TestPartsAreSentAgainAheadOfTheVerdictOnceTheUplinksIdle(t *testing.T) {
 	}
 }
 
-func TestBusyOwnersShareEachOthersWorkAsHeirs(t *testing.T) {
-	s := situationOf(stormy/3, slices.Concat(repeat(10*slow, 11), repeat(30*slow, 2), repeat(4*slow, 15), repeat(slow, 30))...)
-	for i := 28; i < len(s.Peers); i++ {
-		s.Owning[i], s.Rates[forecast.Downlink(i)] = Cannot, 3*slow
-	}
-	heirs := map[int]bool{}
-	for _, piece := range s.Cut().Layout {
-		if piece.Owner == 0 && piece.Mirror != forecast.Nobody {
-			heirs[piece.Mirror] = true
-		}
-	}
-	if len(heirs) < 4 {
-		t.Errorf("an owner's heirs are %v", heirs)
-	}
-}
-
 func TestEveryPlanCoversTheVectorWithOwnersThatCanOwn(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rates := rapid.SliceOfN(rapid.Float64Range(slow, fast), 1, 12).Draw(t, "rates")
