@@ -64,7 +64,7 @@ func (c *crowd) run(ctx context.Context, part, parts int) error {
 	for slot := part; slot < c.Volunteers; slot += parts {
 		slots.Go(func() {
 			wait.For(ctx, time.Duration(slot)*gap)
-			for l := (life{slot: slot}); ctx.Err() == nil && time.Now().Before(c.end()); l.generation++ {
+			for l := (life{slot: slot}); ctx.Err() == nil && time.Now().Before(c.departure()); l.generation++ {
 				c.live(ctx, l)
 			}
 		})

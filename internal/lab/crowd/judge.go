@@ -25,16 +25,22 @@ func Judge(w io.Writer, records []Record) error {
 }
 
 func (r Record) printCounts(w io.Writer) error {
-	var stages, committed, told, dropped int
+	var stages, committed, told, dropped, overdue int
 	for _, o := range r.Outcomes {
 		stages, told, dropped = max(stages, int(o.Stage)+1), told+o.Told, dropped+o.DroppedAlive
 		if !o.Aborted {
 			committed++
 		}
+		if o.ToldAt.After(r.Script.end()) {
+			overdue++
+		}
 	}
 	due := stages * int(r.Script.Rounds)
 	fmt.Fprintf(w, "%d volunteers in %d stages: %d of %d steps committed, %.0f members told a round, %d living ones dropped\n",
 		r.Script.Volunteers, stages, committed, due, float64(told)/float64(r.Script.Rounds), dropped)
+	if overdue > 0 {
+		fmt.Fprintf(w, "%d of the last steps took until after the script's end\n", overdue)
+	}
 	if committed < due || dropped > 0 {
 		return errors.New("the coordinators did not keep up: see their logs, and whether the machines were overloaded")
 	}
@@ -42,11 +48,13 @@ func (r Record) printCounts(w io.Writer) error {
 }
 
 func (r Record) printLatencies(w io.Writer) {
-	var led, repaired, orphaned []float64
+	var led, repaired, orphaned, whole []float64
 	for _, o := range r.Outcomes {
 		latency := o.ToldAt.Sub(o.FinishedAt).Seconds()
-		switch {
-		case o.Told == 0:
+		if o.Told == 0 {
+			continue
+		}
+		switch whole = append(whole, o.ToldAt.Sub(r.Script.opening(o.Step)).Seconds()); {
 		case r.Script.opening(o.Step).Before(r.KilledAt) && o.ToldAt.After(r.KilledAt):
 			orphaned = append(orphaned, o.ToldAt.Sub(r.KilledAt).Seconds())
 		case o.Retried:
@@ -66,6 +74,7 @@ func (r Record) printLatencies(w io.Writer) {
 	row("from the last digest", led)
 	row("  of those, after a repair", repaired)
 	row("from the leader's death", orphaned)
+	row("from the round's opening", whole)
 }
 
 func (r Record) printUsage(w io.Writer) {

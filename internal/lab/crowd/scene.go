@@ -88,7 +88,7 @@ type outcome struct {
 }
 
 func (s Script) outcomeOf(c *allreduce.Schedule) *outcome {
-	o, tag := &outcome{deaths: slices.Repeat([]time.Time{s.end()}, len(c.Seats))}, allreduce.NewTag(c.Plan, c.Step, c.Attempt)
+	o, tag := &outcome{deaths: slices.Repeat([]time.Time{s.departure()}, len(c.Seats))}, allreduce.NewTag(c.Plan, c.Step, c.Attempt)
 	for _, members := range c.Members {
 		groupTag := allreduce.NewTag(c.Plan, c.Step, c.Attempt)
 		for _, i := range members {

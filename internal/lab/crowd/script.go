@@ -16,11 +16,18 @@ type Script struct {
 	Every      time.Duration `default:"10s" help:"From one round's opening to the next."`
 	Transfer   time.Duration `default:"4s" help:"How long a round's bytes take to move. A repair takes a quarter of it."`
 	Churn      float64       `default:"1" help:"The percentage of volunteers that die, and are replaced, each minute."`
+	Seed       uint64        `help:"Chooses who dies when."`
 }
 
 func (s Script) opening(step uint64) time.Time { return s.Start.Add(time.Duration(step-1) * s.Every) }
 
 func (s Script) end() time.Time { return s.opening(s.Rounds + 1) }
+
+// overtime is how much longer the volunteers stay, and go on dying. A chain of deaths can draw any step out beyond the
+// next one's opening, and so the last beyond the end.
+const overtime = 30 * time.Second
+
+func (s Script) departure() time.Time { return s.end().Add(overtime) }
 
 // A life is one volunteer. When it dies, the next generation takes its slot.
 type life struct{ slot, generation int }
@@ -34,14 +41,14 @@ func lifeNamed(name string) (l life, ok bool) {
 	return l, err == nil
 }
 
-// death is the end of the run for a volunteer that outlives it.
+// death is the departure for a volunteer that outlives the run.
 func (s Script) death(l life) time.Time {
-	random, minutes := rand.New(rand.NewPCG(uint64(l.slot), 0)), 0.0
+	random, minutes := rand.New(rand.NewPCG(uint64(l.slot), s.Seed)), 0.0
 	for range l.generation + 1 {
 		minutes += random.ExpFloat64() * 100 / s.Churn
 	}
-	if minutes > s.end().Sub(s.Start).Minutes() {
-		return s.end()
+	if minutes > s.departure().Sub(s.Start).Minutes() {
+		return s.departure()
 	}
 	return s.Start.Add(time.Duration(minutes * float64(time.Minute)))
 }

@@ -136,7 +136,9 @@ func (v *volunteer) learn(now time.Time, receipt *pb.Receipt, finishAt time.Time
 	v.note(o)
 }
 
-func (v *volunteer) hasHandedIn(now time.Time) bool { return v.scene != nil && !now.Before(v.handInAt) }
+func (v *volunteer) hasHandedIn(now time.Time) bool {
+	return v.scene != nil && v.scene.Step <= v.Rounds && !now.Before(v.handInAt)
+}
 
 // victim is a member that died too soon, and has yet to be dropped.
 func (v *volunteer) victim(now time.Time) (seat int, found bool) {
