@@ -242,4 +242,6 @@ type Tally struct {
 	Finished int `json:"finished"`
 	// Lost lists those that came to this peer and do not count here, because a peer with them was lost.
 	Lost []uint64 `json:"lost,omitempty"`
+	// Early says that this peer was let go before its stage, so as to upload while the others compute.
+	Early bool `json:"early,omitempty"`
 }

@@ -122,7 +122,11 @@ type Course struct {
 	// The step's microbatches are over in this stage: hand in.
 	Closed bool `protobuf:"varint,11,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The plan gives this peer no microbatches, because of its uplink.
-	Idled         bool `protobuf:"varint,12,opt,name=idled,proto3" json:"idled,omitempty"`
+	Idled bool `protobuf:"varint,12,opt,name=idled,proto3" json:"idled,omitempty"`
+	// It is to take no more microbatches, and to hand in as soon as it has finished those that it has.
+	Released bool `protobuf:"varint,13,opt,name=released,proto3" json:"released,omitempty"`
+	// It will be released, so its microbatches are urgent in all later stages.
+	Leads         bool `protobuf:"varint,14,opt,name=leads,proto3" json:"leads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +245,20 @@ func (x *Course) GetIdled() bool {
 	return false
 }
 
+func (x *Course) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
+func (x *Course) GetLeads() bool {
+	if x != nil {
+		return x.Leads
+	}
+	return false
+}
+
 // A Shift is a peer's account of its part in a step's pipeline.
 type Shift struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -258,7 +276,9 @@ type Shift struct {
 	// Dealt microbatches below this number have arrived.
 	Next uint64 `protobuf:"varint,9,opt,name=next,proto3" json:"next,omitempty"`
 	// The microbatches that it has finished, and whose gradient nobody waits for any more.
-	Settled       uint32 `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled uint32 `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
+	// It was released, and finished before its stage: its hand-in starts no deadline.
+	Early         bool `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +381,13 @@ func (x *Shift) GetSettled() uint32 {
 		return x.Settled
 	}
 	return 0
+}
+
+func (x *Shift) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
 }
 
 // A Load is what a sender needs to know to choose among peers.
@@ -734,7 +761,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
 	"\x12equal_microbatches\x18\x03 \x01(\bR\x11equalMicrobatches\x12)\n" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
-	"\x04ring\x18\x05 \x01(\bR\x04ring\"\x87\x04\n" +
+	"\x04ring\x18\x05 \x01(\bR\x04ring\"\xb9\x04\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -748,7 +775,9 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x04rate\x18\n" +
 	" \x01(\x02R\x04rate\x12\x16\n" +
 	"\x06closed\x18\v \x01(\bR\x06closed\x12\x14\n" +
-	"\x05idled\x18\f \x01(\bR\x05idled\x1aN\n" +
+	"\x05idled\x18\f \x01(\bR\x05idled\x12\x1a\n" +
+	"\breleased\x18\r \x01(\bR\breleased\x12\x14\n" +
+	"\x05leads\x18\x0e \x01(\bR\x05leads\x1aN\n" +
 	"\tNeighbour\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03hop\x18\x02 \x01(\x06R\x03hop\x12\x1f\n" +
@@ -756,7 +785,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"hopAddress\x1a*\n" +
 	"\x04Deal\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"\xf9\x01\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\x8f\x02\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -768,7 +797,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x04lost\x18\b \x01(\rR\x04lost\x12\x12\n" +
 	"\x04next\x18\t \x01(\x04R\x04next\x12\x18\n" +
 	"\asettled\x18\n" +
-	" \x01(\rR\asettled\"\xa1\x01\n" +
+	" \x01(\rR\asettled\x12\x14\n" +
+	"\x05early\x18\v \x01(\bR\x05early\"\xa1\x01\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x1b\n" +

@@ -45,7 +45,7 @@ func (c *call) work(conn net.Conn, hangUp context.CancelFunc) (trainer.Reply, er
 	if len(tally.Lost) > 0 {
 		c.log.Info("microbatches were lost", "step", c.Step, "finished", tally.Finished, "lost", len(tally.Lost))
 	}
-	return trainer.Reply{Tally: &trainer.Tally{Finished: tally.Finished, Lost: tally.Lost}}, nil
+	return trainer.Reply{Tally: &trainer.Tally{Finished: tally.Finished, Lost: tally.Lost, Early: tally.Early}}, nil
 }
 
 // listen reads the trainer's answers until it hangs up.
@@ -188,7 +188,7 @@ func (c *call) checkPipelined() error {
 	return nil
 }
 
-// awaitPipeline waits for the end of the step's microbatches. A hand-in must: it would start the round's deadline.
+// awaitPipeline waits for the end of the step's microbatches. A hand-in must: unless the peer was released, it would start the round's deadline.
 func (c *call) awaitPipeline() error {
 	return c.await(func(now time.Time) (bool, error) {
 		if !c.member.Schedule().Pipelined || c.isPiped() {

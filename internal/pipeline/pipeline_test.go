@@ -276,3 +276,42 @@ func TestNoFaultInARingCostsMoreThanTimeAndMicrobatches(t *testing.T) {
 		})
 	}
 }
+
+// withLeads is an uneven swarm whose second fastest peers are to be done five seconds before their stages.
+func withLeads(t testing.TB) *swarm {
+	return uneven(t, func(p *peer) {
+		if p.computeS == 0.25 {
+			p.leadS = 5
+		}
+	})
+}
+
+func TestAPeerWithALeadIsDoneThatMuchSooner(t *testing.T) {
+	s := withLeads(t)
+	began, doneS := s.now, map[*peer]float64{}
+	for _, p := range s.peers {
+		s.every(p, 100*time.Millisecond, func() {
+			if !p.station.IsOver(1) {
+				doneS[p] = s.now.Sub(began).Seconds()
+			}
+		})
+	}
+	s.wantAll(22)
+	for _, stage := range s.stages {
+		if leadS := doneS[stage[0]] - doneS[stage[1]]; leadS < 5 || leadS > 10 || stage[1].finished < 20 {
+			t.Errorf("it finished %d microbatches, %.1f s before its stage", stage[1].finished, leadS)
+		}
+	}
+}
+
+func TestAStageThatHasOnlyReleasedPeersLeftEndsTheStep(t *testing.T) {
+	s := withLeads(t)
+	s.after(9*time.Second, func() {
+		for _, p := range s.stages[1] {
+			p.dead = p.leadS == 0 && s.stages[1][1].station.Course().GetReleased()
+		}
+	})
+	if tookS := s.run(); tookS > 22 || !s.stages[1][0].dead {
+		t.Errorf("the step took %.1f s", tookS)
+	}
+}

@@ -45,6 +45,7 @@ type peer struct {
 	stage, site        int
 	up, down, computeS float64
 	natted             bool
+	leadS              float64
 
 	station     *station.Station
 	dead        bool
@@ -149,6 +150,7 @@ func (s *swarm) seatTrainer(p *peer) {
 
 func (s *swarm) describe(p *peer) dealer.Peer {
 	seen := dealer.Peer{ID: p.id, Life: p.life, Site: p.site, Link: min(p.up, p.down), Shift: p.station.Report(s.now)}
+	seen.LeadS = p.leadS
 	if !p.natted {
 		seen.Address = "open"
 	}

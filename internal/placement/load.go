@@ -32,10 +32,12 @@ func (m *model) tally(position int, peers []int) load {
 	l := load{boundaries: m.work.boundariesAt(position)}
 	var sites siteCount
 	var owners int
+	microbatches := float64(m.work.Microbatches)
 	for _, i := range peers {
 		p := &m.peers[i]
 		rate := p.rate[l.boundaries]
 		l.rate += rate
+		microbatches += p.forgone(l.boundaries)
 		l.computeS += rate / p.Compute
 		l.serviceS += rate * p.accessS
 		if rate < p.rate[0] {
@@ -57,7 +59,7 @@ func (m *model) tally(position int, peers []int) load {
 		l.serviceS = l.serviceS/l.rate + l.computeS
 		l.natShare /= l.rate
 		l.linkShare /= l.rate
-		l.busyS = float64(m.work.Microbatches) / l.rate * (1 + linkOverhead*l.linkShare)
+		l.busyS = microbatches / l.rate * (1 + linkOverhead*l.linkShare)
 	}
 	oneSite := m.severalSites && sites.upToTwo < 2
 	fewOwners := len(peers) > owners*m.work.GroupMax

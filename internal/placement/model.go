@@ -29,6 +29,7 @@ type peer struct {
 	index        int // in Swarm.Peers
 	serves, owns bool
 	idled        bool       // it serves, but computes nothing and sends nothing
+	leadS        float64    // it hands in this long before its stage
 	portShare    Port       // its even share of its port, if it has one
 	rate         [3]float64 // microbatches a second, by the number of boundaries that its stage has
 	accessS      float64    // on its own link, for one activation up and one down
@@ -60,7 +61,7 @@ func newModel(swarm Swarm, work Work) (*model, error) {
 	}
 	m.survey()
 	m.whole = m.wholeRound()
-	m.pool = m.newPool()
+	m.giveLeads()
 	return m, nil
 }
 

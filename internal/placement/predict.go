@@ -19,6 +19,8 @@ type Prediction struct {
 	CostS      float64     `json:"cost_s"`
 	Bottleneck string      `json:"bottleneck"`
 	Stages     []StageLoad `json:"stages"`
+	// LeadsS has, by ID, how long before its stage a peer on a slow uplink hands in.
+	LeadsS map[uint64]float64 `json:"-"`
 	// Flaws says which stages cannot work or are unsafe. The times leave out what cannot work.
 	Flaws []string `json:"flaws,omitempty"`
 }
@@ -49,7 +51,12 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 		return Prediction{}, err
 	}
 	layout := layoutOf(groups)
-	p := Prediction{Stages: make([]StageLoad, len(layout))}
+	p := Prediction{Stages: make([]StageLoad, len(layout)), LeadsS: map[uint64]float64{}}
+	for _, peer := range m.peers {
+		if peer.leadS > 0 {
+			p.LeadsS[peer.ID] = wireOverhead * peer.leadS
+		}
+	}
 	loads, linksS := make([]load, len(layout)), make([]float64, len(layout))
 	for s, peers := range layout {
 		loads[s] = m.load(s, peers, groups[s])

@@ -60,6 +60,9 @@ func (m *model) newPool() *forecast.Pool {
 	r.Peers = slices.Clone(r.Peers)
 	for i := range m.peers {
 		r.Peers[i].Sends, owns[i] = m.peers[i].works(), m.peers[i].owns
+		if p := &m.peers[i]; p.leadS > 0 {
+			r.Peers[i].PartBytes = m.work.VectorBytes - p.leadS*p.Up
+		}
 	}
 	return r.Pool(owns, m.work.Stages)
 }

@@ -16,8 +16,8 @@ const (
 
 	// These are fitted to steps in made-up time.
 	firstWay     = 0.8  // of the slowest way to a stage: the first microbatches take the fastest
-	lastWay      = 1.8  // the same for the last gradient, which waits behind others, if its stage is as busy as any
-	lastServices = 0.7  // a stage's peers do not end together: the last takes so many of its microbatches longer
+	lastWay      = 2.2  // the same for the last gradient, which waits behind others, if its stage is as busy as any
+	lastServices = 1.3  // a stage's peers do not end together: the last takes so many of its microbatches longer
 	feedingShare = 0.83 // of its work, after which a stage has passed on its last activation, unless its links hold it back
 	spread       = 0.07 // of the busiest stage's work: how much the times stray
 	conductingS  = 0.8  // the round trips that begin and end a step's microbatches

@@ -5,12 +5,22 @@ import "time"
 // RoundTrips is the time for an order to reach a peer, for its bytes to reach another, and for that one to report.
 const RoundTrips = 2 * time.Second
 
-// Start sets the clock going at the first hand-in.
+// Start sets the clock going at the first hand-in that the plan has not put ahead of the others.
 func (r *Round) Start(at time.Time) {
-	if !r.IsStarted() {
-		r.startedAt = at
+	if !r.timed {
+		r.startedAt, r.timed = at, true
 	}
 }
+
+// StartEarly is for a hand-in that it has. The round is under way, but its clock stands at nothing until Start.
+func (r *Round) StartEarly(now time.Time) {
+	if !r.timed {
+		r.startedAt = now
+	}
+}
+
+// IsTimed reports whether the clock runs.
+func (r *Round) IsTimed() bool { return r.timed }
 
 // IsStarted reports whether anybody has handed in.
 func (r *Round) IsStarted() bool { return !r.startedAt.IsZero() }

@@ -55,14 +55,14 @@ type Round struct {
 	codings    []allreduce.Coding // by seat, with a target
 	resultBits quantize.Bits
 
-	deadline      time.Duration
-	startedAt     time.Time
-	ledAt         time.Time // the leader's last review, or the end of its last pause
-	reviewed      bool
-	fixed         bool // all are safe, so no proposal may change the membership
-	closed        bool // and the ledger says so
-	retrying      bool
-	disagreements int
+	deadline        time.Duration
+	startedAt       time.Time
+	ledAt           time.Time // the leader's last review, or the end of its last pause
+	timed, reviewed bool
+	fixed           bool // all are safe, so no proposal may change the membership
+	closed          bool // and the ledger says so
+	retrying        bool
+	disagreements   int
 }
 
 type peer struct {

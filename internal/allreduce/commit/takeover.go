@@ -46,7 +46,7 @@ func (r *Round) ResumeClock(now time.Time, clock Clock, age time.Duration) {
 	if age > RecordEvery+QuietAfter {
 		age = RecordEvery
 	}
-	r.startedAt = now.Add(-clock.Elapsed - age)
+	r.startedAt, r.timed = now.Add(-clock.Elapsed-age), true
 	for i, granted := range clock.Granted {
 		r.peers[i].grace = granted
 	}

@@ -30,31 +30,36 @@ func hasMirror(layout forecast.Layout) bool {
 	return slices.ContainsFunc(layout, func(p allreduce.Piece) bool { return p.Mirror != forecast.Nobody })
 }
 
-// bestDeal deals a layout's free pieces among the strongest few takers, and among twice as many for as long as that pays.
-// It pays too if it only speeds up a second result. That is too rare to show in the cost, but makes the worst rounds.
-// A large stage stops at the first deal that will do.
-func (s *Situation) bestDeal(layout forecast.Layout) (best Plan) {
+// bestDeal deals a layout's free pieces among as many of the strongest takers as pays.
+func (s *Situation) bestDeal(layout forecast.Layout) Plan {
+	if !slices.ContainsFunc(layout, unowned) {
+		return s.best(layout)
+	}
 	takers := s.takers()
 	few := min(firstTakers, len(takers))
 	for few > 2 && s.strength(takers[few-1]) < weak*s.strength(takers[0]) {
 		few--
 	}
+	return s.widen(few, len(takers), func(few int) forecast.Layout { return s.deal(layout, takers[:few]) })
+}
+
+// widen tries a layout with a few owners, and with twice as many for as long as that pays, up to the most.
+// It pays too if it only speeds up a second result. That is too rare to show in the cost, but makes the worst rounds.
+// A large stage stops at the first that will do.
+func (s *Situation) widen(few, most int, layoutFor func(few int) forecast.Layout) (best Plan) {
 	for ; ; few *= 2 {
-		plan := s.best(s.deal(layout, takers[:min(few, len(takers))]))
+		plan := s.best(layoutFor(min(few, most)))
 		if best.isPossible() && plan.Cost >= best.Cost && (s.Begun || plan.Again > (1-worthShare/2)*best.Again) {
 			return best
 		}
-		if best = plan; few >= len(takers) || !slices.ContainsFunc(layout, unowned) || (s.Large && !plan.WantsOwners()) {
+		if best = plan; few >= most || (s.Large && !plan.WantsOwners()) {
 			return best
 		}
 	}
 }
 
-// deal finds owners for the pieces that have none. It returns nil if there are such pieces, and no takers.
+// deal finds owners for the pieces that have none. It returns nil if there are no takers.
 func (s *Situation) deal(layout forecast.Layout, takers []int) forecast.Layout {
-	if !slices.ContainsFunc(layout, unowned) {
-		return layout
-	}
 	if len(takers) == 0 {
 		return nil
 	}

@@ -86,6 +86,7 @@ type Conductor struct {
 	heardAt      time.Time // the last report from anyone
 	abreast      func(count int, do func(int))
 	shared       shared
+	mortality    mortality // of all stages
 	recorder
 	turns
 	piping
@@ -211,6 +212,7 @@ func (c *Conductor) Tick(now time.Time) {
 	c.takeCensus(now)
 	c.beginTick(now)
 	c.estimate(now)
+	c.poolMortality()
 	c.invite(now, c.stages)
 	for _, s := range c.stages {
 		s.recover(now)

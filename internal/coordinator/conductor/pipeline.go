@@ -17,7 +17,9 @@ type piping struct {
 	dealer *dealer.Dealer // of the open step
 	// inheritedStep is the one step whose microbatches an earlier conductor may have dealt, or 0.
 	inheritedStep uint64
-	matched       [][2]uint64
+	// These are of the latest survey.
+	matched [][2]uint64
+	leadsS  map[uint64]float64
 }
 
 func (c *Conductor) isPipelined() bool { return c.settings.Pipeline.GetMicrobatches() > 0 }
@@ -49,7 +51,7 @@ func (c *Conductor) runPipeline(now time.Time) {
 	wasRunning := c.dealer.IsRunning()
 	stages := make([][]dealer.Peer, len(c.stages))
 	for i, s := range c.stages {
-		if s.started() || s.decided {
+		if s.round.IsTimed() || s.decided {
 			c.dealer.Close(i)
 		}
 		for _, seat := range s.seats {
@@ -81,7 +83,7 @@ func (c *Conductor) endStepForRollback(now time.Time) {
 func (c *Conductor) describe(now time.Time, v *volunteer) dealer.Peer {
 	return dealer.Peer{
 		ID: v.id, Life: v.last.GetLife(), Address: v.address(), Site: v.site, Link: min(c.estimator.Up(v.id).Likely, c.estimator.Down(v.id).Likely),
-		Present: v.silence(now) == nil, Quiet: v.IsQuiet(now), Excused: v.quarantined || !c.hasMemory(v), Shift: v.last.GetShift(),
+		Present: v.silence(now) == nil, Quiet: v.IsQuiet(now), Excused: v.quarantined || !c.hasMemory(v), LeadS: c.leadsS[v.id], Shift: v.last.GetShift(),
 	}
 }
 

@@ -77,7 +77,7 @@ func (s *stage) fill(now time.Time, seat *seat, way way, rate float64) {
 func (s *stage) probeDoubts(now time.Time) {
 	for _, seat := range s.peers {
 		for id, unclear := range s.estimator.Troubles(seat.id) {
-			if to := s.seatOf[id]; to != nil && unclear && s.started() {
+			if to := s.seatOf[id]; to != nil && unclear && s.round.IsTimed() {
 				s.fill(now, seat, outbound, s.neededRate(outbound))
 				s.fill(now, to, inbound, s.neededRate(outbound))
 			}
@@ -88,7 +88,7 @@ func (s *stage) probeDoubts(now time.Time) {
 // explore probes the links that are furthest from what the planner could use, since it gives them no traffic with which
 // to show more. Those that are being probed keep their turns.
 func (s *stage) explore(now time.Time, links links) {
-	if !s.started() {
+	if !s.round.IsTimed() {
 		return
 	}
 	var waiting []int

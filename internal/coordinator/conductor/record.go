@@ -37,7 +37,7 @@ func (c *Conductor) recordRounds(now time.Time) {
 	record := &pb.RoundRecord{Number: c.records + 1}
 	for i := range c.stages {
 		s := c.stages[(i+int(c.records)*mostMemberships)%len(c.stages)]
-		if !s.started() {
+		if !s.round.IsTimed() {
 			continue
 		}
 		record.Clocks = append(record.Clocks, s.clock(now))

@@ -36,7 +36,7 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 	switch {
 	case reason == pb.Drop_REASON_CUT_OFF && (!seat.cutAt.IsZero() || seat.IsQuiet(now)):
 		return false
-	case !s.started():
+	case !s.round.IsTimed():
 		return true
 	case seat.hadHiccup():
 		return true

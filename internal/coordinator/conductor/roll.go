@@ -24,7 +24,7 @@ func (s *stage) callRoll(now time.Time) {
 	running := s.isRunning(now)
 	s.reviewSlowLinks(now)
 	for _, seat := range s.seats {
-		s.churn.watch(now, seat.volunteer)
+		s.churn.watch(now, seat.volunteer, s.seats)
 		if s.schedule != nil && s.schedule.Seats[seat.index].Address != seat.address() {
 			s.changed = true
 		}

@@ -26,19 +26,20 @@ func (s *stage) situation(now time.Time) planner.Situation {
 	for _, link := range links.all {
 		situation.Guessed = append(situation.Guessed, !link.Limited)
 	}
-	var elapsed time.Duration
+	elapsed := s.plannedElapsed(now)
 	if s.started() {
-		elapsed, situation.LastCall = s.elapsed(now), s.round.LastCall().Sub(now).Seconds()
+		situation.LastCall = s.round.LastCall().Sub(now).Seconds()
 	}
 	hazard := s.churn.hazard()
 	for _, seat := range s.peers {
 		peer := forecast.Peer{
 			Group: seat.group, Sends: seat.isMember() && seat.contributes(), Receives: seat.isMember(), Gone: seat.gone != nil,
-			Lagging: s.isHopeless(seat, inbound), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard,
+			Lagging: s.isHopeless(seat, inbound), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard * s.frailty(now, seat.volunteer),
 			PartBytes: seat.Coding().Sum(0, s.frameBytes), Drafted: seat.drafted,
 		}
 		if seat.isMember() && !seat.Known() {
-			peer.ReadyIn = max(0, seat.lateBy-elapsed).Seconds()
+			peer.ReadyIn = max(0, seat.lateBy-seat.lead()-elapsed).Seconds()
+			situation.Busy[forecast.Uplink(seat.index)] += max(0, -seat.lead()-elapsed).Seconds() // with microbatches
 		}
 		situation.Peers, situation.Owning = append(situation.Peers, peer), append(situation.Owning, s.owning(now, seat))
 	}
@@ -88,7 +89,7 @@ func (s *stage) isHopeless(seat *seat, way way) bool {
 // foretell keeps the forecast that the receipt will show, so that it can be held against the outcome.
 func (s *stage) foretell(now time.Time) {
 	dead := s.count(func(seat *seat) bool { return seat.gone != nil || (!seat.isMember() && seat.wasDroppedInRound()) })
-	if s.started() && len(s.slices) > 0 && (s.foretold == 0 || dead > s.foretoldAfter) {
+	if s.round.IsTimed() && len(s.slices) > 0 && (s.foretold == 0 || dead > s.foretoldAfter) {
 		situation := s.situation(now)
 		s.foretold, s.foretoldAfter = s.elapsed(now)+seconds(situation.Forecast(situation.Layout).End), dead
 	}

@@ -62,11 +62,12 @@ type attempt struct {
 	excerpts    excerpts
 	announcedAt time.Time
 
-	firstHeldAt time.Time // since when some member has held the whole result
-	retriedAt   time.Time
-	decided     bool          // a receipt is on its way into the ledger; nothing may change any more
-	took        time.Duration // until then
-	rollsBack   bool          // that receipt is a rollback
+	firstHandInAt time.Time // when it was heard of
+	firstHeldAt   time.Time // since when some member has held the whole result
+	retriedAt     time.Time
+	decided       bool          // a receipt is on its way into the ledger; nothing may change any more
+	took          time.Duration // until then
+	rollsBack     bool          // that receipt is a rollback
 
 	changed                bool // a new schedule must be announced
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
@@ -140,6 +141,9 @@ func (s *stage) open(now time.Time) {
 }
 
 func (s *stage) tick(now time.Time) {
+	if s.isEarly() && !s.decided {
+		s.round.StartEarly(now)
+	}
 	if s.recovering || s.decided || s.canWait(now) || s.catchUp(now) || s.rollBack(now) || len(s.seats) == 0 {
 		return
 	}
@@ -236,18 +240,21 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 	}
 	s.ballot.note(seat, h)
 	seat.handedInAt = now.Add(-time.Duration(h.AgeMs) * time.Millisecond)
-	if seat.isMember() && !s.started() {
-		// Neither a trainer that runs ahead nor a time without a conductor counts, nor news that was long in coming.
-		s.start(now, latest(seat.handedInAt, s.openedAt, now.Add(-s.deadline/2)))
+	if seat.isMember() {
+		s.startFor(now, seat)
 	}
 }
 
-// start sets the round's clock going.
+// start gets the round under way, and sets its clock going at some time, unless that is zero.
 func (s *stage) start(now, at time.Time) {
-	s.round.Start(at)
-	s.firstSlices, s.lastIdle = s.messages(s.slices), at.Sub(s.openedAt)
-	s.noteBurdens()
-	s.endRehearsal()
+	if s.round.StartEarly(now); !at.IsZero() {
+		s.round.Start(at)
+	}
+	if s.lastIdle = s.round.StartedAt().Sub(s.openedAt); s.firstHandInAt.IsZero() {
+		s.firstSlices, s.firstHandInAt = s.messages(s.slices), now
+		s.noteBurdens()
+		s.endRehearsal()
+	}
 }
 
 // announce tells the stage's peers the current schedule.

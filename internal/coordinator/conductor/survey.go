@@ -36,6 +36,8 @@ type Survey struct {
 	trial     bool
 	random    bool
 
+	// LeadsS is what Place has found, by ID: how long before its stage a peer is to hand in.
+	LeadsS     map[uint64]float64
 	placed     placement.Plan
 	matched    [][2]uint64
 	prediction placement.Prediction
@@ -85,7 +87,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	hazard := c.hazard()
 	survey.swarm.Holders, survey.swarm.Ports = c.census.Holders(), map[int]placement.Port{}
 	for _, v := range present {
-		survey.add(v, v.form.steadied(now, c.figuresOf(v)), c.estimator, hazard)
+		survey.add(v, v.form.steadied(now, c.figuresOf(v)), c.estimator, hazard*c.frailty(now, v))
 		v.surveyedLandmarks = len(v.landmarks)
 	}
 	survey.start = survey.previous
@@ -116,7 +118,7 @@ func (c *Conductor) work() placement.Work {
 	}
 }
 
-// hazard is a peer's chance of dying in one second, over the whole run: it would take its own to another stage.
+// hazard is the usual peer's chance of dying in one second, over the whole run: it would take its own to another stage.
 func (c *Conductor) hazard() float64 {
 	var all churn
 	for _, s := range c.stages {
@@ -222,14 +224,14 @@ func (s *Survey) search() (placement.Plan, error) {
 	for _, stage := range prediction.Stages {
 		s.matched = append(s.matched, stage.Neighbours...)
 	}
-	s.prediction = prediction
+	s.prediction, s.LeadsS = prediction, prediction.LeadsS
 	return plan, err
 }
 
 func (c *Conductor) notePrediction(survey *Survey) {
-	if c.matched = survey.matched; survey.prediction.StepS > 0 && (survey.trial || c.hasBegun()) {
+	if c.matched, c.leadsS = survey.matched, survey.LeadsS; survey.prediction.StepS > 0 && (survey.trial || c.hasBegun()) {
 		c.log.Info("surveyed", "peers", len(survey.swarm.Peers), "moves", len(survey.placed.Moved(survey.previous)),
-			"predicted_step", seconds(survey.prediction.StepS), "of_it_averaging", seconds(survey.prediction.AveragingS), "bottleneck", survey.prediction.Bottleneck)
+			"predicted_step", seconds(survey.prediction.StepS), "of_it_averaging", seconds(survey.prediction.AveragingS), "early", len(survey.LeadsS), "bottleneck", survey.prediction.Bottleneck)
 	}
 }
 

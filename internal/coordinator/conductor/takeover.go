@@ -107,13 +107,14 @@ func (s *stage) recover(now time.Time) {
 	}
 }
 
-// firstHandIn is when a member first handed in, by its own word, or zero if none has.
+// firstHandIn is when a member first handed in, by its own word, or zero if none has but the early.
 func (s *stage) firstHandIn() (first time.Time) {
+	computing := slices.ContainsFunc(s.seats, (*seat).isEarly)
 	for _, seat := range s.seats {
 		at := s.bornAt // it may never say again
-		if h := seat.handIn(); h.GetId() != 0 {
+		if h := seat.handIn(); h.GetId() != 0 && !seat.wasReleased() {
 			at = seat.ReportedAt.Add(-time.Duration(h.AgeMs) * time.Millisecond)
-		} else if !seat.Known() {
+		} else if !seat.Known() || computing {
 			continue
 		}
 		if seat.isMember() && (first.IsZero() || at.Before(first)) {

@@ -30,6 +30,7 @@ type volunteer struct {
 
 	commit.Detector
 	health    health
+	presentAt time.Time // since when it has been there without a break
 	hiccupAt  time.Time // when it last came back from a silence that might have been a death
 	backAt    time.Time // when its last quiet spell ended
 	behindAt  time.Time // since when it has reported one and the same old schedule; zero if it does not
@@ -66,7 +67,7 @@ func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {
 	v := c.volunteers[id]
 	if v == nil {
 		// After a takeover, peers need a moment to find the new conductor.
-		v = &volunteer{id: id, revoked: c.revoked[id], site: -1, roundTrip: map[uint64]time.Duration{}}
+		v = &volunteer{id: id, revoked: c.revoked[id], site: -1, presentAt: now, roundTrip: map[uint64]time.Duration{}}
 		v.ExcusedAt, v.ReportedAt = now.Add(commit.QuietAfter), now
 		c.volunteers[id] = v
 	}

@@ -92,8 +92,8 @@ func (r *round) clockStartS() float64 {
 	startS := never
 	for _, p := range r.parts {
 		for _, e := range p.handIns {
-			if valid(e) && !r.away(p.Name, span{e.AtS, e.AtS + hearingS}) {
-				startS = min(startS, e.AtS)
+			if atS := max(e.AtS, r.startS); valid(e) && !r.away(p.Name, span{e.AtS, atS + hearingS}) {
+				startS = min(startS, atS)
 			}
 		}
 	}

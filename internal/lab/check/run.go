@@ -65,6 +65,7 @@ type round struct {
 	stage int
 	// startS is the first hand-in, and decidedS the first reply that had a receipt.
 	startS, decidedS float64
+	timed            bool // some hand-in was not early
 	// receipt is the first that anyone saw, and sightings are all events that show one.
 	receipt   *trainer.Receipt
 	sightings []history.Event
@@ -207,7 +208,7 @@ func (r *run) addToRound(e history.Event) error {
 	if e.Kind == history.HandIn {
 		r.handIns = append(r.handIns, e)
 		p.handIns = append(p.handIns, e)
-		round.startS = min(round.startS, e.AtS)
+		round.noteHandIn(e)
 		return nil
 	}
 	p.replies = append(p.replies, e)
@@ -215,6 +216,15 @@ func (r *run) addToRound(e history.Event) error {
 		p.heldS = min(p.heldS, e.AtS)
 	}
 	return nil
+}
+
+// noteHandIn starts the round at the last planned hand-in. That is the first that is not early, if there is one.
+func (r *round) noteHandIn(e history.Event) {
+	if !r.timed {
+		r.startS, r.timed = e.AtS, !e.Early
+	} else if !e.Early {
+		r.startS = min(r.startS, e.AtS)
+	}
 }
 
 // stageOf says where a hand-in or a reply belongs. A trainer only knows the stage of its peer's last

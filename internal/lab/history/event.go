@@ -98,8 +98,10 @@ type Event struct {
 	// Diverged says that the fault skip has made that another than the stage's.
 	Diverged bool `json:"diverged,omitempty"`
 	// Microbatches counts those that a HandIn's gradient comes from, if a pipeline ran.
-	Microbatches int     `json:"microbatches,omitempty"`
-	Passes       *Passes `json:"passes,omitempty"`
+	Microbatches int `json:"microbatches,omitempty"`
+	// Early says that the peer was released from them while the rest of its stage computed.
+	Early  bool    `json:"early,omitempty"`
+	Passes *Passes `json:"passes,omitempty"`
 
 	Op      string `json:"op,omitempty"`
 	Code    string `json:"code,omitempty"`

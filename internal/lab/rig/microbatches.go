@@ -54,7 +54,7 @@ func (t *trainee) compute(round round, handIn *history.Event) (time.Time, string
 	}
 	for {
 		worked := t.work(round.step)
-		handIn.Microbatches, handIn.Weight = worked.Microbatches, float64(worked.Microbatches)
+		handIn.Microbatches, handIn.Weight, handIn.Early = worked.Microbatches, float64(worked.Microbatches), worked.Early
 		if worked.Code == "" || (worked.Code == trainer.CodeStale && t.hasModel()) || !t.awake() || round.isOver() {
 			return time.Now(), worked.Code
 		}
@@ -71,6 +71,7 @@ func (t *trainee) work(step uint64) history.Event {
 	stage.Lost = tally.Lost
 	event := history.Event{
 		Kind: history.Worked, Name: t.peer.Name, ID: t.status.Load().ID, Step: step, Passes: &stage.Passes, Microbatches: tally.Finished,
+		Early: tally.Early,
 	}
 	event.Code, event.Message = codeOf(err)
 	t.rig.tell(event)

@@ -62,6 +62,9 @@ func (w *world) chooseAttrition() int {
 		mix: pick(w.dice, mixes...), floor: pick[time.Duration](w.dice, 6, 6, 10) * time.Second, rounds: 3,
 		deathShare: 0.05 + 0.25*w.Float64(), bunching: pick(w.dice, 0.01, 0.1, 0.1, 0.25), losesLeaders: w.chance(0.3),
 	}
+	if w.isFickle {
+		a.rounds, a.deathShare, a.losesLeaders = 12, a.deathShare/3, false
+	}
 	peers := pick(w.dice, 12, 16, 16, 24)
 	w.climate, w.chunkValues = deaths, 128
 	if w.hasTarget {
@@ -85,6 +88,7 @@ func (w *world) floors(n float64) time.Duration { return time.Duration(n * float
 func (w *world) newVolunteer(kind volunteer) *machine {
 	m := w.newMachine()
 	m.kind, m.open, m.declared, m.habits.slowness = kind, !kind.behindNAT, nil, w.floors(kind.late)
+	m.steadfast = w.isFickle && w.round == 0 && w.chance(0.6)
 	w.connect(m)
 	return m
 }
@@ -132,7 +136,11 @@ func (w *world) planDeaths() {
 
 // replaceOne kills a peer without a goodbye, and starts a new one of its kind.
 func (w *world) replaceOne() {
-	victim := pick(w.dice, w.living()...)
+	mortal := slices.DeleteFunc(w.living(), func(m *machine) bool { return m.steadfast })
+	if len(mortal) == 0 {
+		return
+	}
+	victim := pick(w.dice, mortal...)
 	survivors := slices.DeleteFunc(w.eligible(), func(m *machine) bool { return m == victim })
 	if !w.canAverage(survivors, mostStrain) {
 		w.say("world", "%s is spared, as the stage cannot do without it", victim.name)

@@ -64,13 +64,15 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 }
 
 // showsHandIn reports whether a report has a member's hand-in, under the conductor's latest schedule.
+// That of a released peer counts only once its stage's microbatches are over.
 func (j *judge) showsHandIn(t *term, from *peer, report *pb.Report) bool {
 	s := from.member.Schedule()
 	if report.HandIn.GetId() == 0 || report.Serial != t.announced[report.Stage] || s.Serial != report.Serial {
 		return false
 	}
 	seat, _ := s.Seat(from.id)
-	return s.IsMember(seat)
+	early := report.Shift.GetEarly() && !report.Shift.Closed && report.Shift.Step == report.Step && report.Shift.Plan == report.Plan
+	return s.IsMember(seat) && !early
 }
 
 // checkClock bounds the time for which one conductor leaves a step undecided.

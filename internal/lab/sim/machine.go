@@ -16,6 +16,7 @@ type machine struct {
 	peer       *peer  // nil while none runs
 	gone       bool   // for good
 	struck     bool   // by a fault; or it joined late, or claims more than it has
+	steadfast  bool   // churn spares it
 	newcomerIn uint64 // the first round to open after it was recruited, which need not count it
 
 	dips          []span

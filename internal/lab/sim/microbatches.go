@@ -50,7 +50,10 @@ func (t *trainer) pipe() (over, void bool) {
 		}
 	}
 	if void || isPiped() {
-		c.tally, c.seated, c.over = p.station.Rise(), false, true
+		if c.tally, c.seated, c.over = p.station.Rise(), false, true; c.tally.Early {
+			p.w.tally.Early++
+			p.w.say(p.name, "is done before its stage")
+		}
 		t.think(p.w.upTo(pick(p.w.dice, 10*time.Millisecond, 300*time.Millisecond)), func() {})
 	}
 	return false, void

@@ -63,6 +63,7 @@ type world struct {
 	story      Story
 	hasTarget  bool
 	isLarge    bool
+	isFickle   bool
 	attrition  attrition
 	stateBytes int
 	isLong     bool // enough for old results to go
@@ -111,10 +112,13 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 func tell(seed uint64, name Story, transcript io.Writer) (result Result) {
 	plain, isLarge := strings.CutSuffix(string(name), asLarge)
 	plain, hasTarget := strings.CutSuffix(plain, withTarget)
-	story := Story(plain)
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91}
+	story, isFickle := Story(plain), Story(plain) == Fickle
+	if isFickle {
+		story = Attrition
+	}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93}
 	w := &world{
-		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge,
+		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
 		transcript: transcript, byID: map[uint64]*machine{},
 	}
 	defer func() {
@@ -222,6 +226,8 @@ func (w *world) chooseRun(seed uint64) int {
 			peers = 2
 		} else if w.story == Ring || w.story == Idling {
 			peers = max(peers, 2)
+		} else if w.story == Overlap {
+			peers = max(peers, 6)
 		}
 		w.chooseTraining(peers, seed)
 	}

@@ -52,6 +52,13 @@ func TestIdlingSeeds(t *testing.T) {
 	runSeeds(t, Idling, *seeds/10)
 }
 
+func TestOverlapSeeds(t *testing.T) {
+	t.Parallel()
+	if s := runSeeds(t, Overlap, *seeds/20); s.Early < s.Commits/10 {
+		t.Errorf("hardly anybody hands in early: %+v", s)
+	}
+}
+
 func TestGuestSeeds(t *testing.T) {
 	t.Parallel()
 	summary := runSeeds(t, Guests, *seeds/5)

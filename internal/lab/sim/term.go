@@ -136,6 +136,9 @@ func (t *term) plan() {
 		w.judge.violate(progress, "the peers cannot be placed: %v", err)
 	}
 	t.soon(w.upTo(surveyEvery), func() {
+		if w.story == Overlap {
+			survey.LeadsS = w.leadsByChance()
+		}
 		plan := t.conductor.Propose(survey)
 		if plan == nil {
 			t.soon(surveyEvery, t.plan)

@@ -22,11 +22,16 @@ const (
 	Ring Story = "ring"
 	// Idling is a training story whose every plan idles a third of the peers, chosen by chance.
 	Idling Story = "idling"
+	// Overlap is a training story in which half of the peers, chosen by chance, hand in while the others compute.
+	// In every fourth seed its pipeline is a ring.
+	Overlap Story = "overlap"
 	// Guests has several stages, and so few peers that can be dialled that some stage must borrow its owners.
 	// In every other seed the stages have states, which must then be fetched through a relay.
 	Guests Story = "guests"
 	// Attrition has a larger stage and long rounds, in each of which 5 to 30% of the peers die.
 	Attrition Story = "attrition"
+	// Fickle is an attrition story of more rounds, in which most of the first peers stay throughout, and the rest come and go.
+	Fickle Story = "fickle"
 )
 
 // A TrainingTally counts what only the training stories have.
@@ -51,6 +56,8 @@ type TrainingTally struct {
 	Vetoed int
 	// SetAside counts the damaged files that an archive has found.
 	SetAside int
+	// Early counts the trainers that were done before their stages.
+	Early int
 	// Endings are of runs that went on until all their volunteers had left.
 	Endings int
 }
@@ -70,6 +77,7 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.Revoked += other.Revoked
 	t.Vetoed += other.Vetoed
 	t.SetAside += other.SetAside
+	t.Early += other.Early
 	t.Endings += other.Endings
 	t.Reloads += other.Reloads
 	t.Unopposed += other.Unopposed
@@ -86,7 +94,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 	if w.story == Ties {
 		w.settings.Stages = 1
 	}
-	alwaysPiped := w.story == Ring || w.story == Idling
+	alwaysPiped := w.story == Ring || w.story == Idling || w.story == Overlap
 	if alwaysPiped {
 		w.settings.Stages = max(2, w.settings.Stages)
 	}
@@ -94,7 +102,10 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 		// With the largest chunks, an activation takes two frames.
 		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.bulkValues())}
 	}
-	if w.story == Ring {
+	if w.story == Overlap {
+		w.settings.Pipeline.Microbatches *= 3
+	}
+	if w.story == Ring || (w.story == Overlap && seed%4 == 0) {
 		w.settings.Pipeline.Ring = true
 		for range w.settings.Stages {
 			w.settings.StageValues = append(w.settings.StageValues, 1+w.Uint64N(w.settings.Values))
@@ -114,12 +125,23 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 }
 
 func (w *world) isTraining() bool {
-	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring || w.story == Idling
+	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring || w.story == Idling || w.story == Overlap
 }
 
 // idleByChance stands in for placement, which idles nobody where vectors are this small.
 func (w *world) idleByChance(plan *pb.Plan) {
 	plan.Idled = slices.DeleteFunc(slices.Sorted(maps.Keys(plan.StagesByPeer())), func(uint64) bool { return w.IntN(3) > 0 })
+}
+
+// leadsByChance stands in for it likewise.
+func (w *world) leadsByChance() map[uint64]float64 {
+	leadsS := map[uint64]float64{}
+	for _, id := range slices.Sorted(maps.Keys(w.byID)) {
+		if w.chance(0.5) {
+			leadsS[id] = pick(w.dice, 0.1, 1, 10)
+		}
+	}
+	return leadsS
 }
 
 func (w *world) isPipelined() bool { return w.settings.Pipeline != nil }

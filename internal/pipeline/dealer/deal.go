@@ -13,26 +13,30 @@ const (
 	window = 2.3
 	// A peer of the first stage has no more waiting than a few, and so many seconds of work.
 	leastAhead, dealAheadS = 2, 2
-	// Stragglers are given up this many times the usual way through after the last deal, but a deadline at least.
+	// Stragglers are given up if nothing is dealt, and not half of them come back, in this many times the usual way
+	// through, but a deadline at least.
 	patience = 3
 )
 
 // deal keeps enough microbatches under way to keep everybody busy, and closes the step when all are back.
 func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint64) {
 	rate, throughS := capacity(nodes)
-	d.rate = rate
+	d.rate, d.staying = rate, stayingRate(nodes)
 	candidates, underWay := d.takeStock(first)
 	course := d.course()
-	for ; d.hasMore() && float64(underWay) < window*rate*throughS; underWay++ {
+	for ; d.hasMore() && float64(underWay) < window*d.staying*throughS; underWay++ {
 		best := d.choose(first, candidates, course)
 		if best < 0 {
 			break
 		}
 		d.hands[first[best].ID].add(d.firstNumber() + d.next)
 		candidates[best].Unseen++
-		d.next, d.dealtAt, news = d.next+1, now, append(news, first[best].ID)
+		d.next, d.movedAt, d.underWay, news = d.next+1, now, underWay+1, append(news, first[best].ID)
 	}
-	overdue := now.Sub(d.dealtAt).Seconds() > max(d.Deadline.Seconds(), patience*window*throughS)
+	if underWay <= d.underWay/2 && d.underWay > 0 {
+		d.movedAt, d.underWay = now, underWay
+	}
+	overdue := now.Sub(d.movedAt).Seconds() > max(d.Deadline.Seconds(), patience*window*throughS)
 	if overdue || (!d.hasMore() && underWay == 0) {
 		d.Close(0)
 	}
@@ -40,7 +44,7 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 }
 
 func (d *Dealer) hasMore() bool {
-	return d.next < uint64(d.Pipeline.Microbatches) && d.open == d.stages
+	return d.next < uint64(d.Pipeline.Microbatches) && d.open == d.stages && (d.staying > 0 || len(d.released) == 0)
 }
 
 // takeStock brings the counts up to date with what the first stage reports. It returns a candidate for each of its peers.
@@ -70,7 +74,7 @@ func (d *Dealer) firstNumber() uint64 {
 func (d *Dealer) choose(first []Peer, candidates []pipeline.Candidate, course *pb.Course) int {
 	best, least := -1, 0.0
 	for i, c := range candidates {
-		if !first[i].Present || first[i].Quiet || first[i].Excused || first[i].Idled || !pipeline.IsOpen(c.Load) {
+		if !first[i].Present || first[i].Quiet || first[i].Excused || first[i].Idled || d.released[first[i].ID] || !pipeline.IsOpen(c.Load) {
 			continue
 		}
 		if cost := c.Cost(course, d.next); best < 0 || cost < least {

@@ -24,6 +24,8 @@ type Peer struct {
 	Excused bool
 	// Idled is the same by the plan's choice, and the peer is told so.
 	Idled bool
+	// LeadS is how long before its stage it should be done, so as to upload while the others compute.
+	LeadS float64
 	Shift *pb.Shift
 }
 
@@ -47,17 +49,20 @@ type Config struct {
 // A Dealer is not safe for concurrent use.
 type Dealer struct {
 	Config
-	wiring  *wiring
-	stageOf map[uint64]int
-	stages  int
-	hands   map[uint64]*hand
-	rate    float64
+	wiring   *wiring
+	stageOf  map[uint64]int
+	stages   int
+	hands    map[uint64]*hand
+	rate     float64
+	released map[uint64]bool
+	staying  float64 // the rate without the released
 
 	next     uint64 // counts from 0
 	finished int    // by the peers of the first stage that are present
+	underWay int    // at movedAt
 	begunAt  time.Time
 	tickedAt time.Time
-	dealtAt  time.Time
+	movedAt  time.Time // the last deal, or when those under way last halved
 	begun    bool
 	// open counts the first stages, whose microbatches are not over, and announced those that think so.
 	open, announced int
@@ -65,7 +70,7 @@ type Dealer struct {
 
 // New returns a dealer that has dealt nothing.
 func New(config Config) *Dealer {
-	d := &Dealer{Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, open: math.MaxInt}
+	d := &Dealer{Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, released: map[uint64]bool{}, open: math.MaxInt}
 	if config.Previous != nil && config.Previous.Plan == config.Plan {
 		d.wiring = config.Previous.wiring
 	}
@@ -103,7 +108,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 		return nil // every stage knows that it is over
 	}
 	if now.Sub(d.tickedAt) > time.Second {
-		d.dealtAt = now // the dealer's own pause is nobody's fault
+		d.movedAt = now // the dealer's own pause is nobody's fault
 	}
 	d.tickedAt = now
 	tellAll := d.stages == 0
@@ -114,10 +119,11 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	}
 	news = d.wiring.mend(nodes)
 	if !d.begun && asked && mayBegin {
-		d.begun, d.begunAt, d.dealtAt = true, now, now
+		d.begun, d.begunAt, d.movedAt = true, now, now
 	}
 	if d.IsRunning() {
 		news = append(news, d.deal(now, stages[0], nodes)...)
+		news = append(news, d.release(nodes)...)
 		d.closeSettled(stages)
 	} else if d.open < d.stages {
 		d.Close(0)
@@ -188,7 +194,8 @@ func (d *Dealer) Course(id uint64) *pb.Course {
 	course := d.course()
 	course.Stage, course.Closed = uint32(stage), stage >= d.open
 	course.Before, course.After = d.wiring.neighbours(id)
-	course.Idled = d.wiring.known[id].Idled
+	course.Idled, course.Released = d.wiring.known[id].Idled, d.released[id]
+	course.Leads = d.wiring.known[id].LeadS > 0
 	if h := d.hands[id]; h != nil {
 		course.Life, course.Deals = h.life, slices.Clone(h.deals)
 	}

@@ -14,6 +14,7 @@ const roundTripS = 0.2
 type node struct {
 	Peer
 	rate, serviceS float64
+	released       bool
 }
 
 // nodes describes the peers that are present, stage by stage.
@@ -23,7 +24,12 @@ func (d *Dealer) nodes(stages [][]Peer) [][]node {
 	for stage, peers := range stages {
 		for _, p := range peers {
 			if p.Present {
-				nodes[stage] = append(nodes[stage], d.node(p, stage, usualS))
+				n := node{Peer: p, released: d.released[p.ID] || d.shift(p).GetEarly()}
+				if d.Pipeline.EqualMicrobatches {
+					n.LeadS = 0
+				}
+				n.rate, n.serviceS = d.capacityOf(p, stage, usualS)
+				nodes[stage] = append(nodes[stage], n)
 			}
 		}
 		if d.Pipeline.EqualMicrobatches {
@@ -33,20 +39,19 @@ func (d *Dealer) nodes(stages [][]Peer) [][]node {
 	return nodes
 }
 
-// node takes a peer that has not been timed to be as fast as is usual.
-func (d *Dealer) node(p Peer, stage int, usualS float64) node {
+// capacityOf takes a peer that has not been timed to be as fast as is usual.
+func (d *Dealer) capacityOf(p Peer, stage int, usualS float64) (rate, serviceS float64) {
 	if !p.TakesMicrobatches() {
-		return node{Peer: p}
+		return 0, 0
 	}
 	if load := d.shift(p).GetLoad(); pipeline.IsSound(load) && d.begun {
-		return node{p, float64(load.Rate), float64(load.ServiceS)} // it knows its link better by now
+		return float64(load.Rate), float64(load.ServiceS) // it knows its link better by now
 	}
 	computeS := usualS
 	if pipeline.IsPositive(p.Shift.GetComputeS()) {
 		computeS = float64(p.Shift.ComputeS)
 	}
-	rate, serviceS := pipeline.Capacity(d.Pipeline, stage, d.stages, computeS, p.Link)
-	return node{p, rate, serviceS}
+	return pipeline.Capacity(d.Pipeline, stage, d.stages, computeS, p.Link)
 }
 
 // meanComputeS is that of the peers that have been timed.

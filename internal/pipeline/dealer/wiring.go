@@ -143,8 +143,9 @@ func (w *wiring) mend(nodes [][]node) (changed []uint64) {
 	for stage := range w.boundaries {
 		left, right := working(nodes[stage]), working(nodes[(stage+1)%len(nodes)])
 		own := min(stage+2, len(nodes))
+		open := unreleased(right)
 		for _, n := range left {
-			for _, other := range w.recruits(n, w.after[n.ID], right) {
+			for _, other := range w.recruits(n, w.after[n.ID], open) {
 				w.join(n, other)
 				changed = append(changed, n.ID, other.ID)
 			}
@@ -170,7 +171,7 @@ func (w *wiring) mend(nodes [][]node) (changed []uint64) {
 func (w *wiring) recruits(n node, edges []*edge, others []node) []node {
 	lacking := min(leastNeighbours, len(others))
 	for _, e := range edges {
-		if w.known[e.from].rate > 0 && w.known[e.to].rate > 0 {
+		if w.known[e.from].rate > 0 && w.known[e.to].rate > 0 && (e.to == n.ID || !w.known[e.to].released) {
 			lacking--
 		}
 	}

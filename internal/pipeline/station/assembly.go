@@ -55,7 +55,7 @@ func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 		m := s.held[awaiting]
 		m.phase, m.data, m.to, n.urgent = backward, a.data, nil, true
 	} else {
-		s.take(&microbatch{number: f.Microbatch, data: a.data, from: n, ticket: ticket, again: s.closesRing()})
+		s.take(&microbatch{number: f.Microbatch, data: a.data, from: n, ticket: ticket, again: s.closesRing(), urgent: f.Weight > 0})
 		n.answer(ticket, arrived)
 	}
 }

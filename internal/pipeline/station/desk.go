@@ -38,6 +38,8 @@ type Tally struct {
 	Finished int
 	// Lost lists the microbatches that came here and will not count here.
 	Lost []uint64
+	// Early says that the rest of the stage may still compute.
+	Early bool
 }
 
 // A desk is the station's dealings with its trainer, which does one task at a time.
@@ -146,9 +148,9 @@ func (s *Station) Sit(now time.Time, hasState bool) bool {
 // IsVoid reports whether another plan has taken over the trainer's step, so that its gradient must not count.
 func (s *Station) IsVoid() bool { return s.desk.void }
 
-// HasTask reports whether Task may have anything.
+// HasTask reports whether Task may have anything, or the trainer may rise early.
 func (s *Station) HasTask() bool {
-	return s.desk.current == nil && slices.ContainsFunc(s.held, (*microbatch).needsTrainer)
+	return s.desk.current == nil && (s.early || slices.ContainsFunc(s.held, (*microbatch).needsTrainer))
 }
 
 // Rise ends the trainer's sitting. What it had begun is gone with it.
@@ -163,6 +165,7 @@ func (s *Station) Rise() Tally {
 		}
 	}
 	tally := s.desk.tally
+	tally.Early = s.early && !s.closed
 	s.desk.sitting = sitting{}
 	return tally
 }
@@ -170,7 +173,7 @@ func (s *Station) Rise() Tally {
 // Task returns the trainer's next task, or nil if it is busy or there is none.
 func (s *Station) Task(now time.Time) *Task {
 	d := &s.desk
-	if s.course == nil || !d.serves(s.course) || d.current != nil {
+	if s.course == nil || !d.serves(s.course) || d.current != nil || s.early {
 		return nil
 	}
 	for _, m := range s.held {
@@ -190,13 +193,12 @@ func (s *Station) Task(now time.Time) *Task {
 	return task
 }
 
-// rank puts first what turns a microbatch round. Then come activations: the later stages wait for them, while
-// gradients can wait for the end.
+// rank puts first what turns a microbatch round.
 func (s *Station) rank(m *microbatch) int {
 	if m.again || (s.isLast() && m.phase == backward) {
 		return -1
 	}
-	return int(m.phase)
+	return m.priority()
 }
 
 // Done takes the output of the task, and keeps it.

@@ -16,6 +16,7 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 	shift := &pb.Shift{Idle: s.desk.idle, ComputeS: float32(s.desk.steadyS)}
 	if s.course != nil {
 		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
+		shift.Early = s.early
 		shift.Lost, shift.Settled, shift.Next, shift.Load = uint32(s.lost), uint32(s.settled), s.next, s.load(now, false)
 	}
 	return shift
@@ -39,11 +40,16 @@ func (s *Station) load(now time.Time, again bool) *pb.Load {
 			load.Held++
 		}
 	}
+	load.Open = s.canWork(now, again) && !s.course.Released
+	return load
+}
+
+// canWork reports whether the station has a trainer, and somewhere to send.
+func (s *Station) canWork(now time.Time, again bool) bool {
 	// At first the next stage is taken on trust: asking it, and it the next, would take a round trip a stage.
 	onward := again || s.isLast() || now.Sub(s.begunAt) < quietAfter ||
 		slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.isOpen(now) })
-	load.Open = s.IsBusy() && s.desk.serves(s.course) && onward
-	return load
+	return s.IsBusy() && !s.early && s.desk.serves(s.course) && onward
 }
 
 func (s *Station) capacity(now time.Time) (rate, serviceS float64) {

@@ -33,6 +33,8 @@ type microbatch struct {
 	phase  phase
 	// again is set if it has come round a ring. Its one task, the loss, takes it from forward to returning.
 	again bool
+	// urgent is set if it has passed a peer that is to hand in early. It then goes first, there and back.
+	urgent bool
 	// data is what the phase needs: the trainer's next input, or its last output.
 	data     []byte
 	takenAt  float64    // the station's rate then
@@ -46,6 +48,14 @@ type microbatch struct {
 // needsTrainer reports whether the microbatch waits for the trainer, or is with it.
 func (m *microbatch) needsTrainer() bool { return m.phase == forward || m.phase == backward }
 
+// priority is least for the urgent. Then come activations: the later stages wait for them, while gradients can wait for the end.
+func (m *microbatch) priority() int {
+	if m.urgent {
+		return int(m.phase)
+	}
+	return int(returning + 1 + m.phase)
+}
+
 // pass is the one that a microbatch needs the trainer for.
 func (m *microbatch) pass() Pass {
 	switch {
@@ -58,6 +68,7 @@ func (m *microbatch) pass() Pass {
 }
 
 func (s *Station) take(m *microbatch) {
+	m.urgent = m.urgent || s.course.Leads
 	m.takenAt, _ = s.capacity(s.tickedAt)
 	if s.held = append(s.held, m); m.again {
 		s.takenAgain++
@@ -121,7 +132,7 @@ func (s *Station) withdraw(n *neighbour, gone bool) {
 
 // shed hands back the microbatches that would do better elsewhere.
 func (s *Station) shed(now time.Time, load *pb.Load) {
-	stranded := now.Sub(s.openAt) > quietAfter
+	stranded := s.early || now.Sub(s.openAt) > quietAfter
 	for _, m := range slices.Clone(s.held) {
 		switch {
 		case m.phase > unrouted || m == s.desk.current:

@@ -97,20 +97,18 @@ func (s *Station) send(now time.Time, m *microbatch, n *neighbour) Write {
 	return w
 }
 
-// inSendingOrder lists the microbatches with something to send: those under way, and then activations first.
+// inSendingOrder lists the microbatches with something to send: those under way, and then by priority.
 func (s *Station) inSendingOrder() (order []*microbatch) {
 	for _, m := range s.held {
 		if m.isUnsent() {
 			order = append(order, m)
 		}
 	}
-	const probe, underWay, activation, gradient = 0, 1, 2, 3
+	const probe, underWay, waiting = 0, 1, 2
 	rank := func(m *microbatch) int {
 		switch {
-		case m.phase == unrouted:
-			return activation
-		case m.phase == returning && m.parcel.sent == 0:
-			return gradient
+		case m.phase == unrouted || (m.phase == returning && m.parcel.sent == 0):
+			return waiting + m.priority()
 		case m.parcel.probe:
 			return probe
 		}
@@ -130,6 +128,9 @@ func (s *Station) pack(now time.Time, m *microbatch, n *neighbour, rate float64)
 	f.Attempt, f.Group, f.Microbatch = m.ticket, uint32(len(m.data)), m.number
 	if m.phase == leaving {
 		f.Kind, f.Attempt = wire.Activation, m.toTicket
+		if m.urgent {
+			f.Weight = 1
+		}
 	}
 	for ; !m.isAllSent() && !w.isFull(rate); p.sent++ {
 		f.Chunk, f.Payload = uint32(p.sent), m.data[p.sent*chunkBytes:min(len(m.data), (p.sent+1)*chunkBytes)]

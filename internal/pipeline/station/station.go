@@ -40,6 +40,7 @@ type shift struct {
 	neighbours []*neighbour
 	held       []*microbatch // in the order in which they came
 	closed     bool
+	early      bool      // it was released, and has finished. It still relays, and answers its neighbours.
 	begunAt    time.Time // when a trainer first asked for the step
 	openAt     time.Time // when it last had a trainer and somewhere to send
 
@@ -65,7 +66,7 @@ func (s *Station) IsBusy() bool { return !s.closed && !s.begunAt.IsZero() }
 
 // IsOver reports whether the step's microbatches are known to be over.
 func (s *Station) IsOver(step uint64) bool {
-	return step < s.course.GetStep() || (step == s.course.GetStep() && s.closed)
+	return step < s.course.GetStep() || (step == s.course.GetStep() && (s.closed || s.early))
 }
 
 // A Member is the averaging's side of the peer, which knows the plan that it has acknowledged.
@@ -183,11 +184,12 @@ func (s *Station) Tick(now time.Time) {
 			s.withdraw(n, s.isGone(now, n))
 		}
 	}
-	load := s.load(now, false)
-	if load.Open {
+	if s.canWork(now, false) {
 		s.openAt = now
 	}
+	load := s.load(now, false)
 	s.shed(now, load)
+	s.early = s.early || (s.course.Released && s.desk.serves(s.course) && s.isDrained())
 	if s.closesRing() {
 		load = s.load(now, true) // only the stage before reads it
 	}
@@ -223,6 +225,13 @@ func (s *Station) Hops(visit func(id uint64, address string)) {
 
 // IsEmpty reports whether the station holds no microbatch.
 func (s *Station) IsEmpty() bool { return len(s.held) == 0 }
+
+// isDrained reports whether it holds no microbatch, and none has been dealt or has begun to arrive.
+func (s *Station) isDrained() bool {
+	dealt := s.course.Life == s.life && slices.ContainsFunc(s.course.Deals, func(deal *pb.Course_Deal) bool { return deal.To > s.next })
+	arriving := slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return len(n.arriving) > 0 })
+	return s.IsEmpty() && s.desk.current == nil && !dealt && !arriving
+}
 
 // isLast reports whether microbatches go no further than this stage.
 func (s *Station) isLast() bool {

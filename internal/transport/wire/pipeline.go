@@ -5,7 +5,7 @@ import "encoding/binary"
 // The pipeline's kinds of frame. In the first two, Attempt is the ticket, Group the size of the whole in bytes,
 // and Name joins the lives of the two ends.
 const (
-	// Activation is a chunk of a microbatch on its way forward.
+	// Activation is a chunk of a microbatch on its way forward. Its Weight is 1 if a peer that is to hand in early waits for its gradient.
 	Activation Kind = iota + 128
 	// Gradient is a chunk of an activation's gradient on its way back.
 	Gradient
