@@ -36,7 +36,7 @@ func (m *model) idling(idles func(*peer) bool) *model {
 		p.idled = p.serves && m.work.Microbatches > 0 && idles(p)
 		p.rate, p.accessS = m.capacity(p)
 	}
-	next.giveLeads()
+	next.pool = next.newPool()
 	return &next
 }
 
@@ -107,11 +107,11 @@ func (m *model) idlings(previous Plan) []*model {
 
 // evenStepS is the part of a step that idling changes, if the peers are spread evenly.
 func (m *model) evenStepS() float64 {
-	microbatches := float64(m.work.Microbatches * m.work.Stages)
+	rate := 0.0
 	for i := range m.peers {
-		microbatches += m.peers[i].forgone(m.work.boundariesAt(m.work.Stages / 2))
+		rate += m.peers[i].rate[m.work.boundariesAt(m.work.Stages/2)]
 	}
-	return microbatches/m.evenRate() + wireOverhead*m.pool.Outline(grouping{m.everyone()}, 0).Helped
+	return float64(m.work.Microbatches*m.work.Stages)/rate + wireOverhead*m.pool.Outline(grouping{m.everyone()}, 0).Helped
 }
 
 // idlingToll is the share of a step that the idling must gain. It is half as much for those who are idled already.

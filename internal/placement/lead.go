@@ -1,55 +1,52 @@
 package placement
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
-// No result can leave before a stage's last hand-in, and from then on the owners and the downlinks need some time
-// whatever the uplinks are. That is the round's tail. A peer that needs longer to upload gets a lead: it stops
-// computing that much before the others, and uploads meanwhile.
+// A step ends when the slowest uplink of some stage has sent its gradient. If that peer is given a lead, it stops
+// computing that much before its stage, and uploads meanwhile. The others then have more to compute, and no result can
+// leave before their hand-ins. So leads are given once the peers are placed, and only as far as the step gains.
 
 const (
-	// mostLeading is the share of the swarm's rate that may have a lead. The others must finish the step.
-	mostLeading = 0.5
 	// longestLead is as a share of the time that the microbatches take. A peer that needs more had better be idled.
 	longestLead = 0.6
+	// leadTries is how many lengths are tried, up to that.
+	leadTries = 12
+	// leadGain is the share of a step that leads must save.
+	leadGain = 0.01
 )
 
-// giveLeads sets every peer's lead, and the pool in which each has only the rest of its vector to upload.
-func (m *model) giveLeads() {
-	for i := range m.peers {
-		m.peers[i].leadS = 0
+// overlapped returns the model in which a layout's peers have the leads that make its step shortest.
+func (m *model) overlapped(groups []grouping, linksS []float64) *model {
+	if m.work.Microbatches == 0 || m.work.TargetS > 0 { // a target evens the uploads out already
+		return m
 	}
-	m.pool = m.newPool()
-	working := m.working(m.everyone())
-	if m.work.Microbatches == 0 || m.work.TargetS > 0 || len(working) == 0 { // a target evens the uploads out already
-		return
+	layout, plain := layoutOf(groups), m.step(m.loads(groups), linksS)
+	sentS, busyS := make([]float64, len(m.peers)), 0.0
+	for s, peers := range layout {
+		for _, i := range m.working(peers) {
+			sentS[i] = plain.stages[s].doneS + wireOverhead*m.work.VectorBytes/m.peers[i].Up
+		}
+		busyS = max(busyS, plain.stages[s].busyS)
 	}
-	slices.SortFunc(working, func(a, b int) int { return cmp.Compare(m.peers[a].Up, m.peers[b].Up) })
-	uploadS := func(i int) float64 { return m.work.VectorBytes / m.peers[i].Up }
-	rate := m.evenRate()
-	tailS := max(m.pool.Tail(), uploadS(working[0])-longestLead*float64(m.work.Microbatches*m.work.Stages)/rate)
-	leading := 0.0
-	for _, i := range working {
-		if leading += m.peers[i].rate[m.work.boundariesAt(m.work.Stages/2)]; leading > mostLeading*rate {
-			tailS = max(tailS, uploadS(i))
-			break
+	best, bestS := m, (1-leadGain)*plain.seconds
+	for try := 1.0; try <= leadTries && len(sentS) > 0; try++ {
+		leading := m.leading(sentS, slices.Max(sentS)-longestLead*busyS*try/leadTries)
+		if seconds := leading.step(leading.loads(groups), linksS).seconds; seconds < bestS {
+			best, bestS = leading, seconds
 		}
 	}
-	for _, i := range working {
-		m.peers[i].leadS = max(0, uploadS(i)-tailS)
-	}
-	m.pool = m.newPool()
+	return best
 }
 
-// forgone is the microbatches that the peer's lead costs a stage with so many boundaries.
-func (p *peer) forgone(boundaries int) float64 { return p.leadS * p.rate[boundaries] }
-
-// evenRate is the microbatches a second of all stages together, if they were all in the middle.
-func (m *model) evenRate() (rate float64) {
-	for i := range m.peers {
-		rate += m.peers[i].rate[m.work.boundariesAt(m.work.Stages/2)]
+// leading returns the model in which the peers that would have sent their gradients after some time begin that much sooner.
+func (m *model) leading(sentS []float64, byS float64) *model {
+	next := *m
+	next.peers = slices.Clone(m.peers)
+	for i := range next.peers {
+		if p := &next.peers[i]; p.works() {
+			p.leadS = max(0, sentS[i]-byS)
+		}
 	}
-	return rate
+	next.pool = next.newPool()
+	return &next
 }

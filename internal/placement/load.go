@@ -4,6 +4,9 @@ const (
 	// linkOverhead is what pacing and acknowledgements add to the microbatches of a peer that its link holds back.
 	linkOverhead = 0.11
 
+	// leadCost is the seconds of its work that a peer leaves to the others for each second of its lead.
+	leadCost = 1.5
+
 	// A stage that cannot work is worse than any number of stages that are merely unsafe.
 	unsafeFlaw = 1
 	brokenFlaw = 1 << 10
@@ -37,7 +40,7 @@ func (m *model) tally(position int, peers []int) load {
 		p := &m.peers[i]
 		rate := p.rate[l.boundaries]
 		l.rate += rate
-		microbatches += p.forgone(l.boundaries)
+		microbatches += leadCost * p.leadS * rate
 		l.computeS += rate / p.Compute
 		l.serviceS += rate * p.accessS
 		if rate < p.rate[0] {

@@ -61,7 +61,7 @@ func newModel(swarm Swarm, work Work) (*model, error) {
 	}
 	m.survey()
 	m.whole = m.wholeRound()
-	m.giveLeads()
+	m.pool = m.newPool()
 	return m, nil
 }
 

@@ -52,20 +52,21 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	}
 	layout := layoutOf(groups)
 	p := Prediction{Stages: make([]StageLoad, len(layout)), LeadsS: map[uint64]float64{}}
+	neighbours, linksS := make([][][2]uint64, len(layout)), make([]float64, len(layout))
+	for s := range len(layout) - 1 {
+		neighbours[s], linksS[s] = m.neighbours(layout[s], layout[s+1])
+	}
+	m = m.overlapped(groups, linksS)
 	for _, peer := range m.peers {
 		if peer.leadS > 0 {
-			p.LeadsS[peer.ID] = wireOverhead * peer.leadS
+			p.LeadsS[peer.ID] = peer.leadS
 		}
 	}
-	loads, linksS := make([]load, len(layout)), make([]float64, len(layout))
+	loads := m.loads(groups)
 	for s, peers := range layout {
-		loads[s] = m.load(s, peers, groups[s])
 		p.Stages[s], p.RoundS = m.describe(peers, &loads[s]), max(p.RoundS, loads[s].roundS)
+		p.Stages[s].Neighbours, p.Stages[s].SlowestLinkS = neighbours[s], linksS[s]
 		p.Flaws = append(p.Flaws, m.flaws(s, p.Stages[s])...)
-		if s+1 < len(layout) {
-			p.Stages[s].Neighbours, linksS[s] = m.neighbours(peers, layout[s+1])
-			p.Stages[s].SlowestLinkS = linksS[s]
-		}
 	}
 	step := m.step(loads, linksS)
 	for s, t := range step.stages {
@@ -75,6 +76,14 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	p.FillS, p.AveragingS = step.stages[0].doneS-p.BusyS, step.seconds-step.stages[0].doneS
 	p.Bottleneck = m.bottleneck(&p, groups, loads)
 	return p, nil
+}
+
+func (m *model) loads(groups []grouping) []load {
+	loads := make([]load, len(groups))
+	for s, peers := range layoutOf(groups) {
+		loads[s] = m.load(s, peers, groups[s])
+	}
+	return loads
 }
 
 func (m *model) describe(peers []int, l *load) StageLoad {

@@ -61,7 +61,7 @@ func (m *model) newPool() *forecast.Pool {
 	for i := range m.peers {
 		r.Peers[i].Sends, owns[i] = m.peers[i].works(), m.peers[i].owns
 		if p := &m.peers[i]; p.leadS > 0 {
-			r.Peers[i].PartBytes = m.work.VectorBytes - p.leadS*p.Up
+			r.Peers[i].PartBytes = max(1, m.work.VectorBytes-p.leadS*p.Up/wireOverhead) // what is left of it
 		}
 	}
 	return r.Pool(owns, m.work.Stages)

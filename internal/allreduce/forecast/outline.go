@@ -70,15 +70,6 @@ func (p *Pool) level(stages int) {
 	})
 }
 
-// Tail is the least time that the rounds take from their last hand-ins, however early the slowest uplinks began.
-func (p *Pool) Tail() float64 {
-	tail := p.takes
-	for _, m := range p.peers {
-		tail = max(tail, p.result/m.down)
-	}
-	return tail
-}
-
 // An Outline is how the round of one stage would go.
 type Outline struct {
 	// Floor is how long the bytes take if the owners' links are boundless. Alone is the same with the stage's own

@@ -64,6 +64,7 @@ func (w *world) chooseAttrition() int {
 	}
 	if w.isFickle {
 		a.rounds, a.deathShare, a.losesLeaders = 12, a.deathShare/3, false
+		a.mix = mix{"owners to choose from", []volunteer{dsl, fast, cable, fast, rural, fast}}
 	}
 	peers := pick(w.dice, 12, 16, 16, 24)
 	w.climate, w.chunkValues = deaths, 128

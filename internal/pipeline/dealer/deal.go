@@ -36,7 +36,11 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 	if underWay <= d.underWay/2 && d.underWay > 0 {
 		d.movedAt, d.underWay = now, underWay
 	}
-	overdue := now.Sub(d.movedAt).Seconds() > max(d.Deadline.Seconds(), patience*window*throughS)
+	usualS := window * throughS
+	if d.staying > 0 { // those who stay may be slower than they seemed when they were dealt
+		usualS = max(usualS, float64(d.underWay)/d.staying)
+	}
+	overdue := now.Sub(d.movedAt).Seconds() > max(d.Deadline.Seconds(), patience*usualS)
 	if overdue || (!d.hasMore() && underWay == 0) {
 		d.Close(0)
 	}

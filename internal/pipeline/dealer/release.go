@@ -11,6 +11,8 @@ import (
 const (
 	// Whoever has died or slowed down, this share of a stage's rate stays to finish the step.
 	leastStaying = 0.25
+	// Nobody is released before its stage has taken this share of the microbatches, or it would be idled without a word.
+	leastTaken = 0.25
 	// A second late costs the step that second, and a second early only the peer's share of it.
 	leadMargin = 1.3
 )
@@ -18,6 +20,7 @@ const (
 // release lets go of each peer whose lead is all the time that its stage's remaining microbatches will take.
 // Its own go first in the later stages, so it will be done about that much before its stage.
 func (d *Dealer) release(nodes [][]node) (news []uint64) {
+	all := float64(d.Pipeline.Microbatches)
 	for position, stage := range nodes {
 		var leading []*node
 		var taken, rate, staying float64
@@ -33,10 +36,12 @@ func (d *Dealer) release(nodes [][]node) (news []uint64) {
 		if position == 0 {
 			taken = float64(d.next) // the reports trail the deals
 		}
-		leftS := (float64(d.Pipeline.Microbatches) - taken) / d.rate
+		if taken < leastTaken*all {
+			continue
+		}
 		slices.SortStableFunc(leading, func(a, b *node) int { return cmp.Compare(b.LeadS, a.LeadS) })
 		for _, n := range leading {
-			if staying -= n.rate; leftS > leadMargin*n.LeadS || staying < leastStaying*rate {
+			if staying -= n.rate; all-taken > leadMargin*n.LeadS*min(d.rate, staying) || staying < leastStaying*rate {
 				break
 			}
 			d.released[n.ID], news = true, append(news, n.ID)
