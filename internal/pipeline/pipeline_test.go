@@ -306,12 +306,13 @@ func TestAPeerWithALeadIsDoneThatMuchSooner(t *testing.T) {
 
 func TestAStageThatHasOnlyReleasedPeersLeftEndsTheStep(t *testing.T) {
 	s := withLeads(t)
-	s.after(9*time.Second, func() {
+	released := s.stages[1][1]
+	s.every(released, time.Second, func() {
 		for _, p := range s.stages[1] {
-			p.dead = p.leadS == 0 && s.stages[1][1].station.Course().GetReleased()
+			p.dead = p != released && released.station.Course().GetReleased()
 		}
 	})
-	if tookS := s.run(); tookS > 22 || !s.stages[1][0].dead {
+	if tookS := s.run(); tookS > 25 || !s.stages[1][0].dead {
 		t.Errorf("the step took %.1f s", tookS)
 	}
 }

@@ -113,7 +113,7 @@ class Stage(Learner):
     def work(self, step):
         call = self.call({"op": "pipeline", "step": step, "state": self.state}, {})
         if tally := call.get("reply", {}).get("tally"):
-            return self.average(step, weight=tally["finished"], passes=call["id"])
+            return self.average(step, weight=tally["finished"], passes=call["id"], early=tally.get("early", False))
         return {}
 
     def answer(self, call, event, task, lines):

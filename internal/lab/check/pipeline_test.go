@@ -119,3 +119,15 @@ func TestOnlyAWeightlessMemberCountsAsIdled(t *testing.T) {
 		t.Errorf("%v are idled, and the floor is %v instead of %v", got.Idled, got.FloorS, plain.FloorS)
 	}
 }
+
+func TestARoundIsTimedFromTheLastPlannedHandIn(t *testing.T) {
+	for early, wantS := range map[bool]check.Figure{true: replyS, false: replyS + 5} {
+		r := newPipeline(t)
+		r.event(history.Worked, "uni-0", 2).AtS -= 5
+		handIn := r.event(history.HandIn, "uni-0", 2)
+		handIn.AtS, handIn.Early = handIn.AtS-5, early
+		if got := r.judge(t).Rounds[2]; got.WaitS != wantS || got.StepS != pipelineS+replyS {
+			t.Errorf("with a hand-in 5 s ahead, planned: %v, the wait is %v s, and the step %v s", early, got.WaitS, got.StepS)
+		}
+	}
+}

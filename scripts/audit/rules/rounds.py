@@ -114,7 +114,9 @@ def decision_times(record):
     for (stage, step), r in record.receipts.items():
         calls = [c for c in record.told if key(c["reply"]["receipt"]) == (stage, step)]
         calls += [c for m in r["members"] or [] for c in record.sent(r, m)]
-        accepted = [c["accepted_at"] for c in calls if "accepted_at" in c]
+        calls = [c for c in calls if "accepted_at" in c]
+        accepted = [c["accepted_at"] for c in calls if not c.get("early")]  # the clock waits for those who compute on
+        accepted = accepted or sorted(c["accepted_at"] for c in calls)[-1:]
         if accepted:
             start = max(min(accepted), record.decided_at.get((stage, step - 1), 0))
             yield r, time_with_a_leader(record, start, max(start, record.decided_at.get((stage, step), start)))

@@ -1,0 +1,66 @@
+# Handing in early
+
+## The problem
+
+One undisturbed step of each scenario, in seconds from its start. These are single lab runs of the commit before, on an idle machine of 32 cores.
+
+| | The busiest stage's work | The last stage hands in | The first does | Step |
+| --- | --- | --- | --- | --- |
+| `scarce-240` | 10 | 13 | 18 | 36.8 |
+| `few-owners-120` | 5.6 | 9 | 11 | 22.0 |
+
+So half of a step is an upload during which nobody computes, and in a quarter the pipeline fills and drains.
+[Journal 79](79-idling-and-replanning.md#overlap-was-not-built) had set overlap aside by arithmetic.
+
+## The design
+
+- **Placement gives leads.** A peer whose upload would end last is to be done that much before its stage.
+- **The dealer releases it** when the microbatches that its stage has not yet taken would last that long. It then takes no more, and its
+  senders are wired to others. It finishes what it has, and hands in. Every microbatch still counts once, so the gradient is as exact as before.
+- **Its microbatches are urgent** in all later stages, there and back.
+- **Its hand-in starts the round, but not the clock** (`Round.StartEarly`). Flows are paced and deaths repaired by the code that was there.
+  The first other hand-in starts the clock, or the released peer's own word that its stage is over. Leaving the round unstarted instead would have
+  let the membership change under moving bytes without a new attempt.
+- A quarter of each stage's rate always stays. If those peers then die, the step ends with what it has.
+
+## What lost
+
+These are steps of the product's stations and dealer in made-up time, on the scenarios' true links, with ideal averaging added.
+Each is the mean of one to three plans. Differences of 0.5 s are noise.
+
+| | `scarce-240` | `few-owners-120` | `sunset-60` | `pipeline-640` |
+| --- | --- | --- | --- | --- |
+| No leads | 33.9 | 20.0 | 17.8 | 37.8 |
+| One cutoff for all uplinks, known to the search | 33.5 | 21.9 | | |
+| The same with urgent microbatches (LOSER) | 33.1 | 21.1 | 18.7 | **43.5** |
+| **Leads after placing, for those who hold the step up** | 33.7 | 20.0 | 17.8 | P640 |
+| Placed by chance: no leads | 38.1 | 25.4 | 19.3 | |
+| Placed by chance: with leads | 35.6 | 23.5 | 19.2 | |
+
+**I expected microbatches to come back in order.** They do not: activations go first, so in a short step nearly all gradients wait for the end.
+A peer that had taken its last microbatch after 2 s handed in after 10, with the others. Hence the urgent ones.
+
+**I expected the search to need to know of overlap.** But a good plan hides the slow uplinks already, in the late stages, which are done seconds sooner.
+One cutoff for all took compute from those for nothing, and the search gave up idling for leads that did less. In the lab that version also released
+`few-owners-120`'s slow peers before they had any microbatch, which is idling without a word. Now nobody goes before a quarter are taken.
+
+So overlap adds little to a plan made from true figures. It is worth 6 to 7% where the slow uplinks are not where they should be, as after
+churn or poor estimates, and it needs no move and no state for that.
+
+**A straggler is not whoever is slow after the last deal.** The dealer gave the rest up a deadline after that. With fewer peers left to finish,
+8 of 2,500 simulated stories lost microbatches that were still coming back. It now waits for as long as their number halves.
+
+## Filling and draining: again nothing
+
+[Journal 78](78-placing-by-the-forecast.md#filling-and-draining-nothing-gained) tried seven changes. These are five more, in made-up time, over 24 drawn pipelines.
+
+| | Step |
+| --- | --- |
+| Slow computers' microbatches are urgent too | 0.998 |
+| Slow peers are shunned for 6 of their microbatches before the end, and not 4 | 0.994 |
+| That, and a queued microbatch counts half as much | 1.005 |
+| For 5, and twice as hard | 1.001 |
+| For 3, and for what they hold | 1.003 |
+
+The second gained 4% on `few-owners-120`, and lost 2% on `scarce-240`. What remains is the way itself: five stages of cable modems take 3.6 s there and back.
+The model was 7% too hopeful on 40 drawn pipelines, so two of its constants were fitted again. It is now 3 to 4% too hopeful, and its plans are 1% faster.

@@ -1,0 +1,1 @@
+# Who stays, who can be dialled, and the crowd's lost step
