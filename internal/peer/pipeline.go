@@ -67,6 +67,9 @@ func (p *Peer) steer(now time.Time, order *pb.Order) {
 	} else if was.GetIdled() && !course.Idled {
 		p.log.Info("it gets microbatches again")
 	}
+	if course.Leads && !was.GetLeads() {
+		p.log.Info("its uplink is slow, so it stops computing before the others in each step, and uploads its gradient meanwhile")
+	}
 	if course.GetPlan() != was.GetPlan() || course.GetStep() != was.GetStep() || wasBusy != p.station.IsBusy() {
 		p.tend(now)
 		p.announce()
