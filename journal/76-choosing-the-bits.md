@@ -20,6 +20,8 @@ and at one bit of its own that uplink already needs 151 s of the 162 at which we
 
 ## Deaths
 
+[Journal 91](91-corrections.md) replaces this section's choice, and [92](92-guesses-and-joiners.md) what this page says of guesses.
+
 A member that dies before its parts have arrived costs everybody a second result. The plan was to weigh the result's bits against that
 risk in advance. But the second result need not have the first one's bits. So each attempt takes what the time left allows, and the first is a bet that may be fine.
 

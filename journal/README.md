@@ -33,6 +33,8 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Changing precision in mid-round](75-codings-in-the-protocol.md)
 - [Choosing the bits](76-choosing-the-bits.md)
 - [Judging rounds with a target, and 5 GB among 64 peers](77-judging-targets.md)
+- [Corrections: a second result for a third of the bytes](91-corrections.md)
+- [Bits on a guess, and a joiner's last result](92-guesses-and-joiners.md)
 
 ## Measured at scale
 
