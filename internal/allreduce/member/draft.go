@@ -142,10 +142,10 @@ func (s *step) shorten(stream *stream, f *wire.Frame) {
 // chunk is asked for again without that draft.
 func (s *step) correct(f *wire.Frame) {
 	for _, d := range s.drafts {
-		if d.number() != f.Group {
+		chunk := int(f.Chunk)
+		if d.number() != f.Group || !d.usable.Has(chunk) {
 			continue
 		}
-		chunk := int(f.Chunk)
 		if data, sound := d.chunk(chunk, nil); sound && d.layout.Bits.Correct(data, f.Payload) && vector.Checksum(data) == f.Checksum {
 			f.Payload = data
 		} else {
