@@ -20,6 +20,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [One planner in place of the rules](62-one-planner.md)
 - [Any peer may own](63-any-peer-may-own.md)
 - [The planner in the lab: few owners, and head starts](82-head-starts.md)
+- [The planner's last failures, and two ideas that did not pay](84-the-tail-of-the-planner.md)
 - [Mirrors, or sending again](48-mirrors.md)
 - [The last download](49-the-last-download.md)
 - [Paced from the plan, or driven by credits](31-plan-or-credits.md)
