@@ -30,7 +30,7 @@ and now counts each member's own bytes. So the two *can* disagree, but not unnot
   more than the planner tolerates above that one before it invites guests. A stage without an owner is unsafe, and no longer broken.
 - **Deaths.** Any member's costs a second result, and the best owner's its share again. A pipeline waits for the worst repair in
   any stage, less the time by which that stage is done early. The chance of dying is the run's own over the last five minutes.
-  The model takes one for each peer, but the conductor gives all the same: nothing learns yet who stays for weeks.
+  Each peer has its own, [by its tenure](94-tenure-nat-and-the-crowd.md).
 - **Targets.** Each peer sends the bits that package `precision` wants of its link. If the owners cannot carry them, a real round
   gets coarser, and the model's gets longer. So placement sees that loss, and its prediction is then too long.
 

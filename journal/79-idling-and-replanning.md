@@ -48,6 +48,8 @@ Vectors in the simulator are too small for any of this, so its story `idling` id
 
 ## Overlap was not built
 
+It was [later](93-handing-in-early.md).
+
 A slow uplink could instead work for the start of a step, and upload while the others compute. That would keep some of what idling gives up, which is
 a sixth of the compute in `few-owners-120`, or 1 s of a step. It could keep about half of that, since those peers would have to stop halfway.
 But no result can leave an owner before the last hand-in, so where the owners are the limit, as in `scarce-240`, it gains little. And it

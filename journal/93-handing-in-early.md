@@ -32,8 +32,8 @@ Each is the mean of one to three plans. Differences of 0.5 s are noise.
 | --- | --- | --- | --- | --- |
 | No leads | 33.9 | 20.0 | 17.8 | 37.8 |
 | One cutoff for all uplinks, known to the search | 33.5 | 21.9 | | |
-| The same with urgent microbatches (LOSER) | 33.1 | 21.1 | 18.7 | **43.5** |
-| **Leads after placing, for those who hold the step up** | 33.7 | 20.0 | 17.8 | P640 |
+| The same with urgent microbatches (`9604527`) | 33.1 | 21.1 | 18.7 | **43.5** |
+| **Leads after placing, for those who hold the step up** | 33.7 | 20.0 | 17.8 | 37.8 |
 | Placed by chance: no leads | 38.1 | 25.4 | 19.3 | |
 | Placed by chance: with leads | 35.6 | 23.5 | 19.2 | |
 

@@ -14,7 +14,7 @@ import (
 //
 // There are two candidates. Linked groups, each with its own owners, need the least of the links, and know best what
 // to do about shared ones. One butterfly over the strongest owners has no hop between groups, and the fastest repair.
-// Each is tried without the owners that are likely to leave, too. A large stage takes linked groups with as few owners as will do.
+// A large stage takes linked groups with as few owners as will do.
 func (s Situation) Cut() Plan {
 	s.Layout, s.Flows = nil, nil
 	if s.Equal {
@@ -28,34 +28,7 @@ func (s Situation) Cut() Plan {
 			return plan
 		}
 	}
-	plan := cheaper(s.best(s.linked(slicing.Solve)), s.bestDeal(s.covered(nil)))
-	if steady := s.withSteadyOwners(); steady != nil {
-		plan = cheaper(plan, steady.Cut())
-	}
-	return plan
-}
-
-// withSteadyOwners returns the situation in which those take no chunks who are far likelier to die than others that could.
-// It returns nil if there are none.
-func (s Situation) withSteadyOwners() *Situation {
-	const farLikelier = 2
-	least := math.Inf(1)
-	for i, p := range s.Peers {
-		if s.Owning[i] == Takes {
-			least = min(least, p.Hazard)
-		}
-	}
-	was := s.Owning
-	s.Owning = slices.Clone(was)
-	for i, p := range s.Peers {
-		if was[i] == Takes && p.Hazard > farLikelier*least {
-			s.Owning[i] = Keeps
-		}
-	}
-	if slices.Equal(was, s.Owning) {
-		return nil
-	}
-	return &s
+	return cheaper(s.best(s.linked(slicing.Solve)), s.bestDeal(s.covered(nil)))
 }
 
 // A large stage begins with this many owners in each group. Each more adds a flow from and to every member.

@@ -77,18 +77,6 @@ func TestSlackGoesToTheStrongOwners(t *testing.T) {
 	}
 }
 
-func TestOwnersThatAreLikelyToLeaveAreUsedOnlyIfNeeded(t *testing.T) {
-	for steadyRate, wantsFrail := range map[float64]bool{fast: false, 2 * slow: true} {
-		s := situationOf(calm, slices.Concat(repeat(fast, 4), repeat(steadyRate, 4), repeat(slow, 20))...)
-		for i := range 4 {
-			s.Peers[i].Hazard = stormy
-		}
-		if got := owners(s.Cut().Layout); (got[0] < 4) != wantsFrail {
-			t.Errorf("beside steady peers with a rate of %v, the owners are %v", steadyRate, got)
-		}
-	}
-}
-
 func TestALargeStageHasAsFewOwnersAsWillDo(t *testing.T) {
 	for want, rates := range map[int][]float64{
 		4:  slices.Concat(repeat(fast, 20), repeat(slow, 20)),

@@ -103,6 +103,11 @@ func TestTrainingSeedsWithATarget(t *testing.T) {
 	}
 }
 
+func TestFickleSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, Fickle, max(1, *seeds/500)) // each takes four times as long again
+}
+
 func TestAttritionSeedsWithATarget(t *testing.T) {
 	t.Parallel()
 	if s := runSeeds(t, Attrition.WithTarget(), *seeds/50); min(s.Deaths, s.Falls, s.Recoded) == 0 {
