@@ -24,6 +24,9 @@ The package's own comment said that "an old snapshot is never wrong, only furthe
 The last case hid a worse one. The new conductor knew no standing of the other two, so it took the newcomer for the only witness, and elected its sketch.
 Both sound replicas threw their states away for it. A peer that a conductor has yet to hear now counts as a witness, unless it was gone before.
 
+A witness can also keep itself out. Three joiners that shared one member's uplink stayed 8 steps behind for good, and for their sake no newer snapshot was vouched for.
+A peer is now a witness only for 16 steps after it has set out, or has been within one step of its stage.
+
 For the follower there were four designs:
 
 | Option | |

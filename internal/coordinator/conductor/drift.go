@@ -215,15 +215,9 @@ func (s *stage) awaitsSketch() bool {
 
 // reference is the sketch that the receipt records, by which snapshots are vouched for or thrown away. One replica's is
 // only a lone sketch while another, which lately had the state too, has not been heard.
-// A stuck trainer is no such witness: it can show nothing until a snapshot is vouched for. Nor is a peer that the next plan
-// has given up, and whoever takes its place needs a fresh snapshot.
 func (s *stage) reference() (elected, lone *pb.Sketch) {
 	b := &s.ballot
-	unheard := func(seat *seat) bool {
-		at, stuck := s.lastStateOf(seat), seat.last.GetStanding().GetStuck()
-		_, placed := s.stageByID[seat.id]
-		return placed && b.sketches[seat] == nil && !seat.revoked && !stuck && at != nil && int(at.Stage) == s.index && at.Step+checkpoint.SaveEvery >= s.step
-	}
+	unheard := func(seat *seat) bool { return b.sketches[seat] == nil && s.isWitness(seat) }
 	switch {
 	case b.winner == nil || s.isTied():
 		return nil, nil
@@ -233,12 +227,20 @@ func (s *stage) reference() (elected, lone *pb.Sketch) {
 	return drift.Reference(b.votes, b.winner), nil
 }
 
-// lastStateOf is where a seat's trainer was last known to be, or nil. A new conductor takes those that it has yet to hear
-// for current, unless they were gone before.
-func (s *stage) lastStateOf(seat *seat) *pb.Position {
-	wasGone := func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason <= pb.Drop_REASON_LEFT }
-	if seat.hasUnknownState() && !slices.ContainsFunc(s.lastBeforeTerm.GetDropped(), wasGone) {
-		return &pb.Position{Stage: uint32(s.index), Step: s.lastBeforeTerm.GetStep()}
+// isWitness reports whether a seat lately had the stage's state, so that it could contradict a lone replica. Nothing is
+// vouched for meanwhile, so one that has long been behind is none, nor one that is stuck: a fresh snapshot is their way in.
+// Nor is a peer that the next plan has given up.
+func (s *stage) isWitness(seat *seat) bool {
+	isRecent := func(step uint64) bool { return step+checkpoint.SaveEvery >= s.step }
+	if _, placed := s.stageByID[seat.id]; !placed || seat.revoked {
+		return false
 	}
-	return seat.last.GetStanding().GetTrainer()
+	if seat.hasUnknownState() {
+		wasGone := func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason <= pb.Drop_REASON_LEFT }
+		return isRecent(s.lastBeforeTerm.GetStep()) && !slices.ContainsFunc(s.lastBeforeTerm.GetDropped(), wasGone)
+	}
+	standing := seat.last.GetStanding()
+	at := standing.GetTrainer()
+	return at != nil && int(at.Stage) == s.index && isRecent(min(at.Step, seat.pursuit.currentAt)) &&
+		!standing.Stuck && !checkpoint.Rollbacks(s.last.GetRollbacks()).Undid(at.Step)
 }

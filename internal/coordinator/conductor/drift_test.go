@@ -83,3 +83,18 @@ func TestAFollowersSnapshotThatContradictsTheOnlyMemberIsATie(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestAPeerThatHasLongBeenBehindIsNoWitness(t *testing.T) {
+	for behind, isWitness := range map[uint64]bool{1: true, 8: false} {
+		s := newScript(t, fastLink, fastLink)
+		s.peers[0].idle, s.peers[1].idle = true, true
+		for step := uint64(10); step < 30; step++ {
+			s.last, s.step = &pb.Receipt{Step: step}, step+1
+			s.peers[1].standing = &pb.Standing{Trainer: &pb.Position{Step: step - behind}}
+			s.play(2*paceEvery, waiting)
+		}
+		if s.isWitness(s.seats[1]) != isWitness {
+			t.Errorf("it has been %d steps behind, and being a witness is %v", behind, !isWitness)
+		}
+	}
+}

@@ -26,6 +26,8 @@ type pursuit struct {
 	behind   bool      // by more than one result
 	since    time.Time // when it fell behind, or became able to do something about it
 	attempts checkpoint.Attempts
+	// currentAt is the stage's last step when the trainer was last no more than one behind it, or set out.
+	currentAt uint64
 }
 
 // takeCensus finds out who holds which snapshot. A run without state has no standings, and pays one loop.
@@ -84,7 +86,10 @@ func (c *Conductor) pursue(now time.Time, v *volunteer) {
 	if p.behind = false; p.goal != nil {
 		lag := c.lag(v, p.goal)
 		if p.life != was.life || was.goal == nil || was.goal.Stage != p.goal.Stage {
-			p.attempts = checkpoint.SetOut(lag)
+			p.attempts, p.currentAt = checkpoint.SetOut(lag), p.goal.Step
+		}
+		if at := v.last.Standing.Trainer; at != nil && at.Stage == p.goal.Stage && at.Step+1 >= p.goal.Step {
+			p.currentAt = p.goal.Step
 		}
 		p.behind = lag.Bytes > lag.ResultBytes
 		p.attempts.Observe(lag.Bytes, now.Sub(c.stages[p.goal.Stage].openedAt))
