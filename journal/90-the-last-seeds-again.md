@@ -56,6 +56,7 @@ A plan begins only after the open step, and a step only with a hand-in. We had a
   We first took that for a flaw of the simulator, but the daemon had the same line.
 - **A newcomer that caught up just too late was marked absent** (`archive` 7002181), as its first step had no earlier lag to show a gain against.
 - **A wrong snapshot spoke against a state that had been recomputed since**, so a run's last step never reached the archive. It now speaks only against those of the same attempt.
+- **A parting peer gave up after a minute**, while the archive was busy with older states of 600 MB. A real pipeline showed that. It now waits as long as the archive takes any state.
 
 ## The simulated organiser
 

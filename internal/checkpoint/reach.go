@@ -34,6 +34,9 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 		if p.Archive && (len(r.archives) == 0 || r.archives[len(r.archives)-1].Holder.Id != p.ID) { // it is counted for each stage
 			r.archives = append(r.archives, &pb.ArchiveCopy{Holder: p.holder()})
 		}
+		if p.Archive {
+			r.archives[len(r.archives)-1].FetchedBytes += p.Standing.FetchedBytes
+		}
 		for _, saved := range p.Standing.Saved {
 			if stands(saved.Stage, saved.Step) {
 				savedAt[p.ID] = max(savedAt[p.ID], saved.Step)

@@ -475,9 +475,11 @@ func (x *Source) GetHolders() []*Source_Holder {
 
 // An ArchiveCopy is an archive, and the last step of a stage to which its copy leads, or 0. It may have later results too.
 type ArchiveCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holder        *Source_Holder         `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	Step          uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Holder *Source_Holder         `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Step   uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	// Of the snapshots that it is fetching, in all stages. While this changes, a parting peer's turn may yet come.
+	FetchedBytes  uint64 `protobuf:"varint,3,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +524,13 @@ func (x *ArchiveCopy) GetHolder() *Source_Holder {
 func (x *ArchiveCopy) GetStep() uint64 {
 	if x != nil {
 		return x.Step
+	}
+	return 0
+}
+
+func (x *ArchiveCopy) GetFetchedBytes() uint64 {
+	if x != nil {
+		return x.FetchedBytes
 	}
 	return 0
 }
@@ -774,10 +783,11 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06Holder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x122\n" +
-	"\x05relay\x18\x03 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x05relay\"W\n" +
+	"\x05relay\x18\x03 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x05relay\"|\n" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\x04R\x04step\"\xe8\x03\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xe8\x03\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +

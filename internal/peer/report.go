@@ -23,7 +23,8 @@ const (
 	// Pings and letters make less than this in one report.
 	chatterBytes = 2048
 	goodbyeTakes = 400 * time.Millisecond
-	// A parting peer gives up when nobody has asked for its files in this long. A second replica may first have to save.
+	// A parting peer gives up when nobody has asked for its files in this long, and no archive has been busy with another's.
+	// A second replica may first have to save.
 	partingPatience = time.Minute
 	// It also does when no conductor has spoken for longer than a takeover takes.
 	partingSilence = 10 * time.Second
@@ -165,7 +166,10 @@ func (p *Peer) part() {
 	if ring(p.reportBell); p.state.IsParting() {
 		p.log.Info("leaving as soon as the run's archive has what it needs from this peer; interrupt again to leave at once")
 	}
-	for p.state.IsParting() {
+	for archived := p.state.ArchivedBytes(); p.state.IsParting(); {
+		if bytes := p.state.ArchivedBytes(); bytes != archived {
+			archived, p.wantedAt = bytes, time.Now()
+		}
 		if time.Since(p.wantedAt) > partingPatience || time.Since(p.lines.LastOrderAt()) > partingSilence {
 			p.log.Warn("the archive has not taken this peer's newest state. Keep this folder until the organiser has exported the model")
 			return

@@ -139,7 +139,7 @@ func (a *Archive) Report() *pb.ArchiveReport {
 			}
 		}
 		if item := s.fetching[Snapshot]; item != nil {
-			standing.Fetching = item.Snapshot
+			standing.Fetching, standing.FetchedBytes = item.Snapshot, uint64(item.copy.HeldBytes())
 		}
 		report.Stages = append(report.Stages, standing)
 	}

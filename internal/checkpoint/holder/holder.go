@@ -180,6 +180,14 @@ func (h *Holder) Archives() (ids []uint64) {
 	return ids
 }
 
+// ArchivedBytes changes while an archive takes a state, from whichever peer.
+func (h *Holder) ArchivedBytes() (sum uint64) {
+	for _, archive := range h.advice.GetArchives() {
+		sum += archive.FetchedBytes
+	}
+	return sum
+}
+
 // SaveMayWait reports whether a keeper needs a step's state only if the run rests or ends there.
 func (h *Holder) SaveMayWait(step uint64) bool { return checkpoint.SaveMayWait(step, h.advice) }
 
