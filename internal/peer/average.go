@@ -128,26 +128,27 @@ func (c *call) miss() (missed bool, stale error) {
 func (c *call) inspect(inspector member.Inspector, layout vector.Layout) (file *os.File, input member.Input, endPreview func(), err error) {
 	defer quick.Hurry()()
 	if endPreview = func() {}; c.Weight <= 0 {
-		input, err = inspector.Inspect(nil, 0, c.Weight)
+		input, err = inspector.Open(nil, 0, c.Weight, 0)
 		return nil, input, endPreview, err
 	}
 	file, sizeBytes, err := openInput(c.Input)
 	if err != nil {
 		return nil, input, endPreview, fmt.Errorf("cannot read the input %q (%w): give the absolute path of a file of float32 values", c.Input, err)
 	}
-	if layout.Bits == 0 {
-		input, err = inspector.Inspect(quick.File{File: file}, sizeBytes, c.Weight)
-	} else if input, err = inspector.Open(quick.File{File: file}, sizeBytes, c.Weight, max(rand.Uint64(), allreduce.NoData+1)); err == nil {
-		endPreview = c.preview(input)
+	if input, err = inspector.Open(quick.File{File: file}, sizeBytes, c.Weight, max(rand.Uint64(), allreduce.NoData+1)); err == nil {
+		endPreview = c.preview(input, layout)
 		input, err = inspector.Finish(input)
 	}
 	return file, input, endPreview, err
 }
 
-// preview has an input's parts leave before its inspection is over, unless that is at once: if the input then
-// fails, it costs the stage a retry.
-func (c *call) preview(input member.Input) (end func()) {
-	const patience = 20 * time.Millisecond
+// preview has an input's parts leave before its inspection is over. With a target it waits in case that is at once:
+// if the input then fails, it costs the stage a retry.
+func (c *call) preview(input member.Input, layout vector.Layout) (end func()) {
+	var patience time.Duration
+	if layout.Bits != 0 {
+		patience = 20 * time.Millisecond
+	}
 	ended := false
 	timer := time.AfterFunc(patience, func() {
 		c.mu.Lock()

@@ -84,7 +84,7 @@ func FuzzOrders(f *testing.F) {
 			p.obey(order)
 
 			now := time.Now()
-			p.member.HandIn(now, step, testkit.Must(member.Inspector{}.Inspect(nil, 0, 0)))
+			p.member.HandIn(now, step, testkit.Must(member.Inspector{}.Open(nil, 0, 0, 0)))
 			if o := p.member.Outcome(step - 1); o != nil {
 				view.Receipt(o.Receipt)
 				p.member.Fetch(now, step-1)

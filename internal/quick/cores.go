@@ -21,8 +21,8 @@ var cores struct {
 func Narrow(n int) {
 	cores.Lock()
 	defer cores.Unlock()
-	// Even on one core a pass gets a thread of its own, since the system lets a frame in sooner than Go would.
-	cores.narrow, cores.wide = n, max(n+1, min(n+lentCores, runtime.GOMAXPROCS(n)))
+	// However few the cores, a pass gets threads of its own, since the system lets a frame in sooner than Go would.
+	cores.narrow, cores.wide = n, n+min(lentCores, runtime.GOMAXPROCS(n))
 }
 
 // Hurry lends the process more cores until done is called, for a pass over a whole vector.

@@ -19,7 +19,7 @@ func TestCoresAreLentUntilTheLastHurryIsDone(t *testing.T) {
 	want(1, "at first")
 	first, second := quick.Hurry(), quick.Hurry()
 	first()
-	want(3, "in a hurry") // and no more than it was started with
+	want(4, "in a hurry") // its own, and those that it was started with
 	second()
 	want(1, "afterwards")
 }

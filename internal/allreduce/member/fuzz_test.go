@@ -75,7 +75,11 @@ func (s *garbledStage) announce() {
 		s.follow(m, proto.CloneOf(s.schedule))
 		data := bytes.Repeat([]byte{byte(i + 1)}, int(s.layout.Plain().Bytes()))
 		// A member that follows a garbled schedule may find the length wrong.
-		if input, err := m.Inspector().Inspect(bytes.NewReader(data), int64(len(data)), float64(3-i)); err == nil {
+		input, err := m.Inspector().Open(bytes.NewReader(data), int64(len(data)), float64(3-i), uint64(100+i))
+		if err == nil && input.Weight > 0 {
+			input, err = m.Inspector().Finish(input)
+		}
+		if err == nil {
 			m.HandIn(s.now, s.schedule.Step, input)
 		}
 	}

@@ -17,7 +17,8 @@ import (
 type Input struct {
 	allreduce.Contribution
 	source
-	norm float32
+	alias uint64 // its name while it was being inspected
+	norm  float32
 	// Sketch is of the state on which it was computed. It may be nil.
 	Sketch *pb.Sketch
 	Loss   *float32 // likewise
@@ -35,18 +36,37 @@ func (m *Member) Inspector() Inspector {
 	return Inspector{m.step.Layout.Plain(), m.step.isQuantized(), m.step.Bounds}
 }
 
-// Inspect checks a trainer's vector and names it. It reads the whole vector, so call it without a lock.
-func (i Inspector) Inspect(data io.ReaderAt, sizeBytes int64, weight float64) (Input, error) {
+// Open returns an input that may be previewed, and that Finish inspects. Its name cannot be the hash of data that is
+// yet to be read, so the caller gives an alias that no other hand-in has. With weight 0 it needs no data, and is finished.
+func (i Inspector) Open(data io.ReaderAt, sizeBytes int64, weight float64, alias uint64) (Input, error) {
 	if err := allreduce.CheckWeight(i.bounds, weight); err != nil {
 		return Input{}, err
 	}
 	if weight == 0 {
 		return Input{Contribution: allreduce.Contribution{HandIn: allreduce.NoData}}, nil
 	}
-	squares := make([]float64, i.layout.Chunks())
-	input, err := i.read(data, sizeBytes, weight, squares)
+	from := source{layout: i.layout, reader: data, seals: make(seals, i.layout.Chunks())}
+	return Input{Contribution: allreduce.Contribution{HandIn: alias, Weight: weight}, source: from, alias: alias}, i.checkSize(sizeBytes)
+}
+
+// Finish checks an input that is open. With a target its alias stays its name, and otherwise its hash takes over.
+// It reads the whole vector, so call it without a lock.
+func (i Inspector) Finish(input Input) (Input, error) {
+	squares, fingerprint := make([]float64, i.layout.Chunks()), vector.NewFingerprint(i.layout)
+	err := vector.Visit(input.reader, i.layout, func(chunk int, data []byte) error {
+		if !input.seals.agree(chunk, data) {
+			return errInputChanged
+		}
+		if !i.quantizes {
+			fingerprint.Add(chunk, data)
+		}
+		return i.checkValues(chunk, data, squares)
+	})
 	if err != nil {
 		return Input{}, err
+	}
+	if !i.quantizes {
+		input.HandIn = fingerprint.Digest().Short()
 	}
 	return i.checkNorm(input, squares)
 }
@@ -63,19 +83,6 @@ func (i Inspector) checkNorm(input Input, squares []float64) (Input, error) {
 	}
 	input.norm = float32(min(math.Sqrt(sum), math.MaxFloat32))
 	return input, nil
-}
-
-// read notes the sum of each chunk's squares on its way.
-func (i Inspector) read(data io.ReaderAt, sizeBytes int64, weight float64, squares []float64) (Input, error) {
-	layout := i.layout
-	if err := i.checkSize(sizeBytes); err != nil {
-		return Input{}, err
-	}
-	fingerprint, err := vector.Scan(data, layout, func(chunk int, data []byte) error { return i.checkValues(chunk, data, squares) })
-	if err != nil {
-		return Input{}, err
-	}
-	return newInput(source{layout: layout, reader: data, fingerprint: fingerprint}, weight), nil
 }
 
 func (i Inspector) checkSize(sizeBytes int64) error {
@@ -96,10 +103,6 @@ func (i Inspector) checkValues(chunk int, data []byte, squares []float64) error 
 		return fmt.Errorf("the values from %d on are too large to be coded: %s", i.layout.Start(chunk), advice)
 	}
 	return nil
-}
-
-func newInput(from source, weight float64) Input {
-	return Input{Contribution: allreduce.Contribution{HandIn: from.fingerprint.Digest().Short(), Weight: weight}, source: from}
 }
 
 // A handIn is what the trainer gave for one step: an input, or a reason why there is none.

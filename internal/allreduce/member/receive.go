@@ -68,7 +68,7 @@ func (s *step) isBefore(f wire.Frame) bool {
 	if f.Plan != s.Plan || f.Step != s.Step {
 		return f.Plan >= s.Plan && f.Step >= s.Step
 	}
-	return f.Kind != wire.Part && f.Kind != wire.Copy && f.Attempt > s.Attempt
+	return f.Kind != wire.Part && f.Kind != wire.Copy && f.Kind != wire.Preview && f.Attempt > s.Attempt
 }
 
 func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
@@ -105,6 +105,10 @@ func (s *step) receive(now time.Time, from uint64, f wire.Frame) {
 	coding, sizeBytes := s.shape(seat, &f)
 	isPart, current := f.Kind == wire.Part || f.Kind == wire.Copy, f.Attempt == s.Attempt && s.Works(seat) && s.Works(s.me)
 	switch group := int(f.Group); {
+	case f.Kind == wire.Preview && !s.isQuantized() && len(f.Payload) == s.Layout.Size(chunk):
+		s.receivePreview(stream, f)
+	case f.Kind == wire.Alias && !s.isQuantized() && f.Weight > 0 && allreduce.CheckWeight(s.Bounds, f.Weight) == nil:
+		s.receiveAlias(stream, f)
 	case f.Coding != coding && (isPart || current):
 		s.member.keepEarly(from, f) // its sender may have had a new coding first
 	case len(f.Payload) != sizeBytes || (isPart && allreduce.CheckWeight(s.Bounds, f.Weight) != nil):

@@ -52,7 +52,7 @@ func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
 		}
 	}
 	if f.Kind == wire.Lost || (!stream.owesRound() && now.Sub(stream.sentAt) > lostAfter) {
-		stream.parts, stream.abstained = nil, false
+		stream.parts, stream.previewed, stream.abstained = nil, nil, false
 		if f.Attempt == s.Attempt || f.Kind == wire.Lost {
 			stream.results, stream.means, stream.standInFor = nil, nil, nil
 		}

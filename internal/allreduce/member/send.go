@@ -51,6 +51,9 @@ func (s *step) isPartsTurn(stream *stream) bool {
 }
 
 func (s *step) partFrame(stream *stream, chunk int, buffer []byte) (wire.Frame, bool) {
+	if s.input == nil {
+		return s.previewFrame(stream, chunk, buffer)
+	}
 	f := wire.Frame{Kind: wire.Part, Chunk: uint32(chunk), Name: s.input.HandIn, Weight: s.input.Weight}
 	switch {
 	case stream.parts.Has(chunk) || stream.results.Has(chunk):
@@ -65,7 +68,7 @@ func (s *step) partFrame(stream *stream, chunk int, buffer []byte) (wire.Frame, 
 		if f.Payload = part; s.isQuantized() {
 			f.Checksum = vector.Checksum(part)
 		} else {
-			f.Checksum = s.input.fingerprint.Checksum(chunk)
+			f.Checksum = s.input.seals.checksum(chunk)
 		}
 	}
 	return f, ok

@@ -173,10 +173,11 @@ func (s *step) contribute() {
 	}
 	own := &s.parts[s.me]
 	for _, h := range [...]*handIn{s.member.handIns[s.Step], s.preview} {
-		if s.input == nil && h != nil && h.Known() && (!own.Known() || own.Contribution == h.Contribution) {
+		if s.input == nil && h != nil && h.Known() && (h != s.preview || s.isQuantized()) && (!own.Known() || own.Contribution == h.Contribution) {
 			s.input, own.Contribution = h, h.Contribution
 		}
 	}
+	s.namePreviews()
 	s.tasks = slices.Clone(s.dutyOrder)
 	s.routeAll()
 }

@@ -18,6 +18,7 @@ type Storage interface {
 }
 
 // A Key names a chunk in a part store. A source is a seat, or for a mean, -1 less its group. Corrections have the lowest.
+// The chunk of a preview is -1 less its number.
 type Key struct{ Source, Chunk int }
 
 // A PartStore keeps chunks until the round ends, so that a repair need not move them again.

@@ -17,6 +17,9 @@ type stream struct {
 	drafts    map[uint64]vector.Set // by tag
 	means     map[int]vector.Set    // by group
 	abstained bool                  // it knows that this peer's weight is 0
+	previewed vector.Set            // its parts, once it is told their name
+
+	previews previews // from the neighbour
 
 	theirs     vector.Set         // the chunks that it owns for this peer's group
 	shared     vector.Set         // the chunks that both own, for different groups
@@ -94,14 +97,14 @@ func (s *step) route(stream *stream) {
 	}
 	for _, slice := range s.Owners[s.GroupOf(s.me)] {
 		due := slice.Owner == stream.seat || (slice.Owner == s.me && stream.ownCopies != nil)
-		for chunk := slice.From; s.input != nil && due && chunk < slice.To; chunk++ {
+		for chunk := slice.From; (s.input != nil || s.isPreviewing()) && due && chunk < slice.To; chunk++ {
 			if slice.Owner == stream.seat || stream.ownCopies.Has(chunk) {
 				stream.partQueue = append(stream.partQueue, chunk)
 			}
 		}
 	}
 	s.queueCopies(stream)
-	if len(stream.partQueue) > 0 && s.input.Weight == 0 {
+	if len(stream.partQueue) > 0 && s.input != nil && s.input.Weight == 0 {
 		s.abstain(stream)
 	}
 	s.SortByTurn(stream.partQueue)

@@ -17,7 +17,7 @@ func TestRemindersOfAHugeVectorArePromptButDoNotFillALink(t *testing.T) {
 	m.Follow(began, &pb.Schedule{
 		Serial: 1, Step: 1, Values: chunks, Seats: []*pb.Seat{{Id: me}, {Id: owner}}, Slices: []*pb.Slice{{Owner: owner, To: chunks}},
 	})
-	m.HandIn(began, 1, testkit.Must(m.Inspector().Inspect(nil, 0, 0)))
+	m.HandIn(began, 1, testkit.Must(m.Inspector().Open(nil, 0, 0, 0)))
 	last := make([]byte, vector.ValueBytes)
 	m.Receive(began, owner, wire.Frame{Kind: wire.Result, Step: 1, Chunk: chunks - 1, Name: 1, Payload: last, Checksum: vector.Checksum(last)})
 

@@ -198,6 +198,9 @@ func (j *judge) followed(p *peer, before *allreduce.Schedule) {
 
 func (j *judge) sent(p *peer, to uint64, f wire.Frame) {
 	followed := p.member.Schedule()
+	if f.Kind == wire.Preview {
+		f.Kind = wire.Part // the same rules hold
+	}
 	for _, s := range p.member.Schedules() {
 		if f.Kind <= wire.Result && f.Stage == s.Stage && (followed == nil || followed.Stage != s.Stage || f.Plan == s.Plan) {
 			followed = s // a guest is bound by the plan of the stage that it serves

@@ -64,6 +64,7 @@ type world struct {
 	hasTarget  bool
 	isLarge    bool
 	isFickle   bool
+	previews   bool // an inspection may take long enough for parts to leave meanwhile
 	attrition  attrition
 	stateBytes int
 	isLong     bool // enough for old results to go
@@ -165,6 +166,7 @@ func (w *world) populate(seed uint64) {
 	}
 	w.ledger, w.judge = ledger{world: w, receipts: make([][]*pb.Receipt, s.Stages)}, newJudge(w)
 	w.ledger.recordDice = dice{rand.New(rand.NewPCG(seed, math.MaxUint64))}
+	w.previews = w.hasTarget || seed%2 == 1
 	w.say("world", "%s: %d peers, %d stages, groups of up to %d, %d chunks of %d values, a deadline of %v",
 		w.climate, peers, s.Stages, s.GroupMax, w.layout.Chunks(), w.layout.ChunkValues, w.deadline())
 	for i := range peers {

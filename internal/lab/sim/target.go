@@ -114,18 +114,18 @@ func (w *world) fall() {
 	w.connect(m)
 }
 
-// inspect reads a gradient as package peer does. With a target that may take a while, in which its parts begin to leave.
+// inspect reads a gradient as package peer does. That may take a while, in which its parts begin to leave.
 func (p *peer) inspect(step uint64, data []byte, weight float64, then func(member.Input, error)) {
 	w, inspector := p.w, p.member.Inspector()
-	if !w.hasTarget || weight <= 0 {
-		then(inspector.Inspect(bytes.NewReader(data), int64(len(data)), weight))
-		return
+	var alias uint64
+	if w.previews && weight > 0 {
+		alias = max(w.Uint64(), allreduce.NoData+1)
 	}
-	input, err := inspector.Open(bytes.NewReader(data), int64(len(data)), weight, max(w.Uint64(), allreduce.NoData+1))
+	input, err := inspector.Open(bytes.NewReader(data), int64(len(data)), weight, alias)
 	switch {
-	case err != nil:
+	case err != nil || weight == 0:
 		then(input, err)
-	case w.chance(0.5) && p.member.Preview(step, input):
+	case w.previews && w.chance(0.5) && p.member.Preview(step, input):
 		w.say(p.name, "begins to send %016x for step %d, which it has yet to inspect", input.HandIn, step)
 		p.sender.Start(p.clock(), 0)
 		p.settle()

@@ -35,12 +35,16 @@ const (
 	// Correction is a Result whose payload is its difference from a draft that the receiver has listed in a Have.
 	// Group names that draft, and Checksum is still the Result's.
 	Correction
+	// Preview is a Part whose hand-in is still being hashed. It is named by an alias.
+	Preview
+	// Alias says that the previews of the alias in Coding are parts of the hand-in in Name.
+	Alias
 )
 
 // IsFetch reports whether frames of this kind are about a committed result or a state.
 func (k Kind) IsFetch() bool { return k >= Want && k <= Lack }
 
-func (k Kind) isKnown() bool { return k >= Part && k <= Correction || k.IsPipeline() }
+func (k Kind) isKnown() bool { return k >= Part && k <= Alias || k.IsPipeline() }
 
 // A Frame is one message between peers.
 type Frame struct {
