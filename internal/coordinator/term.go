@@ -99,6 +99,7 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 			c.deliver(t, waiting(t.reports, first))
 		case first := <-t.stored:
 			c.drive(t, func(now time.Time) { t.conductor.Stored(now, slices.Concat(waiting(t.stored, first)...)...) })
+			c.drive(t, t.conductor.Resume)
 		}
 		conducted()
 	}

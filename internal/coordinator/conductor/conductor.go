@@ -252,15 +252,18 @@ func (c *Conductor) wake(now time.Time) {
 	c.tickedAt = now
 }
 
-// Stored says that the ledger holds the receipts. Only now are their steps decided.
+// Stored says that the ledger holds the receipts. Only now are their steps decided. Send its orders, and then call Resume.
 func (c *Conductor) Stored(now time.Time, receipts ...*pb.Receipt) {
 	c.wake(now)
-	stages := make([]*stage, len(receipts))
-	for i, receipt := range receipts {
-		stages[i] = c.stages[receipt.Stage]
-		stages[i].close(now, receipt)
+	for _, receipt := range receipts {
+		c.stages[receipt.Stage].close(now, receipt)
 	}
 	c.rehome()
+}
+
+// Resume plans the steps that Stored has opened. That takes long, and no receipt should wait for it.
+func (c *Conductor) Resume(now time.Time) {
+	stages := slices.DeleteFunc(slices.Clone(c.stages), func(s *stage) bool { return !s.mayWait || s.schedule != nil })
 	c.takeTurns(now, stages)
 	c.invite(now, stages)
 	c.inStages(stages, func(s *stage) { s.tick(now) })

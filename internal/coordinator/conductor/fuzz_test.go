@@ -161,6 +161,7 @@ func (s *puppetShow) beat() {
 		}
 		s.config.LastReceipts[0] = receipt
 		s.conductor.Stored(s.now, receipt)
+		s.conductor.Resume(s.now)
 	}
 }
 

@@ -65,7 +65,7 @@ func (s *stage) isDue(now time.Time) bool {
 // canWait reports whether the stage may sit this tick out altogether.
 func (s *stage) canWait(now time.Time) bool {
 	if s.schedule == nil {
-		return s.mayWait && (s.postponed || (s.isLarge() && now.Equal(s.openedAt))) // its own receipts go first too
+		return s.mayWait && s.postponed
 	}
 	troubled := func(seat *seat) bool { return seat.presumed || seat.isMember() == seat.IsQuiet(now) } // it may be going, or coming back
 	overdue := s.started() && s.elapsed(now) >= s.deadline

@@ -114,6 +114,7 @@ func (b *bench) drive(event func()) {
 	if len(out.Receipts) > 0 {
 		b.commits += len(out.Receipts)
 		b.drive(func() { b.conductor.Stored(b.now, out.Receipts...) })
+		b.drive(func() { b.conductor.Resume(b.now) })
 	}
 }
 

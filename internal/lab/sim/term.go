@@ -122,6 +122,8 @@ func (t *term) commit(receipts []*pb.Receipt) {
 	t.w.ledger.write(t, t.w.dice, func() { t.w.ledger.commit(written) }, func() {
 		t.conductor.Stored(t.clock(), receipts...)
 		t.drain()
+		t.conductor.Resume(t.clock())
+		t.drain()
 	})
 }
 
