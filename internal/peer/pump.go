@@ -17,24 +17,16 @@ var filler = make([]byte, vector.ChunkValues*vector.ValueBytes)
 func (p *Peer) pump(ctx context.Context) {
 	alarm := quick.NewAlarm(func() { ring(p.pumpBell) })
 	defer alarm.Stop()
-	var sendsUntil time.Time
 	for ctx.Err() == nil {
 		p.mu.Lock()
 		now := time.Now()
-		catchingUp := now.Before(sendsUntil)
-		worked := !catchingUp && p.member.Work()
-		if worked {
-			now, sendsUntil = afterWork(now)
-		}
+		worked := p.member.Work()
 		sent, wake := p.send(now)
 		sent = p.sendMicrobatch(now, &wake) || sent
 		p.member.Stirred() // by the pump itself, which is awake
 		p.settle()
 		p.mu.Unlock()
-		if !sent {
-			sendsUntil = time.Time{}
-		}
-		if worked || sent || catchingUp {
+		if worked || sent {
 			continue
 		}
 		alarm.Set(now, wake)
@@ -43,18 +35,6 @@ func (p *Peer) pump(ctx context.Context) {
 		case <-p.pumpBell:
 		}
 	}
-}
-
-// afterWork returns the time, and until when sending goes first. A chunk of many quantized parts takes milliseconds to
-// reduce, and its result is then a frame for each member. With one write for each chunk, an owner that has a whole
-// slice to reduce again would leave its uplink idle until that was done.
-func afterWork(begun time.Time) (now, sendsUntil time.Time) {
-	const long, sendsPerWork = time.Millisecond / 2, 3
-	now = time.Now()
-	if took := now.Sub(begun); took > long {
-		sendsUntil = now.Add(sendsPerWork * took)
-	}
-	return now, sendsUntil
 }
 
 // send makes the pacer's next write, or says when there may be one.
