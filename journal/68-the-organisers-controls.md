@@ -36,7 +36,7 @@ paused, resumed, set, killed the leader, replaced a volunteer or had a trainer s
 were data-parallel, and five were pipelines of two stages. In all seven, with 98 pauses and 50 kills, replicas agreed after every
 step, no paused step was decided, and every receipt had the factor that the command had announced for it. Six ended with every trainer on the announced last step.
 In the other, a stage lost all its volunteers, and there was no archive. The likely cause showed in a later run, in which the script spared a stage's last
-replica: peers that have left keep their seats for a while, so newcomers went to the other stage, and left one against five. That is not mended.
+replica: peers that have left keep their seats for a while, so newcomers went to the other stage, and left one against five. That was [mended later](94-tenure-nat-and-the-crowd.md#a-joiner-takes-a-silent-peers-place).
 The simulator has no story with controls.
 
 ## The loss, and who gave what

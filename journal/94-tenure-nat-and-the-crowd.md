@@ -26,6 +26,12 @@ leaves out the owners that are twice as likely to die as others (`9604527`). The
 I had expected frail owners to be the cost. My reading is that mirrors have made an owner's death cheap already, and that what remains is the second result after
 any member's, which no choice of owners avoids. The candidate is removed. The learning stays, so that risks are priced by what the run has seen.
 
+## A joiner takes a silent peer's place
+
+A peer that has died keeps its seat for 30 s, in case it is only restarting, and placement counted on it for that long. In a run of 16 volunteers with
+states of 600 MB, one death and one newcomer caused three moves where none was needed. Counting a silent peer as gone at once would move somebody for
+every restart. So only joiners are placed as if it were gone, and it is itself moved nowhere. That holds for pipelines, whose stages are in step.
+
 ## Owners behind NAT: not built
 
 A peer behind NAT could own only for members that can be dialled. This is the most that it could gain: the floor of a round if every such peer owned

@@ -38,7 +38,8 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 	}
 	survivors, home := m.survivors(groups)
 	best := cheapestOf(m.idlings(previous), previous, func(m *model) (search.Layout, search.Cost) {
-		layout := m.admit(survivors, home)
+		layout, home := m.succeed(survivors, home)
+		layout = m.admit(layout, home)
 		if work.Stages > 1 {
 			layout = m.rebalance(layout, home, seed)
 		}
@@ -78,6 +79,28 @@ func layoutOf(groups []grouping) search.Layout {
 		layout[s] = slices.Concat(groups[s]...)
 	}
 	return layout
+}
+
+// succeed gives a pipeline's joiners the stages that need them if the silent peers are gone, and makes those their homes.
+// The silent keep their seats for a while, so a joiner would else go elsewhere, and somebody would have to move after all.
+func (m *model) succeed(layout search.Layout, home []int) (search.Layout, []int) {
+	isSilent := func(i int) bool { return m.peers[i].Silent }
+	if m.work.Microbatches == 0 || !slices.ContainsFunc(m.everyone(), isSilent) {
+		return layout, home
+	}
+	heard := slices.Clone(layout)
+	for s := range heard {
+		heard[s] = slices.DeleteFunc(slices.Clone(heard[s]), isSilent)
+	}
+	next, home := m.admit(heard, home), slices.Clone(home)
+	for s, peers := range next {
+		joiners := peers[len(heard[s]):]
+		for _, i := range joiners {
+			home[i] = s
+		}
+		next[s] = slices.Concat(layout[s], joiners)
+	}
+	return next, home
 }
 
 // admit puts each joiner, the strongest first, in the stage where it helps most.

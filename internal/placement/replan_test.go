@@ -168,3 +168,16 @@ func TestAPlanThatWasMadeOnWrongFiguresIsMended(t *testing.T) {
 		}
 	}
 }
+
+func TestAJoinerTakesThePlaceOfAPeerThatHasFallenSilent(t *testing.T) {
+	for silent := range 8 {
+		swarm, work := alike(8, 100, 100), pipeline(4, 100)
+		plan := must(Place(swarm, work, 1))
+		swarm.Peers[silent].Silent = true
+		swarm.Peers = append(swarm.Peers, volunteer(8, 100, 100))
+		next := must(Replan(plan, swarm, work, 1))
+		if stages := next.StageOf(); stages[8] != stages[uint64(silent)] || len(next.Moved(plan)) > 0 {
+			t.Errorf("peer %d is silent, and %v becomes %v", silent, plan.Stages, next.Stages)
+		}
+	}
+}

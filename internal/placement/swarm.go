@@ -22,6 +22,7 @@ type Peer struct {
 	Aggregates  bool    // it may own slices, if it is also reachable
 	Contributes bool    // it has a trainer
 	JustMoved   bool    // or its stage needs its vote: little but a flaw is worth moving it
+	Silent      bool    // it keeps its place for now, but is probably gone
 	Untried     bool    // its link is only a guess
 	Site        int     // peers of one site are near each other, and may fail together
 	Port        int     // peers with the same non-zero Port share one link

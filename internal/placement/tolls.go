@@ -40,7 +40,7 @@ type tolled struct {
 type tolledLoad struct {
 	load
 	arrivals int
-	again    int     // of them, those that have just moved
+	again    int     // of them, those that have just moved, or are silent
 	fetchS   float64 // lost to the stage, once
 	// shortfall is the part of leastKept that it lacks meanwhile.
 	shortfall float64
@@ -72,7 +72,7 @@ func (m *model) strength(p *peer, stage int) float64 {
 // holds reports whether a peer of a stage has a copy of its state.
 func (m *model) holds(p *peer, stage int) bool {
 	if m.swarm.Holders == nil {
-		return p.serves
+		return p.serves && !p.Silent
 	}
 	held, ok := m.swarm.Holders[p.ID]
 	return ok && held == stage
@@ -92,7 +92,7 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 			kept += t.m.strength(p, position)
 		case t.home[i] != position && t.home[i] != joiner:
 			l.arrivals++
-			l.again += count(p.JustMoved)
+			l.again += count(p.JustMoved || p.Silent)
 			l.fetchS += t.m.fetchS(p, &l.load, len(peers))
 		}
 	}

@@ -87,7 +87,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	hazard := c.hazard()
 	survey.swarm.Holders, survey.swarm.Ports = c.census.Holders(), map[int]placement.Port{}
 	for _, v := range present {
-		survey.add(v, v.form.steadied(now, c.figuresOf(v)), c.estimator, hazard*c.frailty(now, v))
+		survey.add(now, v, v.form.steadied(now, c.figuresOf(v)), c.estimator, hazard*c.frailty(now, v))
 		v.surveyedLandmarks = len(v.landmarks)
 	}
 	survey.start = survey.previous
@@ -127,11 +127,11 @@ func (c *Conductor) hazard() float64 {
 	return all.hazard()
 }
 
-func (s *Survey) add(v *volunteer, form figures, links *estimator.Estimator, hazard float64) {
+func (s *Survey) add(now time.Time, v *volunteer, form figures, links *estimator.Estimator, hazard float64) {
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
 		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Hazard: hazard,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless,
-		JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()),
+		Silent: v.silence(now) != nil, JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()),
 	})
 	if up, down, _ := links.Shared(v.id); up.Limited || down.Limited {
 		port := links.PortOf(v.id) + 1
