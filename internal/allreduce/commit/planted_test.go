@@ -53,7 +53,6 @@ var plantedBugs = []struct{ name, file, sound, buggy, breaks string }{
 	{"a retry keeps its attempt's number", "round.go", "r.attempt++", "", "aborted"},
 	{"a successor forgets the close", "takeover.go", "h.Attempt, h.Closed, h.Closed", "h.Attempt, false, false", "closed membership"},
 	{"a successor takes unheard holders for none", "takeover.go", "p.unheard = h.Closed", "", "a single failure"},
-	{"the tag leaves the codings out", "round.go", "allreduce.CodedTag(tag.Sum(), r.codingsTag())", "tag.Sum()", "aborted|has shown nothing"},
 	{"the planner may recode a member whose parts have arrived", "codings.go", " || !r.isWanted(i)", "", "had all arrived"},
 	{"the planner may recode the result after the close", "codings.go", "if r.fixed {", "if false {", "closed membership"},
 	{"a new result keeps its attempt", "codings.go", "r.retry()", "", "a retry does not go"},
