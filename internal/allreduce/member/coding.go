@@ -61,6 +61,9 @@ func (s *step) recode(old *allreduce.Schedule) {
 			}
 		}
 		s.forgetParts(seat, changed)
+		if seat == s.me {
+			s.recodedOwn = changed
+		}
 		if s.IsMember(seat) && old.Lists(seat) {
 			recoded.AddAll(changed)
 		}

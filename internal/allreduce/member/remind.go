@@ -41,7 +41,7 @@ func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
 	}
 	stream.drafts = parseDrafts(rest)
 	if f.Coding != s.CodingsTag() { // if its codings are the newer, those chunks are struck off when they arrive here
-		parts.RemoveAll(s.recoded)
+		parts.RemoveAll(s.recodedOwn)
 		results.RemoveAll(s.recoded)
 	}
 	if f.Kind == wire.Lost {

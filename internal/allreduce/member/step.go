@@ -32,6 +32,7 @@ type step struct {
 	conflict      bool
 	resultSquares squares
 	recoded       vector.Set // the chunks whose codings were the last to change
+	recodedOwn    vector.Set // the same, of this peer's own coding
 
 	mirroredFirst vector.Set   // the seats whose parts owners copy
 	refusesCopies bool         // the part store has no room for them
