@@ -64,6 +64,13 @@ func (r Round) Forecast(layout Layout) Forecast {
 	return f
 }
 
+// Answered is when the last trainer can expect its reply. It adds what is the same for every plan: the ledger's write,
+// the reading back of the result, and the round trip that some flow loses with one of its last packets.
+func (f *Forecast) Answered() float64 {
+	const storeAndRead = 0.15
+	return f.End + storeAndRead + f.round.RoundTrip
+}
+
 // Floor is when the round would end if its owners' links were boundless.
 func (f *Forecast) Floor() float64 { return f.round.Forecast(f.layout.Unowned()).End }
 

@@ -91,6 +91,7 @@ func (s *stage) foretell(now time.Time) {
 	dead := s.count(func(seat *seat) bool { return seat.gone != nil || (!seat.isMember() && seat.wasDroppedInRound()) })
 	if s.round.IsTimed() && len(s.slices) > 0 && (s.foretold == 0 || dead > s.foretoldAfter) {
 		situation := s.situation(now)
-		s.foretold, s.foretoldAfter = s.elapsed(now)+seconds(situation.Forecast(situation.Layout).End), dead
+		outlook := situation.Forecast(situation.Layout)
+		s.foretold, s.foretoldAfter = s.elapsed(now)+seconds(outlook.Answered()), dead
 	}
 }
