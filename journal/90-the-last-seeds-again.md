@@ -58,6 +58,11 @@ A plan begins only after the open step, and a step only with a hand-in. We had a
 - **A wrong snapshot spoke against a state that had been recomputed since**, so a run's last step never reached the archive. It now speaks only against those of the same attempt.
 - **A parting peer gave up after a minute**, while the archive was busy with older states of 600 MB. A real pipeline showed that. It now waits as long as the archive takes any state.
 
+## Large states
+
+No simulated state is large enough for the rules that spare a disk, so one private build took every state for large. It failed 3 of 3,000 `training` seeds, all for one reason.
+A drifted replica needs a snapshot that a receipt has shown to be the reference. By then a vote had made the next one safe, and its holders deleted it. It now stays while a replica waits for it.
+
 ## The simulated organiser
 
 [Journal 09](09-the-audit.md) lists two sound replicas that it revokes. The one that is stuck it now leaves alone, which is as strict as at `b454166`.

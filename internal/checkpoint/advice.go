@@ -84,11 +84,11 @@ func (c Census) isSpare(saved *pb.Snapshot, standing *pb.Standing, goal *pb.Posi
 	return (newer >= keptSnapshots && (vouched || !IsVouched(saved))) || (saved.Stage != goal.Stage && saved.Step < c.stock(saved.Stage).safeStep)
 }
 
-// isWanted reports whether a snapshot is offered, to peers or to an archive, or is being fetched.
+// isWanted reports whether a snapshot is offered, to joiners, an archive or a replica that has drifted, or is being fetched.
 func (c Census) isWanted(saved *pb.Snapshot) bool {
 	stock := c.stock(saved.Stage)
 	return Same(saved, stock.offer.GetSnapshot()) || (len(stock.archives) > 0 && Same(saved, stock.common.GetSnapshot())) ||
-		slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) })
+		(stock.drifting && Same(saved, stock.fresh(nil).GetSnapshot())) || slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) })
 }
 
 // countNewer counts a peer's later snapshots of the same stage, and says whether any of them is vouched for.

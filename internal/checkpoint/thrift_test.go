@@ -87,3 +87,16 @@ func TestResultsAreKeptForThoseWhoAreBehind(t *testing.T) {
 		}
 	}
 }
+
+// Only the next receipt shows that a snapshot is the reference itself, and by then a vote has made a newer one safe.
+func TestTheLargeSnapshotThatWouldEndADriftStays(t *testing.T) {
+	for _, drifted := range []bool{false, true} {
+		fresh := large(9)
+		fresh.Close = true
+		keeper, other := holder(1, fresh, large(10)), holder(2, large(10))
+		other.Standing.Drifted = drifted
+		if spare := advise(keeper.Standing, 0, keeper, other).Spare; (len(spare) == 0) != drifted {
+			t.Errorf("drifted is %v, and %v are spare", drifted, spare)
+		}
+	}
+}
