@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ const dutyLease = 5 * time.Second
 // its own, with no hand-in, so it follows that stage's plans and steps, and shares no bytes with the peer's own round.
 type guest struct {
 	*Member
-	namedAt time.Time
+	unnamedAt time.Time // since when the orders have left it out, or zero
 }
 
 // scratchStorage keeps a guest's results where no later life can take them for its own stage's.
@@ -30,18 +31,18 @@ func (s scratchStorage) NewFile(_ uint64, layout vector.Layout) (File, error) {
 // Serve takes all the duties in a conductor's order, and reports whether it follows some new schedule.
 func (m *Member) Serve(now time.Time, duties []*pb.Duty) (followed bool) {
 	for _, g := range m.guests {
-		g.pace = nil // unless the order names it
+		g.pace, g.unnamedAt = nil, cmp.Or(g.unnamedAt, now) // unless the order names it
 	}
 	for _, duty := range duties {
 		followed = (duty.GetSchedule() != nil && m.visit(now, duty.Schedule)) || followed
 		if g := m.guestIn(duty.GetStage()); g != nil {
-			if g.namedAt = now; duty.GetPace().GetSerial() == g.step.Serial {
+			if g.unnamedAt = (time.Time{}); duty.GetPace().GetSerial() == g.step.Serial {
 				g.Heed(now, duty.Pace)
 			}
 		}
 	}
 	m.guests = slices.DeleteFunc(m.guests, func(g *guest) bool {
-		over := now.Sub(g.namedAt) > dutyLease
+		over := !g.unnamedAt.IsZero() && now.Sub(g.unnamedAt) > dutyLease
 		if over {
 			g.leaveStep()
 			g.forgetResults()
