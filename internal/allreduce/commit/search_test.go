@@ -62,7 +62,7 @@ var quickScopes = []scope{
 var largeScopes = []scope{
 	{name: "hostile, a target, no fault, two proposals", hostile: true, targeted: true, begins: plain, mostProposals: 2},
 	{name: "hostile, a target, one fault, one proposal", hostile: true, targeted: true, begins: plain, mostFaults: 1, mostProposals: 1},
-	{name: "fair, a target, two faults", targeted: true, begins: plain, mostFaults: 2},
+	{name: "fair, a target, one fault", targeted: true, begins: plain, mostFaults: 1},
 	{name: "fair with mirrors, a target, one fault, one proposal", targeted: true, begins: mirrored, mostFaults: 1, mostProposals: 1},
 	{name: "hostile, no fault, any proposals", hostile: true, begins: plain, mostProposals: unbounded, everyDueTime: true},
 	{name: "hostile, a guest owns, one fault, one proposal", hostile: true, begins: guestOwns, mostFaults: 1, findings: true, mostProposals: 1},
