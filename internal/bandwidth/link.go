@@ -21,8 +21,6 @@ type Link struct {
 	Pace float64
 	// Limited says that it has been full, so that Likely is its limit. Full says that it was within the last seconds.
 	Limited, Full bool
-	// Spread is the part of Likely by which its limit usually strays.
-	Spread float64
 	// Age is the time since it was last full, or since a cut began.
 	Age   time.Duration
 	Cause Cause

@@ -232,6 +232,6 @@ func (g *gauge) link(now time.Time, others float64, cause bandwidth.Cause) bandw
 	}
 	return bandwidth.Link{
 		Proven: g.proven, Likely: likely, Pace: max(pace, (headroom-drain)*likely),
-		Limited: true, Full: age < fullFor, Spread: g.spread, Age: age, Cause: cause,
+		Limited: true, Full: age < fullFor, Age: age, Cause: cause,
 	}
 }

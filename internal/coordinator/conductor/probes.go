@@ -126,20 +126,23 @@ func (s *stage) isWeak(links links, seat int) bool {
 
 // usefulRate is that beyond which it is not worth knowing more of a link. Filler delays the bytes that share its
 // links, so a round asks only if it is short of owners, or waits long for slow uplinks. An owner can use all of an
-// uplink that has never been full. A long round also asks whether a downlink would hold up a second download, and
-// whether an owner's is really slower than its uplink.
+// uplink that has never been full, and few downlinks are really slower than their uplinks: the limit may have been
+// that of a busy processor. A long round also asks whether a downlink would hold up a second download.
 func (s *stage) usefulRate(links links, seat *seat, way way, shortOfOwners bool) float64 {
 	up, bytes := links.up(seat.index), float64(s.layout.Bytes())
 	hasTime := s.uploadsTake >= 2*probeFor && s.repairTakes.Seconds() < eagerPart*s.seconds
-	again := 2 * bytes / max(s.repairTakes, paceEvery).Seconds()
+	again := 0.0
+	if hasTime {
+		again = 2 * bytes / max(s.repairTakes, paceEvery).Seconds()
+	}
 	switch {
 	case way == outbound && seat.aggregates() && !up.Limited && (hasTime || shortOfOwners):
 		return boundless
 	case way == outbound && seat.isIdled():
 		return provenMargin / eagerPart * bytes / s.seconds // it could keep up with the round by then
-	case way == outbound || !hasTime || seat.guest:
+	case way == outbound || seat.guest:
 		return 0
-	case seat.aggregates() && links.down(seat.index).Limited:
+	case seat.aggregates() && links.down(seat.index).Limited && (hasTime || shortOfOwners):
 		return max(again, up.Proven)
 	}
 	return again
