@@ -116,11 +116,19 @@ func (u *Uplink) mean(samples int) (offered, delivered float64) {
 // Observe takes the next sample.
 func (u *Uplink) Observe(now time.Time, s Sample) {
 	u.steer(now, s)
-	// Below what the deadline needs there is nothing to lose by a queue, and a place in the round to lose by caution.
-	if isClear := s.Waited < u.base+lossWait && s.Spent > busy; isClear && u.Budget() < u.Least {
-		u.budget = min(u.Least, 2*u.Budget())
+	if isClear := s.Waited < u.base+lossWait && s.Spent > busy; isClear && u.Budget() < u.boldUpTo() {
+		u.budget = min(u.boldUpTo(), 2*u.Budget())
 		u.rate, u.step, u.trim = max(u.rate, u.budget), 1, 0
 	}
+}
+
+// boldUpTo is the rate up to which the budget doubles whenever no bytes are overdue, whatever the delay. Below what the
+// deadline needs, caution would cost a place in the round. And a deep fall may have been a stall, until it is met again.
+func (u *Uplink) boldUpTo() float64 {
+	if u.hope < 1 || u.IsShared() {
+		return u.Least
+	}
+	return max(u.Least, u.usual/4)
 }
 
 func (u *Uplink) steer(now time.Time, s Sample) {
@@ -156,12 +164,13 @@ func (u *Uplink) steer(now time.Time, s Sample) {
 	// Connections that are gathering speed fall behind too, but they lose nothing and make no queue.
 	atLimit := math.Abs(delivered-u.limit) < (1-keepingUp)*u.limit
 	surelyFull := losing || s.Queue-u.base > target+mostJitter || (atLimit && delivered < keepingUp*offered && s.Queue-u.base > shortQueue)
+	fallsBehind := surelyFull && delivered+u.frameRate(s) < keepingUp*min(offered, s.Offered)
 	if surelyFull && !atLimit {
 		u.hope = 1
-	} else if surelyFull && u.step > 0 {
+	} else if (fallsBehind || losing) && u.step > 0 {
 		u.hope = max(u.hope/3, leastHope)
 	}
-	if surelyFull && delivered+u.frameRate(s) < keepingUp*min(offered, s.Offered) {
+	if fallsBehind {
 		u.rate, u.step, u.trim, u.trimmed, u.fullAt = min(u.rate, delivered), 0, max(u.trim, testTrim/3), 0, now
 	}
 	if surelyFull {

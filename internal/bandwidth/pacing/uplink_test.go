@@ -100,3 +100,20 @@ func TestALineThatIsBackCarriesWhatTheDeadlineNeedsWithinTwoSeconds(t *testing.T
 		t.Errorf("its budget is %.0f", soon)
 	}
 }
+
+func TestADeepFallThatWasOnlyAStallIsUndoneDespiteJitter(t *testing.T) {
+	const back = 91
+	u, soon := &pacing.Uplink{}, 0.0
+	line{
+		delay: func(at float64, r *rand.Rand) float64 { return from(back, 0.09)(at) * r.Float64() },
+		speed: func(at float64) float64 {
+			if at < back+3 {
+				soon = u.Budget()
+			}
+			return 1 - from(back-1, 0.99)(at) + from(back, 0.99)(at)
+		},
+	}.drive(u)
+	if soon < 0.2e6 {
+		t.Errorf("three seconds later its budget is %.0f", soon)
+	}
+}

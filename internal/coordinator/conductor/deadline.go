@@ -29,9 +29,12 @@ func (s *stage) allowTime(now time.Time) {
 	}
 	for _, seat := range s.seats {
 		times := s.outlook.Members[seat.index]
-		owed, held := 0, times.Arrives-times.Sent > commit.RoundTrips.Seconds()/2
+		owed, serves, held := 0, 0, times.Arrives-times.Sent > commit.RoundTrips.Seconds()/2
 		for _, f := range seat.flows {
-			owed, held = owed+f.partsLeft(), held || (f.partsLeft() > 0 && unfit[f.to])
+			owed, serves, held = owed+f.partsLeft(), serves+f.unsent(), held || (f.partsLeft() > 0 && unfit[f.to])
+		}
+		if owed > 0 {
+			owed += serves
 		}
 		if (held || owed != seat.owed) && s.isPunctual(seat) {
 			s.putOff(seat, now.Add(min(seconds(times.Arrives), s.deadline)+commit.RoundTrips))

@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -182,6 +183,20 @@ func (s *stage) noteArrivals(now time.Time, f *flow, r *pb.Progress_Flow) {
 type addedFlows struct {
 	all    []*flow
 	byEnds map[ends]*flow
+}
+
+// addClogged adds the flows that are no longer in the layout, but whose sockets are still to be flushed.
+func (s *stage) addClogged(added *addedFlows) {
+	for _, seat := range s.peers {
+		if !seat.flush {
+			continue
+		}
+		for _, n := range seat.traffic.GetNeighbours() {
+			if to := s.seatOf[n.GetId()]; to != nil && to != seat && time.Duration(n.WaitedMs)*time.Millisecond > bandwidth.LongestQueue && s.areAcquainted(seat, to) {
+				added.between(seat, to)
+			}
+		}
+	}
 }
 
 // between finds a flow, or adds it. They come in pairs, as whichever end can dial must know of the other.

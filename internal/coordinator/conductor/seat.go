@@ -46,7 +46,7 @@ type seat struct {
 	cutOff      *pb.Drop // why it can do no more while its cuts last
 	appealUntil time.Time
 	allowance   time.Duration // on top of the deadline
-	owed        int           // chunks of its own that had yet to arrive at the last tick, along these flows
+	owed        int           // at the last tick: its parts that had yet to arrive, and what it had to send with them, along these flows
 	declinedAt  time.Time     // when the planner last thought about letting it in
 	isNewcomer  bool          // it was left out for having no trainer yet
 	doomedAt    time.Time     // since when it has looked unable to make the deadline
