@@ -124,13 +124,14 @@ func (p *peer) observePaths(now time.Time, interval time.Duration) {
 	})
 }
 
-// Paths lists the paths from a peer that have a limit of their own, by the ID at their other end. A cut has a limit of 0.
+// Paths lists the paths from a peer that have a limit of their own, by the ID at their other end. A cut has a limit of 0,
+// and is full while bytes are seen to wait on it.
 func (e *Estimator) Paths(from uint64) iter.Seq2[uint64, bandwidth.Link] {
 	return func(yield func(uint64, bandwidth.Link) bool) {
 		for _, p := range e.peer(from).paths {
 			link := p.link(e.now, 0, bandwidth.ThinPath)
 			if link.Likely *= usable; p.isCut() {
-				link = bandwidth.Link{Limited: true, Full: true, Age: e.now.Sub(p.standsSince), Cause: bandwidth.Cut}
+				link = bandwidth.Link{Limited: true, Full: e.now.Sub(p.stoodAt) < awayAfter, Age: e.now.Sub(p.standsSince), Cause: bandwidth.Cut}
 			}
 			if link.Limited && !yield(p.to.id, link) {
 				return

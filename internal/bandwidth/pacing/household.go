@@ -24,7 +24,7 @@ const (
 type household struct {
 	signs    int       // rises while there seems to be some, and falls while there does not
 	until    time.Time // zero while the line is not shared
-	queue    float64   // when the sharing began, or most of it went
+	queue    float64   // when the sharing began, or its lowest since
 	unmoved  int       // samples for which it has stayed so, or negative once it has not
 	trough   float64   // its least since it last grew
 	gotShare bool
@@ -60,7 +60,7 @@ func (u *Uplink) share(now time.Time, s Sample, delivered, target float64) {
 	if h.signs--; s.Queue > u.calm+target {
 		h.signs = spell
 	}
-	if s.Queue < h.queue/2 {
+	if s.Queue < h.queue-shortQueue {
 		h.queue, h.unmoved = s.Queue, 0 // the others may have gone, and what is left be the route's
 	}
 	if h.unmoved++; h.unmoved < 0 || math.Abs(s.Queue-h.queue) > shortQueue/2 {

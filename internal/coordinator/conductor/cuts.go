@@ -35,8 +35,10 @@ func (s *stage) findCuts(now time.Time) {
 				continue
 			}
 			since := now.Add(-path.Age)
-			if seat.cuts++; other.works() {
-				seat.cutAt = since
+			if path.Full { // one that is only remembered bars slices, but keeps nobody out
+				if seat.cuts++; other.works() {
+					seat.cutAt = since
+				}
 			}
 			if seat.works() && other.works() && seat.index < other.index {
 				alive := seat.ReportedAt.After(since) && other.ReportedAt.After(since) // or it is a death
