@@ -11,6 +11,8 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [One estimator: throughput is the measure](58-one-estimator.md)
 - [Each sender steers its own uplink](59-steering-an-uplink.md)
 - [Rates for flows, or levels for links](60-rates-or-levels.md)
+- [A line that falls, and comes back](86-a-line-that-falls-and-comes-back.md)
+- [The tail of the rough story](87-a-wrong-guess-should-be-cheap.md)
 - [Repair: what a death costs](17-repair.md)
 - [The last flow](36-the-last-flow.md)
 - [Membership closes once](47-membership-closes-once.md)
