@@ -15,6 +15,7 @@ A stall of 1.2 s is presumed a death, the peer is back 0.1 s later, and everybod
 
 The last needs no new message, and the conductor knows nothing of it. An attempt that follows straight on one with the same members still voids the result.
 A result without loss is kept as a draft for only 6 s, as it takes disk. A peer with an excerpt cannot work the tag out, so large stages do not resume.
+The first version had a guest resume a whole result whose file it had removed. It then reported a full disk, and 1 in 100 seeds of `guests` aborted; we had not swept that story.
 
 | Rounds of seeds 3000 to 3499, above | 1.3 | 1.4 | 1.5 | 1.6 | 1.75 |
 | --- | --- | --- | --- | --- | --- |

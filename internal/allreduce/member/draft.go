@@ -66,7 +66,8 @@ func (s *step) keepDraft(last *draft) {
 // that follows straight on one with the same members is there to void its result.
 func (s *step) resume() bool {
 	for i, d := range s.drafts {
-		if s.Excerpt != nil || d.tag != allreduce.CodedTag(s.MembershipTag(d.attempt), s.CodingsTag()) {
+		removed := d.cached && !slices.Contains(s.member.cache.results, d.Result) // as a guest's are
+		if removed || s.Excerpt != nil || d.tag != allreduce.CodedTag(s.MembershipTag(d.attempt), s.CodingsTag()) {
 			continue
 		}
 		if d.void = d.void || s.Attempt <= d.attempt+1; !d.void {
