@@ -65,9 +65,12 @@ func (s *step) keepDraft(last *draft) {
 // resume goes on with a draft that sums the very hand-ins that the schedule names, in the same codings. But an attempt
 // that follows straight on one with the same members is there to void its result.
 func (s *step) resume() bool {
+	if s.Excerpt != nil || slices.ContainsFunc(s.Seats, allreduce.IsDistrusted) { // such a peer may have reduced it
+		return false
+	}
 	for i, d := range s.drafts {
 		removed := d.cached && !slices.Contains(s.member.cache.results, d.Result) // as a guest's are
-		if removed || s.Excerpt != nil || d.tag != allreduce.CodedTag(s.MembershipTag(d.attempt), s.CodingsTag()) {
+		if removed || d.tag != allreduce.CodedTag(s.MembershipTag(d.attempt), s.CodingsTag()) {
 			continue
 		}
 		if d.void = d.void || s.Attempt <= d.attempt+1; !d.void {

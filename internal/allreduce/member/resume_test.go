@@ -14,6 +14,10 @@ func TestAResultOutlivesADropThatIsTakenBack(t *testing.T) {
 	admit := func(s *garbledStage) { s.schedule.Seats[sender].Drop = nil }
 	void := func(*garbledStage) {}
 	other := func(s *garbledStage) { s.schedule.Seats[sender].Drop, s.schedule.Seats[sender].Weight = nil, 5 }
+	revoke := func(s *garbledStage) {
+		guest := &pb.Seat{Id: 9, Group: 1, Address: "open:9", Guest: true, Drop: &pb.Drop{Reason: pb.Drop_REASON_REVOKED}}
+		s.schedule.Seats = append(s.schedule.Seats, guest)
+	}
 	for name, c := range map[string]struct {
 		attempts []func(*garbledStage)
 		kept     uint32
@@ -21,6 +25,7 @@ func TestAResultOutlivesADropThatIsTakenBack(t *testing.T) {
 		"the same members":      {[]func(*garbledStage){drop, admit}, held},
 		"one member fewer":      {[]func(*garbledStage){drop, void}, 0},
 		"another hand-in":       {[]func(*garbledStage){drop, other}, 0},
+		"a guest is revoked":    {[]func(*garbledStage){drop, revoke, admit}, 0},
 		"a result that is void": {[]func(*garbledStage){void, void}, 0},
 	} {
 		s := newMirroredStage(t)
