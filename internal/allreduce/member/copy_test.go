@@ -18,7 +18,8 @@ func heldByThree(layout vector.Layout) (smallFile, vector.Digest, map[uint64]*me
 	right := make(smallFile, layout.Bytes())
 	_, _ = rand.NewChaCha8([32]byte{}).Read(right)
 	var all vector.Set
-	fingerprint, _ := vector.Scan(right, layout, func(chunk int, _ []byte) error { all.Add(chunk); return nil })
+	all.AddRange(0, layout.Chunks())
+	fingerprint, _ := vector.Scan(right, layout, func(int, []byte) error { return nil })
 	holders := map[uint64]*member.Member{}
 	for _, id := range []uint64{1, 2, 3} {
 		holders[id] = member.New(id, layout.ChunkValues, nil)
