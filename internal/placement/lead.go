@@ -11,8 +11,8 @@ const (
 	longestLead = 0.6
 	// leadTries is how many lengths are tried, up to that.
 	leadTries = 12
-	// leadGain is the share of a step that leads must save.
-	leadGain = 0.01
+	// leadGain is the share of a step that leads must save. Whoever has been released cannot help if the others slow down.
+	leadGain = 0.03
 )
 
 // overlapped returns the model in which a layout's peers have the leads that make its step shortest.
