@@ -33,7 +33,8 @@ Each is the mean of one to three plans. Differences of 0.5 s are noise.
 | No leads | 33.9 | 20.0 | 17.8 | 37.8 |
 | One cutoff for all uplinks, known to the search | 33.5 | 21.9 | | |
 | The same with urgent microbatches (`9604527`) | 33.1 | 21.1 | 18.7 | **43.5** |
-| **Leads after placing, for those who hold the step up** | 33.7 | 20.0 | 17.8 | 37.8 |
+| Leads after placing, for those who hold the step up | 33.7 | 20.0 | 17.8 | 37.8 |
+| **The same, if they save 3% and not 1% (kept)** | 33.9 | 20.0 | 17.8 | 37.8 |
 | Placed by chance: no leads | 38.1 | 25.4 | 19.3 | |
 | Placed by chance: with leads | 35.6 | 23.5 | 19.2 | |
 
@@ -44,8 +45,11 @@ A peer that had taken its last microbatch after 2 s handed in after 10, with the
 One cutoff for all took compute from those for nothing, and the search gave up idling for leads that did less. In the lab that version also released
 `few-owners-120`'s slow peers before they had any microbatch, which is idling without a word. Now nobody goes before a quarter are taken.
 
-So overlap adds little to a plan made from true figures. It is worth 6 to 7% where the slow uplinks are not where they should be, as after
+So overlap adds next to nothing to a plan made from true figures. It is worth 6 to 7% where the slow uplinks are not where they should be, as after
 churn or poor estimates, and it needs no move and no state for that.
+
+**A lead has a price.** Whoever has been released cannot help when the others slow down. In one plan of eight for `slowdown-48`, which gave leads to
+half of the peers, the step of the slowdown took 34.8 s where it took 30.4 without. That is why leads must save 3%, but that plan still has them.
 
 **A straggler is not whoever is slow after the last deal.** The dealer gave the rest up a deadline after that. With fewer peers left to finish,
 8 of 2,500 simulated stories lost microbatches that were still coming back. It now waits for as long as their number halves.

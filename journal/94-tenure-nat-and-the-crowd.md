@@ -56,3 +56,21 @@ that suit only some groups and no mirror behind NAT, and relays another choice. 
 
 The outline in `forecast/butterfly.go` is still a second arithmetic. A forecast charges each owner for each member, and an outline must be linear in the
 members, as a search makes some 300,000 of them. So a test still holds the two together, [as before](78-placing-by-the-forecast.md).
+
+## The crowd's lost step
+
+One run of [`scripts/crowd`](80-large-stages.md) saw 95 of 96 steps commit, and its logs were not kept. The made-up volunteers went home 10 s after the last round
+opened. So that round alone had a time limit, while a chain of deaths had drawn an earlier one out to 15.7 s without harm.
+
+The deaths of that run follow from its seed, and their stages are chance. Dealt to the stages 2,000 times by the crowd's own rule, they take the last round past 10 s in
+17% of the deals if a death is acted on after 1.5 s, and in 84% if after 3 s. The conductor does some of each, and it was one run in three. That is the evidence for the
+cause: the failure itself was not seen again.
+
+The volunteers now stay, and go on dying, for 30 s more. The judge says how many steps needed that, and how long whole steps took.
+These runs of `scripts/crowd 10000 8 6 SEED` had an idle machine of 32 cores, and no step needed the extra time.
+
+| Seed | Steps committed | Commit: median / p99, s | From the leader's death to the last stage, s | The longest step, s |
+| --- | --- | --- | --- | --- |
+| 1 | 48 of 48 | 0.57 / 0.98 | 4.9 | 9.1 |
+| 2 | 48 of 48 | 0.45 / 1.08 | 4.2 | 8.2 |
+| 3 | 48 of 48 | 0.49 / 0.98 | 5.0 | 9.0 |
