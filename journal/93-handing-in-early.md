@@ -68,3 +68,19 @@ half of the peers, the step of the slowdown took 34.8 s where it took 30.4 witho
 
 The second gained 4% on `few-owners-120`, and lost 2% on `scarce-240`. What remains is the way itself: five stages of cable modems take 3.6 s there and back.
 The model was 7% too hopeful on 40 drawn pipelines, so two of its constants were fitted again. It is now 3 to 4% too hopeful, and its plans are 1% faster.
+
+## In the lab
+
+All on one machine of 32 cores, with the peers' disks in memory. No promise was broken, and nobody was omitted.
+
+| Seeds 21 to 23, with leads that had to save only 1% | Wanted | Measured |
+| --- | --- | --- |
+| `sunset-60`: the worst step over a fresh plan's | 1.6 | 1.32, 1.35, 1.32 |
+| The same, from the third step after the last change | 1.15 | 1.07, 1.02, 1.11 |
+| `slowdown-48`: the worst step over a fresh plan's 22.1 s | 1.6 | 1.54, 1.28, 1.19 |
+
+The six ran at once. A fresh plan's step is the model's, which the new fit has made about 3% longer, so that much of the gain over
+[journal 79](79-idling-and-replanning.md#results) is in the yardstick. Calm steps before the changes took 0.97 to 1.14 times it.
+
+`pipeline-640` has still not been run. The model says 37.9 s, and the stations in made-up time 37.8, where 36 are wanted. Its busiest stage works for 26.6 s,
+filling and draining take 9, and averaging adds 2.
