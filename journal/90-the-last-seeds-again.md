@@ -40,6 +40,9 @@ The last is also safer: a faulty member is now stopped by a sound follower, wher
 The price is that an idle follower with a lasting fault stops its stage, like any party to a tie. As followers now save during a tie,
 snapshots vouch for each other only if they are of most of its parties.
 
+Our first version counted any snapshot of the right step. A review found that a trainer which had brought along a copy of one side's weights could then win a tie by saving.
+No simulated trainer does that. The holder now says whether its snapshot is of a state that it gave the trainer itself.
+
 ## Steps that nobody could end
 
 A plan begins only after the open step, and a step only with a hand-in. We had assumed that a stage with a live peer gets one.

@@ -315,7 +315,9 @@ type Standing struct {
 	// The first weights of the stage that it is heading for, if it has asked the ledger. No others of step 0 are of use.
 	First *Snapshot `protobuf:"bytes,50,opt,name=first,proto3" json:"first,omitempty"`
 	// The peer has left the rounds, but serves its files until an Order lets it go.
-	Parting       bool `protobuf:"varint,72,opt,name=parting,proto3" json:"parting,omitempty"`
+	Parting bool `protobuf:"varint,72,opt,name=parting,proto3" json:"parting,omitempty"`
+	// The snapshot at the trainer's position is of the state that it has now, and that began as an agreed one.
+	SnapshotVotes bool `protobuf:"varint,73,opt,name=snapshot_votes,json=snapshotVotes,proto3" json:"snapshot_votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +418,13 @@ func (x *Standing) GetFirst() *Snapshot {
 func (x *Standing) GetParting() bool {
 	if x != nil {
 		return x.Parting
+	}
+	return false
+}
+
+func (x *Standing) GetSnapshotVotes() bool {
+	if x != nil {
+		return x.SnapshotVotes
 	}
 	return false
 }
@@ -764,7 +773,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x14\n" +
 	"\x05close\x18= \x01(\bR\x05close\x12\"\n" +
-	"\fcontradicted\x18> \x01(\bR\fcontradicted\"\xf7\x02\n" +
+	"\fcontradicted\x18> \x01(\bR\fcontradicted\"\x9e\x03\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -776,7 +785,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"movedAfter\x12\x18\n" +
 	"\adrifted\x18< \x01(\bR\adrifted\x12-\n" +
 	"\x05first\x182 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05first\x12\x18\n" +
-	"\aparting\x18H \x01(\bR\aparting\"\xdd\x01\n" +
+	"\aparting\x18H \x01(\bR\aparting\x12%\n" +
+	"\x0esnapshot_votes\x18I \x01(\bR\rsnapshotVotes\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +

@@ -164,6 +164,13 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 // mayVote is false in a tie for a state that may be a mere copy of one side's. The trainer must then recompute it.
 func (h *Holder) mayVote() bool { return h.replica.traced || !h.advice.GetTied() }
 
+// votesBy reports whether a snapshot may stand in for the trainer's hand-in. That of a state which the trainer brought
+// along, or has given up, may be a mere copy of one side of a tie.
+func (r *replica) votesBy(s *pb.Snapshot, at *pb.Position) bool {
+	isAt := at != nil && at.Stage == s.Stage && at.Step == s.Step
+	return isAt && r.traced && s.Step > r.gaveUpAt && r.sketch != nil && proto.Equal(r.sketch, s.Sketch)
+}
+
 // referenceFor returns the sketch that the stage elected for a snapshot's state, if the snapshot waits for one.
 func (h *Holder) referenceFor(s *pb.Snapshot) *pb.Sketch {
 	if checkpoint.IsVouched(s) || drift.Check(s.Sketch) != nil {

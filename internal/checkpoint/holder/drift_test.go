@@ -126,3 +126,23 @@ func TestAContradictedSnapshotDoesNotSpeakAgainstARecomputedState(t *testing.T) 
 		t.Errorf("it shows %v and %v", late.shown, recomputed.shown)
 	}
 }
+
+func TestOnlyTheSnapshotOfARecomputedStateVotes(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	votesAfterSaving := func(step uint64) bool {
+		h.NoteTrainer(&pb.Position{Step: step})
+		save(h, step, sketchOf(2))
+		return h.Standing(now).SnapshotVotes
+	}
+	if votesAfterSaving(3) {
+		t.Error("a state that the trainer brought along votes")
+	}
+	h.NoteTrainer(&pb.Position{Step: 4})
+	if h.Loaded(save(h, 2, nil)); votesAfterSaving(4) {
+		t.Error("a save that may have begun before the reload votes")
+	}
+	if h.Learn(&pb.Receipt{Step: 5, Aborted: "tied"}); h.Standing(now).SnapshotVotes || !votesAfterSaving(5) {
+		t.Error("the recomputed state does not vote")
+	}
+}

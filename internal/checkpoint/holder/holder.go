@@ -132,6 +132,7 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 	standing.Parting = h.IsParting()
 	for _, s := range h.saved {
 		standing.Saved = append(standing.Saved, s.shown)
+		standing.SnapshotVotes = standing.SnapshotVotes || h.replica.votesBy(s.shown, standing.Trainer)
 	}
 	if s := h.fetching; s != nil {
 		standing.Fetching, standing.FetchedBytes = s.Snapshot, uint64(s.HeldBytes())

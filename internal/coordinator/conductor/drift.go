@@ -120,10 +120,11 @@ func (s *stage) hearFollowers() {
 		return
 	}
 	for _, seat := range s.seats {
-		if seat.isMember() || seat.Known() || b.sketches[seat] != nil {
+		standing := seat.last.GetStanding()
+		if seat.isMember() || seat.Known() || b.sketches[seat] != nil || !standing.GetSnapshotVotes() || standing.Trainer.GetStep()+1 != s.step {
 			continue
 		}
-		for _, saved := range seat.last.GetStanding().GetSaved() {
+		for _, saved := range standing.Saved {
 			if int(saved.Stage) == s.index && saved.Step+1 == s.step && drift.Check(saved.Sketch) == nil {
 				b.presume(seat, saved.Sketch)
 			}

@@ -55,7 +55,9 @@ func TestATieCallsForASurvey(t *testing.T) {
 }
 
 func TestOneReplicasSketchIsElectedOnlyIfNoOtherCouldContradictIt(t *testing.T) {
-	following := func(saved ...*pb.Snapshot) *pb.Standing { return &pb.Standing{Trainer: &pb.Position{}, Saved: saved} }
+	following := func(saved ...*pb.Snapshot) *pb.Standing {
+		return &pb.Standing{Trainer: &pb.Position{}, Saved: saved, SnapshotVotes: true}
+	}
 	for name, c := range map[string]struct {
 		other   *pb.Standing
 		elected bool
@@ -78,7 +80,7 @@ func TestOneReplicasSketchIsElectedOnlyIfNoOtherCouldContradictIt(t *testing.T) 
 func TestAFollowersSnapshotThatContradictsTheOnlyMemberIsATie(t *testing.T) {
 	s := newScript(t, fastLink, fastLink)
 	s.peers[0].sketch = sketchOf(1)
-	s.peers[1].idle, s.peers[1].standing = true, &pb.Standing{Trainer: &pb.Position{}, Saved: []*pb.Snapshot{{Sketch: sketchOf(2)}}}
+	s.peers[1].idle, s.peers[1].standing = true, &pb.Standing{Trainer: &pb.Position{}, Saved: []*pb.Snapshot{{Sketch: sketchOf(2)}}, SnapshotVotes: true}
 	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetTie()) != 2 || !drift.WasRefused(s.outcome, 1) || !drift.WasRefused(s.outcome, 2) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
@@ -96,5 +98,15 @@ func TestAPeerThatHasLongBeenBehindIsNoWitness(t *testing.T) {
 		if s.isWitness(s.seats[1]) != isWitness {
 			t.Errorf("it has been %d steps behind, and being a witness is %v", behind, !isWitness)
 		}
+	}
+}
+
+func TestASnapshotOfAStateThatHasNoVoteWinsNoTie(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.last = &pb.Receipt{Aborted: "tied", Tie: drift.Tie{{Id: 1}, {Id: 2}}}
+	s.peers[0].sketch, s.peers[1].sketch = sketchOf(1), sketchOf(2)
+	s.peers[2].idle, s.peers[2].standing = true, &pb.Standing{Saved: []*pb.Snapshot{{Sketch: sketchOf(2)}}} // its peer has disowned the trainer's state
+	if s.play(2*scriptedDeadline, s.holding); s.outcome.GetSketch() != nil {
+		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
