@@ -240,6 +240,10 @@ func (u *Uplink) grow(s Sample, target float64) {
 	if !u.Confirmed {
 		u.step = max(u.step, testTrim/2)
 	}
+	// A step shows in the queue only two samples later. Near the limit, a bold one has overflowed the buffer by then.
+	if near, gentle := 0.06, 0.015; math.Abs(u.rate-u.limit) < near*u.limit {
+		u.step = min(u.step, gentle)
+	}
 	next := max(u.rate, min(u.rate*(1+u.step), (1.5+2*u.step)*s.Delivered))
 	if u.Confirmed && u.rate < 0.97*u.usual && next > 0.97*u.usual {
 		next, u.step = 0.97*u.usual, u.step/16 // stop first where the limit used to be
