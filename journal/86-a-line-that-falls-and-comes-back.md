@@ -38,7 +38,7 @@ Its test seeds never reached the early drop, the appeal or the probe. The story 
 be dropped for a dip of 4 s, nor later than one round after a longer one. But **the old code passes it too**, as the simulator has no losses, no timeouts
 and no queue in front of the reports. With a deadline of 6 s the old code failed 7 seeds of 100 and the new one 5, but there the story was wrong:
 a dip of 4 s leaves such a peer too little time by the judge's own rule. So the story guards the policy, and the tests of `pacing` and `conductor` hold
-most of the causes. The kept line, the flush and the appeal have only the soaks.
+most of the causes. The kept line has only the soaks.
 
 ## Why quarantine is still a rule
 

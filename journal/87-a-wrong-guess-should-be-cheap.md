@@ -35,7 +35,7 @@ The first version had a guest resume a whole result whose file it had removed. I
 Single seeds prove nothing here, as any change retells them. On 139 fresh seeds the last three rows changed neither the mean nor the count above 1.4, and lowered
 the worst from 1.95 to 1.75. They stay because each mends a case that we could see.
 
-**A probe mattered more than all five.** Meanwhile, short rounds had [stopped probing the owners' uplinks](88-the-cost-of-filler.md). The planner then never learnt that two peers
+**A probe mattered more than all five.** Meanwhile, short rounds had stopped probing the owners' uplinks, to save processor time. The planner then never learnt that two peers
 could carry everything, and gave slices to lines of 2.5 times the slowest, which a household can halve. Now a round also probes while one of its owners needs
 over a quarter of the round for its own vector. Such a round also tries a downlink whose limit is below its uplink's, as a busy processor leaves them.
 

@@ -39,3 +39,15 @@ func TestOwnersHearOfAWeightOfZeroThoughItsUplinkIsStuck(t *testing.T) {
 		t.Errorf("the schedule has %v", named)
 	}
 }
+
+func TestAnOwnerThatIsRelievedLosesWhatWaitsInAllItsSockets(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, slowLink, slowLink)
+	s.play(time.Second, waiting)
+	fallen, member := s.seats[0], s.seats[3]
+	s.relieve(fallen)
+	fallen.traffic = &pb.Traffic{Neighbours: []*pb.Traffic_Neighbour{{Id: member.id, WaitedMs: 5000}}}
+	s.play(time.Second, waiting)
+	if flushes := func(f *pb.Pace_Flow) bool { return f.Seat == 0 && f.Flush }; member.flowTo(0) != nil || !slices.ContainsFunc(member.pace.Flows, flushes) {
+		t.Errorf("a member to which it owes nothing more has the pace %v", member.pace)
+	}
+}
