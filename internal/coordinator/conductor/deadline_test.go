@@ -51,3 +51,24 @@ func TestAnOwnerThatIsRelievedLosesWhatWaitsInAllItsSockets(t *testing.T) {
 		t.Errorf("a member to which it owes nothing more has the pace %v", member.pace)
 	}
 }
+
+func TestAMemberThatIsSlowToReachANewConductorKeepsItsPlace(t *testing.T) {
+	const slow = 3
+	s := newScript(t, fastLink, fastLink, fastLink, slowLink)
+	s.play(scriptedDeadline-4*time.Second, lacking(slow))
+	s.takeOver()
+	s.peers[slow].dead = true
+	for range 6 * time.Second / paceEvery {
+		s.seats[slow].OverheardAt = s.now
+		s.play(paceEvery, func(seat int) *pb.Progress {
+			if s.seats[slow].isMember() {
+				return lacking(slow)(seat)
+			}
+			return s.holding(seat)
+		})
+	}
+	s.peers[slow].dead = false
+	if s.play(2*time.Second, s.holding); len(s.outcome.GetMembers()) != len(s.peers) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}

@@ -50,11 +50,22 @@ func (s *stage) callRoll(now time.Time) {
 		default:
 			// If others still hear it, its reports may be stuck behind chunks that nobody needs any more.
 			if why.Reason == pb.Drop_REASON_SILENT && seat.IsQuiet(now) && !seat.IsUnheard(now) && s.started() {
-				seat.appealUntil = latest(seat.ReportedAt, s.round.StartedAt()).Add(appealFor)
+				s.awaitReports(seat)
 			}
 			seat.gone, seat.flush = why, seat.flush || (seat.IsQuiet(now) && !seat.IsUnheard(now))
 		}
 	}
+}
+
+// awaitReports gives an appeal to a member that only other peers hear, as its reports may be in a queue. One that has yet
+// to reach this conductor may have to dial through that queue, which takes several trips.
+func (s *stage) awaitReports(seat *seat) {
+	if seat.hello != nil {
+		seat.appealUntil = latest(seat.ReportedAt, s.round.StartedAt()).Add(appealFor)
+		return
+	}
+	seat.appealUntil = seat.ReportedAt.Add(commit.MuteAfter)
+	s.putOff(seat, seat.appealUntil)
 }
 
 // isRunning reports whether most peers have trainers. Until then one without is waited for. Later it must show one first.
