@@ -53,7 +53,6 @@ func (p *Peer) send(now time.Time) (sent bool, wake time.Time) {
 			break
 		}
 		batch.Add(f)
-		batch.Last = batch.Last || (!flow.Fetch && p.member.Ends(flow.To, &f))
 	}
 	if batch.Bytes() == 0 {
 		batch.Release()

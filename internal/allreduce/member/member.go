@@ -176,21 +176,6 @@ func (m *Member) Next(now time.Time, to uint64, buffer []byte) (wire.Frame, bool
 	return wire.Frame{}, false
 }
 
-// Ends reports whether a frame that Next has just returned is the last of its kind for that peer in the member's own round.
-func (m *Member) Ends(to uint64, f *wire.Frame) bool {
-	stream := m.streamTo(to)
-	switch {
-	case stream == nil || len(stream.partQueue) > 0:
-		return false
-	case f.Kind == wire.Part:
-		return true
-	case f.Kind == wire.Filler || f.Kind == wire.Copy || stream.owesRound():
-		return false
-	}
-	_, results := m.step.unsent(stream)
-	return results == 0
-}
-
 func (m *Member) streamTo(id uint64) *stream {
 	if s := m.open(); s != nil {
 		if seat, ok := s.Seat(id); ok {

@@ -27,9 +27,6 @@ func giveBuffer(buffer *[]byte) {
 
 // A Batch is some frames that go out in one write, and the buffers that hold their payloads.
 type Batch struct {
-	// Last says that nothing may follow soon, and that others wait for it.
-	Last bool
-
 	frames  []wire.Frame
 	buffers []*[]byte
 	bytes   int

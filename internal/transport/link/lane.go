@@ -28,9 +28,6 @@ const (
 	pingWatched, pingIdle = time.Second, 5 * time.Second
 	// If nothing has come this long after the ping, that is reported, and then the lane is closed.
 	unheardAfter, abandonedAfter = 2500 * time.Millisecond, 3500 * time.Millisecond
-	// TCP finds a loss within a round trip if a later packet arrives, and otherwise only after two or a timeout.
-	// So an empty frame follows a flow's last, late enough to have a packet of its own.
-	nudgeAfter = 25 * time.Millisecond
 
 	mostLetters = 32
 )
@@ -146,9 +143,6 @@ func (l *lane) writeBatch(batch *Batch) error {
 	l.socket.cork()
 	for i := range batch.frames {
 		l.put(dataFrame, batch.stamp, &batch.frames[i])
-	}
-	if batch.Last {
-		time.AfterFunc(nudgeAfter, func() { l.enqueue(letter{kind: echoFrame}) })
 	}
 	batch.Release()
 	err := l.socket.uncork()
