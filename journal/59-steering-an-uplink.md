@@ -52,6 +52,6 @@ A round of half `fast-16` has a floor of 2.23 s, of which 2.0 are bytes, and too
 | --- | --- | --- |
 | Cold windows | See above. | Flows are at their pace in the first quarter second. |
 | The last chunks | A flow was paced at what it had left over the time left, so the last few crept out. | It keeps its usual pace if its links have room. Two runs took 1.23 and 1.33, against 1.35 in five of five. |
-| Hashing before the first byte | 0.07 s with 16 peers on 8 cores, and 0.7 s with 80. | **Not taken out.** A hand-in is named by its hash, and the same pass refuses a NaN before it can cost the stage a retry. |
+| Hashing before the first byte | 0.07 s with 16 peers on 8 cores, and 0.7 s with 80. | **Not taken out** until [89](89-the-fixed-costs.md#the-first-byte). A hand-in is named by its hash, and the same pass refuses a NaN before it can cost the stage a retry. |
 | The commit | 0.2 s from the last whole result to the replies: a report, the ledger's round trip, and the receipt's way back. | **Not taken out.** [35](35-the-commits-round-trips.md) has what was tried. |
 | The start | A rehearsal went on while any link showed more, even a downlink that nothing would need. | It ends once the round's length and the owners' links are steady. `last-owner-48` is ready in 25 s, against 44 just before and 49 at `b454166` (one run each, the first on 32 cores). |

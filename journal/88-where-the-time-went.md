@@ -12,12 +12,11 @@ busy with other work, so only the processor's seconds count.
 | Seconds in the rounds | `b454166` | `ed856a2` | Mended |
 | --- | --- | --- | --- |
 | Peers and coordinators | 105 | 133 | 113 |
-| of that, encrypting | 1.9 | 4.1 | |
-| of that, hashing and storing results | 7.3 | about the same | 6.8 |
+| of that, encrypting | 1.9 | 4.1 | not read |
 | The emulator | 55 | 88 | 61 |
 | Megabytes sent in a round | 1,106 | 2,229 to 2,849 | 1,028 |
 
-All four suspects were innocent. The whole conductor takes 2% of the time, and the pacing loop does not show. But
+All four suspects were innocent. The whole conductor takes 3% of the time, and the pacing loop does not show. But
 encrypting had doubled while averaging had not, so the peers were sending bytes that were no chunks. **They were probes.**
 The old conductor probed only while the slow uplinks had 8 s to go. The new one took any owner's uplink that had never been full
 to be worth knowing, at any time. So three gigabit links were always full of filler, in front of the results and acknowledgements that the round waited for.
@@ -39,6 +38,6 @@ It cost the simulator's rough story 0.03, so a round now also counts as short of
 
 - Reading the connections four times a second takes 5.5 s in place of 3.1. We put that down to the one butterfly, in which each member has twice as many owners as in linked groups.
 - Choosing the next flow to send on is 4% of a peer's time, as it was. The rest is spread thinly over waking up, system calls and TLS.
-- The leader's second forecast and second set of links are 0.4% of all. We left them.
+- The leader's second forecast and second set of links are about 0.3% of all. We left them.
 - **The pump's pause is gone.** It was a guess, and we tried to prove it on `target-64`, in the round of the largest owner's death. That took 29 s with the pause,
   23 s with sending always first, and 18 s with neither. The disk was throttled, and the first two runs shared the machine, so this does not show harm. It shows no gain either.

@@ -11,6 +11,8 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [One estimator: throughput is the measure](58-one-estimator.md)
 - [Each sender steers its own uplink](59-steering-an-uplink.md)
 - [Rates for flows, or levels for links](60-rates-or-levels.md)
+- [Where a short round's processor time went](88-where-the-time-went.md)
+- [The fixed costs of a round](89-the-fixed-costs.md)
 - [A line that falls, and comes back](86-a-line-that-falls-and-comes-back.md)
 - [The tail of the rough story](87-a-wrong-guess-should-be-cheap.md)
 - [Repair: what a death costs](17-repair.md)
