@@ -88,11 +88,12 @@ func (r *round) decisionS() float64 {
 }
 
 // clockStartS is the first hand-in of which the coordinators must have heard, once the step before is decided.
+// An early one counts from the end of its stage's microbatches, even if all the others are then late.
 func (r *round) clockStartS() float64 {
-	startS := never
+	startS, plannedS := never, min(r.startS, r.computedS())
 	for _, p := range r.parts {
 		for _, e := range p.handIns {
-			if atS := max(e.AtS, r.startS); valid(e) && !r.away(p.Name, span{e.AtS, atS + hearingS}) {
+			if atS := max(e.AtS, plannedS); valid(e) && !r.away(p.Name, span{e.AtS, atS + hearingS}) {
 				startS = min(startS, atS)
 			}
 		}

@@ -19,6 +19,17 @@ func (r *run) workBehind(handIn history.Event) *history.Event {
 	return nil
 }
 
+// computedS is when a trainer first heard that all of its stage's microbatches were over.
+func (r *round) computedS() float64 {
+	atS := never
+	for _, e := range r.worked[r.step] {
+		if e.Code == "" && !e.Early && slices.Contains(e.Passes.Stages, r.stage) {
+			atS = min(atS, e.AtS)
+		}
+	}
+	return atS
+}
+
 func (r *round) checkMicrobatches() {
 	if r.Work.Microbatches == 0 {
 		return

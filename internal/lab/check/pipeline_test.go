@@ -131,3 +131,19 @@ func TestARoundIsTimedFromTheLastPlannedHandIn(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStragglerPutsOffTheClockOfAnEarlyHandIn(t *testing.T) {
+	r := newPipeline(t)
+	last, lateS := uint64(r.Work.Rounds), 2*r.Work.HardEndS()
+	for _, p := range r.Peers() {
+		r.event(history.Reply, p.Name, last).AtS += lateS
+		if handIn := r.event(history.HandIn, p.Name, last); p.Name == "uni-0" {
+			handIn.Early, r.event(history.Worked, p.Name, last).Early = true, true
+		} else {
+			handIn.AtS += lateS
+		}
+	}
+	if got := r.judge(t).Violations; !slices.ContainsFunc(got, func(v check.Violation) bool { return v.Rule == check.MissedDeadline }) {
+		t.Errorf("got %v", got)
+	}
+}
