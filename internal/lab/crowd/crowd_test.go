@@ -82,4 +82,10 @@ func TestTheJudgeGoesByTheLastMemberOfAnyProcess(t *testing.T) {
 	if Judge(&out, records[1:]) == nil {
 		t.Error("a step without a receipt passes")
 	}
+	last := &records[0].Outcomes[1]
+	for _, last.Retried = range []bool{false, true} {
+		if last.ToldAt = at(21_000); (Judge(&out, records) == nil) != last.Retried {
+			t.Errorf("a step outlasts the script, and is judged wrongly if it was retried: %v", last.Retried)
+		}
+	}
 }

@@ -9,8 +9,8 @@ import (
 	"text/tabwriter"
 )
 
-// Judge prints what the records of one crowd's processes show together. It fails if a step did not commit, or if
-// a living volunteer was dropped. Speed is only reported.
+// Judge prints what the records of one crowd's processes show together. It fails if a step did not commit, if one
+// outlasted the script with no death to excuse it, or if a living volunteer was dropped. Speed is only reported.
 func Judge(w io.Writer, records []Record) error {
 	whole := merge(records)
 	if len(whole.Outcomes) == 0 {
@@ -25,14 +25,17 @@ func Judge(w io.Writer, records []Record) error {
 }
 
 func (r Record) printCounts(w io.Writer) error {
-	var stages, committed, told, dropped, overdue int
+	var stages, committed, told, dropped, overdue, unexcused int
 	for _, o := range r.Outcomes {
 		stages, told, dropped = max(stages, int(o.Stage)+1), told+o.Told, dropped+o.DroppedAlive
 		if !o.Aborted {
 			committed++
 		}
 		if o.ToldAt.After(r.Script.end()) {
-			overdue++
+			drewItOut := func(other Outcome) bool { return other.Retried && other.Stage == o.Stage && other.Step+1 >= o.Step }
+			if overdue++; !slices.ContainsFunc(r.Outcomes, drewItOut) {
+				unexcused++
+			}
 		}
 	}
 	due := stages * int(r.Script.Rounds)
@@ -41,7 +44,7 @@ func (r Record) printCounts(w io.Writer) error {
 	if overdue > 0 {
 		fmt.Fprintf(w, "%d of the last steps took until after the script's end\n", overdue)
 	}
-	if committed < due || dropped > 0 {
+	if committed < due || dropped > 0 || unexcused > 0 {
 		return errors.New("the coordinators did not keep up: see their logs, and whether the machines were overloaded")
 	}
 	return nil
