@@ -198,8 +198,11 @@ func (j *judge) followed(p *peer, before *allreduce.Schedule) {
 
 func (j *judge) sent(p *peer, to uint64, f wire.Frame) {
 	followed := p.member.Schedule()
-	if f.Kind == wire.Preview {
-		f.Kind = wire.Part // the same rules hold
+	switch f.Kind { // the same rules hold for what stands in for a part or a result
+	case wire.Preview:
+		f.Kind = wire.Part
+	case wire.Correction:
+		f.Kind = wire.Result
 	}
 	for _, s := range p.member.Schedules() {
 		if f.Kind <= wire.Result && f.Stage == s.Stage && (followed == nil || followed.Stage != s.Stage || f.Plan == s.Plan) {

@@ -97,7 +97,7 @@ func (j *judge) isStillCutOff(r *pb.Receipt, id, from uint64) bool {
 func (j *judge) couldCommit(r *pb.Receipt) bool {
 	w := j.w
 	placed := w.ledger.placed(int(r.Stage), r.Step)
-	if len(placed) == 0 && j.wereAllLost(r) {
+	if len(placed) == 0 && j.wereAllLost(r) && !j.hasPeerToSpare(r.Step) {
 		return false
 	}
 	sound := slices.DeleteFunc(slices.Clone(placed), func(id uint64) bool { return w.byID[id].struck && w.climate != hiccups })
@@ -110,6 +110,16 @@ func (j *judge) wereAllLost(r *pb.Receipt) bool {
 	for step := r.Step - 1; step > 0; step-- {
 		if placed := j.w.ledger.placed(int(r.Stage), step); len(placed) > 0 {
 			return j.w.climate != hiccups && !slices.ContainsFunc(placed, func(id uint64) bool { return !j.w.byID[id].struck })
+		}
+	}
+	return false
+}
+
+// hasPeerToSpare reports whether the plan for a step leaves two peers that no fault has struck in one stage.
+func (j *judge) hasPeerToSpare(step uint64) bool {
+	for stage := range int(j.w.settings.Stages) {
+		if sound := slices.DeleteFunc(slices.Clone(j.w.ledger.placed(stage, step)), func(id uint64) bool { return j.w.byID[id].struck }); len(sound) > 1 {
+			return true
 		}
 	}
 	return false

@@ -50,10 +50,6 @@ func (w *world) newMachine() *machine {
 		slowest = max(20e3, 80*float64(w.layout.In(1).Size(0)))
 	}
 	m.up.rate = slowest * pick(w.dice, 1.0, 2, 5, 20)
-	if w.hasTarget && w.story == Guests && m.isNeeded() {
-		// It may have to send every peer the result, which is larger than signs. No protocol could make up for that.
-		m.up.rate = max(m.up.rate, min(80*float64(w.layout.Size(0)), fewMachines*w.trickle(1)))
-	}
 	m.down.rate = m.up.rate * pick(w.dice, 1.0, 1, 5)
 	switch {
 	case m.isNeeded():
@@ -74,6 +70,10 @@ func (w *world) newMachine() *machine {
 		m.computeTakes = pick[time.Duration](w.dice, 10, 40, 40, 150) * time.Millisecond
 	}
 	w.machines = append(w.machines, m)
+	if up := &w.machines[0].up; w.hasTarget && w.story == Guests {
+		// The lone owner may have to send every peer the result, which is larger than signs. No protocol could make up for that.
+		up.rate = max(up.rate, min(80*float64(w.layout.Size(0)), float64(len(w.machines))*w.trickle(1)))
+	}
 	m.enrol()
 	return m
 }

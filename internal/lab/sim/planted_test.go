@@ -32,6 +32,12 @@ var plantedBugs = []plantedBug{
 		{"member/receive.go", "case f.Kind == wire.Result && current:", "case f.Kind == wire.Result:"},
 		{"member/reduce.go", "if s.result.membership != tag {", "if false {"},
 	}},
+	{"a draft of other members is resumed", []edit{
+		{"member/draft.go", " || d.tag != allreduce.CodedTag(s.MembershipTag(d.attempt), s.CodingsTag())", ""},
+	}},
+	{"previews pass for those of the next alias", []edit{
+		{"member/preview.go", "if stream.previews.alias != alias {", "if stream.previews.alias == 0 {"},
+	}},
 	{"a corrupt chunk is taken", []edit{
 		{"member/receive.go", "if vector.Checksum(f.Payload) != f.Checksum {", "if false && vector.Checksum(nil) == 0 {"},
 	}},
@@ -315,6 +321,16 @@ var plantedTargetBugs = []plantedBug{
 
 func TestPlantedTargetBugs(t *testing.T) {
 	plantAll(t, plantedTargetBugs, Averaging.WithTarget(), "^TestTargetSeeds$")
+}
+
+var plantedOverlapBugs = []plantedBug{
+	{"only the hand-in of a peer that was not released starts the clock", []edit{
+		{"../coordinator/conductor/early.go", "case seat.isEarly():", "case seat.wasReleased():"},
+	}},
+}
+
+func TestPlantedOverlapBugs(t *testing.T) {
+	plantAll(t, plantedOverlapBugs, Overlap, "^TestOverlapSeeds$")
 }
 
 func TestPlantedBeginningBugs(t *testing.T) {
