@@ -9,11 +9,15 @@ VALUES = 150_001  # the last chunk is short, and so is its last block
 CHUNK_BYTES = 16_384
 STATE_BYTES = 400_003
 SEED_BYTES = 8
+CHANGED_TO = np.float32(7)
 NO_DATA = "0000000000000001"
 
 
-def gradient(seed):
-    return (np.random.default_rng(seed).random(VALUES, dtype=np.float32) - np.float32(0.5)).astype("<f4")
+def gradient(seed, values, changed=None):
+    vector = (np.random.default_rng(seed).random(values, dtype=np.float32) - np.float32(0.5)).astype("<f4")
+    if changed is not None:
+        vector[changed] = CHANGED_TO
+    return vector
 
 
 def digest(data):
@@ -22,7 +26,7 @@ def digest(data):
 
 
 def mean(weighted):
-    sums, total = np.zeros(VALUES), 0.0
+    sums, total = 0.0, 0.0
     for weight, values in weighted:
         sums += weight * values.astype(np.float64)
         total += weight

@@ -20,6 +20,7 @@ class Learner(Trainer):
     refusals = 0  # how often it was told `lost_history`
     saves = True
     packs = False  # its saved states are safetensors files
+    only_follows = False  # it applies every result, and hands nothing in
     rests_after = None  # the last step that it computes
     skips, astray = False, False  # it will leave out its next update; it has done so, and not loaded a state since
     faulty = False  # every update of its goes wrong
@@ -40,7 +41,7 @@ class Learner(Trainer):
                 continue
             call = self.call({"op": "catch_up", "state": self.state}, {})
             reply = call.get("reply", {})
-            if reply.get("current") and self.state["step"] == self.rests_after:
+            if reply.get("current") and (self.only_follows or self.state["step"] == self.rests_after):
                 time.sleep(COMPUTE_S)
             elif reply.get("current"):
                 time.sleep(COMPUTE_S)
@@ -109,10 +110,13 @@ class Stage(Learner):
     """Answers each task with fresh random bytes, so that the judge can follow a microbatch from peer to peer."""
 
     in_a_task = None  # called once
+    when_released = None  # called once, as it hands in before the rest of its stage
 
     def work(self, step):
         call = self.call({"op": "pipeline", "step": step, "state": self.state}, {})
         if tally := call.get("reply", {}).get("tally"):
+            if tally.get("early"):
+                self.once("when_released")
             return self.average(step, weight=tally["finished"], passes=call["id"], early=tally.get("early", False))
         return {}
 
@@ -125,7 +129,7 @@ class Stage(Learner):
         names = {way: data and arithmetic.digest(data)[:16] or None for way, data in (("in", received), ("out", output))}
         self.note("task", {"call": call["id"], "step": call["step"], "event": event, **task, **names})
         self.once("in_a_task")
-        time.sleep(0.005)
+        time.sleep(self.settings.task_s)
         return json.dumps({"bytes": len(output)}).encode() + b"\n" + output
 
 
@@ -140,7 +144,7 @@ class FollowsRecipe(Learner):
         if not (self.goes_first or self.may_begin.is_set()):
             return False
         if self.checked != (asking := (self.peer.life, self.rate)):
-            recipe = {"tensors": [{"name": "w", "shape": [arithmetic.VALUES]}], "settings": {"rate": asking[1]}}
+            recipe = {"tensors": [{"name": "w", "shape": [self.settings.values]}], "settings": {"rate": asking[1]}}
             self.state, self.weights, self.history = NO_CHECKPOINT
             self.refusal, stages = None, [recipe | {"stage": stage} for stage in range(self.stages)]
             reply = self.call({"op": "recipe", "recipe": stages}, {}).get("reply", {})

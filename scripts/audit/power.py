@@ -89,7 +89,7 @@ class Site:
         for program in self.programs:
             program.start()
         kind = kind_of_trainer(settings)
-        trainers = [kind(peer, 0.7 + 3.1 * i, self.note, peer.life) for i, peer in enumerate(self.peers)]
+        trainers = [kind(peer, 0.7 + 3.1 * i, self.note, peer.life, settings) for i, peer in enumerate(self.peers)]
         if args.freeze_after:
             threading.Timer(args.freeze_after, setattr, (trainers[0], "after_reply", self.freeze)).start()
         for trainer in trainers:

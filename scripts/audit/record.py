@@ -43,6 +43,9 @@ class Record:
             else:
                 self.replay(receipt)
 
+    def gradient(self, call):
+        return arithmetic.gradient(call["seed"], self.settings.values, call.get("changed"))
+
     def replay(self, receipt):
         """Names the hand-ins of a commit's members, and averages those that it counts."""
         groups = collections.defaultdict(list)
@@ -54,7 +57,7 @@ class Record:
                 if not call["weight"]:
                     call["hand_in"] = arithmetic.NO_DATA
                     continue
-                values = arithmetic.gradient(call["seed"])
+                values = self.gradient(call)
                 call["hand_in"] = arithmetic.digest(values.tobytes())[:16]
                 if call["hand_in"] == member["hand_in"] and not counted:
                     counted = True
@@ -71,7 +74,7 @@ class Record:
             calls = [c for c in calls if c["valid"] and c["weight"] == m["weight"]]
             choices.append([c for c in calls if c.get("accepted", m["hand_in"]) == m["hand_in"]])
         for chosen in itertools.product(*choices) if coding.is_sound(receipt) else ():
-            inputs = {m["id"]: arithmetic.gradient(c["seed"]) for m, c in zip(receipt["members"], chosen, strict=True)}
+            inputs = {m["id"]: self.gradient(c) for m, c in zip(receipt["members"], chosen, strict=True)}
             self.expect(receipt, *coding.result(receipt, inputs))
             if self.coded[key(receipt)] == receipt["digest"]:
                 for m, counted, calls in zip(receipt["members"], chosen, choices, strict=True):

@@ -16,6 +16,7 @@ class Settings:
     stages: int = 1
     peers: int = 7
     group_max: int = 4
+    values: int = VALUES
     target_s: float = 0
     microbatches: int = 0
     stateful: bool = False
@@ -26,10 +27,12 @@ class Settings:
     link_share: float = 1  # of the usual limits on the peers' links
     in_step: bool = False  # no stage runs far ahead of another, even without microbatches
     large: bool = False  # its coordinators take a stage of five for a large one
+    build: str = ""  # "heavy" or "spoiler", of build-liar, in place of the real one
+    task_s: float = 0.005  # a pass of one microbatch
     dialable: tuple = ()  # if it names any peers, by number, all others are behind NAT
 
     def init_flags(self):
-        flags = {"coordinators": self.coordinators, "stages": self.stages, "values": VALUES}
+        flags = {"coordinators": self.coordinators, "stages": self.stages, "values": self.values}
         flags |= {"group-min": 2, "group-max": self.group_max, "deadline": f"{DEADLINE_S}s"}
         if self.target_s:
             flags["target"] = f"{self.target_s}s"

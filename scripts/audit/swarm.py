@@ -10,6 +10,7 @@ import random
 import threading
 import time
 
+from arithmetic import VALUES
 from learner import kind_of_trainer
 from machines import Machine, make_network, sh
 from programs import PATIENCE_S, Reader, Stuck, wait_for
@@ -25,6 +26,8 @@ class Swarm:
         self.liar = liar  # made by build-liar
         self.binary, self.disks, self.out, self.seed, self.settings = binary, disks, out, seed, settings
         self.random, self.numbers, self.peer_numbers = random.Random(seed), itertools.count(1), itertools.count()
+        if settings.build:
+            self.binary = f"{liar}-{settings.build}"
         self.record = collections.defaultdict(list, settings=[dataclasses.asdict(settings)])
         self.histories = [self.record]  # a restore begins another
         self.machines, self.coordinators, self.readers, self.trainers = [], [], [], []
@@ -93,7 +96,7 @@ class Swarm:
     def add_peer(self, invite=None, dialable=False, up_mbit=0):
         """The limits keep bytes in flight for most of a step. Peer 1 has zero throughput, and peer 2 no weight."""
         i = next(self.peer_numbers)
-        peer = self.add_machine(f"peer-{i}", 100)
+        peer = self.add_machine(f"peer-{i}", 100 * self.settings.values // VALUES)
         peer.command = [self.binary, "peer", invite or self.invite, "--dir", peer.dir, "--name", peer.name]
         share = self.settings.link_share
         up_mbit, down_mbit = up_mbit or share * (20 + 10 * (i % 4)), share * 60
@@ -108,7 +111,8 @@ class Swarm:
             peer.command += ["--declared-mbit=0"]
             self.note("zero_throughput", peer.name)
         peer.start()
-        self.trainers.append(kind_of_trainer(self.settings)(peer, 0 if i == 2 else 0.7 + 3.1 * i, self.note, self.seed))
+        weight = 0 if i == 2 else 0.7 + 3.1 * i
+        self.trainers.append(kind_of_trainer(self.settings)(peer, weight, self.note, self.seed, self.settings))
         self.trainers[-1].names_history = self.settings.names_history
         if self.settings.in_step:
             self.trainers[-1].await_turn = self.await_the_hindmost

@@ -15,13 +15,18 @@ from settings import MAX_WEIGHT
 COMPUTE_S = 0.15
 # The peer promises to end a call after 90 s without a coordinator.
 HUNG_S = 100
+HASHING_S = 0.8  # in a heavy swarm
+
+
+def end_in_nan(vector):
+    return vector[:-1].tobytes() + b"\x00\x00\xc0\x7f"
 
 
 class Trainer:
     state = None
 
-    def __init__(self, peer, weight, note, seed):
-        self.peer, self.weight, self.note = peer, weight, note
+    def __init__(self, peer, weight, note, seed, settings):
+        self.peer, self.weight, self.note, self.settings = peer, weight, note, settings
         self.random = random.Random(f"{seed} {peer.name}")
         self.habit = Trainer.honest
         self.delay_s = 0
@@ -52,7 +57,7 @@ class Trainer:
         """Makes one request. It hangs up if on_accepted returns true."""
         call = {"id": uuid.uuid4().hex, "name": self.peer.name, "step": 0, "sent_at": time.time(), **request, **sent}
         try:
-            with self.peer.connect("peer.sock", HUNG_S) as conn, conn.makefile("rb") as lines:
+            with self.peer.connect("peer.sock", sent.get("hangs_up_s", HUNG_S)) as conn, conn.makefile("rb") as lines:
                 if request.get("state") and self.has_died():
                     raise ConnectionResetError
                 call["life"] = self.peer.life
@@ -72,7 +77,7 @@ class Trainer:
                     elif reply["event"] == "holding":
                         self.once("when_holding", call["step"])
         except (OSError, json.JSONDecodeError) as error:
-            call["hung"] = isinstance(error, TimeoutError)
+            call["hung"] = isinstance(error, TimeoutError) and "hangs_up_s" not in sent
         if "life" in call:
             self.note("call", call)
         return call
@@ -104,7 +109,7 @@ class Trainer:
     def average(self, step, seed=None, spoil=None, on_accepted=None, weight=None, **sent):
         self.await_turn(step)
         seed, weight = seed or self.random.getrandbits(60), self.weight if weight is None else weight
-        vector, spoil = arithmetic.gradient(seed), self.once("before_hand_in", step) or spoil
+        vector, spoil = arithmetic.gradient(seed, self.settings.values), self.once("before_hand_in", step) or spoil
         with self.input_file(spoil(vector) if spoil else vector.tobytes()) as path:
             return self.call(
                 {"op": "average", "step": step, "weight": weight, "input": str(path), "state": self.state},
@@ -156,7 +161,7 @@ class Trainer:
         def overwrite(path):
             time.sleep(self.random.uniform(0, 0.05))
             with open(path, "r+b") as file:
-                file.write(arithmetic.gradient(step).tobytes())
+                file.write(arithmetic.gradient(step, self.settings.values).tobytes())
 
         self.average(step, on_accepted=overwrite)
 
@@ -164,8 +169,34 @@ class Trainer:
         self.average(step, on_accepted=lambda path: os.truncate(path, 1000))
 
     def hands_in_nan(self, step):
-        self.average(step, spoil=lambda vector: vector[:-1].tobytes() + b"\x00\x00\xc0\x7f")
+        self.average(step, spoil=end_in_nan)
         self.result(step)
+
+    def changes_a_value(self, step):
+        """It does so before the hand-in is accepted, so either version may count. But it must be one, as it is named."""
+        seed, at = self.random.getrandbits(60), self.random.randrange(self.settings.values)
+        sent = {"seed": seed, "valid": True}
+
+        def change(file):
+            os.pwrite(file.fileno(), arithmetic.CHANGED_TO.tobytes(), 4 * at)
+
+        with self.input_file(arithmetic.gradient(seed, self.settings.values).tobytes()) as path, open(path, "r+b") as file:
+            request = {"op": "average", "step": step, "weight": self.weight, "input": str(path), "state": self.state}
+            other = {"id": uuid.uuid4().hex, "name": self.peer.name, "life": self.peer.life, "sent_at": time.time()}
+            self.note("call", other | request | sent | {"changed": at})
+            timer = threading.Timer(self.random.uniform(0, HASHING_S), change, (file,))
+            timer.start()
+            self.call(request, sent)
+            timer.join()
+
+    def dies_unanswered(self, step):
+        self.average(step, hangs_up_s=self.random.uniform(0.05, HASHING_S))
+        self.average(step)
+
+    def thinks_again(self, step):
+        """Only the last value of its first gradient is NaN, so the rest may have left when that is found."""
+        self.average(step, spoil=end_in_nan)
+        self.average(step)
 
     def idles(self, step):
         pass

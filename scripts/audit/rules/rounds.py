@@ -3,7 +3,6 @@
 import collections
 import itertools
 
-import arithmetic
 from record import key
 from settings import DEADLINE_S, HARD_END_S
 
@@ -73,7 +72,7 @@ def slices_cover(record):
         names = {m["id"]: m["name"] for m in r["members"] + r.get("guests", [])}
         for group in {m["group"] for m in r["members"] if m["weight"] > 0} | {s["group"] for s in r["slices"]}:
             spans = sorted((s["from"], s["to"]) for s in r["slices"] if s["group"] == group)
-            if [0] + [to for _, to in spans] != [start for start, _ in spans] + [arithmetic.VALUES]:
+            if [0] + [to for _, to in spans] != [start for start, _ in spans] + [record.settings.values]:
                 yield f"{key(r)}: the slices of group {group} leave a gap or overlap"
         for s in r["slices"]:
             if s["owner"] not in names:
@@ -92,11 +91,17 @@ def overruns(record, timed, allowed_s):
     return [(r, took_s) for r, took_s in late if r["step"] not in explained or r["elapsed_s"] > allowed_s(r)]
 
 
+def clock_starts(calls):
+    """The clock does not run from the hand-in of a released peer, as the others compute on."""
+    calls = [c for c in calls if "accepted_at" in c]
+    return [c["accepted_at"] for c in calls if not c.get("early")] or sorted(c["accepted_at"] for c in calls)[-1:]
+
+
 def waits(record):
     """Yields each commit that no election or attrition disturbed, and its time from the first member's hand-in."""
     disturbances = record.entries["election"] + record.entries["attrition"]
     for r in record.commits:
-        accepted = [c["accepted_at"] for m in r["members"] for c in record.sent(r, m) if "accepted_at" in c]
+        accepted = clock_starts(c for m in r["members"] for c in record.sent(r, m))
         before = record.known_at.get((r["stage"], r["step"] - 1))
         if accepted and before and key(r) in record.known_at:
             start, end = max(min(accepted), before), record.known_at[key(r)]
@@ -114,10 +119,7 @@ def decision_times(record):
     for (stage, step), r in record.receipts.items():
         calls = [c for c in record.told if key(c["reply"]["receipt"]) == (stage, step)]
         calls += [c for m in r["members"] or [] for c in record.sent(r, m)]
-        calls = [c for c in calls if "accepted_at" in c]
-        accepted = [c["accepted_at"] for c in calls if not c.get("early")]  # the clock waits for those who compute on
-        accepted = accepted or sorted(c["accepted_at"] for c in calls)[-1:]
-        if accepted:
+        if accepted := clock_starts(calls):
             start = max(min(accepted), record.decided_at.get((stage, step - 1), 0))
             yield r, time_with_a_leader(record, start, max(start, record.decided_at.get((stage, step), start)))
 

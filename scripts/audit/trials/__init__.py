@@ -10,6 +10,8 @@ from trials import (
     deaths,
     disks,
     door,
+    drafts,
+    early,
     guests,
     lost,
     network,
@@ -41,6 +43,8 @@ BAD_DISKS = [
     coordinators.all_coordinators_die,
 ]
 LOST_GUESTS = [guests.guests_are_killed, guests.guests_are_paused, guests.guests_are_cut_off, guests.guests_are_revoked]
+HASHING = [early.inputs_go_wrong_while_hashed, early.peers_die_while_they_hash, trainers.bad_habits]
+FALSE_DEATHS = [drafts.the_presumed_dead_return, drafts.one_returns_and_another_goes, drafts.the_leader_dies_with_a_receipt_out]
 SWARMS = {
     "trainers": (Settings(), [*RESTARTS, trainers.a_peer_is_cloned]),
     "disks": (
@@ -198,6 +202,20 @@ SWARMS = {
             archive.the_run_just_ends,
         ],
     ),
+    "previews": (Settings(build="heavy", link_share=0.25), HASHING),
+    "previews-target": (Settings(build="heavy", link_share=0.06, target_s=1.5), HASHING),
+    "drafts": (Settings(values=600_001, link_share=0.5, peers=8), FALSE_DEATHS),
+    "drafts-target": (Settings(values=600_001, link_share=0.1, peers=8, group_max=8, target_s=2.5), FALSE_DEATHS),
+    "drafts-guests": (
+        Settings(build="spoiler", stages=3, peers=12, link_share=0.1, in_step=True, dialable=(3, 4)),
+        [drafts.a_spoiler_is_revoked_in_a_hiccup],
+    ),
+    "released": (Settings(stateful=True, stages=2, peers=4, microbatches=32, task_s=0.12), [early.faults_after_a_release]),
+    "thrift": (
+        Settings(build="heavy", stateful=True, stages=2, peers=8, microbatches=24, names_history=True, archive=True),
+        [training.late_joiners, disks.everything_dies, archive.wiped_ahead_of_the_archive, archive.the_run_just_ends],
+    ),
+    "follower": (Settings(stateful=True, peers=2), [ties.a_follower_goes_astray]),
     "tie": (Settings(stateful=True, peers=2), [ties.a_third_replica_ends_a_tie]),
     "tie-revoked": (Settings(stateful=True, peers=2), [ties.the_organiser_ends_a_tie]),
 }

@@ -39,3 +39,19 @@ def the_organiser_ends_a_tie(s):
     s.run(s.leader(), "revoke", faulty.peer.name)
     bar(s, faulty)
     s.await_steps(5)
+
+
+def a_follower_goes_astray(s):
+    """It hands nothing in, and saves wrong states. The only sound replica restarts, and must not be given one of them."""
+    sound, follower = s.trainers
+    follower.only_follows = True
+    s.await_steps(3)
+    for _ in range(2):
+        follower.skips = True
+        wait_for("it to skip a step", lambda: not follower.skips)
+        s.await_steps(30)
+        sound.dies_with = sound.peer.life
+        sound.peer.kill()
+        sound.peer.start()
+        s.await_steps(3)
+    follower.only_follows = False

@@ -67,7 +67,7 @@ def a_peer_is_cloned(s):
     clone.name, clone.life = original.peer.name, 1000
     clone.command = [clone.dir if word == original.peer.dir else word for word in original.peer.command]
     clone.start()
-    trainer = Trainer(clone, original.weight, s.note, "clone")
+    trainer = Trainer(clone, original.weight, s.note, "clone", s.settings)
     try:
         for _ in range(5):
             s.await_commit(s.others(original))
