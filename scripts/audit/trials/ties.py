@@ -1,5 +1,7 @@
 """A stage of two replicas, of which one spoils every update."""
 
+import time
+
 from programs import Stuck, wait_for
 
 from trials.door import bar
@@ -42,16 +44,15 @@ def the_organiser_ends_a_tie(s):
 
 
 def a_follower_goes_astray(s):
-    """It hands nothing in, and saves wrong states. The only sound replica restarts, and must not be given one of them."""
+    """It hands nothing in, and saves only wrong states. The sound replica saves none. It restarts, and must not be given those."""
     sound, follower = s.trainers
     follower.only_follows = True
     s.await_steps(3)
-    for _ in range(2):
-        follower.skips = True
-        wait_for("it to skip a step", lambda: not follower.skips)
-        s.await_steps(30)
+    sound.saves, follower.faulty = False, True
+    for _ in range(4):
+        time.sleep(s.random.uniform(10, 20))
         sound.dies_with = sound.peer.life
         sound.peer.kill()
         sound.peer.start()
-        s.await_steps(3)
-    follower.only_follows = False
+    time.sleep(5)
+    sound.saves, follower.faulty, follower.only_follows = True, False, False
