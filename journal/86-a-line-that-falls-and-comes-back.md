@@ -15,6 +15,7 @@ somebody in 5 of 45 rounds, with two violations. All figures here are from a mac
 | The leader lost a peer's reports for 3 s, while other peers still had its bytes. | That is a cut from the coordinators. | It may be a queue, so the peer gets an appeal too. |
 | A helper of weight 0 was dropped, as "its upload did not finish". | Its one frame to each owner always gets through. | If that is overdue, the next schedule names its weight. |
 | A peer heard nothing of its drop for 20 s. | A line without orders for 4 s is dead, and a new one is quicker. | Behind a queue of 10 s the old line needs one trip, and a new one four. The line is kept while the coordinator still repeats its packets. |
+| All coordinators restarted, and a peer behind a household's queue of 1 s took 5 s to dial them. | Whoever is there reaches a new leader in 3 s. | If others hear it, it is waited for until 8 s, also past the deadline. |
 | A stall on Wi-Fi took a sender from 237 Mbit/s to 2.4, and jitter kept it there. | The edge of a stall is never sampled, and a delay at a known limit confirms it. | Only undelivered bytes confirm a limit. Until they do, a fall below a quarter is undone by doubling. |
 | That owner's parts waited behind its results, and it was dropped as late. | A punctual member's parts always move. | The results that it sends count as progress too. |
 | An owner fell from 200 Mbit/s to 8, lost its slices, and was still late: its sockets held 8 s of results. | Flushing the layout's flows flushes them all. | The flows that have just left the layout are flushed too. |
@@ -25,7 +26,21 @@ the judge knew nothing. The backlog now goes at the new rate. We mended this tog
 
 ## Results
 
-RESULTS
+The runs are in their order, and each used the code as it then was. None had a wrong average, and none but the first a violation.
+
+| Run | Rounds | With an omission |
+| --- | --- | --- |
+| Throttles in most rounds, rough lines, before | 45 | 5 |
+| `lab soak --peers 48 --seed 524`, before | 194 | 3 |
+| Throttles in most rounds, five runs, three of them rough | 350 | 2, both described below |
+| `lab soak --peers 48 --seed 521` | 301 | 0 |
+| `lab soak --rough --peers 32 --seed 7`, 30 minutes | 267 | 2, which gave the last three rows above |
+| `lab soak --peers 48 --seed 523` | 247 | 0 |
+| `lab soak --rough --peers 32 --seed 8` | 138 | 1, which gave the row on restarts |
+| `lab soak --peers 48 --seed 524` | 199 | 0 in the rounds that committed. **Four aborted**, all in four minutes in which we had loaded the machine sevenfold. |
+
+`stale-keep` took 25.0 s in the round of the fall, as before. A shortened `household-16` had a median of 1.06, left the households 0.32 and 0.41 of their lines, and took
+1.11 to **1.22** after the reroute. `volunteers-16` took 1.07 and **1.10** in rounds 3 and 4. Each is one run on the busy machine, so the last two may or may not be a loss.
 
 **What is left.** A helper of weight 0 stays eligible on any uplink, as it has no vector to send. At 0.1 Mbit/s it cannot finish its handshakes, since
 two dozen of them at once time each other out. That cost one omission in 39 throttles of a helper. We thought of limiting the handshakes under way, but a

@@ -16,6 +16,8 @@ A stall of 1.2 s is presumed a death, the peer is back 0.1 s later, and everybod
 The last needs no new message, and the conductor knows nothing of it. An attempt that follows straight on one with the same members still voids the result.
 A result without loss is kept as a draft for only 6 s, as it takes disk. A peer with an excerpt cannot work the tag out, so large stages do not resume.
 The first version had a guest resume a whole result whose file it had removed. It then reported a full disk, and 1 in 100 seeds of `guests` aborted; we had not swept that story.
+**It could also give a wrong average.** A guest that spoiled its chunks was revoked while a member was presumed dead, and the draft that came back had those chunks. A review found that,
+and a new trial of the audit then showed it in two runs of five. Equal hand-ins are not enough: nothing is resumed now once any seat is distrusted.
 
 | Rounds of seeds 3000 to 3499, above | 1.3 | 1.4 | 1.5 | 1.6 | 1.75 |
 | --- | --- | --- | --- | --- | --- |
@@ -47,7 +49,17 @@ over a quarter of the round for its own vector. Such a round also tries a downli
 
 ## Results
 
-RESULTS
+| At `eea8ff2` | Bar | |
+| --- | --- | --- |
+| `lab sim --story rough --seeds 100` | all | 100 |
+| The same from seed 8,700,000 | all 1,000 | **999** |
+| `rough-24 --rounds 12`, one run on a busy machine: median, worst | 1.2, 1.45 | 1.15, 1.26 |
+
+**Seed 8700478 misses the bar**, with a round of 2.2 floors. A wandering line fell just as it was rerouted, and its sender took the two for a household. The route's delay then stood for
+20 s, but the test for that fails for good once the queue has moved, and here the sender's own had. It should probably count any spell at the queue's lowest level. We did not try
+that, as it could cost a real household its share, which is close to its bar, and we had no idle machine to measure it on.
+
+For the same reason `thin-paths-40` was not run again, and `campus-48` only once to the end, so overloaded that its 1.13 means nothing. Nothing here was aimed at either, and their misses stand.
 
 **The story's old window stays out.** With eight frames in flight on any path, 2 of 49 seeds fail. In the one that we traced, two owners could together send a member only 0.2 Mbit/s
 of its 0.33, so no pacing could reach the floor. A real peer would open more connections, which the simulator does not have.
