@@ -84,10 +84,11 @@ func (c Census) isSpare(saved *pb.Snapshot, standing *pb.Standing, goal *pb.Posi
 	return (newer >= keptSnapshots && (vouched || !IsVouched(saved))) || (saved.Stage != goal.Stage && saved.Step < c.stock(saved.Stage).safeStep)
 }
 
-// isWanted reports whether a snapshot is offered, to joiners, an archive or a replica that has drifted, or is being fetched.
+// isWanted reports whether a snapshot is offered to joiners or to a replica that has drifted, is being fetched, or is part
+// of the newest whole model, to which an archive that has yet to start could roll back.
 func (c Census) isWanted(saved *pb.Snapshot) bool {
 	stock := c.stock(saved.Stage)
-	return Same(saved, stock.offer.GetSnapshot()) || (len(stock.archives) > 0 && Same(saved, stock.common.GetSnapshot())) ||
+	return Same(saved, stock.offer.GetSnapshot()) || Same(saved, stock.common.GetSnapshot()) ||
 		(stock.drifting && Same(saved, stock.fresh(nil).GetSnapshot())) || slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) })
 }
 

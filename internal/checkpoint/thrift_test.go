@@ -100,3 +100,17 @@ func TestTheLargeSnapshotThatWouldEndADriftStays(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOnlyWholeModelIsKeptWhileNoArchiveAnswers(t *testing.T) {
+	for name, archives := range map[string][]checkpoint.Peer{
+		"there is none yet": nil,
+		"it is silent":      {{ID: 9, Stage: -1, Archive: true, Silent: true, Standing: &pb.Standing{Trainer: &pb.Position{Stage: 1, Step: 8}}}},
+	} {
+		keeper, other := holder(1, large(8), large(10)), holder(4, &pb.Snapshot{Stage: 1, Step: 8, Digest: []byte{8}, SizeBytes: largeBytes})
+		other.Stage = 1
+		advice := advise(keeper.Standing, 0, append(archives, keeper, holder(2, large(10)), holder(3, large(10)), other)...)
+		if len(advice.Spare) > 0 {
+			t.Errorf("%s, and %v is spare", name, advice.Spare)
+		}
+	}
+}

@@ -97,7 +97,7 @@ func (s Situation) Severs() (severed []int) {
 func (p Plan) isPossible() bool { return p.Layout != nil && !math.IsInf(p.End, 1) }
 
 // cover picks few peers that between them have an end of every cut, and says which of them have several. Among equals it
-// picks one that is no member, then the one that is cut from the most who are already out, and then the slowest.
+// picks one that is no member, then the one that is cut from the most who are already out, then one that cannot own, and then the slowest.
 func (s *Situation) cover(cuts []forecast.Path) (picked, withSeveral []int) {
 	all := make([]int, len(s.Peers))
 	for path, link := range s.Paths {
@@ -117,7 +117,7 @@ func (s *Situation) cover(cuts []forecast.Path) (picked, withSeveral []int) {
 				if isMember(worst) {
 					worst = i
 				}
-			} else if cmp.Or(count-counts[worst], all[i]-all[worst], cmp.Compare(s.strength(worst), s.strength(i))) > 0 {
+			} else if cmp.Or(count-counts[worst], all[i]-all[worst], cmp.Compare(s.Owning[worst], s.Owning[i]), cmp.Compare(s.strength(worst), s.strength(i))) > 0 {
 				worst = i
 			}
 		}

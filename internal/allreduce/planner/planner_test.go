@@ -272,3 +272,13 @@ func TestEveryPlanCoversTheVectorWithOwnersThatCanOwn(t *testing.T) {
 		}
 	})
 }
+
+func TestOfTwoThatAreCutTheOnlyOwnerStays(t *testing.T) {
+	s := situationOf(0, slow, fast, fast)
+	s.Owning[1], s.Owning[2] = Cannot, Cannot
+	s = begun(s, 0.5)
+	s.sever(0, 1)
+	if severed := s.Severs(); !slices.Equal(severed, []int{1}) {
+		t.Errorf("%v are severed", severed)
+	}
+}
