@@ -102,10 +102,10 @@ def volunteer(flags):
                 if work.losses:
                     print(f"step {work.step}: loss {mean_loss(work.losses):.2f}, {seconds:.0f} s", flush=True)
         record["digest"], record["names"] = stage.part.digest(), list(stage.part.parameters())
-        record["cpu_s"] = time.process_time()
-        publish("trained", True)
+        peer.finish_save()
+        publish(f"{NAME}.json", record | {"cpu_s": time.process_time()})
         wait_for("archive-is-up")  # a peer that leaves then waits until the archive has its state
-    publish(f"{NAME}.json", record)
+    publish(f"{NAME}.left", True)
 
 
 def die(peer, record):
@@ -132,16 +132,18 @@ def organise(flags):
     daemon.run("init", dir=run, address=f"{os.environ['LAB_ADDRESS']}:7300", target=flags.target, **pipeline)
     services = [daemon.Daemon("coordinator", OUT / "coordinator.log", {}, dir=run)]
     publish("invite", daemon.run("invite", dir=run))
-    wait_for("trained")
+    while len(records := sorted(OUT.glob("[!.]*.json"))) < HOSTS - 1:
+        time.sleep(1)
     token = {"SWARMWEAVE_JOIN": daemon.run("invite", "--coordinator", dir=run)}
     services.append(daemon.Daemon("archive", OUT / "archive.log", token, dir=archive))
     while not json.loads(daemon.run("status", "--json", dir=run)).get("archive", {}).get("running"):
         time.sleep(1)
     publish("archive-is-up", True)
-    while len(records := sorted(OUT.glob("[!.]*.json"))) < HOSTS - 1:
-        time.sleep(1)
-    for record in records:
-        shutil.rmtree(OUT / record.stem, ignore_errors=True)  # the export is to need no volunteer
+    survivors = [record.stem for record in records if record.stem != VICTIM]
+    for name in survivors:
+        wait_for(f"{name}.left")
+    for name in survivors:
+        shutil.rmtree(OUT / name)  # the export is to need no volunteer
     print(f"The archive holds {occupied(archive.rglob('*')) / 1e9:.1f} GB.", flush=True)
     subprocess.run([daemon.binary(), "export", OUT / "export", "--dir", archive], check=True)
     for service in reversed(services):
