@@ -54,7 +54,7 @@ Its other rules were unchanged, and found three faults in the first version:
 1. **A lone replica that had skipped a step deleted the last right state**, since it vouches for itself (at least 5 seeds of 600). It now waits for a receipt.
 2. **The archive was given the same advice**, and deleted the older snapshot that would have mended a damaged one. It no longer economises.
 3. **A pipeline rolls back as a whole**, so a stage may need what lies before its own safe step (8 of 2,000 `archive` seeds, against 0).
-   So pipelines save as rarely, but keep as much as before.
+   So pipelines save as rarely, but keep as much as before. ([No longer](95-three-states.md).)
 
 After that, 799 of 800 fresh seeds of the four stories with states passed, and the same one failed without the change.
 The simulator skips saves at random, but does not model `save_may_wait` itself.

@@ -13,7 +13,7 @@ eight peers on three continents, with uplinks of 10 to 300 Mbit/s. The gradients
 uplinks need 4.4 s for a gradient. Both systems get the same loop, first weights, data and float32. A separate process
 judges each model on held-out text. The clock starts once all peers are connected.
 
-![Validation loss by the second, in every run](../docs/training-race.svg)
+[A later race](96-looking-ahead.md), in which overlap wins, has the plot and the raw figures.
 
 | | Seconds to a loss of 2.9 | Steps | A step, s | Of the summed compute, used |
 | --- | --- | --- | --- | --- |
@@ -23,7 +23,7 @@ judges each model on held-out text. The clock starts once all peers are connecte
 | hivemind with overlap | not reached in 3 minutes: 3.4, 4.0, 3.4 | | 20 to 25 | 52, 41, 48% |
 
 Steps and compute are counted after the third step. For Swarmweave, "used" is what the receipts count. hivemind does not say,
-so it is credited with every batch that it computed. [The raw figures](../docs/training-race.jsonl) have each curve.
+so it is credited with every batch that it computed.
 The machine was busy (a load of 6 to 45 on 32 cores, and over 100 in the last run of hivemind with overlap), but at most 0.06% of the packets were late. The systems were meant to take
 turns. A wrong vector length spoilt our first runs, so ours came half an hour after hivemind's.
 
@@ -78,7 +78,7 @@ is about 9% above, as the round is a little longer than the computing.
 ## A Llama in 8 stages
 
 `scripts/llama.py` runs 16 volunteers with uplinks of 40 to 300 Mbit/s, an archive and a target, behind the lab's links. One
-volunteer is killed in step 4, and another joins. **It has not been run at 1.3B parameters.** By the figures below that needs
+volunteer is killed in step 4, and another joins. **It was [only later](95-three-states.md) run at 1.3B parameters.** By the figures below that needed
 about 60 GB of memory and 110 GB of disk on one machine, and ours had 43 GB of disk.
 
 It was run once with `--width 1024 --target 5s`: 369M parameters, Adafactor, and 8 microbatches of 128 tokens. All ten steps

@@ -93,6 +93,8 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Overlap and local steps](66-overlap-and-local-steps.md)
 - [A global batch with nobody in charge](67-a-global-batch.md)
 - [Training behind the lab's links: a race against hivemind, and a Llama in 8 stages](81-training-behind-the-labs-links.md)
+- [Three states on a pipeline's disks, and the Llama at 1.3B](95-three-states.md)
+- [Looking ahead, and the same options in the frameworks](96-looking-ahead.md)
 - [Strangers, hostile members and home routers](24-hostile-members.md)
 - [Absurd contributions, and steps with too little weight](44-safe-defaults.md)
 - [The organiser's controls, and the volunteer's one line](68-the-organisers-controls.md)
