@@ -17,8 +17,8 @@ The simulator's states are small, so it was run by hand with `largeBytes` at 1, 
 while pipelines kept everything, and 12 once they economised. Those that we read have the volunteers' disks wiped and the archive's files damaged as well.
 
 Nine of the ten new failures said that a stage's state was not kept, and I took them for lost data. But the judge counts files that a fault has destroyed as still there.
-So while peers deleted nothing, it could not see a rollback to a step that another stage had lost. With that check left out after a rollback, all nine end well: the other stage is lost in
-its turn, and all go back further. Four of them do that without economy too, and three go further back than they had to before, two to the first weights.
+So while peers deleted nothing, it could not see a rollback to a step that another stage had lost. With that check left out after a rollback, all nine end well: where a stage lacks that step, it is lost in
+its turn, and all go back further. Four of them do that without economy too. But four go further back than they did before, three of them to the first weights.
 That is the price: fewer copies, when the volunteers and the archive fail together. The tenth is a stall that the other timing exposed, in which the only copy of a stage is on a
 peer that nobody can dial, and that is then placed in another stage.
 
@@ -33,7 +33,7 @@ OVERHEAD
 
 `scripts/llama.py` trained 1,345,423,360 parameters in 8 stages of 2 replicas, behind uplinks of 40 to 300 Mbit/s on three continents, with a target of 15 s and
 8 microbatches of 128 tokens. **The optimizer is Adafactor, and the archive started only after the last step.** With AdamW, two snapshots on every peer would alone take 65 GB,
-and we had 40 for everything. An archive that ran all along would have added about 20. The run's disks held 36 GB at their fullest.
+and we had 40 for everything. An archive that ran all along would have added about 20. The run's disks held 36 GB at their fullest, and the first weights' file was in memory.
 
 All ten steps committed. `flat-0` was killed in step 4, and `late-0` joined and counted from step 5. The held-out loss fell from 10.58 to 5.67.
 The export was made after all volunteers' folders were deleted. It loads in `transformers`, and has the bytes of every surviving replica.

@@ -3,7 +3,7 @@
     PYTHONPATH=examples swarmweave lab exec scenarios/llama-16.yaml --out out/llama -- python scripts/llama.py
 
 The first host is the organiser, with the coordinator and the archive. The last one joins late. The full size needs
-about 60 GB of memory, and 40 GB of disk under --out. To fit that, the optimizer is Adafactor, and the archive starts
+about 60 GB of memory, and 42 GB of disk under --out. To fit that, the optimizer is Adafactor, and the archive starts
 only after the last step. `--width 1024` has 369M parameters.
 """
 
