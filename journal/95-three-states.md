@@ -27,7 +27,15 @@ lone replica had nobody to vouch for it, and so all sixteen kept an old snapshot
 
 ## At 100M parameters
 
-OVERHEAD
+`python examples/overhead.py large --stages 2 --peers 2 --samples 2` has 101M parameters in each stage, AdamW, and an archive. These are four peers in one run each,
+of 6 and 9 measured steps, on a machine with a load of about 100. That made the steps long, and so flatters the share for saving, which was [under 2%](64-saving-in-the-background.md) in steps of 5 s.
+
+| | A step | Saving | Memory, in states | The peer's whole folder at its fullest, in states |
+| --- | --- | --- | --- | --- |
+| Without a target | 21 s | 1.2 to 1.5% | 1.00 | 2.67 to 3.00 |
+| `--target 1s` | 15 s | 1.0 to 1.2% | 1.00 | 3.00 |
+
+There is no room to spare. While somebody catches up, or the archive lags, a disk holds more.
 
 ## The Llama
 
