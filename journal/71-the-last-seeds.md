@@ -101,7 +101,7 @@ Now nothing commits while replicas differ and the vote is open.
 
 ## What still fails
 
-These seeds fail on `938fc46`. All cost time, and none the model.
+These seeds fail on `938fc46`. All cost time, and none the model. [Journal 90](90-the-last-seeds-again.md) takes the ties by rounding up.
 
 - **Two honest replicas tie by rounding** (`ties` 2305699), if one of them handed nothing in for 40 steps. Nothing was vouched for meanwhile, so both replay all of them.
   A mend would have a follower's snapshot bear out a lone sketch. That is a new kind of trust, and we did not build it.

@@ -73,3 +73,35 @@ A drifted replica needs a snapshot that a receipt has shown to be the reference.
 The other has rounded past the tolerance in a story whose trainers save nothing for two minutes. Without that excuse, 1 of 1,500 long `ties` seeds stalled, so it stays.
 There is then no state to load but the first, and one party's replay fails against the old receipts again and again, while the other waits for its vote.
 If the waiting party recomputed at every abort, it would leave snapshots that the receipts bear out. But two slow parties would then take turns to vote, and never meet.
+
+## With a target
+
+Five known seeds (`archive` 363, 6000615 and 6000871, `beginning` 6000988, `training` 60427) kept a joiner out. We traced 6000988, and the others tell the same story.
+A step with one member sends nothing, so its result was lossless, and the joiner had to fetch four times the bytes from that member's uplink. A result must now be one that its holders can serve.
+
+## What was measured
+
+These sweeps used the private builds, so their seeds replay only there. All but `ties` and the first row had small swarms.
+
+| Build | Story | Passed |
+| --- | --- | --- |
+| `8c120b6` | `training` | 10,000 of 10,000 |
+| `6e76268` | `training` | 12,000 of 12,000 |
+| | `training`, with every state taken for large | 4,000 of 4,000 |
+| `684594f` | `archive` | 3,831 of 3,831 |
+| | `training`, long wherever it can be | 3,000 of 3,000 |
+| | `beginning` and `training`, with a target | 3,000 of 3,000, and 2,479 of 2,479 |
+| `8c1b28f` | `ties`, with storms 70 s longer | 2,500 of 2,500 |
+| | `training`, long wherever it can be | 3,000 of 3,000 |
+| | `archive` | 2,999 of 3,000 |
+
+The simulator still catches the 12 planted bugs that we ran, which are those about drift, ties and relays.
+
+## What still fails
+
+Each of these was seen once or twice, in some 130,000 seeds of all builds. None gave a wrong answer.
+
+- **A run ends while a stage has had no peers for its last steps.** The archive has that stage's weights, but under an older step, so it has no whole model of the last.
+- **A mover waits for a dead witness.** If a result is lost too, it has no other way in, and misses more steps than the judge allows.
+- **A tie in a story without saves**, as above, if the party whose replay fails is also the one that rounds. It never votes, so the organiser does not revoke it either.
+- **With large states, a pipeline may have to roll back twice.** Peers thin their files by how far the archive has come. If a stage is wiped and the archive's copy of it then rots, the others no longer have the step that it goes back to.
