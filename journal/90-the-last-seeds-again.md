@@ -99,7 +99,7 @@ The simulator still catches the 12 planted bugs that we ran, which are those abo
 
 ## What still fails
 
-Each of these was seen once or twice, in some 130,000 seeds of all builds. None gave a wrong answer.
+Each of these was seen once or twice, in some 170,000 seeds of all builds. None gave a wrong answer.
 
 - **A run ends while a stage has had no peers for its last steps.** The archive has that stage's weights, but under an older step, so it has no whole model of the last.
 - **A mover waits for a dead witness.** If a result is lost too, it has no other way in, and misses more steps than the judge allows.
