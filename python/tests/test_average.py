@@ -57,11 +57,13 @@ def test_another_models_shapes_are_refused_by_name_and_the_step_goes_on(swarm_of
     _, ada, eve = swarm_of(6, "ada", "eve")
     with pytest.raises(swarmweave.WrongRecipe, match="eve has a model of 7 values, but the run averages 6"):
         eve.average(np.ones(7))
-    ada.average({"head": np.ones((2, 3))})
+    first = ada.average({"head": np.ones((2, 3))}).receipt
+    assert [(drop.name, drop.reason) for drop in first.dropped] == [("eve", "wrong_recipe")]
     with pytest.raises(swarmweave.WrongRecipe, match=r'eve has another .* "head" \[3 2\] in place of "head" \[2 3\]'):
         eve.average({"head": np.ones((3, 2))})
-    receipt = ada.average({"head": np.ones((2, 3))}).receipt
-    assert [(drop.name, drop.reason) for drop in receipt.dropped] == [("eve", "wrong_recipe")]
+    second = ada.average({"head": np.ones((2, 3))}).receipt
+    assert [member.name for member in second.members] == ["ada"]
+    assert all(drop.reason == "wrong_recipe" for drop in second.dropped)  # by now a plan may have left her out
 
 
 def test_with_a_target_a_small_tensor_does_not_drown_in_its_neighbours(swarm_of, together):
