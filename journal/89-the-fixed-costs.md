@@ -76,3 +76,10 @@ better, but a sender learns that depth only by overflowing it.
 
 `last-owner-48` is ready 24 s after the lab begins, as in journal 59. On `fast-16` it is 5 s for the ledger and 12 to 15 s of rehearsal. The 640 peers need 75 to 129 s, since two
 stages rehearse at a time, for up to 15 s. We changed nothing there.
+
+## Where the bars stand
+
+All these changes together have not been timed in turn with `b454166`. The figures nearest to them are above: `fast-16` at 1.21 to 1.30 against a bar of 1.22,
+and half `mixed-64` at 1.20 to 1.24 against 1.15. **We count both as missed.** With the previews but not the small steps, the whole `mixed-64` took 1.25, and `b454166` 1.20 just before it.
+In that session `commonweal-640-small` took 1.34, and 1.62 at worst, on a machine that was 87% busy and whose host withheld cores. Without the previews it had taken 1.29 and 1.46.
+So its p99 of 1.5 is not shown either, and neither is it shown that previews do no harm where cores are short.
