@@ -29,6 +29,8 @@ and needed 7 to 9 s to read its decoded file back.
 
 ### The same with churn: a miss
 
+[Corrections](91-corrections.md) came after this run, and [the joiner](92-guesses-and-joiners.md#the-joiner) below has become faster.
+
 With `--churn 1 --rounds 12`, at `599eb12`, the median should be 180 s and the worst 240. **It was 239 and 353 s.** We stopped the run after six
 rounds, when it had missed both and the machines' budget would not last for twelve. The coordinators' ledgers were then added to the history by hand.
 

@@ -43,6 +43,24 @@ The three rivals are in `7e887ad`, and have been removed.
 The planner knows that a second result is cheap, so it often does without mirrors, and the slowest must then send the dead owner's
 slice again. That costs up to 22 s. We left it so: with mirrors the owners pass on and store 35 GB more in every round.
 
+## The whole twelve rounds
+
+At `d083ca5`, with each value standing for 1,024, every round committed with the right bytes and every survivor. The scenario wants a median of 180 s and a worst of 240, at the trainers.
+
+| Seed | Deaths | Median to the commit | Worst | Most noise |
+| --- | --- | --- | --- | --- |
+| 4 | 27 | 176 s | 206 s | **0.081** |
+| 11 | 17 | 168 s | 198 s | 0.052 |
+
+Real machines added about 8 s to the commit, and 3 to 9 s after it. So the worst round should now fit, and **the median may well still miss**.
+
+A noise of 0.068 is an error of 0.03. **One round of these 24 had more**, which is an error of about 0.034. No heavy member was recoded in it, so one seems to have been
+given too few bits from the start. We have not traced that.
+
+In real processes, `target-64 --churn 22 --rounds 12` committed all its rounds through 43 faults. The last six took 9.7 to 15.2 s, on a machine on which calm ones take 9 to 10.
+The judge was stopped before it had ended, so that run shows nothing of their bytes. A copy with 17 peers and 60% churn a minute was judged, at `774be6f`. Its 8 rounds had 16 retries
+between them, took 8.4 to 12.9 s, and were right to the bit. Their errors were 0.023 to 0.052: fewer members cancel less noise, and many were newcomers.
+
 ## The correction
 
 A block's levels are put in Gray code, so that a step of one level flips one bit. For each plane, the gaps between the flipped bits then
@@ -77,5 +95,5 @@ a sixteenth of the time left. That is 10 s early in this round, and a third of a
 ## Wrong guesses
 
 - **That the two groups mattered.** A replacement makes 65 seats until the dead one's is given up, and the stage then stays in two groups.
-  Such rounds take 163 to 165 s here, as the planner gives both groups the same owners. We left it.
+  Such rounds take 163 to 165 s here, which is no longer than with one.
 - **That the second result needed to be avoided.** The design and the first model both looked for ways to keep a dead member in. It was cheaper to ask what the second result has that the first had not.
