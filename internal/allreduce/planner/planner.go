@@ -46,7 +46,7 @@ type Situation struct {
 	// Begun says that bytes are moving. LastCall is when any part must have arrived.
 	Begun    bool
 	LastCall float64
-	// Equal asks for the unweighted butterfly, for comparison.
+	// Equal asks for the unweighted butterfly, for comparison. It is given up only if the round could not end in time.
 	Equal bool
 	// Large says that the stage has so many members that each flow is a burden on the coordinator, and each candidate is.
 	Large bool

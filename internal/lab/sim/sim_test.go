@@ -149,7 +149,7 @@ func TestTieSeeds(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for story, seeds := range map[Story][]uint64{
-		Averaging: {627, 3707, 11810, 28910, 51760, 53225, 85221},
+		Averaging: {307636, 627, 3707, 11810, 28910, 51760, 53225, 85221},
 		Archiving: {254, 434, 1234, 1508, 22103, 22582, 800598, 810751, 810994, 830340, 1202615, 832328, 2003427, 2100797, 2210088, 3100296},
 		Attrition: {357, 544, 582, 629, 867},
 		Beginning: {557, 1500, 20513, 800894, 831216, 2211235},
