@@ -71,7 +71,7 @@ The model was 7% too hopeful on 40 drawn pipelines, so two of its constants were
 
 ## In the lab
 
-All on one machine of 32 cores, with the peers' disks in memory. No promise was broken, and nobody was omitted.
+All on one machine of 32 cores, with the peers' disks in memory. In the runs that ended, no promise was broken, and nobody was omitted.
 
 | Seeds 21 to 23, with leads that had to save only 1% | Wanted | Measured |
 | --- | --- | --- |
@@ -81,6 +81,16 @@ All on one machine of 32 cores, with the peers' disks in memory. No promise was 
 
 The six ran at once. A fresh plan's step is the model's, which the new fit has made about 3% longer, so that much of the gain over
 [journal 79](79-idling-and-replanning.md#results) is in the yardstick. Calm steps before the changes took 0.97 to 1.14 times it.
+
+**`scarce-240` is no better.** In one run of five steps (seed 302), the median step took 44.1 s where 37 are wanted, and the median stage-round and worst stage
+both 1.60 times the floor. Each step had one to four deaths, 13 in all, where the scenario's mean is 9. Only the last had leads, and it took 38.4 s.
+A death late in the uploads costs a second result from owners that are nearly full, and every stage waits for it.
+`few-owners-120` was run only with the version that lost, beside another run: its steps without a fault took 22 to 25 s.
+
+**The new fit has not been held against fresh draws in the lab.** Twelve such runs at once saturated the machine, and were cut off.
+In made-up time and without leads, 40 draws that it was not fitted to were predicted 3.5% too short on average, and 38 within 10%.
+
+On 4 cores, `swarmweave plan` took at most 1.28 s for `cities-640`, and 0.78 s after 5% had left, in three runs.
 
 `pipeline-640` has still not been run. The model says 37.9 s, and the stations in made-up time 37.8, where 36 are wanted. Its busiest stage works for 26.6 s,
 filling and draining take 9, and averaging adds 2.
