@@ -316,3 +316,35 @@ func TestAStageThatHasOnlyReleasedPeersLeftEndsTheStep(t *testing.T) {
 		t.Errorf("the step took %.1f s", tookS)
 	}
 }
+
+// lopsided has a last stage of one slow peer and one that is fifty times as fast, whose trainer is late.
+func lopsided(t testing.TB, late time.Duration) *swarm {
+	s := newSwarm(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000}, [][]*peer{
+		{{up: 1e7, down: 1e7, computeS: 0.01}},
+		{{up: 1e7, down: 1e7, computeS: 0.5}, {up: 1e7, down: 1e7, computeS: 0.01}},
+	})
+	s.stages[1][1].trainerAt = s.now.Add(late)
+	return s
+}
+
+func TestALateTrainersShareDoesNotPileUpOnASlowPeer(t *testing.T) {
+	s := lopsided(t, 1500*time.Millisecond)
+	s.wantAll(10)
+}
+
+func TestAPeerThatHoldsMoreThanItsShareIsWaitedFor(t *testing.T) {
+	s := lopsided(t, 0)
+	slow, fast := s.stages[1][0], s.stages[1][1]
+	s.drops = func(from, to *peer) bool { return from == fast || to == fast } // the dealer still counts on it
+	if s.wantAll(110); slow.finished != microbatches {
+		t.Errorf("the slow peer finished %d", slow.finished)
+	}
+}
+
+func TestATrainerThatHangsIsNotWaitedFor(t *testing.T) {
+	s := uneven(t)
+	s.after(3*time.Second, func() { s.stages[1][1].computeS = 1e6 })
+	if tookS := s.run(); tookS > 60 || slices.Min(s.finished()) < microbatches*3/4 {
+		t.Errorf("the stages finished %v in %.1f s", s.finished(), tookS)
+	}
+}

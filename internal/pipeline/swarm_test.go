@@ -46,6 +46,7 @@ type peer struct {
 	up, down, computeS float64
 	natted             bool
 	leadS              float64
+	trainerAt          time.Time // it has no trainer before this
 
 	station     *station.Station
 	dead        bool
@@ -206,7 +207,7 @@ func (s *swarm) settle(p *peer) {
 			break
 		}
 	}
-	if p.station.Course() != nil && (!p.seated || p.station.IsVoid()) {
+	if p.station.Course() != nil && !s.now.Before(p.trainerAt) && (!p.seated || p.station.IsVoid()) {
 		s.seatTrainer(p)
 	}
 	if task := p.station.Task(s.now); task != nil {

@@ -13,18 +13,17 @@ const (
 	window = 2.3
 	// A peer of the first stage has no more waiting than a few, and so many seconds of work.
 	leastAhead, dealAheadS = 2, 2
-	// Stragglers are given up if nothing is dealt, and not half of them come back, in this many times the usual way
-	// through, but a deadline at least.
-	patience = 3
 )
 
 // deal keeps enough microbatches under way to keep everybody busy, and closes the step when all are back.
 func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint64) {
-	rate, throughS := capacity(nodes)
-	d.rate, d.staying = rate, stayingRate(nodes)
+	d.rate, _ = capacity(nodes)
+	d.staying, _ = capacity(only(nodes, node.stays))
+	// Peers whose trainers are late carry nothing yet. Their share would pile up on the others, and could not be taken back.
+	openRate, throughS := capacity(only(nodes, node.isOpen))
 	candidates, underWay := d.takeStock(first)
 	course := d.course()
-	for ; d.hasMore() && float64(underWay) < window*d.staying*throughS; underWay++ {
+	for ; d.hasMore() && float64(underWay) < window*openRate*throughS; underWay++ {
 		best := d.choose(first, candidates, course)
 		if best < 0 {
 			break
@@ -36,12 +35,7 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 	if underWay <= d.underWay/2 && d.underWay > 0 {
 		d.movedAt, d.underWay = now, underWay
 	}
-	usualS := window * throughS
-	if d.staying > 0 { // those who stay may be slower than they seemed when they were dealt
-		usualS = max(usualS, float64(d.underWay)/d.staying)
-	}
-	overdue := now.Sub(d.movedAt).Seconds() > max(d.Deadline.Seconds(), patience*usualS)
-	if overdue || (!d.hasMore() && underWay == 0) {
+	if overdue := now.Sub(d.movedAt).Seconds() > d.patienceS(nodes); overdue || (!d.hasMore() && underWay == 0) {
 		d.Close(0)
 	}
 	return news

@@ -56,6 +56,7 @@ type Dealer struct {
 	rate     float64
 	released map[uint64]bool
 	staying  float64 // the rate without the released
+	backlogs map[uint64]backlog
 
 	next     uint64 // counts from 0
 	finished int    // by the peers of the first stage that are present
@@ -70,7 +71,10 @@ type Dealer struct {
 
 // New returns a dealer that has dealt nothing.
 func New(config Config) *Dealer {
-	d := &Dealer{Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, released: map[uint64]bool{}, open: math.MaxInt}
+	d := &Dealer{
+		Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, released: map[uint64]bool{}, backlogs: map[uint64]backlog{},
+		open: math.MaxInt,
+	}
 	if config.Previous != nil && config.Previous.Plan == config.Plan {
 		d.wiring = config.Previous.wiring
 	}

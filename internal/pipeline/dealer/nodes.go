@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline"
 )
 
@@ -15,7 +16,15 @@ type node struct {
 	Peer
 	rate, serviceS float64
 	released       bool
+	load           *pb.Load // nil until it has reported on this step
 }
+
+func (n node) works() bool { return n.rate > 0 }
+
+func (n node) stays() bool { return !n.released }
+
+// isOpen reports whether it would take a microbatch now.
+func (n node) isOpen() bool { return n.stays() && pipeline.IsOpen(n.load) }
 
 // nodes describes the peers that are present, stage by stage.
 func (d *Dealer) nodes(stages [][]Peer) [][]node {
@@ -24,7 +33,7 @@ func (d *Dealer) nodes(stages [][]Peer) [][]node {
 	for stage, peers := range stages {
 		for _, p := range peers {
 			if p.Present {
-				n := node{Peer: p, released: d.released[p.ID] || d.shift(p).GetEarly()}
+				n := node{Peer: p, released: d.released[p.ID] || d.shift(p).GetEarly(), load: d.shift(p).GetLoad()}
 				if d.Pipeline.EqualMicrobatches {
 					n.LeadS = 0
 				}
@@ -104,8 +113,19 @@ func index(nodes [][]node) map[uint64]node {
 	return byID
 }
 
-func working(nodes []node) []node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n node) bool { return n.rate == 0 })
+func working(stage []node) []node { return those(stage, node.works) }
+
+func those(stage []node, keep func(node) bool) []node {
+	return slices.DeleteFunc(slices.Clone(stage), func(n node) bool { return !keep(n) })
+}
+
+// only returns the pipeline as it would be with some of its peers.
+func only(nodes [][]node, keep func(node) bool) [][]node {
+	kept := make([][]node, len(nodes))
+	for stage := range nodes {
+		kept[stage] = those(nodes[stage], keep)
+	}
+	return kept
 }
 
 func canMeet(a, b node) bool { return a.Address != "" || b.Address != "" }

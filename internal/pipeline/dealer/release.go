@@ -26,7 +26,7 @@ func (d *Dealer) release(nodes [][]node) (news []uint64) {
 		var taken, rate, staying float64
 		for i := range stage {
 			n := &stage[i]
-			if taken, rate = taken+float64(d.shift(n.Peer).GetLoad().GetTaken()), rate+n.rate; n.released {
+			if taken, rate = taken+float64(n.load.GetTaken()), rate+n.rate; !n.isOpen() {
 				continue
 			}
 			if staying += n.rate; n.LeadS > 0 && n.rate > 0 {
@@ -48,18 +48,4 @@ func (d *Dealer) release(nodes [][]node) (news []uint64) {
 		}
 	}
 	return news
-}
-
-// stayingRate is the microbatches a second that the pipeline can carry without the released.
-func stayingRate(nodes [][]node) float64 {
-	staying := make([][]node, len(nodes))
-	for stage := range nodes {
-		staying[stage] = unreleased(nodes[stage])
-	}
-	rate, _ := capacity(staying)
-	return rate
-}
-
-func unreleased(nodes []node) []node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n node) bool { return n.released })
 }

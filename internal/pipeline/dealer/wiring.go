@@ -143,7 +143,7 @@ func (w *wiring) mend(nodes [][]node) (changed []uint64) {
 	for stage := range w.boundaries {
 		left, right := working(nodes[stage]), working(nodes[(stage+1)%len(nodes)])
 		own := min(stage+2, len(nodes))
-		open := unreleased(right)
+		open := those(right, node.stays)
 		for _, n := range left {
 			for _, other := range w.recruits(n, w.after[n.ID], open) {
 				w.join(n, other)
