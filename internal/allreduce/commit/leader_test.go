@@ -49,7 +49,7 @@ type seat struct {
 	lagging, relieved bool
 	reported          bool // as an owner or a mirror, under the current schedule
 	owing             bool // as an owner, when it last reported
-	reduced           bool // it is a guest that has been an owner in this attempt
+	reduced           bool // it is a guest, and may have reduced some of the result until this leader revoked it
 	// By slice: what the reports of its owner and its mirror say of this peer's parts.
 	lacked, copied, copyLacked [mostSlices]bool
 	arrived                    bool // the owners' last word was that they have its parts
@@ -65,6 +65,7 @@ func (w *world) elect(planned layout) {
 	}
 	w.round = commit.New(plan, step, searchDeadline, seats[:])
 	w.round.Enlist(id(int(guest)))
+	w.seats[guest].reduced = true
 	w.round.Enlist(id(int(phantom)))
 }
 
@@ -253,7 +254,7 @@ func (w *world) suspect(i name) {
 }
 
 func (w *world) dropped(i name) {
-	w.seats[i].arrived, w.seats[i].owing, w.closure = false, false, closure{}
+	w.seats[i].arrived, w.seats[i].owing, w.seats[i].reduced, w.closure = false, false, false, closure{}
 	w.retried()
 }
 
@@ -375,7 +376,7 @@ func (w *world) announce() {
 		s := &w.seats[i]
 		s.reported, s.lacked, s.copied, s.copyLacked = false, [mostSlices]bool{}, [mostSlices]bool{}, [mostSlices]bool{}
 		s.owing = s.owing && w.planned.owns(i)
-		s.lagging, s.reduced = s.lagging && !retrying, i == guest && (w.planned.owns(i) || (s.reduced && !retrying))
+		s.lagging = s.lagging && !retrying
 		if retrying && s.arrived {
 			w.expectUntil(i, w.now+commit.RoundTrips) // a result may have spared it the sending
 		}

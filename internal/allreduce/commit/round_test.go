@@ -1,6 +1,12 @@
 package commit_test
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+)
 
 func TestACommitWaitsForThreeDisksAndEveryBriskDownload(t *testing.T) {
 	replay(t, 4, `
@@ -203,4 +209,33 @@ func TestWhatARevokedGuestHasReducedIsNotCommitted(t *testing.T) {
 		stored ABC
 		owner-revoked
 		tick 1s => attempt 2`)
+}
+
+// The members may have gone back to the result of an earlier attempt, or hold one that an earlier leader had it reduce.
+func TestAGuestThatNoLongerOwnsMayStillHaveReducedTheResult(t *testing.T) {
+	r := commit.New(plan, step, deadline, make([]commit.Seat, 3))
+	guest, member := r.Enlist(100), 0
+	announce := func(owner int) { r.Announce(origin, []allreduce.Slice{{Owner: owner, To: 1}}, nil) }
+	r.Start(origin)
+	announce(guest)
+	r.Drop(origin, 2, origin.Add(time.Hour))
+	announce(member)
+	r.Admit(origin, 2)
+	if announce(member); r.Attempt() != 3 {
+		t.Fatalf("it is at attempt %d", r.Attempt())
+	}
+
+	successor := commit.New(plan, step, deadline, make([]commit.Seat, 3))
+	successor.Resume(commit.Handover{Attempt: 1})
+	successor.Start(origin)
+	successor.Enlist(100)
+	for leader, r := range map[string]*commit.Round{"the first leader": r, "a successor": successor} {
+		if r.Revoke(guest); !r.IsRetrying() {
+			t.Errorf("%s keeps attempt %d", leader, r.Attempt())
+		}
+		r.Announce(origin, []allreduce.Slice{{Owner: member, To: 1}}, nil)
+		if r.Revoke(guest); r.IsRetrying() {
+			t.Errorf("%s retries twice", leader)
+		}
+	}
 }
