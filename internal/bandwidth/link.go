@@ -21,6 +21,9 @@ type Link struct {
 	Pace float64
 	// Limited says that it has been full, so that Likely is its limit. Full says that it was within the last seconds.
 	Limited, Full bool
+	// Collapsed says that within the last seconds its rate has fallen below a quarter, so that what was sent at the
+	// old one is still in the way.
+	Collapsed bool
 	// Age is the time since it was last full, or since a cut began.
 	Age   time.Duration
 	Cause Cause

@@ -42,6 +42,7 @@ type gauge struct {
 	mean, spread  float64 // of the limits found
 	fullAt        time.Time
 	foundAt       time.Time // when it came to have a limit
+	collapsedAt   time.Time
 	learntAt      time.Time // when that last rose by much
 	learnt        float64   // and to what
 
@@ -143,6 +144,9 @@ func (g *gauge) find(now time.Time, rate float64) {
 	if g.limit == 0 {
 		g.foundAt = now
 	}
+	if rate < g.proven/4 {
+		g.collapsedAt = now
+	}
 	if change > same {
 		g.limit, g.trial = rate, trial{first: boldStep, noise: g.trial.noise, rest: time.Second}
 	} else if g.trial.excess > 0 {
@@ -232,6 +236,6 @@ func (g *gauge) link(now time.Time, others float64, cause bandwidth.Cause) bandw
 	}
 	return bandwidth.Link{
 		Proven: g.proven, Likely: likely, Pace: max(pace, (headroom-drain)*likely),
-		Limited: true, Full: age < fullFor, Age: age, Cause: cause,
+		Limited: true, Full: age < fullFor, Collapsed: now.Sub(g.collapsedAt) < fullFor, Age: age, Cause: cause,
 	}
 }

@@ -34,7 +34,7 @@ func (s *stage) allowTime(now time.Time) {
 			owed, serves, held = owed+f.partsLeft(), serves+f.unsent(), held || (f.partsLeft() > 0 && unfit[f.to])
 		}
 		if owed > 0 {
-			owed += serves
+			owed, held = owed+serves, held || !seat.contributes() // the owners may have to hear of that from a schedule
 		}
 		if (held || owed != seat.owed) && s.isPunctual(seat) {
 			s.putOff(seat, now.Add(min(seconds(times.Arrives), s.deadline)+commit.RoundTrips))
@@ -48,7 +48,7 @@ func (s *stage) allowTime(now time.Time) {
 func (s *stage) isPunctual(seat *seat) bool {
 	up := s.up(seat)
 	takes := seconds(s.leastBytes(outbound) / max(up.Proven, up.Likely))
-	return seat.Known() && (!up.Limited || s.elapsed(seat.handedInAt)+takes <= s.deadline)
+	return seat.Known() && (!up.Limited || !seat.contributes() || s.elapsed(seat.handedInAt)+takes <= s.deadline)
 }
 
 // putOff proposes that a member is not late before some time.

@@ -40,6 +40,17 @@ func TestOwnersHearOfAWeightOfZeroThoughItsUplinkIsStuck(t *testing.T) {
 	}
 }
 
+func TestAWeightOfZeroThatIsHandedInAtTheLastMomentIsNotLate(t *testing.T) {
+	const helper = 3
+	s := newScript(t, fastLink, fastLink, fastLink, slowLink/100)
+	s.peers[helper].weightless, s.peers[helper].idle = true, true
+	s.play(scriptedDeadline-time.Second, lacking(helper))
+	s.peers[helper].idle, s.peers[helper].handedInAt = false, s.now
+	if s.play(commit.RoundTrips+time.Second, lacking(helper)); !s.seats[helper].isMember() {
+		t.Errorf("it was dropped: %v", s.seats[helper].drop)
+	}
+}
+
 func TestAnOwnerThatIsRelievedLosesWhatWaitsInAllItsSockets(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, slowLink, slowLink)
 	s.play(time.Second, waiting)
@@ -49,6 +60,40 @@ func TestAnOwnerThatIsRelievedLosesWhatWaitsInAllItsSockets(t *testing.T) {
 	s.play(time.Second, waiting)
 	if flushes := func(f *pb.Pace_Flow) bool { return f.Seat == 0 && f.Flush }; member.flowTo(0) != nil || !slices.ContainsFunc(member.pace.Flows, flushes) {
 		t.Errorf("a member to which it owes nothing more has the pace %v", member.pace)
+	}
+}
+
+// flushes reports whether one seat is told to drop its connections to another.
+func (s *script) flushes(from, to int) bool {
+	return slices.ContainsFunc(s.seats[from].pace.Flows, func(f *pb.Pace_Flow) bool { return int(f.Seat) == to && f.Flush })
+}
+
+func TestThePartsThatWaitForARelievedOwnerAreFlushed(t *testing.T) {
+	const fallen, member = 0, 3
+	s := newScript(t, fastLink, fastLink, slowLink, slowLink)
+	s.play(time.Second, waiting)
+	s.relieve(s.seats[fallen])
+	s.seats[member].traffic = &pb.Traffic{Neighbours: []*pb.Traffic_Neighbour{{Id: s.seats[fallen].id, WaitedMs: 5000}}}
+	if s.play(time.Second, waiting); s.seats[member].flowTo(fallen) != nil || !s.flushes(member, fallen) {
+		t.Errorf("a member that owes it nothing more has the pace %v", s.seats[member].pace)
+	}
+}
+
+func TestADownlinkThatCollapsesIsFlushedUnlessItIsTooSlowToDialAgain(t *testing.T) {
+	const fallen, senders = 3, 3
+	for left, flushed := range map[float64]bool{fastLink / 2: false, fastLink / 30: true, slowLink / 10: false} {
+		s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+		s.play(time.Second, waiting)
+		s.seats[fallen].relieved = true
+		s.play(time.Second, waiting)
+		for _, p := range s.peers[:senders] {
+			p.traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds()), Neighbours: []*pb.Traffic_Neighbour{{
+				Id: s.seats[fallen].id, OfferedBytes: fastLink / 4, DeliveredBytes: uint32(left / senders / 4), WaitedMs: 2000,
+			}}}
+		}
+		if s.play(2*time.Second, waiting); !s.down(s.seats[fallen]).Full || s.flushes(0, fallen) != flushed {
+			t.Errorf("with %.0f left and an estimate of %v, the pace is %v", left, s.down(s.seats[fallen]), s.seats[0].pace)
+		}
 	}
 }
 

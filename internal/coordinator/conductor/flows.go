@@ -35,7 +35,7 @@ type flow struct {
 	arrivedAt            time.Time // when something last arrived, or nothing was under way
 	stalled              bool      // at some time in this step, nothing arrived for a while though both ends were awake
 	standsInFor          []uint32  // the seats whose results it carries too
-	filler               bool
+	filler, flush        bool
 	named                bool // its rate is its own, and not just its sender's level's
 	rate                 float64
 }
@@ -185,18 +185,27 @@ type addedFlows struct {
 	byEnds map[ends]*flow
 }
 
-// addClogged adds the flows that are no longer in the layout, but whose sockets are still to be flushed.
-func (s *stage) addClogged(added *addedFlows) {
-	for _, seat := range s.peers {
-		if !seat.flush {
-			continue
-		}
-		for _, n := range seat.traffic.GetNeighbours() {
-			if to := s.seatOf[n.GetId()]; to != nil && to != seat && time.Duration(n.WaitedMs)*time.Millisecond > bandwidth.LongestQueue && s.areAcquainted(seat, to) {
-				added.between(seat, to)
+// flushClogged has the senders drop the connections in which seconds of bytes wait that are no longer wanted, or not at
+// that rate: filler, and the chunks of slices that have moved. Such a flow need not be in the layout any more.
+func (s *stage) flushClogged(added *addedFlows) {
+	for _, from := range s.peers {
+		for _, n := range from.traffic.GetNeighbours() {
+			if time.Duration(n.GetWaitedMs())*time.Millisecond <= bandwidth.LongestQueue {
+				continue
+			}
+			to := s.seatOf[n.Id]
+			if to != nil && to != from && s.areAcquainted(from, to) && (s.needsFlush(from, outbound) || s.needsFlush(to, inbound)) {
+				added.between(from, to).flush = true
 			}
 		}
 	}
+}
+
+// needsFlush reports whether a link is better off without what waits for it. One that has become too slow for the
+// deadline is not: it would take seconds over the handshakes.
+func (s *stage) needsFlush(seat *seat, way way) bool {
+	link := s.access(seat, way)
+	return seat.flush || (link.Collapsed && link.Likely > s.neededRate(way))
 }
 
 // between finds a flow, or adds it. They come in pairs, as whichever end can dial must know of the other.

@@ -90,7 +90,7 @@ func (s *stage) writePaces(now time.Time, flows []*flow, p *pacing) {
 	}
 	lanes, ceilings := s.lanes(flows), p.ceilings(flows)
 	for i, f := range flows {
-		pace, flush, lanes := s.peers[f.from].pace, s.peers[f.to].flush, lanes[f.sorted()]
+		pace, flush, lanes := s.peers[f.from].pace, f.flush || s.peers[f.to].flush, lanes[f.sorted()]
 		standsIn := f.back.standsInFor != nil
 		if pace.Level != nil && f.size()+f.back.size() > 0 && !f.named && !flush && !standsIn && lanes == 0 {
 			pace.Level.Boost = min(pace.Level.Boost, float32(ceilings[i]/f.rate))

@@ -57,7 +57,7 @@ func (p *pacing) give(wants []want, part func(link int) float64, least float64) 
 // setRates gives each flow its rate, and returns them all, with those that only carry filler.
 func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*pacing, []*flow) {
 	for _, f := range s.flows {
-		f.rate, f.named, f.filler, f.standsInFor = 0, false, s.rehearsing(), nil
+		f.rate, f.named, f.filler, f.flush, f.standsInFor = 0, false, s.rehearsing(), false, nil
 	}
 	added := addedFlows{byEnds: map[ends]*flow{}}
 	fillers, seeders := s.fillers(now, links, &added), s.seeders(now, links)
@@ -76,7 +76,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 			return 1
 		}
 	}
-	s.addClogged(&added)
+	s.flushClogged(&added)
 	extras := slices.Concat(s.standIns(now, links, seeders, &added), s.copies())
 	if s.isLarge() && !s.rehearsing() {
 		p.give(s.level(now, p, demand), whole, 0)

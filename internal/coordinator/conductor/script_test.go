@@ -45,6 +45,7 @@ type scriptedPeer struct {
 	handedInAt time.Time
 	sketch     *pb.Sketch
 	standing   *pb.Standing
+	traffic    *pb.Traffic
 }
 
 // newScript has a peer for each link, and nothing is reported yet.
@@ -95,7 +96,7 @@ func (s *script) play(span time.Duration, progress func(seat int) *pb.Progress) 
 
 func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 	p.reports++
-	r := &pb.Report{Life: 1, Number: p.reports, Address: p.address, HasTrainer: true, Hello: p.hello, Standing: p.standing}
+	r := &pb.Report{Life: 1, Number: p.reports, Address: p.address, HasTrainer: true, Hello: p.hello, Standing: p.standing, Traffic: p.traffic}
 	if s := p.schedule; s != nil {
 		p.handedInAt = cmp.Or(p.handedInAt, now)
 		r.Epoch, r.Serial, r.Plan, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Step, progress
