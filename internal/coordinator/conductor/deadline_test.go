@@ -97,6 +97,26 @@ func TestADownlinkThatCollapsesIsFlushedUnlessItIsTooSlowToDialAgain(t *testing.
 	}
 }
 
+func TestAMemberThatMayBeFetchingTheLastResultGetsNoFiller(t *testing.T) {
+	const late = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	getsFiller := func() bool {
+		s.probe(s.now, s.seats[late], inbound, 2*fastLink)
+		s.probe(s.now, s.seats[0], outbound, 2*fastLink)
+		s.play(paceEvery, waiting)
+		return slices.ContainsFunc(s.seats[0].pace.Flows, func(f *pb.Pace_Flow) bool { return f.Seat == late && f.Filler })
+	}
+	s.peers[late].idle = true
+	s.play(time.Second, waiting)
+	if s.seats[late].returning = true; getsFiller() {
+		t.Error("it gets filler before it has handed in")
+	}
+	s.peers[late].idle = false
+	if s.play(time.Second, waiting); !getsFiller() {
+		t.Error("it gets none afterwards")
+	}
+}
+
 func TestAMemberThatIsSlowToReachANewConductorKeepsItsPlace(t *testing.T) {
 	const slow = 3
 	s := newScript(t, fastLink, fastLink, fastLink, slowLink)

@@ -156,6 +156,10 @@ func (s *stage) spare(links links, link int) float64 {
 	return links.all[link].Likely * max(sliver, 1-s.outlook.Loads[link]/s.restTakes.Seconds())
 }
 
+// mayBeFetching reports whether a member may still lack the last result, without which it cannot hand in. No pace
+// covers a fetch, so its downlink only seems to be spare.
+func (s *seat) mayBeFetching() bool { return s.returning && s.isMember() && !s.Known() }
+
 // fillers has each probe fill its link through the peers with the most room.
 func (s *stage) fillers(now time.Time, links links, added *addedFlows) (wants []want) {
 	s.probeDoubts(now)
@@ -178,14 +182,17 @@ func (s *stage) fillers(now time.Time, links links, added *addedFlows) (wants []
 		seat, way := s.peers[i/2], way(i%2)
 		p, partners := &seat.probes[way], 0
 		neighbourly := s.rehearsing() && seat.site >= 0 && way == outbound
-		if (!p.isOn(now) && !neighbourly) || seat.IsUnheard(now) {
+		if (!p.isOn(now) && !neighbourly) || seat.IsUnheard(now) || (way == inbound && seat.mayBeFetching()) {
 			continue
 		}
 		for j, other := range roomiest[way] {
 			if neighbourly { // the round's own flows may all cross a shared link, which would pass for each peer's own
 				other = s.peers[(seat.index+j)%len(s.peers)]
 			}
-			takes := other.works() || (other.quarantined && way == outbound && !other.IsUnheard(now)) // its downlink is idle
+			takes := other.works()
+			if way == outbound {
+				takes = (takes && !other.mayBeFetching()) || (other.quarantined && !other.IsUnheard(now)) // its downlink is idle
+			}
 			if other == seat || !takes || !s.areAcquainted(seat, other) || other.address()+seat.address() == "" || (neighbourly && s.port(other) != s.port(seat)) {
 				continue
 			}
