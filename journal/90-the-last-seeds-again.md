@@ -43,6 +43,11 @@ snapshots vouch for each other only if they are of most of its parties.
 Our first version counted any snapshot of the right step. A review found that a trainer which had brought along a copy of one side's weights could then win a tie by saving.
 No simulated trainer does that. The holder now says whether its snapshot is of a state that it gave the trainer itself.
 
+**A follower that lags was still not heard**, as [the audit](97-the-seventh-audit.md) then showed: only a snapshot of the open step was a vote. After 16 steps it was given the faulty
+member's state, although its own had just contradicted that member's receipt. We had assumed that a vote is of use only in its step. Such a follower now *dissents*,
+which makes the open step a tie, and its 16 steps run from its next regular save. One that falls further behind is a joiner, and must trust the only replica. To wait
+for it without a limit would let any slow line keep everybody from a fresh state.
+
 ## Steps that nobody could end
 
 A plan begins only after the open step, and a step only with a hand-in. We had assumed that a stage with a live peer gets one.

@@ -318,6 +318,8 @@ type Standing struct {
 	Parting bool `protobuf:"varint,72,opt,name=parting,proto3" json:"parting,omitempty"`
 	// The snapshot at the trainer's position is of the state that it has now, and that began as an agreed one.
 	SnapshotVotes bool `protobuf:"varint,73,opt,name=snapshot_votes,json=snapshotVotes,proto3" json:"snapshot_votes,omitempty"`
+	// That state is behind the stage, and has differed from a lone replica's at some earlier step.
+	Dissents      bool `protobuf:"varint,74,opt,name=dissents,proto3" json:"dissents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +427,13 @@ func (x *Standing) GetParting() bool {
 func (x *Standing) GetSnapshotVotes() bool {
 	if x != nil {
 		return x.SnapshotVotes
+	}
+	return false
+}
+
+func (x *Standing) GetDissents() bool {
+	if x != nil {
+		return x.Dissents
 	}
 	return false
 }
@@ -773,7 +782,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x14\n" +
 	"\x05close\x18= \x01(\bR\x05close\x12\"\n" +
-	"\fcontradicted\x18> \x01(\bR\fcontradicted\"\x9e\x03\n" +
+	"\fcontradicted\x18> \x01(\bR\fcontradicted\"\xba\x03\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -786,7 +795,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\adrifted\x18< \x01(\bR\adrifted\x12-\n" +
 	"\x05first\x182 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05first\x12\x18\n" +
 	"\aparting\x18H \x01(\bR\aparting\x12%\n" +
-	"\x0esnapshot_votes\x18I \x01(\bR\rsnapshotVotes\"\xdd\x01\n" +
+	"\x0esnapshot_votes\x18I \x01(\bR\rsnapshotVotes\x12\x1a\n" +
+	"\bdissents\x18J \x01(\bR\bdissents\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +

@@ -171,6 +171,12 @@ func (r *replica) votesBy(s *pb.Snapshot, at *pb.Position) bool {
 	return isAt && r.traced && s.Step > r.gaveUpAt && r.sketch != nil && proto.Equal(r.sketch, s.Sketch)
 }
 
+// dissentsBy reports whether a snapshot is a vote that came too late for its step, and went against the lone replica there.
+func (r *replica) dissentsBy(s *pb.Snapshot, at *pb.Position) bool {
+	ledHere := at != nil && at.Stage == s.Stage && max(r.gaveUpAt, r.checkedAt) < s.Step && s.Step <= at.Step
+	return ledHere && r.traced && s.Contradicted && drift.Check(s.Sketch) == nil
+}
+
 // referenceFor returns the sketch that the stage elected for a snapshot's state, if the snapshot waits for one.
 func (h *Holder) referenceFor(s *pb.Snapshot) *pb.Sketch {
 	if checkpoint.IsVouched(s) || drift.Check(s.Sketch) != nil {

@@ -146,3 +146,21 @@ func TestOnlyTheSnapshotOfARecomputedStateVotes(t *testing.T) {
 		t.Error("the recomputed state does not vote")
 	}
 }
+
+func TestAFollowerDissentsUntilItHasGivenItsStateUp(t *testing.T) {
+	for lone, dissents := range map[float32]bool{1: false, 2: true} {
+		now := time.Unix(1e9, 0)
+		h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+		agreed := save(h, 1, nil)
+		h.Loaded(agreed)
+		save(h, 16, sketchOf(1))
+		h.NoteTrainer(&pb.Position{Step: 17})
+		if h.Learn(&pb.Receipt{Step: 17, LoneSketch: sketchOf(lone)}); h.Standing(now).Dissents != dissents {
+			t.Errorf("against a lone replica with the weight %v, its dissent is %v", lone, !dissents)
+		}
+		h.Loaded(agreed)
+		if h.NoteTrainer(&pb.Position{Step: 17}); h.Standing(now).Dissents {
+			t.Error("it dissents by a state that it has given up")
+		}
+	}
+}

@@ -133,6 +133,7 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 	for _, s := range h.saved {
 		standing.Saved = append(standing.Saved, s.shown)
 		standing.SnapshotVotes = standing.SnapshotVotes || h.replica.votesBy(s.shown, standing.Trainer)
+		standing.Dissents = standing.Dissents || h.replica.dissentsBy(s.shown, standing.Trainer)
 	}
 	if s := h.fetching; s != nil {
 		standing.Fetching, standing.FetchedBytes = s.Snapshot, uint64(s.HeldBytes())

@@ -15,6 +15,8 @@ type ballot struct {
 	lives    map[*seat]uint64 // in which each was shown: all hand-ins of weight 0 have one name, even after a restart
 	// earliest is the first sketch that each peer showed. It outlasts the peer's restart and a change of plans.
 	earliest []testimony
+	// dissenters are followers that have no vote on this step, but whose states differed from a lone replica's before it.
+	dissenters []*seat
 	// The count is repeated only when there is another sketch, or one fewer to wait for.
 	news    bool
 	toCome  int
@@ -51,6 +53,10 @@ func (b *ballot) presume(from *seat, sketch *pb.Sketch) {
 	b.sketches[from], b.news = sketch, true
 }
 
+func (b *ballot) hasHeard(from *seat) bool {
+	return b.sketches[from] != nil || slices.Contains(b.dissenters, from)
+}
+
 // refuseDiverged drops the members whose hand-ins were computed on another state than the stage's, and reports
 // whether the step must wait: because there were any, or for a vote that breaks a tie. It must come before each attempt to commit.
 func (s *stage) refuseDiverged(now time.Time) (wait bool) {
@@ -68,7 +74,7 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 	}
 	for _, seat := range s.seats {
 		// All parties to a tie must recompute, also those that were out of the step already.
-		isParty := b.winner == nil && seat.drop.GetReason() != pb.Drop_REASON_DIVERGED && b.sketches[seat] != nil && !seat.revoked
+		isParty := b.winner == nil && seat.drop.GetReason() != pb.Drop_REASON_DIVERGED && b.hasHeard(seat) && !seat.revoked
 		if !isParty && (!seat.isMember() || !seat.Known()) {
 			continue
 		}
@@ -109,7 +115,9 @@ func (s *stage) countVotes() {
 			vote(t.volunteer, t.sketch)
 		}
 	}
-	b.winner, b.settled = drift.Elect(b.votes, toCome)
+	if b.winner, b.settled = drift.Elect(b.votes, toCome); len(b.winner) == 1 && len(b.dissenters) > 0 {
+		b.winner = nil
+	}
 }
 
 // hearFollowers lets replicas that hand nothing in vote by their snapshots, while nobody else bears the stage's state out.
@@ -121,7 +129,13 @@ func (s *stage) hearFollowers() {
 	}
 	for _, seat := range s.seats {
 		standing := seat.last.GetStanding()
-		if seat.isMember() || seat.Known() || b.sketches[seat] != nil || !standing.GetSnapshotVotes() || standing.Trainer.GetStep()+1 != s.step {
+		if seat.isMember() || seat.Known() || b.hasHeard(seat) {
+			continue
+		}
+		if standing.GetDissents() && len(s.last.GetTie()) == 0 && s.isWitness(seat) {
+			b.dissenters, b.news = append(b.dissenters, seat), true
+		}
+		if !standing.GetSnapshotVotes() || standing.Trainer.GetStep()+1 != s.step {
 			continue
 		}
 		for _, saved := range standing.Saved {
@@ -187,14 +201,14 @@ func (b *ballot) verdict(seat *seat) *pb.Drop {
 	switch {
 	case seat.revoked: // and so it had no vote
 		return seat.silence(seat.ReportedAt)
+	case b.winner == nil && b.hasHeard(seat):
+		return seat.dropped(pb.Drop_REASON_DIVERGED, "the stage's replicas differ and no state has a majority, so each recomputes its own from a checkpoint")
 	case sketch == nil && seat.Weight() == 0:
 		return nil
 	case sketch == nil && seat.withholdsSketch():
 		return seat.dropped(pb.Drop_REASON_BAD_INPUT, "it sent no sketch of its weights, as its stage's other trainers do: use the same client")
 	case sketch == nil:
 		return seat.gone // it showed its sketch only to an earlier conductor
-	case b.winner == nil:
-		return seat.dropped(pb.Drop_REASON_DIVERGED, "the stage's replicas differ and no state has a majority, so each recomputes its own from a checkpoint")
 	}
 	if _, won := slices.BinarySearch(b.winner, slices.Index(b.voters, seat.volunteer)); won {
 		return nil
@@ -242,6 +256,8 @@ func (s *stage) isWitness(seat *seat) bool {
 	}
 	standing := seat.last.GetStanding()
 	at := standing.GetTrainer()
-	return at != nil && int(at.Stage) == s.index && isRecent(min(at.Step, seat.pursuit.currentAt)) &&
+	// One that lags is heard only at its next regular save, so the time runs from there.
+	nextSave := (seat.pursuit.currentAt/checkpoint.SaveEvery + 1) * checkpoint.SaveEvery
+	return at != nil && int(at.Stage) == s.index && isRecent(min(at.Step, nextSave)) &&
 		!standing.Stuck && !checkpoint.Rollbacks(s.last.GetRollbacks()).Undid(at.Step)
 }

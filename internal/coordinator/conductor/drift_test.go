@@ -86,11 +86,21 @@ func TestAFollowersSnapshotThatContradictsTheOnlyMemberIsATie(t *testing.T) {
 	}
 }
 
+func TestAFollowerThatDissentsFromBehindCausesATie(t *testing.T) {
+	s := newScript(t, fastLink, fastLink)
+	s.last, s.step = &pb.Receipt{Step: 20, LoneSketch: sketchOf(1)}, 21
+	s.peers[0].sketch = sketchOf(1)
+	s.peers[1].idle, s.peers[1].standing = true, &pb.Standing{Trainer: &pb.Position{Step: 16}, Dissents: true}
+	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetTie()) != 2 || !drift.WasRefused(s.outcome, 1) || !drift.WasRefused(s.outcome, 2) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
 func TestAPeerThatHasLongBeenBehindIsNoWitness(t *testing.T) {
 	for behind, isWitness := range map[uint64]bool{1: true, 8: false} {
 		s := newScript(t, fastLink, fastLink)
 		s.peers[0].idle, s.peers[1].idle = true, true
-		for step := uint64(10); step < 30; step++ {
+		for step := uint64(10); step < 34; step++ {
 			s.last, s.step = &pb.Receipt{Step: step}, step+1
 			s.peers[1].standing = &pb.Standing{Trainer: &pb.Position{Step: step - behind}}
 			s.play(2*paceEvery, waiting)
