@@ -63,7 +63,7 @@ func (s *stage) whyHopeless(now time.Time) string {
 	// An owner may yet come back, but not be admitted after the deadline.
 	tooLate := s.elapsed(now) > s.deadline && !slices.ContainsFunc(s.peers, func(seat *seat) bool { return (seat.isMember() || seat.guest) && seat.aggregates() })
 	if tooLate || (now.Sub(latest(s.ownerlessAt, s.round.StartedAt())) > commit.SilentAfter && !s.awaitsOwner(now)) {
-		return "no peer can aggregate: the run needs one that others can dial (open its port) and that does not declare 0 Mbit/s"
+		return "no peer can aggregate: the run needs one that others can dial (open its port), that has room on its disk, and that does not declare 0 Mbit/s"
 	}
 	return ""
 }

@@ -132,6 +132,9 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 	if !s.round.IsRetrying() {
 		seat.drafted = max(seat.drafted, 1-float64(p.ResultsMissing)/float64(s.layout.Chunks()))
 	}
+	if p.PartsFull && !seat.full {
+		s.log.Warn("its disk is full, so it owns nothing more in this step", "stage", s.index, "step", s.step, "peer", seat.name)
+	}
 	seat.progress, seat.progressAt, seat.owing, seat.full = p, now, false, seat.full || p.PartsFull
 	s.reported = slices.Grow(s.reported[:0], len(s.peers))[:len(s.peers)]
 	reported := s.reported
