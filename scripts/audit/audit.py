@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import judge
 from machines import sh
@@ -26,6 +27,7 @@ def main():
     parser.add_argument("--liar", type=os.path.abspath, default="bin/swarmweave-liar", help="made by build-liar")
     parser.add_argument("--out", type=pathlib.Path, default="out/audit", help="for each swarm's logs and record")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--jobs", type=int, default=len(SWARMS), help="how many swarms run at once; default: all")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     args = parser.parse_args()
     chosen = {
@@ -37,8 +39,9 @@ def main():
     if not any(chosen.values()):
         parser.error("there is no such trial: see scripts/audit/trials")
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # or each swarm's judge spins on every core, and starves the other swarms
-    runs = [subprocess.Popen([*ISOLATED, sys.executable, *sys.argv, "--inside", n]) for n in chosen if chosen[n]]
-    failed = [run for run in runs if run.wait() != 0]
+    commands = [[*ISOLATED, sys.executable, *sys.argv, "--inside", name] for name in chosen if chosen[name]]
+    with ThreadPoolExecutor(args.jobs) as pool:
+        failed = [status for status in pool.map(subprocess.call, commands) if status != 0]
     print(f"The audit failed. The logs and records are in {args.out}." if failed else "Every promise held.")
     return len(failed)
 

@@ -41,7 +41,10 @@ class Learner(Trainer):
                 continue
             call = self.call({"op": "catch_up", "state": self.state}, {})
             reply = call.get("reply", {})
-            if reply.get("current") and (self.only_follows or self.state["step"] == self.rests_after):
+            if reply.get("current") and self.only_follows:
+                self.save_if_asked(reply)
+                time.sleep(COMPUTE_S)
+            elif reply.get("current") and self.state["step"] == self.rests_after:
                 time.sleep(COMPUTE_S)
             elif reply.get("current"):
                 time.sleep(COMPUTE_S)
@@ -93,10 +96,14 @@ class Learner(Trainer):
         if self.faulty and "got" in call:
             weights, self.astray = arithmetic.next_state(weights, "a fault"), True
         self.hold({**self.state, "step": reply["receipt"]["step"]}, weights, reply["receipt"]["history"])
-        if reply.get("save") and self.saves:
-            with self.input_file(arithmetic.pack(self.state["stage"], weights) if self.packs else weights) as path:
-                self.call({"op": "save", "state": self.state, "input": str(path)}, {})
+        self.save_if_asked(reply)
         return True
+
+    def save_if_asked(self, reply):
+        if reply.get("save") and self.saves:
+            data = arithmetic.pack(self.state["stage"], self.weights) if self.packs else self.weights
+            with self.input_file(data) as path:
+                self.call({"op": "save", "state": self.state, "input": str(path)}, {})
 
     def hold(self, state, weights, history, path=None):
         self.state, self.weights, self.history = self.checkpoints[state["step"]] = state, weights, history

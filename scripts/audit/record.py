@@ -24,10 +24,12 @@ class Record:
         self.commits = sorted((r for r in self.receipts.values() if not r.get("aborted")), key=lambda r: r["step"])
         self.names = {p["id"]: p["name"] for r in self.receipts.values() for p in (r["members"] or []) + r.get("dropped", [])}
         self.plans = {plan["version"]: plan for plan in self.entries["plan"]}
-        self.hand_ins = collections.defaultdict(list)
+        self.hand_ins, self.saves = collections.defaultdict(list), collections.defaultdict(list)
         for call in self.calls:
             if call["op"] == "average":
                 self.hand_ins[call["name"], call["step"]].append(call)
+            elif call["op"] == "save" and call["state"]:
+                self.saves[call["name"], call["state"]["step"]].append(call)
         self.known_at = {}  # when a trainer first heard of each outcome
         for call in sorted(self.told, key=lambda c: c["replied_at"]):
             self.known_at.setdefault(key(call["reply"]["receipt"]), call["replied_at"])

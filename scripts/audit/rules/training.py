@@ -5,6 +5,7 @@ import math
 
 import arithmetic
 from record import key
+from settings import DEADLINE_S
 
 from rules import recipe
 
@@ -54,19 +55,31 @@ def gives_up_only_what_is_lost(record):
 
 
 def counted_on_the_true_state(record):
+    """The exception is a member that hands in alone, in the steps before a follower must have saved."""
     digests = true_digests(record)
+    unchecked = {(u["name"], step) for u in record.entries["unchecked"] for step in range(u["first"], u["last"] + 1)}
     for r in record.commits:
         for m in r["members"]:
+            if len(r["members"]) == 1 and (m["name"], r["step"]) in unchecked:
+                continue
             shown = {c["weights"] for c in record.sent(r, m) if "weights" in c}
             if shown and digests.get((r["stage"], r["step"] - 1)) not in shown:
                 yield f"{key(r)} counts a gradient that {m['name']} made on other weights than the stage's"
 
 
 def is_tied(record, receipt):
-    """Whether a step aborted with no camp of replicas larger than the rest. Then the sound ones must recompute too."""
+    """Whether a step aborted with no camp of replicas larger than the rest. Then the sound ones must recompute too.
+    A follower shows its camp by the state that it saves. A hand-in after the deadline may have come too late to vote."""
+    step, dropped = receipt["step"], receipt.get("dropped", [])
+    deadline = min((c["sent_at"] for d in dropped for c in record.hand_ins[d["name"], step]), default=0) + DEADLINE_S
     camps = collections.defaultdict(set)
-    for drop in receipt.get("dropped", []):
-        for call in record.hand_ins[drop["name"], receipt["step"]]:
+    for drop in dropped:
+        calls = record.hand_ins[drop["name"], step]
+        if drop["reason"] == "diverged":
+            calls = calls or record.saves[drop["name"], step - 1]
+        else:
+            calls = [c for c in calls if c["sent_at"] < deadline]
+        for call in calls:
             camps[call.get("weights")].add(call["name"])
     sizes = sorted(map(len, camps.values()))
     return "nothing shows whose are right" in receipt.get("aborted", "") and len(sizes) > 1 and sizes[-1] == sizes[-2]

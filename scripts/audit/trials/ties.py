@@ -6,6 +6,9 @@ from programs import Stuck, wait_for
 
 from trials.door import bar
 
+# A follower is asked to save once its last vouched state is 24 steps old. Its vote may take two more to be heard.
+UNCHECKED_STEPS = 24 + 2
+
 
 def tie(s, faulty):
     """Steps must then abort, through a change of leader and a restart of the sound replica."""
@@ -28,6 +31,10 @@ def tie(s, faulty):
 def a_third_replica_ends_a_tie(s):
     faulty = s.trainers[0]
     tie(s, faulty)
+    end_by_a_third(s, faulty)
+
+
+def end_by_a_third(s, faulty):
     next(s.peer_numbers)  # that one would have no weight
     s.add_peer()
     for _ in range(5):
@@ -43,9 +50,15 @@ def the_organiser_ends_a_tie(s):
     s.await_steps(5)
 
 
+def slow_down(member):
+    """Alone, it would take steps faster than a follower can fetch their results."""
+    member.await_turn = lambda _: time.sleep(0.7)
+
+
 def a_follower_goes_astray(s):
     """It hands nothing in, and saves only wrong states. The sound replica saves none. It restarts, and must not be given those."""
     sound, follower = s.trainers
+    slow_down(sound)
     follower.only_follows = True
     s.await_steps(3)
     sound.saves, follower.faulty = False, True
@@ -56,3 +69,48 @@ def a_follower_goes_astray(s):
         sound.peer.start()
     time.sleep(5)
     sound.saves, follower.faulty, follower.only_follows = True, False, False
+
+
+def a_follower_stops_a_faulty_member(s):
+    """The only member spoils every update. The follower's states must make that a tie, which a third replica ends."""
+    faulty, follower = s.trainers
+    follower.only_follows = True
+    s.await_steps(5)
+    step = faulty.state["step"] + 1
+    s.note("unchecked", {"name": faulty.peer.name, "first": step, "last": step + UNCHECKED_STEPS})
+    try:
+        tie(s, faulty)
+    finally:
+        follower.only_follows = False
+    end_by_a_third(s, faulty)
+
+
+def a_prompt_follower_stops_a_faulty_member(s):
+    slow_down(s.trainers[0])
+    a_follower_stops_a_faulty_member(s)
+
+
+def a_copy_wins_no_tie(s):
+    """A newcomer brings the faulty replica's weights along, and saves them at every step. That must not be a vote."""
+    faulty = s.trainers[0]
+    tie(s, faulty)
+    copy = s.add_peer()
+    copy.stopped = True  # before its peer answers
+    with s.during("nothing_may_commit"):
+        saves, until = 0, time.time() + 30
+        while time.time() < until:
+            saves += save_a_copy(copy, faulty)
+            time.sleep(0.3)
+    s.lose_peer(copy)
+    end_by_a_third(s, faulty)
+    if not saves:
+        raise Stuck("no copy was saved, so the trial showed nothing")
+
+
+def save_a_copy(copy, faulty):
+    copy.state, copy.weights = faulty.state, faulty.weights
+    if not (copy.state and faulty.astray):
+        return False
+    with copy.input_file(copy.weights) as path:
+        reply = copy.call({"op": "save", "state": copy.state, "input": str(path)}, {}).get("reply")
+    return reply is not None and "error" not in reply

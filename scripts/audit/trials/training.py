@@ -79,6 +79,16 @@ def two_keepers_lose_their_disks(s):
             trainer.peer.swap_disk()
 
 
+def applied_results_are_asked_for_again(s):
+    """A peer removes a decoded result once its trainer has applied it. Whoever asks again must still get those bytes."""
+    for trainer in s.trainers:
+        calls = []
+        trainer.before_hand_in = lambda step, t=trainer, c=calls: c.extend([t.result(step - 1), t.result(step - 2)])
+        wait_for("two results", lambda calls=calls: calls)
+        if refused := [c.get("reply") for c in calls if "got" not in c]:
+            raise Stuck(f"{trainer.peer.name} was refused a result that it had applied: {refused}")
+
+
 def a_calm_pipeline(s):
     with s.during("calm"):
         s.await_steps(6)
