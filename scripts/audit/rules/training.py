@@ -76,13 +76,25 @@ def is_tied(record, receipt):
     for drop in dropped:
         calls = record.hand_ins[drop["name"], step]
         if drop["reason"] == "diverged":
-            calls = calls or record.saves[drop["name"], step - 1]
+            calls = calls or record.saves[drop["name"], step - 1] or late_dissent(record, receipt, drop["name"])
         else:
             calls = [c for c in calls if c["sent_at"] < deadline]
         for call in calls:
             camps[call.get("weights")].add(call["name"])
     sizes = sorted(map(len, camps.values()))
     return "nothing shows whose are right" in receipt.get("aborted", "") and len(sizes) > 1 and sizes[-1] == sizes[-2]
+
+
+def late_dissent(record, receipt, name):
+    """Returns the last state that a lagging follower had saved, if it differed from a lone member's at that step."""
+    decided_at = record.decided_at.get(key(receipt), 0)
+    saves = [c for step in range(receipt["step"]) for c in record.saves[name, step] if c["sent_at"] < decided_at]
+    for save in sorted(saves, key=lambda c: c["sent_at"])[-1:]:
+        after = record.receipts.get((receipt["stage"], save["state"]["step"] + 1), {})
+        members = after.get("members") or []
+        if len(members) == 1 and all(c["weights"] != save["weights"] for c in record.sent(after, members[0])):
+            return [save]
+    return []
 
 
 def only_the_diverged_are_refused(record):

@@ -234,6 +234,7 @@ SWARMS = {
     "prompt-follower": (Settings(stateful=True, peers=2), [ties.a_prompt_follower_stops_a_faulty_member]),
     "tie-copied": (Settings(stateful=True, peers=2), [ties.a_copy_wins_no_tie]),
     "follower": (Settings(stateful=True, peers=2), [ties.a_follower_goes_astray]),
+    "follower-abreast": (Settings(stateful=True, peers=2), [ties.a_prompt_follower_goes_astray]),
     "tie": (Settings(stateful=True, peers=2), [ties.a_third_replica_ends_a_tie]),
     "tie-revoked": (Settings(stateful=True, peers=2), [ties.the_organiser_ends_a_tie]),
 }

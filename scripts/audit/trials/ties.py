@@ -58,7 +58,6 @@ def slow_down(member):
 def a_follower_goes_astray(s):
     """It hands nothing in, and saves only wrong states. The sound replica saves none. It restarts, and must not be given those."""
     sound, follower = s.trainers
-    slow_down(sound)
     follower.only_follows = True
     s.await_steps(3)
     sound.saves, follower.faulty = False, True
@@ -69,6 +68,11 @@ def a_follower_goes_astray(s):
         sound.peer.start()
     time.sleep(5)
     sound.saves, follower.faulty, follower.only_follows = True, False, False
+
+
+def a_prompt_follower_goes_astray(s):
+    slow_down(s.trainers[0])
+    a_follower_goes_astray(s)
 
 
 def a_follower_stops_a_faulty_member(s):
