@@ -133,11 +133,11 @@ Seeds 521, 523 and 524 had no violation, but omitted somebody in 10 of their 1,1
 
 | | Branches | Constants |
 | --- | --- | --- |
-| `conductor` | 1,505 | 74 |
-| `commit` | 163 | 7 |
-| `forecast` and `planner` | 344 | 17 |
-| `bandwidth`, `estimator` and `pacing` | 421 | 66 |
-| All | 2,433 | 164 |
+| `conductor` | 1,617 | 80 |
+| `commit` | 167 | 7 |
+| `forecast` and `planner` | 346 | 18 |
+| `bandwidth`, `estimator` and `pacing` | 438 | 68 |
+| All, at `9a9bfd4` | 2,568 | 173 |
 
 Some of that is new work: guests, ties, the round record, targets and large stages. But the planner replaced only the rules about slices and mirrors.
 What the conductor has most of is rules about who has been heard and since when, and no forecast of links can replace those.

@@ -28,7 +28,8 @@ Every change gives a seed another story, so that these pass proves little. The e
 | `ring`, `idling` and `overlap`; `attrition`; `rough` | `994bb25` | 600 each; 100; 60 |
 
 **`averaging` 5005751 still fails.** Its first step has six groups of two on links that nobody has measured, and takes 6.52 s where 6.5 are allowed. Nobody is recoded and no
-slice moves in it. We suspect the slices, which were cut on guesses and stay while no link has shown a limit. We have not traced it.
+slice moves in it. The slices were cut on guesses, and gave a whole group's vector to a line of 0.2 Mbit/s. Its limit was known after 3 s, when a move no longer paid. The membership
+closed after 5.6 s with everybody in it, and the rest was that line's download. The story has no rehearsal, which would have found the limit first, so we added no rule for it.
 
 **Our first mend went too far.** It spent bits only on what each link had itself proven. That passed the sweeps, but a newcomer on fibre then
 sends signs, and in a round of 8 s it is done before it can be made finer. One such member adds half as much noise again. So the others now vouch for it.
