@@ -38,7 +38,7 @@ func (p *Peer) obey(order *pb.Order) {
 		p.heedPace(now, order.Pace)
 		paced = true
 	}
-	if order.Epoch != 0 && p.member.Serve(now, order.Duties) {
+	if order.Epoch != 0 && p.member.Serve(now, order.Epoch, order.Duties) {
 		followed = true
 		ring(p.reportBell)
 	}

@@ -29,14 +29,14 @@ func (s scratchStorage) NewFile(_ uint64, layout vector.Layout) (File, error) {
 }
 
 // Serve takes all the duties in a conductor's order, and reports whether it follows some new schedule.
-func (m *Member) Serve(now time.Time, duties []*pb.Duty) (followed bool) {
+func (m *Member) Serve(now time.Time, epoch uint64, duties []*pb.Duty) (followed bool) {
 	for _, g := range m.guests {
 		g.pace, g.unnamedAt = nil, cmp.Or(g.unnamedAt, now) // unless the order names it
 	}
 	for _, duty := range duties {
 		followed = (duty.GetSchedule() != nil && m.visit(now, duty.Schedule)) || followed
 		if g := m.guestIn(duty.GetStage()); g != nil {
-			if g.unnamedAt = (time.Time{}); duty.GetPace().GetSerial() == g.step.Serial {
+			if g.unnamedAt = (time.Time{}); epoch == g.step.Epoch && duty.GetPace().GetSerial() == g.step.Serial {
 				g.Heed(now, duty.Pace)
 			}
 		}

@@ -13,7 +13,7 @@ import (
 func TestARestartedGuestAsksAtOnceForWhatItsLastLifeWasSent(t *testing.T) {
 	const me, sender = 1, 2
 	m, now := member.New(me, fuzzedChunkValues, smallStorage{}), time.Unix(1e9, 0)
-	m.Serve(now, []*pb.Duty{{Stage: 1, Schedule: &pb.Schedule{
+	m.Serve(now, 0, []*pb.Duty{{Stage: 1, Schedule: &pb.Schedule{
 		Serial: 1, Plan: 1, Stage: 1, Step: 1, Values: 20, Seats: []*pb.Seat{{Id: sender}, {Id: me, Address: "open:1", Guest: true}},
 		Slices: []*pb.Slice{{Owner: me, To: (20 + fuzzedChunkValues - 1) / fuzzedChunkValues}},
 	}}})
@@ -22,6 +22,19 @@ func TestARestartedGuestAsksAtOnceForWhatItsLastLifeWasSent(t *testing.T) {
 		m.Receive(now, sender, wire.Frame{Kind: wire.Lost, Plan: 1, Stage: 1, Step: 1, Payload: nothing, Checksum: vector.Checksum(nothing)})
 		if letters := m.Letters(); len(letters) != want || (want > 0 && letters[0].Frame.Kind != wire.Lost) {
 			t.Fatalf("it answers the news of a broken connection with %v, want %d", letters, want)
+		}
+	}
+}
+
+func TestAGuestHeedsNoPaceForAnotherLeadersScheduleOfTheSameNumber(t *testing.T) {
+	for epoch, heeds := range map[uint64]bool{1: true, 2: false} {
+		m, now := member.New(1, fuzzedChunkValues, smallStorage{}), time.Unix(1e9, 0)
+		m.Serve(now, 1, []*pb.Duty{{Stage: 1, Schedule: &pb.Schedule{
+			Epoch: 1, Serial: 4, Plan: 1, Stage: 1, Step: 1, Values: 20, Seats: []*pb.Seat{{Id: 2}, {Id: 1, Address: "open:1", Guest: true}},
+			Slices: []*pb.Slice{{Owner: 1, To: (20 + fuzzedChunkValues - 1) / fuzzedChunkValues}},
+		}}})
+		if m.Serve(now, epoch, []*pb.Duty{{Stage: 1, Pace: &pb.Pace{Serial: 4, Busy: true}}}); m.IsBusy() != heeds {
+			t.Errorf("that it heeds a pace of epoch %d is %v", epoch, !heeds)
 		}
 	}
 }

@@ -187,7 +187,7 @@ func (p *peer) obey(from *term, order *pb.Order) {
 		p.member.Heed(p.clock(), order.Pace)
 	}
 	p.member.LearnWays(order.Ways)
-	if p.member.Serve(p.clock(), order.Duties) {
+	if p.member.Serve(p.clock(), order.Epoch, order.Duties) {
 		p.ring()
 	}
 	if paced || len(order.Duties) > 0 {
