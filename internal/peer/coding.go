@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -17,7 +18,13 @@ import (
 const decodedResults, decodedBudgetBytes = 3, 4 << 30
 
 // coding is what a peer has in a run with a target.
-type coding struct{ decoded []*resultstore.File }
+type coding struct{ decoded []decodedResult }
+
+type decodedResult struct {
+	*resultstore.File
+	// toApply is false if it was asked for by its step. Whoever did that may be another than the trainer, and slower.
+	toApply bool
+}
 
 // decode is deliver for a result whose own file will not do, as when it is coded.
 func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
@@ -74,7 +81,7 @@ func (c *call) keepDecoded(file *resultstore.File, step uint64, layout vector.La
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.trimDecoded(layout, decodedResults-1)
-	file.Step, c.decoded = step, append(c.decoded, file)
+	file.Step, c.decoded = step, append(c.decoded, decodedResult{file, c.Op != trainer.OpResult})
 	return file.Name()
 }
 
@@ -82,10 +89,13 @@ func (c *call) keepDecoded(file *resultstore.File, step uint64, layout vector.La
 func (c *call) dropApplied() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.State != nil && len(c.decoded) > 0 && c.decoded[0].Step <= c.State.Step {
-		c.decoded[0].Remove()
-		c.decoded = c.decoded[1:]
-	}
+	c.decoded = slices.DeleteFunc(c.decoded, func(d decodedResult) bool {
+		applied := d.toApply && c.State != nil && d.Step <= c.State.Step
+		if applied {
+			d.Remove()
+		}
+		return applied
+	})
 }
 
 // trimDecoded keeps no more than so many decoded results, within the budget. A trainer that has one open can go on reading.
