@@ -174,7 +174,16 @@ func (j *judge) votedAstray(r *pb.Receipt, among func(id uint64) bool) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(j.savedAstray[stepKey{r.Stage, r.Step}], func(id uint64) bool { return among(id) && drift.WasRefused(r, id) })
+	isRefused := func(id uint64) bool { return among(id) && drift.WasRefused(r, id) }
+	for step := r.Step; step > 0; step-- { // a follower's vote may come late, for as long as nothing is elected
+		if slices.ContainsFunc(j.savedAstray[stepKey{r.Stage, step}], isRefused) {
+			return true
+		}
+		if j.w.ledger.receipt(int(r.Stage), step-1).GetLoneSketch() == nil {
+			break
+		}
+	}
+	return false
 }
 
 // isReloading reports whether a peer is left out because it was refused, in this step or one of the two before.
