@@ -16,6 +16,19 @@ func TestMovesSpareThePeersThatReallyHoldAState(t *testing.T) {
 	}
 }
 
+func TestAStagesOnlyCurrentReplicaStays(t *testing.T) {
+	swarm, plan := lopsided()
+	work := pipeline(2, 1000)
+	for _, id := range must(Replan(plan, swarm, work, 1)).Moved(plan) {
+		for i := range swarm.Peers {
+			swarm.Peers[i].Behind = swarm.Peers[i].ID != id
+		}
+		if moved := must(Replan(plan, swarm, work, 1)).Moved(plan); slices.Contains(moved, id) {
+			t.Errorf("moved %v, though all but %d are behind", moved, id)
+		}
+	}
+}
+
 func TestAHolderThatReturnsGoesBackToItsStage(t *testing.T) {
 	swarm, plan := lopsided()
 	crowded := plan.Stages[0][0]

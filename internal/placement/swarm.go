@@ -23,6 +23,7 @@ type Peer struct {
 	Contributes bool    // it has a trainer
 	JustMoved   bool    // or its stage needs its vote: little but a flaw is worth moving it
 	Silent      bool    // it keeps its place for now, but is probably gone
+	Behind      bool    // it lacks more than one result, and cannot work until it has caught up
 	Untried     bool    // its link is only a guess
 	Site        int     // peers of one site are near each other, and may fail together
 	Port        int     // peers with the same non-zero Port share one link

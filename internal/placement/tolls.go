@@ -31,6 +31,7 @@ type tolled struct {
 	search.Objective[load]
 	m         *model
 	home      []int       // each peer's stage in the previous plan
+	holds     []bool      // by peer: it has the weights of its home
 	holders   []siteCount // of each stage's weights
 	served    []bool      // by stage: a peer of the previous plan is left to serve it
 	strengths []float64   // by stage, of its holders
@@ -48,12 +49,12 @@ type tolledLoad struct {
 
 func (m *model) tolled(objective search.Objective[load], home []int) search.Objective[tolledLoad] {
 	t := tolled{Objective: objective, m: m, home: home, holders: make([]siteCount, m.work.Stages), served: make([]bool, m.work.Stages)}
-	t.strengths = make([]float64, m.work.Stages)
+	t.holds, t.strengths = m.holding(home), make([]float64, m.work.Stages)
 	for i, stage := range home {
 		if stage == joiner {
 			continue
 		}
-		if t.served[stage] = t.served[stage] || m.peers[i].serves; m.holds(&m.peers[i], stage) {
+		if t.served[stage] = t.served[stage] || m.peers[i].serves; t.holds[i] {
 			t.holders[stage].add(m.peers[i].Site)
 			t.strengths[stage] += m.strength(&m.peers[i], stage)
 		}
@@ -67,6 +68,21 @@ func (m *model) strength(p *peer, stage int) float64 {
 		return float64(count(p.serves))
 	}
 	return p.rate[m.work.boundariesAt(stage)]
+}
+
+// holding says by peer whether its stage depends on its copy of the state. One that is behind needs results from those
+// that are not, and the stage would stand still without them. So it counts only if all are behind.
+func (m *model) holding(home []int) []bool {
+	holds, hasCurrent := make([]bool, len(home)), map[int]bool{}
+	for i, stage := range home {
+		if holds[i] = m.holds(&m.peers[i], stage); holds[i] && !m.peers[i].Behind {
+			hasCurrent[stage] = true
+		}
+	}
+	for i, stage := range home {
+		holds[i] = holds[i] && (!m.peers[i].Behind || !hasCurrent[stage])
+	}
+	return holds
 }
 
 // holds reports whether a peer of a stage has a copy of its state.
@@ -87,7 +103,7 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 		all += t.m.strength(p, position)
 		l.flaws += outOfStepFlaw * count(t.served[position] && t.m.isOutOfStep(t.home[i], position))
 		switch {
-		case t.home[i] == position && t.m.holds(p, position):
+		case t.home[i] == position && t.holds[i]:
 			staying.add(p.Site)
 			kept += t.m.strength(p, position)
 		case t.home[i] != position && t.home[i] != joiner:
