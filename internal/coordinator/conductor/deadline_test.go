@@ -117,6 +117,30 @@ func TestAMemberThatMayBeFetchingTheLastResultGetsNoFiller(t *testing.T) {
 	}
 }
 
+func TestAPeerWhoseReportsWereStuckBeforeTheRoundHasAnAppeal(t *testing.T) {
+	const stuck = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.config.LastReceipts = []*pb.Receipt{{Step: 1, Plan: 1}}
+	s.takeOver()
+	for _, p := range s.peers {
+		p.idle = true
+	}
+	s.play(2*time.Second, waiting)
+	s.peers[stuck].dead = true
+	for range 4 * time.Second / paceEvery {
+		s.seats[stuck].OverheardAt = s.now
+		s.play(paceEvery, waiting)
+	}
+	for _, p := range s.peers {
+		p.idle = false
+	}
+	s.play(4*time.Second, s.holding) // its connections have been flushed, so nobody hears it now
+	s.peers[stuck].dead = false
+	if s.play(2*time.Second, s.holding); len(s.outcome.GetMembers()) != len(s.peers) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
 func TestAMemberThatIsSlowToReachANewConductorKeepsItsPlace(t *testing.T) {
 	const slow = 3
 	s := newScript(t, fastLink, fastLink, fastLink, slowLink)

@@ -23,7 +23,7 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 	if s.mayReturn(now, seat) && s.admit(now, seat) {
 		s.log.Info("admitted", "stage", s.index, "step", s.step, "peer", seat.name)
 		if s.noteHandIn(now, seat); now.Before(seat.appealUntil) {
-			s.putOff(seat, s.round.Due(seat.index).Add(now.Sub(seat.droppedAt)))
+			s.putOff(seat, s.round.Due(seat.index).Add(min(now.Sub(seat.droppedAt), s.elapsed(now))))
 		}
 		seat.doomedAt, seat.appealUntil = time.Time{}, time.Time{}
 	}
@@ -84,7 +84,9 @@ func (s *seat) wasDroppedInRound() bool {
 func (s *stage) awaitsVerdict(now time.Time) bool {
 	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
 		presumed := seat.presumed && !seat.isMember() && now.Sub(seat.presumedAt) < longestHiccup
-		return ((presumed || s.isAppealing(now, seat)) && seat.silence(now) == nil) || s.awaitsReturn(now, seat)
+		alive := seat.silence(now) == nil
+		// Nobody hears one whose connections were flushed until it has dialled again.
+		return (presumed && alive) || (s.isAppealing(now, seat) && (alive || seat.flush)) || s.awaitsReturn(now, seat)
 	})
 }
 

@@ -2,6 +2,7 @@ package conductor
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
@@ -32,7 +33,11 @@ func (s *stage) callRoll(now time.Time) {
 		if seat.revoked {
 			s.round.Revoke(seat.index)
 		}
-		switch why := s.hindrance(now, seat, running); {
+		why := s.hindrance(now, seat, running)
+		if why.GetReason() == pb.Drop_REASON_SILENT && seat.IsQuiet(now) && !seat.IsUnheard(now) {
+			s.awaitReports(now, seat)
+		}
+		switch {
 		case why == nil && !wasMember:
 			s.readmit(now, seat)
 		case why == nil:
@@ -49,23 +54,30 @@ func (s *stage) callRoll(now time.Time) {
 			s.refuse(now, seat, why)
 		default:
 			// If others still hear it, its reports may be stuck behind chunks that nobody needs any more.
-			if why.Reason == pb.Drop_REASON_SILENT && seat.IsQuiet(now) && !seat.IsUnheard(now) && s.started() {
-				s.awaitReports(seat)
-			}
 			seat.gone, seat.flush = why, seat.flush || (seat.IsQuiet(now) && !seat.IsUnheard(now))
 		}
 	}
 }
 
-// awaitReports gives an appeal to a member that only other peers hear, as its reports may be in a queue. One that has yet
-// to reach this conductor may have to dial through that queue, which takes several trips.
-func (s *stage) awaitReports(seat *seat) {
-	if seat.hello != nil {
+// awaitReports gives an appeal to a member that only other peers hear, as its reports may be in a queue. So it does if
+// that began before the round, but not in step after step. One that has yet to reach this conductor may have to dial
+// through that queue, which takes several trips.
+func (s *stage) awaitReports(now time.Time, seat *seat) {
+	switch {
+	case s.started() && !seat.isMember(), !s.started() && (s.last == nil || s.wasLeftOut(seat)):
+	case seat.hello == nil:
+		seat.appealUntil = seat.ReportedAt.Add(commit.MuteAfter)
+		s.putOff(seat, seat.appealUntil)
+	case s.started():
 		seat.appealUntil = latest(seat.ReportedAt, s.round.StartedAt()).Add(appealFor)
-		return
+	default:
+		seat.appealUntil = now.Add(appealFor)
 	}
-	seat.appealUntil = seat.ReportedAt.Add(commit.MuteAfter)
-	s.putOff(seat, seat.appealUntil)
+}
+
+// wasLeftOut reports whether the last step went without a seat.
+func (s *stage) wasLeftOut(seat *seat) bool {
+	return slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id })
 }
 
 // isRunning reports whether most peers have trainers. Until then one without is waited for. Later it must show one first.

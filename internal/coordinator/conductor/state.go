@@ -188,7 +188,7 @@ func (s *stage) noteGain(seat *seat) {
 	}
 	p, reason := &seat.pursuit, seat.drop.GetReason()
 	waited := seat.wasDroppedInRound() && (reason == pb.Drop_REASON_NO_HAND_IN || reason == pb.Drop_REASON_TOO_SLOW)
-	wasOut := slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id })
+	wasOut := s.wasLeftOut(seat)
 	if seat.isMember() {
 		p.attempts = checkpoint.Attempts{}
 	} else if p.attempts.EndStep(s.lag(seat.volunteer, s.position()), waited && wasOut, s.deadline) {
