@@ -148,7 +148,7 @@ func (u *Uplink) steer(now time.Time, s Sample) {
 	offered, delivered := u.mean(2)
 	losing := u.isLosing(delivered)
 	if losing { // the buffer holds no more than this, however rough the line has seemed
-		u.noise = min(u.noise, (s.Queue-u.base)/20+u.noise/2)
+		u.noise = min(u.noise, max(0, s.Queue-u.base)/20+u.noise/2)
 	}
 	target := max(shortQueue, 5*u.noise)
 	if u.IsShared() {

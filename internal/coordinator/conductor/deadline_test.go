@@ -79,21 +79,40 @@ func TestThePartsThatWaitForARelievedOwnerAreFlushed(t *testing.T) {
 	}
 }
 
-func TestADownlinkThatCollapsesIsFlushedUnlessItIsTooSlowToDialAgain(t *testing.T) {
-	const fallen, senders = 3, 3
+// squeeze has the first seats report that a downlink takes only so much of what they offer it.
+func (s *script) squeeze(senders, to int, rate float64) {
+	for _, p := range s.peers[:senders] {
+		p.traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds()), Neighbours: []*pb.Traffic_Neighbour{{
+			Id: s.seats[to].id, OfferedBytes: fastLink / 4, DeliveredBytes: uint32(rate / float64(senders) / 4), WaitedMs: 2000,
+		}}}
+	}
+	if s.play(2*time.Second, waiting); !s.down(s.seats[to]).Full {
+		s.Fatalf("the estimate is %v", s.down(s.seats[to]))
+	}
+}
+
+func TestFillerIsFlushedFromALinkThatCollapsesUnlessThatIsTooSlowToDialAgain(t *testing.T) {
+	const fallen = 3
 	for left, flushed := range map[float64]bool{fastLink / 2: false, fastLink / 30: true, slowLink / 10: false} {
 		s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+		s.peers[fallen].address = ""
 		s.play(time.Second, waiting)
-		s.seats[fallen].relieved = true
-		s.play(time.Second, waiting)
-		for _, p := range s.peers[:senders] {
-			p.traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds()), Neighbours: []*pb.Traffic_Neighbour{{
-				Id: s.seats[fallen].id, OfferedBytes: fastLink / 4, DeliveredBytes: uint32(left / senders / 4), WaitedMs: 2000,
-			}}}
+		s.probe(s.now, s.seats[fallen], inbound, 2*fastLink)
+		if s.squeeze(3, fallen, left); s.flushes(0, fallen) != flushed {
+			t.Errorf("with %.0f left, the pace is %v", left, s.seats[0].pace)
 		}
-		if s.play(2*time.Second, waiting); !s.down(s.seats[fallen]).Full || s.flushes(0, fallen) != flushed {
-			t.Errorf("with %.0f left and an estimate of %v, the pace is %v", left, s.down(s.seats[fallen]), s.seats[0].pace)
-		}
+	}
+}
+
+func TestAFallenMemberKeepsItsConnectionsWhenOthersSlicesMove(t *testing.T) {
+	const fallen = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.peers[fallen].address = ""
+	s.play(time.Second, waiting)
+	s.squeeze(3, fallen, fastLink/30)
+	s.relieve(s.seats[1])
+	if s.play(time.Second, waiting); s.owns(s.seats[1]) || s.flushes(0, fallen) {
+		t.Errorf("the owners are %v, and the pace is %v", s.owners(), s.seats[0].pace)
 	}
 }
 

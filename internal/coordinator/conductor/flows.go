@@ -188,16 +188,16 @@ type addedFlows struct {
 	byEnds map[ends]*flow
 }
 
-// flushClogged has the senders drop the connections in which seconds of bytes wait that are no longer wanted, or not at
-// that rate: filler, and the chunks of slices that have moved. Such a flow need not be in the layout any more.
-func (s *stage) flushClogged(added *addedFlows) {
+// flushClogged has the senders drop the connections in which seconds of unwanted bytes wait: filler, and the chunks of
+// slices that have moved. Such a flow need not be in the layout any more.
+func (s *stage) flushClogged(now time.Time, added *addedFlows) {
 	for _, from := range s.peers {
 		for _, n := range from.traffic.GetNeighbours() {
 			if time.Duration(n.GetWaitedMs())*time.Millisecond <= bandwidth.LongestQueue {
 				continue
 			}
 			to := s.seatOf[n.Id]
-			if to != nil && to != from && s.areAcquainted(from, to) && (s.needsFlush(from, outbound) || s.needsFlush(to, inbound)) {
+			if to != nil && to != from && s.areAcquainted(from, to) && (s.needsFlush(now, from, outbound) || s.needsFlush(now, to, inbound)) {
 				added.between(from, to).flush = true
 			}
 		}
@@ -206,9 +206,9 @@ func (s *stage) flushClogged(added *addedFlows) {
 
 // needsFlush reports whether a link is better off without what waits for it. One that has become too slow for the
 // deadline is not: it would take seconds over the handshakes.
-func (s *stage) needsFlush(seat *seat, way way) bool {
-	link := s.access(seat, way)
-	return seat.flush || (link.Collapsed && link.Likely > s.neededRate(way))
+func (s *stage) needsFlush(now time.Time, seat *seat, way way) bool {
+	link, wasFilled := s.access(seat, way), now.Sub(seat.probes[way].filledAt) < 2*probeFor
+	return seat.flush || (link.Collapsed && wasFilled && link.Likely > s.neededRate(way))
 }
 
 // between finds a flow, or adds it. They come in pairs, as whichever end can dial must know of the other.

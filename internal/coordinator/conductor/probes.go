@@ -30,6 +30,8 @@ type probe struct {
 	hopeAt, askedAt time.Time
 	roseAt          time.Time // when it last taught something
 	rest            time.Duration
+	// filledAt is when the link was last given filler, for whichever probe, unless it had collapsed by then.
+	filledAt time.Time
 }
 
 func (p *probe) isOn(now time.Time) bool {
@@ -38,6 +40,12 @@ func (p *probe) isOn(now time.Time) bool {
 
 // isRising reports whether the link has shown more within the time that it takes to prove a rate.
 func (p *probe) isRising(now time.Time) bool { return now.Sub(p.roseAt) < time.Second }
+
+func (p *probe) noteFiller(now time.Time, link bandwidth.Link) {
+	if !link.Collapsed {
+		p.filledAt = now
+	}
+}
 
 // ask keeps the probe on for as long as it teaches, and begins it anew every so often. It reports whether it has.
 func (p *probe) ask(now time.Time, link bandwidth.Link, rate float64, every time.Duration) (anew bool) {
@@ -167,6 +175,8 @@ func (s *stage) fillers(now time.Time, links links, added *addedFlows) (wants []
 	connect := func(from, to *seat, weight, most float64) {
 		f := added.between(from, to)
 		f.filler, wants = true, append(wants, want{f, weight, most})
+		from.probes[outbound].noteFiller(now, links.up(from.index))
+		to.probes[inbound].noteFiller(now, links.down(to.index))
 	}
 	// By the way of the probe: what a partner has room for. To receive costs it acknowledgements.
 	const bytesPerAck = 20

@@ -76,7 +76,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 			return 1
 		}
 	}
-	s.flushClogged(&added)
+	s.flushClogged(now, &added)
 	extras := slices.Concat(s.standIns(now, links, seeders, &added), s.copies())
 	if s.isLarge() && !s.rehearsing() {
 		p.give(s.level(now, p, demand), whole, 0)

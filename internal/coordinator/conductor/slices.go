@@ -20,6 +20,15 @@ func (s *stage) owns(seat *seat) bool {
 	return slices.ContainsFunc(s.slices, func(slice allreduce.Slice) bool { return slice.Owner == seat.index })
 }
 
+func chunksOf(owner *seat, list []allreduce.Slice) (chunks int) {
+	for _, slice := range list {
+		if slice.Owner == owner.index {
+			chunks += slice.To - slice.From
+		}
+	}
+	return chunks
+}
+
 // hasOrphans reports whether some of the slices have an owner that cannot keep them.
 func (s *stage) hasOrphans(list []allreduce.Slice) bool {
 	return slices.ContainsFunc(list, func(slice allreduce.Slice) bool { return !s.mayOwn(s.peers[slice.Owner]) })
@@ -86,7 +95,7 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 		return
 	}
 	s.changed = s.changed || moved || !slices.Equal(mirrors, s.mirrors)
-	lightened := s.outlook
+	lightened, was := s.outlook, s.slices
 	if s.route(now, layout); !s.started() {
 		return
 	}
@@ -95,7 +104,7 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 		s.log.Info("resliced", "stage", s.index, "step", s.step, "after", s.elapsed(now), "slices", len(owners),
 			"was_to_take", seconds(lightened.End), "takes", seconds(s.outlook.End))
 		for _, seat := range s.seats {
-			if hasJustFallen(s.down(seat)) || hasJustFallen(s.up(seat)) {
+			if (hasJustFallen(s.down(seat)) || hasJustFallen(s.up(seat))) && chunksOf(seat, s.slices) < chunksOf(seat, was) {
 				seat.flush = true // seconds of its line are taken up by the bytes of slices that it no longer owns
 			}
 		}
