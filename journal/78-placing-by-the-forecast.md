@@ -17,7 +17,7 @@ target it took every vector to have four bits a value. And for deaths it had a c
 An outline is made from the same `Round` as a forecast, and its risk is the same integral. It takes the chunks to be dealt
 perfectly, so it needs no flows. Its bisection over the owners' links is the old one from `placement/averaging.go`, which has moved
 and now counts each member's own bytes. So the two *can* disagree, but not unnoticed: over 200 random stages of 4 to 80 peers,
-`TestAnOutlineCostsWhatThePlannersCutDoes` finds them this far apart. Those stages have no shared links or thin paths.
+`TestAnOutlineCostsWhatThePlannersCutDoes` finds them this far apart. Those stages have no shared links or thin paths. [Others were added later](94-tenure-nat-and-the-crowd.md#why-the-outline-stays).
 
 | | Median | Worst |
 | --- | --- | --- |
@@ -103,7 +103,8 @@ weighting, which is what it was worth on `pipeline-640` before: when compute, li
 ## What the search costs
 
 On three idle virtual machines of 4 cores, six times each, a plan for `cities-640` took at most 1.39 s, and a replan after 5% had left
-at most 0.73 s. That replan was at most 2.7% slower than a fresh plan. Before, on a busy machine, they took 0.9 and 0.06 s: the risk is an
+at most 0.73 s. That replan was at most 2.7% slower than a fresh plan, which is [no longer so](94-tenure-nat-and-the-crowd.md#where-placement-stands).
+Before, on a busy machine, they took 0.9 and 0.06 s: the risk is an
 integral, and a replan now searches from two starts for each of two cutoffs.
 
 Of 120 swarms of 10 to 12 peers, 115 were placed as well as exhaustive search would, and the worst was 0.5% above it. That is for the peers

@@ -53,6 +53,31 @@ half of the peers, the step of the slowdown took 34.8 s where it took 30.4 witho
 
 **A straggler is not whoever is slow after the last deal.** The dealer gave the rest up a deadline after that. With fewer peers left to finish,
 8 of 2,500 simulated stories lost microbatches that were still coming back. It now waits for as long as their number halves.
+That was [not enough](#a-late-trainer-and-the-longest-backlog).
+
+## A late trainer, and the longest backlog
+
+Two of 1,000 later stories lost most of a step's microbatches (`overlap` 910324 and 910446). In the first, a fast peer's trainer was about a second late
+in step after step, and a peer with a fifteenth of its rate took all 60. The dealer expected them back at the whole stage's rate, and gave up at the deadline,
+while that peer was working through them. In the second, the first peer to open was dealt 56 of 60, and then paused twice. Two assumptions were false.
+
+- **That a peer which is present works.** The window is now that of the peers that are *open*, and grows as the others open. A peer is released
+  only if enough open ones stay.
+- **That what is under way is spread by capacity.** A gradient goes back the way its microbatch came, so nobody can help a peer that holds too many.
+  The dealer now also waits for three times the longest *backlog*: what a peer held when it last took one, at the rate that it then reported.
+  This replaces the allowance for those who stay.
+
+| Option | |
+| --- | --- |
+| Wait for as long as anything comes back | Not built. A peer that trickles could hold a step for a deadline for each microbatch. And activations go first, so for long nothing comes back. |
+| Price a backlog at the peer's present rate | Not built. That rate falls while a task is overdue, so a trainer that hangs would be waited for without end. |
+| Bound each neighbour's queue, as in the first stage | Not built. It would change every calm step, and the model is fitted to those. |
+
+In the package's tests, a trainer that is 1.5 s late cost 22 of 200 microbatches in a step of 22.8 s, and now costs none in 4.0 s. A slow peer that must
+take all 200 finished 121, and now finishes them. A hung trainer is given up after 31.5 s, where it was 30.9. Calm steps are unchanged, but the one with leads takes 19.2 s and took 18.5.
+
+On `851ce41` the same 1,000 seeds pass. So do, from seed 920001, 3,000 of `overlap`, 1,000 each of `ring` and `idling`, and 1,500 of `training`.
+The change retells every story with a pipeline, so it is those and the tests that count, and not the two seeds.
 
 ## Filling and draining: again nothing
 
@@ -87,7 +112,7 @@ both 1.60 times the floor. Each step had one to four deaths, 13 in all, where th
 A death late in the uploads costs a second result from owners that are nearly full, and every stage waits for it.
 `few-owners-120` was run only with the version that lost, beside another run: its steps without a fault took 22 to 25 s.
 
-**The new fit has not been held against fresh draws in the lab.** Twelve such runs at once saturated the machine, and were cut off.
+The new fit was [later held against fresh draws in the lab](94-tenure-nat-and-the-crowd.md#twenty-more-pipelines).
 In made-up time and without leads, 40 draws that it was not fitted to were predicted 3.5% too short on average, and 38 within 10%.
 
 On 4 cores, `swarmweave plan` took at most 1.28 s for `cities-640`, and 0.78 s after 5% had left, in three runs.

@@ -32,6 +32,13 @@ A peer that has died keeps its seat for 30 s, in case it is only restarting, and
 states of 600 MB, one death and one newcomer caused three moves where none was needed. Counting a silent peer as gone at once would move somebody for
 every restart. So only joiners are placed as if it were gone, and it is itself moved nowhere. That holds for pipelines, whose stages are in step.
 
+## A holder that is behind
+
+The audit once saw a plan move the only current replica of a stage, whose four others had just come back four steps behind. The pipeline stood for 45 s.
+Placement had taken every holder of a snapshot for a copy that can work. Those that are behind now count only if all of their stage's holders are.
+That has a unit test, and the audit's run was not repeated. The four also fetched each result from that one slow uplink, and none from each other, which is not mended.
+Nor do idled peers work while the others of their stage are there but behind.
+
 ## Owners behind NAT: not built
 
 A peer behind NAT could own only for members that can be dialled. This is the most that it could gain: the floor of a round if every such peer owned
@@ -54,8 +61,22 @@ that suit only some groups and no mirror behind NAT, and relays another choice. 
 
 `Cut` had a loop of its own for large stages. It now shares `widen` with `bestDeal`.
 
+## Why the outline stays
+
 The outline in `forecast/butterfly.go` is still a second arithmetic. A forecast charges each owner for each member, and an outline must be linear in the
-members, as a search makes some 300,000 of them. So a test still holds the two together, [as before](78-placing-by-the-forecast.md).
+members, as a search makes some 300,000 of them. At 2 ms for a cut, a plan would take ten minutes of one core, and it may take 2 s of four.
+So `TestAnOutlineCostsWhatThePlannersCutDoes` holds the two together. It had [only plain stages](78-placing-by-the-forecast.md), and now has 200 of each of five kinds.
+
+| The round's end with its risk | Median | Worst | Beyond 15% | The test allows |
+| --- | --- | --- | --- | --- |
+| Plain | 1.4% | 12% | 0 | 0 |
+| Mixed precisions | 1.7% | 13% | 0 | 0 |
+| Treated as large | 2.2% | 24% | 4 | 10 |
+| Half of the members share a link | 1.5% | 31% | 6 | 10 |
+| Those are also a group | 2.3% | 72% | 27 | 40 |
+
+So **the two do disagree**, and the limits of the last three rows only keep that from growing. In the worst cases behind a shared link, the planner finds a better
+cut than the outline knows of. In those of large stages, it keeps to fewer owners than the outline counts on. Thin paths and guests are not compared.
 
 ## The crowd's lost step
 
@@ -74,3 +95,49 @@ These runs of `scripts/crowd 10000 8 6 SEED` had an idle machine of 32 cores, an
 | 1 | 48 of 48 | 0.57 / 0.98 | 4.9 | 9.1 |
 | 2 | 48 of 48 | 0.45 / 1.08 | 4.2 | 8.2 |
 | 3 | 48 of 48 | 0.49 / 0.98 | 5.0 | 9.0 |
+
+## Twenty more pipelines
+
+Placement's model was last changed in `76faa9c`. Seeds 3001 to 3020 of `lab draw --pipeline` were run on `851ce41`, once each, alone on a virtual machine of 4 cores
+with the peers' disks in memory. Each had five steps as planned, and three placed by chance on the same machine. Nothing was tuned on them.
+
+    swarmweave lab draw --pipeline --seed 3001 > drawn.yaml
+    swarmweave lab run drawn.yaml --out out/planned --rounds 5
+    swarmweave lab run drawn.yaml --out out/random --rounds 3 --placement random
+
+| Median steps | |
+| --- | --- |
+| Predicted within 10% | 18 of 20. Seed 3008 was predicted 11.0% too long, and 3011 10.9% too short. |
+| The mean error, and with its sign | 5.0%, +0.2% |
+| The old model (`c8adfd9`), for the same plans | 18 of 20; 5.6%, +1.4% |
+| Random placement over planned, both with weighted microbatches | 0.92 to 1.44, and 1.13 on average |
+| **Planned lost** | **1 of 20**: seed 3013 took 20.2 s, and 18.7 by chance. Over the first three steps alone it lost 4, the other three by 2% or less. |
+
+No promise was broken, nobody was omitted, and every round committed. Eleven of the planned runs had a death. The lab called four of the 40 runs overloaded
+(both of 3003, and the random ones of 3011 and 3016), and they are counted. Two plans idled peers, which the old model was told have no trainer.
+
+In 3013 the first plan was made from the rehearsal's figures, and its true links allowed 19.4 s where a fresh plan's allow 18.3. A replan moved four peers, and the last step
+took 18.9 s. The random layout was predicted at 20.6 s, and was 9% faster than that. So both the estimates and the model had a part in the loss.
+
+The new model predicts these swarms no better than the old, to within what 20 runs can show, and placement is worth what it was.
+
+## Where placement stands
+
+These are the bars that the work of journals 78, 79, 93 and 94 set itself, each with its newest figure. Misses are bold. Scenarios are run with
+`swarmweave lab run FILE --out DIR --seed N`. A commit marked "by" is the one that recorded the figure, which was measured shortly before it.
+
+| | Wanted | Measured | Commit | How |
+| --- | --- | --- | --- | --- |
+| 1. `scarce-240`: median stage-round and median worst stage over the floor, and median step | 1.25, 1.5, 37 s, on three seeds | **1.60, 1.60, 44.1 s, on one** | by `6c762e0` | Seed 302, `--rounds 5` |
+| 2. `few-owners-120`: undisturbed steps, and their slowest stages | 20 s, 12.5 s | **19.6 to 24.7 s, 11.0 to 15.0 s** | by `688dd80`, before leads | Seeds 201 to 203 |
+| 3. `pipeline-640`: undisturbed steps | 36 s | **Not run.** The model says 37.9 s, and the last run had 38.9 to 41.3. | by `3ea689b`; `b03e07e` | `swarmweave plan` |
+| 4. Drawn pipelines: predicted within 10% | 18 of 20 | 18, and the old model 18 | `851ce41` | [Above](#twenty-more-pipelines) |
+| Planned loses to random | Never | **Once.** The gain over weighting alone is 13%. | `851ce41` | The same |
+| 5. `sunset-60`: the worst step over a fresh plan's, and from the third after the last change | 1.6, 1.15 | 1.35, 1.11 | by `3ea689b`, when leads had to save only 1% | Seeds 21 to 23 |
+| `slowdown-48`: the worst step | 1.6 | 1.54 | The same | Seeds 21 to 23 |
+| 6. A plan and a replan for 640, on 4 cores | 2 s, 1 s | At most 1.22 and 0.70 s | `9ec5731` | `go test ./internal/lab/planning -bench 640 -benchtime 6x -scenarios FOLDER` |
+| Above exhaustive search | 2% | At most 0.2%, in 36 swarms | `bad5145` | `go test ./internal/placement -bench Exhaustive -benchtime 36x` |
+| 7. 10,000 in 8 stages: steps committed, p99 commit, and all stages after the leader's death | All, 2 s, 10 s | 144 of 144, 1.08 s, 5.0 s | by `5b2bb90` | `scripts/crowd 10000 8 6 SEED`, seeds 1 to 3 |
+
+The benchmark of the sixth also shows a weakness. Its replans are predicted 10 to 12% slower than fresh plans, where they once were 2.7% at most. They idle about 295 of 608
+peers, as their first plan did, and the fresh ones idle about 233 and give 165 leads. The cutoff for idling is chosen before any lead is given, so the choice cannot see that gain.

@@ -61,7 +61,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Placing by the forecast](78-placing-by-the-forecast.md)
 - [Idling and replanning](79-idling-and-replanning.md)
 - [Handing in early](93-handing-in-early.md)
-- [Who stays, who can be dialled, and the crowd's lost step](94-tenure-nat-and-the-crowd.md)
+- [Who stays, who can be dialled, and the crowd's lost step](94-tenure-nat-and-the-crowd.md), with twenty drawn pipelines and where placement stands
 - [Every stage applies a step, or none does](69-all-stages-or-none.md)
 - [A pipeline from a Hugging Face model](70-hugging-face-pipelines.md)
 - [A stage's state](16-stage-state.md)
