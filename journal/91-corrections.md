@@ -55,7 +55,8 @@ At `d083ca5`, with each value standing for 1,024, every round committed with the
 Real machines added about 8 s to the commit, and 3 to 9 s after it. So the worst round should now fit, and **the median may well still miss**.
 
 A noise of 0.068 is an error of 0.03. **One round of these 24 had more**, which is an error of about 0.034. No heavy member was recoded in it, so one seems to have been
-given too few bits from the start. We have not traced that.
+given too few bits from the start. We traced another such round, of 0.069, in seed 6 at `6c762e0`. A heavy newcomer on fibre began at 1 bit, since its uplink was unproven, and had sent most of
+that within a second. It was then made finer only for the last 30%. With 160 s to spare it could have sent everything again, but a refinement never voids a part that has left. That is the next thing to try.
 
 In real processes, `target-64 --churn 22 --rounds 12` committed all its rounds through 43 faults. The last six took 9.7 to 15.2 s, on a machine on which calm ones take 9 to 10.
 The judge was stopped before it had ended, so that run shows nothing of their bytes. A copy with 17 peers and 60% churn a minute was judged, at `774be6f`. Its 8 rounds had 16 retries
