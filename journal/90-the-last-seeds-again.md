@@ -102,6 +102,9 @@ These sweeps used the private builds, so their seeds replay only there. All but 
 
 The simulator still catches the 12 planted bugs that we ran, which are those about drift, ties and relays.
 
+Later sweeps of 5,000 fresh seeds for each story found two more faults, both mended. A guest took a new leader's pace for an old leader's schedule that had the same number
+(`training` 7100623). And for a moment an archive claimed a step that had rolled its copy back, as it had read that receipt before it was told of the rollback (`archive` 7103496).
+
 ## What still fails
 
 Each of these was seen once or twice, in some 170,000 seeds of all builds. None gave a wrong answer.
@@ -109,4 +112,5 @@ Each of these was seen once or twice, in some 170,000 seeds of all builds. None 
 - **A run ends while a stage has had no peers for its last steps.** The archive has that stage's weights, but under an older step, so it has no whole model of the last.
 - **A mover waits for a dead witness.** If a result is lost too, it has no other way in, and misses more steps than the judge allows.
 - **A tie in a story without saves**, as above, if the party whose replay fails is also the one that rounds. It never votes, so the organiser does not revoke it either.
+- **A tie just after a wipe-out** (`archive` 930062 and 7103712 at `acdec18`). Its parties cannot recompute, as a result is lost too, and one replica's word settles nothing. The stage waits for the organiser or a rollback for longer than the judge allows.
 - **With large states, a pipeline may have to roll back twice.** Peers thin their files by how far the archive has come. If a stage is wiped and the archive's copy of it then rots, the others no longer have the step that it goes back to.

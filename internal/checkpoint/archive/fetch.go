@@ -79,6 +79,9 @@ func (a *Archive) fetchResult(now time.Time, s *stage, work *Work) error {
 func (s *stage) advance() (step uint64, wanted bool) {
 	for s.newest() != nil && s.reached < s.goal() {
 		step = s.rollbacks().Next(s.reached)
+		if back := s.receipt.Rollback(); back.GetAtStep() == step && back.ToStep != s.reached {
+			break // the advice is older than the receipt, and the next will say that this copy leads nowhere
+		}
 		aborted := step > s.reached+1 || (s.receipt.GetStep() == step && s.receipt.Aborted != "")
 		if !aborted && s.find(Result, step) == nil {
 			return step, true
