@@ -219,6 +219,7 @@ SWARMS = {
         Settings(build="heavy", stateful=True, target_s=1.5, link_share=0.25),
         [
             training.applied_results_are_asked_for_again,
+            training.a_reader_is_slower_than_the_trainer,
             training.old_and_empty_disks,
             training.a_trainer_skips_a_step,
             training.damaged_states,

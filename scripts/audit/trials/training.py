@@ -1,6 +1,7 @@
 """Stages that have a state, and microbatches. A trainer forgets its state whenever its peer restarts."""
 
 import contextlib
+import os
 import time
 
 from programs import Stuck, wait_for
@@ -87,6 +88,21 @@ def applied_results_are_asked_for_again(s):
         wait_for("two results", lambda calls=calls: calls)
         if refused := [c.get("reply") for c in calls if "got" not in c]:
             raise Stuck(f"{trainer.peer.name} was refused a result that it had applied: {refused}")
+
+
+def a_reader_is_slower_than_the_trainer(s):
+    """A result that is asked for by its step must still be there after the trainer's next request."""
+    trainer, found = s.trainers[0], []
+
+    def read_late(step):
+        path = trainer.result(step - 1).get("reply", {}).get("result")
+        trainer.call({"op": "catch_up", "state": trainer.state}, {})
+        time.sleep(0.5)  # files are removed in the background
+        found.append(bool(path) and os.path.exists(path))
+
+    trainer.before_hand_in = read_late
+    if not wait_for("a result", lambda: found)[0]:
+        raise Stuck("a result was refused, or removed before its reader could open it")
 
 
 def a_calm_pipeline(s):
