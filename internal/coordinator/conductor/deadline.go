@@ -36,7 +36,10 @@ func (s *stage) allowTime(now time.Time) {
 		if owed > 0 {
 			owed, held = owed+serves, held || !seat.contributes() // the owners may have to hear of that from a schedule
 		}
-		if (held || owed != seat.owed) && s.isPunctual(seat) {
+		// The last flow may limp, and pass for the uplink. To wait for so little is quicker than to try again without it.
+		punctual, moves := s.isPunctual(seat), owed != seat.owed
+		nearlyDone := seat.wasPunctual && times.Sent <= commit.RoundTrips.Seconds()
+		if seat.wasPunctual = seat.wasPunctual || punctual; (held && punctual) || (moves && (punctual || nearlyDone)) {
 			s.putOff(seat, now.Add(min(seconds(times.Arrives), s.deadline)+commit.RoundTrips))
 		}
 		seat.owed = owed

@@ -160,6 +160,32 @@ func TestAPeerWhoseReportsWereStuckBeforeTheRoundHasAnAppeal(t *testing.T) {
 	}
 }
 
+func TestAMemberWhoseLastFlowLimpsIsGivenTheLittleTimeThatItNeeds(t *testing.T) {
+	const limping = 3
+	for parts, kept := range map[uint32]bool{1: true, 20: false} {
+		s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+		lacks := func(parts uint32) func(int) *pb.Progress {
+			return func(seat int) *pb.Progress {
+				if seat > 0 {
+					return waiting(seat)
+				}
+				return &pb.Progress{ResultsMissing: scriptedChunks, Flows: []*pb.Progress_Flow{{Seat: limping, PartsMissing: parts}}}
+			}
+		}
+		s.peers[limping].address = ""
+		s.play(scriptedDeadline-3*time.Second, lacks(parts+1))
+		for from, lagMs := range map[int]uint32{1: 0, limping: 2000} {
+			s.peers[from].traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds()), Neighbours: []*pb.Traffic_Neighbour{{
+				Id: s.seats[0].id, OfferedBytes: 5000 + 10*lagMs, DeliveredBytes: 5000, LagMs: &lagMs,
+			}}}
+		}
+		s.play(2500*time.Millisecond, lacks(parts+1))
+		if s.play(2*time.Second, lacks(parts)); s.isPunctual(s.seats[limping]) || s.seats[limping].isMember() != kept {
+			t.Errorf("with %d parts left at %v, its drop is %v", parts, s.up(s.seats[limping]), s.seats[limping].drop)
+		}
+	}
+}
+
 func TestAMemberThatIsSlowToReachANewConductorKeepsItsPlace(t *testing.T) {
 	const slow = 3
 	s := newScript(t, fastLink, fastLink, fastLink, slowLink)

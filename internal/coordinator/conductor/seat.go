@@ -46,6 +46,7 @@ type seat struct {
 	cutOff      *pb.Drop // why it can do no more while its cuts last
 	appealUntil time.Time
 	allowance   time.Duration // on top of the deadline
+	wasPunctual bool          // at some time in this step
 	owed        int           // at the last tick: its parts that had yet to arrive, and what it had to send with them, along these flows
 	declinedAt  time.Time     // when the planner last thought about letting it in
 	isNewcomer  bool          // it was left out for having no trainer yet
