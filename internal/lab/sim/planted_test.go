@@ -13,7 +13,7 @@ import (
 	"testing"
 )
 
-var plant = flag.Bool("plant", false, "build the simulator once with each planted bug, which takes a minute or more")
+var plant = flag.Bool("plant", false, "build the simulator once with each planted bug, which takes ten minutes or more: give -timeout too")
 
 // An edit replaces a piece of a file, whose path starts from internal/allreduce. It is made in a copy, which the compiler is given instead.
 type edit struct{ file, sound, buggy string }
@@ -346,7 +346,8 @@ func plantAll(t *testing.T, bugs []plantedBug, story Story, test string) {
 			if !*plant {
 				return
 			}
-			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", test, ".", "-seeds", "20000")
+			t.Parallel()
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, "-run", test, ".", "-seeds", "20000")
 			output, err := run.CombinedOutput()
 			if !caught.Match(output) {
 				t.Fatalf("the simulator does not catch it (%v):\n%s", err, output)
