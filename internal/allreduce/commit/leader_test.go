@@ -23,9 +23,8 @@ const (
 var hardEnd, lastCall = func() (end, call time.Duration) {
 	r := commit.New(plan, step, searchDeadline, make([]commit.Seat, 1))
 	r.Start(origin)
-	r.Propose(0, commit.Terms{Allowance: time.Hour})
 	end = min(r.HardEnd().Sub(origin), searchDeadline*3/2+5*time.Second)
-	return end, min(r.Due(0).Sub(origin), end-time.Second)
+	return end, min(r.LastCall().Sub(origin), end-time.Second)
 }()
 
 type leader struct {
