@@ -41,6 +41,7 @@ func (w *world) firstModel(stage uint32) model {
 // initialise makes a state of step 0. One that is to be saved counts only once it has been offered and loaded.
 func (t *trainer) initialise(leg holder.Leg) {
 	p, w := t.peer, t.peer.w
+	p.w.judge.gaveUp(p)
 	p.holder.Loaded(nil)
 	if !leg.Save {
 		t.model = w.firstModel(leg.At.Stage)

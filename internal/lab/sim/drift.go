@@ -157,11 +157,38 @@ func (j *judge) noteWitness(from *peer, report *pb.Report) {
 	}
 }
 
-// saved notes a snapshot, which may be its peer's vote in the next step.
+// An astraySave is a snapshot of wrong weights.
+type astraySave struct {
+	by        uint64
+	at        *pb.Position
+	givenUpIn uint64 // the step that was open when its trainer next loaded a state, or 0
+}
+
+// saved notes a snapshot, which may be its peer's vote in the next step, or come late.
 func (j *judge) saved(p *peer, m model) {
-	if key := (stepKey{m.at.Stage, m.at.Step + 1}); m.astray {
-		j.savedAstray[key] = append(j.savedAstray[key], p.id)
+	if m.astray {
+		j.savedAstray = append(j.savedAstray, &astraySave{by: p.id, at: m.at})
 	}
+}
+
+// gaveUp notes that a trainer has put another state in place of its own.
+func (j *judge) gaveUp(p *peer) {
+	for _, save := range j.savedAstray {
+		if save.by == p.id && save.givenUpIn == 0 {
+			save.givenUpIn = j.w.ledger.openStep(int(save.at.Stage))
+		}
+	}
+}
+
+// isVote reports whether a snapshot is of a receipt's step. An older one is a late vote, as long as only a lone replica
+// has been heard since, and the trainer has not given that state up.
+func (j *judge) isVote(save *astraySave, r *pb.Receipt) bool {
+	for step := save.at.Step + 1; step < r.Step; step++ {
+		if j.w.ledger.receipt(int(r.Stage), step).GetLoneSketch() == nil || (save.givenUpIn != 0 && save.givenUpIn < r.Step) {
+			return false
+		}
+	}
+	return save.at.Stage == r.Stage && save.at.Step < r.Step
 }
 
 // votedAstray reports whether one of some peers computed the receipt's step on weights that had missed a step, or
@@ -174,16 +201,9 @@ func (j *judge) votedAstray(r *pb.Receipt, among func(id uint64) bool) bool {
 			return true
 		}
 	}
-	isRefused := func(id uint64) bool { return among(id) && drift.WasRefused(r, id) }
-	for step := r.Step; step > 0; step-- { // a follower's vote may come late, for as long as nothing is elected
-		if slices.ContainsFunc(j.savedAstray[stepKey{r.Stage, step}], isRefused) {
-			return true
-		}
-		if j.w.ledger.receipt(int(r.Stage), step-1).GetLoneSketch() == nil {
-			break
-		}
-	}
-	return false
+	return slices.ContainsFunc(j.savedAstray, func(save *astraySave) bool {
+		return among(save.by) && drift.WasRefused(r, save.by) && j.isVote(save, r)
+	})
 }
 
 // isReloading reports whether a peer is left out because it was refused, in this step or one of the two before.

@@ -62,7 +62,7 @@ type judge struct {
 	origins      map[handInKey]*call
 	finished     map[pass]bool
 	witnesses    map[ballotKey][]uint64
-	savedAstray  map[stepKey][]uint64 // by the step that would be computed on the snapshot
+	savedAstray  []*astraySave
 	wronged      [mostStages][]uint64 // the sound replicas that were refused in a tie that still stands
 
 	admissions
@@ -102,7 +102,7 @@ func newJudge(w *world) judge {
 		origins:    map[handInKey]*call{}, finished: map[pass]bool{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
-		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{}, savedAstray: map[stepKey][]uint64{},
+		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{},
 	}
 }
 

@@ -95,6 +95,7 @@ func (t *trainer) catchUp() bool {
 		}
 		t.model.start = holder.StartOf(leg.Snapshot.Snapshot)
 		w.judge.loaded(p, t.model, data)
+		w.judge.gaveUp(p)
 		p.holder.Loaded(leg.Snapshot)
 	case holder.Apply:
 		w.tally.Replays++
