@@ -66,6 +66,8 @@ var shownBy = map[string]string{
 	"a mirror is taken to copy what it has not been told to": "fair with mirrors, two faults",
 	"one owner's report stands for all slices":               "hostile, two slices",
 	"only the last slice's copies count":                     "two slices with mirrors",
+	"the planner may recode the result after the close":      "a target",
+	"a successor forgets the codings":                        "a target",
 	"a small stage waits for a full disk":                    "fair, two faults",
 	"a successor takes unheard holders for none":             "fair, two faults",
 }

@@ -60,10 +60,6 @@ var quickScopes = []scope{
 }
 
 var largeScopes = []scope{
-	{name: "hostile, a target, no fault, two proposals", hostile: true, targeted: true, begins: plain, mostProposals: 2},
-	{name: "hostile, a target, one fault, one proposal", hostile: true, targeted: true, begins: plain, mostFaults: 1, mostProposals: 1},
-	{name: "fair, a target, one fault", targeted: true, begins: plain, mostFaults: 1},
-	{name: "fair with mirrors, a target, one fault, one proposal", targeted: true, begins: mirrored, mostFaults: 1, mostProposals: 1},
 	{name: "hostile, no fault, any proposals", hostile: true, begins: plain, mostProposals: unbounded, everyDueTime: true},
 	{name: "hostile, a guest owns, one fault, one proposal", hostile: true, begins: guestOwns, mostFaults: 1, findings: true, mostProposals: 1},
 	{name: "fair, a guest owns, one fault", begins: guestOwns, mostFaults: 1, findings: true},
@@ -71,6 +67,10 @@ var largeScopes = []scope{
 	{name: "fair, a guest mirrors, one fault", begins: guestMirrors, mostFaults: 1, findings: true},
 	{name: "hostile, one fault, batched", hostile: true, begins: plain, mostFaults: 1, batches: true, everyDueTime: true},
 	{name: "fair, one fault, batched", begins: plain, mostFaults: 1, batches: true},
+	{name: "hostile, a target, no fault, two proposals", hostile: true, targeted: true, begins: plain, mostProposals: 2},
+	{name: "hostile, a target, one fault, one proposal", hostile: true, targeted: true, begins: plain, mostFaults: 1, mostProposals: 1},
+	{name: "fair, a target, one fault", targeted: true, begins: plain, mostFaults: 1},
+	{name: "fair with mirrors, a target, one fault, one proposal", targeted: true, begins: mirrored, mostFaults: 1, mostProposals: 1},
 	{name: "fair, two faults", begins: plain, mostFaults: 2},
 	{name: "hostile, two slices, no fault, one proposal", hostile: true, begins: twoPlain, mostProposals: 1},
 	{name: "fair, two slices with mirrors, one fault", begins: twoMirrored, mostFaults: 1, findings: true},
