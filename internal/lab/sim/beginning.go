@@ -111,7 +111,8 @@ func (t *trainer) clear(c *call) (cleared, void bool) {
 	}
 	clearance := p.holder.Clear(c.model.at, c.model.start, w.now-c.beganAt)
 	if request := clearance.Request; request != nil {
-		if request.Fix != nil && !w.firsts[request.Stage].Fixed && w.now-c.beganAt <= w.deadline() {
+		// A request for first weights that have given way meanwhile fixes nothing.
+		if named := w.firsts[request.Stage]; checkpoint.Same(request.Fix, named.GetSnapshot()) && !named.Fixed && w.now-c.beganAt <= w.deadline() {
 			w.judge.checkFirstCopies(p, request.Fix)
 		}
 		t.askAboutFirst(request, func() {})
