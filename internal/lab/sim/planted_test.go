@@ -263,8 +263,8 @@ func TestPlantedArchiveBugs(t *testing.T) {
 
 var plantedTieBugs = []plantedBug{
 	{"a tie that recurs goes to the first seat", []edit{
-		{"../coordinator/conductor/drift.go", "drift.Elect(b.votes, toCome)\n",
-			"drift.Elect(b.votes, toCome)\nif b.settled && len(b.votes) > 0 && len(s.last.GetTie()) > 0 {\nb.winner = drift.Camps(b.votes)[0]\n}\n"},
+		{"../coordinator/conductor/drift.go", "b.winner = nil\n\t}\n",
+			"b.winner = nil\n}\nif b.settled && len(b.votes) > 0 && len(s.last.GetTie()) > 0 {\nb.winner = drift.Camps(b.votes)[0]\n}\n"},
 		{"../coordinator/conductor/drift.go", "if len(b.winner) != 1 {", "if len(b.votes) != 1 {"},
 	}},
 	{"the side of a tie that is left alone wins", []edit{
