@@ -102,8 +102,10 @@ These sweeps used the private builds, so their seeds replay only there. All but 
 
 The simulator still catches the 12 planted bugs that we ran, which are those about drift, ties and relays.
 
-Later sweeps of 5,000 fresh seeds for each story found two more faults, both mended. A guest took a new leader's pace for an old leader's schedule that had the same number
+Later sweeps of 5,000 fresh seeds for each story found three more faults, all mended. A guest took a new leader's pace for an old leader's schedule that had the same number
 (`training` 7100623). And for a moment an archive claimed a step that had rolled its copy back, as it had read that receipt before it was told of the rollback (`archive` 7103496).
+The third **gave up committed steps that were not lost** (`archive` 7203533). A stage's last replica had recomputed its state, and a receipt had borne that out. Then a wrong snapshot from before
+the reload was refuted, and the replica threw its true state away for that. The result that it needed to recompute again was gone, so the stage rolled back.
 
 ## What still fails
 

@@ -81,7 +81,8 @@ func (h *Holder) refutes(s *Snapshot) bool {
 		return false
 	}
 	at, r, gap := h.trainer, &h.replica, drift.Between(s.shown.Sketch, reference)
-	trainerMadeIt := at != nil && at.Stage == s.Stage && r.loadedAt < s.Step && s.Step <= at.Step
+	// One that may be of a state which it has given up says nothing once a later receipt has borne out the new one.
+	trainerMadeIt := at != nil && at.Stage == s.Stage && max(r.loadedAt, min(r.gaveUpAt, r.checkedAt)) < s.Step && s.Step <= at.Step
 	switch {
 	case !gap.Drifted(): // or those who load it could outvote the replicas that it has drifted from
 		s.shown = checkpoint.WithSketch(s.shown, nil)

@@ -14,13 +14,17 @@ func sketchOf(value float32) *pb.Sketch {
 	return &pb.Sketch{Parts: []*pb.Sketch_Part{{Name: "weights", Tolerance: 1e-3, Values: []float32{value}}}}
 }
 
+type noFile struct{ member.File }
+
+func (noFile) Remove() {}
+
 // save gives the holder a whole snapshot of one value.
 func save(h *Holder, step uint64, sketch *pb.Sketch) *Snapshot {
 	fingerprint, chunks := vector.NewFingerprint(h.layout(vector.ValueBytes)), vector.Set{}
 	fingerprint.Add(0, make([]byte, vector.ValueBytes))
 	chunks.Add(0)
 	digest := fingerprint.Digest()
-	s := h.Hold(&pb.Snapshot{Step: step, SizeBytes: vector.ValueBytes, Digest: digest[:], Sketch: sketch}, nil, fingerprint, chunks)
+	s := h.Hold(&pb.Snapshot{Step: step, SizeBytes: vector.ValueBytes, Digest: digest[:], Sketch: sketch}, noFile{}, fingerprint, chunks)
 	h.Add(s)
 	return s
 }
@@ -162,5 +166,20 @@ func TestAFollowerDissentsUntilItHasGivenItsStateUp(t *testing.T) {
 		if h.NoteTrainer(&pb.Position{Step: 17}); h.Standing(now).Dissents {
 			t.Error("it dissents by a state that it has given up")
 		}
+	}
+}
+
+func TestAWrongSnapshotOfAStateThatWasGivenUpDoesNotCostTheOneThatAReceiptBoreOut(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	agreed := save(h, 3, nil)
+	save(h, 7, sketchOf(2))
+	h.NoteTrainer(&pb.Position{Step: 7})
+	h.Loaded(agreed)
+	h.NoteTrainer(&pb.Position{Step: 8})
+	h.replica.sketch, h.replica.sketchedAt = sketchOf(1), h.trainer
+	h.Learn(&pb.Receipt{Step: 8, Aborted: "tied"}, &pb.Receipt{Step: 9, Sketch: sketchOf(1)})
+	if standing := h.Standing(now); standing.Trainer == nil || len(standing.Saved) != 1 {
+		t.Errorf("its standing is %v", standing)
 	}
 }
