@@ -12,10 +12,10 @@ func (s *seat) isIdled() bool {
 	return idled && !s.guest
 }
 
-// idle marks a stage's idled peers for the dealer. They work after all if nobody else is left who could, with the state that it has.
+// idle marks a stage's idled peers for the dealer. They work after all if nobody else is left who could.
 func (s *stage) idle(peers []dealer.Peer) {
 	for i, seat := range s.seats {
-		if !seat.isIdled() && !seat.pursuit.behind && peers[i].Present && peers[i].TakesMicrobatches() {
+		if !seat.isIdled() && peers[i].Present && peers[i].TakesMicrobatches() {
 			for i, seat := range s.seats {
 				peers[i].Idled = seat.isIdled()
 			}
