@@ -87,3 +87,10 @@ Before the toll for uneven stages, and before a stage's strength was counted in 
 - A fast peer behind NAT still owns nothing, even for members that it could dial.
 - A stage that averages in a pipeline may be lent owners whose links are still busy with microbatches. Neither model knows that.
 - `pipeline-640` was not run.
+
+## An idled peer that alone is up to date
+
+When the rest of a stage comes back from an absence, its slow peer is idled again at once, although the others must first fetch the results that it alone made. Steps then abort for
+want of weight: for 47 s in one of the audit's runs. `75cfa50` let it work on until they had caught up, and **was worse**. It made a result every 2.3 s and needed 3.2 s to upload one copy, so they
+never gained, and every new step was on one disk. That failed 7 of 16 runs of the trial, against none of 8 before, and was reverted. The aborts are what lets the others catch up.
+They would be fewer if those who fetch the same result shared it among themselves, which is not built.
