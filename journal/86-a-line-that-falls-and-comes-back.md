@@ -39,14 +39,14 @@ The runs are in their order, and each used the code as it then was. None had a w
 | `lab soak --rough --peers 32 --seed 8` | 138 | 1, which gave the row on restarts |
 | `lab soak --peers 48 --seed 524` | 199 | 0 in the rounds that committed. **Four aborted**, all in four minutes in which we had loaded the machine sevenfold. |
 | `lab soak --peers 48 --seed 525`, at `e79cd9f` | 166 | 0 |
-| `lab soak --rough --peers 32 --seed 9`, likewise | 131 | **1, which is not mended** |
+| `lab soak --rough --peers 32 --seed 9`, likewise | 131 | **1**, which [98](98-bytes-in-the-way.md) takes up |
 
 `stale-keep` took 25.0 s in the round of the fall, as before. A shortened `household-16` had a median of 1.06, left the households 0.32 and 0.41 of their lines, and took
 1.11 to **1.22** after the reroute. `volunteers-16` took 1.07 and **1.10** in rounds 3 and 4. Each is one run on the busy machine, so the last two may or may not be a loss.
 
 **What is left.** In that last soak a downlink fell from 200 Mbit/s to 6.5 while it was taking 110. For 11 s it then took 5, of which a tenth was the result, so its peer handed in
 the next step 8 s late and was dropped. We believe that the rest was a probe's filler, which waited in the senders' sockets. Only a change of slices flushes those of a link that has just fallen,
-and the fall itself probably should.
+and the fall itself probably should. [It now does](98-bytes-in-the-way.md).
 
 A helper of weight 0 stays eligible on any uplink, as it has no vector to send. At 0.1 Mbit/s it cannot finish its handshakes, since
 two dozen of them at once time each other out. That cost one omission in 39 throttles of a helper. We thought of limiting the handshakes under way, but a

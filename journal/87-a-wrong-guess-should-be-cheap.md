@@ -57,7 +57,7 @@ over a quarter of the round for its own vector. Such a round also tries a downli
 
 **Seed 8700478 misses the bar**, with a round of 2.2 floors. A wandering line fell just as it was rerouted, and its sender took the two for a household. The route's delay then stood for
 20 s, but the test for that fails for good once the queue has moved, and here the sender's own had. It should probably count any spell at the queue's lowest level. We did not try
-that, as it could cost a real household its share, which is close to its bar, and we had no idle machine to measure it on.
+that, as it could cost a real household its share, which is close to its bar, and we had no idle machine to measure it on. [98](98-bytes-in-the-way.md#what-is-left) has later sweeps.
 
 For the same reason `thin-paths-40` was not run again, and `campus-48` only once to the end, so overloaded that its 1.13 means nothing. Nothing here was aimed at either, and their misses stand.
 

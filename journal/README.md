@@ -15,6 +15,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [The fixed costs of a round](89-the-fixed-costs.md)
 - [A line that falls, and comes back](86-a-line-that-falls-and-comes-back.md)
 - [The tail of the rough story](87-a-wrong-guess-should-be-cheap.md)
+- [Bytes in the way, and other last omissions](98-bytes-in-the-way.md)
 - [Repair: what a death costs](17-repair.md)
 - [The last flow](36-the-last-flow.md)
 - [Membership closes once](47-membership-closes-once.md)
