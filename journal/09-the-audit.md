@@ -480,3 +480,56 @@ The planted bugs were read, but not run again.
 - **Unit tests went with their rules**, and some stories have no direct heir: that a cut passes for neither a jam nor a fallen uplink, that
   a stalled flow is no alibi, that a fetch is not judged by its start, and the two on the choice of probes.
 - `scripts/test` runs at most eight swarms at once, after two tests failed on a starved machine. Their limits are unchanged.
+
+## The changes since 63a3790, reviewed
+
+Somebody who wrote none of them read the changes to the judges, the stories and the existing tests, up to `f97342b`.
+An earlier review of a part had already tightened three of them (`329daa0`, `b3cc533`, `7c7fd0a`).
+
+| Change | Old test wrong? | Verdict |
+| --- | --- | --- |
+| A step of `attrition` may abort if most of its stage has died (`8de55b4`). | Yes: the quorum demands that abort. | Stands. The shortfall is judged, and no survivor may be among the missing. |
+| A stage that has lost all its peers need not commit (`2d79272`). | Yes. | Stands as tightened: faults must have struck them all, and no stage may have had a peer to spare. |
+| A follower's wrong snapshot counts as a vote (`cdacd00`). | The promise changed. | Stands. The simulated organiser no longer revokes a stuck replica, which is stricter. |
+| That vote may come late (`ddd5a5b`). | The promise changed. | **Too loose.** It also excused a tie over a state that the follower had long replaced. The excuse now ends with the step of its next load, and 5,000 `ties` seeds of 5,000 pass. |
+| The lone owner of `guests` has a faster uplink with a target (`895437a`). | Yes: no protocol could have sent its results in time. | Stands as tightened: the uplink grows only with the peers that it must serve. |
+| An early hand-in does not start the clock (`9604527`). | The promise changed. | Stands as tightened: the lab times it from the end of its stage's microbatches. |
+| A crowd stays for 30 s after its script (`958c27a`). | Yes: deaths can draw the last step out. | Stands as tightened: only a retry excuses that. |
+| A shaped link works off its queue at the new rate (`4144a27`). | Yes: it dropped everything for seconds after a throttle. | Stands. |
+| A simulated answer after a silence counts as a byte received (`bf9ba0d`). | Yes: an answer is bytes on a real line too. | Stands. |
+| `ties` runs 66 seeds in place of 40 (`4f2dd97`). | Its count of ties was near chance. | Stands. The old seeds are among them, and no limit changed. |
+| Only odd seeds preview their hand-ins without a target (`3402f93`). | No. It was done so that `ties` 3001544 keeps its story. | It hides nothing that we could find. With the even seeds previewing instead, every pinned seed passes, and so do 1,000 of `ties`. |
+| A refused peer is looked for in the first step (`774be6f`). | Yes: a plan may leave it out of the second. | Stands. The first step's drops are demanded exactly. |
+| The reference of `test_slow_lines.py` looks ahead (`89c82ff`). | The method changed. | Stands, with the same tolerance and one more check. |
+| The audit knows a follower's vote, prompt or late (`698fd07`, `418f67d`). | The promise changed. | Stands. The receipt must name a tie, and the record must show camps of equal size. Only the new trials excuse a lone member. |
+| An outline is held to the planner in four more kinds of stage (`9ec5731`). | No. | Stands. The old stages keep their limits. |
+
+The other changes follow a changed rule or signature in a unit test, or only add cases.
+
+**Still looser than at `63a3790`.**
+
+- **A pipeline with large states keeps less.** `TestAPipelineKeepsWhatARollbackMayNeed` changed with [that trade](95-three-states.md). Only an archive that answers
+  holds the thinning back, so 5 s of silence, or a new leader that has yet to hear it, is enough to let results go. A rollback then goes further back, as the promises allow.
+- **All three judges take the peer's word that a hand-in was early.** The audit also starts its clock at the first hand-in that is not, however late that comes. No trial of its makes them all late.
+- **The audit's late dissent** does not ask whether the follower has reloaded since its last save, as the simulator now does.
+- The search of fair rounds with a target has one fault, as two took too long (`d083ca5`).
+
+### What the review found in the system
+
+**What a revoked guest had reduced could still be committed.** The round tried again only if that guest had owned a slice in the open attempt, under this leader.
+But the members may have resumed the result of an earlier attempt, and a successor does not know who owned before it. The search could see neither, as its model shared the
+assumption. A guest's revocation now always costs one retry (`bfbf589`). `TestAGuestThatNoLongerOwnsMayStillHaveReducedTheResult` failed in both ways before.
+
+We found no other wrong answer or lost data in previews, drafts, corrections, the thinning of states or the followers' votes. That was by reading alone.
+
+### The planted bugs, run again
+
+**The simulator catches 80 of its 81, and the search all 43.** They ran on `6c762e0` and on builds shortly after it, on an overloaded machine.
+Without a bug, 21 of the search's 22 scopes passed on `6c762e0`, and there was no time for "fair with mirrors, two faults". The four with a guest passed again on `bfbf589`.
+
+- **"A new conductor gives a plan the step that the old one had dealt" is no longer caught**, so `-plant` fails on it. Seed 1226 once showed it. Now it passes 4,000 `training` seeds,
+  and over 1,000 each of `ring`, `overlap` and `idling`. We do not know why. `TestNorThoseThatAnEarlierConductorMayHaveDealt` does catch it.
+- "Results go before any snapshot contains them" is first caught by seed 3410, of the 4,000 that are tried.
+- The search caught "time to send again is not given" for the wrong reason. Its model asked the core for the last call by way of an allowance, so the bug moved the model. It now asks directly.
+- `beginning` 99 failed without any bug. A peer woke and asked to fix first weights that had given way meanwhile. The ledger ignores such a request, but the judge counted its copies.
+  It now judges only requests for the weights that the ledger names, and still catches all four bugs of that story. The reviewer made this change, so it is not among those reviewed.

@@ -9,7 +9,7 @@ with a target we had measured [about eight](81-training-behind-the-labs-links.md
 | --- | --- | --- |
 | Three decoded results | Nothing said when a trainer had read one. | A request that names a state says so. A decoded result is then gone before the snapshot is written. |
 | Two snapshots and 2 GiB of results | Another stage's loss might take this one back. | A rollback goes to the archive's copy of the lost stage. So a pipeline economises as one stage does, on whatever the archive has passed in every stage. |
-| The last snapshot that all stages share | An archive needs one whole model. | It is kept only if an archive answers. |
+| The last snapshot that all stages share | An archive needs one whole model. | It is still kept. We first kept it only if an archive answered, but one that has yet to start could roll back to it too. |
 
 ## What it costs
 
