@@ -113,6 +113,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [The audit: a second opinion on the judge, and on the promises](09-the-audit.md)
 - [The fifth audit: takeovers, guests and whole pipelines](72-the-fifth-audit.md)
 - [The sixth audit: targets, large stages, and no last resort](83-the-sixth-audit.md)
+- [The seventh audit: followers, drafts, and a mend that was worse](97-the-seventh-audit.md)
 - [Judging the hard end, and many deaths in a round](45-judging-the-hard-end.md)
 - [What the soaks found](18-what-the-soaks-found.md)
 - [As a new user](39-as-a-new-user.md)
