@@ -180,11 +180,13 @@ func (j *judge) gaveUp(p *peer) {
 	}
 }
 
-// isVote reports whether a snapshot is of a receipt's step. An older one is a late vote, as long as only a lone replica
-// has been heard since, and the trainer has not given that state up.
+// isVote reports whether a snapshot is of a receipt's step. An older one is a late vote if a lone replica was heard in
+// its step, only a lone replica or nobody since, and the trainer has not given that state up.
 func (j *judge) isVote(save *astraySave, r *pb.Receipt) bool {
 	for step := save.at.Step + 1; step < r.Step; step++ {
-		if j.w.ledger.receipt(int(r.Stage), step).GetLoneSketch() == nil || (save.givenUpIn != 0 && save.givenUpIn < r.Step) {
+		since := j.w.ledger.receipt(int(r.Stage), step)
+		heardNobody := step > save.at.Step+1 && since.Aborted != "" && since.Sketch == nil && len(since.Tie) == 0 && since.Rollback() == nil
+		if (since.LoneSketch == nil && !heardNobody) || (save.givenUpIn != 0 && save.givenUpIn < r.Step) {
 			return false
 		}
 	}
