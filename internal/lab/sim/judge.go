@@ -61,6 +61,7 @@ type judge struct {
 	rotted       map[*file]bool
 	origins      map[handInKey]*call
 	finished     map[pass]bool
+	firstTasks   map[*peer]firstTask
 	witnesses    map[ballotKey][]uint64
 	savedAstray  []*astraySave
 	wronged      [mostStages][]uint64 // the sound replicas that were refused in a tie that still stands
@@ -99,7 +100,7 @@ func newJudge(w *world) judge {
 		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, updated: map[update]model{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
-		origins:    map[handInKey]*call{}, finished: map[pass]bool{},
+		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
 		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{},

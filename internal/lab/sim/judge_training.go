@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -48,7 +49,28 @@ func (j *judge) tasked(p *peer, at pass, task station.Task) []byte {
 	if task.Pass != station.Loss && p.trainer.call.kept[at.microbatch] != backward {
 		j.violate(countedOnce, "%s is given microbatch %d out of turn", p.name, at.microbatch)
 	}
+	if first := j.firstTasks[p]; first.plan != at.plan || first.step != at.step {
+		j.firstTasks[p] = firstTask{at.plan, at.step, j.w.now}
+	}
 	return j.w.cargo(at, out, task.Pass != station.Forward)
+}
+
+// A firstTask is when a peer, in one life, began on the microbatches of its latest step.
+type firstTask struct {
+	plan, step uint64
+	at         time.Duration
+}
+
+// proposed holds that a new conductor's plan spares a step that a running peer had begun before the takeover.
+// That peer could tell it so. Trainers would only do the step again, so no other rule need notice.
+func (j *judge) proposed(t *term, plan *pb.Plan) {
+	inForce := j.w.ledger.planFor(plan.FirstStep).GetVersion()
+	for _, m := range j.w.machines {
+		first, began := j.firstTasks[m.peer]
+		if began && first.at < t.electedAt && first.plan == inForce && first.step == plan.FirstStep {
+			j.violate(plansInOrder, "plan %d takes over step %d, whose microbatches %s had begun", plan.Version, plan.FirstStep, m.peer.name)
+		}
+	}
 }
 
 // madeBy notes the call in which a hand-in was computed.

@@ -150,6 +150,7 @@ func (t *term) plan() {
 			w.idleByChance(plan)
 		}
 		w.say(t.name, "writes plan %d", plan.Version)
+		w.judge.proposed(t, plan)
 		written := proto.CloneOf(plan)
 		w.ledger.write(t, w.dice, func() { w.ledger.storePlan(written) }, func() {
 			t.conductor.PlanStored(t.clock())
