@@ -524,12 +524,25 @@ We found no other wrong answer or lost data in previews, drafts, corrections, th
 
 ### The planted bugs, run again
 
-**The simulator catches 80 of its 81, and the search all 43.** They ran on `6c762e0` and on builds shortly after it, on an overloaded machine.
+**The simulator caught 80 of its 81, and now the last one too. The search caught all 43.** They ran on `6c762e0` and on builds shortly after it, on an overloaded machine.
 Without a bug, 21 of the search's 22 scopes passed on `6c762e0`, and there was no time for "fair with mirrors, two faults". The four with a guest passed again on `bfbf589`.
 
-- **"A new conductor gives a plan the step that the old one had dealt" is no longer caught**, so `-plant` fails on it. Seed 1226 once showed it. Now it passes 4,000 `training` seeds,
-  and over 1,000 each of `ring`, `overlap` and `idling`. We do not know why. `TestNorThoseThatAnEarlierConductorMayHaveDealt` does catch it.
+- **"A new conductor gives a plan the step that the old one had dealt" was no longer caught**, in 4,000 `training` seeds and over 1,000 each of `ring`, `overlap` and `idling`.
+  The judge saw it only when a hand-in of the old plan was committed under the new one. Seed 1226 still reaches the bug, but another stage aborts that step, and [all now abort with it](69-all-stages-or-none.md).
+  That does not make the bug harmless, so the judge now looks at the plan itself: it must spare a step that a running peer had begun before the takeover.
+  Seed 1226 catches the bug again, and is the only one of the 4,000 that does. Without the bug, 13,500 runs of eight stories pass.
 - "Results go before any snapshot contains them" is first caught by seed 3410, of the 4,000 that are tried.
 - The search caught "time to send again is not given" for the wrong reason. Its model asked the core for the last call by way of an allowance, so the bug moved the model. It now asks directly.
 - `beginning` 99 failed without any bug. A peer woke and asked to fix first weights that had given way meanwhile. The ledger ignores such a request, but the judge counted its copies.
-  It now judges only requests for the weights that the ledger names, and still catches all four bugs of that story. The reviewer made this change, so it is not among those reviewed.
+  It now judges only requests for the weights that the ledger names, and still catches all four bugs of that story. The reviewer made this change, so somebody else has checked it, below.
+
+### The reviewer's own changes, reviewed
+
+The old judge of first weights was wrong, and `9e81f9c` stands: it skips only requests that the ledger ignores, and the story's four planted bugs were caught again.
+The late vote (`4ef4978`) and the revoked guest (`bfbf589`) replace rules that were too lenient with stricter ones, and the audit's slow reader (`dd1bedf`) only adds a trial.
+The other four (`8fe572f`, `165758a`, `89681ec`, `1659972`) loosen no rule and drop no scope, though the search still takes its last call from the product, up to a second before the hard end.
+
+**`archive` 7203395 failed, and the judge was wrong.** A follower's wrong snapshot contradicted a lone replica, and nobody handed in for the next step. In the step after that, its dissent
+made a tie with a sound newcomer. Nothing had been elected meanwhile, so the system could not know who was right. The follower had died by then, and the organiser must revoke it, as in any tie with a peer that is gone.
+A late vote now outlasts an aborted step without a sketch, a tie or a rollback, if a lone replica was heard in its own step. The seed is pinned, and the ten planted bugs of drift and ties are still caught.
+Nobody but its author has checked this change.
