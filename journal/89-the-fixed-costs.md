@@ -79,7 +79,8 @@ stages rehearse at a time, for up to 15 s. We changed nothing there.
 
 ## Where the bars stand
 
-All these changes together have not been timed in turn with `b454166`. The figures nearest to them are above: `fast-16` at 1.21 to 1.30 against a bar of 1.22,
-and half `mixed-64` at 1.20 to 1.24 against 1.15. **We count both as missed.** With the previews but not the small steps, the whole `mixed-64` took 1.25, and `b454166` 1.20 just before it.
-In that session `commonweal-640-small` took 1.34, and 1.62 at worst, on a machine that was 87% busy and whose host withheld cores. Without the previews it had taken 1.29 and 1.46.
-So its p99 of 1.5 is not shown either, and neither is it shown that previews do no harm where cores are short.
+[Journal 99](99-where-the-bars-stand.md) has all these changes timed together, in turn with `b454166`. **`fast-16` and `mixed-64` still miss their bars**, and are
+no faster than before. `commonweal-640-small` takes 1.24 to 1.27 against 1.20 to 1.22, and both commits miss its p99 of 1.5.
+
+Earlier, with the previews but not the small steps, the whole `mixed-64` took 1.25, and `b454166` 1.20 just before it. `commonweal-640-small` then took 1.34,
+and 1.62 at worst, on a machine that was 87% busy and whose host withheld cores. Without the previews it had taken 1.29 and 1.46.

@@ -13,6 +13,7 @@ Files are numbered as they were begun, and their figures are those of the day.
 - [Rates for flows, or levels for links](60-rates-or-levels.md)
 - [Where a short round's processor time went](88-where-the-time-went.md)
 - [The fixed costs of a round](89-the-fixed-costs.md)
+- [Where the bars stand](99-where-the-bars-stand.md)
 - [A line that falls, and comes back](86-a-line-that-falls-and-comes-back.md)
 - [The tail of the rough story](87-a-wrong-guess-should-be-cheap.md)
 - [Bytes in the way, and other last omissions](98-bytes-in-the-way.md)
