@@ -181,12 +181,12 @@ func (j *judge) gaveUp(p *peer) {
 }
 
 // isVote reports whether a snapshot is of a receipt's step. An older one is a late vote if a lone replica was heard in
-// its step, only a lone replica or nobody since, and the trainer has not given that state up.
+// its step, no two replicas have met since, and the trainer has not given that state up.
 func (j *judge) isVote(save *astraySave, r *pb.Receipt) bool {
 	for step := save.at.Step + 1; step < r.Step; step++ {
 		since := j.w.ledger.receipt(int(r.Stage), step)
-		heardNobody := step > save.at.Step+1 && since.Aborted != "" && since.Sketch == nil && len(since.Tie) == 0 && since.Rollback() == nil
-		if (since.LoneSketch == nil && !heardNobody) || (save.givenUpIn != 0 && save.givenUpIn < r.Step) {
+		settlesNothing := step > save.at.Step+1 && len(since.Members) < 2 && len(since.Tie) == 0 && since.Rollback() == nil
+		if (since.LoneSketch == nil && !settlesNothing) || (save.givenUpIn != 0 && save.givenUpIn < r.Step) {
 			return false
 		}
 	}
