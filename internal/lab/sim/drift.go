@@ -168,6 +168,9 @@ type astraySave struct {
 func (j *judge) saved(p *peer, m model) {
 	if m.astray {
 		j.savedAstray = append(j.savedAstray, &astraySave{by: p.id, at: m.at})
+		if !p.trainer.model.astray { // it has reloaded since it began to save
+			j.gaveUp(p)
+		}
 	}
 }
 
@@ -185,7 +188,9 @@ func (j *judge) gaveUp(p *peer) {
 func (j *judge) isVote(save *astraySave, r *pb.Receipt) bool {
 	for step := save.at.Step + 1; step < r.Step; step++ {
 		since := j.w.ledger.receipt(int(r.Stage), step)
-		settlesNothing := step > save.at.Step+1 && len(since.Members) < 2 && len(since.Tie) == 0 && since.Rollback() == nil
+		heard := j.witnesses[ballotKey{stepKey{r.Stage, step}, since.Epoch}]
+		settlesNothing := step > save.at.Step+1 && len(since.Members) < 2 && len(heard) < 2 &&
+			!drift.WasRefused(since, save.by) && len(since.Tie) == 0 && since.Rollback() == nil
 		if (since.LoneSketch == nil && !settlesNothing) || (save.givenUpIn != 0 && save.givenUpIn < r.Step) {
 			return false
 		}
