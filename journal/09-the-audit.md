@@ -545,4 +545,6 @@ The other four (`8fe572f`, `165758a`, `89681ec`, `1659972`) loosen no rule and d
 **`archive` 7203395 failed, and the judge was wrong.** A follower's wrong snapshot contradicted a lone replica, and nobody handed in for the next step. In the step after that, its dissent
 made a tie with a sound newcomer. Nothing had been elected meanwhile, so the system could not know who was right. The follower had died by then, and the organiser must revoke it, as in any tie with a peer that is gone.
 A late vote now outlasts an aborted step without a sketch, a tie or a rollback, if a lone replica was heard in its own step. The seed is pinned, and the ten planted bugs of drift and ties are still caught.
-Nobody but its author has checked this change.
+`training` 88300 then failed in the same way, after a step in which the lone replica had elected itself while the follower restarted. Somebody else checked both changes. The first stands.
+The second was too loose, and has the reviewer's conditions: no two replicas were heard since, the follower was not outvoted, and it had not reloaded while it saved.
+The review also found that **a dissenter does not reload when it is refused**, but only after its next vote. That costs one more tied step, and is not mended.

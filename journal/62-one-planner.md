@@ -70,7 +70,7 @@ other than its link. The forecast knows only links and one round, and these are 
 
 ## Results
 
-These are wait / floor, from `swarmweave lab run SCENARIO --seed N`, on machines of 8 cores. They are of `d849f2e`, but for the main job,
+[The latest](#the-latest-results) are at the end. These are wait / floor, from `swarmweave lab run SCENARIO --seed N`, on machines of 8 cores. They are of `d849f2e`, but for the main job,
 which is of `7261c8f`. In this table every round committed, with no violation and nobody omitted. † means that the lab marked the run overloaded.
 The last column is [journal 47's](47-membership-closes-once.md#results), from other machines, so small differences mean nothing.
 
@@ -141,3 +141,19 @@ Seeds 521, 523 and 524 had no violation, but omitted somebody in 10 of their 1,1
 
 Some of that is new work: guests, ties, the round record, targets and large stages. But the planner replaced only the rules about slices and mirrors.
 What the conductor has most of is rules about who has been heard and since when, and no forecast of links can replace those.
+
+## The latest results
+
+These come after the mends of journals [84](84-the-tail-of-the-planner.md), [86](86-a-line-that-falls-and-comes-back.md), [90](90-the-last-seeds-again.md) and [98](98-bytes-in-the-way.md).
+In every run every round committed, with no violation and nobody omitted. [Journal 99](99-where-the-bars-stand.md) has the short rounds. The main job was not run again.
+
+| Run | Build | Median | Worst | Bars |
+| --- | --- | --- | --- | --- |
+| `attrition-80`, seeds 401, 404 and 216 | shortly before `e684389` | 1.20, 1.29, 1.30 | 1.48, 1.44, 1.55 | 1.3 and 1.65 |
+| `attrition-80 --churn 39`, seed 211 | the same | 1.39 | 1.88 | 2.0 |
+| The same, seed 212 | `ddd5a5b` | 1.58 | 1.82 | 2.0 |
+| `attrition-56 --churn 45`, seeds 213 and 214, on 6 cores | `ddd5a5b` | 1.74, 1.55 | **2.12**, 1.83 | 2.0 |
+| `lab soak --minutes 30 --peers 48`, seeds 521, 523, 524, 531 and 532 | `f97342b` | | | 1,923 rounds and 2,222 faults |
+
+Three of the soaks overloaded their machines of 5 cores. A first try at seeds 212 to 214 had the peers' disks in a `/dev/shm` that was too small. One run ended for want of room, and in the others
+9 of 16 rounds aborted as their owners fell away one by one. That is how full disks would show, but no log said so, and the abort advised opening a port. Both now name the disk.
