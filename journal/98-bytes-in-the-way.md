@@ -50,3 +50,13 @@ have a round of 2.0 to 2.2 floors, and fail in just the same way before the chan
 The mend that 87 suggests, to count any spell at the queue's lowest level, makes one of the three pass. We left it out, as it would not meet the bar either, and we had not measured what it costs a household.
 
 **One limping flow can still pass for its sender's uplink**, if it is the last. The seventh row only makes that cheap.
+
+**Both whole rough soaks failed**, as `lab soak --rough --peers 32 --minutes 30` at `f97342b`. Neither broke a promise. They shared their machine with each other and with the simulator,
+and 27% of their packets were late. But each failure followed a throttle, so we do not put it down to the load. Neither is traced or mended.
+
+| Seed | Rounds | What happened |
+| --- | --- | --- |
+| 9 | 244 | **Round 74 aborted.** An owner's uplink fell to 0.9 Mbit/s for 14 s. Its upload was waited for until 17.6 s, with a deadline of 10, and the retry then met the hard end. The seventh row's rule is a suspect. |
+| 7 | 250 | **Round 205 omitted a peer.** Its uplink had fallen to 0.2 Mbit/s before the round, and was back about half a second before its end. |
+
+Five plain soaks of the same build [were clean](62-one-planner.md#the-latest-results).
