@@ -157,3 +157,6 @@ In every run every round committed, with no violation and nobody omitted. [Journ
 
 Three of the soaks overloaded their machines of 5 cores. A first try at seeds 212 to 214 had the peers' disks in a `/dev/shm` that was too small. One run ended for want of room, and in the others
 9 of 16 rounds aborted as their owners fell away one by one. That is how full disks would show, but no log said so, and the abort advised opening a port. Both now name the disk.
+
+**The simulator**, with the product of `f97342b`, passes the attrition seeds 20001 to 21000, 1,000 fresh ones, and those that journal 47 lists. Of seeds 1 to 100,000, one failed: `training` 88300,
+where [the judge was wrong](09-the-audit.md#the-reviewers-own-changes-reviewed) about a tie. It passes under the mended judge, under which 60,000 of those seeds ran.
