@@ -16,6 +16,9 @@ type Summary struct {
 	Tally
 }
 
+// cores bounds the stories that are in memory at once, however many callers of RunMany there are.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // RunMany simulates count seeds from first on, on all cores. It stops early when ctx ends or enough have failed.
 func RunMany(ctx context.Context, first uint64, count, enoughFailures int, stories ...Story) Summary {
 	ctx, stop := context.WithCancel(ctx)
@@ -24,14 +27,16 @@ func RunMany(ctx context.Context, first uint64, count, enoughFailures int, stori
 	var running sync.WaitGroup
 	var mu sync.Mutex
 	var summary Summary
-	for range runtime.GOMAXPROCS(0) {
+	for range cap(cores) {
 		running.Go(func() {
 			for ctx.Err() == nil {
 				n := taken.Add(1)
 				if n > uint64(count) {
 					return
 				}
+				cores <- struct{}{}
 				result := Run(first+n-1, nil, stories...)
+				<-cores
 				mu.Lock()
 				if summary.Add(result); len(summary.Failures) >= enoughFailures {
 					stop()
