@@ -8,8 +8,8 @@ import "fmt"
 // release later, so that a run can be upgraded one machine at a time.
 type Versions struct{ Oldest, Newest int }
 
-// Spoken are the versions of this program. Nobody ran an older one.
-var Spoken = Versions{Oldest: 5, Newest: 5}
+// Spoken are the versions of this program. Version 5 is not among them, as it could lose a model.
+var Spoken = Versions{Oldest: 6, Newest: 6}
 
 const versionsFormat = "swarmweave/%d-%d"
 
