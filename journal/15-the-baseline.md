@@ -1,6 +1,6 @@
 # The baseline
 
-The first whole Swarmweave is commit **`cb38888fc0dc`**, tagged `baseline`. Later versions are measured against it.
+The first whole Swarmweave is commit **`cb38888fc0dc`**. Later versions are measured against it.
 
 It is not the first commit that ran. That one (`4b59517`) misjudged links so badly that it dropped healthy peers, and
 took 8 to 15 s on `mixed-64`; a gain over it would have meant little. So the baseline already has repair, moving
