@@ -28,6 +28,9 @@ func (c *Coordinator) sanitize(from *session, report *pb.Report) {
 	if s := report.Standing; len(s.GetSaved()) > longestList {
 		s.Saved = s.Saved[:longestList]
 	}
+	for _, saved := range report.Standing.GetSaved() {
+		saved.ResultBits = 0 // a state is never quantized
+	}
 	if schedule := report.Hello.GetSchedule(); schedule != nil {
 		shown := schedule.Seal
 		schedule.Seal = nil

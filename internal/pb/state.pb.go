@@ -199,6 +199,8 @@ type Snapshot struct {
 	SizeBytes uint64                 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// That of the step's receipt.
 	History uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
+	// An archive names its results as snapshots. One of a run with a target has these bits, which say how it is cut into chunks.
+	ResultBits uint32 `protobuf:"varint,30,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
 	// The trainer's sketch of it, for as long as nothing vouches for it.
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Its sketch is the stage's reference, so a replica which has drifted should load it.
@@ -270,6 +272,13 @@ func (x *Snapshot) GetSizeBytes() uint64 {
 func (x *Snapshot) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *Snapshot) GetResultBits() uint32 {
+	if x != nil {
+		return x.ResultBits
 	}
 	return 0
 }
@@ -772,14 +781,16 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\"<\n" +
 	"\bRollback\x12\x17\n" +
 	"\ato_step\x18\x01 \x01(\x04R\x06toStep\x12\x17\n" +
-	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\xee\x01\n" +
+	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\x8f\x02\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x18\n" +
-	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12-\n" +
+	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12\x1f\n" +
+	"\vresult_bits\x18\x1e \x01(\rR\n" +
+	"resultBits\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x14\n" +
 	"\x05close\x18= \x01(\bR\x05close\x12\"\n" +
 	"\fcontradicted\x18> \x01(\bR\fcontradicted\"\xba\x03\n" +

@@ -22,6 +22,17 @@ type Layout struct {
 	Bits quantize.Bits
 }
 
+// LayoutOfBytes lays out a file of which only the size and the bits are known. Bits must be valid, or 0. The chunks are
+// those in which it was made, though the last may count more values than it had.
+func LayoutOfBytes(sizeBytes int64, chunkValues int, bits quantize.Bits) Layout {
+	layout := Layout{Values: int((sizeBytes + ValueBytes - 1) / ValueBytes), ChunkValues: chunkValues}
+	if bits != 0 {
+		layout = layout.Quantized(bits)
+		layout.Values = int(sizeBytes * quantize.BlockValues / bits.Bytes(quantize.BlockValues))
+	}
+	return layout
+}
+
 // Quantized lays out a trainer's vector for a run with a target. A chunk has the same values at every precision, and
 // four times as many as usual, so that even one of signs alone is worth its frame.
 func (l Layout) Quantized(bits quantize.Bits) Layout {

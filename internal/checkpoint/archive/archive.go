@@ -13,6 +13,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A Kind says what a file holds. Both kinds are named as snapshots are.
@@ -88,7 +89,7 @@ func (a *Archive) Stages() int {
 }
 
 func (a *Archive) layout(s *pb.Snapshot) vector.Layout {
-	return vector.Layout{Values: int((s.SizeBytes + vector.ValueBytes - 1) / vector.ValueBytes), ChunkValues: a.chunkValues}
+	return vector.LayoutOfBytes(int64(s.SizeBytes), a.chunkValues, quantize.Bits(s.ResultBits))
 }
 
 // Hold takes a file, which has the given chunks, and serves it once it has all. Add or Drop must follow.

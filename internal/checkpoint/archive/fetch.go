@@ -64,9 +64,9 @@ func (a *Archive) fetchResult(now time.Time, s *stage, work *Work) error {
 		work.Read = step
 		return nil
 	case s.fetching[Result] == nil:
-		r := s.receipt
-		size := uint64(allreduce.LayoutOf(r, a.chunkValues).Bytes())
-		if err := a.begin(s, Result, &pb.Snapshot{Stage: r.Stage, Step: r.Step, Digest: r.Digest, SizeBytes: size, History: r.History}); err != nil {
+		r, layout := s.receipt, allreduce.LayoutOf(s.receipt, a.chunkValues)
+		named := &pb.Snapshot{Stage: r.Stage, Step: r.Step, Digest: r.Digest, SizeBytes: uint64(layout.Bytes()), History: r.History, ResultBits: uint32(layout.Bits)}
+		if err := a.begin(s, Result, named); err != nil {
 			return err
 		}
 	}

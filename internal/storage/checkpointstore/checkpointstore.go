@@ -19,10 +19,12 @@ import (
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 const (
 	nameFormat    = "stage-%d-step-%d-bytes-%d-%x-history-%x-"
+	bitsFormat    = "%dbit-" // follows it in the name of an archive's quantized result
 	checksumBytes = 4
 	// A snapshot has 1 TB at most.
 	mostBytes = 1 << 40
@@ -50,19 +52,22 @@ type Contents struct {
 }
 
 func newFile(file *os.File, snapshot *pb.Snapshot) *File {
-	values := (snapshot.SizeBytes + vector.ValueBytes - 1) / vector.ValueBytes
-	return &File{File: file, Snapshot: snapshot, Layout: vector.Layout{Values: int(values), ChunkValues: vector.ChunkValues}}
+	layout := vector.LayoutOfBytes(int64(snapshot.SizeBytes), vector.ChunkValues, quantize.Bits(snapshot.ResultBits))
+	return &File{File: file, Snapshot: snapshot, Layout: layout}
 }
 
 func isValid(s *pb.Snapshot) bool {
-	return s.SizeBytes > 0 && s.SizeBytes <= mostBytes && len(s.Digest) == len(vector.Digest{})
+	return s.SizeBytes > 0 && s.SizeBytes <= mostBytes && len(s.Digest) == len(vector.Digest{}) &&
+		(s.ResultBits == 0 || quantize.Bits(s.ResultBits).Valid())
 }
 
 // named returns the snapshot that a file should be. A name without a history is still a snapshot's, and only the
 // ledger can say what it is worth.
 func named(entry os.DirEntry) *pb.Snapshot {
 	s := &pb.Snapshot{}
-	_, _ = fmt.Sscanf(entry.Name(), nameFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest, &s.History)
+	if _, err := fmt.Sscanf(entry.Name(), nameFormat+bitsFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest, &s.History, &s.ResultBits); err != nil {
+		s.ResultBits = 0
+	}
 	return s
 }
 
@@ -100,7 +105,11 @@ func (v Store) Create(s *pb.Snapshot) (*File, error) {
 	if err := os.MkdirAll(v.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.CreateTemp(v.Dir, fmt.Sprintf(nameFormat, s.Stage, s.Step, s.SizeBytes, s.Digest, s.History))
+	name := fmt.Sprintf(nameFormat, s.Stage, s.Step, s.SizeBytes, s.Digest, s.History)
+	if s.ResultBits != 0 {
+		name += fmt.Sprintf(bitsFormat, s.ResultBits)
+	}
+	file, err := os.CreateTemp(v.Dir, name)
 	if err != nil {
 		return nil, err
 	}

@@ -160,10 +160,7 @@ func (f *File) Layout() (layout vector.Layout, ok bool) {
 	if err != nil || (f.bits != 0 && !f.bits.Valid()) {
 		return layout, false
 	}
-	if layout = (vector.Layout{Values: int(info.Size() / vector.ValueBytes), ChunkValues: vector.ChunkValues}); f.bits != 0 {
-		layout = layout.Quantized(f.bits)
-		layout.Values = int(info.Size() * quantize.BlockValues / f.bits.Bytes(quantize.BlockValues))
-	}
+	layout = vector.LayoutOfBytes(info.Size(), vector.ChunkValues, f.bits)
 	return layout, layout.Values > 0 && layout.Bytes() == info.Size()
 }
 

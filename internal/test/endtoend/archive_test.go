@@ -1,0 +1,57 @@
+package endtoend_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+// addArchive starts one, which is not among the volunteers.
+func (s *swarm) addArchive() *volunteer {
+	archive := &volunteer{config: s.peerConfig("archive")}
+	archive.config.Authority = s.token.Authority
+	s.start(archive)
+	return archive
+}
+
+// awaitArchived waits until an archive has sealed the file of a step, in "checkpoints" or in "steps".
+func (s *swarm) awaitArchived(archive *volunteer, folder string, step uint64) {
+	s.Helper()
+	testkit.Eventually(s, fmt.Sprintf("step %d in the archive's %s", step, folder), func() bool {
+		for _, path := range testkit.Must(filepath.Glob(filepath.Join(archive.config.Dir, folder, fmt.Sprintf("stage-0-step-%d-*", step)))) {
+			if info, err := os.Stat(path); err == nil && strings.Contains(path, fmt.Sprintf("-bytes-%d-", info.Size())) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func TestAnArchiveCopiesQuantizedResultsAndServesThemAfterARestart(t *testing.T) {
+	s := newSwarm(t, oneGroup, hopelessTarget)
+	archive, ada := s.addArchive(), s.add(1)[0]
+	s.settle()
+	p, weights := past{{}}, filepath.Join(s.dir, "weights")
+	for step := uint64(1); step <= 2; step++ {
+		h := s.handIn(ada, step, gradient(), 1)
+		s.wantCommit([]*handIn{h})
+		if p = append(p, p[step-1].after(h.reply)); step == 1 {
+			testkit.Check(t, os.WriteFile(weights, p[step].weights, 0o600))
+			testkit.Check(t, ada.holding(step, p[step].history).Save(s.ctx, weights))
+			s.awaitArchived(archive, "checkpoints", step)
+		}
+	}
+	s.awaitArchived(archive, "steps", 2)
+	ada.stop()
+	archive.stop()
+	s.start(archive)
+	s.volunteers = nil
+	ben := s.add(1, func(c *peer.Config) { c.Dir += "-new" })[0]
+	s.settle()
+	s.wantToCatchUp(ben, p)
+}
