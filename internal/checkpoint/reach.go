@@ -49,7 +49,7 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 				r.stuckAt = append(r.stuckAt, at.Step)
 			}
 		}
-		if !p.Archive && p.Address != "" && (p.Stage == stage || savedAt[p.ID] > 0) {
+		if !p.Archive && (p.Stage == stage || savedAt[p.ID] > 0) {
 			r.peers = append(r.peers, p.holder())
 		}
 	}
@@ -76,7 +76,7 @@ func (c Census) chooseCommon() {
 		}
 		var common []*pb.Source
 		for i := range c.stages {
-			if source := c.stages[i].trustedAt(first.Snapshot.Step); source != nil && source.Holders[0].Address != "" {
+			if source := c.stages[i].trustedAt(first.Snapshot.Step); source != nil && c.stages[i].isWithinReach(source) {
 				common = append(common, source)
 			}
 		}
@@ -87,6 +87,11 @@ func (c Census) chooseCommon() {
 	for stage, source := range best {
 		c.stages[stage].common = source
 	}
+}
+
+// isWithinReach reports whether the archives can connect to a snapshot's holders. Those that nothing can dial dial them.
+func (s *stock) isWithinReach(source *pb.Source) bool {
+	return source.Holders[0].Address != "" || !slices.ContainsFunc(s.archives, func(a *pb.ArchiveCopy) bool { return a.Holder.Address == "" })
 }
 
 func (s *stock) trustedAt(step uint64) (best *pb.Source) {

@@ -84,7 +84,11 @@ func (p *Peer) report(ctx context.Context) {
 
 func (p *Peer) tick(now time.Time) {
 	p.member.Tick(now)
-	p.connect(now, p.state.Tick(now))
+	wanted := p.state.Tick(now)
+	if p.address == "" { // or no archive could copy a stage that is wholly behind NAT
+		wanted = append(wanted, p.state.Archives()...)
+	}
+	p.connect(now, wanted)
 	if p.pace.GetKeeper() && p.busyAt.Equal(now) {
 		p.results.Flush()
 	}

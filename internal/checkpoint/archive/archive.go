@@ -41,6 +41,7 @@ type Item struct {
 
 	copy    *member.Copy
 	holders []*pb.Source_Holder
+	askAll  bool // its fetch has stalled, so holders behind NAT are spared no longer
 }
 
 // An Archive is not safe for concurrent use, nor for use beside its member.

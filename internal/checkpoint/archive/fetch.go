@@ -191,11 +191,12 @@ func (a *Archive) abandon(s *stage, kind Kind) {
 func (a *Archive) ask(now time.Time, item *Item, work *Work) time.Duration {
 	var ids []uint64
 	for _, holder := range item.holders {
-		if holder.Address != "" || item.holders[0].Address == "" { // those that part dial the archive
+		if holder.Address != "" || item.holders[0].Address == "" || item.askAll { // those behind NAT dial the archive
 			ids = append(ids, holder.Id)
 		}
 	}
 	asked, stalled := a.member.FetchCopy(now, item.copy, ids)
+	item.askAll = item.askAll || stalled > member.StuckAfter/2
 	for _, holder := range item.holders {
 		if slices.Contains(asked, holder.Id) {
 			work.Asked = append(work.Asked, holder)

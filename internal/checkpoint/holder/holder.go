@@ -174,7 +174,7 @@ func (h *Holder) Part(willing bool) { h.parting = willing }
 // IsParting reports whether it is willing, and has not been let go.
 func (h *Holder) IsParting() bool { return h.parting && h.stay && len(h.saved) > 0 }
 
-// Archives lists those that a parting peer should dial, as they may be unable to dial it.
+// Archives lists those that a peer should dial if it parts or is behind NAT, as they may be unable to dial it.
 func (h *Holder) Archives() (ids []uint64) {
 	for _, archive := range h.advice.GetArchives() {
 		ids = append(ids, archive.Holder.GetId())

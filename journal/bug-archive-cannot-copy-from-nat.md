@@ -1,0 +1,14 @@
+# The archive copied nothing of a stage behind NAT
+
+**Fixed.** LOSS
+
+**How it showed.** A stage whose peers were all behind NAT trained well, with guests as its owners, but the archive got none of its results or states.
+
+**Cause.** The census named only holders with an address to the archive, and only parting peers dialled it.
+
+**Fix.** A peer that nothing can dial keeps a connection to each archive, and the census names it like any other. The archive still asks
+those that it can dial first, and turns to the others when there are none, or after 1.5 s without a chunk.
+
+**Tests.** `TestAnArchiveIsSentToAStageThatIsWhollyBehindNAT` and `TestAnArchiveCopiesAStageThatIsWhollyBehindNAT`.
+
+**Cost.** One idle connection to the archive from each such volunteer. If the archive cannot be dialled either, it still gets nothing of that stage, and `status` says that its port is closed.
