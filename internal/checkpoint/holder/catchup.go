@@ -66,6 +66,9 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	if h.advice == nil {
 		return Leg{}, nil
 	}
+	if h.fetching != nil && h.hasGivenWay(h.fetching.Snapshot) {
+		h.abandonFetch()
+	}
 	standing := h.Standing(now)
 	if whole := h.fetching; whole != nil && whole.Result() != nil {
 		h.fetching = nil

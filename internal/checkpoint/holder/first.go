@@ -74,6 +74,18 @@ func (h *Holder) Begins(made *pb.Snapshot) bool {
 	return o.GetUnrecorded() || checkpoint.Same(made, o.GetFirst().GetSnapshot())
 }
 
+// mayBeFirst reports whether a stage may start from a snapshot. Until first weights are fixed, what this peer has
+// heard of them may be out of date.
+func (h *Holder) mayBeFirst(s *pb.Snapshot) bool {
+	o := h.originOf(s.Stage)
+	return s.Step == 0 && !o.GetUnrecorded() && (!o.GetFirst().GetFixed() || h.Begins(s))
+}
+
+// hasGivenWay reports whether a snapshot is of step 0, and the ledger has fixed other weights.
+func (h *Holder) hasGivenWay(s *pb.Snapshot) bool {
+	return s.Step == 0 && h.originOf(s.Stage).GetFirst().GetFixed() && !h.Begins(s)
+}
+
 // isOutdated reports whether a trainer is at step 0 with other weights than the stage's first.
 func (h *Holder) isOutdated(at *pb.Position, start uint64) bool {
 	if at == nil || at.Step > 0 {

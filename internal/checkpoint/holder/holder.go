@@ -83,9 +83,12 @@ func (h *Holder) Hold(s *pb.Snapshot, file member.File, fingerprint vector.Finge
 	return &Snapshot{Snapshot: s, File: file, shown: s, Copy: h.member.AddCopy(s.Step, vector.Digest(s.Digest), file, h.layout(s.SizeBytes), fingerprint, chunks)}
 }
 
-// Add offers a snapshot that would survive a loss of power. It replaces any other of the same position.
+// Add offers a snapshot that would survive a loss of power. It replaces any other of the same position, unless
+// that may be the stage's first weights.
 func (h *Holder) Add(added *Snapshot) {
-	h.drop(func(s *Snapshot) bool { return s.Stage == added.Stage && s.Step == added.Step })
+	h.drop(func(s *Snapshot) bool {
+		return s.Stage == added.Stage && s.Step == added.Step && (checkpoint.Same(s.Snapshot, added.Snapshot) || !h.mayBeFirst(s.Snapshot))
+	})
 	h.saved = append(h.saved, added)
 	if at := h.trainer; at != nil && at.Stage == added.Stage && at.Step == added.Step && h.replica.sketch == nil {
 		h.replica.sketch, h.replica.sketchedAt = added.Sketch, at // it is the vote of a trainer that hands nothing in
