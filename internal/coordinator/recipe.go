@@ -64,14 +64,31 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 
 // Deal gives the caller places in the run's stream of samples, which nobody else is given.
 func (c *Coordinator) Deal(ctx context.Context, request *pb.DealRequest) (*pb.Dealt, error) {
-	if _, err := c.caller(ctx, identity.Peer); err != nil {
+	who, err := c.caller(ctx, identity.Peer, identity.Coordinator)
+	if err != nil {
 		return nil, err
+	}
+	// A follower that dealt for itself would always lose the race for the record to a busy leader.
+	if leader, self := c.ledger.Leader(); leader != "" && !self && who.Role == identity.Peer {
+		if dealt, err := c.dealAt(ctx, leader, request); err == nil {
+			return dealt, nil
+		}
 	}
 	dealt, err := c.ledger.Deal(ctx, request.Count)
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return dealt, nil
+}
+
+func (c *Coordinator) dealAt(ctx context.Context, leader string, request *pb.DealRequest) (*pb.Dealt, error) {
+	conn, err := c.relay.to(leader, c.credentials)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	return pb.NewCoordinatorClient(conn).Deal(ctx, request)
 }
 
 // awaitsRecipe reports whether this coordinator leads, and has nothing to conduct yet.

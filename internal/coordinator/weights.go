@@ -39,6 +39,13 @@ func (t turn) begin() bool {
 	return true
 }
 
+// giveBack lets the next peer begin at once.
+func (t turn) giveBack() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.activeAt, t.stage)
+}
+
 func (t turn) Write(data []byte) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -64,10 +71,15 @@ func (c *Coordinator) ReadWeights(request *pb.WeightsRequest, stream pb.Coordina
 	}
 	weights, err := firstweights.Load(c.dir, c.ledger.Settings().Weights, reading)
 	if err != nil {
+		reading.giveBack()
+		c.log.Warn("cannot give a peer the first weights: copy the file of `init --weights` into this coordinator's folder",
+			"as", firstweights.FileName, "error", err)
 		return status.Error(codes.NotFound, err.Error())
 	}
 	defer weights.Close()
-	_, err = io.Copy(io.MultiWriter(pieces{stream}, reading), weights.Cut(stage).Encode())
+	if _, err = io.Copy(io.MultiWriter(pieces{stream}, reading), weights.Cut(stage).Encode()); err != nil {
+		reading.giveBack()
+	}
 	return err
 }
 

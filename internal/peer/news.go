@@ -15,7 +15,13 @@ import (
 const coordinatorsFile = "coordinators.txt"
 
 func (p *Peer) knownCoordinators() []string {
-	return slices.Concat(p.config.Invite.Coordinators, savedCoordinators(p.config.Dir))
+	known := slices.Clone(p.config.Invite.Coordinators)
+	for _, address := range savedCoordinators(p.config.Dir) {
+		if !slices.Contains(known, address) {
+			known = append(known, address)
+		}
+	}
+	return known
 }
 
 func savedCoordinators(dir string) []string {

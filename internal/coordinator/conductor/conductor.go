@@ -61,6 +61,7 @@ type Conductor struct {
 	settings *pb.Settings
 	layout   vector.Layout
 	epoch    uint64
+	ordered  uint64 // the number of its last order
 	log      *slog.Logger
 	// chunkValues is in float32 values, unlike the layout's.
 	chunkValues int
@@ -130,6 +131,10 @@ func New(now time.Time, config Config) *Conductor {
 func (c *Conductor) Drain() Output {
 	out := c.shared.out
 	c.shared.out = Output{}
+	for _, dispatch := range out.Orders {
+		c.ordered++
+		dispatch.Order.Number = c.ordered
+	}
 	return out
 }
 

@@ -41,6 +41,7 @@ type peer struct {
 	readAt        time.Duration
 
 	term      *term // where its orders come from
+	rank      pb.Rank
 	orderedAt time.Duration
 	introduce bool
 	pace      *pb.Pace
@@ -162,7 +163,7 @@ func (p *peer) report(traffic *pb.Traffic) {
 func (p *peer) hasWitness() bool { return p.member.Schedule().CountMembers() > 1 }
 
 func (p *peer) obey(from *term, order *pb.Order) {
-	if p.term != nil && from.epoch < p.term.epoch {
+	if !p.rank.Admit(order) {
 		return
 	}
 	if order.Introduce != p.introduce || from != p.term {

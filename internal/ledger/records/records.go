@@ -65,7 +65,7 @@ func (o Outcome) pairs(i int) []*mvccpb.KeyValue { return o.Responses[i].GetResp
 
 // A Book reads and writes one run's records. It is safe for concurrent use.
 type Book struct {
-	dealing  sync.Mutex // so that only other coordinators can make a deal start over
+	queues   sync.Map // by key: those who wait to change a record
 	store    Store
 	pin      identity.Pin
 	settings atomic.Pointer[pb.Settings]
@@ -135,8 +135,12 @@ func decode[T any, R record[T]](value []byte) (R, error) {
 
 func encode(message proto.Message) (string, error) {
 	encoded, err := proto.Marshal(message)
-	if err == nil && len(encoded) > MaxBytes-overheadBytes {
-		err = fmt.Errorf("a record of %d bytes is too large for the ledger: use more stages", len(encoded))
+	return string(encoded), errors.Join(err, checkSize(len(encoded)))
+}
+
+func checkSize(bytes int) error {
+	if bytes > MaxBytes-overheadBytes {
+		return fmt.Errorf("a record of %d bytes is too large for the ledger: use more stages", bytes)
 	}
-	return string(encoded), err
+	return nil
 }

@@ -42,11 +42,13 @@ type Lines struct {
 	invited     []string
 	obey        func(*pb.Order)
 	running     *sync.WaitGroup
+	// obeying keeps an order that one line has accepted from being overtaken by that of another.
+	obeying sync.Mutex
 
 	mu        sync.Mutex
 	all       map[string]*line
-	current   *line // where the conductor's orders come from
-	epoch     uint64
+	current   *line   // where the conductor's orders come from
+	rank      pb.Rank // of the last order that was obeyed
 	relayed   bool
 	orderedAt time.Time
 	news      News
@@ -179,9 +181,17 @@ func (l *Lines) attend(ctx context.Context, line *line) error {
 			return err
 		}
 		watchdog.Reset(RedialAfter / 2)
-		if l.accept(line, client, order) {
-			l.obey(order)
-		}
+		l.take(line, client, order)
+	}
+}
+
+func (l *Lines) take(line *line, client pb.CoordinatorClient, order *pb.Order) {
+	if order.Epoch != 0 {
+		l.obeying.Lock()
+		defer l.obeying.Unlock()
+	}
+	if l.accept(line, client, order) {
+		l.obey(order)
 	}
 }
 
@@ -206,13 +216,13 @@ func (l *Lines) watch(ctx context.Context, line *line, watchdog *time.Timer) {
 	}
 }
 
-// accept reports whether an order is from the newest conductor that this peer knows of.
+// accept reports whether an order is a conductor's, and no later one has overtaken it.
 func (l *Lines) accept(line *line, client pb.CoordinatorClient, order *pb.Order) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	line.client, line.heardAt = client, time.Now()
 	l.note(line, order)
-	if order.Epoch != 0 && order.Epoch < l.epoch {
+	if order.Epoch != 0 && !l.rank.Admit(order) {
 		return false
 	}
 	if len(order.Coordinators) > 0 && (line == l.current || l.current == nil) {
@@ -223,7 +233,7 @@ func (l *Lines) accept(line *line, client pb.CoordinatorClient, order *pb.Order)
 	if order.Epoch == 0 {
 		return false
 	}
-	l.current, l.epoch, l.relayed, l.orderedAt = line, order.Epoch, order.Relayed, time.Now()
+	l.current, l.relayed, l.orderedAt = line, order.Relayed, time.Now()
 	return true
 }
 
@@ -239,8 +249,8 @@ func (l *Lines) Send(report *pb.Report) {
 		report.Hello.Schedule = nil
 	}
 	if report.Hello.GetSchedule() != nil && l.current != nil {
-		if c := l.current; c.greeted != l.epoch || time.Since(c.greetedAt) > greetAgainAfter {
-			c.greeted, c.greetedAt, seeking = l.epoch, time.Now(), false
+		if c := l.current; c.greeted != l.rank.Epoch || time.Since(c.greetedAt) > greetAgainAfter {
+			c.greeted, c.greetedAt, seeking = l.rank.Epoch, time.Now(), false
 		} else {
 			report.Hello = nil
 		}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"net"
+	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -30,9 +31,13 @@ func (l *Lines) News() News {
 
 // note takes the news in any coordinator's order.
 func (l *Lines) note(line *line, order *pb.Order) {
-	if len(order.Revoked) > len(l.news.Revoked) {
-		l.news.Revoked = order.Revoked
-		l.tell()
+	if len(order.Revoked) > 0 { // a list may lack some of the last: its coordinator lags, or was restored
+		all := slices.Concat(l.news.Revoked, order.Revoked)
+		slices.Sort(all)
+		if all = slices.Compact(all); len(all) > len(l.news.Revoked) {
+			l.news.Revoked = all
+			l.tell()
+		}
 	}
 	if order.HistoryLost { // its epoch may have gone back with the ledger
 		l.news.HistoryLost = true
