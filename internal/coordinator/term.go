@@ -176,6 +176,7 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 			s.send(dispatch.Order)
 		}
 	}
+	t.barrier.Withdraw(out.Withdrawn...)
 	for _, verdict := range out.Receipts {
 		if receipts := t.barrier.Pass(verdict); receipts != nil {
 			c.running.Go(func() { c.commit(t, receipts) })

@@ -175,6 +175,8 @@ type Membership struct {
 	// The state that the hand-ins have elected, if any, and the set of seats whose sketches agree with it.
 	Sketch        *Sketch `protobuf:"bytes,3,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	AgreeingSeats []byte  `protobuf:"bytes,4,opt,name=agreeing_seats,json=agreeingSeats,proto3" json:"agreeing_seats,omitempty"`
+	// The step's votes so far, under whatever plan. Until the round's clock runs, the schedule names only its stage and step.
+	Camps         []*Camp `protobuf:"bytes,5,rep,name=camps,proto3" json:"camps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,11 +239,71 @@ func (x *Membership) GetAgreeingSeats() []byte {
 	return nil
 }
 
+func (x *Membership) GetCamps() []*Camp {
+	if x != nil {
+		return x.Camps
+	}
+	return nil
+}
+
+// A Camp is the replicas whose sketches agree.
+type Camp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sketch        *Sketch                `protobuf:"bytes,1,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Voters        []*Volunteer           `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Camp) Reset() {
+	*x = Camp{}
+	mi := &file_swarmweave_v1_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Camp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Camp) ProtoMessage() {}
+
+func (x *Camp) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Camp.ProtoReflect.Descriptor instead.
+func (*Camp) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Camp) GetSketch() *Sketch {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
+}
+
+func (x *Camp) GetVoters() []*Volunteer {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 var File_swarmweave_v1_record_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/record.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/control.proto\x1a\x1aswarmweave/v1/sketch.proto\"\x90\x01\n" +
+	"\x1aswarmweave/v1/record.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/control.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1aswarmweave/v1/sketch.proto\"\x90\x01\n" +
 	"\vRoundRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\x06clocks\x18\x02 \x03(\v2\x14.swarmweave.v1.ClockR\x06clocks\x12;\n" +
@@ -253,13 +315,17 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\rR\telapsedMs\x12\x1d\n" +
 	"\n" +
-	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\xaf\x01\n" +
+	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\xda\x01\n" +
 	"\n" +
 	"Membership\x123\n" +
 	"\bschedule\x18\x01 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12-\n" +
 	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12%\n" +
-	"\x0eagreeing_seats\x18\x04 \x01(\fR\ragreeingSeatsB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x0eagreeing_seats\x18\x04 \x01(\fR\ragreeingSeats\x12)\n" +
+	"\x05camps\x18\x05 \x03(\v2\x13.swarmweave.v1.CampR\x05camps\"g\n" +
+	"\x04Camp\x12-\n" +
+	"\x06sketch\x18\x01 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x120\n" +
+	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06votersB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_record_proto_rawDescOnce sync.Once
@@ -273,24 +339,29 @@ func file_swarmweave_v1_record_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_record_proto_rawDescData
 }
 
-var file_swarmweave_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_swarmweave_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_swarmweave_v1_record_proto_goTypes = []any{
 	(*RoundRecord)(nil), // 0: swarmweave.v1.RoundRecord
 	(*Clock)(nil),       // 1: swarmweave.v1.Clock
 	(*Membership)(nil),  // 2: swarmweave.v1.Membership
-	(*Schedule)(nil),    // 3: swarmweave.v1.Schedule
-	(*Sketch)(nil),      // 4: swarmweave.v1.Sketch
+	(*Camp)(nil),        // 3: swarmweave.v1.Camp
+	(*Schedule)(nil),    // 4: swarmweave.v1.Schedule
+	(*Sketch)(nil),      // 5: swarmweave.v1.Sketch
+	(*Volunteer)(nil),   // 6: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_record_proto_depIdxs = []int32{
 	1, // 0: swarmweave.v1.RoundRecord.clocks:type_name -> swarmweave.v1.Clock
 	2, // 1: swarmweave.v1.RoundRecord.memberships:type_name -> swarmweave.v1.Membership
-	3, // 2: swarmweave.v1.Membership.schedule:type_name -> swarmweave.v1.Schedule
-	4, // 3: swarmweave.v1.Membership.sketch:type_name -> swarmweave.v1.Sketch
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 2: swarmweave.v1.Membership.schedule:type_name -> swarmweave.v1.Schedule
+	5, // 3: swarmweave.v1.Membership.sketch:type_name -> swarmweave.v1.Sketch
+	3, // 4: swarmweave.v1.Membership.camps:type_name -> swarmweave.v1.Camp
+	5, // 5: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
+	6, // 6: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_record_proto_init() }
@@ -299,6 +370,7 @@ func file_swarmweave_v1_record_proto_init() {
 		return
 	}
 	file_swarmweave_v1_control_proto_init()
+	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -306,7 +378,7 @@ func file_swarmweave_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_record_proto_rawDesc), len(file_swarmweave_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,7 +21,6 @@ type Stage struct {
 type Seat struct {
 	ID           uint64
 	Drop         *pb.Drop // nil for a member
-	Heard        bool     // by this conductor, ever
 	HandedIn     bool
 	Weight, Norm float64
 }

@@ -25,7 +25,7 @@ func withNorms(norms ...float64) (s admission.Stage) {
 
 func withWeights(weights ...float64) (s admission.Stage) {
 	for i, weight := range weights {
-		s.Seats = append(s.Seats, admission.Seat{ID: uint64(i), Heard: true, HandedIn: weight != awaited, Weight: max(0, weight), Norm: 1})
+		s.Seats = append(s.Seats, admission.Seat{ID: uint64(i), HandedIn: weight != awaited, Weight: max(0, weight), Norm: 1})
 	}
 	return s
 }

@@ -23,8 +23,8 @@ func (s Stage) Shortfall(overdue bool) error {
 	slow := 0
 	for _, seat := range s.Seats {
 		weight := seat.Weight
-		// An abort lists no members, so the dead cost one step at most. One that was never heard may have left long ago.
-		if !seat.HandedIn && seat.Heard {
+		// An abort lists no members, so the dead cost one step at most.
+		if !seat.HandedIn {
 			weight = lastWeights[seat.ID]
 		}
 		switch reason := seat.Drop.GetReason(); {

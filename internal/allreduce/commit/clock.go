@@ -36,6 +36,11 @@ func (r *Round) Pause(from, to time.Time) {
 	}
 }
 
+// Reopen sets the clock to where it stood at a decision that has been withdrawn.
+func (r *Round) Reopen(now time.Time, elapsed time.Duration) {
+	r.startedAt, r.ledAt = now.Add(-elapsed), now
+}
+
 // OutOfTouch says that the leader and the stage have not heard each other until now. Nobody is late before it can say
 // how far it has come.
 func (r *Round) OutOfTouch(now time.Time) {

@@ -12,8 +12,7 @@ func (s *stage) admission() admission.Stage {
 	seats := make([]admission.Seat, len(s.seats))
 	for i, seat := range s.seats {
 		seats[i] = admission.Seat{
-			ID: seat.id, Drop: seat.drop, Heard: seat.hello != nil,
-			HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
+			ID: seat.id, Drop: seat.drop, HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
 		}
 	}
 	return admission.Stage{Seats: seats, Last: s.last}

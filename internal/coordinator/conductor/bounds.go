@@ -1,10 +1,12 @@
 package conductor
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -23,11 +25,14 @@ func (s *stage) isWithinBounds(now time.Time) bool {
 	if s.settings.Bounds.GetNorm() == 0 {
 		return true
 	}
+	s.ripeAt = cmp.Or(s.ripeAt, now)
+	// A guest that has restarted may never have its parts again. The members have measured the result in any case.
+	mayWait := now.Sub(s.ripeAt) < commit.RoundTrips && now.Before(s.round.LastCall())
 	var reporters []*seat
 	for _, seat := range s.peers {
 		if seat.works() && len(seat.progress.GetNorms().GetPartSquares()) == len(s.peers) {
 			reporters = append(reporters, seat)
-		} else if seat.guest && s.canReceive(now, seat) && s.owns(seat) && seat.progress.GetResultsMissing() < uint32(s.layout.Chunks()) {
+		} else if mayWait && seat.guest && s.canReceive(now, seat) && s.owns(seat) && seat.progress.GetResultsMissing() < uint32(s.layout.Chunks()) {
 			return false // its report of what it has measured is on its way
 		}
 	}

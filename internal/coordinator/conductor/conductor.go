@@ -50,7 +50,9 @@ type Output struct {
 	// Schedules have just been announced. They are to be sealed before any order goes out.
 	Schedules []*pb.Schedule
 	Orders    []Dispatch
-	// Receipts are to be stored. Call Stored for each, or discard the conductor.
+	// Withdrawn are stages whose verdicts no longer wait in the barrier. Heed them before Receipts.
+	Withdrawn []uint32
+	// Receipts are verdicts, to be passed through the barrier and stored. Call Stored for each, or discard the conductor.
 	Receipts []*pb.Receipt
 	// Record, if any, is to be stored too. Call Recorded for it.
 	Record *pb.RoundRecord
@@ -184,6 +186,7 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 	if moved {
 		c.rehome()
 	}
+	c.reconsider(now)
 	var stages []*stage
 	for _, v := range heard {
 		if v.hello == nil {
@@ -202,18 +205,23 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 
 // Revoke puts a peer out at the next tick. Unlike that of one that has died, its contribution no longer counts.
 func (c *Conductor) Revoke(id uint64) {
+	if c.revoked[id] {
+		return
+	}
 	c.revoked[id] = true
 	if v := c.volunteers[id]; v != nil {
 		v.revoked = true
 	}
 	for _, s := range c.stages {
 		s.ballot.news = true // nor does its vote
+		s.hasRevoked = s.hasRevoked || s.seatOf[id] != nil
 	}
 }
 
 // Tick lets time pass.
 func (c *Conductor) Tick(now time.Time) {
 	c.wake(now)
+	c.reconsider(now)
 	c.takeCensus(now)
 	c.beginTick(now)
 	c.estimate(now)

@@ -13,7 +13,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// decide commits the step if the round will, and aborts it if it never could.
+// decide commits the step if the round will, and aborts it if it never could. Whatever else is pending, the hard end ends it.
 func (s *stage) decide(now time.Time) {
 	fit := !s.isStale() && (s.started() || s.isDeserted()) && s.assess(now)
 	if s.decided {
@@ -26,7 +26,54 @@ func (s *stage) decide(now time.Time) {
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag, receipt.Scale = decision.Digest[:], decision.Tag, s.admission().Scale()
 		receipt.Norm = s.resultNorm()
-		s.store(now, receipt)
+		if s.stands(now, receipt) {
+			s.store(now, receipt)
+		}
+	}
+	if !s.decided && s.round.IsTimed() && !now.Before(s.round.HardEnd()) {
+		s.abort(now, "the result was put in doubt at the hard end, too late to make another: see who was dropped, or set a longer deadline")
+	}
+}
+
+// stands reports whether a commit may go into the ledger by the very latest news, which the round hears only at its next
+// review: nobody has been revoked, and enough of its keepers are there and have it on disk.
+func (s *stage) stands(now time.Time, commitment *pb.Receipt) bool {
+	disks := 0
+	for _, member := range commitment.Members {
+		if !member.OnDisk {
+			continue
+		}
+		if seat := s.seatOf[member.Id]; seat.silence(now) == nil && seat.last.GetProgress().GetOnDisk() {
+			disks++
+		}
+	}
+	return !s.hasRevoked && disks >= min(commit.Copies, len(commitment.Members))
+}
+
+// reconsider withdraws the commits that wait for a pipeline's other stages, and no longer stand. It comes before anything
+// that could end the last of the rounds. Once that has ended, all verdicts are on their way into the ledger.
+func (c *Conductor) reconsider(now time.Time) {
+	if !c.isPipelined() || !slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.decided }) {
+		return
+	}
+	for _, s := range c.stages {
+		if s.decided && s.verdict.Aborted == "" && !s.stands(now, s.verdict) {
+			s.withdraw(now)
+		}
+	}
+}
+
+// withdraw lets the round go on from where it was decided. The wait does not count on its clock.
+func (s *stage) withdraw(now time.Time) {
+	s.log.Info("reopened", "stage", s.index, "step", s.step, "revoked", s.hasRevoked)
+	s.share(func(all *shared) { all.out.Withdrawn = append(all.out.Withdrawn, uint32(s.index)) })
+	s.decided, s.verdict = false, nil
+	s.round.Reopen(now, s.took)
+	s.reprieve(now)
+	for _, seat := range s.peers {
+		if seat.hello != nil && !seat.IsQuiet(now) && (seat.guest || seat.isHome()) {
+			s.hear(now, seat)
+		}
 	}
 }
 
@@ -37,6 +84,12 @@ func (s *stage) assess(now time.Time) bool {
 	}
 	if why := s.whyHopeless(now); why != "" {
 		s.abort(now, why)
+		return false
+	}
+	if why := s.whyTainted(); why != "" {
+		if s.ballot.settled { // the receipt must say which state is right
+			s.abort(now, why)
+		}
 		return false
 	}
 	handedIn := s.count(func(seat *seat) bool { return seat.State() == commit.Expected }) == 0
@@ -66,6 +119,30 @@ func (s *stage) whyHopeless(now time.Time) string {
 		return "no peer can aggregate: the run needs one that others can dial (open its port), that has room on its disk, and that does not declare 0 Mbit/s"
 	}
 	return ""
+}
+
+// whyTainted says why no stage of a pipeline may apply the step, or is empty. To leave a diverged replica's gradient out
+// is not enough, as the other stages' were computed from what it passed on. That holds too if it is out for another reason.
+func (s *stage) whyTainted() string {
+	if !s.isPipelined() {
+		return ""
+	}
+	for _, seat := range s.seats {
+		if s.hasDiverged(seat) && seat.didMicrobatches() {
+			return fmt.Sprintf("%s did microbatches on other weights than its stage's, which spoils every stage's gradient: "+
+				"it reloads; if that recurs, check its training loop and its hardware", seat.name)
+		}
+	}
+	return ""
+}
+
+// hasDiverged reports whether a seat was refused for its state, or would be if it were a member.
+func (s *stage) hasDiverged(seat *seat) bool {
+	b := &s.ballot
+	if seat.rejected.GetReason() == pb.Drop_REASON_DIVERGED {
+		return true
+	}
+	return !seat.isMember() && b.winner != nil && b.sketches[seat] != nil && b.verdict(seat).GetReason() == pb.Drop_REASON_DIVERGED
 }
 
 // describeDrops gives the commonest reasons why the seats are no members, each in the words of the first that has it.
@@ -123,7 +200,7 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 		receipt.Tie = tie
 	}
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)
-	s.took = s.elapsed(now)
+	s.took, s.verdict = s.elapsed(now), receipt
 	s.decided = true
 	s.share(func(all *shared) { all.out.Receipts = append(all.out.Receipts, receipt) })
 }

@@ -9,11 +9,11 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// A ballot is the sketches that came with a step's hand-ins. A new conductor learns them again from the reports.
+// A ballot is the sketches that came with a step's hand-ins. A new conductor has them from the ledger: see record.go.
 type ballot struct {
 	sketches map[*seat]*pb.Sketch
 	lives    map[*seat]uint64 // in which each was shown: all hand-ins of weight 0 have one name, even after a restart
-	// earliest is the first sketch that each peer showed. It outlasts the peer's restart and a change of plans.
+	// earliest is the first sketch that each peer showed. It outlasts the peer's restart, a pause, and a change of plans or leaders.
 	earliest []testimony
 	// dissenters are followers that have no vote on this step, but whose states differed from a lone replica's before it.
 	dissenters []*seat
@@ -22,6 +22,7 @@ type ballot struct {
 	toCome  int
 	votes   []*pb.Sketch
 	voters  []*volunteer // by vote
+	camps   []drift.Camp
 	winner  drift.Camp
 	settled bool
 }
@@ -40,8 +41,13 @@ func (b *ballot) note(from *seat, h *pb.HandIn) {
 		b.sketches, b.lives = map[*seat]*pb.Sketch{}, map[*seat]uint64{}
 	}
 	b.sketches[from], b.lives[from], b.news = h.Sketch, from.last.Life, true
-	if !slices.ContainsFunc(b.earliest, func(t testimony) bool { return t.id == from.id }) {
-		b.earliest = append(b.earliest, testimony{from.volunteer, h.Sketch})
+	b.testify(from.volunteer, h.Sketch)
+}
+
+// testify takes a peer's first sketch as a vote, whatever becomes of the hand-in that it came with.
+func (b *ballot) testify(from *volunteer, sketch *pb.Sketch) {
+	if sketch != nil && !slices.ContainsFunc(b.earliest, func(t testimony) bool { return t.id == from.id }) && drift.Check(sketch) == nil {
+		b.earliest, b.news = append(b.earliest, testimony{from, sketch}), true
 	}
 }
 
@@ -115,6 +121,7 @@ func (s *stage) countVotes() {
 			vote(t.volunteer, t.sketch)
 		}
 	}
+	b.camps = drift.Camps(b.votes)
 	if b.winner, b.settled = drift.Elect(b.votes, toCome); len(b.winner) == 1 && len(b.dissenters) > 0 {
 		b.winner = nil
 	}
@@ -175,7 +182,7 @@ func (s *stage) tie() drift.Tie {
 		return nil
 	}
 	tie := s.withRefused(s.last.GetTie())
-	if len(drift.Camps(s.ballot.votes)) > 1 {
+	if len(s.ballot.camps) > 1 {
 		for _, voter := range s.ballot.voters {
 			tie = tie.With(voter.id, voter.name)
 		}
@@ -220,7 +227,7 @@ func (b *ballot) verdict(seat *seat) *pb.Drop {
 // awaitsSketch reports whether a member is unjudged: its hand-in is known only from an earlier conductor's schedule,
 // or the replicas differ, and the vote of such a one could still decide between them.
 func (s *stage) awaitsSketch() bool {
-	if b := &s.ballot; !b.settled && len(drift.Camps(b.votes)) > 1 {
+	if b := &s.ballot; !b.settled && len(b.camps) > 1 {
 		return true
 	}
 	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
@@ -251,8 +258,7 @@ func (s *stage) isWitness(seat *seat) bool {
 		return false
 	}
 	if seat.hasUnknownState() {
-		wasGone := func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason <= pb.Drop_REASON_LEFT }
-		return isRecent(s.lastBeforeTerm.GetStep()) && !slices.ContainsFunc(s.lastBeforeTerm.GetDropped(), wasGone)
+		return isRecent(s.lastBeforeTerm.GetStep()) // even one that the last step went without may have come back and voted
 	}
 	standing := seat.last.GetStanding()
 	at := standing.GetTrainer()

@@ -57,6 +57,7 @@ func (c *Conductor) runPipeline(now time.Time) {
 		for _, seat := range s.seats {
 			stages[i] = append(stages[i], c.describe(now, seat.volunteer))
 		}
+		s.excuseStrays(stages[i])
 		s.idle(stages[i])
 	}
 	for _, id := range c.dealer.Tick(now, stages, !controls.Halts(plan) && (c.proposal == nil || c.proposal.FirstStep > step)) {
@@ -84,6 +85,18 @@ func (c *Conductor) describe(now time.Time, v *volunteer) dealer.Peer {
 	return dealer.Peer{
 		ID: v.id, Life: v.last.GetLife(), Address: v.address(), Site: v.site, Link: min(c.estimator.Up(v.id).Likely, c.estimator.Down(v.id).Likely),
 		Present: v.silence(now) == nil, Quiet: v.IsQuiet(now), Excused: v.quarantined || !c.hasMemory(v), LeadS: c.leadsS[v.id], Shift: v.last.GetShift(),
+	}
+}
+
+// excuseStrays keeps microbatches from the replicas that are on probation, unless nobody else could do them.
+func (s *stage) excuseStrays(peers []dealer.Peer) {
+	for i, seat := range s.seats {
+		if seat.probation == 0 && seat.isMember() && peers[i].Present && peers[i].TakesMicrobatches() {
+			for i, seat := range s.seats {
+				peers[i].Excused = peers[i].Excused || seat.probation > 0
+			}
+			return
+		}
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// What must outlive a leader goes to the ledger while the bytes move: each round's clock, and its membership once that
-// is fixed or a member has died. All stages share one write, and only one is under way. takeover.go reads it.
+// What must outlive a leader goes to the ledger while the bytes move: each round's clock, its votes, and its membership
+// once that is fixed or a member has died. All stages share one write, and only one is under way. takeover.go reads it.
 
 // A record has at most this many memberships. Other stages take their turn in the next.
 const mostMemberships = 32
@@ -28,24 +28,29 @@ type recorder struct {
 type recorded struct {
 	fixedIn uint64 // the serial of the schedule, if the membership is fixed
 	gone    int    // how many members cannot say again what they handed in
+	camps   int
+	votes   int // up to recordedVotes
 }
 
+// The first votes of a step are news each. Later ones are when they form a camp, or else go with other news.
+const recordedVotes = 3
+
 func (c *Conductor) recordRounds(now time.Time) {
-	if c.recording || now.Sub(c.recordedAt) < commit.RecordEvery {
+	hasNewCamp := func(s *stage) bool { return s.toRecord().camps > s.recorded.camps }
+	if c.recording || (now.Sub(c.recordedAt) < commit.RecordEvery && !slices.ContainsFunc(c.stages, hasNewCamp)) {
 		return
 	}
 	record := &pb.RoundRecord{Number: c.records + 1}
 	for i := range c.stages {
 		s := c.stages[(i+int(c.records)*mostMemberships)%len(c.stages)]
-		if !s.round.IsTimed() {
-			continue
+		if s.round.IsTimed() {
+			record.Clocks = append(record.Clocks, s.clock(now))
 		}
-		record.Clocks = append(record.Clocks, s.clock(now))
 		if news := s.toRecord(); news != s.recorded && len(record.Memberships) < mostMemberships {
 			s.recorded, record.Memberships = news, append(record.Memberships, s.membership())
 		}
 	}
-	if len(record.Clocks) > 0 {
+	if len(record.Clocks)+len(record.Memberships) > 0 {
 		c.recorder, c.shared.out.Record = recorder{records: record.Number, recordedAt: now, recording: true}, record
 	}
 }
@@ -89,6 +94,10 @@ func (s *stage) toRecord() (news recorded) {
 	if s.isStale() {
 		return s.recorded
 	}
+	s.countVotes()
+	if news.camps, news.votes = len(s.ballot.camps), min(len(s.ballot.votes), recordedVotes); !s.round.IsTimed() {
+		return news
+	}
 	if s.round.IsFixed() {
 		news.fixedIn = s.schedule.Serial
 	}
@@ -97,15 +106,17 @@ func (s *stage) toRecord() (news recorded) {
 }
 
 func (s *stage) membership() *pb.Membership {
+	if !s.round.IsTimed() {
+		return &pb.Membership{Schedule: &pb.Schedule{Stage: uint32(s.index), Step: s.step}, Camps: s.ballot.messages()}
+	}
 	schedule := s.schedule
-	m := &pb.Membership{Closed: s.round.IsFixed(), Schedule: &pb.Schedule{
+	m := &pb.Membership{Closed: s.round.IsFixed(), Camps: s.ballot.messages(), Schedule: &pb.Schedule{
 		Epoch: schedule.Epoch, Serial: schedule.Serial, Plan: schedule.Plan, Stage: schedule.Stage, Step: schedule.Step, Attempt: schedule.Attempt,
 		Values: schedule.Values, ResultBits: schedule.ResultBits, Slices: schedule.Slices, Mirrors: schedule.Mirrors,
 	}}
 	for _, seat := range s.peers {
 		m.Schedule.Seats = append(m.Schedule.Seats, seat.message())
 	}
-	s.countVotes()
 	if b := &s.ballot; b.settled && b.winner != nil {
 		var agreeing vector.Set
 		for _, seat := range s.seats {
@@ -116,4 +127,16 @@ func (s *stage) membership() *pb.Membership {
 		m.Sketch, m.AgreeingSeats = drift.Reference(b.votes, b.winner), agreeing.Append(nil)
 	}
 	return m
+}
+
+// messages has one sketch for each camp, so that a record does not grow by one for each vote.
+func (b *ballot) messages() (camps []*pb.Camp) {
+	for _, camp := range b.camps {
+		m := &pb.Camp{Sketch: b.votes[camp[0]]}
+		for _, vote := range camp {
+			m.Voters = append(m.Voters, &pb.Volunteer{Id: b.voters[vote].id, Name: b.voters[vote].name})
+		}
+		camps = append(camps, m)
+	}
+	return camps
 }

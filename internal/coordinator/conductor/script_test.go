@@ -46,6 +46,7 @@ type scriptedPeer struct {
 	sketch     *pb.Sketch
 	standing   *pb.Standing
 	traffic    *pb.Traffic
+	shift      *pb.Shift
 }
 
 // newScript has a peer for each link, and nothing is reported yet.
@@ -66,6 +67,15 @@ func newScript(t *testing.T, links ...float32) *script {
 	return s
 }
 
+// newPipelineScript is the first stage of two. The other's only peer is never heard, so the first's verdict waits.
+func newPipelineScript(t *testing.T, peers int) *script {
+	s := newScript(t, slices.Repeat([]float32{fastLink}, peers)...)
+	s.config.Settings.Stages, s.config.Settings.Pipeline = 2, &pb.Pipeline{Microbatches: 10}
+	s.config.Plans[0].Stages = append(s.config.Plans[0].Stages, &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: []uint64{1000}}}})
+	s.takeOver()
+	return s
+}
+
 func (s *script) takeOver() {
 	s.config.Epoch++
 	s.stage = New(s.now, s.config).stages[0]
@@ -82,7 +92,9 @@ func (s *script) play(span time.Duration, progress func(seat int) *pb.Progress) 
 		s.Tick(s.now)
 		out := s.Drain()
 		for _, dispatch := range out.Orders {
-			s.peers[dispatch.To-1].obey(dispatch.Order)
+			if int(dispatch.To) <= len(s.peers) {
+				s.peers[dispatch.To-1].obey(dispatch.Order)
+			}
 		}
 		if out.Record != nil && !s.ledgerIsDown {
 			s.config.Record, s.config.RecordedAt = Merge(s.config.Record, out.Record), s.now
@@ -96,7 +108,7 @@ func (s *script) play(span time.Duration, progress func(seat int) *pb.Progress) 
 
 func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 	p.reports++
-	r := &pb.Report{Life: 1, Number: p.reports, Address: p.address, HasTrainer: true, Hello: p.hello, Standing: p.standing, Traffic: p.traffic}
+	r := &pb.Report{Life: 1, Number: p.reports, Address: p.address, HasTrainer: true, Hello: p.hello, Standing: p.standing, Traffic: p.traffic, Shift: p.shift}
 	if s := p.schedule; s != nil {
 		p.handedInAt = cmp.Or(p.handedInAt, now)
 		r.Epoch, r.Serial, r.Plan, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Step, progress
@@ -122,6 +134,11 @@ func (p *scriptedPeer) obey(order *pb.Order) {
 		p.schedule = testkit.Must(allreduce.Read(order.Schedule, vector.ChunkValues)).Schedule
 	}
 	p.hello.Schedule = p.schedule
+}
+
+// hasMember reports whether the outcome counts a seat.
+func (s *script) hasMember(seat int) bool {
+	return slices.ContainsFunc(s.outcome.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == uint64(seat+1) })
 }
 
 // holding is the progress of a peer that has the result on disk.

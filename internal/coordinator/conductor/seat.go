@@ -98,9 +98,23 @@ func (s *seat) contributes() bool {
 	return !s.weightless
 }
 
-// handIn is what the peer's latest report says of this step, or nil. Nothing is heard of a step that is paused.
+// didMicrobatches reports whether the peer has taken any of this step's, finished or not.
+func (s *seat) didMicrobatches() bool {
+	shift := s.last.GetShift()
+	return s.Weight() > 0 || (shift.GetStep() == s.stage.step && shift.GetLoad().GetTaken() > 0)
+}
+
+// handIn is the peer's offer, unless the step is paused.
 func (s *seat) handIn() *pb.HandIn {
-	if s.last.GetStep() != s.stage.step || controls.Halts(s.stage.plan) {
+	if controls.Halts(s.stage.plan) {
+		return nil
+	}
+	return s.offer()
+}
+
+// offer is what the peer's latest report says of this step, or nil.
+func (s *seat) offer() *pb.HandIn {
+	if s.last.GetStep() != s.stage.step {
 		return nil
 	}
 	if s.last.Standing != nil && int(s.last.Stage) != s.stage.index {
@@ -135,8 +149,12 @@ func (s *seat) order(now time.Time) *pb.Order {
 // awaits reports whether the peer is still in the round that a receipt decides. One that a plan has just
 // moved is at the same step of another stage.
 func (s *seat) awaits(receipt *pb.Receipt) bool {
-	return s.last.GetProgress() != nil && s.last.Step == receipt.GetStep() && s.last.Stage == receipt.GetStage() && s.last.Plan == receipt.GetPlan()
+	return receipt != nil && s.last.GetProgress() != nil && s.last.Step == receipt.Step && s.last.Stage == receipt.Stage && s.last.Plan == receipt.Plan
 }
+
+// A replica that was outvoted would spoil a pipeline's step each time that it went astray again. So it gets no microbatches
+// until it has shown the right weights in so many steps: once as it has loaded them, and once as it has updated them.
+const probationSteps = 2
 
 // learnFrom carries what a step showed about a peer into the next.
 func (s *seat) learnFrom(receipt *pb.Receipt) {
@@ -145,6 +163,11 @@ func (s *seat) learnFrom(receipt *pb.Receipt) {
 	}
 	// One that was too slow is not spared its slices, as only they can show that its link is back.
 	s.returning = (!s.isActive() || s.download.lagging) && receipt.Aborted == "" && s.drop.GetReason() != pb.Drop_REASON_TOO_SLOW
+	if s.stage.hasDiverged(s) && receipt.Sketch != nil {
+		s.probation = probationSteps
+	} else if s.isMember() && s.Known() && receipt.Aborted == "" {
+		s.probation = max(0, s.probation-1)
+	}
 	if s.isActive() && receipt.Aborted == "" {
 		s.measured, s.overdue = true, false
 	}

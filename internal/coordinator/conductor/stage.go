@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -62,12 +63,16 @@ type attempt struct {
 	excerpts    excerpts
 	announcedAt time.Time
 
+	closedAt      time.Time // when its microbatches were over
 	firstHandInAt time.Time // when it was heard of
 	firstHeldAt   time.Time // since when some member has held the whole result
 	retriedAt     time.Time
-	decided       bool          // a receipt is on its way into the ledger; nothing may change any more
+	ripeAt        time.Time // since when the attempt's result could be committed, but for the guests' norms
+	decided       bool      // a verdict is out, and nothing changes unless that is withdrawn
+	verdict       *pb.Receipt
 	took          time.Duration // until then
-	rollsBack     bool          // that receipt is a rollback
+	rollsBack     bool          // that verdict is a rollback
+	hasRevoked    bool          // one of its peers has been revoked since the roll was last called
 
 	changed                bool // a new schedule must be announced
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
@@ -153,7 +158,9 @@ func (s *stage) tick(now time.Time) {
 	}
 	s.callRoll(now)
 	s.callGuests(now)
-	if due {
+	s.hasRevoked = false
+	s.startForOutsiders(now)
+	if s.startForDealer(now); due {
 		s.settleCuts(now)
 	}
 	if s.started() && (due || s.outlook.Members == nil) {
@@ -222,6 +229,9 @@ func (s *stage) hear(now time.Time, seat *seat) {
 }
 
 func (s *stage) noteHandIn(now time.Time, seat *seat) {
+	if controls.Halts(s.plan) {
+		s.ballot.testify(seat.volunteer, seat.offer().GetSketch())
+	}
 	h := seat.handIn()
 	named := allreduce.Contribution{HandIn: h.GetId(), Weight: h.GetWeight()}
 	if !named.Known() || allreduce.CheckWeight(s.settings.Bounds, named.Weight) != nil {
@@ -242,6 +252,31 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 	seat.handedInAt = now.Add(-time.Duration(h.AgeMs) * time.Millisecond)
 	if seat.isMember() {
 		s.startFor(now, seat)
+	}
+}
+
+// startForOutsiders starts the round for a hand-in whose peer has not been let in. Its trainer waits for the outcome too,
+// and the members' may never come.
+func (s *stage) startForOutsiders(now time.Time) {
+	for _, seat := range s.seats {
+		if !s.round.IsTimed() && seat.Known() && !seat.isMember() && now.Sub(seat.handedInAt) > commit.QuietAfter && seat.absence(now) == nil && !seat.isEarly() {
+			s.startFor(now, seat)
+		}
+	}
+}
+
+// startForDealer has the clock run from the end of the stage's microbatches if no hand-in follows, since the other
+// stages wait for this one. They wait without a clock only while nobody has a way to its state.
+func (s *stage) startForDealer(now time.Time) {
+	if s.round.IsTimed() || s.dealer == nil || s.dealer.Step != s.step || s.dealer.Plan != s.plan.Version || !s.dealer.HasEnded(s.index) {
+		return
+	}
+	s.closedAt = cmp.Or(s.closedAt, now)
+	hasWay := func(seat *seat) bool {
+		return seat.absence(now) == nil && (seat.last.GetStanding() == nil || !s.lag(seat.volunteer, s.position()).Sourceless)
+	}
+	if since := now.Add(-s.deadline / 2); s.closedAt.Before(since) && slices.ContainsFunc(s.seats, hasWay) {
+		s.start(now, since)
 	}
 }
 
@@ -284,7 +319,7 @@ func (s *stage) announce(now time.Time) {
 
 // beginRetry forgets the last attempt's results.
 func (s *stage) beginRetry(now time.Time) {
-	s.retriedAt = now
+	s.retriedAt, s.ripeAt = now, time.Time{}
 	for _, f := range s.flows {
 		f.resultsSent = 0
 	}

@@ -42,6 +42,21 @@ func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) 
 		if s.isOwn(m.Schedule) {
 			s.legacy.membership = m
 		}
+		if int(m.Schedule.GetStage()) == s.index && m.Schedule.GetStep() == s.step {
+			s.inheritVotes(m.Camps)
+		}
+	}
+}
+
+// inheritVotes counts what earlier conductors were shown. Those who showed it may never be heard again.
+func (s *stage) inheritVotes(camps []*pb.Camp) {
+	b := &s.ballot
+	for _, camp := range camps {
+		for _, was := range camp.Voters {
+			voter := cmp.Or(s.volunteers[was.Id], &volunteer{id: was.Id})
+			voter.name = was.Name
+			b.earliest, b.news = append(b.earliest, testimony{voter, camp.Sketch}), true
+		}
 	}
 }
 

@@ -59,6 +59,7 @@ type volunteer struct {
 	weightless  bool          // its last weight was 0
 	absent      bool          // it let a deadline pass, and has not handed in on time since
 	form        form          // its figures at earlier surveys
+	probation   int           // see probationSteps
 	revoked     bool
 	quarantined bool // its link cannot meet the deadline
 }

@@ -151,7 +151,7 @@ func (j *judge) noteWitness(from *peer, report *pb.Report) {
 	key := ballotKey{stepKey{report.Stage, report.Step}, report.Epoch}
 	c := j.origins[handInKey{from.id, report.Step, allreduce.Contribution{HandIn: report.HandIn.Id, Weight: report.HandIn.Weight}}]
 	// The round may have ended already, with its receipt waiting for the pipeline's other stages.
-	isOver := slices.ContainsFunc(j.verdicts[key.stepKey], func(v verdict) bool { return v.Epoch == report.Epoch })
+	isOver := slices.ContainsFunc(j.verdicts[key.stepKey], func(v verdict) bool { return v.isHeldIn(report.Epoch) })
 	if c != nil && report.HandIn.Sketch != nil && !c.model.astray && !isOver && !slices.Contains(j.witnesses[key], from.id) {
 		j.witnesses[key] = append(j.witnesses[key], from.id)
 	}

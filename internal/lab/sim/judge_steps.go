@@ -14,7 +14,8 @@ import (
 // A verdict is how a conductor has ended a stage's round. In a pipeline it then waits for the other stages' verdicts.
 type verdict struct {
 	*pb.Receipt
-	wait span
+	wait      span
+	withdrawn bool
 }
 
 const stillWaits = time.Duration(math.MaxInt64)
@@ -24,18 +25,29 @@ func (j *judge) roundEnded(t *term, r *pb.Receipt) {
 		return // it can store nothing
 	}
 	key := stepKey{r.Stage, r.Step}
-	j.verdicts[key] = append(j.verdicts[key], verdict{r, span{j.w.now, stillWaits}})
+	j.verdicts[key] = append(j.verdicts[key], verdict{Receipt: r, wait: span{j.w.now, stillWaits}})
 	if !j.w.isPipelined() {
 		j.endWait(key)
 		return
 	}
 	for stage := range j.w.settings.Stages {
-		if !slices.ContainsFunc(j.verdicts[stepKey{stage, r.Step}], func(v verdict) bool { return v.Epoch == t.epoch }) {
+		if !slices.ContainsFunc(j.verdicts[stepKey{stage, r.Step}], func(v verdict) bool { return v.isHeldIn(t.epoch) }) {
 			return
 		}
 	}
 	for stage := range j.w.settings.Stages {
 		j.endWait(stepKey{stage, r.Step})
+	}
+}
+
+func (v verdict) isHeldIn(epoch uint64) bool { return v.Epoch == epoch && !v.withdrawn }
+
+// withdrawn has a round's time count again.
+func (j *judge) withdrawn(t *term, stage uint32) {
+	if t.epoch == j.w.ledger.epoch {
+		key := stepKey{stage, j.w.ledger.openStep(int(stage))}
+		j.endWait(key)
+		j.verdicts[key][len(j.verdicts[key])-1].withdrawn = true
 	}
 }
 

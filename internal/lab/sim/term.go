@@ -97,6 +97,11 @@ func (t *term) drain() {
 		}
 		t.sendOrder(w.running(dispatch.To), dispatch.Order)
 	}
+	for _, stage := range out.Withdrawn {
+		w.say(t.name, "withdraws the verdict of stage %d", stage)
+		w.judge.withdrawn(t, stage)
+		t.barrier.Withdraw(stage)
+	}
 	for _, verdict := range out.Receipts {
 		w.say(t.name, "ends the round of step %d in stage %d", verdict.Step, verdict.Stage)
 		w.judge.roundEnded(t, proto.CloneOf(verdict))

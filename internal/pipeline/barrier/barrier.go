@@ -2,7 +2,8 @@
 //
 // Each stage's round is decided by itself. The barrier holds those verdicts until it has all of them, and the ledger
 // then stores them in one transaction. So a stored receipt still says all there is to know of its stage's step, to a
-// peer that catches up, an archive or an export. To the conductor, the wait is only a slow write.
+// peer that catches up, an archive or an export. A verdict may wait for as long as a round takes, so the conductor
+// withdraws one that no longer stands.
 package barrier
 
 import (
@@ -47,6 +48,13 @@ func (b *Barrier) Pass(verdict *pb.Receipt) []*pb.Receipt {
 	}
 	b.last, b.held = step, make([]*pb.Receipt, len(step))
 	return step
+}
+
+// Withdraw takes back the verdicts of stages whose rounds go on after all.
+func (b *Barrier) Withdraw(stages ...uint32) {
+	for _, stage := range stages {
+		b.held[stage] = nil
+	}
 }
 
 func (b *Barrier) abort(step []*pb.Receipt, why string) {

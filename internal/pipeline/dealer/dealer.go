@@ -64,6 +64,7 @@ type Dealer struct {
 	begunAt  time.Time
 	tickedAt time.Time
 	movedAt  time.Time // the last deal, or when those under way last halved
+	asked    bool
 	begun    bool
 	// open counts the first stages, whose microbatches are not over, and announced those that think so.
 	open, announced int
@@ -97,6 +98,9 @@ func (d *Dealer) Account(now time.Time) (took time.Duration, dealt, lost int) {
 // Close ends the step's microbatches in a stage and all later ones. The earlier ones finish what they can.
 func (d *Dealer) Close(stage int) { d.open = min(d.open, stage) }
 
+// HasEnded reports whether a trainer has asked for the step's microbatches, and they are over in a stage.
+func (d *Dealer) HasEnded(stage int) bool { return d.asked && stage >= d.open }
+
 // shift returns the peer's account of this step, or nil.
 func (d *Dealer) shift(p Peer) *pb.Shift {
 	if p.Shift.GetPlan() != d.Plan || p.Shift.GetStep() != d.Step {
@@ -117,6 +121,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	d.tickedAt = now
 	tellAll := d.stages == 0
 	asked := d.hear(stages)
+	d.asked = d.asked || (asked && mayBegin)
 	nodes := d.nodes(stages)
 	if d.wiring == nil || (!d.begun && d.wiring.isStale(nodes)) {
 		d.wiring, tellAll = newWiring(nodes, d.Matched, d.Pipeline.Ring), true

@@ -1,0 +1,138 @@
+package conductor
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const scriptedHardEnd = scriptedDeadline*3/2 + 5*time.Second
+
+func TestProgressBeforeALargeStagesFirstReceipt(t *testing.T) {
+	s := newScript(t, slices.Repeat([]float32{fastLink}, 6)...)
+	s.config.LargeStage = 5
+	s.takeOver()
+	for number := range uint64(8) {
+		for id := range uint64(len(s.peers)) {
+			s.Hear(s.now, Arrival{ID: id + 1, Report: &pb.Report{Life: 1, Number: number + 1, Hello: &pb.Hello{}, Progress: &pb.Progress{}}})
+		}
+		s.now = s.now.Add(heartbeatEvery)
+		s.Tick(s.now)
+	}
+}
+
+// keptBy is the progress of peers that hold the result, of which some have it on disk.
+func (s *script) keptBy(keepers ...int) func(int) *pb.Progress {
+	return func(seat int) *pb.Progress {
+		p := s.holding(seat)
+		p.OnDisk = slices.Contains(keepers, seat)
+		return p
+	}
+}
+
+// waitInBarrier plays until the stage has a verdict, which then waits for longer than a round may take.
+func (s *script) waitInBarrier(progress func(int) *pb.Progress) {
+	s.play(time.Second, waiting)
+	s.play(scriptedDeadline, progress)
+	s.checkAllCount()
+	s.outcome = nil
+	if s.play(2*scriptedHardEnd, progress); s.outcome != nil {
+		s.Fatalf("a second verdict: %v", s.outcome)
+	}
+}
+
+func TestAVerdictThatWaitsIsMadeAgainWhenItsKeepersAreGone(t *testing.T) {
+	s := newPipelineScript(t, 6)
+	s.waitInBarrier(s.keptBy(0, 1, 2))
+	s.peers[0].dead = true
+	s.play(commit.SilentAfter+time.Second, s.keptBy(1, 2))
+	s.play(time.Second, s.keptBy(1, 2, 3))
+	if r := s.outcome; len(r.GetMembers()) != 6 || r.Members[0].OnDisk || !r.Members[3].OnDisk {
+		t.Errorf("the outcome is %v", r)
+	}
+}
+
+func TestAVerdictThatWaitsIsMadeAgainWithoutARevokedMember(t *testing.T) {
+	s := newPipelineScript(t, 5)
+	s.waitInBarrier(s.keptBy(0, 1, 2))
+	s.Revoke(5)
+	if s.play(5*time.Second, s.holding); len(s.outcome.GetMembers()) != 4 || s.hasMember(4) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestAMemberThatIsRevokedBetweenTwoTicksDoesNotCount(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(time.Second, waiting)
+	s.play(time.Second, s.keptBy(0, 1))
+	s.Revoke(4)
+	if s.play(5*time.Second, s.holding); len(s.outcome.GetMembers()) != 3 {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestASuccessorCommitsNoRemnantOfAStage(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	last := &pb.Receipt{Step: 1, Plan: 1}
+	for i, p := range s.peers {
+		last.Members, p.dead = append(last.Members, &pb.Receipt_Member{Id: uint64(i + 1), Weight: 1}), i > 0
+	}
+	s.config.LastReceipts = []*pb.Receipt{last}
+	s.takeOver()
+	if s.play(scriptedHardEnd, s.holding); !strings.Contains(s.outcome.GetAborted(), "only 1 of 4 contributors") {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestAGuestThatNeverReportsItsNormsHoldsNoRoundUp(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.config.Settings.Bounds = &pb.Bounds{Norm: 10}
+	for _, p := range s.peers {
+		p.address = ""
+	}
+	const id = 99
+	reports := uint64(0)
+	progress := func(of func(int) *pb.Progress) func(int) *pb.Progress {
+		return func(seat int) *pb.Progress {
+			reports++
+			duty := &pb.Report{Epoch: s.epoch, Serial: s.schedule.GetSerial(), Progress: &pb.Progress{ResultsMissing: 1}}
+			s.Hear(s.now, Arrival{ID: id, Report: &pb.Report{Life: 1, Number: reports, Hello: &pb.Hello{}, Address: "open:7400", Duties: []*pb.Report{duty}}})
+			return of(seat)
+		}
+	}
+	s.play(paceEvery, progress(waiting))
+	s.enlist(s.now, s.volunteers[id])
+	s.play(time.Second, progress(waiting))
+	if !slices.ContainsFunc(s.slices, func(slice allreduce.Slice) bool { return s.stage.peers[slice.Owner].guest }) {
+		t.Fatalf("the guest owns none of %v", s.slices)
+	}
+	s.play(commit.RoundTrips+time.Second, progress(s.holding))
+	s.checkAllCount()
+}
+
+func TestTheHandInOfAPeerThatIsLeftOutIsAnsweredByTheHardEnd(t *testing.T) {
+	s := newScript(t, fastLink, slowLink/100)
+	s.peers[0].idle, s.seats[1].quarantined = true, true
+	if s.play(scriptedHardEnd, waiting); s.outcome == nil {
+		t.Error("the step is still open")
+	}
+}
+
+func TestAStageInWhichNobodyHandsInEndsOnceItsMicrobatchesAreOver(t *testing.T) {
+	s := newPipelineScript(t, 2)
+	for _, p := range s.peers {
+		p.idle = true
+	}
+	if s.play(2*scriptedHardEnd, waiting); s.outcome != nil {
+		t.Fatalf("no trainer has begun, and the outcome is %v", s.outcome)
+	}
+	s.peers[0].shift = &pb.Shift{Plan: 1, Step: 1, Asked: true, Closed: true}
+	if s.play(scriptedHardEnd, waiting); s.outcome.GetAborted() == "" {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}

@@ -1,0 +1,119 @@
+package conductor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// newFaultyPair has a replica with wrong weights, and a sound one.
+func newFaultyPair(t *testing.T, last *pb.Receipt) (s *script, faulty, sound *scriptedPeer) {
+	s = newScript(t, fastLink, fastLink)
+	s.config.LastReceipts = []*pb.Receipt{last}
+	s.takeOver()
+	for i, p := range s.peers {
+		p.sketch, p.standing = sketchOf(float32(i+1)), &pb.Standing{Trainer: &pb.Position{Step: 1}}
+	}
+	return s, s.peers[0], s.peers[1]
+}
+
+func afterBoth() *pb.Receipt {
+	return &pb.Receipt{Step: 1, Plan: 1, Members: []*pb.Receipt_Member{{Id: 1, Weight: 1}, {Id: 2, Weight: 1}}}
+}
+
+func afterTheFaultyAlone() *pb.Receipt {
+	return &pb.Receipt{Step: 1, Plan: 1, Members: afterBoth().Members[:1], Dropped: []*pb.Drop{{Id: 2, Reason: pb.Drop_REASON_SILENT}}}
+}
+
+func (s *script) checkTied() {
+	s.Helper()
+	if r := s.outcome; r.GetAborted() == "" || r.Sketch != nil || len(r.Tie) != 2 {
+		s.Errorf("a sound replica has contradicted the other, and the outcome is %v", r)
+	}
+}
+
+func TestASoundReplicasVoteOutlivesItsLeader(t *testing.T) {
+	for _, last := range []*pb.Receipt{afterBoth(), afterTheFaultyAlone()} {
+		s, faulty, sound := newFaultyPair(t, last)
+		faulty.idle = true
+		s.play(2*paceEvery, waiting) // the schedule, and the hand-in
+		sound.dead = true
+		s.takeOver()
+		s.play(2*time.Second, waiting)
+		s.takeOver() // the second passes on what it has never seen
+		faulty.idle = false
+		s.play(2*scriptedDeadline, s.holding)
+		s.checkTied()
+	}
+}
+
+func TestAReplicaThatASuccessorHasNotHeardMayHaveVoted(t *testing.T) {
+	s, _, sound := newFaultyPair(t, afterTheFaultyAlone())
+	sound.dead = true
+	if s.play(2*scriptedDeadline, s.holding); s.outcome == nil || s.outcome.Sketch != nil {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestASoundReplicasVoteCountsThoughItCameDuringAPause(t *testing.T) {
+	for _, leaderChanges := range []bool{false, true} {
+		s, _, sound := newFaultyPair(t, afterBoth())
+		s.plan.Controls = &pb.Controls{Version: 1, State: pb.Controls_STATE_PAUSED}
+		s.play(5*time.Second, waiting)
+		sound.dead = true
+		s.play(5*time.Second, waiting)
+		s.proposal = &pb.Plan{Version: 2, FirstStep: 2, Stages: s.plan.Stages, Controls: &pb.Controls{Version: 2}}
+		if s.config.Plans = append(s.config.Plans, s.proposal); leaderChanges {
+			s.takeOver()
+		} else {
+			s.PlanStored(s.now)
+		}
+		s.play(2*scriptedDeadline, s.holding)
+		s.checkTied()
+	}
+}
+
+func TestADivergedReplicasMicrobatchesAbortAPipelinesStep(t *testing.T) {
+	const faulty = 2
+	for name, c := range map[string]struct {
+		prepare func(*script)
+		aborts  bool
+	}{
+		"it is a member":         {func(*script) {}, true},
+		"it is out already":      {func(s *script) { s.reject(s.now, s.seats[faulty], "") }, true},
+		"it did no microbatches": {func(s *script) { s.peers[faulty].weightless = true }, false},
+		"it finished none of them": {func(s *script) {
+			s.peers[faulty].weightless, s.peers[faulty].shift = true, &pb.Shift{Step: 1, Load: &pb.Load{Taken: 1}}
+		}, true},
+	} {
+		s := newPipelineScript(t, 3)
+		s.peers[0].sketch, s.peers[1].sketch, s.peers[faulty].sketch = sketchOf(1), sketchOf(1), sketchOf(2)
+		c.prepare(s)
+		if s.play(scriptedDeadline, s.holding); (s.outcome.GetAborted() != "") != c.aborts || s.outcome.GetSketch() == nil || s.hasMember(faulty) {
+			t.Errorf("if %s, the outcome is %v", name, s.outcome)
+		}
+	}
+}
+
+func TestAReplicaThatWasOutvotedGetsNoMicrobatchesAtFirst(t *testing.T) {
+	s := newPipelineScript(t, 3)
+	s.peers[0].sketch, s.peers[1].sketch, s.peers[2].sketch = sketchOf(1), sketchOf(1), sketchOf(2)
+	if s.play(scriptedDeadline, s.holding); !drift.WasRefused(s.outcome, 3) {
+		t.Fatalf("the outcome is %v", s.outcome)
+	}
+	s.Stored(s.now, s.outcome, &pb.Receipt{Stage: 1, Step: 1, Plan: 1, Aborted: "in every stage"})
+	for _, p := range s.peers {
+		p.idle, p.shift = true, &pb.Shift{Plan: 1, Step: 2, Asked: true, ComputeS: 1, Load: &pb.Load{Open: true, Rate: 1, ServiceS: 1, Down: 1}}
+	}
+	s.outcome = nil
+	next := &scriptedPeer{address: "open:7400", hello: &pb.Hello{}, shift: s.peers[0].shift}
+	s.play(2*time.Second, func(seat int) *pb.Progress {
+		s.Hear(s.now, Arrival{ID: 1000, Report: next.report(s.now, nil)})
+		return waiting(seat)
+	})
+	if sound, outvoted := s.dealer.Course(1), s.dealer.Course(3); len(sound.Deals) == 0 || len(outvoted.Deals) > 0 {
+		t.Errorf("a sound replica is dealt %v, and the other %v", sound.Deals, outvoted.Deals)
+	}
+}
