@@ -186,19 +186,13 @@ func (s *stage) abort(now time.Time, why string) {
 }
 
 func (s *stage) store(now time.Time, receipt *pb.Receipt) {
-	if controls.Halts(s.plan) {
+	if controls.Halts(s.plan) && !s.rollsBack {
 		return
 	}
 	if s.proposal != nil && s.step >= s.proposal.FirstStep {
 		return // the step may be about to change plans
 	}
-	tie := s.tie()
-	if receipt.DisputedStep = s.last.GetDisputedStep(); len(tie) > 0 {
-		receipt.DisputedStep = s.step
-	}
-	if receipt.Aborted != "" {
-		receipt.Tie = tie
-	}
+	s.noteTrust(receipt)
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)
 	s.took, s.verdict = s.elapsed(now), receipt
 	s.decided = true
