@@ -272,12 +272,21 @@ func (s *stage) startForDealer(now time.Time) {
 		return
 	}
 	s.closedAt = cmp.Or(s.closedAt, now)
-	hasWay := func(seat *seat) bool {
-		return seat.absence(now) == nil && (seat.last.GetStanding() == nil || !s.lag(seat.volunteer, s.position()).Sourceless)
-	}
+	hasWay := func(seat *seat) bool { return seat.absence(now) == nil && s.hasWayToState(seat) }
 	if since := now.Add(-s.deadline / 2); s.closedAt.Before(since) && slices.ContainsFunc(s.seats, hasWay) {
 		s.start(now, since)
 	}
+}
+
+// hasWayToState reports whether a seat has a state of the stage to go on from, is offered one, or needs none.
+func (s *stage) hasWayToState(seat *seat) bool {
+	standing := seat.last.GetStanding()
+	if standing == nil {
+		return true
+	}
+	inMemory := standing.Trainer != nil && int(standing.Trainer.Stage) == s.index
+	onDisk := slices.ContainsFunc(standing.Saved, func(saved *pb.Snapshot) bool { return int(saved.Stage) == s.index })
+	return !standing.Stuck && (inMemory || onDisk || s.lag(seat.volunteer, s.position()).StateBytes > 0)
 }
 
 // start gets the round under way, and sets its clock going at some time, unless that is zero.
