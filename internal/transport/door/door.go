@@ -1,0 +1,169 @@
+// Package door is the one way by which a member's words come into a coordinator. It is pure.
+//
+// A megabyte of protobuf can decode to a hundred, and keeps the fields that nobody knows. What is decoded here is also
+// kept, stored and sent on to others, who repeat it. So a message is first rebuilt, from its descriptor: of known fields,
+// each within its rule. What comes out is a message that the member might have sent in the first place.
+package door
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+const (
+	// MostCostBytes is the largest cost of a message that is decoded.
+	MostCostBytes = 2 << 20
+	// A message within another costs at least this, as decoding makes a whole struct of it. So does a text in a list.
+	partBytes = 16
+	deepest   = 8
+)
+
+// ErrMalformed means that the bytes are no message.
+var ErrMalformed = errors.New("the message is malformed")
+
+// A Rebuilt message is safe to decode.
+type Rebuilt struct {
+	// CostBytes is the size in which it came, or more if it has many small parts. Decoded, it takes some ten times that at most.
+	CostBytes int
+	// Excess names a field that broke its rule, and was cut short or left out. It is nil if none did.
+	Excess error
+
+	encoded []byte
+	parts   int
+}
+
+// Rebuild takes the bytes that a member has sent as a message like this one.
+func Rebuild(like proto.Message, sent []byte) (*Rebuilt, error) {
+	r := &Rebuilt{encoded: make([]byte, 0, len(sent)+len(sent)/4)}
+	err := r.message(formOf(like.ProtoReflect().Descriptor()), sent, 0, false)
+	r.CostBytes = max(len(sent), r.parts*partBytes)
+	return r, err
+}
+
+// Decode fills the message in.
+func (r *Rebuilt) Decode(into proto.Message) error { return proto.Unmarshal(r.encoded, into) }
+
+// message copies fields. In a sealed one it also copies unknown fields and any number, since the seal covers them.
+func (r *Rebuilt) message(form *form, sent []byte, depth int, sealed bool) error {
+	var few [32]int
+	counts := append(few[:0], make([]int, form.count)...)
+	for len(sent) > 0 {
+		number, kind, tagBytes := protowire.ConsumeTag(sent)
+		if tagBytes < 0 || kind == protowire.StartGroupType {
+			return ErrMalformed
+		}
+		valueBytes := protowire.ConsumeFieldValue(number, kind, sent[tagBytes:])
+		if valueBytes < 0 {
+			return ErrMalformed
+		}
+		whole, value := sent[:tagBytes+valueBytes], sent[tagBytes:tagBytes+valueBytes]
+		if sent = sent[len(whole):]; kind == protowire.BytesType {
+			value, _ = protowire.ConsumeBytes(value)
+		}
+		var err error
+		switch f := form.field(number); {
+		case f == nil || (kind != f.wire && !(f.isList && kind == protowire.BytesType)):
+			if sealed {
+				r.encoded = append(r.encoded, whole...)
+			}
+		case f.wire != protowire.BytesType:
+			err = r.numbers(f, value, &counts[f.index], sealed)
+		case counts[f.index] == f.most: // also of a single message, which decoding would merge with the one before
+			r.exceed(f)
+		default:
+			counts[f.index]++
+			err = r.part(f, value, depth, sealed || f.sealed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// numbers copies one number, or a packed list of them.
+func (r *Rebuilt) numbers(f *field, sent []byte, count *int, sealed bool) error {
+	for len(sent) > 0 {
+		size := protowire.ConsumeFieldValue(f.number, f.wire, sent)
+		switch {
+		case size < 0:
+			return ErrMalformed
+		case *count == f.most:
+			r.exceed(f)
+			return nil
+		}
+		value := sent[:size]
+		sent, *count = sent[size:], *count+1
+		if !sealed && !f.allows(value) {
+			if r.exceed(f); !f.isList {
+				continue
+			}
+			value = make([]byte, size) // the others keep their places
+		}
+		r.encoded = append(protowire.AppendTag(r.encoded, f.number, f.wire), value...)
+	}
+	return nil
+}
+
+func (f *field) allows(encoded []byte) bool {
+	var number float64
+	switch f.kind {
+	case protoreflect.FloatKind:
+		number = float64(math.Float32frombits(binary.LittleEndian.Uint32(encoded)))
+	case protoreflect.DoubleKind:
+		number = math.Float64frombits(binary.LittleEndian.Uint64(encoded))
+	}
+	return f.judged || (math.Abs(number) <= math.MaxFloat32 && (f.signed || number >= 0))
+}
+
+// part copies a text, some bytes or a message.
+func (r *Rebuilt) part(f *field, sent []byte, depth int, sealed bool) error {
+	if f.form != nil || f.isList {
+		if r.parts++; r.parts*partBytes > MostCostBytes || depth == deepest {
+			return fmt.Errorf("the message has too many parts, at %s", f.name)
+		}
+	}
+	start := len(r.encoded)
+	r.encoded = protowire.AppendTag(r.encoded, f.number, protowire.BytesType)
+	if f.form == nil {
+		r.encoded = protowire.AppendBytes(r.encoded, r.shorten(f, sent))
+		return nil
+	}
+	const lengthBytes = 4 // a length may be written with leading zeros, so it can be filled in afterwards
+	r.encoded = append(r.encoded, make([]byte, lengthBytes)...)
+	body := len(r.encoded)
+	if err := r.message(f.form, sent, depth+1, sealed); err != nil {
+		return err
+	}
+	size := uint32(len(r.encoded) - body)
+	binary.LittleEndian.PutUint32(r.encoded[body-lengthBytes:], 0x808080|size&0x7f|size<<1&0x7f00|size<<2&0x7f0000|size<<3&0x7f000000)
+	if isSound := f.form.isSound; isSound != nil && !sealed && !isSound(r.encoded[body:]) {
+		r.encoded = r.encoded[:start]
+		r.exceed(f)
+	}
+	return nil
+}
+
+func (r *Rebuilt) shorten(f *field, sent []byte) []byte {
+	end := min(len(sent), f.longest)
+	if end < len(sent) {
+		r.exceed(f)
+		for f.kind == protoreflect.StringKind && end > 0 && !utf8.RuneStart(sent[end]) {
+			end--
+		}
+	}
+	return sent[:end]
+}
+
+func (r *Rebuilt) exceed(f *field) {
+	if r.Excess == nil {
+		r.Excess = fmt.Errorf("%s is too long, out of range or given too often", f.name)
+	}
+}
