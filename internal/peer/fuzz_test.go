@@ -16,6 +16,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/partstore"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/garble"
@@ -38,7 +39,7 @@ func isolatedPeer(t *testing.T) *Peer {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	p := newPeer(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}, fuzzedCredentials, new(resultstore.Store), 0)
-	p.member = member.New(p.credentials.ID, vector.ChunkValues, noFiles{storage{p.results, 1 << 20}})
+	p.member = member.New(p.credentials.ID, vector.ChunkValues, noFiles{storage{p.results, partstore.NewBudget(1 << 20)}})
 	p.mesh, p.lines = link.New(ended, p.credentials, p), control.NewLines(ended, &p.running, nil, p.credentials, p.config.Invite.Coordinators, p.obey)
 	p.openSnapshots()
 	t.Cleanup(p.running.Wait)

@@ -22,6 +22,9 @@ func (p *Peer) Receive(from uint64, f wire.Frame) {
 	defer p.mu.Unlock()
 	now := time.Now()
 	p.sender.Received(now, len(f.Payload))
+	if f.Kind.IsFetch() && f.To != 0 && f.To != p.credentials.ID && !p.member.Serves(f.To) && !p.mesh.IsConnected(f.To) {
+		return // any number is an ID, and each would get a queue
+	}
 	p.member.Receive(now, from, f)
 	if f.Kind == wire.Want {
 		p.wantedAt = now

@@ -21,6 +21,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/partstore"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -134,7 +135,7 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 		changed: make(chan struct{}), unfit: make(chan error, 1),
 		addresses: map[uint64]string{}, fetching: map[uint64]time.Time{}, flushedIn: map[uint64]uint64{}, inputs: map[uint64]*os.File{},
 	}
-	p.member = member.New(credentials.ID, vector.ChunkValues, storage{results, config.MemoryBytes})
+	p.member = member.New(credentials.ID, vector.ChunkValues, storage{results, partstore.NewBudget(config.MemoryBytes)})
 	p.limitDisk()
 	p.piping = newPiping(credentials.ID, p.life)
 	p.station.Limit(config.UpLimit, config.DownLimit)

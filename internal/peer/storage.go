@@ -14,12 +14,12 @@ import (
 
 // storage puts the member's bytes in memory and in the peer's folder.
 type storage struct {
-	results     *resultstore.Store
-	budgetBytes int64
+	results *resultstore.Store
+	budget  *partstore.Budget
 }
 
 func (s storage) NewPartStore() member.PartStore {
-	chunks := partstore.New(s.results.Dir(), s.budgetBytes)
+	chunks := s.budget.NewStore(s.results.Dir())
 	chunks.Quota = s.results.Quota
 	return chunks
 }

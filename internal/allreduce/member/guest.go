@@ -64,7 +64,7 @@ func (m *Member) visit(now time.Time, schedule *pb.Schedule) bool {
 		return g.Follow(now, schedule)
 	}
 	g := &guest{Member: New(m.id, m.chunkValues, scratchStorage{m.storage})}
-	if !g.Follow(now, schedule) {
+	if g.host = m; !g.Follow(now, schedule) {
 		return false
 	}
 	m.guests = append(m.guests, g)

@@ -3,7 +3,6 @@
 package member
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -40,15 +39,18 @@ type Member struct {
 	pace   *pb.Pace // the last that it heeded, whose flows name the seats of paced
 	paced  *allreduce.Schedule
 
-	cache   cache
-	relayed map[uint64]*relayed // by the fetcher
-	letters []Letter
-	stirred bool
+	cache     cache
+	relayed   map[uint64]*relayed // by the fetcher
+	relayLoad relayLoad
+	host      *Member // of which this one is a guest in another stage, or else itself
+	letters   []Letter
+	stirred   bool
 }
 
 // New returns a member that has heard nothing yet.
 func New(id uint64, chunkValues int, storage Storage) *Member {
 	m := &Member{id: id, chunkValues: chunkValues, storage: storage, handIns: map[uint64]*handIn{}, lostFrom: map[uint64]bool{}, relayed: map[uint64]*relayed{}}
+	m.host, m.relayLoad.byPeer = m, map[uint64]int{}
 	m.cache = cache{
 		member: m, outcomes: map[uint64]*Outcome{}, wanted: map[uint64][]*request{},
 		keepAfter: math.MaxUint64, budgetBytes: keptBudgetBytes,
@@ -191,7 +193,7 @@ func (m *Member) Tick(now time.Time) {
 		s.remind(now)
 	}
 	m.cache.tick(now)
-	maps.DeleteFunc(m.relayed, func(_ uint64, r *relayed) bool { return now.Sub(r.queuedAt) > holderPatience })
+	m.expireRelayed(now)
 	for _, g := range m.guests {
 		g.Tick(now)
 	}

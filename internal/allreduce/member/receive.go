@@ -11,7 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// earlyBudgetBytes bounds the frames that wait for a schedule which their sender got first.
+// earlyBudgetBytes bounds the frames, of all stages, that wait for a schedule which their sender got first.
 const earlyBudgetBytes = 16 << 20
 
 // An earlyFrame came before the order that explains it.
@@ -38,16 +38,31 @@ func (m *Member) Receive(now time.Time, from uint64, f wire.Frame) {
 	}
 }
 
-func (m *Member) keepEarly(from uint64, f wire.Frame) {
+// heldBytes is the memory that a frame takes while it waits.
+func heldBytes(f wire.Frame) int {
 	const overheadBytes = 128
+	return len(f.Payload) + overheadBytes
+}
+
+// keepEarly makes room in the stage that has the most.
+func (m *Member) keepEarly(from uint64, f wire.Frame) {
 	f.Payload = bytes.Clone(f.Payload)
 	m.early = append(m.early, earlyFrame{from, f})
-	m.earlyBytes += len(f.Payload) + overheadBytes
-	for m.earlyBytes > earlyBudgetBytes {
-		m.lostFrom[m.early[0].from] = true
-		m.earlyBytes -= len(m.early[0].frame.Payload) + overheadBytes
-		m.early[0] = earlyFrame{}
-		m.early = m.early[1:]
+	m.earlyBytes += heldBytes(f)
+	for {
+		fullest, bytes := m.host, m.host.earlyBytes
+		for _, g := range m.host.guests {
+			if bytes += g.earlyBytes; g.earlyBytes > fullest.earlyBytes {
+				fullest = g.Member
+			}
+		}
+		if bytes <= earlyBudgetBytes {
+			return
+		}
+		oldest := &fullest.early[0]
+		fullest.lostFrom[oldest.from] = true
+		fullest.earlyBytes -= heldBytes(oldest.frame)
+		*oldest, fullest.early = earlyFrame{}, fullest.early[1:]
 	}
 }
 

@@ -13,13 +13,44 @@ import (
 // Two peers behind NAT cannot connect, so a fetch between them goes through an owner. The relay keeps nothing, and is
 // trusted with nothing: the fetcher checks what it gets against the digest, as always.
 
-// A fetcher has no more than this many chunks on their way.
-const mostRelayed = holdersAtOnce * requestsPerPeer / 2 * batchChunks
+const (
+	// A fetcher has no more than this many chunks on their way.
+	mostRelayed = holdersAtOnce * requestsPerPeer / 2 * batchChunks
+	// For all fetchers together. They ask again for whatever is dropped.
+	relayBudgetBytes = 64 << 20
+	// A request has a small set, and a Lack nothing.
+	largestLetterBytes = 256
+)
 
 // relayed is the chunks that wait here for one fetcher.
 type relayed struct {
 	frames   []wire.Frame
 	queuedAt time.Time
+}
+
+// A relayLoad is the bytes of all those chunks, and the same by the peer that sent them.
+type relayLoad struct {
+	bytes  int
+	byPeer map[uint64]int
+}
+
+// admit lets no sender have more than is left for the others.
+func (l *relayLoad) admit(f wire.Frame) bool {
+	if l.byPeer[f.From]+2*heldBytes(f) > relayBudgetBytes-l.bytes {
+		return false
+	}
+	l.bytes += heldBytes(f)
+	l.byPeer[f.From] += heldBytes(f)
+	return true
+}
+
+func (l *relayLoad) release(frames ...wire.Frame) {
+	for _, f := range frames {
+		l.bytes -= heldBytes(f)
+		if l.byPeer[f.From] -= heldBytes(f); l.byPeer[f.From] == 0 {
+			delete(l.byPeer, f.From)
+		}
+	}
 }
 
 // WayTo is a holder itself if the two can connect, and otherwise the relay.
@@ -58,19 +89,34 @@ func (m *Member) receiveFetch(now time.Time, from uint64, f wire.Frame) {
 		}
 		return
 	}
-	serves := func(m *Member) bool { return m.seats(f.From) || m.seats(f.To) }
-	if f.From != from || (!serves(m) && !slices.ContainsFunc(m.guests, func(g *guest) bool { return serves(g.Member) })) {
+	if f.From != from || (!m.Serves(f.From) && !m.Serves(f.To)) {
 		return
 	}
-	if f.Payload = bytes.Clone(f.Payload); f.Kind != wire.Kept {
-		m.letters = append(m.letters, Letter{f.To, f})
+	if f.Kind != wire.Kept {
+		if len(f.Payload) <= largestLetterBytes {
+			f.Payload = bytes.Clone(f.Payload)
+			m.letters = append(m.letters, Letter{f.To, f})
+		}
 		return
 	}
-	if m.relayed[f.To] == nil {
-		m.relayed[f.To] = &relayed{}
+	if r := cmp.Or(m.relayed[f.To], &relayed{}); len(r.frames) < mostRelayed && m.relayLoad.admit(f) {
+		f.Payload = bytes.Clone(f.Payload)
+		m.relayed[f.To], r.frames, r.queuedAt, m.stirred = r, append(r.frames, f), now, true
 	}
-	if r := m.relayed[f.To]; len(r.frames) < mostRelayed {
-		r.frames, r.queuedAt, m.stirred = append(r.frames, f), now, true
+}
+
+// Serves reports whether a peer has a seat in this one's stage, or in one where it is a guest.
+func (m *Member) Serves(id uint64) bool {
+	return m.seats(id) || slices.ContainsFunc(m.guests, func(g *guest) bool { return g.seats(id) })
+}
+
+// expireRelayed drops the chunks of fetchers that take none.
+func (m *Member) expireRelayed(now time.Time) {
+	for to, r := range m.relayed {
+		if now.Sub(r.queuedAt) > holderPatience {
+			m.relayLoad.release(r.frames...)
+			delete(m.relayed, to)
+		}
 	}
 }
 
@@ -86,7 +132,9 @@ func (m *Member) nextRelayed(to uint64) (f wire.Frame, ok bool) {
 	if r == nil {
 		return f, false
 	}
-	if f, r.frames = r.frames[0], r.frames[1:]; len(r.frames) == 0 {
+	f, r.frames[0] = r.frames[0], wire.Frame{}
+	m.relayLoad.release(f)
+	if r.frames = r.frames[1:]; len(r.frames) == 0 {
 		delete(m.relayed, to)
 	}
 	return f, true

@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -45,5 +46,32 @@ func TestADetourEndsWithItsFetch(t *testing.T) {
 	during := m.WayTo(holder)
 	if m.Report(now.Add(time.Minute), &pb.Report{}); during != relay || m.WayTo(holder) != holder {
 		t.Errorf("it asks through %d, and a minute later through %d", during, m.WayTo(holder))
+	}
+}
+
+func TestOneSenderCannotCrowdOthersOutOfARelay(t *testing.T) {
+	const me, hog, holder, fetcher, deaf = 1, 2, 3, 4, 5
+	m, now := member.New(me, fuzzedChunkValues, smallStorage{}), time.Unix(1e9, 0)
+	m.Follow(now, &pb.Schedule{Serial: 1, Plan: 1, Step: 1, Values: 20, Seats: []*pb.Seat{{Id: me}, {Id: hog}, {Id: holder}}})
+	send := func(from, to uint64, count int) {
+		for range count {
+			m.Receive(now, from, wire.Frame{Kind: wire.Kept, Payload: make([]byte, 1<<20), Routing: wire.Routing{From: from, To: to}})
+		}
+	}
+	drain := func(to uint64) (count int) {
+		for _, ok := m.NextKept(to, nil); ok; _, ok = m.NextKept(to, nil) {
+			count++
+		}
+		return count
+	}
+	for range 2 { // what has expired or gone is no longer held against anybody
+		send(hog, deaf, 70)
+		now = now.Add(time.Minute)
+		m.Tick(now)
+		send(hog, deaf, 70)
+		send(holder, fetcher, 8)
+		if hogs, others := drain(deaf), drain(fetcher); hogs < 16 || hogs > 32 || others != 8 {
+			t.Fatalf("it held %d MB for one, and %d of 8 for the other", hogs, others)
+		}
 	}
 }

@@ -33,24 +33,36 @@ func (e entry) room() int64 {
 	return (int64(e.size) + unitBytes - 1) / unitBytes * unitBytes
 }
 
+// A Budget is what the stores of all a peer's stages have together. They are not safe for use side by side.
+type Budget struct {
+	roomBytes    int64 // in memory
+	grantedBytes int64 // on disk
+}
+
+// NewBudget returns a budget of so much memory.
+func NewBudget(bytes int64) *Budget { return &Budget{roomBytes: bytes} }
+
 // A Store holds one step's chunks. It is not safe for concurrent use.
 type Store struct {
-	// Quota, if set, bounds the disk. The store takes a quarter of it at most, so that results still fit.
+	// Quota, if set, bounds the disk. The stores of a budget take a quarter of it at most, so that results still fit.
 	Quota        *quota.Quota
 	grantedBytes int64
 
-	dir       string
-	roomBytes int64
-	entries   map[member.Key]entry
-	spill     quick.File
-	spillEnd  int64
-	freed     map[int64][]int64 // offsets in the spill file, by the room that they have
-	scratch   []byte
+	dir      string
+	budget   *Budget
+	entries  map[member.Key]entry
+	spill    quick.File
+	spillEnd int64
+	freed    map[int64][]int64 // offsets in the spill file, by the room that they have
+	scratch  []byte
 }
 
-// New returns an empty store that spills into dir.
-func New(dir string, budgetBytes int64) *Store {
-	return &Store{dir: dir, roomBytes: budgetBytes, entries: map[member.Key]entry{}, freed: map[int64][]int64{}}
+// New returns a store with a budget of its own.
+func New(dir string, budgetBytes int64) *Store { return NewBudget(budgetBytes).NewStore(dir) }
+
+// NewStore returns an empty store that spills into dir.
+func (b *Budget) NewStore(dir string) *Store {
+	return &Store{dir: dir, budget: b, entries: map[member.Key]entry{}, freed: map[int64][]int64{}}
 }
 
 // Put keeps a copy of a chunk, in place of any with the same key.
@@ -58,8 +70,8 @@ func (s *Store) Put(key member.Key, data []byte, checksum uint32) error {
 	s.Delete(key)
 	e := entry{size: int32(len(data)), checksum: checksum}
 	switch freed := s.freed[e.room()]; {
-	case s.roomBytes >= e.room():
-		e.memory, s.roomBytes = inMemory(data), s.roomBytes-e.room()
+	case s.budget.roomBytes >= e.room():
+		e.memory, s.budget.roomBytes = inMemory(data), s.budget.roomBytes-e.room()
 	case len(freed) > 0:
 		e.offset, s.freed[e.room()] = freed[0], freed[1:]
 	default:
@@ -108,12 +120,13 @@ func (s *Store) makeRoomUpTo(end int64) error {
 		return nil
 	}
 	wanted := max(end, s.grantedBytes+s.Quota.LimitBytes/grants)
-	if wanted > s.Quota.LimitBytes/4 {
+	if s.budget.grantedBytes+wanted-s.grantedBytes > s.Quota.LimitBytes/4 {
 		return quota.ErrExceeded
 	}
 	if err := s.Quota.Grow(s.spill.File, wanted); err != nil {
 		return err
 	}
+	s.budget.grantedBytes += wanted - s.grantedBytes
 	s.grantedBytes = wanted
 	return nil
 }
@@ -137,7 +150,7 @@ func (s *Store) Delete(key member.Key) {
 	case !known:
 	case e.memory != nil:
 		e.release()
-		s.roomBytes += e.room()
+		s.budget.roomBytes += e.room()
 	default:
 		s.freed[e.room()] = append(s.freed[e.room()], e.offset)
 	}
@@ -147,9 +160,13 @@ func (s *Store) Delete(key member.Key) {
 // Close forgets everything.
 func (s *Store) Close() {
 	for _, e := range s.entries {
-		e.release()
+		if e.memory != nil {
+			e.release()
+			s.budget.roomBytes += e.room()
+		}
 	}
-	s.entries = nil
+	s.budget.grantedBytes -= s.grantedBytes
+	s.entries, s.grantedBytes = nil, 0
 	if s.spill.File != nil {
 		quick.Discard(s.spill.File)
 	}

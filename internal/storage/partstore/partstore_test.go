@@ -125,3 +125,15 @@ func TestADeletedChunkMakesRoomInMemoryAndOnDisk(t *testing.T) {
 		t.Errorf("the spill file grew from %d to %d bytes", before, after)
 	}
 }
+
+func TestAClosedStoreGivesItsMemoryBack(t *testing.T) {
+	budget := partstore.NewBudget(chunkBytes)
+	for range 3 {
+		dir := t.TempDir()
+		s := budget.NewStore(dir)
+		if testkit.Check(t, put(s, 0)); len(spills(dir)) > 0 {
+			t.Fatal("spilled within the budget")
+		}
+		s.Close()
+	}
+}
