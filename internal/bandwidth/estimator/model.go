@@ -106,8 +106,8 @@ func (e *Estimator) Introduce(now time.Time, id uint64, hello *pb.Hello) {
 		p.port.up.recall(now, was.SharedUp, 0, true)
 		p.port.down.recall(now, was.SharedDown, 0, true)
 	}
-	const mostPaths = 256
-	for _, path := range was.Paths[:min(len(was.Paths), mostPaths)] {
+	const mostPaths = 256 // in all, since each new life says hello
+	for _, path := range was.Paths[:min(len(was.Paths), max(0, mostPaths-len(p.paths)))] {
 		to := cmp.Or(e.peers[path.GetTo()], &peer{id: path.GetTo()})
 		p.trouble(now, to).recall(now, path.GetLimit(), 0, true)
 	}
