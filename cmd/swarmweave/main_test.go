@@ -93,3 +93,10 @@ func TestMalformedScenarios(t *testing.T) {
 		wantAdvice(t, dir, c.wrong, c.remedy, "lab", "run", "bad.yaml", "--out=out")
 	}
 }
+
+func TestSizesThatCannotWork(t *testing.T) {
+	dir, address := newRun(t)
+	invite := testkit.Must(swarmweave(t, dir, "invite", "--dir=run"))
+	wantAdvice(t, dir, "--values", "more --stages", "init", "--dir=vast", "--values=17179869185", "--address="+address)
+	wantAdvice(t, dir, "--cores", "at most", "peer", "--cores=3000000000", invite)
+}

@@ -23,6 +23,9 @@ const (
 	heapPart      = 0.7
 )
 
+// No machine has more. Go sets memory aside for each core that it is told of.
+const mostMemoryMB, mostCores = 100_000_000, 1024
+
 // volunteerFlags are those that the doctor shares with the peer.
 type volunteerFlags struct {
 	Dir  string `default:"swarmweave-peer" help:"Where to keep the peer's key, its socket and recent results."`
@@ -109,6 +112,9 @@ func (c peerFlags) config(invite string, log *slog.Logger) (config peer.Config, 
 	}
 	if c.MemoryMB < leastMemoryMB || c.Cores < 1 {
 		return config, fmt.Errorf("a peer needs --memory-mb %d and --cores 1, at least", leastMemoryMB)
+	}
+	if c.MemoryMB > mostMemoryMB || c.Cores > mostCores {
+		return config, fmt.Errorf("a peer can use --memory-mb %d and --cores %d, at most", mostMemoryMB, mostCores)
 	}
 	return config, nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -15,6 +16,8 @@ func CheckSettings(s *pb.Settings) error {
 	switch {
 	case s.Stages < 1 || s.Stages > maxStages:
 		return fmt.Errorf("--stages must be from 1 to %d", maxStages)
+	case s.Values > allreduce.MaxValues:
+		return fmt.Errorf("--values may be %d at most: use more --stages", uint64(allreduce.MaxValues))
 	case s.GroupMin < 1 || s.GroupMin > s.GroupMax:
 		return errors.New("--group-min must be from 1 to --group-max")
 	case s.DeadlineMs == 0 || s.DeadlineMs == math.MaxUint32:
