@@ -26,6 +26,7 @@ type Coordinator struct {
 	ledger      *ledger.Ledger
 	authority   *identity.Authority
 	credentials *identity.Credentials
+	server      *control.Server
 	log         *slog.Logger
 	dir         string
 	readers     readers
@@ -92,6 +93,10 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 
 	ctx, stop := context.WithCancel(ctx)
 	server := control.NewServer(credentials)
+	c.server = server
+	for _, id := range c.revoked {
+		server.Bar(id)
+	}
 	pb.RegisterCoordinatorServer(server, c)
 	pb.RegisterWatchServer(server, w)
 	pb.RegisterDiagnosticsServer(server, newDiagnostics(w))

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/backlog"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -41,7 +42,7 @@ func (c *Coordinator) dialBack(ctx context.Context, id identity.ID, from net.Add
 	reply := &pb.DialBackReply{}
 	if conn, err := dial(ctx, "tcp", address); err == nil {
 		defer conn.Close()
-		if tls.Client(conn, c.credentials.DialPeer(id)).HandshakeContext(ctx) == nil {
+		if tls.Client(backlog.Ration(conn), c.credentials.DialPeer(id)).HandshakeContext(ctx) == nil {
 			reply.Address = address
 		}
 	}

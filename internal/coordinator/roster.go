@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -14,8 +15,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-var errRevoked = status.Error(codes.PermissionDenied, "it was revoked; ask the run's organiser why")
-
 // caller says who makes a call. It refuses the revoked, and anyone in another role.
 func (c *Coordinator) caller(ctx context.Context, roles ...identity.Role) (identity.Party, error) {
 	who, _ := control.CallerOf(ctx)
@@ -23,7 +22,7 @@ func (c *Coordinator) caller(ctx context.Context, roles ...identity.Role) (ident
 	case !slices.Contains(roles, who.Role):
 		return who.Party, status.Errorf(codes.PermissionDenied, "a %s may not make this call: it needs the key of a %s of the run", who.Role, roles[0])
 	case c.isRevoked(who.ID):
-		return who.Party, errRevoked
+		return who.Party, control.ErrRevoked
 	}
 	return who.Party, nil
 }
@@ -43,7 +42,11 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 	} else if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	certificate, err := c.authority.SignPeer(who.PublicKey, request.Name)
+	name, err := c.ledger.NameOf(ctx, who.ID) // not the request's: a key that asks again keeps its name
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	certificate, err := c.authority.SignPeer(who.PublicKey, name)
 	return &pb.EnrolReply{Certificate: certificate}, err
 }
 
@@ -53,6 +56,9 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 		return nil, err
 	}
 	volunteer, err := c.ledger.Volunteer(ctx, request.Peer)
+	if err == nil && volunteer.Name == request.Peer {
+		err = c.checkNamesakes(volunteer)
+	}
 	if errors.Is(err, records.ErrNoSuchPeer) {
 		return nil, status.Error(codes.NotFound, err.Error())
 	}
@@ -65,6 +71,19 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 	return volunteer, err
 }
 
+// checkNamesakes looks among those that are connected, since the roster forgets and a certificate does not.
+func (c *Coordinator) checkNamesakes(volunteer *pb.Volunteer) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for s := range c.sessions {
+		if s.name == volunteer.Name && s.id != volunteer.Id {
+			return fmt.Errorf("%w: %s and %s are both called %q; give an ID from `swarmweave peers`",
+				records.ErrNoSuchPeer, identity.FormatID(volunteer.Id), identity.FormatID(s.id), s.name)
+		}
+	}
+	return nil
+}
+
 // applyRevocation puts a revoked peer out of this coordinator and its rounds. The next heartbeat tells the other peers.
 func (c *Coordinator) applyRevocation(id identity.ID) {
 	c.mu.Lock()
@@ -73,9 +92,10 @@ func (c *Coordinator) applyRevocation(id identity.ID) {
 		return
 	}
 	c.revoked = append(c.revoked, id)
+	c.server.Bar(id)
 	for s := range c.sessions {
 		if s.id == id {
-			s.end(errRevoked)
+			s.end(control.ErrRevoked)
 		}
 	}
 	if t := c.term.Load(); t != nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// sanitize strikes from a report what the conductor would pass on to other peers unchecked. A peer's address goes into
+// sanitize strikes from a report what the door cannot judge by its form alone. A peer's address goes into
 // every schedule. A schedule that it shows a new conductor says who is dropped, and what others have handed in.
 func (c *Coordinator) sanitize(from *session, report *pb.Report) {
 	if from.name != identity.ArchiveName {
@@ -20,13 +20,8 @@ func (c *Coordinator) sanitize(from *session, report *pb.Report) {
 	if _, err := netip.ParseAddrPort(report.Address); err != nil || len(report.Address) > longestAddress {
 		report.Address = ""
 	}
-	// The work that these lists make grows faster than they do.
-	const longestList = 64
-	if len(report.LandmarksUs) > longestList {
-		report.LandmarksUs = nil
-	}
-	if s := report.Standing; len(s.GetSaved()) > longestList {
-		s.Saved = s.Saved[:longestList]
+	for _, duty := range report.Duties {
+		duty.Hello, duty.Duties = nil, nil
 	}
 	for _, saved := range report.Standing.GetSaved() {
 		saved.ResultBits = 0 // a state is never quantized

@@ -66,12 +66,12 @@ func (c *Coordinator) Attend(stream pb.Coordinator_AttendServer) error {
 		return err
 	}
 	s.end = end
-	caller, from := control.CallerOf(ctx)
+	_, from := control.CallerOf(ctx)
 	c.register(s, from)
 	defer c.unregister(s)
 	go func() {
 		defer end(nil)
-		c.listen(ctx, s, caller, stream)
+		c.listen(ctx, s, stream)
 	}()
 	err = s.orders.Drain(ctx, c.scribe.Sender(ctx, stream.Send))
 	return cmp.Or(context.Cause(ctx), err)
@@ -84,7 +84,7 @@ func (c *Coordinator) register(s *session, from net.Addr) {
 	defer c.mu.Unlock()
 	c.sessions[s] = true
 	if slices.Contains(c.revoked, s.id) {
-		s.end(errRevoked) // just now, or behind s relay
+		s.end(control.ErrRevoked) // just now, or behind a relay
 	}
 	s.coordinators, s.revoked = c.ledger.Coordinators(), len(c.revoked)
 	s.send(&pb.Order{Coordinators: s.coordinators, Revoked: c.revoked, SeenAs: host})
@@ -100,11 +100,11 @@ func (c *Coordinator) unregister(s *session) {
 }
 
 // listen passes a session's reports to the conductor, here or elsewhere, until its stream ends.
-func (c *Coordinator) listen(ctx context.Context, s *session, caller *control.Caller, stream pb.Coordinator_AttendServer) {
+func (c *Coordinator) listen(ctx context.Context, s *session, stream pb.Coordinator_AttendServer) {
 	var forwarding *forwarding
 	for {
 		report, err := stream.Recv()
-		if err != nil || caller.Throttle(ctx, report) != nil {
+		if err != nil {
 			return
 		}
 		c.sanitize(s, report)

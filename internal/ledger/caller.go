@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"github.com/commonweal/swarmweave/internal/transport/backlog"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -36,7 +38,22 @@ func newCaller(f *folder) (caller, error) {
 	}
 	// Probes end a copy from a machine that has lost power, but not one from a machine that is only slow.
 	probes := net.KeepAliveConfig{Enable: true, Idle: callTimeout, Interval: time.Second, Count: 5}
-	roundTripper.DialContext = (&net.Dialer{Timeout: callTimeout, KeepAliveConfig: probes}).DialContext
+	dialer := &net.Dialer{Timeout: callTimeout, KeepAliveConfig: probes}
+	roundTripper.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dialer.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		rationed := backlog.Ration(conn)
+		secured := tls.Client(rationed, trusting(rationed, roundTripper.TLSClientConfig))
+		ctx, cancel := context.WithTimeout(ctx, roundTripper.TLSHandshakeTimeout)
+		defer cancel()
+		if err := secured.HandshakeContext(ctx); err != nil {
+			conn.Close()
+			return nil, err
+		}
+		return secured, nil
+	}
 	roundTripper.MaxIdleConnsPerHost = 2 // Spare each call a handshake.
 	return caller{f.address, &http.Client{Transport: roundTripper}, &sync.Map{}}, nil
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -90,13 +89,13 @@ func openReplica(f *folder, config Config) (*replica, error) {
 	rep := &replica{caller: caller, folder: f, log: config.Log, electionTicks: electionTicks, known: f.coordinators}
 	undoInstall(f.dataDir())
 	rep.stopMember()
-	listener := limitedListener{tcp, backlog.New(mostStrangers)}
+	listener := limitedListener{tcp, secure, backlog.New(mostStrangers)}
 	rep.http = &http.Server{
 		Handler: rep.routes(), ConnState: listener.note,
 		ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(rep.log.Handler(), slog.LevelDebug),
 	}
-	go func() { _ = rep.http.Serve(tls.NewListener(listener, secure)) }() // It ends at close.
+	go func() { _ = rep.http.Serve(listener) }() // It ends at close.
 	return rep, nil
 }
 

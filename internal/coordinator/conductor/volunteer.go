@@ -23,7 +23,7 @@ type volunteer struct {
 	last   *pb.Report // nil until it has reported
 	seat   *seat      // nil until a plan in force places it
 	visits []*seat    // its places as a guest
-	// lastWords has the last report of each of its latest lives before this one. One that comes late is no new restart.
+	// lastWords has the life and number of the last report of each of its latest lives before this one. One that comes late is no new restart.
 	lastWords []*pb.Report
 	// seatedIn is one of the stages in which it has a seat, even one that it has left behind.
 	seatedIn *stage
@@ -85,7 +85,9 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 	}
 	if v.last.GetLife() != report.Life {
 		const livesKept = 8
-		v.hello, v.lastWords = nil, append(v.lastWords[max(0, len(v.lastWords)+1-livesKept):], v.last)
+		if v.hello = nil; v.last != nil {
+			v.lastWords = append(v.lastWords[max(0, len(v.lastWords)+1-livesKept):], &pb.Report{Life: v.last.Life, Number: v.last.Number})
+		}
 	}
 	if v.hello == nil && report.Hello != nil {
 		v.hello = report.Hello

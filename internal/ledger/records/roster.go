@@ -72,6 +72,16 @@ func whyNotEnrolled(result Outcome, volunteer *pb.Volunteer, ticket identity.Tic
 	return fmt.Errorf("%w: the invite's %d uses are spent; ask the run's organiser for a new one", ErrRefused, ticket.MaxUses)
 }
 
+// NameOf returns the name under which a key first enrolled.
+func (b *Book) NameOf(ctx context.Context, id identity.ID) (string, error) {
+	found, err := b.store.Read(ctx, clientv3.OpGet(volunteerKey(id)))
+	if err != nil {
+		return "", err
+	}
+	volunteer, err := decode[pb.Volunteer](found.Value(0))
+	return volunteer.GetName(), err
+}
+
 // ErrNoSuchPeer means that the roster does not have exactly one such peer.
 var ErrNoSuchPeer = errors.New("cannot tell which peer is meant")
 

@@ -17,6 +17,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/observe/doctor/speed"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/transport/backlog"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/trainer"
@@ -116,7 +117,7 @@ func greet(ctx context.Context, address string, pin identity.Pin) greeting {
 	defer conn.Close()
 	roundTrip, config := time.Since(began), stranger.DialCoordinator()
 	config.NextProtos = []string{"h2"}
-	if err := tls.Client(conn, config).HandshakeContext(ctx); err != nil {
+	if err := tls.Client(backlog.Ration(conn), config).HandshakeContext(ctx); err != nil {
 		return failed(err)
 	}
 	return greeting{address: address, roundTrip: roundTrip}

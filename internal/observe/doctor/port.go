@@ -10,12 +10,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/backlog"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // examinePort stands in for the peer while a coordinator dials it.
 func examinePort(ctx context.Context, coordinator pb.CoordinatorClient, credentials *identity.Credentials, port int) Finding {
-	listener, err := tls.Listen("tcp", ":"+strconv.Itoa(port), credentials.AcceptRun())
+	listener, err := net.Listen("tcp", ":"+strconv.Itoa(port))
 	if err != nil {
 		return Finding{"port", Failure, err.Error(), "Stop what uses it, or choose another with --port."}
 	}
@@ -24,7 +25,7 @@ func examinePort(ctx context.Context, coordinator pb.CoordinatorClient, credenti
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go func() {
 				defer conn.Close()
-				_ = conn.(*tls.Conn).HandshakeContext(ctx) // the coordinator says how it went
+				_ = tls.Server(backlog.Ration(conn), credentials.AcceptRun()).HandshakeContext(ctx) // the coordinator says how it went
 			}()
 		}
 	}()

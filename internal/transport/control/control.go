@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/transport/backlog"
 	"github.com/commonweal/swarmweave/internal/transport/link"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
@@ -49,7 +50,7 @@ func dialWatched(source net.IP, address string, config *tls.Config, connected fu
 		return conn, err
 	}
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithTransportCredentials(wary{credentials.NewTLS(config)}),
 		grpc.WithContextDialer(dial), grpc.WithUserAgent(wire.Spoken.String()),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second},
@@ -59,3 +60,16 @@ func dialWatched(source net.IP, address string, config *tls.Config, connected fu
 		grpc.WithStaticStreamWindowSize(WindowBytes), grpc.WithStaticConnWindowSize(WindowBytes),
 	)
 }
+
+// wary credentials read little from a server until it has shown its key.
+type wary struct {
+	credentials.TransportCredentials
+}
+
+func (w wary) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	rationed := backlog.Ration(raw)
+	defer rationed.Trust() // after a failure, nobody reads
+	return w.TransportCredentials.ClientHandshake(ctx, authority, rationed)
+}
+
+func (w wary) Clone() credentials.TransportCredentials { return wary{w.TransportCredentials.Clone()} }

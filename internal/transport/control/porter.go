@@ -2,7 +2,6 @@ package control
 
 import (
 	"errors"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -23,13 +22,15 @@ type porter struct {
 
 	mu      sync.Mutex
 	callers map[identity.ID]*Caller
+	barred  map[identity.ID]bool
 }
 
 func (p *porter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	if !p.lobby.Enter(time.Now(), raw) {
 		return nil, nil, errors.New("too many strangers")
 	}
-	conn, info, err := p.TransportCredentials.ServerHandshake(raw)
+	rationed := backlog.Ration(raw)
+	conn, info, err := p.TransportCredentials.ServerHandshake(rationed)
 	var who identity.Party
 	if err == nil {
 		who, err = p.own.Who(info.(credentials.TLSInfo).State)
@@ -38,39 +39,69 @@ func (p *porter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, 
 		p.lobby.Leave(raw)
 		return nil, nil, err
 	}
-	if who.Role == identity.Stranger {
+	caller, admitted := p.admit(who, raw)
+	if !admitted {
+		rationed.Add(strangerBytes)
 		time.AfterFunc(strangerStays, func() { raw.Close() })
-		return visit{conn, io.LimitReader(conn, mostStrangerBytes), func() { p.lobby.Leave(raw) }}, pass{newCaller(who), raw}, nil
+		return visit{conn, func() { p.lobby.Leave(raw) }}, pass{caller, raw}, nil
 	}
+	rationed.Trust()
 	p.lobby.Leave(raw)
-	return visit{conn, conn, func() { p.release(who.ID, raw) }}, pass{p.admit(who, raw), raw}, nil
+	return visit{conn, func() { p.release(caller, raw) }}, pass{caller, raw}, nil
 }
 
 func newCaller(who identity.Party) *Caller {
-	return &Caller{Party: who, callRate: rate.NewLimiter(callsPerS, callsPerS), reportRate: rate.NewLimiter(reportBytesPerS, reportBytesPerS)}
+	return &Caller{
+		Party: who, callRate: rate.NewLimiter(callsPerS, callsPerS),
+		reportRate: rate.NewLimiter(bytesPerS, bytesPerS), requestRate: rate.NewLimiter(bytesPerS, bytesPerS),
+	}
 }
 
-// admit makes room by closing the key's oldest connection, which after a sleep or a change of address is dead.
-func (p *porter) admit(who identity.Party, conn net.Conn) *Caller {
+// admit leaves strangers and revoked keys in the lobby. For any other it makes room by closing the key's oldest
+// connection, which after a sleep or a change of address is dead.
+func (p *porter) admit(who identity.Party, conn net.Conn) (c *Caller, admitted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if who.Role == identity.Stranger || p.barred[who.ID] {
+		c = newCaller(who)
+		c.revoked = p.barred[who.ID]
+		return c, false
+	}
 	if p.callers[who.ID] == nil {
 		p.callers[who.ID] = newCaller(who)
 	}
-	c := p.callers[who.ID]
+	c = p.callers[who.ID]
 	if c.conns = append(c.conns, conn); len(c.conns) > mostConnections {
 		c.conns[0].Close()
 		c.conns = c.conns[1:]
 	}
-	return c
+	return c, true
 }
 
-func (p *porter) release(id identity.ID, conn net.Conn) {
+// release keeps a key's limits beyond its last connection, or dialling again would renew them.
+func (p *porter) release(c *Caller, conn net.Conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if c := p.callers[id]; c != nil {
-		if c.conns = slices.DeleteFunc(c.conns, func(other net.Conn) bool { return other == conn }); len(c.conns) == 0 {
-			delete(p.callers, id)
+	c.conns = slices.DeleteFunc(c.conns, func(other net.Conn) bool { return other == conn })
+	if c.forget == nil {
+		c.forget = time.AfterFunc(limitsLast, func() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if len(c.conns) == 0 && p.callers[c.ID] == c {
+				delete(p.callers, c.ID)
+			}
+		})
+	}
+	c.forget.Reset(limitsLast)
+}
+
+// Bar closes a revoked key's connections, and with them its calls. From then on it is a stranger, but for being told why.
+func (p *porter) Bar(id identity.ID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.barred[id] = true; p.callers[id] != nil {
+		for _, conn := range p.callers[id].conns {
+			conn.Close()
 		}
 	}
 }
@@ -78,11 +109,16 @@ func (p *porter) release(id identity.ID, conn net.Conn) {
 // A visit is a connection that tells when it ends.
 type visit struct {
 	net.Conn
-	reader io.Reader
-	ended  func()
+	ended func()
 }
 
-func (v visit) Read(b []byte) (int, error) { return v.reader.Read(b) }
+func (v visit) Read(b []byte) (int, error) {
+	n, err := v.Conn.Read(b)
+	if errors.Is(err, backlog.ErrTalkative) {
+		time.Sleep(HeartbeatEvery) // so that a revoked peer whose first report is large still reads its refusal
+	}
+	return n, err
+}
 
 func (v visit) Close() error {
 	defer v.ended()

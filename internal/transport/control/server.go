@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -16,8 +18,11 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/backlog"
+	"github.com/commonweal/swarmweave/internal/transport/door"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/transport/link"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
@@ -25,52 +30,113 @@ import (
 
 const (
 	// A stranger has come to enrol, and has no reason to stay or to say much.
-	mostStrangers     = 2048
-	strangerStays     = 15 * time.Second
-	mostStrangerBytes = 16 << 10
+	mostStrangers = 2048
+	strangerStays = 15 * time.Second
+	strangerBytes = 8 << 10 // besides its handshake
 
 	// What one key may take of a coordinator. An honest peer takes a small part of each.
 	mostConnections = 4
 	mostCalls       = 32
 	callsPerS       = 100
-	reportBytesPerS = 2 * WindowBytes
-	// A report counts as at least this large, for the work that any report makes.
-	leastReportBytes = 2 << 10
-	mostHeaderBytes  = 8 << 10
+	// Of reports, and as much again of other requests: a large recipe must not hold up the reports.
+	bytesPerS = door.MostCostBytes
+	// A message counts as at least this large, for the work that any makes.
+	leastCostBytes  = 2 << 10
+	mostHeaderBytes = 8 << 10
+	// By then, a key that has hung up has its whole allowance back.
+	limitsLast = time.Minute
 )
 
-// NewServer returns the other end of Dial. It bounds what anyone but a coordinator can take of it.
-func NewServer(own *identity.Credentials) *grpc.Server {
-	return grpc.NewServer(
-		grpc.Creds(&porter{
-			TransportCredentials: credentials.NewTLS(own.AcceptAnyone()),
-			own:                  own, lobby: backlog.New(mostStrangers), callers: map[identity.ID]*Caller{},
-		}),
-		grpc.InTapHandle(countCall), grpc.MaxHeaderListSize(mostHeaderBytes),
-		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
-			if err := screen(ctx); err != nil {
-				return nil, err
-			}
-			return serve(ctx, request)
-		}),
+// ErrRevoked answers every call of a revoked key.
+var ErrRevoked = status.Error(codes.PermissionDenied, "it was revoked; ask the run's organiser why")
+
+// A Server is the other end of Dial. It bounds what anyone but a coordinator can take of it, and lets every
+// message in through package door.
+type Server struct {
+	*grpc.Server
+	*porter
+}
+
+// NewServer returns a server that has no service yet.
+func NewServer(own *identity.Credentials) *Server {
+	p := &porter{
+		TransportCredentials: credentials.NewTLS(own.AcceptAnyone()),
+		own:                  own, lobby: backlog.New(mostStrangers), callers: map[identity.ID]*Caller{}, barred: map[identity.ID]bool{},
+	}
+	return &Server{porter: p, Server: grpc.NewServer(
+		grpc.Creds(p), grpc.InTapHandle(countCall), grpc.MaxHeaderListSize(mostHeaderBytes),
 		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, serve grpc.StreamHandler) error {
 			if err := screen(stream.Context()); err != nil {
 				return err
 			}
-			return serve(server, stream)
+			return serve(server, guardedStream{stream})
 		}),
 		grpc.ReadBufferSize(readBufferBytes),
 		grpc.StaticStreamWindowSize(WindowBytes), grpc.StaticConnWindowSize(WindowBytes),
 		grpc.MaxRecvMsgSize(WindowBytes), grpc.ConnectionTimeout(10*time.Second),
-	)
+	)}
+}
+
+// RegisterService wraps the calls that are no streams, as gRPC decodes their requests before any interceptor sees them.
+func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) {
+	guarded := *service
+	guarded.Methods = slices.Clone(service.Methods)
+	for i, method := range service.Methods {
+		guarded.Methods[i].Handler = func(server any, ctx context.Context, read func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			if err := screen(ctx); err != nil {
+				return nil, err
+			}
+			return method.Handler(server, ctx, func(request any) error { return receive(ctx, read, request) }, nil)
+		}
+	}
+	s.Server.RegisterService(&guarded, implementation)
+}
+
+type guardedStream struct{ grpc.ServerStream }
+
+func (s guardedStream) RecvMsg(message any) error {
+	return receive(s.Context(), s.ServerStream.RecvMsg, message)
+}
+
+// receive decodes a message only once it has been rebuilt, and the caller has a right to have sent it.
+// A report that breaks a rule is heard without the excess, since its peer would only send it again. Any other is refused.
+func receive(ctx context.Context, read func(any) error, into any) error {
+	var sent emptypb.Empty // it knows no field, and so keeps them all as they came
+	if err := read(&sent); err != nil {
+		return err
+	}
+	message, encoded := into.(proto.Message), sent.ProtoReflect().GetUnknown()
+	c, _ := CallerOf(ctx)
+	paidBytes := max(leastCostBytes, len(encoded))
+	if err := c.pay(ctx, message, paidBytes); err != nil {
+		return err
+	}
+	rebuilt, err := door.Rebuild(message, encoded)
+	if _, isReport := message.(*pb.Report); !isReport {
+		err = cmp.Or(err, rebuilt.Excess)
+	}
+	if err == nil {
+		if err := c.pay(ctx, message, rebuilt.CostBytes-paidBytes); err != nil {
+			return err
+		}
+		err = rebuilt.Decode(message)
+	}
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return nil
 }
 
 // A Caller is one key, through all its connections to this coordinator.
 type Caller struct {
 	identity.Party
-	conns                []net.Conn // guarded by the porter's lock
-	calls                atomic.Int32
-	callRate, reportRate *rate.Limiter
+	revoked                           bool
+	calls                             atomic.Int32
+	callRate, reportRate, requestRate *rate.Limiter
+
+	// Guarded by the porter's lock.
+	conns  []net.Conn
+	forget *time.Timer
 }
 
 // A pass is what gRPC keeps of a connection for us.
@@ -87,12 +153,20 @@ func CallerOf(ctx context.Context) (*Caller, net.Addr) {
 	return from.AuthInfo.(pass).Caller, from.Addr
 }
 
-// Throttle waits until the caller has a right to have sent this report.
-func (c *Caller) Throttle(ctx context.Context, report proto.Message) error {
-	if c.Role == identity.Coordinator {
-		return nil // it relays for many, and has throttled each
+// pay waits until the caller has a right to so many bytes of a message.
+func (c *Caller) pay(ctx context.Context, message proto.Message, bytes int) error {
+	limit := c.requestRate
+	switch message.(type) {
+	case *pb.Report:
+		limit = c.reportRate
+	case *pb.Filler:
+		return nil // the doctor's trials have a limit that all keys share
 	}
-	return c.reportRate.WaitN(ctx, min(max(leastReportBytes, proto.Size(report)), reportBytesPerS))
+	// A coordinator relays for many, and each has paid.
+	if bytes > 0 && c.Role != identity.Coordinator && limit.WaitN(ctx, bytes) != nil {
+		return status.Error(codes.ResourceExhausted, "this key sends too much: wait a moment")
+	}
+	return nil
 }
 
 // countCall runs before a request is read. It hangs up rather than refuse, as gRPC never frees a call refused here.
@@ -107,12 +181,18 @@ func countCall(ctx context.Context, _ *tap.Info) (context.Context, error) {
 	return ctx, nil
 }
 
-// screen slows a key that calls too often, and refuses a release that speaks another protocol.
+// screen comes before a request is read. It slows a key that calls too often, and refuses a revoked one, a release that
+// speaks another protocol, and a stranger that has not come to enrol.
 func screen(ctx context.Context) error {
-	if c, _ := CallerOf(ctx); c.Role != identity.Coordinator {
-		if err := c.callRate.Wait(ctx); err != nil {
-			return status.Error(codes.ResourceExhausted, "this key makes too many calls: wait a moment")
-		}
+	c, _ := CallerOf(ctx)
+	if c.revoked {
+		return ErrRevoked
+	}
+	if c.Role != identity.Coordinator && c.callRate.Wait(ctx) != nil {
+		return status.Error(codes.ResourceExhausted, "this key makes too many calls: wait a moment")
+	}
+	if method, _ := grpc.Method(ctx); c.Role == identity.Stranger && method != pb.Coordinator_Enrol_FullMethodName {
+		return status.Error(codes.PermissionDenied, "a stranger may only enrol: this call needs a key of the run")
 	}
 	return checkVersions(wire.Spoken, wire.ParseVersions(strings.Join(metadata.ValueFromIncomingContext(ctx, "user-agent"), "")))
 }

@@ -130,5 +130,18 @@ func (c *Credentials) Who(state tls.ConnectionState) (Party, error) {
 	if len(state.PeerCertificates) == 0 {
 		return Party{}, errors.New("the other side showed no certificate")
 	}
+	if err := CheckChain(state); err != nil {
+		return Party{}, err
+	}
 	return c.pin.party(state.PeerCertificates[0])
+}
+
+// CheckChain refuses more certificates, or a larger one, than anybody of a run shows. TLS keeps them, parsed,
+// for as long as the connection.
+func CheckChain(state tls.ConnectionState) error {
+	const largestBytes = 600
+	if chain := state.PeerCertificates; len(chain) != 1 || len(chain[0].Raw) > largestBytes {
+		return errors.New("the other side is not Swarmweave (it shows other certificates): check the address")
+	}
+	return nil
 }

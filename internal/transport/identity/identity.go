@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -76,6 +77,9 @@ func CheckName(name string) error {
 	unprintable := func(r rune) bool { return !unicode.IsPrint(r) }
 	if name == "" || len(name) > maxNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unprintable) {
 		return fmt.Errorf("%q cannot be a peer's name: choose 1 to %d bytes of printable text", name, maxNameBytes)
+	}
+	if id, err := strconv.ParseUint(name, 16, 64); err == nil && name == FormatID(id) {
+		return fmt.Errorf("the name %q would pass for a peer's ID: choose another with --name", name)
 	}
 	if name == ArchiveName {
 		return fmt.Errorf("the name %q is kept for the organiser's archive: choose another with --name", name)

@@ -98,7 +98,11 @@ func forLanes(config *tls.Config) *tls.Config {
 
 // handshake makes a lane of a connection to a peer of the run, and closes any other.
 func (m *Mesh) handshake(conn net.Conn, secure func(net.Conn) *tls.Conn) (*lane, error) {
-	l := newLane(m, conn, secure)
+	var rationed *backlog.Rationed
+	l := newLane(m, conn, func(socket net.Conn) *tls.Conn {
+		rationed = backlog.Ration(socket)
+		return secure(rationed)
+	})
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
 	defer cancel()
 	err := l.tls.HandshakeContext(ctx)
@@ -113,6 +117,7 @@ func (m *Mesh) handshake(conn net.Conn, secure func(net.Conn) *tls.Conn) (*lane,
 		conn.Close()
 		return nil, err
 	}
+	rationed.Trust()
 	l.to = who.ID
 	return l, nil
 }

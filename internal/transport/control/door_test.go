@@ -1,0 +1,92 @@
+package control_test
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+// A slow machine only makes fewer calls.
+func TestDiallingAgainRenewsNoAllowance(t *testing.T) {
+	const callsPerS, visits = 100, 3
+	d := newDesk(t)
+	key, began := testkit.Must(d.run.NewPeer("mallory")), time.Now()
+	for range visits {
+		conn := testkit.Must(control.Dial(d.address, key.DialCoordinator()))
+		for range callsPerS {
+			_, _ = pb.NewCoordinatorClient(conn).Deal(t.Context(), &pb.DealRequest{}) // the desk has no such call
+		}
+		conn.Close()
+		time.Sleep(20 * time.Millisecond)
+	}
+	if took := time.Since(began); took < (visits-1)*time.Second*9/10 {
+		t.Errorf("it made %d calls in %v", visits*callsPerS, took)
+	}
+}
+
+func TestTheBytesOfEveryCallCount(t *testing.T) {
+	d := newDesk(t)
+	client, request, began := d.dial(testkit.Must(d.run.NewPeer("mallory"))), &pb.DealRequest{}, time.Now()
+	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 1e6)))
+	for range 4 {
+		_, _ = client.Deal(t.Context(), request) // the desk has no such call
+	}
+	if took := time.Since(began); took < 800*time.Millisecond {
+		t.Errorf("it sent 4 MB in %v", took)
+	}
+}
+
+func TestADiallerTakesNoChainOfCertificates(t *testing.T) {
+	run := identity.NewAuthority()
+	config := testkit.Must(run.NewCoordinator()).AcceptAnyone()
+	own := &config.Certificates[0].Certificate
+	for config.NextProtos = []string{"h2"}; len(*own) < 500; {
+		*own = append(*own, (*own)[0])
+	}
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	conn := testkit.Must(control.Dial(listener.Addr().String(), testkit.Must(run.NewPeer("ada")).DialCoordinator()))
+	defer conn.Close()
+	conn.Connect()
+	raw := testkit.Must(listener.Accept())
+	defer raw.Close()
+	if tls.Server(raw, config).HandshakeContext(t.Context()) == nil {
+		t.Error("it parsed 500 certificates")
+	}
+}
+
+func TestABarredKeyLosesItsCallsAndIsToldWhy(t *testing.T) {
+	run := identity.NewAuthority()
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	d, server := &desk{t: t, run: run, address: listener.Addr().String()}, control.NewServer(testkit.Must(run.NewCoordinator()))
+	pb.RegisterCoordinatorServer(server, d)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	key := testkit.Must(run.NewPeer("mallory"))
+	open := testkit.Must(d.attend(d.dial(key)))
+	server.Bar(key.ID)
+	if _, err := open.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("its open call got %v", err)
+	}
+	testkit.Eventually(t, "the reason, after a large report", func() bool {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		stream, err := d.dial(key).Attend(ctx)
+		if err == nil {
+			_ = stream.Send(&pb.Report{Refusal: string(make([]byte, 100_000))}) // Recv says why
+			_, err = stream.Recv()
+		}
+		return status.Code(err) == codes.PermissionDenied
+	})
+}

@@ -1,0 +1,15 @@
+# One key, even a revoked one, took gigabytes of a coordinator's memory
+
+**Fixed.** SECURITY, CRASH
+
+**How it showed.** Reports or recipes of 1 MB of empty sub-messages took a coordinator to 2 GB in under 3 s.
+
+**Cause.** Only the encoded size was bounded. A key paid for a message, and a revoked one was refused, only once it was decoded. The conductor kept the whole last report of nine lives.
+
+**Fix.** Every message of every call is read as bytes, paid for, and rebuilt by `transport/door` before it is decoded. Each list has a length, each part costs at least 16 bytes of the key's
+allowance, and a message of over 131,072 parts or 8 levels is refused. A revoked key's connections are closed at once. From then on it waits in the lobby like a stranger, and its calls are refused unread.
+Of an earlier life, only its number is kept.
+
+**Tests.** outside: `TestEmptyPartsTakeLittleOfACoordinatorsMemory`; control: `TestABarredKeyLosesItsCallsAndIsToldWhy`; door: `TestTooManyPartsOrTooDeep`, `TestTheLargestHonestMessagesMeetNoLimit`.
+
+**Cost.** Two more passes over each message. A revoked peer dials once more to learn why it is out.

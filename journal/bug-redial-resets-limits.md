@@ -1,0 +1,13 @@
+# A key got a fresh allowance each time that it dialled
+
+**Fixed.** PROMISE
+
+**How it showed.** One key was served 10,700 calls in 4 s, where 100 a second are promised.
+
+**Cause.** Its limiters were forgotten with its last connection.
+
+**Fix.** They last a minute longer, by when they are full again.
+
+**Test.** control: `TestDiallingAgainRenewsNoAllowance`.
+
+**Cost.** None.
