@@ -94,7 +94,9 @@ func (m *model) idlings(previous Plan) []*model {
 		if ups[n] >= leastGap*ups[n/2] {
 			// One slow newcomer would undo the gain, so each waits until its uplink has been probed.
 			idling := m.idling(func(p *peer) bool { return p.Up < cutoff || p.Untried })
-			options = append(options, option{idling, n, idling.evenStepS() * (1 + idling.idlingToll(previous))})
+			if idling.leavesEnough() {
+				options = append(options, option{idling, n, idling.evenStepS() * (1 + idling.idlingToll(previous))})
+			}
 		}
 	}
 	slices.SortStableFunc(options, func(a, b option) int { return cmp.Compare(a.seconds, b.seconds) })
@@ -103,6 +105,15 @@ func (m *model) idlings(previous Plan) []*model {
 		return []*model{options[rival].model, best.model}
 	}
 	return []*model{m}
+}
+
+// leavesEnough reports whether most of the peers that serve still work, and at least one for each stage.
+func (m *model) leavesEnough() bool {
+	var idled, working int
+	for _, p := range m.peers {
+		idled, working = idled+count(p.idled), working+count(p.works())
+	}
+	return working >= m.work.Stages && float64(idled) <= mostIdled*float64(idled+working)
 }
 
 // evenStepS is the part of a step that idling changes, if the peers are spread evenly.

@@ -63,3 +63,33 @@ func TestNobodyIsIdledForTheNoiseInAMeasurement(t *testing.T) {
 		t.Errorf("%v are idled", plan.Idled)
 	}
 }
+
+func TestAWaveOfNewcomersDoesNotIdleMostPeers(t *testing.T) {
+	swarm, work := withSlowUplinks(), pipeline(2, 100)
+	plan := must(Place(swarm, work, 1))
+	for id := range uint64(20) {
+		newcomer := volunteer(20+id, 100, 400)
+		newcomer.Untried = true
+		swarm.Peers = append(swarm.Peers, newcomer)
+	}
+	if plan = must(Replan(plan, swarm, work, 1)); 2*len(plan.Idled) > len(swarm.Peers) {
+		t.Errorf("%d of %d peers are idled", len(plan.Idled), len(swarm.Peers))
+	}
+}
+
+func TestIdlingLeavesEveryStageAWorker(t *testing.T) {
+	var swarm Swarm
+	for i, up := range []float64{20, 100, 100, 50, 20, 100, 10, 10, 100, 100, 500} {
+		swarm.Peers = append(swarm.Peers, volunteer(uint64(i+1), up, max(up, 100)))
+	}
+	work := Work{Stages: 8, GroupMin: 16, GroupMax: 64, VectorBytes: 650e6, Microbatches: 32, ActivationBytes: 500e3, ComputeS: 0.2}
+	first := must(Place(swarm, work, 1))
+	for other := uint64(2); other <= 4; other++ {
+		plan := must(Replan(first, swarm.Filter(func(p Peer) bool { return p.ID != 1 && p.ID != other }), work, 1))
+		for stage, groups := range plan.Stages {
+			if !slices.ContainsFunc(slices.Concat(groups...), func(id uint64) bool { return !plan.Idles(id) }) {
+				t.Errorf("without peers 1 and %d, nobody works in stage %d of %v", other, stage, plan)
+			}
+		}
+	}
+}

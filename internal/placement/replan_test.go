@@ -119,12 +119,13 @@ func TestAStageThatLostItsOwnersGetsOne(t *testing.T) {
 	}
 }
 
-func TestNobodyIsSentToAStageThatIsOutOfStepUnlessItHasNoPeers(t *testing.T) {
-	swarm := alike(7, 100, 100)
+func TestNobodyIsSentToAStageThatIsOutOfStepUnlessItIsShortOfPeers(t *testing.T) {
+	swarm := alike(8, 100, 100)
 	for i := range swarm.Peers {
 		swarm.Peers[i].Reachable = i < 2 || i == 6
 	}
-	ownerless, empty := Plan{Stages: [][][]uint64{{{0, 1, 2, 3}}, {{4, 5}}}}, Plan{Stages: [][][]uint64{{{0, 1, 2, 3, 4, 5, 6}}, nil}}
+	ownerless, empty := Plan{Stages: [][][]uint64{{{0, 1, 2, 3}}, {{4, 5, 7}}}}, Plan{Stages: [][][]uint64{{{0, 1, 2, 3, 4, 5, 6, 7}}, nil}}
+	short, last := ownerless.With(7, 0), ownerless.With(7, 0).With(5, 0)
 	for _, c := range []struct {
 		plan            Plan
 		steps           []uint64
@@ -137,8 +138,11 @@ func TestNobodyIsSentToAStageThatIsOutOfStepUnlessItHasNoPeers(t *testing.T) {
 		{ownerless, []uint64{10, 50}, true, true},
 		{ownerless, []uint64{50, 10}, false, true},
 		{empty, []uint64{50, 10}, true, true},
+		{short, []uint64{50, 10}, true, true},
+		{short, []uint64{10, 50}, false, false},
+		{last, []uint64{50, 10}, true, false},
 	} {
-		present := swarm.Filter(func(p Peer) bool { return p.ID < 6 || c.joins })
+		present := swarm.Filter(func(p Peer) bool { return p.ID != 6 || c.joins })
 		present.Steps = c.steps
 		next := must(Replan(c.plan, present, averaging(2), 1))
 		if more := len(slices.Concat(next.Stages[1]...)) > len(slices.Concat(c.plan.Stages[1]...)); more != c.wantMore {

@@ -22,8 +22,10 @@ const (
 	// that cannot work, as no step ends without it.
 	lastCopyFlaw   = brokenFlaw << 10
 	secondCopyFlaw = brokenFlaw / 2
-	// A stage that has any peer is sent none that is out of step.
+	// A stage that has enough peers is sent none that is out of step.
 	outOfStepFlaw = brokenFlaw * 2
+	// fewestPeers is the number of disks that a stage's state should be on.
+	fewestPeers = 3
 )
 
 // tolled adds the price and the limits of moving to an objective.
@@ -33,7 +35,7 @@ type tolled struct {
 	home      []int       // each peer's stage in the previous plan
 	holds     []bool      // by peer: it has the weights of its home
 	holders   []siteCount // of each stage's weights
-	served    []bool      // by stage: a peer of the previous plan is left to serve it
+	servers   []int       // by stage: the peers of the previous plan that are left to serve it
 	strengths []float64   // by stage, of its holders
 }
 
@@ -48,13 +50,13 @@ type tolledLoad struct {
 }
 
 func (m *model) tolled(objective search.Objective[load], home []int) search.Objective[tolledLoad] {
-	t := tolled{Objective: objective, m: m, home: home, holders: make([]siteCount, m.work.Stages), served: make([]bool, m.work.Stages)}
+	t := tolled{Objective: objective, m: m, home: home, holders: make([]siteCount, m.work.Stages), servers: make([]int, m.work.Stages)}
 	t.holds, t.strengths = m.holding(home), make([]float64, m.work.Stages)
 	for i, stage := range home {
 		if stage == joiner {
 			continue
 		}
-		if t.served[stage] = t.served[stage] || m.peers[i].serves; t.holds[i] {
+		if t.servers[stage] += count(m.peers[i].serves && !m.peers[i].Silent); t.holds[i] {
 			t.holders[stage].add(m.peers[i].Site)
 			t.strengths[stage] += m.strength(&m.peers[i], stage)
 		}
@@ -101,7 +103,7 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 	for _, i := range peers {
 		p := &t.m.peers[i]
 		all += t.m.strength(p, position)
-		l.flaws += outOfStepFlaw * count(t.served[position] && t.m.isOutOfStep(t.home[i], position))
+		l.flaws += outOfStepFlaw * count(t.isOutOfStep(t.home[i], position))
 		switch {
 		case t.home[i] == position && t.holds[i]:
 			staying.add(p.Site)
@@ -124,17 +126,24 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 
 // isOutOfStep reports whether a peer would take longer to come to a stage than a move has to pay in. A plan begins at one
 // step in all stages, beyond the foremost, so the peer waits for its new stage, or is waited for, until both have got there.
-func (m *model) isOutOfStep(home, stage int) bool {
-	steps := m.swarm.Steps
-	if steps == nil {
+// A stage that is short of peers does not keep them waiting: it skips the steps between.
+func (t tolled) isOutOfStep(home, stage int) bool {
+	steps := t.m.swarm.Steps
+	if steps == nil || t.servers[stage] == 0 {
 		return false
 	}
 	from := slices.Max(steps)
 	if home != joiner {
 		from = steps[home]
 	}
-	return max(from, steps[stage])-min(from, steps[stage]) > paybackSteps
+	return IsFarBehind(from, steps[stage]) || (IsFarBehind(steps[stage], from) && !IsShort(t.servers[stage], len(t.home), len(steps)))
 }
+
+// IsFarBehind reports whether a stage at one step is too far from another for a peer to wait there.
+func IsFarBehind(step, other uint64) bool { return step+paybackSteps < other }
+
+// IsShort reports whether a stage of some peers needs more, however far it lags behind the other stages.
+func IsShort(peers, swarm, stages int) bool { return peers < fewestPeers || 2*peers*stages < swarm }
 
 // fetchS is the time that a stage loses while a newcomer fetches its state. Nobody waits for the newcomer, so
 // that is the newcomer's part of the stage's work, for as long as the fetch takes.
