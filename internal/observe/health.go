@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/pipeline/barrier"
 )
 
 // The verdicts on a run.
@@ -65,13 +67,18 @@ func (r *Record) health(now time.Time, o Overview) Health {
 
 func stallsOf(o Overview) (stalls []string) {
 	const mostStalls = 3
+	// In a pipeline the stages wait and abort together, so only the one that is at fault is named.
+	isOpen := slices.ContainsFunc(o.Stages, func(stage Stage) bool { return !stage.decided })
 	for index, stage := range o.Stages {
 		switch {
+		case stage.holdsUp:
+			stalls = append(stalls, fmt.Sprintf("Stage %d holds up step %d, as none of its trainers answers: check their scripts, or find more volunteers.", index, stage.Step))
+		case stage.Last != nil && barrier.IsForAnotherStage(stage.Last.Aborted):
 		case stage.Last != nil && stage.Last.Aborted != "":
 			stalls = append(stalls, fmt.Sprintf("Stage %d aborted step %d: %s.", index, stage.Last.Step, stage.Last.Aborted))
 		case stage.Last != nil && stage.Members == 0:
 			stalls = append(stalls, fmt.Sprintf("Stage %d has no peer that can work: the run needs more volunteers.", index))
-		case stage.Phase != "microbatches" && stage.ElapsedS > 2*o.DeadlineS:
+		case stage.Phase != "microbatches" && !(stage.decided && isOpen) && stage.ElapsedS > 2*o.DeadlineS:
 			stalls = append(stalls, fmt.Sprintf("Stage %d has been at step %d for %s, over twice its deadline: see its timeline.", index, stage.Step, Duration(stage.ElapsedS)))
 		}
 	}

@@ -21,6 +21,8 @@ type Stage struct {
 	NeedsS    []float64  `json:"needs_s,omitempty"`
 	Last      *Round     `json:"last,omitempty"`
 	Precision *Precision `json:"precision,omitempty"`
+
+	decided, holdsUp bool
 }
 
 func (r *Record) stage(index int, glance *pb.Glance_Stage) Stage {
@@ -28,6 +30,7 @@ func (r *Record) stage(index int, glance *pb.Glance_Stage) Stage {
 	stage := Stage{
 		Step: glance.Step, Phase: "idle", Seats: len(slices.DeleteFunc(slices.Clone(glance.Seats), (*pb.Glance_Seat).GetGuest)), Members: len(links.seats), Owners: len(sharesOf(glance.Slices)),
 		Slowest: links.slowest(), NeedsS: links.needsS(), Last: r.latest[index], Precision: r.precision(glance.Precision, links),
+		decided: glance.Decided, holdsUp: glance.HoldsUp,
 	}
 	switch {
 	case glance.ElapsedMs != nil:

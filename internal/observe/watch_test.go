@@ -253,3 +253,25 @@ func BenchmarkRecord(b *testing.B) {
 		})
 	}
 }
+
+func TestAStalledPipelineNamesTheStageAtFault(t *testing.T) {
+	for what, play := range map[string]func(*staged.Run){
+		"its trainers hang": func(r *staged.Run) {
+			for _, stage := range r.Glance.Stages {
+				stage.PipingMs = new(uint32(200_000))
+			}
+			r.Glance.Stages[1].HoldsUp = true
+			r.Show()
+		},
+		"the others wait for its round": func(r *staged.Run) {
+			r.Glance.Stages[0].Decided = true
+			r.Work(300)
+		},
+	} {
+		r := staged.New(2, 3)
+		play(r)
+		if health := r.Overview().Health; health.Verdict != observe.Stalled || !strings.HasPrefix(health.Concerns[0], "Stage 1 ") {
+			t.Errorf("%s: %+v", what, health)
+		}
+	}
+}

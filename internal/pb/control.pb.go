@@ -1022,7 +1022,9 @@ type Order struct {
 	// All the stages in which the peer is a guest.
 	Duties []*Duty `protobuf:"bytes,11,rep,name=duties,proto3" json:"duties,omitempty"`
 	// How to reach those that the peer seeks.
-	Ways    []*Source_Holder `protobuf:"bytes,12,rep,name=ways,proto3" json:"ways,omitempty"`
+	Ways []*Source_Holder `protobuf:"bytes,12,rep,name=ways,proto3" json:"ways,omitempty"`
+	// For a peer that nothing can dial: whom to dial, so that those who seek it can fetch from it.
+	Calls   []*Source_Holder `protobuf:"bytes,47,rep,name=calls,proto3" json:"calls,omitempty"`
 	Relayed bool             `protobuf:"varint,6,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Advice  *Advice          `protobuf:"bytes,20,opt,name=advice,proto3" json:"advice,omitempty"`
 	// For an archive, by stage.
@@ -1136,6 +1138,13 @@ func (x *Order) GetDuties() []*Duty {
 func (x *Order) GetWays() []*Source_Holder {
 	if x != nil {
 		return x.Ways
+	}
+	return nil
+}
+
+func (x *Order) GetCalls() []*Source_Holder {
+	if x != nil {
+		return x.Calls
 	}
 	return nil
 }
@@ -1744,7 +1753,9 @@ type Report struct {
 	// For each stage in which the peer is a guest: the schedule that it follows there, and its progress.
 	Duties []*Report `protobuf:"bytes,17,rep,name=duties,proto3" json:"duties,omitempty"`
 	// Peers outside its schedule from which it wants to fetch.
-	Sought  []uint64 `protobuf:"fixed64,18,rep,packed,name=sought,proto3" json:"sought,omitempty"`
+	Sought []uint64 `protobuf:"fixed64,18,rep,packed,name=sought,proto3" json:"sought,omitempty"`
+	// It is asking for a result or a state.
+	Fetches bool     `protobuf:"varint,47,opt,name=fetches,proto3" json:"fetches,omitempty"`
 	Shift   *Shift   `protobuf:"bytes,30,opt,name=shift,proto3" json:"shift,omitempty"`
 	Traffic *Traffic `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// A trainer has handed something in during this life.
@@ -1889,6 +1900,13 @@ func (x *Report) GetSought() []uint64 {
 		return x.Sought
 	}
 	return nil
+}
+
+func (x *Report) GetFetches() bool {
+	if x != nil {
+		return x.Fetches
+	}
+	return false
 }
 
 func (x *Report) GetShift() *Shift {
@@ -2783,7 +2801,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Duty\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\bschedule\x18\x02 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12'\n" +
-	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xb8\x06\n" +
+	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xec\x06\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12\x1c\n" +
@@ -2793,7 +2811,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06course\x18\x1e \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x12'\n" +
 	"\x04pace\x18\x05 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\x12+\n" +
 	"\x06duties\x18\v \x03(\v2\x13.swarmweave.v1.DutyR\x06duties\x120\n" +
-	"\x04ways\x18\f \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x04ways\x12\x18\n" +
+	"\x04ways\x18\f \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x04ways\x122\n" +
+	"\x05calls\x18/ \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05calls\x12\x18\n" +
 	"\arelayed\x18\x06 \x01(\bR\arelayed\x12-\n" +
 	"\x06advice\x18\x14 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12C\n" +
 	"\x0earchive_advice\x18F \x03(\v2\x1c.swarmweave.v1.ArchiveAdviceR\rarchiveAdvice\x12\x17\n" +
@@ -2881,7 +2900,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05_loss\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\x8f\a\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xa9\a\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -2896,7 +2915,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04miss\x18\x10 \x01(\v2\x13.swarmweave.v1.MissR\x04miss\x123\n" +
 	"\bprogress\x18\b \x01(\v2\x17.swarmweave.v1.ProgressR\bprogress\x12-\n" +
 	"\x06duties\x18\x11 \x03(\v2\x15.swarmweave.v1.ReportR\x06duties\x12\x16\n" +
-	"\x06sought\x18\x12 \x03(\x06R\x06sought\x12*\n" +
+	"\x06sought\x18\x12 \x03(\x06R\x06sought\x12\x18\n" +
+	"\afetches\x18/ \x01(\bR\afetches\x12*\n" +
 	"\x05shift\x18\x1e \x01(\v2\x14.swarmweave.v1.ShiftR\x05shift\x120\n" +
 	"\atraffic\x18\t \x01(\v2\x16.swarmweave.v1.TrafficR\atraffic\x12\x1f\n" +
 	"\vhas_trainer\x18\n" +
@@ -3013,52 +3033,53 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	9,  // 18: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
 	10, // 19: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
 	37, // 20: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	38, // 21: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	39, // 22: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	40, // 23: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 24: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 25: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	25, // 26: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	14, // 27: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	26, // 28: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	27, // 29: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	41, // 30: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	12, // 31: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	16, // 32: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	17, // 33: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	13, // 34: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	18, // 35: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	42, // 36: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	15, // 37: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	43, // 38: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	44, // 39: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	29, // 40: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	28, // 41: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	21, // 42: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	20, // 43: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	0,  // 44: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 45: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	45, // 46: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	46, // 47: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	47, // 48: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	48, // 49: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	18, // 50: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 51: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 52: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 53: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 54: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	49, // 55: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	50, // 56: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	51, // 57: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	52, // 58: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	11, // 59: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	35, // 60: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	53, // 61: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	53, // [53:62] is the sub-list for method output_type
-	44, // [44:53] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	37, // 21: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	38, // 22: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	39, // 23: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	40, // 24: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	8,  // 25: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 26: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	25, // 27: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	14, // 28: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	26, // 29: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	27, // 30: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	41, // 31: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	12, // 32: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	16, // 33: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	17, // 34: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	13, // 35: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	18, // 36: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	42, // 37: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	15, // 38: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	43, // 39: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	44, // 40: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	29, // 41: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	28, // 42: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	21, // 43: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	20, // 44: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	0,  // 45: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 46: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	45, // 47: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	46, // 48: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	47, // 49: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	48, // 50: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	18, // 51: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 52: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 53: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 54: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 55: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	49, // 56: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	50, // 57: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	51, // 58: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	52, // 59: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	11, // 60: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	35, // 61: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	53, // 62: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	54, // [54:63] is the sub-list for method output_type
+	45, // [45:54] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

@@ -126,7 +126,9 @@ type Course struct {
 	// It is to take no more microbatches, and to hand in as soon as it has finished those that it has.
 	Released bool `protobuf:"varint,13,opt,name=released,proto3" json:"released,omitempty"`
 	// It will be released, so its microbatches are urgent in all later stages.
-	Leads         bool `protobuf:"varint,14,opt,name=leads,proto3" json:"leads,omitempty"`
+	Leads bool `protobuf:"varint,14,opt,name=leads,proto3" json:"leads,omitempty"`
+	// It is to take no microbatches: it lacks the memory, or its gradient would not count.
+	Excused       bool `protobuf:"varint,15,opt,name=excused,proto3" json:"excused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *Course) GetLeads() bool {
 	return false
 }
 
+func (x *Course) GetExcused() bool {
+	if x != nil {
+		return x.Excused
+	}
+	return false
+}
+
 // A Shift is a peer's account of its part in a step's pipeline.
 type Shift struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -278,7 +287,11 @@ type Shift struct {
 	// The microbatches that it has finished, and whose gradient nobody waits for any more.
 	Settled uint32 `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
 	// It was released, and finished before its stage: its hand-in starts no deadline.
-	Early         bool `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`
+	Early bool `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`
+	// Like compute_s, but of the latest tasks. Unlike the load, it says nothing of one that is overdue.
+	RecentComputeS float32 `protobuf:"fixed32,12,opt,name=recent_compute_s,json=recentComputeS,proto3" json:"recent_compute_s,omitempty"`
+	// The slower direction of its link, in bytes a second.
+	Link          float32 `protobuf:"fixed32,13,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +403,20 @@ func (x *Shift) GetEarly() bool {
 	return false
 }
 
+func (x *Shift) GetRecentComputeS() float32 {
+	if x != nil {
+		return x.RecentComputeS
+	}
+	return 0
+}
+
+func (x *Shift) GetLink() float32 {
+	if x != nil {
+		return x.Link
+	}
+	return 0
+}
+
 // A Load is what a sender needs to know to choose among peers.
 type Load struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -404,7 +431,9 @@ type Load struct {
 	// Bytes a second.
 	Down float32 `protobuf:"fixed32,6,opt,name=down,proto3" json:"down,omitempty"`
 	// All the microbatches that it has had in this step.
-	Taken         uint32 `protobuf:"varint,7,opt,name=taken,proto3" json:"taken,omitempty"`
+	Taken uint32 `protobuf:"varint,7,opt,name=taken,proto3" json:"taken,omitempty"`
+	// No recent task backs its rate, so it gets only a few microbatches until one does.
+	Guessed       bool `protobuf:"varint,8,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +515,13 @@ func (x *Load) GetTaken() uint32 {
 		return x.Taken
 	}
 	return 0
+}
+
+func (x *Load) GetGuessed() bool {
+	if x != nil {
+		return x.Guessed
+	}
+	return false
 }
 
 // A Note goes between neighbours. Each passing of a microbatch has a ticket, which the earlier stage issues.
@@ -642,7 +678,9 @@ type Course_Neighbour struct {
 	// The neighbour itself or, if neither end can be dialled, a peer that relays.
 	Hop uint64 `protobuf:"fixed64,2,opt,name=hop,proto3" json:"hop,omitempty"`
 	// Empty if the hop has to do the dialling.
-	HopAddress    string `protobuf:"bytes,3,opt,name=hop_address,json=hopAddress,proto3" json:"hop_address,omitempty"`
+	HopAddress string `protobuf:"bytes,3,opt,name=hop_address,json=hopAddress,proto3" json:"hop_address,omitempty"`
+	// With a relay: the most that may be on its way to the neighbour.
+	WindowBytes   uint32 `protobuf:"varint,4,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +734,13 @@ func (x *Course_Neighbour) GetHopAddress() string {
 		return x.HopAddress
 	}
 	return ""
+}
+
+func (x *Course_Neighbour) GetWindowBytes() uint32 {
+	if x != nil {
+		return x.WindowBytes
+	}
+	return 0
 }
 
 // The microbatches [from, to).
@@ -761,7 +806,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
 	"\x12equal_microbatches\x18\x03 \x01(\bR\x11equalMicrobatches\x12)\n" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
-	"\x04ring\x18\x05 \x01(\bR\x04ring\"\xb9\x04\n" +
+	"\x04ring\x18\x05 \x01(\bR\x04ring\"\xf6\x04\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -777,15 +822,17 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x06closed\x18\v \x01(\bR\x06closed\x12\x14\n" +
 	"\x05idled\x18\f \x01(\bR\x05idled\x12\x1a\n" +
 	"\breleased\x18\r \x01(\bR\breleased\x12\x14\n" +
-	"\x05leads\x18\x0e \x01(\bR\x05leads\x1aN\n" +
+	"\x05leads\x18\x0e \x01(\bR\x05leads\x12\x18\n" +
+	"\aexcused\x18\x0f \x01(\bR\aexcused\x1aq\n" +
 	"\tNeighbour\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03hop\x18\x02 \x01(\x06R\x03hop\x12\x1f\n" +
 	"\vhop_address\x18\x03 \x01(\tR\n" +
-	"hopAddress\x1a*\n" +
+	"hopAddress\x12!\n" +
+	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x1a*\n" +
 	"\x04Deal\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"\x8f\x02\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\xcd\x02\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -798,7 +845,9 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x04next\x18\t \x01(\x04R\x04next\x12\x18\n" +
 	"\asettled\x18\n" +
 	" \x01(\rR\asettled\x12\x14\n" +
-	"\x05early\x18\v \x01(\bR\x05early\"\xa1\x01\n" +
+	"\x05early\x18\v \x01(\bR\x05early\x12(\n" +
+	"\x10recent_compute_s\x18\f \x01(\x02R\x0erecentComputeS\x12\x12\n" +
+	"\x04link\x18\r \x01(\x02R\x04link\"\xbb\x01\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x1b\n" +
@@ -806,7 +855,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x04held\x18\x04 \x01(\rR\x04held\x12\x16\n" +
 	"\x06queued\x18\x05 \x01(\rR\x06queued\x12\x12\n" +
 	"\x04down\x18\x06 \x01(\x02R\x04down\x12\x14\n" +
-	"\x05taken\x18\a \x01(\rR\x05taken\"\xe6\x02\n" +
+	"\x05taken\x18\a \x01(\rR\x05taken\x12\x18\n" +
+	"\aguessed\x18\b \x01(\bR\aguessed\"\xe6\x02\n" +
 	"\x04Note\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x1b\n" +
 	"\tyour_life\x18\x02 \x01(\x06R\byourLife\x12\x16\n" +

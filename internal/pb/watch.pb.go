@@ -608,7 +608,11 @@ type Glance_Stage struct {
 	Slices   []*Slice       `protobuf:"bytes,8,rep,name=slices,proto3" json:"slices,omitempty"`
 	Ports    []*Glance_Port `protobuf:"bytes,9,rep,name=ports,proto3" json:"ports,omitempty"`
 	// Only with a target.
-	Precision     *Glance_Precision `protobuf:"bytes,10,opt,name=precision,proto3" json:"precision,omitempty"`
+	Precision *Glance_Precision `protobuf:"bytes,10,opt,name=precision,proto3" json:"precision,omitempty"`
+	// Its round has ended, and waits for the other stages' or for the ledger.
+	Decided bool `protobuf:"varint,41,opt,name=decided,proto3" json:"decided,omitempty"`
+	// The pipeline's microbatches have stood still for a deadline, as none of this stage's trainers answers.
+	HoldsUp       bool `protobuf:"varint,42,opt,name=holds_up,json=holdsUp,proto3" json:"holds_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,13 +717,27 @@ func (x *Glance_Stage) GetPrecision() *Glance_Precision {
 	return nil
 }
 
+func (x *Glance_Stage) GetDecided() bool {
+	if x != nil {
+		return x.Decided
+	}
+	return false
+}
+
+func (x *Glance_Stage) GetHoldsUp() bool {
+	if x != nil {
+		return x.HoldsUp
+	}
+	return false
+}
+
 var File_swarmweave_v1_watch_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xa2\x0e\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd7\x0e\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -774,7 +792,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\x0eleast_target_s\x18\x04 \x01(\x02R\fleastTargetS\x1ab\n" +
 	"\x04Port\x12*\n" +
 	"\x02up\x18\x01 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x02up\x12.\n" +
-	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\x9d\x03\n" +
+	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\xd2\x03\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x18\n" +
@@ -789,7 +807,9 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\x06slices\x18\b \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x120\n" +
 	"\x05ports\x18\t \x03(\v2\x1a.swarmweave.v1.Glance.PortR\x05ports\x12=\n" +
 	"\tprecision\x18\n" +
-	" \x01(\v2\x1f.swarmweave.v1.Glance.PrecisionR\tprecisionB\r\n" +
+	" \x01(\v2\x1f.swarmweave.v1.Glance.PrecisionR\tprecision\x12\x18\n" +
+	"\adecided\x18) \x01(\bR\adecided\x12\x19\n" +
+	"\bholds_up\x18* \x01(\bR\aholdsUpB\r\n" +
 	"\v_elapsed_msB\f\n" +
 	"\n" +
 	"_piping_ms2B\n" +

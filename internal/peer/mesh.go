@@ -12,6 +12,9 @@ import (
 // In a stage up to this size, all that may own stay connected, as a repair can make any two co-owners.
 const meshedSeats = 128
 
+// A call outlasts the time between two orders.
+const callLasts = 3 * time.Second
+
 // Receive takes a frame from the mesh.
 func (p *Peer) Receive(from uint64, f wire.Frame) {
 	if f.Kind.IsPipeline() {
@@ -53,6 +56,14 @@ func (p *Peer) connect(now time.Time, holders []uint64) {
 	}
 	p.tend(now)
 	p.settle()
+}
+
+// call dials the peers that want to fetch from this one and cannot dial it, or their relays.
+func (p *Peer) call(now time.Time, callees []*pb.Source_Holder) {
+	p.noteAddresses(callees)
+	for _, callee := range callees {
+		p.fetching[callee.Id] = now.Add(callLasts)
+	}
 }
 
 // tend has the mesh keep the connections that this peer needs, or would in a repair.

@@ -45,6 +45,7 @@ func (p *Peer) obey(order *pb.Order) {
 	if order.Epoch != 0 {
 		p.member.LearnWays(order.Ways)
 		p.noteAddresses(order.Ways)
+		p.call(now, order.Calls)
 	}
 	if paced || len(order.Duties) > 0 {
 		p.followPaces(now)

@@ -24,13 +24,23 @@ const (
 	queueWeight = 3
 	// A peer is shunned once the step has less time left than this many of its microbatches take.
 	endGame = 4
+	// A peer whose speed is only a guess has no more than this waiting.
+	mostOnTrial = 2
 )
+
+// RelayedBytes is what all the senders that share a relay may have on their way through it.
+const RelayedBytes = 32 << 20
 
 // A Candidate is a peer that could take a microbatch.
 type Candidate struct {
 	Load *pb.Load
 	// Unseen counts the microbatches on their way to it, which its load does not show yet.
 	Unseen int
+}
+
+// HasRoom reports whether the candidate takes microbatches, and has shown its speed or has few to show it with.
+func (c Candidate) HasRoom() bool {
+	return IsOpen(c.Load) && (!c.Load.Guessed || int(c.Load.Queued)+c.Unseen < mostOnTrial)
 }
 
 // Cost is how bad it would be to give the candidate a microbatch, in seconds.

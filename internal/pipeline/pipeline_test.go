@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
+	"github.com/commonweal/swarmweave/internal/pipeline/station"
 )
 
 var seeds = flag.Uint64("seeds", 20, "how many random stories of faults to run")
@@ -346,5 +348,137 @@ func TestATrainerThatHangsIsNotWaitedFor(t *testing.T) {
 	s.after(3*time.Second, func() { s.stages[1][1].computeS = 1e6 })
 	if tookS := s.run(); tookS > 60 || slices.Min(s.finished()) < microbatches*3/4 {
 		t.Errorf("the stages finished %v in %.1f s", s.finished(), tookS)
+	}
+}
+
+// even has three stages of peers that are all alike.
+func even(t testing.TB, settings *pb.Pipeline, size int, like peer) *swarm {
+	stages := make([][]*peer, 3)
+	for stage := range stages {
+		for range size {
+			stages[stage] = append(stages[stage], new(like))
+		}
+	}
+	return newSwarm(t, settings, stages)
+}
+
+func TestAHangBuysNoTime(t *testing.T) {
+	hiccup := func(sender int) func(*swarm) {
+		return func(s *swarm) {
+			p, from := s.stages[0][sender], s.now.Add(time.Minute)
+			s.drops = func(a, b *peer) bool {
+				return (a == p || b == p) && s.now.After(from) && s.now.Sub(from) < 2*time.Second
+			}
+		}
+	}
+	for name, prepare := range map[string]func(*swarm){
+		"with equal shares": func(s *swarm) { s.settings.EqualMicrobatches = true },
+		"as the only worker of its stage": func(s *swarm) {
+			for _, p := range []*peer{s.stages[1][0], s.stages[1][2]} {
+				p.trainerAt = s.now.Add(time.Hour)
+				p.station.Trial(0)
+			}
+		},
+		"with a hiccup at its first sender":  hiccup(0),
+		"with a hiccup at its second sender": hiccup(1),
+		"with a hiccup at its third sender":  hiccup(2),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := even(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 20_000}, 3, peer{up: 1e6, down: 4e6, computeS: 1})
+			prepare(s)
+			s.after(3*time.Second, func() { s.stages[1][1].computeS = 1e8 })
+			if tookS := s.run(); tookS > 180 { // two peers need 100 s for all
+				t.Errorf("the stages finished %v in %.0f s", s.finished(), tookS)
+			}
+		})
+	}
+}
+
+func TestTheDealerNamesTheStageThatHangs(t *testing.T) {
+	s, named := even(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000}, 1, peer{up: 1e6, down: 4e6, computeS: 1}), [3]bool{}
+	s.after(3*time.Second, func() { s.stages[1][0].computeS = 1e8 })
+	s.every(s.stages[0][0], time.Second, func() {
+		for stage := range named {
+			named[stage] = named[stage] || s.dealer.IsHeldUpBy(stage)
+		}
+	})
+	if s.run(); named != [3]bool{1: true} {
+		t.Errorf("it named %v", named)
+	}
+}
+
+func TestNoClaimOfSlownessHoldsAStepForMoreThanTenDeadlines(t *testing.T) {
+	s := even(t, &pb.Pipeline{Microbatches: 12, ActivationBytes: 1000}, 1, peer{up: 1e6, down: 4e6, computeS: 0.1})
+	s.stages[1][0].computeS = 1e6
+	s.stages[1][0].station.Trial(seconds(1e6))
+	if tookS := s.run(); tookS > 11*deadline.Seconds() {
+		t.Errorf("it took %.0f s", tookS)
+	}
+}
+
+func TestAPeerOfUnknownSpeedIsNotDealtTheWholeStep(t *testing.T) {
+	const step = 31
+	for name, forget := range map[string]func(*peer){
+		"it sent no trial": func(p *peer) {
+			p.station = station.New(p.id, p.life)
+			p.station.Measure(&pb.Estimate{Up: 1e9, Down: 1e9})
+		},
+		"it has had no task for many steps": func(p *peer) {
+			for earlier := uint64(1); earlier < step; earlier++ {
+				p.station.Follow(time.Time{}, &pb.Course{Step: earlier, Stages: 3, Pipeline: &pb.Pipeline{Microbatches: 1}})
+				p.station.Sit(time.Time{}, true)
+				p.station.Rise()
+			}
+		},
+	} {
+		s := even(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000}, 12, peer{up: 1e9, down: 1e9, computeS: 3})
+		s.step, s.dealer.Step = step, step
+		forget(s.stages[0][0])
+		if s.wantAll(80); s.stages[0][0].finished > microbatches/8 {
+			t.Errorf("%s, and it finished %d", name, s.stages[0][0].finished)
+		}
+	}
+}
+
+func TestAPeerThatIsExcusedInMidStepTakesNoMore(t *testing.T) {
+	s := uneven(t)
+	p, had := s.stages[1][0], uint32(0)
+	s.after(2*time.Second, func() { p.excused = true })
+	s.after(4*time.Second, func() { had = p.station.Report(s.now).Load.Taken })
+	if s.wantAll(45); p.finished > int(had) {
+		t.Errorf("it had %d microbatches, and finished %d", had, p.finished)
+	}
+}
+
+func TestAPeerThatIsExcusedBetweenStepsIsNobodysNeighbour(t *testing.T) {
+	now, stages := time.Unix(1e6, 0), make([][]dealer.Peer, 3)
+	for id := range uint64(24) {
+		stages[id%3] = append(stages[id%3], dealer.Peer{ID: id + 1, Life: 1, Address: "open", Link: 1e7, Present: true, Shift: &pb.Shift{ComputeS: 1}})
+	}
+	first := dealer.New(dealer.Config{Pipeline: &pb.Pipeline{Microbatches: 100}, Plan: 1, Step: 1, Deadline: deadline})
+	first.Tick(now, stages, true)
+	stages[1][0].Excused = true
+	second := dealer.New(dealer.Config{Pipeline: first.Pipeline, Plan: 1, Step: 2, Deadline: deadline, Previous: first})
+	second.Tick(now, stages, true)
+	for _, p := range stages[0] {
+		if slices.ContainsFunc(second.Course(p.ID).After, func(n *pb.Course_Neighbour) bool { return n.Id == stages[1][0].ID }) {
+			t.Errorf("peer %d is told to send it microbatches", p.ID)
+		}
+	}
+}
+
+func TestASlowRelayCostsTimeButNoMicrobatches(t *testing.T) {
+	const mbit, count, sizeBytes = 125e3, 16, 4_000_000
+	stages := make([][]*peer, 3)
+	for stage := range stages {
+		for range 2 {
+			stages[stage] = append(stages[stage], &peer{up: 50 * mbit, down: 100 * mbit, computeS: 0.2, natted: true})
+		}
+	}
+	stages[2][0].natted, stages[2][0].up = false, 10*mbit
+	s := newSwarm(t, &pb.Pipeline{Microbatches: count, ActivationBytes: sizeBytes}, stages)
+	s.dealer.Deadline = time.Minute
+	if tookS := s.run(); slices.Min(s.finished()) != count || tookS > 1.2*4*count*sizeBytes/(10*mbit) {
+		t.Errorf("the stages finished %v in %.0f s", s.finished(), tookS)
 	}
 }

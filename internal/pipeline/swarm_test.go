@@ -35,6 +35,7 @@ type swarm struct {
 
 	dealer *dealer.Dealer
 	plan   uint64
+	step   uint64
 	// counted says who ran each backward pass, by plan, stage and microbatch.
 	counted map[[3]uint64]uint64
 	relayed int
@@ -44,7 +45,7 @@ type peer struct {
 	id, life           uint64
 	stage, site        int
 	up, down, computeS float64
-	natted             bool
+	natted, excused    bool
 	leadS              float64
 	trainerAt          time.Time // it has no trainer before this
 
@@ -91,7 +92,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 
 func newSwarm(t testing.TB, settings *pb.Pipeline, stages [][]*peer) *swarm {
 	s := &swarm{
-		t: t, now: time.Unix(1e6, 0), settings: settings, stages: stages, peers: map[uint64]*peer{}, plan: 1, counted: map[[3]uint64]uint64{},
+		t: t, now: time.Unix(1e6, 0), settings: settings, stages: stages, peers: map[uint64]*peer{}, plan: 1, step: 1, counted: map[[3]uint64]uint64{},
 		delay: func(_, _ *peer) time.Duration { return 30 * time.Millisecond }, drops: func(_, _ *peer) bool { return false },
 	}
 	for stage, peers := range stages {
@@ -151,7 +152,7 @@ func (s *swarm) seatTrainer(p *peer) {
 
 func (s *swarm) describe(p *peer) dealer.Peer {
 	seen := dealer.Peer{ID: p.id, Life: p.life, Site: p.site, Link: min(p.up, p.down), Shift: p.station.Report(s.now)}
-	seen.LeadS = p.leadS
+	seen.LeadS, seen.Excused = p.leadS, p.excused
 	if !p.natted {
 		seen.Address = "open"
 	}
@@ -160,7 +161,7 @@ func (s *swarm) describe(p *peer) dealer.Peer {
 
 // replaceDealer starts a dealer that knows nothing of the last. That one deals on to those who still listen.
 func (s *swarm) replaceDealer(epoch uint64) {
-	d := dealer.New(dealer.Config{Pipeline: s.settings, Plan: s.plan, Step: 1, Deadline: deadline, Epoch: epoch})
+	d := dealer.New(dealer.Config{Pipeline: s.settings, Plan: s.plan, Step: s.step, Deadline: deadline, Epoch: epoch})
 	s.dealer = d
 	ticks, replacedFor := 0, 0
 	var tick func()
@@ -281,7 +282,7 @@ func (s *swarm) run() float64 {
 	began, over := s.now, false
 	var look func()
 	look = func() {
-		over = !slices.ContainsFunc(slices.Concat(s.stages...), func(p *peer) bool { return !p.dead && !p.station.IsOver(1) })
+		over = !slices.ContainsFunc(slices.Concat(s.stages...), func(p *peer) bool { return !p.dead && !p.station.IsOver(s.step) })
 		s.after(50*time.Millisecond, look)
 	}
 	for look(); !over; {

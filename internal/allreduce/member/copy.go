@@ -63,7 +63,7 @@ func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []ui
 		c.fetch = m.newFetch(now, c.Receipt)
 	}
 	f := c.fetch
-	f.wantedUntil = now.Add(fetchLease)
+	f.wantedUntil, m.search.fetchedAt = now.Add(fetchLease), now
 	f.holders = slices.DeleteFunc(f.holders, func(h *holder) bool { return !slices.Contains(holders, h.id) })
 	f.add(slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return id == m.id }))
 	if c.result.whole() {

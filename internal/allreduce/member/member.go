@@ -217,6 +217,7 @@ func (m *Member) post(to uint64, f wire.Frame) {
 // Report fills in what the conductor needs to know of the round.
 func (m *Member) Report(now time.Time, report *pb.Report) {
 	report.HasTrainer, report.Sought = m.hasTrainer, m.search.sought(now)
+	report.Fetches = now.Sub(m.search.fetchedAt) < fetchLease
 	for _, g := range m.guests {
 		duty := &pb.Report{}
 		g.Report(now, duty)

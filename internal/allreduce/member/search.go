@@ -19,6 +19,7 @@ type search struct {
 	// detours are the relays of holders that a fetch cannot reach just now.
 	detours      map[uint64]uint64
 	detoursUntil time.Time
+	fetchedAt    time.Time // when a copy was last asked for
 }
 
 // Seek has the reports ask for the way to a holder, unless the schedule shows it. Call it for as long as the way is wanted.

@@ -79,6 +79,7 @@ type Conductor struct {
 	stageByID    map[uint64]int // in the newest plan, which need not be in force yet
 	proposal     *pb.Plan       // on its way into the ledger
 	controls     *pb.Controls   // the organiser's latest, which the next plan is to have
+	skipsTo      []uint64       // by stage: it aborts its steps before this one
 	surveyedAt   time.Time
 	trials       int       // plans made from rehearsals, before the first step
 	settled      bool      // the rehearsed plan is the one to start with
@@ -108,7 +109,7 @@ func New(now time.Time, config Config) *Conductor {
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
 	}
 	c.stageByID = placementOf(c.newestPlan()).StageOf()
-	c.controls = c.newestPlan().GetControls()
+	c.controls, c.skipsTo = c.newestPlan().GetControls(), make([]uint64, config.Settings.Stages)
 	for index := range int(config.Settings.Stages) {
 		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}}
 		if s.layout = c.layout; index < len(c.settings.StageValues) {
@@ -144,7 +145,7 @@ func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
 	order.Course, order.Duties = c.courseOf(v), v.duties(now)
 	order.Advice, order.Stay = c.advise(v), c.stay(now, v)
-	order.Waiting, order.Ways = c.waitingFor(v), v.ways
+	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.ways, v.calls
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })
 }
 
@@ -229,13 +230,15 @@ func (c *Conductor) Tick(now time.Time) {
 	c.invite(now, c.stages)
 	for _, s := range c.stages {
 		s.recover(now)
+		s.skipToPlan(now)
 	}
 	c.inStages(c.stages, func(s *stage) { s.tick(now) })
 	c.recordRounds(now)
 	c.runPipeline(now)
-	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
-		v := c.volunteers[id]
-		switch v.ways = c.waysTo(v.last.GetSought()); {
+	ids := slices.Sorted(maps.Keys(c.volunteers))
+	c.findWays(ids)
+	for _, id := range ids {
+		switch v := c.volunteers[id]; {
 		case len(v.places()) == 0 && now.Sub(v.ReportedAt) > forgetAfter:
 			delete(c.volunteers, id)
 			c.estimator.Forget(id)

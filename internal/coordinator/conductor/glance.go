@@ -26,9 +26,9 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 	if c.dealer != nil && c.dealer.IsRunning() {
 		took, dealt, underWay := c.dealer.Account(now)
 		glance.MicrobatchesDone = uint32(max(0, dealt-underWay))
-		for _, stage := range glance.Stages {
+		for i, stage := range glance.Stages {
 			if stage.Step == c.dealer.Step {
-				stage.PipingMs = new(uint32(took.Milliseconds()))
+				stage.PipingMs, stage.HoldsUp = new(uint32(took.Milliseconds())), c.dealer.IsHeldUpBy(i)
 			}
 		}
 	}
@@ -73,7 +73,7 @@ func (s *stage) glanceAtPrecision(now time.Time, glance *pb.Glance_Stage) {
 }
 
 func (s *stage) glance(now time.Time) *pb.Glance_Stage {
-	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.round.Attempt(), Rehearsing: s.rehearsing(), Slices: s.schedule.GetSlices()}
+	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.round.Attempt(), Rehearsing: s.rehearsing(), Decided: s.decided, Slices: s.schedule.GetSlices()}
 	intoRound := func(at time.Time) uint32 { return uint32(max(0, at.Sub(s.round.StartedAt()).Milliseconds())) }
 	if s.started() {
 		glance.ElapsedMs = new(intoRound(now))

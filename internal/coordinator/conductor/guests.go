@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -178,26 +176,4 @@ func (s *stage) namedGuests(receipt *pb.Receipt) (named []*pb.Receipt_Member) {
 		}
 	}
 	return named
-}
-
-// waysTo says how some peers can be reached. It reads all stages, so none may be at work meanwhile.
-func (c *Conductor) waysTo(sought []uint64) (ways []*pb.Source_Holder) {
-	for _, id := range sought[:min(len(sought), member.MostSought)] {
-		if v := c.volunteers[id]; v != nil && v.last != nil && !v.revoked {
-			ways = append(ways, &pb.Source_Holder{Id: id, Address: v.address(), Relay: v.relay()})
-		}
-	}
-	return ways
-}
-
-// relay is an owner through which a peer behind NAT can be asked for a result or a state, or nil.
-func (v *volunteer) relay() *pb.Source_Holder {
-	if v.seat == nil || v.address() != "" {
-		return nil
-	}
-	s := v.seat.stage
-	if owner, ok := allreduce.LargestOwner(s.slices, v.seat.group); ok {
-		return &pb.Source_Holder{Id: s.peers[owner].id, Address: s.peers[owner].address()}
-	}
-	return nil
 }

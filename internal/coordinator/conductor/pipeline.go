@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
@@ -16,7 +17,9 @@ import (
 type piping struct {
 	dealer *dealer.Dealer // of the open step
 	// inheritedStep is the one step whose microbatches an earlier conductor may have dealt, or 0.
-	inheritedStep uint64
+	inheritedStep  uint64
+	watchedAt      time.Time
+	workersChanged bool // since the last survey, a peer has gone off work or is back
 	// These are of the latest survey.
 	matched [][2]uint64
 	leadsS  map[uint64]float64
@@ -49,13 +52,20 @@ func (c *Conductor) runPipeline(now time.Time) {
 		c.dealer = dealer.New(config)
 	}
 	wasRunning := c.dealer.IsRunning()
+	elapsed := min(now.Sub(c.watchedAt), commit.QuietAfter)
+	c.watchedAt = now
 	stages := make([][]dealer.Peer, len(c.stages))
 	for i, s := range c.stages {
+		if c.dealer.HasBegun() && s.watchTrainers(elapsed) {
+			c.workersChanged = true
+		}
 		if s.round.IsTimed() || s.decided {
 			c.dealer.Close(i)
 		}
 		for _, seat := range s.seats {
-			stages[i] = append(stages[i], c.describe(now, seat.volunteer))
+			peer := c.describe(now, seat.volunteer)
+			peer.Away = seat.isAway()
+			stages[i] = append(stages[i], peer)
 		}
 		s.excuseStrays(stages[i])
 		s.idle(stages[i])

@@ -21,13 +21,14 @@ type troupe struct {
 	config  conductor.Config
 	reports uint64
 	asking  bool
+	hung    map[uint64]bool // their trainers do not ask
 	// computeS has the peers that report, and courses the latest that each was sent.
 	computeS map[uint64]float32
 	courses  map[uint64]*pb.Course
 }
 
 func newTroupe(t *testing.T, computeS map[uint64]float32) *troupe {
-	r := &troupe{t: t, now: time.Unix(1e6, 0), computeS: computeS, courses: map[uint64]*pb.Course{}, config: conductor.Config{
+	r := &troupe{t: t, now: time.Unix(1e6, 0), computeS: computeS, courses: map[uint64]*pb.Course{}, hung: map[uint64]bool{}, config: conductor.Config{
 		ChunkValues: vector.ChunkValues, Log: slog.New(slog.DiscardHandler),
 		Settings: &pb.Settings{Values: 1000, Stages: 2, GroupMin: 1, GroupMax: 64, DeadlineMs: 60_000, Pipeline: &pb.Pipeline{Microbatches: 1000}},
 	}}
@@ -48,8 +49,8 @@ func (r *troupe) pass(d time.Duration) {
 		for _, id := range slices.Sorted(maps.Keys(r.computeS)) {
 			r.reports++
 			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: "open", Shift: &pb.Shift{
-				Plan: r.courses[id].GetPlan(), Step: r.courses[id].GetStep(), Asked: r.asking, ComputeS: r.computeS[id],
-				Load: &pb.Load{Open: r.asking, Rate: 1, ServiceS: 1, Down: 1},
+				Plan: r.courses[id].GetPlan(), Step: r.courses[id].GetStep(), Asked: r.asking && !r.hung[id], ComputeS: r.computeS[id],
+				Load: &pb.Load{Open: r.asking && !r.hung[id], Rate: 1, ServiceS: 1, Down: 1},
 			}}})
 		}
 		r.Tick(r.now)
@@ -179,5 +180,34 @@ func TestAnIdledPeerIsToldAndWorksOnlyIfNobodyElseIsLeft(t *testing.T) {
 	r.pass(5 * time.Second)
 	if course := r.courses[idled]; course.Idled || len(course.Deals) == 0 {
 		t.Errorf("the last peer of its stage has the course %v", course)
+	}
+}
+
+func TestAnIdledPeerWorksWhenTheOtherTrainersOfItsStageHang(t *testing.T) {
+	r := evenTroupe(t)
+	plan := r.join()
+	first := plan.Stages[0].Groups[0].Peers
+	plan.Idled = first[:1]
+	r.store(plan)
+	for _, id := range first[1:] {
+		r.hung[id] = true
+	}
+	r.asking = true
+	r.pass(35 * time.Second)
+	if course := r.courses[first[0]]; course.Idled || len(course.Deals) == 0 {
+		t.Errorf("the last trainer of its stage has the course %v", course)
+	}
+}
+
+func TestAStageWhoseTrainersHangIsGivenAnother(t *testing.T) {
+	r := evenTroupe(t)
+	for id, course := range r.courses {
+		r.hung[id] = course.Stage == 1
+	}
+	r.asking = true
+	r.pass(65 * time.Second)
+	plan := r.propose()
+	if plan == nil || !slices.ContainsFunc(plan.Stages[1].Groups[0].Peers, func(id uint64) bool { return !r.hung[id] }) {
+		t.Errorf("%v hang, and the new plan is %v", r.hung, plan)
 	}
 }

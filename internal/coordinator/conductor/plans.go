@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -36,6 +37,31 @@ func (c *Conductor) waitingFor(v *volunteer) *pb.Position {
 		return c.stages[stage].position()
 	}
 	return nil
+}
+
+// skipToPlan aborts the steps of a stage that is short of peers, while a plan that gives it more is far ahead. At its own
+// pace it might never get there, and its weights would leave with its last peer.
+func (s *stage) skipToPlan(now time.Time) {
+	next := s.newestPlan()
+	if s.plan == nil || s.step >= next.FirstStep || s.recovering || s.decided || s.started() || controls.Halts(next) {
+		return
+	}
+	if s.skipsTo[s.index] <= s.step && placement.IsFarBehind(s.step, next.FirstStep) {
+		present, coming := s.count(func(seat *seat) bool { return seat.absence(now) == nil }), 0
+		for _, group := range next.Stages[s.index].Groups {
+			for _, id := range group.Peers {
+				if v := s.volunteers[id]; v != nil && s.seatOf[id] == nil && v.silence(now) == nil {
+					coming++
+				}
+			}
+		}
+		if present > 0 && coming > 0 && placement.IsShort(present, len(s.stageByID), len(s.stages)) {
+			s.skipsTo[s.index] = next.FirstStep
+		}
+	}
+	if s.step < s.skipsTo[s.index] {
+		s.abort(now, fmt.Sprintf("the stage lags and is short of peers, so it skips to step %d, from which a plan gives it more", s.skipsTo[s.index]))
+	}
 }
 
 // hasBegun reports whether the run has seen a hand-in.

@@ -2,9 +2,12 @@ package conductor_test
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -95,5 +98,93 @@ func TestAPeerOwnsNothingInAStageThatItDoesNotFollowYet(t *testing.T) {
 		if isAwaited := schedule.Seats[0].Drop == nil; isAwaited != (behind == 1) {
 			t.Errorf("%d steps behind: its seat is %v", behind, schedule.Seats[0])
 		}
+	}
+}
+
+// A parade is a conductor of two stages that only average, and peers that only report.
+type parade struct {
+	*conductor.Conductor
+	now     time.Time
+	reports map[uint64]*pb.Report
+	orders  map[uint64]*pb.Order // the latest
+	plan    *pb.Plan
+	steps   []uint64 // by stage, the last that is decided
+}
+
+func newParade(steps []uint64, stages ...[]uint64) *parade {
+	p := &parade{now: time.Unix(1e9, 0), reports: map[uint64]*pb.Report{}, orders: map[uint64]*pb.Order{}, plan: &pb.Plan{Version: 1, FirstStep: 1}, steps: steps}
+	var last []*pb.Receipt
+	for stage, ids := range stages {
+		p.plan.Stages = append(p.plan.Stages, &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: ids}}})
+		last = append(last, &pb.Receipt{Stage: uint32(stage), Step: steps[stage], Plan: 1})
+		p.join(ids...)
+	}
+	p.Conductor = conductor.New(p.now, conductor.Config{
+		Settings:    &pb.Settings{Values: 1000, Stages: 2, GroupMin: 16, GroupMax: 64, DeadlineMs: 5000},
+		ChunkValues: vector.ChunkValues, Epoch: 1, Log: slog.New(slog.DiscardHandler), Plans: []*pb.Plan{p.plan}, LastReceipts: last,
+	})
+	return p
+}
+
+func (p *parade) join(ids ...uint64) {
+	for _, id := range ids {
+		p.reports[id] = &pb.Report{Life: 1, Address: "open:7400", Hello: &pb.Hello{}, HasTrainer: true}
+	}
+}
+
+// pass stores every plan and receipt at once.
+func (p *parade) pass(t *testing.T, span time.Duration) {
+	for end := p.now.Add(span); p.now.Before(end); p.now = p.now.Add(100 * time.Millisecond) {
+		for _, id := range slices.Sorted(maps.Keys(p.reports)) {
+			p.reports[id].Number++
+			p.Hear(p.now, conductor.Arrival{ID: id, Report: proto.CloneOf(p.reports[id])})
+		}
+		p.Tick(p.now)
+		out := p.Drain()
+		for _, d := range out.Orders {
+			p.orders[d.To] = d.Order
+			if r, s := p.reports[d.To], d.Order.Schedule; r != nil && s != nil {
+				r.Epoch, r.Serial, r.Plan, r.Stage, r.Step = s.Epoch, s.Serial, s.Plan, s.Stage, s.Step
+			}
+		}
+		for _, receipt := range out.Receipts {
+			p.steps[receipt.Stage] = receipt.Step
+			p.Stored(p.now, receipt)
+		}
+		if survey := p.Survey(p.now); survey != nil {
+			testkit.Check(t, survey.Place())
+			if plan := p.Propose(survey); plan != nil {
+				p.plan = plan
+				p.PlanStored(p.now)
+			}
+		}
+	}
+}
+
+func TestALaggingStageGetsNewcomersBeforeItsLastPeerLeaves(t *testing.T) {
+	p := newParade([]uint64{100, 10}, []uint64{1, 2, 3}, []uint64{4, 5, 6})
+	p.join(7, 8)
+	if p.pass(t, 15*time.Second); p.steps[1] != 10 {
+		t.Fatalf("a stage with three peers has skipped to step %d", p.steps[1])
+	}
+	p.reports[4].Leaving = true
+	p.join(9, 10)
+	p.pass(t, 15*time.Second)
+	if seats := p.Glance(p.now).Stages[1].Seats; len(seats) < 3 || slices.ContainsFunc(seats, func(s *pb.Glance_Seat) bool { return s.Id == 4 }) {
+		t.Errorf("after step %d the stage has the seats %v, and the newest plan is %v", p.steps[1], seats, p.plan)
+	}
+}
+
+func TestARefusedHolderKeepsItsStageFromNewcomersForOneDeadlineOnly(t *testing.T) {
+	p := newParade([]uint64{14, 10}, []uint64{1, 2}, []uint64{3})
+	p.reports[3].Standing = &pb.Standing{Saved: []*pb.Snapshot{{Stage: 1, Step: 10, Digest: make([]byte, len(vector.Digest{})), SizeBytes: 4000}}}
+	p.pass(t, time.Second)
+	p.reports[3].Leaving, p.reports[3].Refusal = true, "it has another model"
+	p.join(4, 5)
+	if p.pass(t, 3*time.Second); p.steps[1] != 10 {
+		t.Fatalf("it had no time to come back before step %d", p.steps[1])
+	}
+	if p.pass(t, 5*time.Second); p.steps[1]+1 != p.plan.FirstStep {
+		t.Errorf("the stage has decided step %d, and its newcomers wait for step %d", p.steps[1], p.plan.FirstStep)
 	}
 }

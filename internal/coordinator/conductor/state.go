@@ -215,7 +215,7 @@ func (s *stage) catchingUp(seat *seat) *pb.Drop {
 func (s *stage) mayTrain(now time.Time, seat *seat) bool {
 	standing := seat.last.GetStanding()
 	if seat.absence(now) != nil {
-		return len(standing.GetSaved()) > 0 && !seat.hasMovedOn() && now.Sub(seat.ReportedAt) < s.deadline
+		return len(standing.GetSaved()) > 0 && !seat.hasMovedOn() && now.Sub(seat.lastThereAt()) < s.deadline
 	}
 	return !standing.GetStuck() || !s.lag(seat.volunteer, s.position()).Sourceless
 }

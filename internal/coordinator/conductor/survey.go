@@ -72,7 +72,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		return len(s.seats) > 0 && !s.isRehearsed()
 	})
 	isNewlyTied := func(s *stage) bool { return len(s.last.GetTie()) > 0 && s.openedAt.After(c.surveyedAt) }
-	routine := c.hasBegun() && (now.Sub(c.surveyedAt) > surveyEvery || c.hasFirstFigures(now) || slices.ContainsFunc(c.stages, isNewlyTied)) && now.Sub(c.bornAt) > commit.SilentAfter
+	routine := c.hasBegun() && (now.Sub(c.surveyedAt) > surveyEvery || c.workersChanged || c.hasFirstFigures(now) || slices.ContainsFunc(c.stages, isNewlyTied)) && now.Sub(c.bornAt) > commit.SilentAfter
 	// A newcomer may be placed before it has timed every coordinator, and a rehearsal finds no port of a wrong site.
 	sighted = sighted && !c.hasBegun()
 	if len(present) == 0 || (!changed && !trial && !routine && !sighted) {
@@ -81,7 +81,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	if changed {
 		c.trials, c.settled = 0, false
 	}
-	c.surveyedAt = now
+	c.surveyedAt, c.workersChanged = now, false
 	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, work: c.work()}
 	survey.work.MovesAreFree = trial
 	hazard := c.hazard()
@@ -178,7 +178,7 @@ func (s *Survey) addPipeline(settings *pb.Pipeline, present []*volunteer, begun 
 			continue
 		}
 		// A weight of 0 may only mean that the last step had no microbatch for it.
-		peer.Contributes = !v.last.GetShift().GetIdle()
+		peer.Contributes = !v.last.GetShift().GetIdle() && !v.sitsOut.offWork
 		if peer.Compute > 0 {
 			sumS, timed = sumS+1/peer.Compute, timed+1
 		}

@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -46,6 +47,8 @@ type volunteer struct {
 	landmarks map[string]uint32
 	pursuit   pursuit
 	ways      []*pb.Source_Holder // to the peers that it seeks
+	calls     []*pb.Source_Holder // for those that seek it
+	sitsOut   sittingOut
 
 	surveyedLandmarks int // how many landmarks its site was inferred from
 
@@ -136,6 +139,14 @@ func (v *volunteer) silence(now time.Time) *pb.Drop {
 		return v.dropped(pb.Drop_REASON_SILENT, "no coordinator heard from it for %v: check its route to them", commit.MuteAfter)
 	}
 	return nil
+}
+
+// lastThereAt is when a peer that is absent became so. One that has left, or hears no orders, may go on reporting.
+func (v *volunteer) lastThereAt() time.Time {
+	if v.last.GetLeaving() {
+		return v.leftAt
+	}
+	return cmp.Or(v.behindAt, v.ReportedAt)
 }
 
 func (v *volunteer) dropped(reason pb.Drop_Reason, format string, args ...any) *pb.Drop {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
@@ -38,7 +39,7 @@ func (b *Barrier) Pass(verdict *pb.Receipt) []*pb.Receipt {
 	}
 	step := b.held
 	if failed := slices.IndexFunc(step, func(r *pb.Receipt) bool { return r.Aborted != "" }); failed >= 0 {
-		b.abort(step, fmt.Sprintf("a pipeline applies a step in every stage or in none, and stage %d aborted it: see its receipt", failed))
+		b.abort(step, fmt.Sprintf("%s, and stage %d aborted it: see its receipt", allOrNone, failed))
 		b.rollBack(step)
 	} else {
 		joinNorms(step)
@@ -49,6 +50,11 @@ func (b *Barrier) Pass(verdict *pb.Receipt) []*pb.Receipt {
 	b.last, b.held = step, make([]*pb.Receipt, len(step))
 	return step
 }
+
+const allOrNone = "a pipeline applies a step in every stage or in none"
+
+// IsForAnotherStage reports whether a receipt's reason for aborting is only that another stage did.
+func IsForAnotherStage(why string) bool { return strings.HasPrefix(why, allOrNone) }
 
 // Withdraw takes back the verdicts of stages whose rounds go on after all.
 func (b *Barrier) Withdraw(stages ...uint32) {

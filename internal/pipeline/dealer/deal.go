@@ -35,6 +35,7 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 	if underWay <= d.underWay/2 && d.underWay > 0 {
 		d.movedAt, d.underWay = now, underWay
 	}
+	d.blame(now, nodes)
 	if overdue := now.Sub(d.movedAt).Seconds() > d.patienceS(nodes); overdue || (!d.hasMore() && underWay == 0) {
 		d.Close(0)
 	}
@@ -72,7 +73,7 @@ func (d *Dealer) firstNumber() uint64 {
 func (d *Dealer) choose(first []Peer, candidates []pipeline.Candidate, course *pb.Course) int {
 	best, least := -1, 0.0
 	for i, c := range candidates {
-		if !first[i].Present || first[i].Quiet || first[i].Excused || first[i].Idled || d.released[first[i].ID] || !pipeline.IsOpen(c.Load) {
+		if !first[i].Present || first[i].Quiet || first[i].Excused || first[i].Idled || d.released[first[i].ID] || !c.HasRoom() {
 			continue
 		}
 		if cost := c.Cost(course, d.next); best < 0 || cost < least {

@@ -24,13 +24,17 @@ type Peer struct {
 	Excused bool
 	// Idled is the same by the plan's choice, and the peer is told so.
 	Idled bool
+	// Away is true for one whose trainer has long failed to ask for microbatches.
+	Away bool
 	// LeadS is how long before its stage it should be done, so as to upload while the others compute.
 	LeadS float64
 	Shift *pb.Shift
 }
 
 // TakesMicrobatches reports whether the peer may have any, if it is there.
-func (p Peer) TakesMicrobatches() bool { return !p.Excused && !p.Idled && !p.Shift.GetIdle() }
+func (p Peer) TakesMicrobatches() bool {
+	return !p.Excused && !p.Idled && !p.Away && !p.Shift.GetIdle()
+}
 
 // Config is what a dealer is for: one step under one plan.
 type Config struct {
@@ -66,6 +70,7 @@ type Dealer struct {
 	movedAt  time.Time // the last deal, or when those under way last halved
 	asked    bool
 	begun    bool
+	heldUpBy int // a stage, or -1
 	// open counts the first stages, whose microbatches are not over, and announced those that think so.
 	open, announced int
 }
@@ -74,7 +79,7 @@ type Dealer struct {
 func New(config Config) *Dealer {
 	d := &Dealer{
 		Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, released: map[uint64]bool{}, backlogs: map[uint64]backlog{},
-		open: math.MaxInt,
+		open: math.MaxInt, heldUpBy: -1,
 	}
 	if config.Previous != nil && config.Previous.Plan == config.Plan {
 		d.wiring = config.Previous.wiring
@@ -204,6 +209,7 @@ func (d *Dealer) Course(id uint64) *pb.Course {
 	course.Stage, course.Closed = uint32(stage), stage >= d.open
 	course.Before, course.After = d.wiring.neighbours(id)
 	course.Idled, course.Released = d.wiring.known[id].Idled, d.released[id]
+	course.Excused = d.wiring.known[id].Excused
 	course.Leads = d.wiring.known[id].LeadS > 0
 	if h := d.hands[id]; h != nil {
 		course.Life, course.Deals = h.life, slices.Clone(h.deals)

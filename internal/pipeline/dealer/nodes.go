@@ -15,8 +15,10 @@ const roundTripS = 0.2
 type node struct {
 	Peer
 	rate, serviceS float64
-	released       bool
-	load           *pb.Load // nil until it has reported on this step
+	// These are by finished tasks alone, so one that hangs does not change them.
+	timedRate, timedServiceS float64
+	released                 bool
+	load                     *pb.Load // nil until it has reported on this step
 }
 
 func (n node) works() bool { return n.rate > 0 }
@@ -38,6 +40,7 @@ func (d *Dealer) nodes(stages [][]Peer) [][]node {
 					n.LeadS = 0
 				}
 				n.rate, n.serviceS = d.capacityOf(p, stage, usualS)
+				n.timedRate, n.timedServiceS = d.timedCapacityOf(p, stage, usualS)
 				nodes[stage] = append(nodes[stage], n)
 			}
 		}
@@ -48,19 +51,32 @@ func (d *Dealer) nodes(stages [][]Peer) [][]node {
 	return nodes
 }
 
-// capacityOf takes a peer that has not been timed to be as fast as is usual.
+// capacityOf is the peer's own word, once its trainer works on the step and has been timed.
 func (d *Dealer) capacityOf(p Peer, stage int, usualS float64) (rate, serviceS float64) {
+	shift := d.shift(p)
+	if load := shift.GetLoad(); p.TakesMicrobatches() && d.begun && shift.GetAsked() && pipeline.IsSound(load) && !load.Guessed {
+		return float64(load.Rate), float64(load.ServiceS)
+	}
+	return d.timedCapacityOf(p, stage, usualS)
+}
+
+// timedCapacityOf takes a peer that has not been timed to be as fast as is usual.
+func (d *Dealer) timedCapacityOf(p Peer, stage int, usualS float64) (rate, serviceS float64) {
 	if !p.TakesMicrobatches() {
 		return 0, 0
 	}
-	if load := d.shift(p).GetLoad(); pipeline.IsSound(load) && d.begun {
-		return float64(load.Rate), float64(load.ServiceS) // it knows its link better by now
+	computeS, link := positiveOr(p.Shift.GetComputeS(), usualS), p.Link
+	if shift := d.shift(p); d.begun { // it knows itself better by now
+		computeS, link = positiveOr(shift.GetRecentComputeS(), computeS), positiveOr(shift.GetLink(), link)
 	}
-	computeS := usualS
-	if pipeline.IsPositive(p.Shift.GetComputeS()) {
-		computeS = float64(p.Shift.ComputeS)
+	return pipeline.Capacity(d.Pipeline, stage, d.stages, computeS, link)
+}
+
+func positiveOr(figure float32, otherwise float64) float64 {
+	if pipeline.IsPositive(figure) {
+		return float64(figure)
 	}
-	return pipeline.Capacity(d.Pipeline, stage, d.stages, computeS, p.Link)
+	return otherwise
 }
 
 // meanComputeS is that of the peers that have been timed.
@@ -79,11 +95,11 @@ func level(stage []node) {
 	slowest := math.Inf(1)
 	for _, n := range stage {
 		if n.TakesMicrobatches() {
-			slowest = min(slowest, n.rate)
+			slowest = min(slowest, n.timedRate)
 		}
 	}
 	for i := range stage {
-		stage[i].rate = min(stage[i].rate, slowest)
+		stage[i].rate, stage[i].timedRate = min(stage[i].rate, slowest), min(stage[i].timedRate, slowest)
 	}
 }
 

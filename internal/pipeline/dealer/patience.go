@@ -1,30 +1,67 @@
 package dealer
 
-import "slices"
+import (
+	"slices"
+	"time"
 
-// Stragglers are given up if nothing is dealt, and not half of them come back, in this many times what they should
-// take, but a deadline at least.
-const patience = 3
+	"github.com/commonweal/swarmweave/internal/pipeline"
+)
 
-// A backlog is the work that a peer held when it last took a microbatch, at the rate that it then reported.
+const (
+	// Stragglers are given up if nothing is dealt, and not half of them come back, in this many times what they should
+	// take, but a deadline at least.
+	patience = 3
+	// Whatever any peer says of itself, that is at most this many deadlines, unless most peers are so slow.
+	mostDeadlines = 10
+)
+
+// A backlog is the work that a peer held when it last took a microbatch, at the rate that it had then shown.
 // A peer that slows down or hangs afterwards gains no time by it.
 type backlog struct {
 	taken uint32
 	workS float64
 }
 
-// patienceS notes each peer's backlog, and returns how long the step may stand still.
+// patienceS notes each peer's backlog, and returns how long the step may stand still. Only tasks that have ended count.
 //
 // A gradient goes back the way its microbatch came, so the others cannot help a peer that holds more than its
 // share. What is under way takes as long as the longest backlog, however fast the stages are.
 func (d *Dealer) patienceS(nodes [][]node) float64 {
-	_, throughS := capacity(nodes)
-	usualS := window * throughS
-	for _, n := range working(slices.Concat(nodes...)) {
-		if taken := n.load.GetTaken(); taken > d.backlogs[n.ID].taken {
-			d.backlogs[n.ID] = backlog{taken, float64(n.load.Held) / n.rate}
+	timed := only(nodes, node.works)
+	var longestS float64
+	var servicesS []float64
+	for _, stage := range timed {
+		for i := range stage {
+			n := &stage[i]
+			n.rate, n.serviceS = n.timedRate, n.timedServiceS
+			if taken := n.load.GetTaken(); taken > d.backlogs[n.ID].taken {
+				d.backlogs[n.ID] = backlog{taken, float64(n.load.Held) / n.rate}
+			}
+			longestS, servicesS = max(longestS, d.backlogs[n.ID].workS), append(servicesS, n.serviceS)
 		}
-		usualS = max(usualS, d.backlogs[n.ID].workS)
 	}
-	return max(d.Deadline.Seconds(), patience*usualS)
+	if len(servicesS) == 0 {
+		return d.Deadline.Seconds()
+	}
+	slices.Sort(servicesS)
+	_, throughS := capacity(timed)
+	commonS := float64(d.stages) * (servicesS[(len(servicesS)-1)/2] + roundTripS)
+	relayingS := float64(d.underWay) * d.wiring.relayingS(d.Pipeline.ActivationBytes)
+	mostS := max(mostDeadlines*d.Deadline.Seconds(), patience*window*commonS)
+	return min(mostS, max(d.Deadline.Seconds(), patience*(max(window*throughS, longestS)+relayingS)))
 }
+
+// blame finds the stage for which the step has stood still for a deadline, if any. Those before it have nowhere to send.
+func (d *Dealer) blame(now time.Time, nodes [][]node) {
+	const overdueBy = 4
+	answers := func(n node) bool { return n.works() && pipeline.IsOpen(n.load) && overdueBy*n.rate > n.timedRate }
+	d.heldUpBy = -1
+	for stage, peers := range nodes[:d.open] {
+		if now.Sub(d.movedAt) > d.Deadline && !slices.ContainsFunc(peers, answers) {
+			d.heldUpBy = stage
+		}
+	}
+}
+
+// IsHeldUpBy reports whether the step stands still, as none of a stage's trainers answers.
+func (d *Dealer) IsHeldUpBy(stage int) bool { return stage == d.heldUpBy }

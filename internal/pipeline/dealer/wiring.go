@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
 )
 
 const (
@@ -131,6 +132,9 @@ func (w *wiring) join(from, to node) {
 func (w *wiring) isStale(nodes [][]node) bool {
 	var moved, total float64
 	for _, n := range slices.Concat(nodes...) {
+		if !n.works() && len(w.before[n.ID]) > 0 {
+			return true
+		}
 		moved, total = moved+math.Abs(n.rate-w.wiredFor[n.ID]), total+n.rate
 	}
 	return moved > staleShare*total
@@ -224,17 +228,38 @@ func (w *wiring) findRelay(e *edge, nodes [][]node) bool {
 	return e.relay != was
 }
 
+// windowBytes is one sender's share of what may wait at a relay. A few seconds of the relay's link are enough.
+func (w *wiring) windowBytes(relay uint64) uint32 {
+	const enoughS = 4
+	return uint32(min(pipeline.RelayedBytes, enoughS*w.known[relay].Link) / float64(2*max(1, w.relayed[relay])))
+}
+
+// relayingS is what one microbatch, there and back, costs the relay that it costs most, if all edges carry alike.
+func (w *wiring) relayingS(activationBytes uint32) (longestS float64) {
+	edges := 0
+	for _, after := range w.after {
+		edges += len(after)
+	}
+	for id, relayed := range w.relayed {
+		if relay := w.known[id]; relay.Address != "" {
+			crossings := 2 * float64(w.boundaries*relayed) / float64(edges)
+			longestS = max(longestS, crossings*float64(activationBytes)/min(relay.Link, positiveOr(relay.Shift.GetLink(), relay.Link)))
+		}
+	}
+	return longestS
+}
+
 // neighbours lists those of a peer that are there, each with the way to it.
 func (w *wiring) neighbours(id uint64) (before, after []*pb.Course_Neighbour) {
 	list := func(edges []*edge) (neighbours []*pb.Course_Neighbour) {
 		for _, e := range edges {
 			other, there := w.known[e.otherEnd(id)]
-			hop := other
+			hop, windowBytes := other, uint32(0)
 			if !canMeet(w.known[id], other) {
-				hop = w.known[e.relay]
+				hop, windowBytes = w.known[e.relay], w.windowBytes(e.relay)
 			}
 			if there && hop.ID != 0 {
-				neighbours = append(neighbours, &pb.Course_Neighbour{Id: other.ID, Hop: hop.ID, HopAddress: hop.Address})
+				neighbours = append(neighbours, &pb.Course_Neighbour{Id: other.ID, Hop: hop.ID, HopAddress: hop.Address, WindowBytes: windowBytes})
 			}
 		}
 		return neighbours

@@ -64,6 +64,9 @@ func (a *access) pace() float64 { return min(a.limitUp, uplinkShare*max(a.measur
 // down is taken to match an uplink that was found underrated, since the station cannot probe it.
 func (a *access) down() float64 { return min(a.limitDown, max(a.measuredDown, a.shownDown, a.shownUp)) }
 
+// link is the slower of the two ways.
+func (a *access) link() float64 { return min(a.pace(), a.down()) }
+
 // wantsProbe is asked as each parcel begins to leave.
 func (a *access) wantsProbe(m *microbatch, heldBack bool) bool {
 	a.wait--

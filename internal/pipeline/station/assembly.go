@@ -12,19 +12,18 @@ const mostWaitingBytes = 256 << 20
 
 // An assembly is a parcel that is arriving.
 type assembly struct {
-	data    []byte
-	has     []bool
+	size    int
+	chunks  [][]byte // only what has come takes memory
 	missing int
 	begunAt time.Time
 }
 
 // add reports whether a chunk was the last one missing.
 func (a *assembly) add(chunk int, payload []byte) (whole bool) {
-	if a.has[chunk] {
+	if a.chunks[chunk] != nil {
 		return false
 	}
-	copy(a.data[chunk*chunkBytes:], payload)
-	a.has[chunk] = true
+	a.chunks[chunk] = append([]byte{}, payload...)
 	a.missing--
 	return a.missing == 0
 }
@@ -43,31 +42,36 @@ func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 		if !n.after && s.isSwampedBy(n) {
 			return
 		}
-		a = &assembly{data: make([]byte, size), has: make([]bool, chunks(size)), missing: chunks(size), begunAt: now}
+		a = &assembly{size: size, chunks: make([][]byte, chunks(size)), missing: chunks(size), begunAt: now}
 		n.arriving[ticket] = a
 	}
-	if len(a.data) != size || !a.add(chunk, f.Payload) {
+	if a.size != size || !a.add(chunk, f.Payload) {
 		return
 	}
 	delete(n.arriving, ticket)
+	data := slices.Concat(a.chunks...)
 	n.timed = timing{f.Microbatch, float32(s.access.received(size, now.Sub(a.begunAt)))}
 	if n.after {
 		m := s.held[awaiting]
-		m.phase, m.data, m.to, n.urgent = backward, a.data, nil, true
+		m.phase, m.data, m.to, n.urgent = backward, data, nil, true
 	} else {
-		s.take(&microbatch{number: f.Microbatch, data: a.data, from: n, ticket: ticket, again: s.closesRing(), urgent: f.Weight > 0})
+		s.take(&microbatch{number: f.Microbatch, data: data, from: n, ticket: ticket, again: s.closesRing(), urgent: f.Weight > 0})
 		n.answer(ticket, arrived)
 	}
 }
 
-// isSwampedBy also counts the microbatches that their sender has disowned.
+// isSwampedBy also counts the microbatches that their sender has disowned, and the gradients that it does not take.
 func (s *Station) isSwampedBy(n *neighbour) bool {
-	const fewest = 8
-	waiting := len(n.arriving)
+	const fewest, dealers = 8, 4
+	waiting, untaken := len(n.arriving), 0
 	for _, m := range s.held {
+		if m.phase == returning && m.from == n {
+			untaken++
+		}
 		if m.phase < ahead && (m.from == n || m.from == nil) && m.again == s.closesRing() {
 			waiting++
 		}
 	}
-	return waiting >= max(fewest, mostWaitingBytes/max(chunkBytes, int(s.course.Pipeline.ActivationBytes)))
+	most := max(fewest, mostWaitingBytes/max(chunkBytes, int(s.course.Pipeline.ActivationBytes)))
+	return max(waiting, untaken) >= most || len(n.fates) >= fewest+dealers*int(s.course.Pipeline.Microbatches)
 }

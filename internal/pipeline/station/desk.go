@@ -51,6 +51,7 @@ type desk struct {
 	passS   [passes]float64 // as timed
 	steadyS float64         // all, over a longer time: a plan should not follow every stumble
 	timed   bool            // in this step
+	known   bool            // passS is as the trainer has shown it, and no guess
 }
 
 // A sitting is one trainer's work on one step. Its gradient goes with it.
@@ -91,14 +92,18 @@ func (d *desk) turn(course *pb.Course) {
 		for pass := range passes {
 			d.passS[pass] /= 2
 		}
+		d.known = false
 	}
 	d.timed = false
 }
 
-// computeS is the time for one microbatch. A task that is overdue shows a slowdown before it ends.
+// timedS is the time for one microbatch, by the tasks that have ended.
+func (d *desk) timedS() float64 { return d.passS[Forward] + d.passS[Backward] + d.passS[Loss] }
+
+// computeS is the same, but a task that is overdue shows a slowdown before it ends.
 func (d *desk) computeS(now time.Time) float64 {
 	const grace = 100 * time.Millisecond
-	total := d.passS[Forward] + d.passS[Backward] + d.passS[Loss]
+	total := d.timedS()
 	if usualS := d.passS[d.pass]; d.current != nil && usualS > 0 {
 		total *= max(1, (now.Sub(d.begunAt)-grace).Seconds()/usualS)
 	}
@@ -109,8 +114,11 @@ func (d *desk) computeS(now time.Time) float64 {
 func (d *desk) finish(now time.Time) *microbatch {
 	const memory, longMemory = 0.5, 0.95
 	m, tookS := d.current, now.Sub(d.begunAt).Seconds()
+	if !d.known {
+		d.passS = guessPasses(d.pass, tookS)
+	}
 	d.passS[d.pass] = memory*cmp.Or(d.passS[d.pass], tookS) + (1-memory)*tookS
-	d.timed, d.current = true, nil
+	d.timed, d.known, d.current = true, true, nil
 	if d.pass == Backward {
 		d.steadyS = longMemory*cmp.Or(d.steadyS, d.computeS(now)) + (1-longMemory)*d.computeS(now)
 		d.tally.Finished++
@@ -119,11 +127,20 @@ func (d *desk) finish(now time.Time) *microbatch {
 	return m
 }
 
+// guessPasses takes the time of one pass for all: a backward one takes twice as long as the others.
+func guessPasses(pass Pass, tookS float64) (passS [passes]float64) {
+	if pass == Backward {
+		tookS /= 2
+	}
+	passS[Forward], passS[Backward] = tookS, 2*tookS
+	return passS
+}
+
 // Trial tells the station how long its trainer took for one microbatch of made-up data. A trainer that
 // takes no microbatches took no time.
 func (s *Station) Trial(took time.Duration) {
 	s.desk.passS, s.desk.idle = [passes]float64{took.Seconds() / 3, took.Seconds() * 2 / 3}, took == 0
-	s.desk.steadyS = took.Seconds()
+	s.desk.steadyS, s.desk.known = took.Seconds(), took > 0
 }
 
 // Await says that a trainer waits for the end of the step's microbatches, and takes no more itself.

@@ -16,7 +16,10 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 	shift := &pb.Shift{Idle: s.desk.idle, ComputeS: float32(s.desk.steadyS)}
 	if s.course != nil {
 		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
-		shift.Early = s.early
+		shift.Early, shift.Link = s.early, float32(s.access.link())
+		if s.desk.known {
+			shift.RecentComputeS = float32(s.desk.timedS())
+		}
 		shift.Lost, shift.Settled, shift.Next, shift.Load = uint32(s.lost), uint32(s.settled), s.next, s.load(now, false)
 	}
 	return shift
@@ -25,7 +28,7 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 // load is that of the microbatches that have come round a ring again, or else that of the others.
 func (s *Station) load(now time.Time, again bool) *pb.Load {
 	rate, serviceS := s.capacity(now)
-	load := &pb.Load{Rate: float32(rate), ServiceS: float32(serviceS), Down: float32(s.access.down()), Taken: uint32(s.taken)}
+	load := &pb.Load{Rate: float32(rate), ServiceS: float32(serviceS), Down: float32(s.access.down()), Taken: uint32(s.taken), Guessed: !s.desk.known}
 	if again {
 		load.Taken = uint32(s.takenAgain)
 	}
@@ -40,7 +43,7 @@ func (s *Station) load(now time.Time, again bool) *pb.Load {
 			load.Held++
 		}
 	}
-	load.Open = s.canWork(now, again) && !s.course.Released
+	load.Open = s.canWork(now, again) && !s.course.Released && !s.course.Excused && !s.course.Idled
 	return load
 }
 
@@ -53,8 +56,7 @@ func (s *Station) canWork(now time.Time, again bool) bool {
 }
 
 func (s *Station) capacity(now time.Time) (rate, serviceS float64) {
-	link := min(s.access.pace(), s.access.down())
-	return pipeline.Capacity(s.course.Pipeline, int(s.course.Stage), int(s.course.Stages), s.desk.computeS(now), link)
+	return pipeline.Capacity(s.course.Pipeline, int(s.course.Stage), int(s.course.Stages), s.desk.computeS(now), s.access.link())
 }
 
 // isLinkBound reports whether the link, as believed, takes about as long for a microbatch as the trainer, or longer.

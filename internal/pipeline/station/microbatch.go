@@ -35,6 +35,8 @@ type microbatch struct {
 	again bool
 	// urgent is set if it has passed a peer that is to hand in early. It then goes first, there and back.
 	urgent bool
+	// kept is set once the next stage has said that it will not hand it back. No copy is left here then.
+	kept bool
 	// data is what the phase needs: the trainer's next input, or its last output.
 	data     []byte
 	takenAt  float64    // the station's rate then
@@ -162,7 +164,7 @@ func (s *Station) route(now time.Time, m *microbatch) bool {
 				candidate.Unseen++
 			}
 		}
-		if cost := candidate.Cost(s.course, m.number); best == nil || cost < least {
+		if cost := candidate.Cost(s.course, m.number); candidate.HasRoom() && (best == nil || cost < least) {
 			best, bestUnseen, least = n, candidate.Unseen, cost
 		}
 	}

@@ -33,6 +33,8 @@ type neighbour struct {
 	id, hop    uint64 // the hop is the neighbour itself, or a relay
 	hopAddress string
 	after      bool // it is in the next stage
+	// windowBytes is the most that may be on its way to it through a relay.
+	windowBytes int
 
 	heardAt   time.Time
 	load      *pb.Load
@@ -53,6 +55,8 @@ type session struct {
 	greeted           bool   // it knows this station's life, and so can take its frames
 	arriving          map[uint32]*assembly
 	timed, timedThere timing
+	window            window
+	owesEcho          bool // chunks have come through a relay, and their sender waits to hear of the note after them
 	// Of a neighbour before: its tickets that have arrived, and its word on which are void.
 	fates   map[uint32]fate
 	awaited []uint32
@@ -111,7 +115,7 @@ func (s *Station) addNeighbours(now time.Time, neighbours []*pb.Course_Neighbour
 			n = &neighbour{id: given.Id, after: after, heardAt: now, urgent: true}
 			s.neighbours = append(s.neighbours, n)
 		}
-		n.hop, n.hopAddress = given.Hop, given.HopAddress
+		n.hop, n.hopAddress, n.windowBytes = given.Hop, given.HopAddress, max(int(given.WindowBytes), leastWindowBytes)
 	}
 }
 

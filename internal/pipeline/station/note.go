@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -38,6 +39,7 @@ func (s *Station) writeNote(now time.Time, n *neighbour, load *pb.Load) {
 			p.followedBy = n.written
 		}
 	}
+	n.window.mark(n.written)
 	f := s.frame(wire.Note, n)
 	if n.after {
 		f.Chunk = goesForward
@@ -84,7 +86,7 @@ func (s *Station) backlog(n *neighbour) (count uint32) {
 // readNote takes a neighbour's note.
 func (s *Station) readNote(now time.Time, n *neighbour, payload []byte) {
 	note := &pb.Note{}
-	if proto.Unmarshal(payload, note) != nil || slices.Contains(n.pastLives, note.Life) {
+	if proto.Unmarshal(payload, note) != nil || note.Life == 0 || slices.Contains(n.pastLives, note.Life) {
 		return
 	}
 	if note.Life != n.life {
@@ -96,13 +98,15 @@ func (s *Station) readNote(now time.Time, n *neighbour, payload []byte) {
 	if note.Number <= n.read {
 		return
 	}
-	n.read, n.heardAt, n.load = note.Number, now, note.Load
+	n.read, n.heardAt, n.load = note.Number, now, credible(note.Load)
 	n.greeted = note.YourLife == s.life
 	if !n.greeted {
 		n.urgent = true // and its tickets are those of another life of this station
 		return
 	}
-	if timed := (timing{note.TimedMicrobatch, note.TimedRate}); timed != n.timedThere {
+	n.window.echo(note.Echo)
+	n.urgent, n.owesEcho = n.urgent || n.owesEcho, false
+	if timed := (timing{note.TimedMicrobatch, note.TimedRate}); timed != n.timedThere && (timed.rate == 0 || pipeline.IsPositive(timed.rate)) {
 		n.timedThere = timed
 		s.access.sent(timed.microbatch, float64(timed.rate))
 	}
@@ -116,6 +120,14 @@ func (s *Station) readNote(now time.Time, n *neighbour, payload []byte) {
 			*p = parcel{exposed: true} // a later note has arrived and the parcel has not, so a connection broke
 		}
 	}
+}
+
+// credible returns a neighbour's load, or nil if its figures make no sense.
+func credible(load *pb.Load) *pb.Load {
+	if !pipeline.IsSound(load) {
+		return nil
+	}
+	return load
 }
 
 // meet begins a session with a life of the neighbour. Whatever an earlier life had is gone.
@@ -132,12 +144,12 @@ func (s *Station) readFates(n *neighbour, note *pb.Note) {
 	for _, m := range slices.Clone(s.held) {
 		switch {
 		case m.to != n:
-		case slices.Contains(note.Returned, m.toTicket):
+		case slices.Contains(note.Returned, m.toTicket) && !m.kept:
 			m.reroute()
-		case slices.Contains(note.Lost, m.toTicket):
+		case slices.Contains(note.Returned, m.toTicket) || slices.Contains(note.Lost, m.toTicket):
 			s.lose(m)
 		case slices.Contains(note.Kept, m.toTicket):
-			m.phase, m.data = ahead, nil
+			m.phase, m.data, m.kept, m.parcel.exposed = ahead, nil, true, true
 			m.from.keep(m.ticket)
 		case slices.Contains(note.Arrived, m.toTicket):
 			m.phase = ahead

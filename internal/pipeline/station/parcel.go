@@ -42,7 +42,7 @@ func (m *microbatch) destination() *neighbour {
 
 // HasParcel reports whether Next may have anything.
 func (s *Station) HasParcel() bool {
-	return len(s.uplink.relayed) > 0 || slices.ContainsFunc(s.held, (*microbatch).isUnsent)
+	return len(s.uplink.queues) > 0 || slices.ContainsFunc(s.held, (*microbatch).isUnsent)
 }
 
 func (m *microbatch) isUnsent() bool {
@@ -60,7 +60,7 @@ func (s *Station) Next(now time.Time, hasRoom func(hop uint64) bool) (w Write, w
 	if s.uplink.readyAt.After(now) {
 		return w, s.uplink.readyAt
 	}
-	if w = s.uplink.nextRelayed(s.access.pace(), hasRoom); w.bytes > 0 {
+	if w = s.uplink.nextRelayed(now, s.access.pace(), hasRoom); w.bytes > 0 {
 		s.uplink.readyAt = w.charge(now, s.uplink.readyAt, s.access.pace())
 		return w, wake
 	}
@@ -69,7 +69,7 @@ func (s *Station) Next(now time.Time, hasRoom func(hop uint64) bool) (w Write, w
 			continue
 		}
 		switch n := m.destination(); {
-		case !hasRoom(n.hop) || now.Sub(n.heardAt) > quietAfter:
+		case !hasRoom(n.hop) || n.isWindowFull() || now.Sub(n.heardAt) > quietAfter:
 		case !n.readyAt.After(now):
 			return s.send(now, m, n), wake
 		case wake.IsZero() || n.readyAt.Before(wake):
@@ -132,9 +132,10 @@ func (s *Station) pack(now time.Time, m *microbatch, n *neighbour, rate float64)
 			f.Weight = 1
 		}
 	}
-	for ; !m.isAllSent() && !w.isFull(rate); p.sent++ {
+	for ; !m.isAllSent() && !w.isFull(rate) && !n.isWindowFull(); p.sent++ {
 		f.Chunk, f.Payload = uint32(p.sent), m.data[p.sent*chunkBytes:min(len(m.data), (p.sent+1)*chunkBytes)]
 		w.add(f)
+		n.noteSent(wireBytes(f))
 	}
 	p.sentAt, p.exposed = now, p.exposed || m.isAllSent()
 	n.readyAt = w.charge(now, n.readyAt, rate)

@@ -52,7 +52,7 @@ type shift struct {
 
 // New returns a station that has heard nothing yet. Life tells this start of the peer from any other.
 func New(id, life uint64) *Station {
-	s := &Station{id: id, life: life}
+	s := &Station{id: id, life: life, uplink: uplink{queueOf: map[[2]uint64]*queue{}}}
 	s.Measure(&pb.Estimate{Up: firstGuess, Down: firstGuess})
 	s.Limit(0, 0)
 	return s
@@ -105,6 +105,7 @@ func (s *Station) Follow(now time.Time, course *pb.Course) {
 	if course.Plan != old.GetPlan() || course.Step != old.GetStep() {
 		s.Close()
 		s.desk.turn(course)
+		s.uplink.drop(func(*queue) bool { return true })
 		s.shift, s.access.wait, s.access.backoff = shift{}, 0, 0
 	}
 	s.course = course
@@ -157,8 +158,8 @@ func (s *Station) Receive(now time.Time, hop uint64, f wire.Frame) (news bool) {
 	case n == nil || (hop != n.id && hop != n.hop):
 	case f.Kind == wire.Note:
 		s.readNote(now, n, f.Payload)
-	case f.Name == s.life^n.life:
-		n.heardAt = now
+	case n.life != 0 && f.Name == s.life^n.life:
+		n.heardAt, n.owesEcho = now, hop != n.id
 		s.assemble(now, n, f)
 		return n.arriving[f.Attempt] == nil
 	}

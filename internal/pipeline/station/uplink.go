@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -13,54 +14,73 @@ const (
 	// buffer. Smaller writes cost much more processor time.
 	quantum, burst = 20 * time.Millisecond, 25 * time.Millisecond
 	// What waits to be relayed is bounded. The two ends make good whatever is dropped.
-	mostRelayedBytes = 64 << 20
+	mostRelayedBytes, mostQueues = 2 * pipeline.RelayedBytes, 8192
 )
 
 // An uplink paces all that the station sends.
 type uplink struct {
-	readyAt      time.Time
-	relayed      []relayedFrame
+	readyAt time.Time
+	// Each pair for which it relays has a queue, and they take turns. So none keeps another's notes from crossing.
+	queues       []*queue
+	queueOf      map[[2]uint64]*queue
 	relayedBytes int
 }
 
-type relayedFrame struct {
-	wire.Frame
-	cameAt time.Time
+// A queue is what waits to be relayed from one peer to another.
+type queue struct {
+	from, to uint64
+	frames   []wire.Frame
+	movedAt  time.Time
 }
 
 func (u *uplink) relay(now time.Time, f wire.Frame) {
-	if u.relayedBytes < mostRelayedBytes {
-		f.Payload = bytes.Clone(f.Payload)
-		u.relayed, u.relayedBytes = append(u.relayed, relayedFrame{f, now}), u.relayedBytes+wireBytes(f)
+	q := u.queueOf[[2]uint64{f.From, f.To}]
+	if u.relayedBytes >= mostRelayedBytes || (q == nil && len(u.queues) >= mostQueues) {
+		return
 	}
+	if q == nil {
+		q = &queue{from: f.From, to: f.To, movedAt: now}
+		u.queues, u.queueOf[[2]uint64{f.From, f.To}] = append(u.queues, q), q
+	}
+	f.Payload = bytes.Clone(f.Payload)
+	q.frames, u.relayedBytes = append(q.frames, f), u.relayedBytes+wireBytes(f)
 }
 
-// takeRelayed removes the frames that pick accepts.
-func (u *uplink) takeRelayed(pick func(relayedFrame) bool) {
-	u.relayed = slices.DeleteFunc(u.relayed, func(f relayedFrame) bool {
-		picked := pick(f)
-		if picked {
-			u.relayedBytes -= wireBytes(f.Frame)
-		}
-		return picked
-	})
-}
-
-// nextRelayed returns a write of the frames that wait to be relayed to the first hop that has room.
-func (u *uplink) nextRelayed(rate float64, hasRoom func(hop uint64) bool) (w Write) {
-	u.takeRelayed(func(f relayedFrame) bool {
-		if (w.bytes > 0 && f.To != w.Hop) || w.isFull(rate) || (w.bytes == 0 && !hasRoom(f.To)) {
-			return false
-		}
-		w.Hop = f.To
-		w.add(f.Frame)
-		return true
-	})
+// nextRelayed returns a write from the first queue whose hop has room, and sends that queue to the back.
+func (u *uplink) nextRelayed(now time.Time, rate float64, hasRoom func(hop uint64) bool) (w Write) {
+	i := slices.IndexFunc(u.queues, func(q *queue) bool { return hasRoom(q.to) })
+	if i < 0 {
+		return w
+	}
+	q := u.queues[i]
+	for w.Hop, q.movedAt = q.to, now; len(q.frames) > 0 && !w.isFull(rate); q.frames = q.frames[1:] {
+		w.add(q.frames[0])
+		q.frames[0] = wire.Frame{}
+	}
+	if u.queues, u.relayedBytes = slices.Delete(u.queues, i, i+1), u.relayedBytes-w.bytes; len(q.frames) > 0 {
+		u.queues = append(u.queues, q)
+	} else {
+		delete(u.queueOf, [2]uint64{q.from, q.to})
+	}
 	return w
 }
 
+// forget drops the queues that have stood still, as one does whose receiver is gone.
 func (u *uplink) forget(now time.Time) {
-	u.takeRelayed(func(f relayedFrame) bool { return now.Sub(f.cameAt) > silentAfter })
+	u.drop(func(q *queue) bool { return now.Sub(q.movedAt) > silentAfter })
+}
+
+func (u *uplink) drop(pick func(*queue) bool) {
+	u.queues = slices.DeleteFunc(u.queues, func(q *queue) bool {
+		if !pick(q) {
+			return false
+		}
+		for _, f := range q.frames {
+			u.relayedBytes -= wireBytes(f)
+		}
+		delete(u.queueOf, [2]uint64{q.from, q.to})
+		return true
+	})
 }
 
 // wireBytes is what a frame puts on its connection, near enough.

@@ -1,0 +1,103 @@
+package station_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
+	"github.com/commonweal/swarmweave/internal/pipeline/station"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+)
+
+const (
+	victimID, victimLife = 1, 11
+	liarID, liarLife     = 2, 22
+	victimBytes          = 100_000
+)
+
+// A victim is a station in one of two stages, whose only neighbour says what a test has it say.
+type victim struct {
+	*station.Station
+	now   time.Time
+	notes uint32
+}
+
+func newVictim(stage uint32) *victim {
+	v := &victim{Station: station.New(victimID, victimLife), now: time.Unix(1e9, 0)}
+	course := &pb.Course{Plan: 1, Step: 1, Stage: stage, Stages: 2, Rate: 1, Life: victimLife, Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: victimBytes}}
+	if liar := []*pb.Course_Neighbour{{Id: liarID, Hop: liarID}}; stage == 0 {
+		course.After, course.Deals = liar, []*pb.Course_Deal{{From: 5, To: 6}}
+	} else {
+		course.Before = liar
+	}
+	v.Follow(v.now, course)
+	v.Sit(v.now, false)
+	return v
+}
+
+func (v *victim) receive(f wire.Frame) {
+	f.Plan, f.Step, f.From, f.To = 1, 1, liarID, victimID
+	v.Receive(v.now, liarID, f)
+}
+
+func (v *victim) read(note *pb.Note) {
+	v.notes++
+	note.Life, note.YourLife, note.Number, note.Load = liarLife, victimLife, v.notes, &pb.Load{Open: true, Rate: 1, ServiceS: 1, Down: 1e6}
+	v.receive(wire.Frame{Kind: wire.Note, Chunk: v.Course().Stage, Payload: testkit.Must(proto.Marshal(note))})
+}
+
+// send has a victim in the first stage compute its microbatch, and begin to send it under ticket 1.
+func (v *victim) send() {
+	v.read(&pb.Note{})
+	v.Task(v.now)
+	v.Done(v.now.Add(time.Millisecond), make([]byte, victimBytes))
+	v.Next(v.now, func(uint64) bool { return true })
+}
+
+func TestAParcelFromANeighbourThatNeverGreetedIsRefused(t *testing.T) {
+	v := newVictim(1)
+	v.receive(wire.Frame{Kind: wire.Note, Chunk: 1, Payload: testkit.Must(proto.Marshal(&pb.Note{Number: 1, YourLife: victimLife}))})
+	if v.receive(wire.Frame{Kind: wire.Activation, Attempt: 1, Name: victimLife}); !v.IsEmpty() {
+		t.Error("it was taken")
+	}
+}
+
+func TestNoFalseTimingEndsAStationsWork(t *testing.T) {
+	for _, rate := range []float64{math.NaN(), math.Inf(1), math.Inf(-1), -1, 1e-38} {
+		v := newVictim(0)
+		v.send()
+		v.read(&pb.Note{TimedMicrobatch: 5, TimedRate: float32(rate)})
+		if load := v.Report(v.now).Load; !pipeline.IsOpen(load) || load.Rate < 1 {
+			t.Errorf("after a timing of %v its load is %v", rate, load)
+		}
+	}
+}
+
+func TestAMicrobatchThatWasKeptIsNotSentAgainWithoutItsBytes(t *testing.T) {
+	v := newVictim(0)
+	v.send()
+	v.read(&pb.Note{Kept: []uint32{1}})
+	v.read(&pb.Note{Returned: []uint32{1}})
+	if write, _ := v.Next(v.now.Add(time.Second), func(uint64) bool { return true }); len(write.Frames) > 0 {
+		t.Errorf("it sends an activation of %d bytes", write.Frames[0].Group)
+	}
+}
+
+func TestANeighbourCannotPileUpGradientsThatItNeverTakes(t *testing.T) {
+	v := newVictim(1)
+	v.read(&pb.Note{})
+	for ticket := range uint32(1000) {
+		v.receive(wire.Frame{Kind: wire.Activation, Attempt: ticket + 1, Name: victimLife ^ liarLife})
+		for v.Task(v.now) != nil {
+			v.Done(v.now, nil)
+		}
+	}
+	if held := v.Report(v.now).Load.Held; held == 0 || held > 100 {
+		t.Errorf("it holds %d microbatches in a step of 8", held)
+	}
+}

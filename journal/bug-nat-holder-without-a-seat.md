@@ -1,0 +1,14 @@
+# A pipeline hung when its only holder of a state returned behind NAT
+
+**Fixed.** HANG
+
+**How it showed.** A newcomer had the only seat of the open step, and the holder's seat was in the next. The holder dialled nobody, so the newcomer never got the state, and no step ended.
+The same befell the only copy of a stage on such a peer if it was moved to a stage without owners.
+
+**Cause.** A peer behind NAT could be reached only through an owner of the step that seated it.
+
+**Fix.** If such a peer is sought and has no relay, its orders have it dial the seeker, or else the seeker's relay, through which it is then asked.
+
+**Test.** `TestAHolderBehindNATWithoutASeatDialsItsSeekerOrThatOnesRelay`.
+
+**Cost.** Orders have one more field.

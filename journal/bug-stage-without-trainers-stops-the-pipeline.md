@@ -1,0 +1,15 @@
+# A stage whose trainers were gone stopped the pipeline for ever
+
+**Fixed.** HANG
+
+**How it showed.** The trainers of one stage exited or hung, and their peers lived. No step ended again, no newcomer got a seat, and an idled peer with a sound trainer stayed idled.
+
+**Cause.** Only a hand-in started a stage's clock, and the conductor took every live peer for a worker.
+
+**Fix.** The clock also runs from the end of the stage's microbatches. And the conductor times how long steps have been going on without each peer's trainer,
+unless that is catching up. After half a deadline the peer is not wired, and no longer keeps an idled one from working.
+After a deadline, and 20 s at least, placement takes it for one without a trainer and makes a new plan. It counts again as soon as it asks for a step.
+
+**Tests.** `TestAnIdledPeerWorksWhenTheOtherTrainersOfItsStageHang`, `TestAStageWhoseTrainersHangIsGivenAnother`, and the simulator's story `hangs`.
+
+**Cost.** Steps abort until the stage has a worker. A script that pauses for so long may have peers moved that need not have been. Reports have one more field.
