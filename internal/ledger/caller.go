@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -29,6 +30,8 @@ type caller struct {
 	from       string
 	client     *http.Client
 	announcing *sync.Map
+	// formed is the generation of its ledger, or zero while that has never been a run's.
+	formed *atomic.Uint64
 }
 
 func newCaller(f *folder) (caller, error) {
@@ -36,11 +39,8 @@ func newCaller(f *folder) (caller, error) {
 	if err != nil {
 		return caller{}, err
 	}
-	// Probes end a copy from a machine that has lost power, but not one from a machine that is only slow.
-	probes := net.KeepAliveConfig{Enable: true, Idle: callTimeout, Interval: time.Second, Count: 5}
-	dialer := &net.Dialer{Timeout: callTimeout, KeepAliveConfig: probes}
 	roundTripper.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dialer.DialContext(ctx, network, address)
+		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -55,7 +55,7 @@ func newCaller(f *folder) (caller, error) {
 		return secured, nil
 	}
 	roundTripper.MaxIdleConnsPerHost = 2 // Spare each call a handshake.
-	return caller{f.address, &http.Client{Transport: roundTripper}, &sync.Map{}}, nil
+	return caller{f.address, &http.Client{Transport: roundTripper}, &sync.Map{}, &atomic.Uint64{}}, nil
 }
 
 func (c caller) call(ctx context.Context, address, path string) (*http.Response, error) {
@@ -64,6 +64,7 @@ func (c caller) call(ctx context.Context, address, path string) (*http.Response,
 		return nil, err
 	}
 	request.Header.Set(fromHeader, c.from)
+	request.Header.Set(generationHeader, fmt.Sprint(c.formed.Load()))
 	request.Header.Set("User-Agent", wire.Spoken.String())
 	response, err := c.client.Do(request)
 	if err != nil || response.StatusCode == http.StatusOK {

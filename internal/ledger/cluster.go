@@ -12,6 +12,7 @@ type clusterID uint64
 const (
 	firstGeneration = 1
 	foundingBits    = 22
+	lastGeneration  = 1<<(64-foundingBits) - 1
 	lastFounding    = 1<<foundingBits - 1
 )
 

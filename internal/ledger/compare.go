@@ -41,10 +41,13 @@ func (r report) addresses() []string {
 	return union(slices.Collect(maps.Keys(r.Voters)), slices.Collect(maps.Keys(r.FormerVoters)))
 }
 
-// outgrew says whether other's log is a founder's from before anyone joined. It can tell because a run with two voters
-// never goes back to one, except by a restore.
+// outgrew says whether other's log is from before a restore, or a founder's from before anyone joined. It can tell
+// because a run with two voters never goes back to one, except by a restore.
 func (r report) outgrew(other report) bool {
-	return len(other.Voters) == 1 && len(r.Voters) > 1 && r.End.Generation == other.End.Generation
+	if r.End.Generation != other.End.Generation {
+		return r.End.Generation > other.End.Generation
+	}
+	return len(other.Voters) == 1 && len(r.Voters) > 1
 }
 
 // electing says whether the members that run are a majority without the one that asks.

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -19,6 +18,7 @@ import (
 //	coordinator.json   its address, and the token: the run's authority and the coordinators it knows
 //	ledger.crt, .key   what it shows other members; etcd wants them in files
 //	ledger/            etcd's log and database
+//	set-aside/         replaced ledgers that are kept: see replaced.go
 //	lock               held by the coordinator that runs in it
 type folder struct {
 	dir          string
@@ -27,12 +27,23 @@ type folder struct {
 	coordinators []string
 	// alone means that the run was made for one coordinator. A damaged ledger could not say so.
 	alone bool
+	// laterGeneration is the latest that another coordinator has shown to this one while its own was earlier.
+	laterGeneration uint64
+	// restoredFrom is no earlier than the generation of the backup, if the folder was made from one.
+	restoredFrom uint64
 }
 
 type savedFolder struct {
 	Address string `json:"address"`
 	Token   string `json:"token"`
 	Alone   bool   `json:"alone,omitempty"`
+
+	LaterGeneration uint64 `json:"laterGeneration,omitempty"`
+	RestoredFrom    uint64 `json:"restoredFrom,omitempty"`
+}
+
+func (f *folder) saved() savedFolder {
+	return savedFolder{f.address, f.token().Encode(), f.alone, f.laterGeneration, f.restoredFrom}
 }
 
 func (f *folder) savedPath() string       { return filepath.Join(f.dir, "coordinator.json") }
@@ -83,9 +94,11 @@ func readFolder(dir string) (*folder, error) {
 	err = json.Unmarshal(data, &saved)
 	token, tokenErr := identity.ParseToken(saved.Token)
 	if err != nil || tokenErr != nil || checkAddress(saved.Address) != nil {
-		return nil, fmt.Errorf("%s is damaged: delete it, and start the coordinator with --address and --join", f.savedPath())
+		return nil, fmt.Errorf("%s is damaged, and may hold the only copy of the run's key: move it to a safe place, and start the "+
+			"coordinator with --address and --join. The token is the run's own: another coordinator prints it, and a backup has it in the file `token`", f.savedPath())
 	}
 	f.address, f.authority, f.coordinators, f.alone = saved.Address, token.Authority, token.Coordinators, saved.Alone
+	f.laterGeneration, f.restoredFrom = saved.LaterGeneration, saved.RestoredFrom
 	return f, nil
 }
 
@@ -103,7 +116,7 @@ func openFolder(config Config) (f *folder, err error) {
 		return f, nil
 	}
 	if f.hasLedger() {
-		return nil, fmt.Errorf("%s belongs to the coordinator at %s: give that --address, or join with an empty --dir",
+		return nil, fmt.Errorf("%s belongs to the coordinator at %s: give that --address, or join with another --dir",
 			f.dir, f.address)
 	}
 	f.address = config.Address // It never joined under the other.
@@ -135,7 +148,7 @@ func (f *folder) save() error {
 	if err != nil {
 		return err
 	}
-	saved, err := json.Marshal(savedFolder{f.address, f.token().Encode(), f.alone})
+	saved, err := json.Marshal(f.saved())
 	if err == nil {
 		err = os.MkdirAll(f.dir, 0o700)
 	}
@@ -154,18 +167,4 @@ func (f *folder) save() error {
 
 func cannotWrite(err error) error {
 	return fmt.Errorf("cannot write to the coordinator's folder (%w): check --dir and its free space", err)
-}
-
-// remember saves the coordinators' addresses if they have changed.
-func (f *folder) remember(coordinators []string) error {
-	if slices.Equal(coordinators, f.coordinators) {
-		return nil
-	}
-	updated := *f
-	updated.coordinators = coordinators
-	if err := updated.save(); err != nil {
-		return err
-	}
-	f.coordinators = updated.coordinators
-	return nil
 }

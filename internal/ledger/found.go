@@ -29,19 +29,22 @@ func Init(dir, address string, settings *pb.Settings) error {
 		return err
 	}
 	f := &folder{dir: dir, address: address, authority: identity.NewAuthority()}
-	cluster := newClusterID(firstGeneration, settings.Coordinators)
-	return f.found(nil, cluster, func(d records.Database) error { return records.Found(d, settings) })
+	return f.found(nil, settings.Coordinators, func(d records.Database) (uint64, error) { return firstGeneration, records.Found(d, settings) })
 }
 
 // refound makes f the first coordinator of a run that goes on from a copy of its database.
 func (f *folder) refound(database io.Reader, coordinators uint32) error {
-	clockMs := uint64(max(0, time.Now().UnixMilli()))
-	cluster := newClusterID(max(firstGeneration+1, clockMs), coordinators)
-	return f.found(database, cluster, func(d records.Database) error { return records.Refound(d, coordinators, clockMs) })
+	return f.found(database, coordinators, func(d records.Database) (generation uint64, err error) {
+		generation, f.restoredFrom, err = records.Refound(d, coordinators, uint64(max(0, time.Now().UnixMilli())))
+		if generation > lastGeneration {
+			err = errors.New("this machine's clock is far in the future: set it")
+		}
+		return generation, err
+	})
 }
 
-// found fills a new folder with a database, edited, in which it is the only member.
-func (f *folder) found(database io.Reader, cluster clusterID, edit func(records.Database) error) error {
+// found fills a new folder with a database, in which it is the only member. Edit changes that, and gives its generation.
+func (f *folder) found(database io.Reader, coordinators uint32, edit func(records.Database) (uint64, error)) error {
 	if err := checkAddress(f.address); err != nil {
 		return err
 	}
@@ -58,18 +61,18 @@ func (f *folder) found(database io.Reader, cluster clusterID, edit func(records.
 		}
 		keys := mvcc.New(zap.NewNop(), store, &lease.FakeLessor{}, mvcc.StoreConfig{})
 		transaction := keys.Write(traceutil.TODO())
-		err := edit(unserved{transaction})
+		generation, err := edit(unserved{transaction})
 		transaction.Put([]byte(integrity.MarkerKey), integrity.NewMarker(), lease.NoLease)
 		transaction.End()
-		return raftLog{}, errors.Join(err, keys.Close())
+		return raftLog{Cluster: newClusterID(generation, coordinators)}, errors.Join(err, keys.Close())
 	}
-	switch err := (seed{founder.ID, cluster, database, prepare}).install(f.dataDir()); {
+	switch err := (seed{member: founder.ID, database: database, prepare: prepare}).install(f.dataDir()); {
 	case errors.Is(err, ErrDamaged):
 		return fmt.Errorf("%w: use another backup", err)
 	case err != nil:
 		return fmt.Errorf("cannot create the ledger (%w): check --dir and its free space", err)
 	}
-	f.coordinators, f.alone = []string{f.address}, cluster.madeForOne()
+	f.coordinators, f.alone = []string{f.address}, coordinators <= 1
 	return f.save()
 }
 

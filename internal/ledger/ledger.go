@@ -78,10 +78,12 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 		replica.close()
 		return nil, err
 	}
+	replica.formed.Store(replica.generation.Load())
 	running, stop := context.WithCancel(context.Background())
 	l := &Ledger{folder: folder, replica: replica, server: server, client: v3client.New(server), stop: stop}
 	l.leadership, l.endLeadership = context.WithCancel(context.Background())
 	l.keepInTouch(running)
+	l.disarm(ctx)
 	if l.Book, err = records.Open(ctx, store{l}, folder.authority.Pin()); err != nil {
 		l.Close()
 		if errors.Is(err, ErrDamaged) {

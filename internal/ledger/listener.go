@@ -27,6 +27,7 @@ func (l limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		limitRetransmission(conn)
 		if conn := backlog.Ration(timeoutConn{conn}); l.backlog.Enter(time.Now(), conn) {
 			return tls.Server(conn, trusting(conn, l.secure)), nil
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,7 +48,8 @@ func readLog(dataDir string) (log raftLog, err error) {
 	if len(snapshots) == 0 {
 		return raftLog{}, wal.ErrSnapshotNotFound
 	}
-	snapshot := snapshots[len(snapshots)-1]
+	// A follower notes its own snapshots and its leader's from different goroutines, so the last need not be the newest.
+	snapshot := slices.MaxFunc(snapshots, func(a, b *walpb.Snapshot) int { return cmp.Compare(a.GetIndex(), b.GetIndex()) })
 	file, err := wal.OpenForRead(zap.NewNop(), dir, snapshot)
 	if err != nil {
 		return raftLog{}, err
@@ -154,12 +156,12 @@ func (l raftLog) databasePath(dataDir string) string {
 	return datadir.ToBackendFileName(dataDir)
 }
 
-func readDatabase(dataDir string) ([]byte, error) {
+func openDatabase(dataDir string) (*os.File, error) {
 	log, _, err := verifyStopped(dataDir)
 	if err != nil {
 		return nil, err
 	}
-	return os.ReadFile(log.databasePath(dataDir))
+	return os.Open(log.databasePath(dataDir))
 }
 
 // awaitLog returns once a stopped member's log can be locked, because etcd ends the process if it cannot. A child that
@@ -179,26 +181,46 @@ func awaitLog(dataDir string) error {
 	return err
 }
 
-// amendLog changes the election term, vote or commit index with which a stopped member will start.
+// amendLog changes the election term, vote or commit index with which a stopped member will start. It also mends what a
+// crash has left, so that etcd reads the log as verifyStopped does.
 func amendLog(dataDir string, amend func(state *raftpb.HardState, end position)) error {
-	log, err := readLog(dataDir)
+	written, err := readLog(dataDir)
 	if err != nil {
 		return err
 	}
-	// Mend the torn last write that a loss of power leaves, as etcd itself would.
-	if !wal.Repair(zap.NewNop(), datadir.ToWALDir(dataDir)) {
-		return errors.New("the log is damaged")
+	log, _, err := verifyStopped(dataDir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(awaitLog(dataDir), dropTornWrite(dataDir)); err != nil {
+		return err
 	}
 	if err := awaitLog(dataDir); err != nil {
 		return err
 	}
-	file, err := wal.Open(zap.NewNop(), datadir.ToWALDir(dataDir), log.Snapshot)
+	file, err := wal.Open(zap.NewNop(), datadir.ToWALDir(dataDir), written.Snapshot)
 	if err != nil {
 		return err
 	}
 	if _, _, _, err = file.ReadAll(); err == nil {
+		err = file.SaveSnapshot(log.Snapshot) // etcd starts from the last that was noted.
+	}
+	if err == nil {
 		amend(log.State, log.End)
 		err = file.Save(log.State, nil)
 	}
 	return errors.Join(err, file.Close())
+}
+
+// dropTornWrite is given a log that can be read. So if it fails, that is no damage: etcd first copies the whole segment.
+func dropTornWrite(dataDir string) error {
+	dir := datadir.ToWALDir(dataDir)
+	if wal.Repair(zap.NewNop(), dir) {
+		return nil
+	}
+	copies, _ := fileutil.ReadDir(dir, fileutil.WithExt(".broken"))
+	for _, name := range copies {
+		_ = os.Remove(filepath.Join(dir, name)) // It has taken the last of the room.
+	}
+	return fmt.Errorf("its last write was cut short, and mending that takes %d MB", wal.SegmentSizeBytes>>20)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -29,12 +30,23 @@ var defaultRetention = retention{
 
 // maintain has the leader drop old records, and any member shrink its own file.
 func (l *Ledger) maintain(ctx context.Context, keep retention) error {
+	l.disarm(ctx)
 	if l.Leads() {
 		if err := l.prune(ctx, keep); err != nil {
 			return err
 		}
 	}
 	return l.shrink(ctx, keep.slackBytes)
+}
+
+// disarm lets etcd write again to a ledger that reached the quota of an earlier build.
+func (l *Ledger) disarm(ctx context.Context) {
+	_ = whileRunning(ctx, l.server, func(ctx context.Context) (err error) { // It is tried again each minute.
+		for _, alarm := range l.server.Alarms() {
+			_, err = l.server.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
+		}
+		return err
+	})
 }
 
 // prune drops old records, writes a manifest of the rest, and drops the history that etcd keeps of every key up to that.

@@ -31,7 +31,8 @@ const (
 	tick          = 50 * time.Millisecond
 	electionTicks = 20
 
-	maxStoreBytes = 8 << 30
+	// etcd has no quota. Once at one, it would refuse even the writes that prune, while a full disk is survived.
+	maxStoreBytes = -1
 )
 
 func init() {

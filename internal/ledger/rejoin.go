@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -47,8 +46,8 @@ func (rep *replica) rejoin(ctx context.Context, force bool) (*etcdserver.EtcdSer
 			verified = time.Now()
 		}
 		if rep.unfit != nil && rep.folder.alone {
-			return nil, fmt.Errorf("cannot use %s (%w), and the run has no other coordinator to copy it from: check the disk, and "+
-				"use `swarmweave restore` with a backup and an empty --dir", rep.folder.dataDir(), rep.unfit)
+			return nil, fmt.Errorf("cannot use %s (%w), and the run has no other coordinator to copy it from: check the disk, keep "+
+				"this folder, and use `swarmweave restore` with a backup and another --dir", rep.folder.dataDir(), rep.unfit)
 		}
 		server, err := rep.start(ctx, force, time.Since(began) < stallLimit)
 		if err == nil {
@@ -84,11 +83,11 @@ func (rep *replica) decide(ctx context.Context, force, patient bool) (string, re
 	asked := rep.hearOf(rep.stopped.addresses()...)
 	leader, reports := rep.survey(ctx, asked)
 	if leader != nil {
-		if rep.stopped.outgrew(*leader) && !force {
-			return "", resumption{}, fmt.Errorf("%s leads alone on a disk that is older than this one: if this lasts, restart it without "+
-				"--force; or restart this coordinator with --force to give up this copy", leader.Address)
+		if rep.stopped.outgrew(*leader) {
+			return "", resumption{}, fmt.Errorf("%s leads on a disk that is older than this one: if this lasts, stop it, or restart it "+
+				"without --force; or to give up this copy, move %s away and start again", leader.Address, rep.folder.dataDir())
 		}
-		return leader.Address, resumption{}, nil
+		return leader.Address, resumption{}, rep.checkGeneration(*leader, force)
 	}
 	for _, r := range reports {
 		if r.Leader != "" {
@@ -108,6 +107,9 @@ func (rep *replica) decide(ctx context.Context, force, patient bool) (string, re
 	r, err := compareLogs(rep.stopped, reports, force)
 	if err == nil && r.partial {
 		r, err = compareLogs(rep.stopped, rep.fence(ctx, reports, r.electionTerm), force)
+	}
+	if err == nil {
+		err = rep.checkGeneration(r.best, force)
 	}
 	return "", r, err
 }
@@ -149,7 +151,7 @@ func (rep *replica) resume(ctx context.Context, r resumption) (*etcdserver.EtcdS
 		state.Term, state.Vote = new(max(state.GetTerm()+1, r.electionTerm)), nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("cannot resume from %s (%w): check the disk, or empty the folder", rep.folder.dataDir(), err)
+		return nil, fmt.Errorf("cannot resume from %s (%w): check the disk and its free space", rep.folder.dataDir(), err)
 	}
 	rep.log.Info("compared logs with the other coordinators; resuming")
 	return rep.startMember()
@@ -163,12 +165,14 @@ func (rep *replica) foundAgain() error {
 	if err != nil {
 		return err
 	}
-	database, err := os.ReadFile(log.databasePath(rep.folder.dataDir())) // Windows renames no folder with an open file.
+	database, err := os.Open(log.databasePath(rep.folder.dataDir()))
 	if err != nil {
 		return err
 	}
+	defer database.Close()
+	defer rep.settleInstall()
 	sameLog := func(backend.Backend) (raftLog, error) { return log, nil }
-	return seed{log.Member, log.Cluster.foundAgain(), bytes.NewReader(database), sameLog}.install(rep.folder.dataDir())
+	return seed{log.Member, log.Cluster.foundAgain(), database, sameLog}.install(rep.folder.dataDir())
 }
 
 func (rep *replica) copyBest(ctx context.Context, r resumption) error {
@@ -196,6 +200,7 @@ func (rep *replica) copyBest(ctx context.Context, r resumption) error {
 
 func (rep *replica) install(source string, s seed) error {
 	defer rep.stopMember() // It reads the log again, which may have changed even after a failure.
+	defer rep.settleInstall()
 	switch err := s.install(rep.folder.dataDir()); {
 	case errors.Is(err, ErrDamaged):
 		return fmt.Errorf("refused the copy from %s (%w): if this lasts, check both disks", source, err)
@@ -203,7 +208,7 @@ func (rep *replica) install(source string, s seed) error {
 		return fmt.Errorf("copying the ledger from %s (%w): if this lasts, check this disk's free space", source, err)
 	}
 	rep.log.Info("copied the ledger", "from", source)
-	return nil
+	return rep.changeFolder(func(f *folder) { f.alone = s.cluster.madeForOne() })
 }
 
 // catchUp waits until the member holds all that is confirmed. Only then does a learner ask for a vote.

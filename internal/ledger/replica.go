@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +35,7 @@ type replica struct {
 
 	changingMembers sync.Mutex
 	saving          sync.Mutex
+	unsaved         bool // The folder has changed, and saving that has failed.
 	// sending is shared by those who send the running member's database.
 	sending sync.RWMutex
 
@@ -41,6 +44,9 @@ type replica struct {
 	raft    http.Handler
 	stopped report // What the log holds, while the member is stopped.
 	unfit   error  // Why it holds nothing.
+
+	generation atomic.Uint64 // That of the log, or zero.
+	starts     atomic.Uint64 // How often the member has been started.
 
 	quarantined sync.Map // The damage, by member.
 
@@ -63,9 +69,10 @@ const (
 	logPath       = "/ledger/log"
 	backupPath    = "/ledger/backup"
 
-	fromHeader    = "Swarmweave-From"
-	memberHeader  = "Swarmweave-Member"
-	clusterHeader = "Swarmweave-Cluster"
+	fromHeader       = "Swarmweave-From"
+	memberHeader     = "Swarmweave-Member"
+	clusterHeader    = "Swarmweave-Cluster"
+	generationHeader = "Swarmweave-Generation"
 )
 
 func openReplica(f *folder, config Config) (*replica, error) {
@@ -87,7 +94,8 @@ func openReplica(f *folder, config Config) (*replica, error) {
 	}
 
 	rep := &replica{caller: caller, folder: f, log: config.Log, electionTicks: electionTicks, known: f.coordinators}
-	undoInstall(f.dataDir())
+	undoEarlierBuildsInstall(f.dataDir())
+	rep.settleInstall()
 	rep.stopMember()
 	listener := limitedListener{tcp, secure, backlog.New(mostStrangers)}
 	rep.http = &http.Server{
@@ -147,10 +155,12 @@ func (rep *replica) startMember() (*etcdserver.EtcdServer, error) {
 	}
 	config := memberConfig(rep.folder.dataDir(), rep.folder.address, rep.log)
 	config.PeerTLSInfo, config.ElectionTicks = rep.folder.tlsInfo(), rep.electionTicks
+	rep.starts.Add(1)
 	server, err := etcdserver.NewServer(config)
 	if err != nil {
 		return nil, err
 	}
+	boundConnections(server)
 	server.Start()
 	rep.server, rep.raft = server, etcdhttp.NewPeerHandler(config.Logger, server)
 	return server, nil
@@ -170,6 +180,12 @@ func (rep *replica) stopMember() {
 		}
 		rep.stopped = report{Address: rep.folder.address}
 	}
+	rep.generation.Store(rep.stopped.End.Generation)
+	if len(rep.stopped.Voters) > 1 {
+		rep.formed.Store(rep.stopped.End.Generation)
+	} else {
+		rep.formed.Store(0)
+	}
 }
 
 // hearOf notes coordinators' addresses, and returns all that are known.
@@ -182,11 +198,27 @@ func (rep *replica) hearOf(addresses ...string) []string {
 
 // remember saves these as the run's coordinators, for invites and for the next start.
 func (rep *replica) remember(addresses []string) {
-	rep.saving.Lock()
-	defer rep.saving.Unlock()
-	if err := rep.folder.remember(addresses); err != nil {
+	err := rep.changeFolder(func(f *folder) {
+		if !slices.Equal(f.coordinators, addresses) {
+			f.coordinators = addresses
+		}
+	})
+	if err != nil {
 		rep.log.Warn("new invites may lack a coordinator", "error", err)
 	}
+}
+
+// changeFolder saves what change makes of the folder. If that fails, the change holds, and the next call saves it.
+func (rep *replica) changeFolder(change func(*folder)) error {
+	rep.saving.Lock()
+	defer rep.saving.Unlock()
+	before := rep.folder.saved()
+	if change(rep.folder); !rep.unsaved && reflect.DeepEqual(before, rep.folder.saved()) {
+		return nil
+	}
+	err := rep.folder.save()
+	rep.unsaved = err != nil
+	return err
 }
 
 // handle refuses a caller that speaks another protocol, notes the address of any other, and sends it serve's error.
@@ -199,6 +231,7 @@ func (rep *replica) handle(serve func(http.ResponseWriter, *http.Request) error)
 		}
 		if err == nil {
 			rep.hearOf(from)
+			rep.hearOfGeneration(from, generationOf(request))
 			err = serve(w, request)
 		}
 		if errors.Is(err, errMadeForOne) {

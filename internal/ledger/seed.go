@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -24,24 +25,32 @@ import (
 // A seed is what a member is made from.
 type seed struct {
 	member   types.ID
-	cluster  clusterID
+	cluster  clusterID // Zero for that of the log.
 	database io.Reader // Nil for a new run.
 	// prepare, if there is one, may edit the stored database, and gives the log that follows it.
 	prepare func(backend.Backend) (raftLog, error)
 }
 
-// install replaces dataDir with a new member, unless its database is damaged.
-// After a crash, undoInstall leaves the old member or the new.
+// install replaces dataDir with a new member, unless its database is damaged. The old one is left for settleInstall,
+// which must follow, also after a crash.
 func (s seed) install(dataDir string) error {
-	fresh, stale := dataDir+".new", dataDir+staleSuffix
-	if err := errors.Join(os.RemoveAll(fresh), os.RemoveAll(stale), os.MkdirAll(datadir.ToSnapDir(fresh), 0o700)); err != nil {
+	fresh := dataDir + freshSuffix
+	defer os.RemoveAll(fresh) // What a failure leaves would keep a full disk full.
+	if _, err := settleInstall(dataDir); err != nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(fresh), os.RemoveAll(dataDir+previousSuffix), os.MkdirAll(datadir.ToSnapDir(fresh), 0o700)); err != nil {
 		return err
 	}
 	if s.database != nil {
-		if err := atomicfile.Write(datadir.ToBackendFileName(fresh), s.database); err != nil {
-			return err
+		err := atomicfile.Write(datadir.ToBackendFileName(fresh), s.database)
+		if file, ok := s.database.(*os.File); ok {
+			_ = file.Close() // Windows renames no folder with an open file.
 		}
-		if _, err := verifyFile(datadir.ToBackendFileName(fresh)); err != nil {
+		if err == nil {
+			_, err = verifyFile(datadir.ToBackendFileName(fresh))
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -49,16 +58,11 @@ func (s seed) install(dataDir string) error {
 	if err := errors.Join(s.beginLog(fresh, store), store.Close(), atomicfile.SyncDir(datadir.ToSnapDir(fresh)), atomicfile.SyncDir(fresh)); err != nil {
 		return err
 	}
-	if err := os.Rename(dataDir, stale); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := os.Rename(dataDir, dataDir+staleSuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return errors.Join(atomicfile.Rename(fresh, dataDir), os.RemoveAll(stale))
+	return atomicfile.Rename(fresh, dataDir)
 }
-
-const staleSuffix = ".old"
-
-// undoInstall puts the old member back if a crash left none. Otherwise the rename fails, as it should.
-func undoInstall(dataDir string) { _ = os.Rename(dataDir+staleSuffix, dataDir) }
 
 // beginLog writes a log that begins where the database ends.
 func (s seed) beginLog(dataDir string, store backend.Backend) (err error) {
@@ -74,7 +78,7 @@ func (s seed) beginLog(dataDir string, store backend.Backend) (err error) {
 		return errors.New("the log has moved on since the database was copied")
 	}
 	entries := slices.DeleteFunc(log.Entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() <= index })
-	header, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: new(uint64(s.member)), ClusterID: new(uint64(s.cluster))})
+	header, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: new(uint64(s.member)), ClusterID: new(uint64(cmp.Or(s.cluster, log.Cluster)))})
 	if err != nil {
 		return err
 	}

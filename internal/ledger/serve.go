@@ -1,13 +1,14 @@
 package ledger
 
 import (
-	"bytes"
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -52,6 +53,9 @@ func reportRunning(server *etcdserver.EtcdServer, address string) report {
 
 // serveAdmit gives the caller a new identity, without a vote, in place of any that it had, and sends it the database.
 func (rep *replica) serveAdmit(w http.ResponseWriter, request *http.Request) error {
+	if err := rep.checkSuccession(generationOf(request)); err != nil {
+		return err
+	}
 	if err := rep.gatherVouchers(request.Context(), request.Header.Get(fromHeader)); err != nil {
 		return err
 	}
@@ -131,20 +135,40 @@ func (rep *replica) cancelIfDeposed(ctx context.Context, server *etcdserver.Etcd
 // serveDatabase and serveLog let a coordinator copy this one's disk when nobody leads.
 func (rep *replica) serveDatabase(w http.ResponseWriter, request *http.Request) error {
 	rep.mu.RLock()
-	server := rep.server
-	var data []byte
+	server, starts := rep.server, rep.starts.Load()
+	var file *os.File
 	var err error
-	if server == nil { // It goes through memory, so that a slow caller does not keep this member from starting.
-		data, err = readDatabase(rep.folder.dataDir())
+	if server == nil {
+		file, err = openDatabase(rep.folder.dataDir())
 	}
 	rep.mu.RUnlock()
 	if server != nil {
 		return rep.sendDatabase(request.Context(), w, server)
 	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Stat()
 	if err == nil {
-		send(w, int64(len(data)), bytes.NewReader(data))
+		send(w, size.Size(), bufio.NewReaderSize(untouched{file, rep, starts}, 256<<10))
 	}
 	return err
+}
+
+// An untouched database can be read until its member starts. So a slow caller does not keep that waiting, but asks again.
+type untouched struct {
+	file    *os.File
+	replica *replica
+	starts  uint64
+}
+
+func (u untouched) Read(b []byte) (int, error) {
+	n, err := u.file.Read(b)
+	if u.replica.starts.Load() != u.starts {
+		return 0, errors.New("the member has started")
+	}
+	return n, err
 }
 
 func (rep *replica) serveLog(w http.ResponseWriter, _ *http.Request) error {

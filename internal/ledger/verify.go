@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -47,6 +48,8 @@ type contents struct {
 	applied, appliedTerm uint64
 	compacted            int64
 	recordBytes          int64
+	// alarmed means that etcd refuses writes, because a build that had a quota has reached it.
+	alarmed bool
 }
 
 // verifyFile is for a database that nobody writes to.
@@ -105,6 +108,10 @@ func (c *contents) note(bucket, key string, value []byte) bool {
 		decoder.DisallowUnknownFields()
 		c.members = append(c.members, member)
 		return json.Valid(value) && decoder.Decode(member) == nil && member.ID.String() == key && matchesItsID(member)
+	case schema.Alarm.String():
+		var alarm etcdserverpb.AlarmMember
+		c.alarmed = true
+		return proto.Unmarshal([]byte(key), &alarm) == nil && alarm.Alarm == etcdserverpb.AlarmType_NOSPACE
 	case schema.MembersRemoved.String():
 		_, err := types.IDFromString(key)
 		return err == nil
@@ -135,6 +142,7 @@ func (c *contents) note(bucket, key string, value []byte) bool {
 // verifyAgainst checks that the database is what the log makes of its snapshot, up to the entry that it says it has applied.
 func (c *contents) verifyAgainst(log raftLog) error {
 	term, inStep := log.Snapshot.GetTerm(), true
+	mayHaveRefused, ahead := c.alarmed, false
 	for _, entry := range log.Entries {
 		var request etcdserverpb.InternalRaftRequest
 		if entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.Data, &request) != nil {
@@ -146,10 +154,11 @@ func (c *contents) verifyAgainst(log raftLog) error {
 		}
 		// The database's last marker must be that of the last transaction that it has applied, and of no later one.
 		if matches := bytes.Equal(marker, c.history.Marker); marker != nil && (applied || matches) {
-			inStep = applied && matches
+			inStep, ahead = applied && matches, !applied
 		}
+		mayHaveRefused = mayHaveRefused || request.Alarm != nil // A transaction that is refused leaves no marker.
 	}
-	if !inStep || c.applied < log.Snapshot.GetIndex() || c.applied > log.End.Index || c.appliedTerm != term {
+	if !inStep && (ahead || !mayHaveRefused) || c.applied < log.Snapshot.GetIndex() || c.applied > log.End.Index || c.appliedTerm != term {
 		return damaged("the database or the log", fmt.Errorf("the two do not meet at entry %d", c.applied))
 	}
 	if !maps.Equal(log.membersAtEnd(confStateOf(c.members)), log.membersAtEnd(log.Snapshot.GetConfState())) {
@@ -165,8 +174,34 @@ func verifyStopped(dataDir string) (raftLog, *contents, error) {
 		return raftLog{}, nil, damaged("the log", err)
 	}
 	c, err := verifyFile(log.databasePath(dataDir))
+	if err == nil && c.isAheadOf(log) {
+		log = c.logAfter(log)
+	}
 	if err == nil {
 		err = c.verifyAgainst(log)
 	}
 	return log, c, err
+}
+
+// isAheadOf says whether the database has gone on from the end of the log. A follower applies what is confirmed while
+// it writes that to its log, so a crash or a full disk can leave it so. An index that is only damaged shows no later transaction.
+func (c *contents) isAheadOf(log raftLog) bool {
+	if log.Cluster.madeForOne() || c.applied <= log.End.Index || c.appliedTerm < log.End.Term {
+		return false
+	}
+	for _, entry := range slices.Backward(log.Entries) {
+		var request etcdserverpb.InternalRaftRequest
+		if entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.Data, &request) == nil && integrity.MarkerOf(&request) != nil {
+			return c.history.GoesBeyond(integrity.MarkerOf(&request))
+		}
+	}
+	return false
+}
+
+// logAfter returns the log as it would be after a snapshot of this database.
+func (c *contents) logAfter(log raftLog) raftLog {
+	log.End.Term, log.End.Index, log.Entries = c.appliedTerm, c.applied, nil
+	log.Snapshot = &walpb.Snapshot{Index: &c.applied, Term: &c.appliedTerm, ConfState: confStateOf(c.members)}
+	log.State = &raftpb.HardState{Term: new(max(log.State.GetTerm(), c.appliedTerm)), Commit: &c.applied}
+	return log
 }

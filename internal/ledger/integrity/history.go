@@ -1,9 +1,11 @@
 package integrity
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -126,6 +128,24 @@ func (h *History) Matches(theirs Manifest) error {
 	}
 	_, _, err := h.replay(theirs)
 	return err
+}
+
+// Checksums describes the records at the end of a verified history, by key.
+func (h *History) Checksums() map[string]uint64 {
+	checksums := map[string]uint64{}
+	for _, c := range h.changes {
+		if checksums[c.key] = c.checksum; c.deletes {
+			delete(checksums, c.key)
+		}
+	}
+	return checksums
+}
+
+// GoesBeyond says whether the history has the transaction with this marker, and a later one.
+func (h *History) GoesBeyond(marker []byte) bool {
+	return !bytes.Equal(marker, h.Marker) && slices.ContainsFunc(h.changes, func(c change) bool {
+		return c.key == MarkerKey && bytes.HasSuffix(marker, binary.BigEndian.AppendUint64(nil, c.checksum))
+	})
 }
 
 // replay returns the records as of a manifest, if they are those that it describes, and the changes since.

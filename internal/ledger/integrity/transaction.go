@@ -3,6 +3,7 @@ package integrity
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -23,6 +24,19 @@ func MarkerOf(request *etcdserverpb.InternalRaftRequest) []byte {
 		return operations[len(operations)-1].GetRequestPut().GetValue()
 	}
 	return nil
+}
+
+// WritesOf returns the checksums of what a request in the log writes if its conditions hold, by key.
+func WritesOf(request *etcdserverpb.InternalRaftRequest) map[string]uint64 {
+	checksums := map[string]uint64{}
+	for _, outer := range request.GetTxn().GetSuccess() {
+		for _, operation := range outer.GetRequestTxn().GetSuccess() {
+			if put := operation.GetRequestPut(); len(put.GetValue()) >= checksumBytes {
+				checksums[string(put.Key)] = binary.BigEndian.Uint64(put.Value[len(put.Value)-checksumBytes:])
+			}
+		}
+	}
+	return checksums
 }
 
 // A Transaction is written as if records had no checksums. It holds no further transactions.

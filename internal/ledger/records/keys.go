@@ -26,6 +26,8 @@ const (
 	earliestPrefix  = "earliest/"
 	volunteerPrefix = "volunteer/"
 	revokedPrefix   = "revoked/"
+	withdrawnPrefix = "withdrawn/"
+	receiptPrefix   = "receipt/"
 
 	// never is the first step of the plan that is not yet stored, and the latest step of a stage that has not begun.
 	never = math.MaxUint64
@@ -39,7 +41,7 @@ func earliestKey(stage uint32) string { return earliestPrefix + number(uint64(st
 func latestKey(stage uint32) string   { return "latest/" + number(uint64(stage)) }
 
 func receiptKey(stage uint32, step uint64) string {
-	return "receipt/" + number(uint64(stage)) + "/" + number(step)
+	return receiptPrefix + number(uint64(stage)) + "/" + number(step)
 }
 
 func membershipKey(stage uint32) string { return "membership/" + number(uint64(stage)) }
@@ -54,7 +56,7 @@ func revokedKey(id identity.ID) string   { return revokedPrefix + number(id) }
 
 // usesKey counts a ticket's uses by how often it was written. So enrolments need not read it, nor wait for each other.
 func usesKey(ticket uint64) string      { return "uses/" + number(ticket) }
-func withdrawnKey(ticket uint64) string { return "withdrawn/" + number(ticket) }
+func withdrawnKey(ticket uint64) string { return withdrawnPrefix + number(ticket) }
 
 func accountKey(stage uint32) string      { return "account/" + number(uint64(stage)) }
 func firstWeightsKey(stage uint32) string { return "first-weights/" + number(uint64(stage)) }

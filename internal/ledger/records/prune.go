@@ -41,15 +41,17 @@ func (b *Book) Prune(ctx context.Context, keep Retention) error {
 	return nil
 }
 
-// receiptDeletes also returns the oldest step of which any stage will still have a receipt, or 0 if none has any.
+// receiptDeletes also returns the oldest step of which any stage will still have a receipt, or 0 if one has yet to begin.
 func (b *Book) receiptDeletes(ctx context.Context, keep Retention) (deletes []clientv3.Op, oldestStep uint64, err error) {
 	var keptFrom []uint64
+	notBegun := map[int]bool{}
 	for stage := range b.Settings().Stages {
 		steps, sizes, err := b.readNumbers(ctx, sizeKey(stage, 0), sizeKey(stage, never))
 		if err != nil {
 			return nil, 0, err
 		}
 		if len(steps) == 0 {
+			notBegun[int(stage)] = true
 			continue
 		}
 		last, err := b.LastReceipt(ctx, stage)
@@ -71,7 +73,26 @@ func (b *Book) receiptDeletes(ctx context.Context, keep Retention) (deletes []cl
 	if len(keptFrom) == 0 {
 		return nil, 0, nil
 	}
+	if waits, err := b.placesAnyIn(ctx, notBegun); err != nil || waits { // It needs every plan from its first step on.
+		return deletes, 0, err
+	}
 	return deletes, slices.Min(keptFrom), nil
+}
+
+// placesAnyIn says whether a kept plan gives one of the stages a peer. A stage without any skips to the newest plan.
+func (b *Book) placesAnyIn(ctx context.Context, stages map[int]bool) (bool, error) {
+	if len(stages) == 0 {
+		return false, nil
+	}
+	plans, err := b.Plans(ctx, 0)
+	for _, plan := range plans {
+		for _, stage := range plan.StagesByPeer() {
+			if stages[stage] {
+				return true, nil
+			}
+		}
+	}
+	return false, err
 }
 
 // receiptsToKeep says how many of a stage's newest receipts fit. The last always does.

@@ -63,22 +63,25 @@ func Found(database Database, settings *pb.Settings) error {
 	return nil
 }
 
-// Refound lets a run go on from a copy of its records, with so many coordinators.
+// Refound lets a run go on from a copy of its records, with so many coordinators. It returns the new generation, and
+// one that the copy's does not exceed.
 //
 // The run may have gone on after the copy, and the copy may have been restored before. So epochs leap: by a
-// million, or to a thousand for each millisecond since 1970 if that is more.
-func Refound(database Database, coordinators uint32, clockMs uint64) error {
-	epoch, err := database.Get(epochKey)
+// million, or to a thousand for each millisecond since 1970 if that is more. A generation is a thousandth of its first
+// epoch, so it follows the copy's whatever the clock says.
+func Refound(database Database, coordinators uint32, clockMs uint64) (generation, copied uint64, err error) {
+	stored, err := database.Get(epochKey)
 	if err != nil {
-		return err
+		return 0, 0, err
 	}
-	database.Put(epochKey, number(max(numberIn(epoch)+1<<20, clockMs<<10)))
+	epoch := max(numberIn(stored)+1<<20, clockMs<<10)
+	database.Put(epochKey, number(epoch))
 	settings, err := ReadSettings(database.Get)
 	if err != nil {
-		return err
+		return 0, 0, err
 	}
 	settings.Coordinators = coordinators
 	encoded, err := encode(settings)
 	database.Put(settingsKey, encoded)
-	return err
+	return epoch >> 10, max(1, numberIn(stored)>>10), err
 }

@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"reflect"
+	"time"
+	"unsafe"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+)
+
+// etcd means to give up a connection that stands still for 5 s, but Go ignores the dialler with which it would. After a
+// cut it would then wait for TCP to send again, which takes up to two minutes. And it would keep its database open for
+// a paused follower, so that no page is ever reused. It takes no dialler of ours, so we replace its HTTP clients.
+
+// boundConnections is given a member that has not been started. It panics if etcd's fields have changed, as any test shows.
+func boundConnections(server *etcdserver.EtcdServer) {
+	node := reflect.ValueOf(server).Elem().FieldByName("r")
+	transport := (*hiddenField[rafthttp.Transporter](node, "transport")).(*rafthttp.Transport)
+	transport.RemoveAllPeers() // They have begun to dial.
+	streams := hiddenField[http.RoundTripper](reflect.ValueOf(transport).Elem(), "streamRt")
+	posts := hiddenField[http.RoundTripper](reflect.ValueOf(transport).Elem(), "pipelineRt")
+	*streams = bounded(*streams, 0, func(conn net.Conn) net.Conn { return streamConn{conn} })
+	writing := func(conn net.Conn) net.Conn { return timeoutConn{conn} }
+	*posts = byRequest{bounded(*posts, rafthttp.ConnReadTimeout, writing), bounded(*posts, vouchTimeout, writing)}
+	for _, member := range server.Cluster().Members() {
+		if member.ID != server.MemberID() {
+			transport.AddPeer(member.ID, member.PeerURLs)
+		}
+	}
+}
+
+func hiddenField[T any](owner reflect.Value, name string) *T {
+	field := owner.FieldByName(name)
+	return reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Interface().(*T)
+}
+
+// bounded returns a client like etcd's whose connections are wrapped, and which waits so long for an answer.
+func bounded(etcds http.RoundTripper, patience time.Duration, wrap func(net.Conn) net.Conn) *http.Transport {
+	client := etcds.(*http.Transport).Clone()
+	client.ResponseHeaderTimeout, client.TLSHandshakeTimeout, client.IdleConnTimeout = patience, rafthttp.ConnReadTimeout, rafthttp.ConnReadTimeout
+	client.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return wrap(conn), nil
+	}
+	return client
+}
+
+// byRequest allows for a database, which is verified before it is answered.
+type byRequest struct{ messages, databases http.RoundTripper }
+
+func (r byRequest) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == rafthttp.RaftSnapshotPrefix {
+		return r.databases.RoundTrip(request)
+	}
+	return r.messages.RoundTrip(request)
+}
+
+// dial makes a connection that ends if the other machine is cut off or has lost power, but not if it is only slow.
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	probes := net.KeepAliveConfig{Enable: true, Idle: callTimeout, Interval: time.Second, Count: 5}
+	conn, err := (&net.Dialer{Timeout: callTimeout, KeepAliveConfig: probes}).DialContext(ctx, network, address)
+	if err == nil {
+		limitRetransmission(conn)
+	}
+	return conn, err
+}
+
+// A streamConn gives up on silence. etcd sends something on each stream every 2 s.
+type streamConn struct{ net.Conn }
+
+func (c streamConn) Read(b []byte) (int, error) {
+	c.SetReadDeadline(time.Now().Add(rafthttp.ConnReadTimeout))
+	return c.Conn.Read(b)
+}

@@ -1,0 +1,12 @@
+# At etcd's quota, every copy counted as damaged
+
+**Fixed.** LOSS
+
+etcd stores an alarm when a database reaches its quota. Our check knew no such entry, so all copies went into quarantine for good.
+
+**Fix.** There is no quota any more; a full disk is survived already. A ledger that has the alarm is sound, can be
+backed up, and is disarmed as it opens. While an alarm is in the database or the log, a transaction need not have left its marker.
+
+**Test.** `TestALedgerThatWasOnceFullIsNotDamaged`.
+
+**Cost.** Only pruning and the disk bound the file.
