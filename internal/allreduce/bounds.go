@@ -1,6 +1,7 @@
 package allreduce
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -20,9 +21,12 @@ func CheckWeight(bounds *pb.Bounds, weight float64) error {
 	return fmt.Errorf("the weight is %v: give one from 0 to %g", weight, most)
 }
 
-// CheckNorm says why a run's bounds do not allow a vector whose squares have this sum, or is nil. A vector that was
+// CheckNorm says why a run does not allow a vector whose squares have this sum, or is nil. A vector that was
 // clipped to the bound passes, however it was rounded, and with whatever noise it was quantized.
 func CheckNorm(bounds *pb.Bounds, noise, squares float64) error {
+	if !(squares <= math.MaxFloat64) && bounds.GetNorm() == 0 {
+		return errors.New("some values are NaN or infinite")
+	}
 	slack := 1.001
 	if noise > 0 {
 		// The noise is that of a typical block. A vector whose norm is all in one block may have several times as much.

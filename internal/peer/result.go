@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -139,6 +141,11 @@ func (c *call) fetch(now time.Time) (*member.Result, error) {
 
 // deliver returns the path of a result as float32 values, or "" if the result must be fetched again.
 func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
+	if me := c.memberOf(receipt); me == nil || me.Unconfirmed { // or else the commit has waited for what this peer measured
+		if sound, err := c.measure(receipt, result, reading); !sound || err != nil {
+			return "", err
+		}
+	}
 	// A snapshot may have the same bytes as a result, but its file comes and goes by other rules, and may be longer.
 	file, isResult := result.File.(*resultstore.File)
 	if !isResult || !allreduce.LayoutOf(receipt, vector.ChunkValues).IsPlain() || isDeleted(file) {
@@ -148,6 +155,31 @@ func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading membe
 		return "", nil
 	}
 	return file.Name(), nil
+}
+
+// measure refuses a result that no honest member would have let commit, and reports whether it reads back as it was written.
+func (c *call) measure(receipt *pb.Receipt, result *member.Result, reading member.Reading) (sound bool, err error) {
+	defer quick.Hurry()()
+	layout := allreduce.LayoutOf(receipt, vector.ChunkValues)
+	damaged, squares := reading.Measure(layout, allreduce.ResultCoder(receipt))
+	if !c.passes(result, damaged) {
+		return false, nil
+	}
+	noise := 0.0
+	if receipt.ResultBits != 0 { // an excerpt does not show how coarsely every member sent
+		noise = quantize.Bits(1).Noise() + 2*quantize.Bits(receipt.ResultBits).Noise()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var bounds *pb.Bounds
+	if s := c.member.Schedule(); s != nil {
+		bounds = s.Bounds
+	}
+	if allreduce.CheckNorm(bounds, noise, squares) != nil {
+		return true, failure(trainer.CodeUnavailable, "the average of step %d has the norm %.4g, so its members were broken or hostile, and no trainer is given it: "+
+			"the organiser should revoke them, and take the stage back to an earlier step", receipt.Step, math.Sqrt(squares))
+	}
+	return true, nil
 }
 
 // isDeleted is true of a file that the volunteer has removed. The peer has it open still, but a trainer needs a name.

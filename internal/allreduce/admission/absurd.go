@@ -25,8 +25,27 @@ type Rejection struct {
 //
 // Ask whenever hand-ins have arrived, and always before the membership closes. A member is listed as soon as no
 // hand-in that is still awaited could clear it.
-func (s Stage) Absurd() (rejections []Rejection) {
-	weight, norm := s.medians()
+func (s Stage) Absurd() []Rejection {
+	if s.Last.GetScale() == nil {
+		return s.above(s.mediansBy(upperMedian)) // with no history, it takes a majority
+	}
+	return s.above(s.medians())
+}
+
+// Split says why a stage with no history cannot tell who is absurd, or is nil. Half of its hand-ins are, or else the other
+// half are tiny. To guess wrong would set a scale that keeps the sound ones out for good. Ask once all members have handed in.
+func (s Stage) Split() error {
+	if s.Last.GetScale() != nil {
+		return nil
+	}
+	if larger := s.above(s.medians()); len(larger) > 0 {
+		return fmt.Errorf("half of the stage's hand-ins are far larger than the rest, and no earlier step shows which are right: "+
+			"mend the one half, or add a peer. Of peer %016x, %s", s.Seats[larger[0].Seat].ID, larger[0].Why)
+	}
+	return nil
+}
+
+func (s Stage) above(weight, norm float64) (rejections []Rejection) {
 	weight, norm = max(weight, s.Last.GetScale().GetWeight()), max(norm, s.Last.GetScale().GetNorm())
 	for i, seat := range s.Seats {
 		reject := func(format string, args ...any) {
@@ -49,7 +68,9 @@ func (s Seat) overflows() bool { return !(s.Norm < largestNorm) } // NaN does to
 
 // medians are over all hand-ins, even those of peers that were dropped, so that one rejection never leads to the next.
 // Zeros say nothing of scale. A member that has yet to hand in might bring anything, so it counts as infinite.
-func (s Stage) medians() (weight, norm float64) {
+func (s Stage) medians() (weight, norm float64) { return s.mediansBy(lowerMedian) }
+
+func (s Stage) mediansBy(median func([]float64) float64) (weight, norm float64) {
 	var weights, norms []float64
 	for _, seat := range s.Seats {
 		switch {
@@ -61,7 +82,7 @@ func (s Stage) medians() (weight, norm float64) {
 			}
 		}
 	}
-	return lowerMedian(weights), lowerMedian(norms)
+	return median(weights), median(norms)
 }
 
 // lowerMedian sides with the smaller half in a tie: to leave out an honest gradient costs a batch, and to take an
@@ -72,4 +93,12 @@ func lowerMedian(values []float64) float64 {
 	}
 	slices.Sort(values)
 	return values[(len(values)-1)/2]
+}
+
+func upperMedian(values []float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
 }

@@ -2,6 +2,8 @@ package commit
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -10,7 +12,7 @@ import (
 const (
 	// Copies is how many disks must hold a result before it is committed, if the round has that many members.
 	Copies = 3
-	// A peer that always disagrees would otherwise cost every round its hard end.
+	// Peers that always disagree would otherwise cost every round its hard end, if no majority says which is wrong.
 	mostDisagreements = 16
 )
 
@@ -62,16 +64,19 @@ func (r *Round) agree() Decision {
 	decision, holders, onDisk := Decision{Tag: r.Tag()}, 0, 0
 	for i := range r.peers {
 		p, result := &r.peers[i], &r.peers[i].report.Result
-		if (p.state == Dropped && !p.served) || p.presence == Gone {
+		if !p.hasSay() {
 			continue
 		}
 		holds, kept := p.confirms()
 		otherTag := result.Tag != decision.Tag && (holds || result.Tag != 0)
-		otherDigest := holds && holders > 0 && decision.Digest != result.Digest
-		if result.Conflict || otherTag || otherDigest {
+		if result.Conflict || otherTag {
+			p.disputes++
 			return r.disagree(p)
 		}
-		if holds {
+		if result.Whole && holders > 0 && decision.Digest != result.Digest {
+			return r.compareDigests(p)
+		}
+		if result.Whole { // a guest's too, which may be the only check on a lone member
 			decision.Digest, holders = result.Digest, holders+1
 		}
 		if kept {
@@ -82,6 +87,31 @@ func (r *Round) agree() Decision {
 		return Decision{}
 	}
 	return decision
+}
+
+func (p *peer) hasSay() bool { return (p.state != Dropped || p.served) && p.presence != Gone }
+
+// compareDigests holds a dispute against those whom most holders contradict. The first time that two differ, they just
+// try again. After that it is worth waiting for a third.
+func (r *Round) compareDigests(last *peer) Decision {
+	alike, holders, wary := map[vector.Digest]int{}, 0, r.disagreements > 0
+	for i := range r.peers {
+		p := &r.peers[i]
+		if wary = wary || p.disputes > 0; p.hasSay() && p.report.Result.Whole {
+			alike[p.report.Result.Digest]++
+			holders++
+		}
+	}
+	most := slices.Max(slices.Collect(maps.Values(alike)))
+	if 2*most <= holders && wary && r.awaitsDownloads() {
+		return Decision{}
+	}
+	for i := range r.peers {
+		if p := &r.peers[i]; 2*most > holders && p.hasSay() && p.report.Result.Whole && alike[p.report.Result.Digest] < most {
+			p.disputes, last = p.disputes+1, p
+		}
+	}
+	return r.disagree(last)
 }
 
 func (r *Round) disagree(p *peer) Decision {

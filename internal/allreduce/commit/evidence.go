@@ -89,3 +89,6 @@ func (r *Round) Dispute(i int) {
 		r.retry()
 	}
 }
+
+// Distrust takes the disputes that a peer has had in the rounds before.
+func (r *Round) Distrust(i, disputes int) { r.peers[i].disputes = disputes }

@@ -82,7 +82,7 @@ func mayHold(p *peer) bool { return (p.holds || p.unheard) && p.presence != Gone
 // withoutCopies is the last resort of a stage in which too few can keep the result. Without those, fewer are needed.
 func (r *Round) withoutCopies() (drops []Drop) {
 	able := func(p *peer) bool {
-		return p.presence != Gone && !p.report.Result.DiskFailed && (p.holds || !p.terms.Lagging)
+		return p.presence != Gone && !p.report.Result.DiskFailed && !p.terms.Unsynced && (p.holds || !p.terms.Lagging)
 	}
 	if r.retrying || r.count(able) >= r.copies() {
 		return nil

@@ -17,8 +17,8 @@ var plant = flag.Bool("plant", false, "search once with each planted bug, which 
 var plantedBugs = []struct{ name, file, sound, buggy, breaks string }{
 	{"two disks are enough", "decide.go", "Copies = 3", "Copies = 2", "on only 2 disks"},
 	{"a result in memory counts as on disk", "decide.go", "holds && p.report.Result.OnDisk", "holds", "on only"},
-	{"digests are not compared", "decide.go", " || otherDigest {", " || (false && otherDigest) {", "its digest is of"},
-	{"tags are not compared", "decide.go", " || otherTag ||", " || (false && otherTag) ||", "its digest is of"},
+	{"digests are not compared", "decide.go", "if result.Whole && holders > 0 &&", "if false &&", "its digest is of"},
+	{"tags are not compared", "decide.go", " || otherTag {", " || (false && otherTag) {", "its digest is of"},
 	{"the hard end waits for a vetoed commit", "decide.go", "if over {", "if over && !veto {", "still open at its hard end"},
 	{"a lagging download is waited for", "decide.go", "!p.holds && !p.terms.Lagging }", "!p.holds }", "until the hard end"},
 	{"the hard end is too late", "clock.go", "r.deadline*3/2", "r.deadline*2", "past its due time|still open"},

@@ -13,6 +13,8 @@ type Terms struct {
 	Relieved bool
 	// Lagging says that its download is too slow to wait for.
 	Lagging bool
+	// Unsynced says that its disk is.
+	Unsynced bool
 }
 
 // Propose replaces a peer's terms.

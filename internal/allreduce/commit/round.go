@@ -74,6 +74,7 @@ type peer struct {
 	grace    time.Duration // beyond the deadline, whatever its terms
 
 	revoked, rejected bool
+	disputes          int // how often its word on the result has stood against the others'
 
 	report   Report // under the current schedule
 	reported bool
@@ -124,6 +125,9 @@ func (p Peer) Weight() float64 { return p.Contribution().Weight }
 
 // Confirms reports whether it can be named as holding the result, and whether on disk.
 func (p Peer) Confirms() (holds, onDisk bool) { return p.round.peers[p.index].confirms() }
+
+// Disputes counts the attempts that its word alone, or that of a minority, has cost.
+func (p Peer) Disputes() int { return p.round.peers[p.index].disputes }
 
 // Attempt counts from 1.
 func (r *Round) Attempt() uint32 { return r.attempt }

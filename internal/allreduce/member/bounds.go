@@ -52,13 +52,26 @@ func (s *step) measure(of *squares, chunk int, data []byte, coder quantize.Codin
 	(*of)[chunk] = sum
 }
 
+// measureParts shows whose part has spoiled a mean, in a run that does not measure them all.
+func (s *step) measureParts(group, chunk int) {
+	for _, seat := range s.Members[group] {
+		if s.parts[seat].Weight == 0 {
+			continue
+		}
+		if part, ok := s.part(seat, chunk); ok {
+			s.measure(&s.parts[seat].squares, chunk, part, s.PartCoder(seat, chunk))
+		}
+	}
+}
+
 // norms are reported with a whole result. They cover only the chunks that this peer now owns, so none counts twice.
+// Without a bound they are only of the chunks that are not finite, but for a pipeline's result.
 func (s *step) norms() *pb.Norms {
-	if !s.measuresResult() {
+	if !s.measuresResult() && len(s.resultSquares) == 0 {
 		return nil
 	}
 	t := &pb.Norms{}
-	if s.boundsNorms() {
+	if s.boundsNorms() || slices.ContainsFunc(s.parts, func(p pile) bool { return len(p.squares) > 0 }) {
 		t.PartSquares = make([]float64, len(s.Seats))
 		for _, duty := range s.dutyOrder {
 			for _, seat := range s.Members[duty.group] {

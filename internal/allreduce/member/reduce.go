@@ -52,6 +52,9 @@ func (s *step) reduce(group, chunk int) bool {
 		}
 		total += held.Weight
 	}
+	if !s.boundsNorms() && !s.mean.IsFinite() {
+		s.measureParts(group, chunk)
+	}
 	if s.scratch = s.scratch[:0]; total > 0 {
 		s.scratch = s.mean.Append(s.scratch, s.MeanCoder(group))
 	}
@@ -163,7 +166,7 @@ func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 		return false
 	}
 	delete(s.resultSquares, chunk) // it may have been here before, with other bytes
-	if s.measuresResult() {
+	if s.measuresResult() || !allreduce.ResultCoder(s).IsFinite(data) {
 		s.measure(&s.resultSquares, chunk, data, allreduce.ResultCoder(s))
 	}
 	for group, duty := range s.duty {

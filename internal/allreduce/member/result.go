@@ -123,6 +123,19 @@ func (r Reading) Decode(layout vector.Layout, coder quantize.Coding, output io.W
 	})
 }
 
+// Measure is an Audit that also sums the squares of the values. It takes what Decode does.
+func (r Reading) Measure(layout vector.Layout, coder quantize.Coding) (damaged []int, squares float64) {
+	byChunk := make([]float64, layout.Chunks())
+	damaged, _ = r.each(layout, func(decoder *vector.Decoder, chunk int, coded []byte) error {
+		byChunk[chunk] = vector.Squares(decoder.Decode(chunk, coded, coder))
+		return nil
+	})
+	for _, sum := range byChunk {
+		squares += sum
+	}
+	return damaged, squares
+}
+
 // each shows the sound chunks to use, on several cores, and lists the others.
 func (r Reading) each(layout vector.Layout, use func(*vector.Decoder, int, []byte) error) (damaged []int, err error) {
 	var mu sync.Mutex

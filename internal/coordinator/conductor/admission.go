@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -36,7 +37,7 @@ func (s *stage) reject(now time.Time, seat *seat, why string) {
 // If they are not by the deadline, it aborts the step.
 func (s *stage) hasQuorum(now time.Time) bool {
 	overdue := s.elapsed(now) > s.deadline
-	err := s.admission().Shortfall(overdue)
+	err := cmp.Or(s.admission().Shortfall(overdue), s.whyUnwitnessed(now))
 	if s.isTied() {
 		err = errors.New(s.tie().String())
 	}

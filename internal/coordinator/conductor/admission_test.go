@@ -35,3 +35,12 @@ func TestAStepThatHasDroppedEverybodySaysWhy(t *testing.T) {
 		t.Errorf("the step says %q", why)
 	}
 }
+
+func TestATinyFirstHandInPutsNoPartnerOut(t *testing.T) {
+	s := newScript(t, fastLink, fastLink)
+	s.peers[0].norm, s.peers[1].norm = 1e-4, 1
+	s.play(scriptedDeadline, s.holding)
+	if r := s.outcome; !strings.Contains(r.GetAborted(), "no earlier step shows which are right") || r.Scale != nil {
+		t.Errorf("the outcome is %v", r)
+	}
+}

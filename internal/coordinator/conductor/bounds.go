@@ -19,15 +19,12 @@ func (s *seat) outOfBounds() *pb.Drop {
 	return s.rejected
 }
 
-// isWithinBounds reports whether a result that is ready to commit keeps within the run's bound on norms. If not, it
-// has seen to a retry or an abort.
+// isWithinBounds reports whether a result that is ready to commit is finite, and keeps within the run's bound on norms.
+// If not, it has seen to a retry or an abort, or waits a little for guests.
 func (s *stage) isWithinBounds(now time.Time) bool {
-	if s.settings.Bounds.GetNorm() == 0 {
-		return true
-	}
 	s.ripeAt = cmp.Or(s.ripeAt, now)
 	// A guest that has restarted may never have its parts again. The members have measured the result in any case.
-	mayWait := now.Sub(s.ripeAt) < commit.RoundTrips && now.Before(s.round.LastCall())
+	mayWait := s.settings.Bounds.GetNorm() > 0 && now.Sub(s.ripeAt) < commit.RoundTrips && now.Before(s.round.LastCall())
 	var reporters []*seat
 	for _, seat := range s.peers {
 		if seat.works() && len(seat.progress.GetNorms().GetPartSquares()) == len(s.peers) {
@@ -37,26 +34,63 @@ func (s *stage) isWithinBounds(now time.Time) bool {
 		}
 	}
 	for _, member := range s.seats {
-		if member.isMember() && s.enforceBound(now, member, reporters) {
+		if len(reporters) > 0 && member.isMember() && s.enforceBound(now, member, reporters) {
 			return false
 		}
 	}
-	// An average of vectors within the bound is within it too, unless some part went unseen or an owner lied.
-	for _, reporter := range reporters {
-		t := reporter.progress.Norms
-		if s.checkNorm(s.resultNoise(), t.ResultSquares) == nil {
-			continue
+	return s.isResultWithinBounds(now)
+}
+
+// isResultWithinBounds hears those who have measured the result. An average of vectors within the bound is within it
+// too, unless some part went unseen or an owner lied.
+func (s *stage) isResultWithinBounds(now time.Time) bool {
+	var objectors []*seat
+	content, noise := 0, s.resultNoise()
+	for _, seat := range s.peers {
+		if seat.works() && s.checkNorm(noise, seat.progress.GetNorms().GetResultSquares()) != nil {
+			objectors = append(objectors, seat)
+		} else if seat.isActive() && seat.holds() {
+			content++
 		}
-		if !s.remeasured {
-			s.round.Dispute(reporter.index)
-		} else {
-			s.abort(now, fmt.Sprintf("%s finds the average over the run's bound on norms, most of all in a slice of %q: "+
-				"one of them is broken or hostile, so consider `swarmweave revoke`", reporter.name, s.ownersOf(int(t.LargestChunk))))
-		}
-		s.remeasured = true
-		return false
 	}
-	return true
+	switch {
+	case len(objectors) == 0:
+		return true
+	case len(objectors) == 1 && content >= 2: // they have the same bytes
+		if objectors[0].guest {
+			return true
+		}
+		s.reject(now, objectors[0], "it alone found the average too large: check its memory and version")
+	case !s.remeasured:
+		s.round.Dispute(objectors[0].index)
+		s.remeasured = true
+	default:
+		s.abort(now, fmt.Sprintf("%s finds the average not finite, or over the run's bound on norms, most of all in a slice of %q: "+
+			"one of them is broken or hostile, so consider `swarmweave revoke`", objectors[0].name, s.ownersOf(int(objectors[0].progress.Norms.LargestChunk))))
+	}
+	return false
+}
+
+// A peer whose trainer has not handed in for so many steps is no longer taken for one that is merely late.
+const mostLateSteps = 8
+
+// whyUnwitnessed keeps a run with a bound from committing on one member's word, while another replica is at work that would
+// have to apply the result. A liar need only be quick to be left alone.
+func (s *stage) whyUnwitnessed(now time.Time) error {
+	if s.settings.Bounds.GetNorm() == 0 || s.count((*seat).isMember) != 1 {
+		return nil
+	}
+	for _, seat := range s.seats {
+		switch seat.drop.GetReason() {
+		case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_CUT_OFF, pb.Drop_REASON_DISK_FULL:
+			lately := max(seat.handedInFor, seat.missedStep)
+			if seat.silence(now) == nil && (seat.Known() || (lately > 0 && lately+mostLateSteps >= s.step)) {
+				return fmt.Errorf("in a run with a bound on norms a second member must measure the average, and %s could not: %s", seat.name, seat.drop.Detail)
+			}
+		default:
+		}
+	}
+	return nil
 }
 
 // enforceBound adds up what the owners saw of one member's vector, and reports whether anyone was dropped for it.

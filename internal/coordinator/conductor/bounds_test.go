@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -58,5 +59,53 @@ func TestAnAverageOverTheBoundIsNeverCommitted(t *testing.T) {
 	s.membersWithinBounds()
 	if receipts := s.Drain().Receipts; len(receipts) != 1 || !strings.Contains(receipts[0].Aborted, `a slice of ["c"]`) {
 		t.Errorf("got %v", receipts)
+	}
+}
+
+// measuring is the progress of peers that hold the result, and find these sums of squares in it.
+func (s *script) measuring(squares ...float64) func(int) *pb.Progress {
+	return func(seat int) *pb.Progress {
+		p := s.holding(seat)
+		p.Norms = &pb.Norms{ResultSquares: squares[seat]}
+		if s.settings.Bounds != nil {
+			p.Norms.PartSquares = make([]float64, len(squares))
+		}
+		return p
+	}
+}
+
+func TestAnAverageThatIsNotFiniteIsNeverCommitted(t *testing.T) {
+	for _, squares := range []float64{math.NaN(), math.Inf(1)} {
+		s := newScript(t, fastLink, fastLink, fastLink)
+		if s.play(scriptedDeadline, s.measuring(squares, squares, squares)); !strings.Contains(s.outcome.GetAborted(), "not finite") {
+			t.Errorf("the outcome is %v", s.outcome)
+		}
+	}
+}
+
+func TestAMemberThatAloneFindsTheAverageTooLargeIsDropped(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.config.Settings.Bounds = &pb.Bounds{Norm: 10}
+	if s.play(scriptedDeadline, s.measuring(1, 1, 1, 1e9)); len(s.outcome.GetMembers()) != 3 || s.hasMember(3) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestNoBoundRestsOnOneMembersWordWhileAnotherIsAtWork(t *testing.T) {
+	for _, hasHung := range []bool{false, true} {
+		s := newScript(t, fastLink, fastLink)
+		s.config.Settings.Bounds, s.config.LastReceipts = &pb.Bounds{Norm: 10}, []*pb.Receipt{afterBoth()}
+		s.takeOver()
+		s.peers[1].idle = true
+		for range 9 {
+			if s.play(scriptedHardEnd, s.measuring(1, 1)); !hasHung || s.outcome.GetAborted() == "" {
+				break
+			}
+			s.Stored(s.now, s.outcome)
+			s.outcome = nil
+		}
+		if s.outcome == nil || (s.outcome.Aborted == "") != hasHung {
+			t.Errorf("the other's trainer has hung for long: %v, and the outcome is %v", hasHung, s.outcome)
+		}
 	}
 }

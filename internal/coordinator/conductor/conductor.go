@@ -123,6 +123,11 @@ func New(now time.Time, config Config) *Conductor {
 	for _, s := range c.stages {
 		s.open(now)
 		s.recovering = len(s.seats) > 0
+		for _, member := range s.last.GetMembers() {
+			if seat := s.seatOf[member.Id]; seat != nil {
+				seat.handedInFor = s.last.Step
+			}
+		}
 		s.readRecord(now, config.Record, config.RecordedAt)
 	}
 	c.rehome()

@@ -93,6 +93,12 @@ func (s *stage) assess(now time.Time) bool {
 		return false
 	}
 	handedIn := s.count(func(seat *seat) bool { return seat.State() == commit.Expected }) == 0
+	if handedIn && s.started() && s.last.GetScale() == nil {
+		if err := s.admission().Split(); err != nil {
+			s.abort(now, err.Error())
+			return false
+		}
+	}
 	return handedIn && len(s.slices) > 0 && !s.awaitsSketch() && s.hasQuorum(now)
 }
 

@@ -89,30 +89,45 @@ func TestASuccessorCommitsNoRemnantOfAStage(t *testing.T) {
 	}
 }
 
-func TestAGuestThatNeverReportsItsNormsHoldsNoRoundUp(t *testing.T) {
-	s := newScript(t, fastLink, fastLink, fastLink)
-	s.config.Settings.Bounds = &pb.Bounds{Norm: 10}
+// hosting has a guest own the whole vector. It returns a play in which that reports too.
+func (s *script) hosting() (play func(span time.Duration, guest func() *pb.Progress, seats func(int) *pb.Progress)) {
+	const id = 99
 	for _, p := range s.peers {
 		p.address = ""
 	}
-	const id = 99
 	reports := uint64(0)
-	progress := func(of func(int) *pb.Progress) func(int) *pb.Progress {
-		return func(seat int) *pb.Progress {
+	play = func(span time.Duration, guest func() *pb.Progress, seats func(int) *pb.Progress) {
+		s.play(span, func(seat int) *pb.Progress {
 			reports++
-			duty := &pb.Report{Epoch: s.epoch, Serial: s.schedule.GetSerial(), Progress: &pb.Progress{ResultsMissing: 1}}
+			duty := &pb.Report{Epoch: s.epoch, Serial: s.schedule.GetSerial(), Progress: guest()}
 			s.Hear(s.now, Arrival{ID: id, Report: &pb.Report{Life: 1, Number: reports, Hello: &pb.Hello{}, Address: "open:7400", Duties: []*pb.Report{duty}}})
-			return of(seat)
-		}
+			return seats(seat)
+		})
 	}
-	s.play(paceEvery, progress(waiting))
+	play(paceEvery, nearlyDone, waiting)
 	s.enlist(s.now, s.volunteers[id])
-	s.play(time.Second, progress(waiting))
+	play(time.Second, nearlyDone, waiting)
 	if !slices.ContainsFunc(s.slices, func(slice allreduce.Slice) bool { return s.stage.peers[slice.Owner].guest }) {
-		t.Fatalf("the guest owns none of %v", s.slices)
+		s.Fatalf("the guest owns none of %v", s.slices)
 	}
-	s.play(commit.RoundTrips+time.Second, progress(s.holding))
+	return play
+}
+
+func nearlyDone() *pb.Progress { return &pb.Progress{ResultsMissing: 1} }
+
+func TestAGuestThatNeverReportsItsNormsHoldsNoRoundUp(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.config.Settings.Bounds = &pb.Bounds{Norm: 10}
+	s.hosting()(commit.RoundTrips+time.Second, nearlyDone, s.holding)
 	s.checkAllCount()
+}
+
+func TestALoneMembersDigestIsHeldAgainstItsGuests(t *testing.T) {
+	s := newScript(t, fastLink)
+	sound := func() *pb.Progress { return s.holding(0) }
+	if s.hosting()(scriptedHardEnd, sound, s.disputing(0, func(p *pb.Progress) { p.Digest[0]++ })); s.outcome.GetAborted() == "" {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
 }
 
 func TestTheHandInOfAPeerThatIsLeftOutIsAnsweredByTheHardEnd(t *testing.T) {

@@ -1,6 +1,8 @@
 package conductor
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
@@ -28,6 +30,8 @@ func (s *stage) review(now time.Time) {
 			s.noteSlow(now, seat)
 		case seat.progress.GetDiskFailed():
 			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_DISK_FULL, "too few peers have room for the result, and it has none: free some space on its disk"))
+		case seat.unsynced:
+			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_DISK_FULL, "too few peers can keep the result, and its disk did not sync it in time: check that disk"))
 		default:
 			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_TOO_SLOW, "too few peers can keep the result, and its download did not finish in time"))
 		}
@@ -48,7 +52,7 @@ func (s *seat) presence(now time.Time) commit.Presence {
 
 // terms are what the planning asks of the round for a seat.
 func (s *stage) terms(seat *seat) commit.Terms {
-	return commit.Terms{Allowance: seat.allowance, Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging}
+	return commit.Terms{Allowance: seat.allowance, Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging, Unsynced: seat.unsynced}
 }
 
 // evidenceIn takes a progress whose flows name seats that exist.
@@ -72,6 +76,40 @@ func evidenceIn(p *pb.Progress) commit.Report {
 // canReceive reports whether an owner is fit to take parts, so that a sender is to blame for those that it lacks.
 func (s *stage) canReceive(now time.Time, owner *seat) bool {
 	return s.mayOwn(owner) && !owner.IsQuiet(now)
+}
+
+// A conflict may be nobody's fault, and a bit may flip once. A peer is put out for this many disputes.
+const mostDisputes = 3
+
+// blameDisputes puts out the peers that keep contradicting the others. Of two, nothing tells which is wrong.
+func (s *stage) blameDisputes(now time.Time) {
+	for _, odd := range s.peers {
+		isOther := func(other *seat) bool { return other != odd && other.isActive() }
+		switch {
+		case odd.Disputes() < mostDisputes || !odd.works() || !s.round.IsRetrying() || s.count(isOther) < 2:
+		case odd.guest:
+			s.relieve(odd)
+		default:
+			s.reject(now, odd, "its results kept differing from the others': check its memory and version")
+		}
+	}
+}
+
+// blameDisks finds the keepers that are too slow to wait for, beside one that is not. A disk has until the deadline,
+// unless it has held a round up before. The round drops them only if it has too few others.
+func (s *stage) blameDisks(now time.Time) {
+	kept := slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isActive() && seat.progress.GetOnDisk() })
+	for _, seat := range s.seats {
+		switch {
+		case seat.progress.GetOnDisk():
+			seat.syncingAt, seat.unsynced, seat.slowToSync = time.Time{}, false, false
+		case seat.keeper && seat.holds():
+			seat.syncingAt = cmp.Or(seat.syncingAt, now)
+			overdue := now.Sub(seat.syncingAt) > max(commit.RoundTrips, s.deadline/8) && (seat.slowToSync || s.elapsed(now) > s.deadline)
+			seat.unsynced = kept && (overdue || seat.unsynced)
+			seat.slowToSync = seat.slowToSync || seat.unsynced
+		}
+	}
 }
 
 // refuse passes on a finding against what a member has handed in. It is dropped, however far its parts have come.

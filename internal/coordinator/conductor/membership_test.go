@@ -2,6 +2,7 @@ package conductor
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,4 +116,67 @@ func TestAReportThatRepeatsASeatIsNotPassedOn(t *testing.T) {
 	if seats := s.standIn(s.stage.peers[0].flowTo(2), fastLink).standsInFor; len(seats) != 1 {
 		t.Errorf("it stands in for %d seats", len(seats))
 	}
+}
+
+// disputing is the progress of peers that hold the result, but for one that contradicts them.
+func (s *script) disputing(odd int, contradict func(*pb.Progress)) func(int) *pb.Progress {
+	return func(seat int) *pb.Progress {
+		p := s.holding(seat)
+		if seat == odd {
+			contradict(p)
+		}
+		return p
+	}
+}
+
+func TestAPeerThatAloneDisputesTheResultIsDropped(t *testing.T) {
+	for name, contradict := range map[string]func(*pb.Progress){
+		"digest":   func(p *pb.Progress) { p.Digest[0]++ },
+		"tag":      func(p *pb.Progress) { p.Tag++ },
+		"conflict": func(p *pb.Progress) { p.Conflict = true },
+	} {
+		for _, odd := range []int{0, 2} {
+			s := newScript(t, fastLink, fastLink, fastLink)
+			for step, mostAttempts := range []uint32{5, 2} { // it is known in the second
+				s.play(time.Second, waiting)
+				if s.play(scriptedHardEnd, s.disputing(odd, contradict)); len(s.outcome.GetMembers()) != 2 || s.hasMember(odd) || s.outcome.Attempt > mostAttempts {
+					t.Fatalf("seat %d reports another %s in step %d, and the outcome is %v", odd, name, step+1, s.outcome)
+				}
+				s.Stored(s.now, s.outcome)
+				s.outcome = nil
+			}
+		}
+	}
+}
+
+func TestADisputeThatPassesCostsNobodyItsPlace(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.play(time.Second, waiting)
+	s.play(paceEvery, s.disputing(0, func(p *pb.Progress) { p.Digest[0]++ }))
+	if s.play(scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 3 {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestAKeeperWhoseDiskHangsIsDroppedFromASmallStage(t *testing.T) {
+	for _, peers := range []int{2, 3} {
+		s := newScript(t, slices.Repeat([]float32{fastLink}, peers)...)
+		for _, within := range []time.Duration{scriptedDeadline + 2*time.Second, scriptedDeadline / 4} { // it is known in the second step
+			s.play(time.Second, waiting)
+			s.play(within, s.keptBy(1, 2))
+			if r := s.outcome; len(r.GetMembers()) != peers-1 || r.Dropped[0].Id != 1 || !strings.Contains(r.Dropped[0].Detail, "disk") {
+				t.Fatalf("after %v, the outcome is %v", within, r)
+			}
+			s.Stored(s.now, s.outcome)
+			s.outcome = nil
+		}
+	}
+}
+
+func TestNobodyIsDroppedWhileAllDisksAreSlow(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.play(time.Second, waiting)
+	s.play(scriptedDeadline+5*time.Second, s.keptBy())
+	s.play(time.Second, s.holding)
+	s.checkAllCount()
 }

@@ -39,6 +39,7 @@ type scriptedPeer struct {
 	unasked    bool // it has yet to be asked for its hello
 	idle       bool // it has no hand-in, or has lost it
 	weightless bool
+	norm       float32
 	refused    string // if set, it has restarted, and has refused its trainer's next input
 	schedule   *pb.Schedule
 	reports    uint64
@@ -112,7 +113,7 @@ func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 	if s := p.schedule; s != nil {
 		p.handedInAt = cmp.Or(p.handedInAt, now)
 		r.Epoch, r.Serial, r.Plan, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Step, progress
-		r.HandIn = &pb.HandIn{Id: 7, Weight: 1, Sketch: p.sketch, AgeMs: uint32(now.Sub(p.handedInAt).Milliseconds())}
+		r.HandIn = &pb.HandIn{Id: 7, Weight: 1, Norm: p.norm, Sketch: p.sketch, AgeMs: uint32(now.Sub(p.handedInAt).Milliseconds())}
 	}
 	if p.weightless && r.HandIn != nil {
 		r.HandIn.Id, r.HandIn.Weight = allreduce.NoData, 0

@@ -26,6 +26,8 @@ type seat struct {
 	presumedAt time.Time
 	presumed   bool // it is treated as gone, though it has not been silent for long enough to be sure
 	keeper     bool
+	syncingAt  time.Time    // since when it has held the result as a keeper, and not had it on disk
+	unsynced   bool         // that has taken too long
 	full       bool         // it has no room for parts
 	progress   *pb.Progress // under the current schedule
 	progressAt time.Time    // when it last reported any
@@ -158,6 +160,9 @@ const probationSteps = 2
 
 // learnFrom carries what a step showed about a peer into the next.
 func (s *seat) learnFrom(receipt *pb.Receipt) {
+	if s.Known() {
+		s.handedInFor = receipt.Step
+	}
 	if s.Known() && s.stage.started() {
 		s.weightless, s.lateBy = s.Weight() == 0, max(0, s.stage.elapsed(s.handedInAt))
 	}
@@ -167,6 +172,11 @@ func (s *seat) learnFrom(receipt *pb.Receipt) {
 		s.probation = probationSteps
 	} else if s.isMember() && s.Known() && receipt.Aborted == "" {
 		s.probation = max(0, s.probation-1)
+	}
+	if disputes := s.Disputes(); disputes == s.disputed && s.isActive() && receipt.Aborted == "" {
+		s.disputed = 0
+	} else {
+		s.disputed = min(disputes, mostDisputes-1)
 	}
 	if s.isActive() && receipt.Aborted == "" {
 		s.measured, s.overdue = true, false

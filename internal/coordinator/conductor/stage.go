@@ -139,6 +139,7 @@ func (s *stage) open(now time.Time) {
 	for i, seat := range s.seats {
 		s.seatOf[seat.id] = seat
 		seat.Peer = s.round.Peer(i)
+		s.round.Distrust(i, seat.disputed)
 		if seat.hello != nil && now.Sub(latest(seat.ReportedAt, seat.OverheardAt)) < commit.SilentAfter-heartbeatEvery {
 			seat.SparedAt = now
 		}
@@ -172,6 +173,8 @@ func (s *stage) tick(now time.Time) {
 		s.allowTime(now)
 		s.blameUploads(now)
 		s.blameDownloads(now)
+		s.blameDisputes(now)
+		s.blameDisks(now)
 	}
 	s.review(now)
 	s.recode(now, due)
@@ -333,7 +336,7 @@ func (s *stage) beginRetry(now time.Time) {
 		f.resultsSent = 0
 	}
 	for _, seat := range s.seats {
-		seat.download = download{}
+		seat.download, seat.syncingAt = download{}, time.Time{}
 	}
 }
 

@@ -53,6 +53,7 @@ type volunteer struct {
 	surveyedLandmarks int // how many landmarks its site was inferred from
 
 	overdue     bool          // it was dropped as slow, and has not finished a step since
+	handedInFor uint64        // the last step that had its hand-in
 	missedStep  uint64        // the last for which it handed in too late
 	lateBy      time.Duration // its last hand-in, after the stage's first
 	wasAwayFor  time.Duration // the length of its last quiet spell
@@ -62,6 +63,8 @@ type volunteer struct {
 	weightless  bool          // its last weight was 0
 	absent      bool          // it let a deadline pass, and has not handed in on time since
 	form        form          // its figures at earlier surveys
+	disputed    int           // how often it has disputed results, since a step last committed without that
+	slowToSync  bool          // its disk has held a round up, and has kept no result since
 	probation   int           // see probationSteps
 	revoked     bool
 	quarantined bool // its link cannot meet the deadline

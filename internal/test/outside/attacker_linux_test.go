@@ -36,7 +36,11 @@ type siege struct {
 
 func newSiege(t *testing.T) *siege {
 	t.Parallel()
-	s := &siege{swarm: newSwarm(t, testkit.CoordinatorAddress(t), "--max-weight=4", "--max-norm=2000")}
+	return besiege(newSwarm(t, testkit.CoordinatorAddress(t), "--max-weight=4", "--max-norm=2000"))
+}
+
+func besiege(w *swarm) *siege {
+	s := &siege{swarm: w}
 	s.ada, s.ben, s.mallory = s.join("ada", 1), s.join("ben", 2), s.join("mallory", 6, "--declared-mbit=0")
 	s.pin = testkit.Must(identity.ParseInvite(s.invite)).Pin
 	s.key = testkit.Must(identity.LoadOrCreate(filepath.Join(s.dir, "mallory"), s.pin))

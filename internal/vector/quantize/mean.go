@@ -1,6 +1,9 @@
 package quantize
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // A Mean accumulates the weighted mean of one run of values, from contributions in any codings.
 // Its bits depend only on the order of the calls to Add.
@@ -34,4 +37,14 @@ func (m *Mean) Append(b []byte, coding Coding) []byte {
 		m.values[i] = float32(sum / m.total)
 	}
 	return coding.Encode(b, m.values, m.first)
+}
+
+// IsFinite reports whether all that was added is.
+func (m *Mean) IsFinite() bool {
+	const exponent = 0x7ff << 52
+	var carried uint64 // only the largest exponent carries into the sign
+	for _, sum := range m.sums {
+		carried |= math.Float64bits(sum)&exponent + 1<<52
+	}
+	return carried>>63 == 0
 }

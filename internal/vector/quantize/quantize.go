@@ -143,3 +143,21 @@ func (b Bits) Squares(coded []byte) (sum float64) {
 func (b Bits) holds(coded []byte, values int) bool {
 	return b.Valid() && int64(len(coded)) == b.Bytes(values)
 }
+
+// IsFinite reports whether coded values are sure to decode to finite ones. It is much quicker than decoding them.
+func (c Coding) IsFinite(coded []byte) bool {
+	if c.Bits == Lossless {
+		const exponent = 0xff << 23
+		var carried uint32 // only the largest exponent carries into the sign
+		for ; len(coded) >= 4; coded = coded[4:] {
+			carried |= binary.LittleEndian.Uint32(coded)&exponent + 1<<23
+		}
+		return carried>>31 == 0
+	}
+	for at := 0; at+scaleBytes <= len(coded); at += c.Bits.blockBytes() {
+		if !(math.Abs(float64(scaleOf(coded[at:]))) <= maxScale) {
+			return false
+		}
+	}
+	return true
+}

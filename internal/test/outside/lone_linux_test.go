@@ -1,0 +1,112 @@
+package outside_test
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/link"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// A resultServer gives its result to whoever asks.
+type resultServer struct {
+	mesh  *link.Mesh
+	chunk []byte // all are alike
+}
+
+func (l *resultServer) Receive(from uint64, f wire.Frame) {
+	for chunk := uint32(0); f.Kind == wire.Want && chunk < chunks; chunk++ {
+		l.mesh.Post(from, wire.Frame{Kind: wire.Kept, Step: f.Step, Name: f.Name, Chunk: chunk, Payload: l.chunk, Checksum: vector.Checksum(l.chunk)})
+	}
+}
+
+func (*resultServer) Lost(uint64) {}
+func (*resultServer) Writable()   {}
+
+// Mallory hands in as soon as a step opens, with the largest weight that the run allows, and names a result of NaNs.
+// The three honest trainers are still computing when the deadline passes.
+func TestNoTrainerIsGivenTheNaNsOfALiarThatIsTheOnlyMember(t *testing.T) {
+	for bound, want := range map[string]string{"--max-norm=2000": "was aborted", "--max-norm=0": "has the norm NaN"} {
+		t.Run(bound, func(t *testing.T) {
+			t.Parallel()
+			value := float32(math.NaN())
+			s := &siege{swarm: newSwarm(t, testkit.CoordinatorAddress(t), "--max-weight=4", bound, "--deadline=3s")}
+			s.ada, s.ben, s.pin = s.join("ada", 1), s.join("ben", 2), testkit.Must(identity.ParseInvite(s.invite)).Pin
+			cyd := s.join("cyd", 3)
+			s.admit(s.ada, s.ben, cyd)
+
+			ctx, stop := context.WithCancel(s.ctx)
+			var running sync.WaitGroup
+			defer running.Wait()
+			defer stop()
+			key, listener := s.enrol("mallory"), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+			server := &resultServer{chunk: filled(value, vector.ChunkValues)}
+			server.mesh = link.New(ctx, key, server)
+			running.Go(func() { server.mesh.Serve(listener) })
+			layout := vector.Layout{Values: values, ChunkValues: vector.ChunkValues}
+			digest := testkit.Must(vector.Scan(bytes.NewReader(filled(value, values)), layout, func(int, []byte) error { return nil })).Digest()
+			var schedule atomic.Pointer[pb.Schedule]
+			lines := control.NewLines(ctx, &running, nil, key, []string{s.address}, func(order *pb.Order) {
+				if order.Schedule != nil {
+					schedule.Store(order.Schedule)
+				}
+			})
+			running.Go(func() {
+				for n := uint64(1); ctx.Err() == nil; n++ {
+					m, hers := schedule.Load(), allreduce.Contribution{HandIn: 7, Weight: 4}
+					group, stage := allreduce.NewTag(m.GetPlan(), m.GetStep(), m.GetAttempt()), allreduce.NewTag(m.GetPlan(), m.GetStep(), m.GetAttempt())
+					group.Member(key.ID, hers)
+					stage.Group(group.Sum())
+					report := &pb.Report{
+						Life: 1, Number: n, Hello: &pb.Hello{}, HasTrainer: true, Address: listener.Addr().String(),
+						Epoch: m.GetEpoch(), Serial: m.GetSerial(), Plan: m.GetPlan(), Step: m.GetStep(),
+						HandIn: &pb.HandIn{Id: hers.HandIn, Weight: hers.Weight, Norm: 500}, Progress: &pb.Progress{ResultsMissing: chunks},
+					}
+					if !slices.ContainsFunc(m.GetSeats(), func(seat *pb.Seat) bool { return seat.Id != key.ID && seat.Drop == nil }) {
+						report.Progress = &pb.Progress{Tag: stage.Sum(), Digest: digest[:], OnDisk: true}
+					}
+					lines.Send(report)
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+
+			// The parts that she sends to the owners are sound, so that she is not late.
+			testkit.Eventually(t, "her seat", func() bool { return schedule.Load() != nil })
+			s.last = &trainer.Receipt{Plan: schedule.Load().Plan}
+			for _, owner := range []*volunteer{s.ada, s.ben, cyd} {
+				deliver(s.lane(owner, key), s.forge(wire.Part, s.step+1, 7, 4, 1))
+			}
+
+			// This is what a trainer that was dropped is told to do.
+			if _, err := s.ada.Result(s.ctx, s.step+1); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("an honest trainer is told %v", err)
+			}
+		})
+	}
+}
+
+func TestAPartOfNaNsIsLeftOutWithoutAnyBound(t *testing.T) {
+	t.Parallel()
+	s := besiege(newSwarm(t, testkit.CoordinatorAddress(t)))
+	s.inject(s.forge(wire.Part, s.step+1, s.handInOf(s.mallory), 1, float32(math.NaN())))
+	hers := s.handIn(s.mallory)
+	s.wantDropped(s.wantCommit(s.ada, s.ben), s.mallory.id, "bad_input", "NaN or infinite")
+	if _, err := hers(); err == nil {
+		t.Error("she was not told")
+	}
+}
