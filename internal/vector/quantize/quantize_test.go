@@ -226,12 +226,12 @@ func BenchmarkCoding(b *testing.B) {
 }
 
 func TestWhatIsNotFiniteIsFoundWithoutDecoding(t *testing.T) {
-	for value, finite := range map[float32]bool{0: true, -3: true, quantize.MaxValue: true, float32(math.Inf(-1)): false, float32(math.NaN()): false} {
-		for _, bits := range []quantize.Bits{1, 8, quantize.Lossless} {
-			coding, values := quantize.Coding{Bits: bits}, make([]float32, 300)
+	for value, finite := range map[float32]bool{0: true, -3: true, MaxValue: true, float32(math.Inf(-1)): false, float32(math.NaN()): false} {
+		for _, bits := range []Bits{1, 8, Lossless} {
+			coding, values := Coding{Bits: bits}, make([]float32, 300)
 			values[299] = value
 			coded := coding.Encode(nil, values, 0)
-			var mean quantize.Mean
+			var mean Mean
 			mean.Reset(0, len(values))
 			if mean.Add(coding, coded, 2); coding.IsFinite(coded) != finite || mean.IsFinite() != finite {
 				t.Errorf("%v in %d bits is finite: %v, and its mean: %v", value, bits, coding.IsFinite(coded), mean.IsFinite())
