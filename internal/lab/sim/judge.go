@@ -49,6 +49,9 @@ func (v *Violation) String() string {
 
 // A judge sees everything, and believes nothing that the product computes.
 type judge struct {
+	askedStep uint64 // the last that a trainer has asked for
+	askedAt   time.Duration
+
 	w            *world
 	handIns      map[handInKey]handIn
 	averages     map[stepKey][]byte // as they travel

@@ -70,7 +70,7 @@ func (m *machine) boot() {
 	p.member, p.trainer = member.New(m.id, w.chunkValues, m), trainer{peer: p}
 	p.sender.Uplink.FrameBytes = max(w.magnified()*w.layout.Size(0), 1000)
 	p.station, p.holder = station.New(m.id, p.life), holder.New(p.clock(), p.member, w.chunkValues, p)
-	if w.isPipelined() && w.chance(0.8) {
+	if w.isPipelined() && w.chance(0.8) && !m.habits.isUntimed {
 		p.station.Trial(m.computeTakes)
 	}
 	if m == w.archive {

@@ -117,7 +117,7 @@ func tell(seed uint64, name Story, transcript io.Writer) (result Result) {
 	if isFickle {
 		story = Attrition
 	}
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133}
 	w := &world{
 		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
 		transcript: transcript, byID: map[uint64]*machine{},
@@ -137,7 +137,9 @@ func tell(seed uint64, name Story, transcript io.Writer) (result Result) {
 	w.offered = map[string]uint64{}
 	w.populate(seed)
 	w.brew()
-	w.brewDrift(seed)
+	if story != Hangs {
+		w.brewDrift(seed)
+	}
 	if story == Ties {
 		w.brewTies()
 	}
@@ -226,7 +228,7 @@ func (w *world) chooseRun(seed uint64) int {
 	if w.isTraining() {
 		if peers += w.IntN(3); w.story == Ties {
 			peers = 2
-		} else if w.story == Ring || w.story == Idling {
+		} else if w.story == Ring || w.story == Idling || w.story == Hangs {
 			peers = max(peers, 2)
 		} else if w.story == Overlap {
 			peers = max(peers, 6)

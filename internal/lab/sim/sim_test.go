@@ -52,6 +52,13 @@ func TestIdlingSeeds(t *testing.T) {
 	runSeeds(t, Idling, *seeds/10)
 }
 
+func TestHangSeeds(t *testing.T) {
+	t.Parallel()
+	if s := runSeeds(t, Hangs, *seeds/40); s.Aborts == 0 {
+		t.Errorf("no hang cost a step: %+v", s)
+	}
+}
+
 func TestOverlapSeeds(t *testing.T) {
 	t.Parallel()
 	if s := runSeeds(t, Overlap, *seeds/20); s.Early < s.Commits/10 {

@@ -65,10 +65,15 @@ func (w *world) brew() {
 	w.calmAt = begin + length
 	if w.isTraining() {
 		kinds = append(kinds, trainerFaults[:w.IntN(len(trainerFaults)+1)]...)
+	}
+	if w.isTraining() && w.story != Hangs {
 		w.brewReplans()
 	}
 	if w.story == Beginning && w.climate == stormy {
 		kinds = append(kinds, wrongRecipe)
+	}
+	if w.story == Hangs {
+		kinds = []fault{pick(w.dice, hangFaults...), pick(w.dice, hangFaults...), pick(w.dice, hangFaults...)}
 	}
 	for range count {
 		kind, lasts := pick(w.dice, kinds...), w.upTo(pick(w.dice, time.Second, 5*time.Second, length))
@@ -94,6 +99,9 @@ func (w *world) chooseLength() time.Duration {
 	}
 	if w.story == Archiving && w.chance(0.5) {
 		length = 70 * time.Second // long enough for a stage to roll back while a sleeper has its lost steps
+	}
+	if w.story == Hangs {
+		length = 90 * time.Second // longer than a step may take
 	}
 	if w.story == Ties {
 		length += 3 * w.deadline() // each step of a tie that recurs takes one

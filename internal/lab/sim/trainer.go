@@ -16,6 +16,8 @@ import (
 type habits struct {
 	slowness          time.Duration // for good, but well within the deadline
 	absentUntil       time.Duration
+	hungUntil         time.Duration // it does nothing at all
+	isUntimed         bool          // it sends no trial
 	weightlessUntil   time.Duration
 	badUntil          time.Duration // it hands in NaNs
 	twiceUntil        time.Duration // it restarts, and hands in another gradient for the same step
@@ -73,7 +75,7 @@ func (t *trainer) poll() {
 		return
 	}
 	s := p.member.Schedule()
-	if t.busy || (t.call != nil && (t.call.step > s.Step+1 || !t.advance())) {
+	if t.busy || p.w.now < p.habits.hungUntil || (t.call != nil && (t.call.step > s.Step+1 || !t.advance())) {
 		return
 	}
 	if t.call = nil; !t.busy && t.catchUp() && s != nil {
@@ -86,7 +88,9 @@ func (t *trainer) think(takes time.Duration, then func()) {
 	life := t.life
 	t.busy = true
 	t.peer.soon(takes, func() {
-		if t.life == life {
+		if hung := t.peer.habits.hungUntil; t.life == life && t.peer.w.now < hung && hung != never {
+			t.think(hung-t.peer.w.now, then)
+		} else if t.life == life {
 			t.busy = false
 			then()
 			t.poll()

@@ -94,7 +94,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 	if w.story == Ties {
 		w.settings.Stages = 1
 	}
-	alwaysPiped := w.story == Ring || w.story == Idling || w.story == Overlap
+	alwaysPiped := w.story == Ring || w.story == Idling || w.story == Overlap || w.story == Hangs
 	if alwaysPiped {
 		w.settings.Stages = max(2, w.settings.Stages)
 	}
@@ -115,7 +115,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.bulkValues()))
 	}
 	w.climate = pick(w.dice, stormy, stormy, stormy, stormy, stormy, hiccups)
-	if w.story == Archiving || w.story == Ties {
+	if w.story == Archiving || w.story == Ties || w.story == Hangs {
 		w.climate = stormy
 	}
 	if w.isLong = seed%31 == 0 && !w.isPipelined() && w.climate == stormy; w.isLong {
@@ -125,7 +125,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 }
 
 func (w *world) isTraining() bool {
-	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring || w.story == Idling || w.story == Overlap
+	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring || w.story == Idling || w.story == Overlap || w.story == Hangs
 }
 
 // idleByChance stands in for placement, which idles nobody where vectors are this small.
