@@ -33,7 +33,7 @@ func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 // advise is all that an archive is told. It does not economise, as its older snapshots are what mends a damaged one.
 func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uint64) *pb.Advice {
 	own := c.stock(goal.Stage)
-	advice := &pb.Advice{Goal: goal, ResultBytes: resultBytes, SafeStep: own.safeStep, Rollbacks: own.rollbacks, Archives: own.archives}
+	advice := &pb.Advice{Goal: goal, ResultBytes: resultBytes, SafeStep: own.safeStep, Rollbacks: own.rollbacks, Archives: own.archives, Stalled: c.stalled}
 	advice.SaveWanted = len(own.stuckAt) > 0 && slices.Max(own.stuckAt) >= own.newest.GetSnapshot().GetStep()
 	if own.drifting && !standing.Drifted && own.fresh(nil) == nil { // the keepers may all have drifted, or failed to save
 		advice.SaveWanted = true
@@ -60,12 +60,14 @@ func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 	}
 	for _, other := range c.stages {
 		// It may have the last copies for a stage that it has left, and after a restart it cannot tell which.
-		if other.safeStep < other.decided {
+		if other.votedStep < other.decided {
 			advice.SafeStep = min(advice.SafeStep, other.safeStep)
 		}
 	}
 	for _, saved := range standing.Saved {
-		if c.isSpare(saved, standing, goal) {
+		if c.stock(saved.Stage).rollbacks.Undid(saved.Step) {
+			advice.Undone = append(advice.Undone, saved)
+		} else if c.isSpare(saved, standing, goal) {
 			advice.Spare = append(advice.Spare, saved)
 		}
 	}
@@ -80,22 +82,22 @@ func (c Census) isSpare(saved *pb.Snapshot, standing *pb.Standing, goal *pb.Posi
 	if c.isWanted(saved) {
 		return false
 	}
-	newer, vouched := countNewer(saved, standing)
+	newer, vouched := c.countNewer(saved, standing)
 	return (newer >= keptSnapshots && (vouched || !IsVouched(saved))) || (saved.Stage != goal.Stage && saved.Step < c.stock(saved.Stage).safeStep)
 }
 
 // isWanted reports whether a snapshot is offered to joiners or to a replica that has drifted, is being fetched, or is part
-// of the newest whole model, to which an archive that has yet to start could roll back.
+// of the newest whole model, to which a pipeline could roll back.
 func (c Census) isWanted(saved *pb.Snapshot) bool {
 	stock := c.stock(saved.Stage)
 	return Same(saved, stock.offer.GetSnapshot()) || Same(saved, stock.common.GetSnapshot()) ||
 		(stock.drifting && Same(saved, stock.fresh(nil).GetSnapshot())) || slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) })
 }
 
-// countNewer counts a peer's later snapshots of the same stage, and says whether any of them is vouched for.
-func countNewer(saved *pb.Snapshot, standing *pb.Standing) (newer int, vouched bool) {
+// countNewer counts a peer's later snapshots of the same stage that stand, and says whether its disk has any of them as vouched for.
+func (c Census) countNewer(saved *pb.Snapshot, standing *pb.Standing) (newer int, vouched bool) {
 	for _, other := range standing.Saved {
-		if other.Stage == saved.Stage && other.Step > saved.Step {
+		if other.Stage == saved.Stage && other.Step > saved.Step && !c.stock(saved.Stage).rollbacks.Undid(other.Step) {
 			newer, vouched = newer+1, vouched || IsVouched(other)
 		}
 	}

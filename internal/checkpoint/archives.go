@@ -12,13 +12,11 @@ import (
 // An archive reports twice a second. Nothing waits for it, so it is given longer than a member.
 const archiveSilentAfter = 5 * time.Second
 
-// Archives are what the conductor knows of the run's archives, and of the stages that need them.
-// The zero value has heard of none.
+// Archives are what the conductor knows of the run's archives. The zero value has heard of none.
 type Archives struct {
-	heard  map[uint64]heardArchive
-	losses map[int]loss // by stage
-	inUse  bool
-	since  time.Time // of the first census
+	heard map[uint64]heardArchive
+	inUse bool
+	since time.Time // of the first census
 }
 
 type heardArchive struct {
@@ -28,14 +26,6 @@ type heardArchive struct {
 
 func (h heardArchive) isSilent(now time.Time) bool {
 	return h.Leaving || now.Sub(h.at) > archiveSilentAfter
-}
-
-// A loss is a stage whose trainers cannot get beyond a step.
-type loss struct {
-	step       uint64
-	since      time.Time
-	rollBackAt time.Time // zero while no archive answers
-	unvouched  bool      // a later snapshot is withheld
 }
 
 // Hear takes an archive's report, and answers it for each stage.
@@ -82,45 +72,44 @@ func (a *Archives) Stay(now time.Time, id uint64, census Census) *bool {
 	return new(false)
 }
 
-// Watch notes the stages that a new census finds lost. Their peers may only be away, so a stage waits for them about
-// as long as it could take to do the lost steps again: one deadline for each. That never costs more than twice the best choice.
-func (a *Archives) Watch(now time.Time, census Census, deadline time.Duration) {
-	before := a.losses
+// Watch takes a new census.
+func (a *Archives) Watch(now time.Time, census Census) {
 	a.since = cmp.Or(a.since, now)
-	a.losses = map[int]loss{}
-	for stage, s := range census.stages {
-		if a.inUse = a.inUse || len(s.sources) > 0; !s.isLost() {
-			continue
-		}
-		l := loss{step: s.furthest, since: now}
-		l.unvouched = slices.ContainsFunc(s.sources, func(o *pb.Source) bool { return o.Snapshot.Step > l.step })
-		if was, ok := before[stage]; ok && was.step == l.step {
-			l.since = was.since
-		}
-		if len(s.archives) > 0 {
-			l.rollBackAt = l.since.Add(deadline * time.Duration(max(1, s.rollbacks.Results(l.step, s.decided))))
-		}
-		a.losses[stage] = l
-	}
+	a.inUse = a.inUse || census.stalled || slices.ContainsFunc(census.stages, func(s stock) bool { return len(s.sources) > 0 })
 }
 
-// Rollback returns the one that a stage's open step should make, or nil.
-func (a *Archives) Rollback(now time.Time, last *pb.Receipt) *pb.Rollback {
-	l := a.losses[int(last.GetStage())]
-	// The census may be from before the last receipt, which may have rolled back already.
-	done := Rollbacks(last.GetRollbacks())
-	if last == nil || l.rollBackAt.IsZero() || now.Before(l.rollBackAt) || done.Next(l.step) != l.step+1 || done.Undid(l.step) {
-		return nil
+// areCounting reports whether an archive that answers may yet turn out to have a stage's step. After a restart it
+// must first read its disk, and then the ledger.
+func (a *Archives) areCounting(now time.Time, stage int, step uint64) bool {
+	for _, h := range a.heard {
+		stages := h.Archive.Stages
+		switch {
+		case h.isSilent(now):
+		case stage >= len(stages):
+			return true
+		case stages[stage].Trainer != nil && stages[stage].Trainer.Step < step && !stages[stage].Stuck && h.Archive.Trouble.GetWriteError() == "":
+			return true
+		}
 	}
-	return &pb.Rollback{ToStep: l.step, AtStep: last.Step + 1}
+	return false
+}
+
+// allLack reports whether the run has archives, and each has said that it cannot go on from its copy of a stage.
+func (a *Archives) allLack(now time.Time, stage int) bool {
+	for _, h := range a.heard {
+		if stages := h.Archive.Stages; h.isSilent(now) || stage >= len(stages) || !stages[stage].Stuck {
+			return false
+		}
+	}
+	return len(a.heard) > 0
 }
 
 // Glance is nil in a run that has neither a state nor an archive.
-func (a *Archives) Glance(now time.Time) *pb.ArchiveGlance {
-	if !a.inUse && len(a.heard)+len(a.losses) == 0 {
+func (a *Archives) Glance(now time.Time, losses *Losses) *pb.ArchiveGlance {
+	if !a.inUse && len(a.heard) == 0 {
 		return nil
 	}
-	glance := &pb.ArchiveGlance{}
+	glance := &pb.ArchiveGlance{Losses: losses.Glance()}
 	for _, id := range slices.Sorted(maps.Keys(a.heard)) {
 		h := a.heard[id]
 		archive := &pb.ArchiveGlance_Archive{
@@ -132,14 +121,6 @@ func (a *Archives) Glance(now time.Time) *pb.ArchiveGlance {
 			}
 		}
 		glance.Archives = append(glance.Archives, archive)
-	}
-	for _, stage := range slices.Sorted(maps.Keys(a.losses)) {
-		l := a.losses[stage]
-		shown := &pb.ArchiveGlance_Loss{At: &pb.Position{Stage: uint32(stage), Step: l.step}, Unvouched: l.unvouched}
-		if !l.rollBackAt.IsZero() {
-			shown.RollbackInMs = new(uint64(max(0, l.rollBackAt.Sub(now).Milliseconds())))
-		}
-		glance.Losses = append(glance.Losses, shown)
 	}
 	return glance
 }

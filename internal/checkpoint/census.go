@@ -13,11 +13,14 @@ const (
 	SafeCopies = 3
 	// A digest is trusted over any newer one once this many peers vouch for it.
 	vouchers = 2
+	// A peer that is further behind its stage than this is not counted on to save.
+	laggardSteps = 3
 )
 
 // A Peer is what the conductor knows of one that has a standing.
 type Peer struct {
-	ID uint64
+	ID   uint64
+	Name string
 	// Address is empty if nothing can dial the peer.
 	Address string
 	// Relay is then an owner that the peer has dialled, or nil.
@@ -34,34 +37,37 @@ type Peer struct {
 
 // A Census says who holds what. The zero value is that of a run without state.
 type Census struct {
+	peers    []Peer
 	stages   []stock
 	fetching []*pb.Snapshot
 	parting  []uint64
+	stalled  bool
 }
 
 // A stock is the snapshots of one stage.
 type stock struct {
-	sources    []*pb.Source // each with all its holders, the best first
-	doubted    []*pb.Source // by any of their holders
-	offer      *pb.Source
-	newest     *pb.Source
-	safeStep   uint64 // enough disks have a snapshot that contains it
-	safeCopies int    // how many are enough
-	decided    uint64
-	disputed   uint64 // the last step in which replicas differed and none won
-	drifting   bool   // a replica waits for a fresh snapshot
-	hasSilent  bool   // a peer that is placed there
-	awaited    bool   // somebody needs results from before the safe step
-	rollbacks  Rollbacks
-	common     *pb.Source // of a step that all stages have
-	parting    *pb.Source // the newest that would leave with the detained
-	detained   []uint64
+	sources   []*pb.Source // each with all its holders, the best first
+	doubted   []*pb.Source // by any of their holders
+	offer     *pb.Source
+	newest    *pb.Source
+	safeStep  uint64 // enough disks have a snapshot that contains it, and a record that vouches for that
+	votedStep uint64 // the same, if this census's vote is as good as a record
+	decided   uint64
+	hasMoved  bool   // that step has changed the state
+	disputed  uint64 // the last step in which replicas differed and none won
+	drifting  bool   // a replica waits for a fresh snapshot
+	hasSilent bool   // a peer that is placed there
+	awaited   bool   // somebody needs results from before the safe step
+	rollbacks Rollbacks
+	common    *pb.Source // of a step that all stages have
+	parting   *pb.Source // the newest that would leave with the detained
+	detained  []uint64
 	reach
 }
 
 // Take counts the snapshots of peers that can be heard. Last has each stage's last receipt, or nil.
 func Take(peers []Peer, last []*pb.Receipt) Census {
-	c := Census{stages: make([]stock, len(last))}
+	c := Census{peers: peers, stages: make([]stock, len(last))}
 	slices.SortFunc(peers, func(a, b Peer) int {
 		return cmp.Or(cmp.Compare(dialable(b.Address), dialable(a.Address)), cmp.Compare(b.Up, a.Up), cmp.Compare(a.ID, b.ID))
 	})
@@ -77,13 +83,14 @@ func Take(peers []Peer, last []*pb.Receipt) Census {
 		c.stages[stage] = takeStock(peers, stage, last[stage])
 	}
 	c.chooseCommon()
+	c.stalled = c.isStalled()
 	return c
 }
 
 func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 	var held []holding
 	s.decided, s.rollbacks, s.reach = last.GetStep(), last.GetRollbacks(), takeReach(peers, stage, last)
-	s.disputed = last.GetDisputedStep()
+	s.disputed, s.hasMoved = last.GetDisputedStep(), last.GetAborted() == "" || last.Rollback() != nil
 	placed := 0
 	for _, p := range peers {
 		if p.Stage == stage {
@@ -96,24 +103,67 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
 			}
 		}
 	}
+	copies := max(1, min(SafeCopies, placed-s.countLaggards(peers, stage, last)))
+	s.safeStep = safeStep(held, copies)                                                       // before the vote, which no disk records
 	wasAlone := last.GetAborted() == "" && len(last.GetMembers())+len(last.GetDropped()) <= 1 // an abort lists no members
 	s.vouchByVote(held, len(last.GetTie()), func(p Peer) bool { return p.Stage == stage && (placed == 1 || p.HasOnlySeat) && wasAlone })
 	s.vouchForLastReplica(held, peers, last)
-	newestOf := map[uint64]uint64{} // by holder
 	for _, h := range held {
-		if s.add(h.Snapshot, h.holder); IsVouched(h.Snapshot) {
-			newestOf[h.holder.ID] = max(newestOf[h.holder.ID], h.Step)
-		}
+		s.add(h.Snapshot, h.holder)
 	}
-	newest := slices.Sorted(maps.Values(newestOf))
-	if s.safeCopies = max(1, min(SafeCopies, placed)); len(newest) >= s.safeCopies {
-		s.safeStep = newest[len(newest)-s.safeCopies]
-	}
+	s.votedStep = safeStep(held, copies)
 	s.awaited = isAnyBehind(peers, stage, s.safeStep)
 	s.choose()
 	s.detain(held)
 	s.furthest = max(s.furthest, s.newest.GetSnapshot().GetStep())
+	for _, source := range s.sources {
+		if at := source.Snapshot; IsVouched(at) {
+			s.spans = append(s.spans, &pb.Span{Stage: at.Stage, FromStep: at.Step, ToStep: at.Step})
+		}
+	}
 	return s
+}
+
+// safeStep returns the last step that is in a vouched snapshot on enough disks.
+func safeStep(held []holding, copies int) uint64 {
+	newestOf := map[uint64]uint64{} // by holder
+	for _, h := range held {
+		if IsVouched(h.Snapshot) {
+			newestOf[h.holder.ID] = max(newestOf[h.holder.ID], h.Step)
+		}
+	}
+	if newest := slices.Sorted(maps.Values(newestOf)); len(newest) >= copies {
+		return newest[len(newest)-copies]
+	}
+	return 0
+}
+
+// countLaggards counts the peers that answer, but which the steps have left behind. Their trainers may hang for good,
+// and the others' disks would fill with the results that wait for them to save.
+func (s *stock) countLaggards(peers []Peer, stage int, last *pb.Receipt) (count int) {
+	dropped := map[uint64]bool{}
+	for _, d := range last.GetDropped() {
+		dropped[d.Id] = true
+	}
+	for _, p := range peers {
+		if p.Stage == stage && !p.Silent && dropped[p.ID] && s.rollbacks.Results(p.furthest(stage, s.rollbacks), s.furthest) > laggardSteps {
+			count++
+		}
+	}
+	return count
+}
+
+// furthest returns the last standing step of a stage that the peer's trainer or any of its snapshots has, or 0.
+func (p Peer) furthest(stage int, rollbacks Rollbacks) (step uint64) {
+	if at := p.Standing.Trainer; at != nil && int(at.Stage) == stage && !rollbacks.Undid(at.Step) {
+		step = at.Step
+	}
+	for _, saved := range p.Standing.Saved {
+		if int(saved.Stage) == stage && !rollbacks.Undid(saved.Step) {
+			step = max(step, saved.Step)
+		}
+	}
+	return step
 }
 
 // choose picks the snapshot to offer, and the newest, which a peer gets if that one is of no use to it.

@@ -16,6 +16,11 @@ type reach struct {
 	furthest uint64
 	// stuckAt has the steps of the trainers to which nobody gives the next result.
 	stuckAt []uint64
+	// archived is the last step that an archive has. isStranded says that a trainer has no state, and finds none.
+	archived   uint64
+	isStranded bool
+	// spans are the steps whose states somebody can make.
+	spans []*pb.Span
 	// archives are those that answer.
 	archives []*pb.ArchiveCopy
 	// peers have the newest snapshots. They are the keepers, so they have the newest results too.
@@ -42,11 +47,20 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 				savedAt[p.ID] = max(savedAt[p.ID], saved.Step)
 			}
 		}
+		isStuck := p.Standing.Stuck && !p.Standing.Parting && !p.Archive
 		if at := p.Standing.Trainer; at != nil && stands(at.Stage, at.Step) {
+			r.spans = append(r.spans, &pb.Span{Stage: at.Stage, FromStep: at.Step, ToStep: at.Step})
 			if r.furthest = max(r.furthest, at.Step); p.Archive {
-				r.archives[len(r.archives)-1].Step = at.Step
-			} else if p.Standing.Stuck && !p.Standing.Parting {
+				r.archives[len(r.archives)-1].Step, r.archived = at.Step, max(r.archived, at.Step)
+			} else if isStuck {
 				r.stuckAt = append(r.stuckAt, at.Step)
+			}
+		} else if isStuck && p.Stage == stage {
+			r.isStranded = true
+		}
+		for _, span := range p.Standing.Spans {
+			if stands(span.Stage, span.FromStep) {
+				r.spans = append(r.spans, span)
 			}
 		}
 		if !p.Archive && (p.Stage == stage || savedAt[p.ID] > 0) {
@@ -58,9 +72,38 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 	return r
 }
 
-// isLost reports whether nobody can reach the stage's state: even the trainer that has come furthest is stuck.
-func (s *stock) isLost() bool {
-	return s.furthest < s.decided && slices.Contains(s.stuckAt, s.furthest)
+// stallsAt returns the step beyond which a stage's trainers cannot get, because nobody offers more than a stuck one has.
+// Another trainer may claim to have more, but that is of no use until it saves.
+func (s *stock) stallsAt() (step uint64, stalls bool) {
+	step = max(s.archived, s.newest.GetSnapshot().GetStep())
+	if len(s.stuckAt) == 0 {
+		return 0, s.isStranded && s.newest == nil && s.decided > 0
+	}
+	stuckAt := slices.Max(s.stuckAt)
+	return stuckAt, step <= stuckAt && stuckAt < s.decided
+}
+
+// isStalled reports whether any stage stalls.
+func (c Census) isStalled() bool {
+	return slices.ContainsFunc(c.stages, func(s stock) bool { _, stalls := s.stallsAt(); return stalls })
+}
+
+// commonStep returns the newest step, up to a limit, whose state each of some stages can make from what answers.
+func (c Census) commonStep(stages []stock, limit uint64) (step uint64, found bool) {
+	makesFirst := slices.ContainsFunc(c.peers, func(p Peer) bool { return p.Standing.MakesFirst })
+	fits := func(step uint64) bool {
+		return step <= limit && !slices.ContainsFunc(stages, func(s stock) bool {
+			return s.rollbacks.Undid(step) || !slices.ContainsFunc(s.spans, func(span *pb.Span) bool { return span.FromStep <= step && step <= span.ToStep })
+		})
+	}
+	for _, s := range stages {
+		for _, span := range s.spans {
+			if end := min(span.ToStep, limit); (!found || end > step) && fits(end) {
+				step, found = end, true
+			}
+		}
+	}
+	return step, found || makesFirst
 }
 
 func (p Peer) holder() *pb.Source_Holder {

@@ -9,8 +9,8 @@ import (
 // Rollbacks are those of one stage, in order. No two overlap.
 //
 // An archive copies a result only after its commit. If all who hold that result are lost first, nobody can ever
-// reach the stage's state. The stage then rolls back: its next step aborts, and that receipt says which earlier
-// state is the stage's again. No receipt changes, and steps go on being counted.
+// reach the stage's state. The stage may then roll back: its next step aborts, and that receipt says which earlier
+// state is the stage's again. No receipt changes, and steps go on being counted. See Losses for when.
 type Rollbacks []*pb.Rollback
 
 // With returns the rollbacks after one more. It replaces those that it undoes.
@@ -40,4 +40,13 @@ func (r Rollbacks) Results(from, to uint64) uint64 {
 		}
 	}
 	return results
+}
+
+// Span returns how far a snapshot leads on a disk, given which steps it has the results of, or knows to have aborted.
+func (r Rollbacks) Span(from *pb.Snapshot, passes func(step uint64) bool) *pb.Span {
+	span := &pb.Span{Stage: from.Stage, FromStep: from.Step, ToStep: from.Step}
+	for next := r.Next(span.ToStep); next > span.ToStep+1 || passes(next); next = r.Next(next) {
+		span.ToStep = next
+	}
+	return span
 }

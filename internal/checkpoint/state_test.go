@@ -220,3 +220,24 @@ func TestANewcomerCanGainInItsFirstStep(t *testing.T) {
 		}
 	}
 }
+
+func TestNoResultIsKeptForAHungTrainerToSave(t *testing.T) {
+	last := &pb.Receipt{Step: 10, Members: []*pb.Receipt_Member{{Id: 1}, {Id: 2}}, Dropped: []*pb.Drop{{Id: 3, Reason: pb.Drop_REASON_NO_HAND_IN}}}
+	for hungAt, want := range map[uint64]uint64{3: 10, 8: 8} {
+		peers := []checkpoint.Peer{holder(1, snapshot(0, 10, "a")), holder(2, snapshot(0, 10, "a")), holder(3, snapshot(0, hungAt, "b"))}
+		if safe := checkpoint.Take(peers, []*pb.Receipt{last}).Advise(&pb.Standing{}, &pb.Position{Step: 10}, resultBytes).SafeStep; safe != want {
+			t.Errorf("a trainer has hung since step %d, and step %d is called safe", hungAt, safe)
+		}
+	}
+}
+
+func TestAStateThatWasGivenUpIsNeverSpareAndReplacesNone(t *testing.T) {
+	last := &pb.Receipt{Step: 12, Rollbacks: []*pb.Rollback{{ToStep: 5, AtStep: 9}}}
+	for _, steps := range [][]uint64{{4, 7, 8}, {8, 11, 12}} {
+		keeper := holder(1, snapshot(0, steps[0], "a"), snapshot(0, steps[1], "b"), snapshot(0, steps[2], "c"))
+		census := checkpoint.Take([]checkpoint.Peer{keeper, holder(2, snapshot(0, 12, "c"))}, []*pb.Receipt{last})
+		if spare := census.Advise(keeper.Standing, &pb.Position{Step: 12}, resultBytes).Spare; len(spare) > 0 {
+			t.Errorf("of the steps %v, %v are spare", steps, spare)
+		}
+	}
+}

@@ -28,9 +28,9 @@ func (c Census) economise(advice *pb.Advice, standing *pb.Standing) {
 		advice.MostResults = advice.SaveEvery
 	}
 	for _, saved := range standing.Saved {
-		newer, vouched := countNewer(saved, standing)
-		isReplaced := vouched || (newer > 0 && s.safeCopies >= vouchers) // a lone replica's word may yet be checked
-		if isReplaced && saved.Stage == advice.Goal.Stage && saved.Step < s.safeStep && !c.isWanted(saved) && !slices.Contains(advice.Spare, saved) {
+		_, isReplaced := c.countNewer(saved, standing)
+		if isReplaced && saved.Stage == advice.Goal.Stage && saved.Step < s.safeStep && !c.isWanted(saved) &&
+			!slices.Contains(advice.Spare, saved) && !slices.Contains(advice.Undone, saved) {
 			advice.Spare = append(advice.Spare, saved)
 		}
 	}

@@ -114,3 +114,11 @@ func TestTheOnlyWholeModelIsKeptWhileNoArchiveAnswers(t *testing.T) {
 		}
 	}
 }
+
+// The vote lasts only while two of its voters answer, so the disk that outlasts the other would have nothing to go by.
+func TestAVoteAloneCostsNoDiskItsLastVouchedStateNorTheResultsSince(t *testing.T) {
+	voted := checkpoint.WithSketch(large(10), &pb.Sketch{Parts: []*pb.Sketch_Part{{Values: []float32{1}}}})
+	if advice := adviseFirst(largeBytes/3, holder(1, large(8), voted), holder(2, large(8), voted)); len(advice.Spare) > 0 || advice.SafeStep != 8 {
+		t.Errorf("%v are spare, and step %d is called safe", advice.Spare, advice.SafeStep)
+	}
+}

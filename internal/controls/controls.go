@@ -19,12 +19,21 @@ type Change struct {
 	State              *pb.Controls_State `json:"state,omitempty"`
 	Deadline           *time.Duration     `json:"deadline_ns,omitempty"`
 	LearningRateFactor *float64           `json:"learning_rate_factor,omitempty"`
+	// Waivers let stages roll back. The next change withdraws any that has not been used.
+	Waivers []Waiver `json:"waivers,omitempty"`
+}
+
+// A Waiver gives up a stage's steps after ToStep, of which LastStep is the last that has committed.
+type Waiver struct {
+	Stage    uint32 `json:"stage"`
+	ToStep   uint64 `json:"to_step"`
+	LastStep uint64 `json:"last_step"`
 }
 
 // Check says what is wrong with a change, in the words of `swarmweave set`.
 func (c Change) Check() error {
 	switch deadline, factor := c.Deadline, c.LearningRateFactor; {
-	case c == Change{}:
+	case c.State == nil && deadline == nil && factor == nil && len(c.Waivers) == 0:
 		return errors.New("say what to set: --deadline, --learning-rate-factor, or both")
 	case deadline != nil && (deadline.Milliseconds() < 1 || deadline.Milliseconds() >= math.MaxUint32):
 		return errors.New("--deadline must be from 1ms to 49 days")
@@ -45,6 +54,9 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	}
 	if c.LearningRateFactor != nil {
 		next.LearningRateFactor = *c.LearningRateFactor
+	}
+	for _, w := range c.Waivers {
+		next.Waivers = append(next.Waivers, &pb.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep})
 	}
 	return next
 }

@@ -230,6 +230,7 @@ func (c *Coordinator) plan(t *term) {
 	for ; t.ctx.Err() == nil; time.Sleep(surveyEvery) {
 		var survey *conductor.Survey
 		latest := c.controls(t.ctx)
+		c.readForLosses(t)
 		c.drive(t, func(now time.Time) {
 			t.conductor.Control(latest)
 			survey = t.conductor.Survey(now)

@@ -93,23 +93,6 @@ func (r *Record) secondsSinceNext(now time.Time, stage int, step uint64) float64
 	return 0
 }
 
-// losses names the stages whose trainers cannot catch up, and says what will come of it.
-func (r *Record) losses() (stalls []string) {
-	for _, loss := range r.glance.GetArchive().GetLosses() {
-		outlook := "With no archive, it waits for them. If they are gone for good, start one with `swarmweave archive`, " +
-			"and the stage gives up the later steps."
-		if loss.RollbackInMs != nil {
-			outlook = fmt.Sprintf("Otherwise it gives up the later steps in %s, and goes on from there.", Duration(float64(*loss.RollbackInMs)/1000))
-		}
-		if loss.Unvouched {
-			outlook += " A later state is saved, but no receipt and no second replica shows that it is the right one, so it is not used."
-		}
-		stalls = append(stalls, fmt.Sprintf("Nobody who answers can take stage %d beyond step %d: bring back its peers with their disks. %s",
-			loss.At.GetStage(), loss.At.GetStep(), outlook))
-	}
-	return stalls
-}
-
 // archiveStrains has what is wrong with the disk of any archive that answers.
 func (r *Record) archiveStrains() (strains []string) {
 	for _, archive := range r.glance.GetArchive().GetArchives() {
@@ -139,11 +122,7 @@ func ExportWarnings(step uint64, last []*pb.Receipt) (warnings []string) {
 	for _, receipt := range last {
 		reached = max(reached, receipt.GetStep())
 		for _, r := range receipt.GetRollbacks() {
-			steps := fmt.Sprintf("steps %d to %d", r.ToStep+1, r.AtStep-1)
-			if r.ToStep+2 == r.AtStep {
-				steps = fmt.Sprint("step ", r.ToStep+1)
-			}
-			warnings = append(warnings, fmt.Sprintf("stage %d gave up %s, as nobody had the results any more.", receipt.Stage, steps))
+			warnings = append(warnings, fmt.Sprintf("stage %d gave up %s, as nobody had the results any more.", receipt.Stage, stepsAfter(r.ToStep, r.AtStep-1)))
 		}
 	}
 	if reached > step {

@@ -16,7 +16,7 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 		}}
 	}
 	lost := copyOf(2, false)
-	lost.Losses = []*pb.ArchiveGlance_Loss{{At: &pb.Position{Step: 2}, RollbackInMs: new(uint64(30_000))}}
+	lost.Losses = []*pb.ArchiveGlance_Loss{{At: &pb.Position{Step: 2}, Awaited: []string{"ada"}, AwaitedCount: 1, Waiver: &pb.Waiver{ToStep: 2, LastStep: 4}}}
 	for _, c := range []struct {
 		glance        *pb.ArchiveGlance
 		text, concern string
@@ -24,7 +24,8 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 		{&pb.ArchiveGlance{}, "No archive answers.", "start one with `swarmweave archive`"},
 		{copyOf(4, false), "The archive is up to date, at step 4. An export would be of step 1.", ""},
 		{copyOf(2, true), "The archive's copy is of step 2, which is 2 steps and 20 s old. An export would be of step 1.", "start it again"},
-		{lost, "2 steps and 20 s old", "it gives up the later steps in 30 s"},
+		{lost, "2 steps and 20 s old", "bring back its peers (ada)"},
+		{lost, "", "stage 0 gives up steps 3 to 4, and goes on from step 2. If those peers are gone for good, run `swarmweave rollback`"},
 	} {
 		record, now := observe.New(&pb.Settings{Stages: 1}), time.Unix(1e9, 0)
 		for step := uint64(1); step <= 5; step++ {

@@ -33,6 +33,7 @@ type Overview struct {
 	Peers        map[string]int `json:"peers"` // by state
 	Coordinators []Coordinator  `json:"coordinators"`
 	Archive      *Archive       `json:"archive,omitempty"`
+	Losses       []Stall        `json:"losses,omitempty"`
 	Stages       []Stage        `json:"stages"`
 	Totals       Totals         `json:"totals"`
 	Rounds       []*Round       `json:"rounds,omitempty"`
@@ -78,7 +79,7 @@ func (r *Record) Overview(now time.Time, coordinators []string) Overview {
 	}
 	o.WaitS, o.Ratio = r.medians()
 	o.Pacing = r.pacing(o.Step - 1)
-	o.Archive = r.archive(now)
+	o.Archive, o.Losses = r.archive(now), r.describeLosses()
 	o.Health = r.health(now, o)
 	o.Learning = r.learning(o.Health.Verdict)
 	return o

@@ -361,11 +361,19 @@ func (x *ArchiveGlance_Archive) GetTrouble() *DiskTrouble {
 // A Loss is a stage whose trainers cannot get beyond a step.
 type ArchiveGlance_Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	At    *Position              `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	// Absent if no archive answers, so that it can only wait.
-	RollbackInMs *uint64 `protobuf:"varint,2,opt,name=rollback_in_ms,json=rollbackInMs,proto3,oneof" json:"rollback_in_ms,omitempty"`
+	// The step is 0 too if nobody has any state.
+	At *Position `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	// A later state exists, but nothing vouches for it.
-	Unvouched     bool `protobuf:"varint,3,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	Unvouched bool `protobuf:"varint,3,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// The names of some peers that had later steps, and have not said that they lack them; and how many there are.
+	Awaited      []string `protobuf:"bytes,4,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	AwaitedCount uint32   `protobuf:"varint,5,opt,name=awaited_count,json=awaitedCount,proto3" json:"awaited_count,omitempty"`
+	// It is not known yet what a rollback would cost: an archive or the ledger is still being read.
+	Counting bool `protobuf:"varint,6,opt,name=counting,proto3" json:"counting,omitempty"`
+	// What a rollback would give up. Absent if there is no step to go back to.
+	Waiver *Waiver `protobuf:"bytes,7,opt,name=waiver,proto3" json:"waiver,omitempty"`
+	// Every stage would, as they are a pipeline.
+	AllStages     bool `protobuf:"varint,8,opt,name=all_stages,json=allStages,proto3" json:"all_stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,16 +415,44 @@ func (x *ArchiveGlance_Loss) GetAt() *Position {
 	return nil
 }
 
-func (x *ArchiveGlance_Loss) GetRollbackInMs() uint64 {
-	if x != nil && x.RollbackInMs != nil {
-		return *x.RollbackInMs
+func (x *ArchiveGlance_Loss) GetUnvouched() bool {
+	if x != nil {
+		return x.Unvouched
+	}
+	return false
+}
+
+func (x *ArchiveGlance_Loss) GetAwaited() []string {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *ArchiveGlance_Loss) GetAwaitedCount() uint32 {
+	if x != nil {
+		return x.AwaitedCount
 	}
 	return 0
 }
 
-func (x *ArchiveGlance_Loss) GetUnvouched() bool {
+func (x *ArchiveGlance_Loss) GetCounting() bool {
 	if x != nil {
-		return x.Unvouched
+		return x.Counting
+	}
+	return false
+}
+
+func (x *ArchiveGlance_Loss) GetWaiver() *Waiver {
+	if x != nil {
+		return x.Waiver
+	}
+	return nil
+}
+
+func (x *ArchiveGlance_Loss) GetAllStages() bool {
+	if x != nil {
+		return x.AllStages
 	}
 	return false
 }
@@ -441,7 +477,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
 	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\x12/\n" +
-	"\aparting\x18\x04 \x01(\v2\x15.swarmweave.v1.SourceR\aparting\"\x89\x04\n" +
+	"\aparting\x18\x04 \x01(\v2\x15.swarmweave.v1.SourceR\aparting\"\xfa\x04\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x1a\xec\x01\n" +
@@ -453,12 +489,16 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vexport_step\x18\x05 \x01(\x04H\x00R\n" +
 	"exportStep\x88\x01\x01\x124\n" +
 	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atroubleB\x0e\n" +
-	"\f_export_step\x1a\x8b\x01\n" +
+	"\f_export_step\x1a\xfc\x01\n" +
 	"\x04Loss\x12'\n" +
-	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12)\n" +
-	"\x0erollback_in_ms\x18\x02 \x01(\x04H\x00R\frollbackInMs\x88\x01\x01\x12\x1c\n" +
-	"\tunvouched\x18\x03 \x01(\bR\tunvouchedB\x11\n" +
-	"\x0f_rollback_in_msB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12\x1c\n" +
+	"\tunvouched\x18\x03 \x01(\bR\tunvouched\x12\x18\n" +
+	"\aawaited\x18\x04 \x03(\tR\aawaited\x12#\n" +
+	"\rawaited_count\x18\x05 \x01(\rR\fawaitedCount\x12\x1a\n" +
+	"\bcounting\x18\x06 \x01(\bR\bcounting\x12-\n" +
+	"\x06waiver\x18\a \x01(\v2\x15.swarmweave.v1.WaiverR\x06waiver\x12\x1d\n" +
+	"\n" +
+	"all_stages\x18\b \x01(\bR\tallStagesJ\x04\b\x02\x10\x03B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_archive_proto_rawDescOnce sync.Once
@@ -485,6 +525,7 @@ var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*Source)(nil),                // 8: swarmweave.v1.Source
 	(*Source_Holder)(nil),         // 9: swarmweave.v1.Source.Holder
 	(*Position)(nil),              // 10: swarmweave.v1.Position
+	(*Waiver)(nil),                // 11: swarmweave.v1.Waiver
 }
 var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	6,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
@@ -498,11 +539,12 @@ var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	10, // 8: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
 	1,  // 9: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
 	10, // 10: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 11: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }
@@ -513,7 +555,6 @@ func file_swarmweave_v1_archive_proto_init() {
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_archive_proto_msgTypes[0].OneofWrappers = []any{}
 	file_swarmweave_v1_archive_proto_msgTypes[4].OneofWrappers = []any{}
-	file_swarmweave_v1_archive_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -484,8 +484,10 @@ type Controls struct {
 	DeadlineMs uint32 `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// Likewise.
 	LearningRateFactor float64 `protobuf:"fixed64,4,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The organiser's word that stalled stages may roll back. Unlike the rest, it waits for no plan.
+	Waivers       []*Waiver `protobuf:"bytes,5,rep,name=waivers,proto3" json:"waivers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Controls) Reset() {
@@ -544,6 +546,13 @@ func (x *Controls) GetLearningRateFactor() float64 {
 		return x.LearningRateFactor
 	}
 	return 0
+}
+
+func (x *Controls) GetWaivers() []*Waiver {
+	if x != nil {
+		return x.Waivers
+	}
+	return nil
 }
 
 // A Plan places peers. It is in force from its first step until a newer plan's.
@@ -1525,13 +1534,14 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\xed\x01\n" +
+	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\x9e\x02\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
 	"\vdeadline_ms\x18\x03 \x01(\rR\n" +
 	"deadlineMs\x120\n" +
-	"\x14learning_rate_factor\x18\x04 \x01(\x01R\x12learningRateFactor\"?\n" +
+	"\x14learning_rate_factor\x18\x04 \x01(\x01R\x12learningRateFactor\x12/\n" +
+	"\awaivers\x18\x05 \x03(\v2\x15.swarmweave.v1.WaiverR\awaivers\"?\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
@@ -1673,36 +1683,38 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Account_Line)(nil),   // 17: swarmweave.v1.Account.Line
 	(*WeightsFile)(nil),    // 18: swarmweave.v1.WeightsFile
 	(*Pipeline)(nil),       // 19: swarmweave.v1.Pipeline
-	(*Rollback)(nil),       // 20: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 21: swarmweave.v1.Sketch
+	(*Waiver)(nil),         // 20: swarmweave.v1.Waiver
+	(*Rollback)(nil),       // 21: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 22: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	18, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
 	19, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	14, // 4: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	6,  // 5: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
-	1,  // 6: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	15, // 7: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	8,  // 8: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	8,  // 9: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	9,  // 10: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	15, // 11: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	16, // 12: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	20, // 13: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	21, // 14: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	21, // 15: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 16: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	10, // 17: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	17, // 18: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	13, // 19: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 20: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	14, // 5: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	6,  // 6: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	1,  // 7: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	15, // 8: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	8,  // 9: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	8,  // 10: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	9,  // 11: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	15, // 12: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	16, // 13: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	21, // 14: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	22, // 15: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	22, // 16: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 17: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	10, // 18: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	17, // 19: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	13, // 20: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 21: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

@@ -190,6 +190,128 @@ func (x *Rollback) GetAtStep() uint64 {
 	return 0
 }
 
+// A Waiver gives up a stage's steps after to_step. It is void once any step after last_step has committed.
+type Waiver struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	ToStep        uint64                 `protobuf:"varint,2,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
+	LastStep      uint64                 `protobuf:"varint,3,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waiver) Reset() {
+	*x = Waiver{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waiver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waiver) ProtoMessage() {}
+
+func (x *Waiver) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
+func (*Waiver) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Waiver) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *Waiver) GetToStep() uint64 {
+	if x != nil {
+		return x.ToStep
+	}
+	return 0
+}
+
+func (x *Waiver) GetLastStep() uint64 {
+	if x != nil {
+		return x.LastStep
+	}
+	return 0
+}
+
+// A Span is the steps of a stage whose states one disk can make: it has a snapshot of the first, and the results since.
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	FromStep      uint64                 `protobuf:"varint,2,opt,name=from_step,json=fromStep,proto3" json:"from_step,omitempty"`
+	ToStep        uint64                 `protobuf:"varint,3,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Span) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *Span) GetFromStep() uint64 {
+	if x != nil {
+		return x.FromStep
+	}
+	return 0
+}
+
+func (x *Span) GetToStep() uint64 {
+	if x != nil {
+		return x.ToStep
+	}
+	return 0
+}
+
 // A Snapshot names the bytes that a trainer saved at a position.
 type Snapshot struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -213,7 +335,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +347,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +360,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Snapshot) GetStage() uint32 {
@@ -328,14 +450,18 @@ type Standing struct {
 	// The snapshot at the trainer's position is of the state that it has now, and that began as an agreed one.
 	SnapshotVotes bool `protobuf:"varint,73,opt,name=snapshot_votes,json=snapshotVotes,proto3" json:"snapshot_votes,omitempty"`
 	// That state is behind the stage, and has differed from a lone replica's at some earlier step.
-	Dissents      bool `protobuf:"varint,74,opt,name=dissents,proto3" json:"dissents,omitempty"`
+	Dissents bool `protobuf:"varint,74,opt,name=dissents,proto3" json:"dissents,omitempty"`
+	// An archive always reports these, and a peer while its Advice says that the run is stalled.
+	Spans []*Span `protobuf:"bytes,75,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The run records no first weights, so every trainer can make its stage's.
+	MakesFirst    bool `protobuf:"varint,76,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +473,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +486,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Standing) GetTrainer() *Position {
@@ -447,6 +573,20 @@ func (x *Standing) GetDissents() bool {
 	return false
 }
 
+func (x *Standing) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *Standing) GetMakesFirst() bool {
+	if x != nil {
+		return x.MakesFirst
+	}
+	return false
+}
+
 // A Source is a snapshot, and some of the peers that hold it.
 type Source struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -458,7 +598,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +610,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +623,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Source) GetSnapshot() *Snapshot {
@@ -513,7 +653,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +665,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +678,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ArchiveCopy) GetHolder() *Source_Holder {
@@ -572,8 +712,12 @@ type Advice struct {
 	// The archives that answer.
 	Archives []*ArchiveCopy `protobuf:"bytes,71,rep,name=archives,proto3" json:"archives,omitempty"`
 	// Some trainer is stuck or has drifted, and no snapshot would help it. So one that is current should save.
-	SaveWanted  bool   `protobuf:"varint,72,opt,name=save_wanted,json=saveWanted,proto3" json:"save_wanted,omitempty"`
-	ResultBytes uint64 `protobuf:"varint,2,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	SaveWanted bool `protobuf:"varint,72,opt,name=save_wanted,json=saveWanted,proto3" json:"save_wanted,omitempty"`
+	// Some stage's trainers cannot reach its state.
+	Stalled bool `protobuf:"varint,73,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The peer's snapshots of steps that were given up. It sets them aside.
+	Undone      []*Snapshot `protobuf:"bytes,74,rep,name=undone,proto3" json:"undone,omitempty"`
+	ResultBytes uint64      `protobuf:"varint,2,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	// What the peer may fetch: the snapshot that it has begun, if anyone still holds it, and the stage's best.
 	Sources []*Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
 	// Results of later steps must be kept: no safe snapshot contains them yet.
@@ -594,7 +738,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +750,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +763,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Advice) GetGoal() *Position {
@@ -648,6 +792,20 @@ func (x *Advice) GetSaveWanted() bool {
 		return x.SaveWanted
 	}
 	return false
+}
+
+func (x *Advice) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+func (x *Advice) GetUndone() []*Snapshot {
+	if x != nil {
+		return x.Undone
+	}
+	return nil
 }
 
 func (x *Advice) GetResultBytes() uint64 {
@@ -718,7 +876,7 @@ type Source_Holder struct {
 
 func (x *Source_Holder) Reset() {
 	*x = Source_Holder{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +888,7 @@ func (x *Source_Holder) String() string {
 func (*Source_Holder) ProtoMessage() {}
 
 func (x *Source_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +901,7 @@ func (x *Source_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source_Holder.ProtoReflect.Descriptor instead.
 func (*Source_Holder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5, 0}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Source_Holder) GetId() uint64 {
@@ -781,7 +939,15 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\"<\n" +
 	"\bRollback\x12\x17\n" +
 	"\ato_step\x18\x01 \x01(\x04R\x06toStep\x12\x17\n" +
-	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\x8f\x02\n" +
+	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"T\n" +
+	"\x06Waiver\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x17\n" +
+	"\ato_step\x18\x02 \x01(\x04R\x06toStep\x12\x1b\n" +
+	"\tlast_step\x18\x03 \x01(\x04R\blastStep\"R\n" +
+	"\x04Span\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
+	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\x8f\x02\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -793,7 +959,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"resultBits\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x14\n" +
 	"\x05close\x18= \x01(\bR\x05close\x12\"\n" +
-	"\fcontradicted\x18> \x01(\bR\fcontradicted\"\xba\x03\n" +
+	"\fcontradicted\x18> \x01(\bR\fcontradicted\"\x86\x04\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -807,7 +973,10 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x05first\x182 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05first\x12\x18\n" +
 	"\aparting\x18H \x01(\bR\aparting\x12%\n" +
 	"\x0esnapshot_votes\x18I \x01(\bR\rsnapshotVotes\x12\x1a\n" +
-	"\bdissents\x18J \x01(\bR\bdissents\"\xdd\x01\n" +
+	"\bdissents\x18J \x01(\bR\bdissents\x12)\n" +
+	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12\x1f\n" +
+	"\vmakes_first\x18L \x01(\bR\n" +
+	"makesFirst\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +
@@ -818,13 +987,15 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
-	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xe8\x03\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xb3\x04\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
 	"\barchives\x18G \x03(\v2\x1a.swarmweave.v1.ArchiveCopyR\barchives\x12\x1f\n" +
 	"\vsave_wanted\x18H \x01(\bR\n" +
-	"saveWanted\x12!\n" +
+	"saveWanted\x12\x18\n" +
+	"\astalled\x18I \x01(\bR\astalled\x12/\n" +
+	"\x06undone\x18J \x03(\v2\x17.swarmweave.v1.SnapshotR\x06undone\x12!\n" +
 	"\fresult_bytes\x18\x02 \x01(\x04R\vresultBytes\x12/\n" +
 	"\asources\x18\x03 \x03(\v2\x15.swarmweave.v1.SourceR\asources\x12\x1b\n" +
 	"\tsafe_step\x18\x04 \x01(\x04R\bsafeStep\x12-\n" +
@@ -847,40 +1018,44 @@ func file_swarmweave_v1_state_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_state_proto_rawDescData
 }
 
-var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Position)(nil),      // 0: swarmweave.v1.Position
 	(*Mark)(nil),          // 1: swarmweave.v1.Mark
 	(*Rollback)(nil),      // 2: swarmweave.v1.Rollback
-	(*Snapshot)(nil),      // 3: swarmweave.v1.Snapshot
-	(*Standing)(nil),      // 4: swarmweave.v1.Standing
-	(*Source)(nil),        // 5: swarmweave.v1.Source
-	(*ArchiveCopy)(nil),   // 6: swarmweave.v1.ArchiveCopy
-	(*Advice)(nil),        // 7: swarmweave.v1.Advice
-	(*Source_Holder)(nil), // 8: swarmweave.v1.Source.Holder
-	(*Sketch)(nil),        // 9: swarmweave.v1.Sketch
+	(*Waiver)(nil),        // 3: swarmweave.v1.Waiver
+	(*Span)(nil),          // 4: swarmweave.v1.Span
+	(*Snapshot)(nil),      // 5: swarmweave.v1.Snapshot
+	(*Standing)(nil),      // 6: swarmweave.v1.Standing
+	(*Source)(nil),        // 7: swarmweave.v1.Source
+	(*ArchiveCopy)(nil),   // 8: swarmweave.v1.ArchiveCopy
+	(*Advice)(nil),        // 9: swarmweave.v1.Advice
+	(*Source_Holder)(nil), // 10: swarmweave.v1.Source.Holder
+	(*Sketch)(nil),        // 11: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
-	9,  // 0: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
+	11, // 0: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
 	0,  // 1: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	3,  // 2: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	3,  // 3: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	3,  // 4: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	3,  // 5: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	8,  // 6: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	8,  // 7: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 8: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 9: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	6,  // 10: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	5,  // 11: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
-	3,  // 12: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
-	5,  // 13: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
-	8,  // 14: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 2: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	5,  // 3: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	5,  // 4: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	4,  // 5: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
+	5,  // 6: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	10, // 7: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	10, // 8: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 9: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 10: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	8,  // 11: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	5,  // 12: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
+	7,  // 13: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
+	5,  // 14: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
+	7,  // 15: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
+	10, // 16: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
@@ -895,7 +1070,7 @@ func file_swarmweave_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_state_proto_rawDesc), len(file_swarmweave_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

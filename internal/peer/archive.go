@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
@@ -46,6 +47,15 @@ func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, err
 	}
 	ring(a.reportBell) // so that its holders keep it
 	return archivedFile{file, a}, nil
+}
+
+func (a *archivist) SetUndoneAside(item *archive.Item) {
+	file := item.File.(archivedFile).File
+	if item.Kind == archive.Snapshot {
+		a.setAside(file, errUndone)
+	} else if _, err := file.SetAside(filepath.Join(a.store.Dir, asideFolder, "steps")); err != nil {
+		a.log.Warn("could not move a result whose step was given up; check the disk", "error", err)
+	}
 }
 
 // summary shows nothing until all the files of an earlier life are checked, as a part would understate what is safe.

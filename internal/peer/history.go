@@ -24,6 +24,8 @@ const (
 var errStranded = failure(trainer.CodeLostHistory, "the run has been restored or forced, and has lost steps that this peer has seen: "+
 	"stop the trainer, restart the peer, and start the trainer on weights from before those steps, or on none")
 
+var errUndone = errors.New("its step was given up")
+
 // strand ends the peer's part in the run. It does not exit: if it came back by itself, its trainer might never notice.
 func (p *Peer) strand() {
 	p.mu.Lock()

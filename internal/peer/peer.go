@@ -158,7 +158,11 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.mesh.Limit(p.config.UpLimit, p.config.DownLimit)
 	p.lines = control.NewLines(work, &p.running, p.config.Bind, p.credentials, p.knownCoordinators(), p.obey)
 	p.running.Go(func() { p.mesh.Serve(listener) })
-	p.running.Go(func() { p.restore(work, kept) })
+	p.noteReading(true)
+	p.running.Go(func() {
+		p.restore(work, kept)
+		p.noteReading(false)
+	})
 	p.running.Go(func() { p.checkSnapshots(work, snapshots) })
 	p.running.Go(func() { p.pump(work) })
 	p.running.Go(func() { p.tickStation(work) })

@@ -75,6 +75,12 @@ func (p *Peer) restoreSnapshot(file *checkpointstore.File) {
 	}
 }
 
+func (p *Peer) noteReading(reading bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.state.NoteReading(reading)
+}
+
 // A host is the peer as its holder sees it.
 type host struct{ *Peer }
 
@@ -95,6 +101,10 @@ func (h host) NewResult(step uint64, layout vector.Layout) (member.File, error) 
 func (h host) CanReach(id uint64) bool { return h.addresses[id] != "" || h.mesh.IsConnected(id) }
 
 func (host) Vouch(snapshot member.File) { snapshot.(*checkpointstore.File).ForgetSketch() }
+
+func (h host) SetUndoneAside(snapshot member.File) {
+	h.setAside(snapshot.(*checkpointstore.File), errUndone)
+}
 
 // heed takes what an order says of the state. It must come before the order's schedule is followed.
 func (p *Peer) heed(order *pb.Order) {

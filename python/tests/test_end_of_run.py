@@ -4,6 +4,7 @@ import contextlib
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import safetensors.torch
@@ -108,7 +109,15 @@ def test_export_says_that_it_is_behind_and_the_last_volunteers_mend_that(behind,
 def test_newcomers_bring_the_export_level_after_a_rollback(behind, tmp_path):
     swarm, train, archived, _ = behind
     start_archive(swarm)
-    train(["cai", "dov"], steps=3)
+    with ThreadPoolExecutor() as pool:
+        training = pool.submit(train, ["cai", "dov"], steps=3)
+        swarm._find(lambda run: any("waiver" in loss for loss in run.get("losses", [])), "the loss", OVERVIEW)
+        shown = daemon.run("rollback", dir=swarm.coordinators[0].dir)
+        assert "(ada, ben)" in shown
+        assert "stage 0 gives up step 3, and goes on from step 2" in shown
+        assert not any(receipt.rollbacks for receipt in swarm.receipts())
+        daemon.run("rollback", "--yes", "--to=2", dir=swarm.coordinators[0].dir)
+        training.result()
     exported, said = export(swarm, tmp_path)
     assert "after step 4 " in said
     assert "gave up step 3" in said

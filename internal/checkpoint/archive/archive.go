@@ -6,6 +6,7 @@
 package archive
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
+
+// An older snapshot is kept with the results since for at most this many steps.
+const mostResults = 2 * checkpoint.SaveEvery
 
 // A Kind says what a file holds. Both kinds are named as snapshots are.
 type Kind int
@@ -31,6 +35,8 @@ type Host interface {
 	NewFile(Kind, *pb.Snapshot) (member.File, error)
 	// SetAside moves a damaged item's file to where it stays, even when it is then removed.
 	SetAside(*Item)
+	// SetUndoneAside does the same for a sound item that is no part of the model any more.
+	SetUndoneAside(*Item)
 }
 
 // An Item is a snapshot or a result in a file, whole or half fetched.
@@ -66,7 +72,8 @@ type stage struct {
 	receipt  *pb.Receipt       // the last that was read from the ledger
 	// reached is the last step to which the items are known to lead, if there is a snapshot.
 	reached uint64
-	stuck   bool // nobody gives the next result
+	stuck   bool            // nobody gives the next result
+	aborted map[uint64]bool // the steps that it has passed without a result
 }
 
 // New returns an archive that holds nothing.
@@ -76,7 +83,7 @@ func New(m *member.Member, chunkValues int, host Host) *Archive {
 
 func (a *Archive) stage(index uint32) *stage {
 	for int(index) >= len(a.stages) {
-		a.stages = append(a.stages, &stage{})
+		a.stages = append(a.stages, &stage{aborted: map[uint64]bool{}})
 	}
 	return a.stages[index]
 }
@@ -138,6 +145,7 @@ func (a *Archive) Report() *pb.ArchiveReport {
 		for _, item := range s.items {
 			if item.Kind == Snapshot {
 				standing.Saved, standing.Trainer = append(standing.Saved, item.Snapshot), &pb.Position{Stage: uint32(index), Step: s.reached}
+				standing.Spans = append(standing.Spans, s.span(item))
 			}
 		}
 		if item := s.fetching[Snapshot]; item != nil {
@@ -176,7 +184,13 @@ func (a *Archive) Heed(now time.Time, all []*pb.ArchiveAdvice) {
 
 // prune keeps the snapshots that are in use or make the newest model, and the results since the oldest in use.
 func (a *Archive) prune(s *stage) {
-	a.discard(s, func(item *Item) bool { return s.rollbacks().Undid(item.Step) })
+	a.discard(s, func(item *Item) bool {
+		undone := s.rollbacks().Undid(item.Step)
+		if undone {
+			a.host.SetUndoneAside(item)
+		}
+		return undone
+	})
 	if s.rollbacks().Undid(s.reached) {
 		s.reached = s.newest().GetStep()
 	}
@@ -193,7 +207,11 @@ func (a *Archive) prune(s *stage) {
 		}
 		return item.Step != exportStep && (a.target == nil || item.Step != a.target[0].Snapshot.Step)
 	})
+	if len(a.stages) > 1 && exportStep > 0 && exportStep+mostResults >= newest.GetStep() {
+		neededFrom = min(neededFrom, exportStep) // a pipeline may roll back to any step since
+	}
 	a.remove(s, func(item *Item) bool { return item.Kind == Result && item.Step <= neededFrom })
+	maps.DeleteFunc(s.aborted, func(step uint64, _ bool) bool { return step <= neededFrom })
 }
 
 // discard removes items on which the copy may have counted, so that how far it goes must be found out again.
@@ -227,6 +245,12 @@ func (a *Archive) exportStep() (step uint64, ok bool) {
 		}
 	}
 	return step, ok
+}
+
+// span says which states a snapshot leads to.
+func (s *stage) span(from *Item) *pb.Span {
+	rollbacks := checkpoint.Rollbacks(s.advice.GetAdvice().GetRollbacks())
+	return rollbacks.Span(from.Snapshot, func(step uint64) bool { return s.aborted[step] || s.find(Result, step) != nil })
 }
 
 func (s *stage) goal() uint64 { return s.advice.Advice.Goal.Step }

@@ -45,7 +45,12 @@ func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 }
 
 // Learn takes the receipt that a Read has found.
-func (a *Archive) Learn(receipt *pb.Receipt) { a.stages[receipt.Stage].receipt = receipt }
+func (a *Archive) Learn(receipt *pb.Receipt) {
+	s := a.stages[receipt.Stage]
+	if s.receipt = receipt; receipt.Aborted != "" && receipt.Rollback() == nil {
+		s.aborted[receipt.Step] = true
+	}
+}
 
 // Miss says that the ledger no longer has the receipt that a Read asked for. A newer snapshot then bridges the gap.
 func (a *Archive) Miss(stage uint32) { a.stages[stage].stuck = true }

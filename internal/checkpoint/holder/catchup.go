@@ -85,6 +85,9 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	if way.Start == checkpoint.Trainer {
 		h.goalOrigin().found()
 	}
+	if h.stuck && h.advice.Stalled && h.goalOrigin().FirstWeightsReply == nil { // a rollback may have to go back to them
+		return Leg{Move: Ask, Request: &pb.FirstWeightsRequest{Stage: goal.Stage}}, nil
+	}
 	if way.Step == 0 {
 		if leg, due, err := h.begin(now, way, goal); due {
 			return leg, err

@@ -100,13 +100,38 @@ func TestInATieOnlyARecomputedStateVotes(t *testing.T) {
 	}
 }
 
-func TestNobodyIsToldToStartAnArchiveWhileOneRuns(t *testing.T) {
+// The error once advised starting an archive, which then rolled the stage back to its first weights.
+func TestAStuckTrainerIsToldToAskTheOrganiser(t *testing.T) {
 	for _, archives := range [][]*pb.ArchiveCopy{nil, {{}}} {
 		h := New(time.Unix(1e9, 0), member.New(1, 1, unanswered{}), 1, unanswered{})
 		h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 2}, Archives: archives}})
 		_ = h.Miss(2)
-		if err := h.Miss(2); strings.Contains(err.Error(), "`swarmweave archive`") == (archives != nil) {
+		if err := h.Miss(2); strings.Contains(err.Error(), "`swarmweave archive`") || !strings.Contains(err.Error(), "`swarmweave status`") {
 			t.Errorf("with %d archives it says: %v", len(archives), err)
+		}
+	}
+}
+
+func TestATrainerWithOtherFirstWeightsHasNoState(t *testing.T) {
+	now, first := time.Unix(1e9, 0), &pb.Snapshot{Digest: []byte("the stage's")}
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	h.LearnFirst(&pb.FirstWeightsRequest{}, &pb.FirstWeightsReply{First: &pb.FirstWeights{Snapshot: first, Fixed: true}})
+	h.NoteTrainer(&pb.Position{})
+	for start, has := range map[uint64]bool{StartOf(first): true, 7: false} {
+		if h.NoteStart(start); (h.Standing(now).Trainer != nil) != has {
+			t.Errorf("with the start %x, its standing is %v", start, h.Standing(now))
+		}
+	}
+}
+
+func TestAPeerThatIsStillReadingItsDiskDoesNotSayThatItLacksAStep(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	h.Use()
+	_ = h.Miss(2)
+	for _, reading := range []bool{true, false} {
+		if h.NoteReading(reading); h.Standing(now).Stuck == reading {
+			t.Errorf("reading is %v, and so is being stuck", reading)
 		}
 	}
 }

@@ -22,6 +22,8 @@ type Host interface {
 	CanReach(id uint64) bool
 	// Vouch records that a snapshot's sketch has been borne out.
 	Vouch(snapshot member.File)
+	// SetUndoneAside moves the file of a step that was given up to where it stays, even when it is then removed.
+	SetUndoneAside(snapshot member.File)
 }
 
 // A Snapshot is a stage's state in a file, whole or half fetched.
@@ -50,6 +52,7 @@ type Holder struct {
 	replica    replica
 	detour     detour
 	stuck      bool
+	reading    bool
 	movedAfter uint64
 	stay       bool // as the conductor last said
 	parting    bool
@@ -132,7 +135,14 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 		Trainer: h.replica.position(h.trainer), Drifted: h.replica.drifted, First: h.goalOrigin().GetFirst().GetSnapshot(),
 		Stuck: h.stuck || h.goalOrigin().lost, MovedAfter: h.movedAfter, AgeMs: uint64(now.Sub(h.bornAt).Milliseconds()),
 	}
-	standing.Parting = h.IsParting()
+	standing.Parting, standing.MakesFirst = h.IsParting(), h.goalOrigin().GetUnrecorded()
+	standing.Stuck = standing.Stuck && !h.reading
+	if h.isOutdated(h.trainer, h.trainerStart) && h.originOf(h.trainer.Stage).GetFirst() != nil {
+		standing.Trainer = nil
+	}
+	if h.advice.GetStalled() {
+		standing.Spans = h.spans()
+	}
 	for _, s := range h.saved {
 		standing.Saved = append(standing.Saved, s.shown)
 		standing.SnapshotVotes = standing.SnapshotVotes || h.replica.votesBy(s.shown, standing.Trainer)
@@ -143,6 +153,24 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 	}
 	return standing
 }
+
+// spans says which states of its stage this disk can make.
+func (h *Holder) spans() (spans []*pb.Span) {
+	goal := h.advice.Goal
+	passes := func(step uint64) bool {
+		r := h.receiptOf(goal.Stage, step)
+		return r != nil && r.Rollback() == nil && (r.Aborted != "" || h.member.Find(step, r.Digest) != nil)
+	}
+	for _, s := range h.saved {
+		if s.Stage == goal.Stage && checkpoint.IsVouched(s.shown) {
+			spans = append(spans, checkpoint.Rollbacks(h.advice.Rollbacks).Span(s.Snapshot, passes))
+		}
+	}
+	return spans
+}
+
+// NoteReading says whether the peer is still reading the results of an earlier life. Until it has, it cannot say that it lacks one.
+func (h *Holder) NoteReading(reading bool) { h.reading = reading }
 
 // Heed takes what an order says of the state, and reports whether it had advice.
 // It must come before the member follows the order's schedule.
@@ -166,7 +194,12 @@ func (h *Holder) Heed(order *pb.Order) bool {
 	h.member.KeepAfter(h.keepAfter(advice.SafeStep))
 	h.member.KeepAtMost(advice.MostResults)
 	h.drop(func(s *Snapshot) bool {
-		return s != h.replica.opening && slices.ContainsFunc(advice.Spare, func(spare *pb.Snapshot) bool { return checkpoint.Same(spare, s.Snapshot) })
+		isIt := func(named *pb.Snapshot) bool { return checkpoint.Same(named, s.Snapshot) }
+		if s != h.replica.opening && slices.ContainsFunc(advice.Undone, isIt) {
+			h.host.SetUndoneAside(s.File)
+			return true
+		}
+		return s != h.replica.opening && slices.ContainsFunc(advice.Spare, isIt)
 	})
 	return true
 }

@@ -196,10 +196,6 @@ func (h *Holder) Miss(step uint64) error {
 }
 
 func (h *Holder) lost(step uint64) error {
-	otherwise := "have the organiser run `swarmweave archive` so that the stage rolls back"
-	if len(h.advice.Archives) > 0 {
-		otherwise = "wait until the stage rolls back, which the organiser's `swarmweave status` counts down"
-	}
-	return fmt.Errorf("no peer that answers has the result of step %d, or a state that contains it and is vouched for; "+
-		"bring back the stage's peers with their disks, or %s, and ask again", step, otherwise)
+	return fmt.Errorf("no peer that answers has the result of step %d, or a state that contains it and is vouched for; bring back the "+
+		"stage's peers with their disks, or have the organiser see `swarmweave status` and give the lost steps up, and ask again", step)
 }

@@ -27,17 +27,40 @@ func (c *Conductor) stay(now time.Time, v *volunteer) *bool {
 	return c.archives.Stay(now, v.id, c.census)
 }
 
-// rollBack ends the open step of a stage whose last results are lost, and reports whether it did.
+// Unread lists old receipts that would show who had the steps which a stage lacks. Give each to Learn or Miss.
+func (c *Conductor) Unread() []*pb.Position { return c.losses.Unread() }
+
+// Learn takes a receipt that was unread.
+func (c *Conductor) Learn(receipt *pb.Receipt) {
+	c.losses.Learn(receipt, c.stages[receipt.Stage].last.GetRollbacks())
+}
+
+// Miss says that a receipt which was unread is too old to be kept.
+func (c *Conductor) Miss(at *pb.Position) { c.losses.Miss(at) }
+
+// Losses are the stages that stall for lack of their states, as a glance would show them.
+func (c *Conductor) Losses() []*pb.ArchiveGlance_Loss { return c.losses.Glance() }
+
+// rollBack ends the open step of a stage whose last steps are given up, and reports whether it did.
 func (s *stage) rollBack(now time.Time) bool {
-	rollback := s.archives.Rollback(now, s.last)
+	rollback, waived := s.losses.Rollback(s.last, s.controls.GetWaivers())
 	if rollback == nil || s.plan == nil {
 		return false
 	}
+	why := fmt.Sprintf("all who had the result of step %d are revoked or have lost it", rollback.ToStep+1)
+	if waived {
+		why = "the organiser has given up steps that nobody who answers has"
+	}
 	receipt := s.receipt(now)
 	receipt.Members, receipt.Slices, receipt.Rollbacks = nil, nil, checkpoint.Rollbacks(receipt.Rollbacks).With(rollback)
-	receipt.Aborted = fmt.Sprintf("all who had the result of step %d are gone, so the stage goes back to its state after step %d",
-		rollback.ToStep+1, rollback.ToStep)
-	s.store(now, receipt)
+	receipt.Aborted = fmt.Sprintf("%s, so the stage goes back to its state after step %d", why, rollback.ToStep)
+	return s.endForRollback(func() { s.store(now, receipt) })
+}
+
+// endForRollback lets a step end even in a run that is paused or stopped, and reports whether it did.
+func (s *stage) endForRollback(end func()) bool {
+	s.rollsBack = true
+	end()
 	s.rollsBack = s.decided
 	return s.decided
 }

@@ -97,6 +97,7 @@ type Conductor struct {
 
 	census    checkpoint.Census
 	archives  checkpoint.Archives
+	losses    checkpoint.Losses
 	countedAt time.Time
 }
 
@@ -132,6 +133,7 @@ func New(now time.Time, config Config) *Conductor {
 	}
 	c.rehome()
 	c.inheritPipeline()
+	c.losses.Pipelined = c.isPipelined()
 	return c
 }
 

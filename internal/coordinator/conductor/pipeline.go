@@ -86,7 +86,9 @@ func (c *Conductor) endStepForRollback(now time.Time) {
 	lost := slices.IndexFunc(c.stages, func(s *stage) bool { return s.rollsBack })
 	for _, s := range c.stages {
 		if lost >= 0 && !s.decided {
-			s.abort(now, fmt.Sprintf("stage %d of the pipeline has lost steps, so every stage rolls back", lost))
+			s.endForRollback(func() {
+				s.abort(now, fmt.Sprintf("stage %d of the pipeline has lost steps, so every stage rolls back", lost))
+			})
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (c *Conductor) Propose(survey *Survey) *pb.Plan {
 	// A plan begins at a step that no stage has started, so no round in flight is lost to it.
 	plan := &pb.Plan{Version: c.newestPlan().GetVersion() + 1, FirstStep: c.newestPlan().GetFirstStep(), Controls: c.controls, Idled: survey.placed.Idled}
 	for _, s := range c.stages {
-		if plan.FirstStep = max(plan.FirstStep, s.step); controls.Halts(s.plan) {
+		if plan.FirstStep = max(plan.FirstStep, s.step); controls.Halts(s.plan) && !s.decided {
 			continue // nothing has begun, though trainers have asked
 		}
 		if s.started() || s.decided || s.isPiping() {

@@ -47,7 +47,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		}
 		v.pursuit.placed = stage
 		peers = append(peers, checkpoint.Peer{
-			ID: v.id, Address: v.address(), Relay: v.relay(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now), Standing: v.last.Standing,
+			ID: v.id, Name: v.name, Address: v.address(), Relay: v.relay(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now), Standing: v.last.Standing,
 			HasOnlySeat: v.seat != nil && len(v.seat.stage.seats) == 1 && v.seat.stage.index == stage,
 		})
 	}
@@ -57,7 +57,8 @@ func (c *Conductor) takeCensus(now time.Time) {
 	}
 	peers = slices.Concat(peers, c.archives.Peers(now), c.unheardReplicas())
 	c.census = checkpoint.Take(peers, last) // which sorts them, so that the orders below go out in the same sequence each time
-	c.archives.Watch(now, c.census, c.stages[0].deadline)
+	c.archives.Watch(now, c.census)
+	c.losses.Watch(now, c.census, &c.archives, c.revoked, c.stages[0].deadline)
 	for _, peer := range peers {
 		if v := c.volunteers[peer.ID]; !peer.Archive && v != nil && v.last.GetStanding() != nil {
 			c.pursue(now, v)

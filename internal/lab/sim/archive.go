@@ -103,6 +103,8 @@ func (a *archivist) SetAside(item *archive.Item) {
 	f.setAside = true
 }
 
+func (a *archivist) SetUndoneAside(item *archive.Item) { a.w.judge.setUndoneAside(item.File.(*file)) }
+
 func (a *archivist) restore(files []*file) {
 	for _, f := range files {
 		if f.removed {
@@ -195,18 +197,16 @@ func (j *judge) archived(f *file) {
 	}
 }
 
-// removedFromArchive sees that a state is deleted only for a newer one, or because it was given up, even if it is damaged.
+// removedFromArchive sees that a state is deleted only for a newer one, even if it is damaged.
 func (j *judge) removedFromArchive(f *file) {
 	if f.snapshot == nil || f.synced == nil || f.setAside {
 		return
 	}
-	stage := int(f.snapshot.Stage)
 	isNewer := func(o *file) bool {
 		return o != f && !o.removed && o.synced != nil && o.snapshot != nil && o.snapshot.Stage == f.snapshot.Stage && o.step >= f.step
 	}
-	rollbacks := checkpoint.Rollbacks(j.w.ledger.receipt(stage, j.w.ledger.openStep(stage)-1).GetRollbacks())
-	if !rollbacks.Undid(f.step) && !slices.ContainsFunc(f.machine.files, isNewer) {
-		j.violate(stateKept, "the archive deletes its newest state of stage %d, which is of step %d", stage, f.step)
+	if !slices.ContainsFunc(f.machine.files, isNewer) {
+		j.violate(stateKept, "the archive deletes its newest state of stage %d, which is of step %d", f.snapshot.Stage, f.step)
 	}
 }
 
@@ -245,7 +245,8 @@ func (j *judge) stepBefore(stage uint32, step uint64) uint64 {
 	return step - 1
 }
 
-// checkRollback holds that a stage gives up only what nobody has who is there, and who has been for a whole deadline.
+// checkRollback holds that a stage gives up steps only on the organiser's word, or if no sound disk has them. Once the
+// faults have been over for a whole deadline, the organiser must not have been told that steps are lost which are there.
 func (j *judge) checkRollback(r *pb.Receipt) {
 	w, rollback := j.w, r.Rollback()
 	if rollback == nil {
@@ -253,8 +254,15 @@ func (j *judge) checkRollback(r *pb.Receipt) {
 	}
 	w.tally.Rollbacks++
 	before := checkpoint.Rollbacks(w.ledger.receipt(int(r.Stage), r.Step-1).GetRollbacks())
-	if w.archive == nil || r.Aborted == "" || before.Undid(rollback.ToStep) {
-		j.violate(stateKept, "stage %d rolls back to step %d with no archive, no abort, or to a step that was given up", r.Stage, rollback.ToStep)
+	if r.Aborted == "" || before.Undid(rollback.ToStep) {
+		j.violate(stateKept, "stage %d rolls back to step %d with no abort, or to a step that was given up", r.Stage, rollback.ToStep)
+	}
+	waived := slices.ContainsFunc(w.waivers, func(word *pb.Waiver) bool { return word.Stage == r.Stage && word.ToStep == rollback.ToStep })
+	if !waived {
+		j.checkUnasked(r, before)
+	}
+	if w.isPipelined() && rollback.ToStep < w.stalledAt[r.Stage] {
+		rollback = &pb.Rollback{ToStep: w.stalledAt[r.Stage]} // another stage could not make that step's state
 	}
 	if w.now < w.calmAt+w.deadline() {
 		return // anybody may be out of reach
@@ -276,8 +284,8 @@ func (j *judge) checkRollback(r *pb.Receipt) {
 	}
 }
 
-// patience is how long after the last fault everybody must be averaging again. A stage waits a deadline for each
-// step that it has lost.
+// patience is how long after the last fault everybody must be averaging again. The organiser waits for up to
+// a deadline for each step that is lost.
 func (w *world) patience() time.Duration {
 	if w.archive == nil {
 		return recoverWithin

@@ -206,11 +206,13 @@ var plantedArchiveBugs = []plantedBug{
 		{"../checkpoint/holder/replay.go", "receipt.Rollback().ToStep != from:", "receipt.Rollback().ToStep > from:"},
 	}},
 	{"a stage never rolls back", []edit{
-		{"../checkpoint/archives.go", "if len(s.archives) > 0 {", "if false {"},
+		{"../checkpoint/losses.go", "if !waived && !lost.isCertain {", "if true {"},
 	}},
 	{"a stage rolls back while somebody has its state", []edit{
-		{"../checkpoint/reach.go", "s.furthest < s.decided && slices.Contains(s.stuckAt, s.furthest)", "len(s.archives) > 0"},
-		{"../checkpoint/archives.go", "loss{step: s.furthest,", "loss{step: s.archives[0].Step / 8 * 8,"},
+		{"../checkpoint/losses.go", "to == step && to > 0 && len(awaited) == 0 &&", ""},
+	}},
+	{"a state that was given up is deleted", []edit{
+		{"../checkpoint/holder/holder.go", "h.host.SetUndoneAside(s.File)", ""},
 	}},
 	{"a receipt forgets the earlier rollbacks", []edit{
 		{"../coordinator/conductor/decide.go", "Rollbacks: s.last.GetRollbacks(),", ""},

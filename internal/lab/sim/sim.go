@@ -71,8 +71,12 @@ type world struct {
 	skipped    []skip
 	tiedAt     [mostStages]time.Duration
 	revoked    []uint64
-	saveless   spell  // trainers skip the saves that they are asked for
-	activePlan uint64 // the newest that has been announced
+	controls   *pb.Controls
+	waivers    []*pb.Waiver // all that the organiser has given
+	waivedAt   time.Duration
+	stalledAt  [mostStages]uint64 // as the organiser was told then
+	saveless   spell              // trainers skip the saves that they are asked for
+	activePlan uint64             // the newest that has been announced
 
 	settings *pb.Settings
 	layout   vector.Layout

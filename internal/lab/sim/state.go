@@ -215,4 +215,6 @@ func (p *peer) Vouch(snapshot member.File) {
 	f.snapshot = checkpoint.WithSketch(f.snapshot, nil)
 }
 
+func (p *peer) SetUndoneAside(snapshot member.File) { p.w.judge.setUndoneAside(snapshot.(*file)) }
+
 func (p *peer) CanReach(id uint64) bool { return p.w.byID[id].open || p.isConnected(p.w.running(id)) }

@@ -134,6 +134,7 @@ func (t *term) commit(receipts []*pb.Receipt) {
 
 // plan keeps the plan up with the swarm. The conductor goes on during the search and during the write.
 func (t *term) plan() {
+	t.tendLosses()
 	w, survey := t.w, t.conductor.Survey(t.clock())
 	if survey == nil {
 		t.soon(surveyEvery, t.plan)

@@ -1,0 +1,178 @@
+package checkpoint
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	// The peers are given this long to say what their disks can make, once they are told of a stall.
+	countingTakes = 2 * time.Second
+	// The ledger is asked for this many receipts at a time.
+	mostUnread = 64
+	// The organiser is shown this many of the peers that a stage waits for.
+	mostAwaited = 8
+)
+
+// Losses are the stages whose trainers cannot reach their states. The zero value has none.
+//
+// Silence is not loss, so no timer gives up a step. A stage waits until its peers are back, or the organiser
+// waives the steps, or everybody who had them has been revoked or has itself said that it lacks them.
+type Losses struct {
+	// Pipelined stages roll back together.
+	Pipelined bool
+	byStage   map[int]*loss
+}
+
+type loss struct {
+	step    uint64 // beyond which nobody can get
+	decided uint64
+	since   time.Time
+	// What the receipts after that step show.
+	read       map[uint64]bool
+	holders    map[uint64]string // the names of those who may have had a later step
+	lastCommit uint64
+	incomplete bool // some are too old to be kept
+
+	shown     *pb.ArchiveGlance_Loss // nil while it may be no loss
+	isCertain bool
+}
+
+// Watch notes the stages that a new census finds stalled.
+func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked map[uint64]bool, deadline time.Duration) {
+	before := l.byStage
+	l.byStage = map[int]*loss{}
+	for stage := range census.stages {
+		s := &census.stages[stage]
+		step, stalls := s.stallsAt()
+		if !stalls {
+			continue
+		}
+		lost := before[stage]
+		if lost == nil || lost.step != step || (lost.decided != s.decided && s.hasMoved) {
+			lost = &loss{step: step, since: now, read: map[uint64]bool{}, holders: map[uint64]string{}}
+		}
+		l.byStage[stage], lost.decided, lost.shown, lost.isCertain = lost, s.decided, nil, false
+		// A trainer that claims a later step has been asked to save it. It may be dead, or only computing.
+		if s.furthest > step && now.Sub(lost.since) < 2*deadline {
+			continue
+		}
+		shown := &pb.ArchiveGlance_Loss{At: &pb.Position{Stage: uint32(stage), Step: step}, AllStages: l.Pipelined}
+		shown.Unvouched = slices.ContainsFunc(s.sources, func(o *pb.Source) bool { return o.Snapshot.Step > step })
+		awaited := lost.awaited(census, stage, revoked)
+		lost.shown, shown.Awaited, shown.AwaitedCount = shown, awaited[:min(len(awaited), mostAwaited)], uint32(len(awaited))
+
+		shown.Counting = now.Sub(lost.since) < countingTakes || len(lost.unread()) > 0 || archives.areCounting(now, stage, step+1)
+		together := census.stages[stage : stage+1]
+		if l.Pipelined {
+			together = census.stages
+			for other := range together {
+				shown.Counting = shown.Counting || archives.areCounting(now, other, step)
+			}
+		}
+		if to, found := census.commonStep(together, step); found && !shown.Counting {
+			shown.Waiver = &pb.Waiver{Stage: uint32(stage), ToStep: to, LastStep: max(lost.lastCommit, step+1)}
+			lost.isCertain = to == step && to > 0 && len(awaited) == 0 && !lost.incomplete && archives.allLack(now, stage)
+		}
+	}
+}
+
+// awaited lists the names of the peers that may have a later step. One has said that it has none if it answers, is
+// stuck at the lost step itself, and has saved nothing later.
+func (l *loss) awaited(census Census, stage int, revoked map[uint64]bool) (names []string) {
+	holders := maps.Clone(l.holders)
+	for _, p := range census.peers {
+		switch furthest := p.furthest(stage, census.stages[stage].rollbacks); {
+		case p.Archive:
+		case furthest > l.step:
+			holders[p.ID] = p.Name
+		case !p.Silent && p.Standing.Stuck && p.Stage == stage && p.Standing.Trainer.GetStep() == l.step:
+			delete(holders, p.ID)
+		}
+	}
+	for id, name := range holders {
+		if !revoked[id] {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (l *loss) unread() (steps []uint64) {
+	for step := l.decided; step > l.step && len(steps) < mostUnread && !l.incomplete; step-- {
+		if !l.read[step] {
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
+// Unread lists receipts that should be read from the ledger, and given to Learn or Miss.
+func (l *Losses) Unread() (all []*pb.Position) {
+	for _, stage := range slices.Sorted(maps.Keys(l.byStage)) {
+		if lost := l.byStage[stage]; lost.shown != nil {
+			for _, step := range lost.unread() {
+				all = append(all, &pb.Position{Stage: uint32(stage), Step: step})
+			}
+		}
+	}
+	return all
+}
+
+// Learn takes a receipt that was unread. Any seat that was there may have had that step's state, member or not.
+func (l *Losses) Learn(r *pb.Receipt, rollbacks Rollbacks) {
+	lost := l.byStage[int(r.Stage)]
+	if lost == nil || r.Step <= lost.step {
+		return
+	}
+	if lost.read[r.Step] = true; rollbacks.Undid(r.Step) {
+		return
+	}
+	if r.Aborted == "" {
+		lost.lastCommit = max(lost.lastCommit, r.Step)
+	}
+	for _, m := range r.Members {
+		lost.holders[m.Id] = m.Name
+	}
+	for _, d := range r.Dropped {
+		if d.Reason > pb.Drop_REASON_LEFT {
+			lost.holders[d.Id] = d.Name
+		}
+	}
+}
+
+// Miss says that the ledger no longer has a receipt that was unread, nor any before it.
+func (l *Losses) Miss(at *pb.Position) {
+	if lost := l.byStage[int(at.Stage)]; lost != nil && at.Step > lost.step {
+		lost.incomplete = true
+	}
+}
+
+// Rollback returns the one that a stage's open step should make, or nil, and whether the organiser has asked for it.
+func (l *Losses) Rollback(last *pb.Receipt, waivers []*pb.Waiver) (_ *pb.Rollback, waived bool) {
+	lost := l.byStage[int(last.GetStage())]
+	if last == nil || lost == nil || lost.decided != last.Step || lost.shown.GetWaiver() == nil {
+		return nil, false
+	}
+	waived = slices.ContainsFunc(waivers, func(w *pb.Waiver) bool { return proto.Equal(w, lost.shown.Waiver) })
+	if !waived && !lost.isCertain {
+		return nil, false
+	}
+	return &pb.Rollback{ToStep: lost.shown.Waiver.ToStep, AtStep: last.Step + 1}, waived
+}
+
+// Glance shows the losses to the organiser.
+func (l *Losses) Glance() (all []*pb.ArchiveGlance_Loss) {
+	for _, stage := range slices.Sorted(maps.Keys(l.byStage)) {
+		if shown := l.byStage[stage].shown; shown != nil {
+			all = append(all, shown)
+		}
+	}
+	return all
+}

@@ -1,0 +1,165 @@
+package conductor
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	oldKeeper, newcomer, theArchive = 1, 2, 9
+	archivedStep, lostStep          = 7, 10
+)
+
+// An outage is a stage whose one keeper has gone silent with steps that the archive lacks. A newcomer is stuck.
+type outage struct {
+	*Conductor
+	now     time.Time
+	reports map[uint64]*pb.Report
+	stored  []*pb.Receipt
+}
+
+func stuckAt(stage uint32, step uint64, saved ...*pb.Snapshot) *pb.Standing {
+	return &pb.Standing{Trainer: &pb.Position{Stage: stage, Step: step}, Stuck: true, Saved: saved}
+}
+
+func keptReceipt(stage uint32, step uint64) *pb.Receipt {
+	return &pb.Receipt{Stage: stage, Step: step, Plan: 1, Members: []*pb.Receipt_Member{{Id: oldKeeper, Name: "ada"}}}
+}
+
+func newOutage(state pb.Controls_State, stages uint32) *outage {
+	config := Config{
+		Settings: &pb.Settings{Values: 1000, Stages: stages, DeadlineMs: 1000}, ChunkValues: 100, Epoch: 1, Log: slog.New(slog.DiscardHandler),
+		Plans: []*pb.Plan{{Version: 1, FirstStep: 1, Controls: &pb.Controls{Version: 1, State: state}}},
+	}
+	for stage := range stages {
+		seats := &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: []uint64{newcomer + uint64(stage)}}}}
+		config.Plans[0].Stages, config.LastReceipts = append(config.Plans[0].Stages, seats), append(config.LastReceipts, keptReceipt(stage, lostStep))
+	}
+	if stages > 1 {
+		config.Settings.Pipeline = &pb.Pipeline{Microbatches: 1}
+	}
+	now := time.Unix(1e9, 0)
+	return &outage{Conductor: New(now, config), now: now, reports: map[uint64]*pb.Report{
+		newcomer:   {Standing: stuckAt(0, archivedStep)},
+		theArchive: {Archive: &pb.ArchiveReport{Stages: []*pb.Standing{stuckAt(0, archivedStep)}}},
+	}}
+}
+
+// wait lets a minute pass, and returns the rollbacks that were made.
+func (o *outage) wait() (rollbacks []string) {
+	for end := o.now.Add(time.Minute); o.now.Before(end); o.now = o.now.Add(paceEvery) {
+		for id, said := range o.reports {
+			report := &pb.Report{Life: 1, Number: uint64(o.now.UnixMilli()), Hello: &pb.Hello{}, Standing: said.Standing, Archive: said.Archive}
+			o.Hear(o.now, Arrival{ID: id, Name: fmt.Sprint("peer-", id), Report: report})
+		}
+		o.Tick(o.now)
+		for _, at := range o.Unread() {
+			o.Learn(keptReceipt(at.Stage, at.Step))
+		}
+		o.stored = append(o.stored, o.Drain().Receipts...)
+	}
+	for _, receipt := range o.stored {
+		if back := receipt.Rollback(); back != nil {
+			rollbacks = append(rollbacks, fmt.Sprint(back.ToStep, " at ", back.AtStep))
+		}
+	}
+	return rollbacks
+}
+
+func (o *outage) waive(to, last uint64) {
+	o.Control(&pb.Controls{Version: o.controls.Version + 1, State: o.controls.State, Waivers: []*pb.Waiver{{ToStep: to, LastStep: last}}})
+}
+
+func TestOnlyTheOrganisersWordGivesUpTheStepsOfSilentPeers(t *testing.T) {
+	for _, state := range []pb.Controls_State{pb.Controls_STATE_RUNNING, pb.Controls_STATE_PAUSED, pb.Controls_STATE_STOPPED} {
+		o := newOutage(state, 1)
+		if rollbacks := o.wait(); rollbacks != nil {
+			t.Fatalf("%v: it rolls back to %v by itself", state, rollbacks)
+		}
+		if loss := o.Losses()[0]; !slices.Equal(loss.Awaited, []string{"ada"}) || loss.Waiver.GetToStep() != archivedStep || loss.Waiver.LastStep != lostStep {
+			t.Errorf("%v: the organiser is shown %v", state, loss)
+		}
+		for _, other := range [][2]uint64{{archivedStep - 1, lostStep}, {archivedStep, lostStep - 1}} {
+			if o.waive(other[0], other[1]); o.wait() != nil {
+				t.Fatalf("%v: it rolls back on a word for the steps %v", state, other)
+			}
+		}
+		if o.waive(archivedStep, lostStep); !slices.Equal(o.wait(), []string{"7 at 11"}) {
+			t.Errorf("%v: after the organiser's word, the receipts are %v", state, o.stored)
+		}
+	}
+}
+
+func TestAStageRollsBackByItselfOnlyIfAllWhoHadTheStepsAreRevokedOrLackThem(t *testing.T) {
+	unvouched := &pb.Snapshot{Step: lostStep, Sketch: sketchOf(1), Contradicted: true}
+	for name, c := range map[string]struct {
+		change    func(*outage)
+		rollsBack bool
+	}{
+		"nothing else":            {func(*outage) {}, true},
+		"there is no archive":     {func(o *outage) { delete(o.reports, theArchive) }, false},
+		"the archive is reading":  {func(o *outage) { o.reports[theArchive].Archive.Stages = nil }, false},
+		"the archive is counting": {func(o *outage) { o.reports[theArchive].Archive.Stages[0].Stuck = false }, false},
+		"the archive is empty":    {func(o *outage) { o.reports[theArchive].Archive.Stages[0] = &pb.Standing{} }, false},
+		"nobody needs the state":  {func(o *outage) { o.reports[newcomer].Standing.Stuck = false }, false},
+		"a later state is saved":  {func(o *outage) { o.reports[newcomer].Standing = stuckAt(0, archivedStep, unvouched) }, false},
+		"a trainer has the state": {func(o *outage) {
+			o.reports[5] = &pb.Report{Standing: &pb.Standing{Trainer: &pb.Position{Step: lostStep}}}
+		}, false},
+		"only the first weights are left": {func(o *outage) {
+			o.reports[newcomer].Standing, o.reports[theArchive].Archive.Stages[0] = stuckAt(0, 0), &pb.Standing{Stuck: true}
+		}, false},
+	} {
+		o := newOutage(pb.Controls_STATE_RUNNING, 1)
+		o.Revoke(oldKeeper)
+		if c.change(o); (o.wait() != nil) != c.rollsBack {
+			t.Errorf("if the keeper is revoked and %s, the receipts are %v", name, o.stored)
+		}
+	}
+}
+
+func TestNoRollbackIsOfferedWhileAnArchiveReadsItsDiskOrToAStateThatNobodyHas(t *testing.T) {
+	for name, change := range map[string]func(*outage){
+		"reading": func(o *outage) { o.reports[theArchive].Archive.Stages = nil },
+		"counting": func(o *outage) {
+			o.reports[theArchive].Archive.Stages[0] = &pb.Standing{Trainer: &pb.Position{Step: 4}}
+		},
+		"no state": func(o *outage) {
+			o.reports[newcomer].Standing, o.reports[theArchive].Archive.Stages[0] = &pb.Standing{Stuck: true}, &pb.Standing{}
+		},
+	} {
+		o := newOutage(pb.Controls_STATE_RUNNING, 1)
+		change(o)
+		if o.waive(archivedStep, lostStep); o.wait() != nil || len(o.Losses()) != 1 || o.Losses()[0].Waiver != nil {
+			t.Errorf("%s: the organiser is shown %v, and the receipts are %v", name, o.Losses(), o.stored)
+		}
+	}
+}
+
+func TestADeadTrainersStepDoesNotKeepTheOrganiserFromRollingBack(t *testing.T) {
+	o := newOutage(pb.Controls_STATE_RUNNING, 1)
+	o.reports[oldKeeper] = &pb.Report{Standing: &pb.Standing{Trainer: &pb.Position{Step: lostStep}}}
+	if o.waive(archivedStep, lostStep); o.wait() == nil {
+		t.Errorf("the organiser is shown %v", o.Losses())
+	}
+}
+
+func TestAPipelineGoesBackToAStepThatEveryStageCanReach(t *testing.T) {
+	o := newOutage(pb.Controls_STATE_STOPPED, 2)
+	lost, other := stuckAt(0, archivedStep), &pb.Standing{Trainer: &pb.Position{Stage: 1, Step: lostStep}}
+	lost.Spans = []*pb.Span{{FromStep: 2, ToStep: archivedStep}}
+	other.Spans = []*pb.Span{{Stage: 1, FromStep: 2, ToStep: 5}, {Stage: 1, FromStep: 9, ToStep: lostStep}}
+	o.reports[theArchive].Archive.Stages, o.reports[newcomer+1] = []*pb.Standing{lost, other}, &pb.Report{Standing: &pb.Standing{}}
+	o.Revoke(oldKeeper)
+	if o.wait() != nil || o.Losses()[0].Waiver.GetToStep() != 5 {
+		t.Fatalf("the organiser is shown %v, and the receipts are %v", o.Losses(), o.stored)
+	}
+	if o.waive(5, lostStep); !slices.Equal(o.wait(), []string{"5 at 11"}) || len(o.stored) != 2 {
+		t.Errorf("the receipts are %v", o.stored)
+	}
+}
