@@ -137,6 +137,8 @@ def main():
         recruit(volunteers, "new", seed=1, steps=flags.steps)
         while not any(receipt.step > last and not receipt.aborted for receipt in swarm.receipts()):
             time.sleep(0.2)
+            if "`swarmweave rollback`" in swarm.control("status"):
+                print(swarm.control("rollback", yes=True))
         print(f"All were lost after step {last}. New volunteers committed {time.monotonic() - began:.0f} s later.")
         swarms = loss_of(volunteers.results())
         for receipt in swarm.receipts():

@@ -145,8 +145,14 @@ func (s *stock) countLaggards(peers []Peer, stage int, last *pb.Receipt) (count 
 	for _, d := range last.GetDropped() {
 		dropped[d.Id] = true
 	}
+	var front uint64
 	for _, p := range peers {
-		if p.Stage == stage && !p.Silent && dropped[p.ID] && s.rollbacks.Results(p.furthest(stage, s.rollbacks), s.furthest) > laggardSteps {
+		if p.Stage == stage && !p.Silent {
+			front = min(max(front, p.furthest(stage, s.rollbacks)), s.decided)
+		}
+	}
+	for _, p := range peers {
+		if p.Stage == stage && !p.Silent && dropped[p.ID] && s.rollbacks.Results(p.furthest(stage, s.rollbacks), front) > laggardSteps {
 			count++
 		}
 	}

@@ -112,11 +112,11 @@ def test_newcomers_bring_the_export_level_after_a_rollback(behind, tmp_path):
     with ThreadPoolExecutor() as pool:
         training = pool.submit(train, ["cai", "dov"], steps=3)
         swarm._find(lambda run: any("waiver" in loss for loss in run.get("losses", [])), "the loss", OVERVIEW)
-        shown = daemon.run("rollback", dir=swarm.coordinators[0].dir)
+        shown = swarm.control("rollback")
         assert "(ada, ben)" in shown
         assert "stage 0 gives up step 3, and goes on from step 2" in shown
         assert not any(receipt.rollbacks for receipt in swarm.receipts())
-        daemon.run("rollback", "--yes", "--to=2", dir=swarm.coordinators[0].dir)
+        swarm.control("rollback", yes=True, to=2)
         training.result()
     exported, said = export(swarm, tmp_path)
     assert "after step 4 " in said

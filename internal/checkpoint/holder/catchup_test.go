@@ -135,3 +135,17 @@ func TestAPeerThatIsStillReadingItsDiskDoesNotSayThatItLacksAStep(t *testing.T) 
 		}
 	}
 }
+
+// The next may be lost, and in a run that has been stopped nobody would ask for this one again.
+func TestATrainerSavesTheLastStepThatAnArchiveHas(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	h.Use()
+	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 20}, Archives: []*pb.ArchiveCopy{{Step: 19}}}})
+	for step, saves := range map[uint64]bool{18: false, 19: true} {
+		h.Learn(&pb.Receipt{Step: step, Aborted: "no matter"})
+		if leg := testkit.Must(h.Next(now, &pb.Position{Step: step - 1})); leg.Move != Apply || leg.Save != saves {
+			t.Errorf("for step %d, its leg is %+v", step, leg)
+		}
+	}
+}

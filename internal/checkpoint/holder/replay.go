@@ -136,12 +136,13 @@ func isResultOf(c *member.Copy, receipt *pb.Receipt) bool {
 	return c.Receipt.Step == receipt.Step && bytes.Equal(c.Receipt.Digest, receipt.Digest)
 }
 
-// isUnexported reports whether a step is the stage's last, and nobody offers the archive its state.
+// isUnexported reports whether a step is the last of the stage or of an archive, and nobody offers that archive its state.
 // The run may end with it. Its keepers may be gone, or too few to vouch for each other, and an aborted step has none.
 // But in a tie, those of one side must not vouch for each other before the other side has saved.
 func (h *Holder) isUnexported(r *pb.Receipt) bool {
-	return r.Step == h.advice.Goal.Step && len(h.advice.Archives) > 0 && len(r.Tie) == 0 &&
-		!slices.ContainsFunc(h.advice.Sources, func(source *pb.Source) bool { return source.Snapshot.GetStep() == r.Step })
+	isLast := func(archive *pb.ArchiveCopy) bool { return r.Step == h.advice.Goal.Step || r.Step == archive.Step }
+	return len(r.Tie) == 0 && slices.ContainsFunc(h.advice.Archives, isLast) &&
+		!slices.ContainsFunc(h.advice.Sources, func(source *pb.Source) bool { return source.Snapshot.GetStep() >= r.Step })
 }
 
 // holdersOf lists whom to ask for a result. The receipt's members may all be dead, and each that is asked holds some

@@ -53,7 +53,7 @@ func (j *judge) removed(f *file) {
 	if f.synced == nil || j.rotted[f] {
 		return
 	}
-	if s := f.snapshot; s != nil && !f.setAside && j.rollbacks(s.Stage).Undid(s.Step) && !j.hasNewerState(f) {
+	if s := f.snapshot; s != nil && !f.setAside && j.rollbacks(s.Stage).Undid(s.Step) && j.isState(s.Stage, s.Step, f.data) && !j.hasNewerState(f) {
 		j.violate(stateKept, "%s deletes its state of step %d, which was given up", f.machine.name, s.Step)
 	}
 	j.synced = slices.DeleteFunc(j.synced, func(c copyOnDisk) bool { return c.file == f })

@@ -47,6 +47,14 @@ def kill(trainers, wipe):
         trainer.peer.swap_disk()
 
 
+def give_up(s):
+    """Does what `status` tells an organiser whose volunteers are gone for good."""
+    wait_for("a warning", lambda: any("gives up" in line for line in s.overview()["health"]["concerns"]))
+    with s.during("nothing_may_commit"):
+        time.sleep(3 * DEADLINE_S)
+    s.run(s.leader(), "rollback", "--yes")
+
+
 def export(s):
     folder = s.disks / "export"
     shutil.rmtree(folder, ignore_errors=True)
@@ -98,7 +106,7 @@ def the_run_just_ends(s):
 
 
 def volunteers_are_only_away(s):
-    """They come back within the wait, with the steps that the archive lacks. One is new, and stuck meanwhile."""
+    """They come back with the steps that the archive lacks. One is new, and stuck meanwhile."""
     await_copy(s)
     with s.cut([s.archive], [t.peer for t in s.trainers]):
         s.await_steps(4)
@@ -116,7 +124,7 @@ def wiped_ahead_of_the_archive(s):
         kill(s.others(sleeper), wipe=True)
     for trainer in s.others(sleeper):
         trainer.peer.start()
-    wait_for("a warning", lambda: any("gives up" in line for line in s.overview()["health"]["concerns"]))
+    give_up(s)
     s.await_commit(s.others(sleeper), patience_s=120)
     s.note("may_roll_back", {"least": step, "last": last_step(s)})
     if not all(r.get("rollbacks") for r in s.leader().get("/receipts?last=1")):
@@ -125,7 +133,7 @@ def wiped_ahead_of_the_archive(s):
 
 def only_a_wrong_state_is_left(s):
     """One trainer spoils the last update and alone saves it, and that step's result is lost. Nobody may load that state.
-    The stage waits until an archive is started, and then gives up that one step."""
+    The stage waits for the organiser's word, and then gives up that one step."""
     culprit = s.trainers[0]
     with at_rest(s) as sound:
         await_states(s, sound)
@@ -144,6 +152,7 @@ def only_a_wrong_state_is_left(s):
     with s.during("nothing_may_commit"):
         time.sleep(90)
     s.add_archive()
+    give_up(s)
     s.await_commit(s.trainers, patience_s=120)
     s.note("may_roll_back", {"least": sound, "last": last_step(s)})
 
