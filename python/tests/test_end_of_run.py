@@ -115,7 +115,7 @@ def test_newcomers_bring_the_export_level_after_a_rollback(behind, tmp_path):
         shown = swarm.control("rollback")
         assert "(ada, ben)" in shown
         assert "stage 0 gives up step 3, and goes on from step 2" in shown
-        assert not any(receipt.rollbacks for receipt in swarm.receipts())
+        assert all(receipt.rolled_back_to is None for receipt in swarm.receipts())
         swarm.control("rollback", yes=True, to=2)
         training.result()
     exported, said = export(swarm, tmp_path)
