@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/blake3"
 	"golang.org/x/sync/errgroup"
@@ -21,34 +22,69 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum guards one chunk from the trainer's file to the owner's sum, across memory and disks.
 func Checksum(chunk []byte) uint32 { return crc32.Checksum(chunk, castagnoli) }
 
-// A Fingerprint hashes a vector chunk by chunk, so that chunks may arrive in any order.
+// A Fingerprint hashes a vector chunk by chunk, so that chunks may arrive in any order. It takes memory as they do,
+// since a vector's size may be only another peer's claim.
 type Fingerprint struct {
+	chunks int
+	pages  []atomic.Pointer[page]
+}
+
+const pageChunks = 4096
+
+type page struct {
 	hashes    []byte
 	checksums []uint32
 }
 
 // NewFingerprint returns the fingerprint of a vector of which no chunk is known yet.
 func NewFingerprint(layout Layout) Fingerprint {
-	return Fingerprint{make([]byte, layout.Chunks()*len(Digest{})), make([]uint32, layout.Chunks())}
+	return Fingerprint{layout.Chunks(), make([]atomic.Pointer[page], (layout.Chunks()+pageChunks-1)/pageChunks)}
 }
 
 // Add records a chunk. Calls for different chunks may run at once.
 func (f Fingerprint) Add(chunk int, data []byte) {
-	hash := blake3.Sum256(data)
-	copy(f.hashes[chunk*len(hash):], hash[:])
-	f.checksums[chunk] = Checksum(data)
+	hash, at, place := blake3.Sum256(data), chunk%pageChunks, &f.pages[chunk/pageChunks]
+	if place.Load() == nil {
+		chunks := min(pageChunks, f.chunks-(chunk-at))
+		place.CompareAndSwap(nil, &page{make([]byte, chunks*len(hash)), make([]uint32, chunks)})
+	}
+	p := place.Load()
+	copy(p.hashes[at*len(hash):], hash[:])
+	p.checksums[at] = Checksum(data)
 }
 
 // Clone returns a copy that later calls to Add leave alone.
 func (f Fingerprint) Clone() Fingerprint {
-	return Fingerprint{slices.Clone(f.hashes), slices.Clone(f.checksums)}
+	clone := Fingerprint{f.chunks, make([]atomic.Pointer[page], len(f.pages))}
+	for i := range f.pages {
+		if p := f.pages[i].Load(); p != nil {
+			clone.pages[i].Store(&page{slices.Clone(p.hashes), slices.Clone(p.checksums)})
+		}
+	}
+	return clone
 }
 
 // Checksum is that of the chunk when it was added.
-func (f Fingerprint) Checksum(chunk int) uint32 { return f.checksums[chunk] }
+func (f Fingerprint) Checksum(chunk int) uint32 {
+	if p := f.pages[chunk/pageChunks].Load(); p != nil {
+		return p.checksums[chunk%pageChunks]
+	}
+	return 0
+}
 
 // Digest is the vector's digest, once every chunk has been added.
-func (f Fingerprint) Digest() Digest { return blake3.Sum256(f.hashes) }
+func (f Fingerprint) Digest() Digest {
+	if len(f.pages) == 1 && f.pages[0].Load() != nil {
+		return blake3.Sum256(f.pages[0].Load().hashes)
+	}
+	hasher := blake3.New()
+	for i := range f.pages {
+		if p := f.pages[i].Load(); p != nil {
+			_, _ = hasher.Write(p.hashes) // it never fails
+		}
+	}
+	return Digest(hasher.Sum(nil))
+}
 
 // Scan fingerprints a whole vector, showing each chunk to inspect.
 func Scan(r io.ReaderAt, layout Layout, inspect func(chunk int, data []byte) error) (Fingerprint, error) {

@@ -20,7 +20,10 @@ type Copy struct {
 func (m *Member) AddCopy(step uint64, digest vector.Digest, file File, layout vector.Layout, fingerprint vector.Fingerprint, have vector.Set) *Copy {
 	r := &Result{
 		File: file, source: source{layout: layout, reader: file, fingerprint: fingerprint}, step: step,
-		have: have, missing: layout.Chunks() - have.CountWithout(), digest: fingerprint.Digest(),
+		have: have, missing: layout.Chunks() - have.CountWithout(),
+	}
+	if r.whole() {
+		r.digest = fingerprint.Digest()
 	}
 	c := &Copy{Outcome: Outcome{Receipt: &pb.Receipt{Step: step, Digest: digest[:], Values: uint64(layout.Values)}, result: r}}
 	m.cache.copies = append(m.cache.copies, c)

@@ -28,6 +28,7 @@ const (
 type fetch struct {
 	name         uint64
 	batch        int // the chunks in one request
+	dealt        int // no later chunk has been asked for
 	holders      []*holder
 	wary         bool // a whole fetch came out wrong, so holders are now tried one at a time
 	wantedUntil  time.Time
@@ -213,6 +214,7 @@ func (a *cache) deal(now time.Time, o *Outcome, busy []*holder) bool {
 			batch := h.assign(first, min(first+f.batch, chunks), taken)
 			a.member.want(h.id, wire.Frame{Kind: wire.Want, Step: o.Receipt.Step, Chunk: uint32(first), Name: f.name, Payload: batch.Append(nil)})
 			first += f.batch
+			f.dealt = max(f.dealt, min(first, chunks))
 		}
 	}
 	return false
@@ -302,7 +304,7 @@ func (a *cache) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Frame)
 		return
 	}
 	// A slow holder's chunks are welcome after it has lost the request, unless somebody has lied.
-	if (o.fetch.wary && !h.asked.Has(chunk)) || chunk >= r.layout.Chunks() || len(f.Payload) != r.layout.Size(chunk) {
+	if (o.fetch.wary && !h.asked.Has(chunk)) || chunk >= o.fetch.dealt || len(f.Payload) != r.layout.Size(chunk) {
 		return
 	}
 	h.heardAt, h.given = now, h.given+1
