@@ -7,6 +7,7 @@ import (
 	"log/slog"
 
 	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -58,11 +59,15 @@ func (c exportCommand) Run(ctx context.Context) error {
 	if model.Damage != "" {
 		fmt.Printf("Warning: %s.\n", model.Damage)
 	}
-	last, err := peer.LastReceipts(ctx, c.Dir, len(model.Stages))
-	if err != nil {
-		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that (%v).\n", err)
+	var snapshots []*pb.Snapshot
+	for _, file := range model.Stages {
+		snapshots = append(snapshots, file.Snapshot)
 	}
-	for _, warning := range observe.ExportWarnings(model.Step, last) {
+	verdict, err := peer.Judge(ctx, c.Dir, snapshots)
+	if err != nil {
+		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that, or lost that step (%v).\n", err)
+	}
+	for _, warning := range append(observe.TraceWarnings(model.Step, verdict.Traces), observe.ExportWarnings(model.Step, verdict.Last)...) {
 		fmt.Println("Warning:", warning)
 	}
 	return nil

@@ -2,11 +2,13 @@ package observe
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -114,6 +116,19 @@ func (r *Record) archiveStrains() (strains []string) {
 		strains = append(strains, fmt.Sprintf("The archive's disk has damaged %s. %s", counted(int(trouble.DamagedFiles), "file"), outlook))
 	}
 	return strains
+}
+
+// TraceWarnings says if a model of some step may not be the run's, given what history.Trace says of each stage's state.
+func TraceWarnings(step uint64, traces []error) (warnings []string) {
+	for stage, err := range traces {
+		if errors.Is(err, history.ErrLost) {
+			warnings = append(warnings, fmt.Sprintf("this is not the run's step %d: stage %d's state comes from steps that were lost when the run was "+
+				"restored or forced. For the run's own model, start the archive again, and export once `status` names a step.", step, stage))
+		} else if err != nil {
+			warnings = append(warnings, fmt.Sprintf("stage %d's state is older than the ledger's receipts, so nothing shows that the run went on from it.", stage))
+		}
+	}
+	return warnings
 }
 
 // ExportWarnings says how a model of some step differs from all that was trained, given each stage's last receipt.

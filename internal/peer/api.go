@@ -22,7 +22,7 @@ const largestRequestBytes = 2 << 20 // enough for a recipe of ten thousand tenso
 func listenLocally(dir string) (net.Listener, error) {
 	listener, err := local.Listen(filepath.Join(dir, trainer.SocketName))
 	if errors.Is(err, os.ErrExist) {
-		return nil, fmt.Errorf("a peer already runs in %s: stop it, or give this one a folder of its own with --dir", dir)
+		return nil, errInUse(dir)
 	}
 	return listener, err
 }

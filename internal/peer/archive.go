@@ -33,15 +33,27 @@ func (p *Peer) newArchivist() *archivist {
 	return a
 }
 
-func storeOf(folder archivestore.Store, kind archive.Kind) checkpointstore.Store {
+func (a *archivist) storeOf(folder archivestore.Store, kind archive.Kind) checkpointstore.Store {
+	store := folder.Snapshots()
 	if kind == archive.Result {
-		return folder.Results()
+		store = folder.Results()
 	}
-	return folder.Snapshots()
+	store.Doubted = func(file *checkpointstore.File) {
+		a.running.Go(func() { a.restoreFile(a.working, kind, file, true) })
+	}
+	return store
+}
+
+// checkFolder passes a volunteer, which has no archivist.
+func (a *archivist) checkFolder() error {
+	if a == nil {
+		return nil
+	}
+	return errors.Join(a.store.Snapshots().Check(), a.store.Results().Check())
 }
 
 func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, error) {
-	file, err := storeOf(a.store, kind).Create(s)
+	file, err := a.storeOf(a.store, kind).Create(s)
 	if err != nil {
 		return nil, a.noteWrite(err)
 	}
@@ -78,8 +90,8 @@ func (a *archivist) heed(now time.Time, order *pb.Order) {
 // keep copies every stage until ctx ends.
 func (a *archivist) keep(ctx context.Context) {
 	for _, kind := range []archive.Kind{archive.Snapshot, archive.Result} {
-		for _, file := range storeOf(a.store, kind).Files() {
-			a.restoreFile(ctx, kind, file)
+		for _, file := range a.storeOf(a.store, kind).Files() {
+			a.restoreFile(ctx, kind, file, false)
 		}
 	}
 	a.running.Go(func() { a.scrub(ctx) })
@@ -100,28 +112,34 @@ func (a *archivist) keep(ctx context.Context) {
 	}
 }
 
-// restoreFile takes up a file of an earlier life, if it is whole and of the ledger's history.
-func (a *archivist) restoreFile(ctx context.Context, kind archive.Kind, file *checkpointstore.File) {
-	contents := file.Inspect()
-	switch sound := contents.Fingerprint.Digest() == vector.Digest(file.Snapshot.Digest); {
-	case !sound && contents.Sealed:
-		a.setDamagedAside(kind, file)
-		return
-	case !sound || (file.Seal() != nil && !contents.Sealed): // one that was sealed before stays, though the disk is full
-		a.log.Info("removing a file that is half fetched", "path", file.Name())
-		file.Remove()
-		return
-	}
+// restoreFile takes up a file of an earlier life, or one that is doubted, if it is whole and of the ledger's history.
+func (a *archivist) restoreFile(ctx context.Context, kind archive.Kind, file *checkpointstore.File, doubted bool) {
+	a.examine(ctx, file, doubted, func(file *checkpointstore.File, contents checkpointstore.Contents) {
+		switch {
+		case !contents.Sound && contents.Sealed:
+			a.setDamagedAside(kind, file)
+		case !contents.Sound || (file.Seal() != nil && !contents.Sealed): // one that was sealed before stays, though the disk is full
+			a.log.Info("removing a file that is half fetched", "path", file.Name())
+			file.Remove()
+		default:
+			a.restoreSound(ctx, kind, file, contents)
+		}
+	})
+}
+
+func (a *archivist) restoreSound(ctx context.Context, kind archive.Kind, file *checkpointstore.File, contents checkpointstore.Contents) {
 	switch err := a.trace(ctx, file.Snapshot); {
 	case err == nil:
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.copies.Add(a.copies.Hold(kind, file.Snapshot, archivedFile{file, a}, contents.Fingerprint, contents.Chunks))
 	case !isOffHistory(err): // the archive is stopping
+	case errors.Is(err, history.ErrTooOld):
+		a.setAsideIn(a.storeOf(a.store.TooOld(), kind).Dir, file, err)
 	case kind == archive.Snapshot:
 		a.setAside(file, err)
 	default:
-		file.Remove()
+		a.setAsideIn(filepath.Join(a.store.Dir, asideFolder, "steps"), file, err)
 	}
 }
 

@@ -45,6 +45,7 @@ func (c *call) run() (trainer.Reply, error) {
 	if err := c.checkTrainer(); err != nil {
 		return trainer.Reply{}, err
 	}
+	c.noteState()
 	c.dropApplied()
 	switch c.Op {
 	case trainer.OpSave:

@@ -48,14 +48,27 @@ func (c *call) catchUp() (trainer.Reply, error) {
 			if reply.Result, err = c.deliver(leg.Receipt, leg.Result, reading); reply.Result != "" {
 				return reply, nil
 			}
-		case leg.Result == nil || c.passes(leg.Result, audit(reading)):
+		case leg.Result == nil || c.canLoad(leg, reading):
 			c.noteLoad(leg)
 			return replyWith(leg), nil
+		default:
+			err = c.await(func(now time.Time) (bool, error) {
+				c.state.Standing(now) // which lets the file go, to be read again. That may be the only way.
+				return c.state.doubted == 0, nil
+			})
 		}
 		if err != nil {
 			return trainer.Reply{}, err
 		}
 	}
+}
+
+// canLoad reports whether the file of a Load is still there, and reads back as it was written.
+func (c *call) canLoad(leg holder.Leg, reading member.Reading) bool {
+	if leg.Snapshot.File.(*checkpointstore.File).IsDeleted() {
+		return c.passes(leg.Result, []int{0})
+	}
+	return c.passes(leg.Result, audit(reading))
 }
 
 // awaitLeg waits out any fetch, unless there is a new notice for the trainer.

@@ -98,7 +98,11 @@ func isOffHistory(err error) bool {
 }
 
 func (p *Peer) setAside(file *checkpointstore.File, why error) {
-	path, err := file.SetAside(filepath.Join(filepath.Dir(p.state.store.Dir), asideFolder))
+	p.setAsideIn(filepath.Join(filepath.Dir(p.state.store.Dir), asideFolder), file, why)
+}
+
+func (p *Peer) setAsideIn(dir string, file *checkpointstore.File, why error) {
+	path, err := file.SetAside(dir)
 	p.log.Warn("set a state aside; no trainer will be given it. Delete it once you are sure that nobody needs these weights",
 		"why", why, "stage", file.Snapshot.Stage, "step", file.Snapshot.Step, "path", path)
 	if err != nil {

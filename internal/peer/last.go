@@ -7,41 +7,58 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// LastReceipts asks the ledger for each stage's last receipt, with the key in a peer's folder. The peer need not run.
-func LastReceipts(ctx context.Context, dir string, stages int) ([]*pb.Receipt, error) {
+// A Verdict is what the ledger says of a model, by stage.
+type Verdict struct {
+	// Last has the last receipts, or nil for a stage that has decided no step.
+	Last []*pb.Receipt
+	// Traces are nil, history.ErrLost or history.ErrTooOld.
+	Traces []error
+}
+
+// Judge asks the ledger about each stage's snapshot, with the key in a peer's folder. The peer need not run.
+func Judge(ctx context.Context, dir string, model []*pb.Snapshot) (Verdict, error) {
 	credentials, err := identity.Load(dir)
 	if err != nil {
-		return nil, err
+		return Verdict{}, err
 	}
 	err = errors.New("the folder names no coordinator")
 	for _, address := range savedCoordinators(dir) {
-		var last []*pb.Receipt
-		if last, err = askLast(ctx, address, credentials, stages); err == nil {
-			return last, nil
+		var verdict Verdict
+		if verdict, err = judgeAt(ctx, address, credentials, model); err == nil {
+			return verdict, nil
 		}
 	}
-	return nil, err
+	return Verdict{}, err
 }
 
-func askLast(ctx context.Context, address string, credentials *identity.Credentials, stages int) ([]*pb.Receipt, error) {
+func judgeAt(ctx context.Context, address string, credentials *identity.Credentials, model []*pb.Snapshot) (v Verdict, _ error) {
 	conn, err := control.Dial(address, credentials.DialCoordinator())
 	if err != nil {
-		return nil, err
+		return v, err
 	}
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	last := make([]*pb.Receipt, stages)
-	for stage := range last {
-		last[stage], err = pb.NewCoordinatorClient(conn).Outcome(ctx, &pb.OutcomeRequest{Stage: uint32(stage), Exact: true, Last: true})
-		if err != nil && status.Code(err) != codes.NotFound { // or else the stage has decided no step
-			return nil, err
-		}
+	client := pb.NewCoordinatorClient(conn)
+	read := func(stage uint32, step uint64) (*pb.Receipt, error) {
+		receipt, err := client.Outcome(ctx, &pb.OutcomeRequest{Stage: stage, Step: step, Exact: true})
+		return receipt, asHistoryError(err)
 	}
-	return last, nil
+	for _, s := range model {
+		last, err := client.Outcome(ctx, &pb.OutcomeRequest{Stage: s.Stage, Exact: true, Last: true})
+		if err != nil && status.Code(err) != codes.NotFound { // or else the stage has decided no step
+			return v, err
+		}
+		if err = history.Trace(history.MarkOf(s), read); err != nil && !isOffHistory(err) {
+			return v, err
+		}
+		v.Last, v.Traces = append(v.Last, last), append(v.Traces, err)
+	}
+	return v, nil
 }

@@ -64,16 +64,22 @@ func (c *call) decideMissed(stage uint32, step uint64) error {
 func (c *call) readHistory(stage uint32, step uint64) (*pb.Receipt, error) {
 	for {
 		receipt, err := c.askLedger(&pb.OutcomeRequest{Stage: stage, Step: step, Exact: true})
-		switch status.Code(err) {
-		case codes.OK:
-			return receipt, nil
-		case codes.NotFound:
-			return nil, history.ErrLost
-		case codes.OutOfRange:
-			return nil, history.ErrTooOld
+		if err = asHistoryError(err); err == nil || isOffHistory(err) {
+			return receipt, err
 		}
 		if err := c.awaitNews(); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// asHistoryError turns the ledger's answer into a history.Reader's.
+func asHistoryError(err error) error {
+	switch status.Code(err) {
+	case codes.NotFound:
+		return history.ErrLost
+	case codes.OutOfRange:
+		return history.ErrTooOld
+	}
+	return err
 }

@@ -67,6 +67,7 @@ type Peer struct {
 	lines       *control.Lines
 	archivist   *archivist // nil for a volunteer
 	running     sync.WaitGroup
+	working     context.Context // ends all that is running
 
 	pumpBell, reportBell, movedBell chan struct{}
 	unfit                           chan error // why the peer cannot take part in this run
@@ -102,6 +103,11 @@ func Run(ctx context.Context, config Config) error {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return fmt.Errorf("make the peer's folder (choose another with --dir): %w", err)
 	}
+	unlock, err := lockFolder(config.Dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	api, err := listenLocally(config.Dir)
 	if err != nil {
 		return err
@@ -149,10 +155,14 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resultstore.File) (err error) {
 	p.log.Info("started", "id", identity.FormatID(p.credentials.ID), "name", p.credentials.Name, "port", p.port)
 	snapshots := p.openSnapshots()
+	if err := errors.Join(p.state.store.Check(), p.archivist.checkFolder()); err != nil {
+		return fmt.Errorf("cannot tell what this peer has saved (check its disk): %w", err)
+	}
 
 	// The work outlives ctx by a moment, to say goodbye.
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	p.working = work
 	p.mesh = link.New(work, p.credentials, p)
 	p.mesh.Source = p.config.Bind
 	p.mesh.Limit(p.config.UpLimit, p.config.DownLimit)
@@ -164,6 +174,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 		p.noteReading(false)
 	})
 	p.running.Go(func() { p.checkSnapshots(work, snapshots) })
+	p.running.Go(func() { p.watchDisk(work) })
 	p.running.Go(func() { p.pump(work) })
 	p.running.Go(func() { p.tickStation(work) })
 	p.running.Go(func() { p.report(work) })

@@ -69,7 +69,7 @@ func (a *archivist) scrub(ctx context.Context) {
 		items := a.copies.Items()
 		a.mu.Unlock()
 		for _, item := range items {
-			if ctx.Err() == nil && item.File.(archivedFile).IsDamaged() {
+			if ctx.Err() == nil && !item.File.(archivedFile).ReadsBack() {
 				a.mu.Lock()
 				a.copies.Condemn(item)
 				a.mu.Unlock()
@@ -84,16 +84,17 @@ func (a *archivist) countDamage() {
 	a.disk.states, a.disk.results = a.store.Damaged().Snapshots().List(), a.store.Damaged().Results().List()
 }
 
-func (a *archivist) SetAside(item *archive.Item) {
-	a.setDamagedAside(item.Kind, item.File.(archivedFile).File)
-	a.countDamage()
-}
+// SetAside has the file read once more, which tells a failed read from damage.
+func (a *archivist) SetAside(item *archive.Item) { item.File.(archivedFile).Doubt() }
 
 func (a *archivist) setDamagedAside(kind archive.Kind, file *checkpointstore.File) {
-	path, err := file.SetAside(storeOf(a.store.Damaged(), kind).Dir)
+	path, err := file.SetAside(a.storeOf(a.store.Damaged(), kind).Dir)
 	a.log.Error("set a damaged file aside, and will replace it if any peer can; check the archive's disk",
 		"stage", file.Snapshot.Stage, "step", file.Snapshot.Step, "path", path)
 	if err != nil {
 		a.log.Warn("could not move that file", "error", err)
 	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.countDamage()
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
@@ -24,6 +26,8 @@ type holdings struct {
 	// The files of an earlier life are first traced in the ledger, and then checked against their digests.
 	traced  chan struct{}
 	checked bool
+	doubted int         // files that have just failed a read, and are being read again
+	marked  atomic.Bool // the store says on disk that the run has a state
 }
 
 // openSnapshots returns the snapshots of an earlier life.
@@ -31,12 +35,14 @@ func (p *Peer) openSnapshots() []*checkpointstore.File {
 	dir, _ := filepath.Abs(filepath.Join(p.config.Dir, "state")) // it worked for the results
 	p.state = holdings{
 		Holder: holder.New(time.Now(), p.member, vector.ChunkValues, host{p}),
-		store:  checkpointstore.Store{Dir: dir, Quota: p.results.Quota}, traced: make(chan struct{}),
+		store:  checkpointstore.Store{Dir: dir, Quota: p.results.Quota, Doubted: p.doubtSnapshot}, traced: make(chan struct{}),
 	}
 	files := p.state.store.Files()
 	p.state.checked = len(files) == 0
-	if len(files) > 0 {
+	if len(files) > 0 || p.state.store.IsMarked() {
 		p.state.Use()
+	} else {
+		p.member.KeepRestored(true) // until a trainer turns out to have no state, or the conductor says what is safe
 	}
 	return files
 }
@@ -52,7 +58,7 @@ func (p *Peer) checkSnapshots(ctx context.Context, files []*checkpointstore.File
 	close(p.state.traced)
 	for i, file := range files {
 		if usable[i] {
-			p.restoreSnapshot(file)
+			p.examine(ctx, file, false, p.restoreSnapshot)
 		}
 	}
 	p.mu.Lock()
@@ -62,16 +68,53 @@ func (p *Peer) checkSnapshots(ctx context.Context, files []*checkpointstore.File
 	ring(p.reportBell)
 }
 
-func (p *Peer) restoreSnapshot(file *checkpointstore.File) {
-	contents := file.Inspect()
+func (p *Peer) restoreSnapshot(file *checkpointstore.File, contents checkpointstore.Contents) {
+	if contents.Sealed && !contents.Sound {
+		path, err := file.SetAside(filepath.Join(p.config.Dir, asideFolder, "damaged"))
+		p.log.Error("set a damaged state aside; check the disk. Delete it once the run has gone on without it", "path", path, "error", err)
+		return
+	}
 	// One that was sealed before is kept even if the disk now refuses to sync: it may be the last copy.
-	whole := contents.Fingerprint.Digest() == vector.Digest(file.Snapshot.Digest) && (file.Seal() == nil || contents.Sealed)
+	whole := contents.Sound && (file.Seal() == nil || contents.Sealed)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if s := p.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks); whole {
+	isRival := func(s *pb.Snapshot) bool {
+		return s.Stage == file.Snapshot.Stage && s.Step == file.Snapshot.Step && s.Step > 0
+	}
+	if p.state.checked && slices.ContainsFunc(p.state.Standing(time.Now()).GetSaved(), isRival) {
+		file.Remove() // it was replaced while it could not be read
+	} else if s := p.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks); whole {
 		p.state.Add(s)
 	} else if p.state.Resume(s) {
 		p.log.Info("resuming the fetch of a state", "step", s.Step, "held_bytes", s.HeldBytes(), "bytes", s.SizeBytes)
+	}
+	p.announce()
+	ring(p.reportBell)
+}
+
+// doubtSnapshot takes a file that the holder has let go because a read of it went wrong. The peer's lock is held.
+func (p *Peer) doubtSnapshot(file *checkpointstore.File) {
+	p.state.doubted++
+	p.running.Go(func() {
+		p.examine(p.working, file, true, p.restoreSnapshot)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.state.doubted--
+		p.announce()
+	})
+}
+
+// noteState comes before a trainer's word can count. It has later lives know that the run has a state, though none may
+// have been saved: the results are then all that there is of the model.
+func (c *call) noteState() {
+	switch {
+	case c.Op == trainer.OpResult: // it may be somebody else who asks
+	case c.State == nil && c.Op != trainer.OpCatchUp:
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.member.KeepRestored(false)
+	case !c.state.marked.Load():
+		c.state.marked.Store(c.state.store.Mark() == nil) // or else the next call tries again
 	}
 }
 
@@ -111,6 +154,7 @@ func (p *Peer) heed(order *pb.Order) {
 	if !p.state.Heed(order) {
 		return
 	}
+	p.member.KeepRestored(false) // the advice says what is safe
 	for _, source := range append([]*pb.Source{order.Advice.Fresh}, order.Advice.Sources...) {
 		p.noteAddresses(source.GetHolders())
 	}

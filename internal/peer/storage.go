@@ -2,7 +2,9 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/quick"
@@ -72,24 +74,25 @@ func (p *Peer) keep(r *member.Result) {
 
 // restore offers the results of an earlier life again.
 func (p *Peer) restore(ctx context.Context, files []*resultstore.File) {
-	defer quick.Hurry()()
 	for _, file := range files {
-		layout, ok := file.Layout()
-		if !ok {
-			file.Remove()
-			continue
-		}
-		fingerprint, err := vector.Scan(file, layout, func(int, []byte) error { return ctx.Err() })
-		if ctx.Err() != nil {
-			return
-		}
-		if err != nil {
-			file.Remove()
-			continue
-		}
+		p.keepReading(ctx, func() error { return p.restoreResult(ctx, file) })
+	}
+}
+
+func (p *Peer) restoreResult(ctx context.Context, file *resultstore.File) error {
+	defer quick.Hurry()()
+	layout, fingerprint, err := file.Inspect(ctx)
+	switch {
+	case errors.Is(err, resultstore.ErrNoResult):
+		file.Remove()
+	case errors.Is(err, os.ErrNotExist):
+	case err != nil:
+		return err
+	default:
 		p.mu.Lock()
+		defer p.mu.Unlock()
 		p.member.Restore(file.Step, file, layout, fingerprint)
 		p.announce()
-		p.mu.Unlock()
 	}
+	return nil
 }

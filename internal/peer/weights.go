@@ -15,9 +15,10 @@ import (
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// weightsPath is where the organiser's weights lie until the trainer has made a state of them.
+// weightsPath is where the organiser's weights lie until the trainer has made a state of them. The file is then removed,
+// so it must not have the name of the organiser's own.
 func (p *Peer) weightsPath() string {
-	return filepath.Join(filepath.Dir(p.state.store.Dir), firstweights.FileName)
+	return filepath.Join(filepath.Dir(p.state.store.Dir), "swarmweave-"+firstweights.FileName)
 }
 
 // readWeights downloads a stage's part of the organiser's weights from any coordinator that has them.

@@ -28,12 +28,13 @@ type cache struct {
 	outcomes map[uint64]*Outcome
 	wanted   map[uint64][]*request // by the peer that asked
 
-	copies      []*Copy
-	inflow      inflow
-	keepAfter   uint64   // the results of later steps stay, however old
-	budgetBytes int64    // for the results that are kept for others
-	mostSteps   uint64   // likewise, or 0
-	followed    []uint64 // the last few steps that the member was in
+	copies        []*Copy
+	inflow        inflow
+	keepAfter     uint64 // the results of later steps stay, however old
+	keepsRestored bool
+	budgetBytes   int64    // for the results that are kept for others
+	mostSteps     uint64   // likewise, or 0
+	followed      []uint64 // the last few steps that the member was in
 }
 
 // An Outcome is a decided step.
@@ -58,7 +59,7 @@ func (a *cache) retire(r *Result, last bool) {
 	case r == nil:
 	case last:
 		a.results = append(a.results, r)
-	case r.whole():
+	case r.whole() || r.isSpoilt():
 		r.dropDecoding()
 		a.results = append(a.results, r)
 	default:
@@ -68,7 +69,7 @@ func (a *cache) retire(r *Result, last bool) {
 
 // Restore adds a result from an earlier life. Nothing vouches for it but its digest.
 func (m *Member) Restore(step uint64, file File, layout vector.Layout, fingerprint vector.Fingerprint) {
-	r := &Result{File: file, OnDisk: true, source: source{layout: layout, reader: file, fingerprint: fingerprint}, step: step, digest: fingerprint.Digest()}
+	r := &Result{File: file, OnDisk: true, restored: true, source: source{layout: layout, reader: file, fingerprint: fingerprint}, step: step, digest: fingerprint.Digest()}
 	for chunk := range layout.Chunks() {
 		r.have.Add(chunk)
 	}
@@ -95,7 +96,9 @@ func (m *Member) Decide(receipt *pb.Receipt) {
 		}
 	}
 	// Of two good copies, nothing says which was synced in an earlier life, so both stay.
-	a.remove(func(r *Result) bool { return r.step == receipt.Step && r != outcome.result && !r.matches(receipt) })
+	a.remove(func(r *Result) bool {
+		return r.step == receipt.Step && r != outcome.result && !bytes.Equal(r.digest[:], receipt.Digest)
+	})
 }
 
 // Outcome returns what the member knows of a decided step, or nil.
@@ -126,6 +129,9 @@ func (a *cache) find(wanted func(*Result) bool) *Result {
 // KeepAfter has the member keep the results of all later steps, however old: a stage's state depends on them.
 func (m *Member) KeepAfter(step uint64) { m.cache.keepAfter = step }
 
+// KeepRestored says whether the results of an earlier life all stay, as it is not known yet whether a state depends on them.
+func (m *Member) KeepRestored(all bool) { m.cache.keepsRestored = all }
+
 // KeepWithin has the member keep fewer old results for others, if they would take more than this.
 func (m *Member) KeepWithin(budgetBytes int64) {
 	m.cache.budgetBytes = min(budgetBytes, keptBudgetBytes)
@@ -150,7 +156,10 @@ func (a *cache) prune() {
 		if r.step+1 < now {
 			r.dropDecoding() // no trainer has come for it
 		}
-		if r.OnDisk {
+		if r.restored && a.keepsRestored {
+			return false
+		}
+		if r.OnDisk || r.wasOnDisk {
 			return !keep(r.step, max(recentSteps, min(cmp.Or(int64(a.mostSteps), keptSteps), a.budgetBytes/r.layout.Bytes())))
 		}
 		return !keep(r.step, recentSteps)

@@ -16,6 +16,8 @@ type Result struct {
 	// OnDisk says that the file was synced when the result was whole.
 	OnDisk              bool
 	syncing, syncFailed bool
+	wasOnDisk           bool // until it was spoilt
+	restored            bool // from an earlier life
 
 	source
 	step uint64
@@ -53,6 +55,9 @@ func (r *Result) EndSync(ok bool) { r.OnDisk, r.syncFailed, r.syncing = ok, !ok,
 
 func (r *Result) whole() bool { return r.missing == 0 }
 
+// isSpoilt is true of a result that was whole until a read of it failed or gave other bytes.
+func (r *Result) isSpoilt() bool { return !r.whole() && r.digest != vector.Digest{} }
+
 func (r *Result) matches(receipt *pb.Receipt) bool {
 	return r.whole() && bytes.Equal(r.digest[:], receipt.Digest)
 }
@@ -88,14 +93,18 @@ func (r *Result) Forget(chunk int) {
 	if r.have.Has(chunk) {
 		r.have.Remove(chunk)
 		r.missing++
-		r.OnDisk = false
+		r.wasOnDisk, r.OnDisk = r.wasOnDisk || r.OnDisk, false
 	}
 }
 
-func (r *Result) clear() { r.have, r.missing = nil, r.layout.Chunks() }
+func (r *Result) clear() { r.have, r.missing, r.digest = nil, r.layout.Chunks(), vector.Digest{} }
 
 func (r *Result) discard() {
-	r.File.Remove()
+	if file, ok := r.File.(Doubter); ok && r.isSpoilt() {
+		file.Doubt()
+	} else {
+		r.File.Remove()
+	}
 	r.dropDecoding()
 	r.clear()
 }

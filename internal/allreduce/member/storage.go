@@ -38,6 +38,10 @@ type File interface {
 	Remove()
 }
 
+// A Doubter is a file that may hold the last copy of something. If it was whole and has then failed a read, Doubt is
+// called in place of Remove, as the fault may pass.
+type Doubter interface{ Doubt() }
+
 // A source is a vector whose chunks are checked as they are read.
 type source struct {
 	layout      vector.Layout

@@ -54,7 +54,7 @@ var plantedBugs = []plantedBug{
 		{"member/member.go", "if old != nil && (!allreduce.Newer(", "if old != nil && old.Serial == message.Serial && (!allreduce.Newer("},
 	}},
 	{"keepers keep no more than others", []edit{
-		{"member/cache.go", "\t\tif r.OnDisk {", "\t\tif false {"},
+		{"member/cache.go", "\t\tif r.OnDisk || r.wasOnDisk {", "\t\tif false {"},
 	}},
 	{"a commit does not wait for the disks", []edit{
 		{"commit/decide.go", "if onDisk < max(1, r.copies()) {", "if onDisk < 1 {"},

@@ -1,6 +1,7 @@
 package archivestore_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -97,4 +98,41 @@ func TestStagesThatShareANameMakeNoModel(t *testing.T) {
 	a.save(0, 1, "0.weight")
 	a.save(1, 1, "0.weight")
 	a.wantError(t.TempDir(), `stages 0 and 1 both have a tensor "0.weight"`)
+}
+
+func TestAnExportOnlyReads(t *testing.T) {
+	a := newArchive(t)
+	a.save(1, 1, "head")
+	copied := a.save(0, 1, "embed") + ".bak"
+	notes := filepath.Join(filepath.Dir(copied), "notes")
+	testkit.Check(t, errors.Join(os.WriteFile(copied, nil, 0o600), os.WriteFile(notes, nil, 0o600)))
+	model := testkit.Must(a.Model())
+	defer model.Close()
+	if _, err := model.Stages[0].File.Write([]byte{0}); err == nil {
+		t.Error("it opens a state for writing, which a read-only disk would refuse")
+	}
+	if left := testkit.Must(os.ReadDir(filepath.Dir(notes))); len(left) != 4 {
+		t.Errorf("it leaves %v", left)
+	}
+}
+
+func TestAnExportNamesANewerStateThatItCannotRead(t *testing.T) {
+	a := newArchive(t)
+	a.save(0, 1, "embed")
+	a.save(1, 1, "head")
+	a.save(0, 2, "embed")
+	path := a.save(1, 2, "head")
+	testkit.Check(t, errors.Join(os.Remove(path), os.Symlink(path, path))) // nobody can open a loop
+	model := testkit.Must(a.Model())
+	if model.Close(); model.Step != 1 || !strings.Contains(model.Damage, "step 2 cannot be read") {
+		t.Errorf("it exports step %d, and says %q", model.Step, model.Damage)
+	}
+}
+
+func TestStatesThatAreTooOldToTraceCanStillBeExported(t *testing.T) {
+	a := newArchive(t)
+	old := archive{t, archivestore.Store{Dir: filepath.Join(a.Dir, "set-aside", "too-old")}}
+	old.save(0, 16, "embed")
+	a.save(1, 16, "head")
+	testkit.Must(a.export(t.TempDir()))
 }

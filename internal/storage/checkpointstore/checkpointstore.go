@@ -6,13 +6,16 @@
 package checkpointstore
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"sync"
+	"regexp"
+	"strings"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/quick"
@@ -25,6 +28,7 @@ import (
 const (
 	nameFormat    = "stage-%d-step-%d-bytes-%d-%x-history-%x-"
 	bitsFormat    = "%dbit-" // follows it in the name of an archive's quantized result
+	markSuffix    = ".in-use"
 	checksumBytes = 4
 	// A snapshot has 1 TB at most.
 	mostBytes = 1 << 40
@@ -34,6 +38,10 @@ const (
 type Store struct {
 	Dir   string
 	Quota *quota.Quota
+	// ReadOnly opens files for reading alone.
+	ReadOnly bool
+	// Doubted takes the files whose Doubt is called.
+	Doubted func(*File)
 }
 
 // A File is one snapshot. It reads as a vector: zeros fill its last value.
@@ -41,6 +49,10 @@ type File struct {
 	*os.File
 	Snapshot *pb.Snapshot
 	Layout   vector.Layout
+
+	store    Store
+	path     string
+	unopened error
 	aside    bool
 }
 
@@ -48,7 +60,10 @@ type File struct {
 type Contents struct {
 	Fingerprint vector.Fingerprint
 	Chunks      vector.Set
-	Sealed      bool
+	// Sound means that it has all chunks, and its digest. A sealed file that is not sound is damaged.
+	Sealed, Sound bool
+	// Err says why the file could not be read. Nothing is known of its bytes then.
+	Err error
 }
 
 func newFile(file *os.File, snapshot *pb.Snapshot) *File {
@@ -61,40 +76,73 @@ func isValid(s *pb.Snapshot) bool {
 		(s.ResultBits == 0 || quantize.Bits(s.ResultBits).Valid())
 }
 
-// named returns the snapshot that a file should be. A name without a history is still a snapshot's, and only the
-// ledger can say what it is worth.
-func named(entry os.DirEntry) *pb.Snapshot {
+// ownName fits the names that a store makes, and no others: the folder may also have a person's files.
+// A name without a history is still a snapshot's, and only the ledger can say what it is worth.
+var ownName = regexp.MustCompile(`^stage-\d+-step-\d+-bytes-\d+-[0-9a-f]{64}-(history-[0-9a-f]+-)?(\d+bit-)?(doubted-)?\d+$`)
+
+// named returns the snapshot that a file should be, or nil if it is not the store's.
+func named(name string) *pb.Snapshot {
 	s := &pb.Snapshot{}
-	if _, err := fmt.Sscanf(entry.Name(), nameFormat+bitsFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest, &s.History, &s.ResultBits); err != nil {
+	if _, err := fmt.Sscanf(name, nameFormat+bitsFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest, &s.History, &s.ResultBits); err != nil {
 		s.ResultBits = 0
 	}
+	if !ownName.MatchString(name) || !isValid(s) {
+		return nil
+	}
 	return s
+}
+
+// Check fails if the folder is there, but cannot be listed. List and Files would then understate what it has.
+func (v Store) Check() error {
+	if _, err := os.ReadDir(v.Dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // List names the snapshots, and touches no file.
 func (v Store) List() (snapshots []*pb.Snapshot) {
 	entries, _ := os.ReadDir(v.Dir) // there is no folder until the first arrives
 	for _, entry := range entries {
-		if s := named(entry); isValid(s) {
+		if s := named(entry.Name()); s != nil {
 			snapshots = append(snapshots, s)
 		}
 	}
 	return snapshots
 }
 
-// Files opens all snapshots, and removes anything else.
+// Files opens all snapshots. If one cannot be opened, Inspect says why.
 func (v Store) Files() (files []*File) {
-	entries, _ := os.ReadDir(v.Dir) // what cannot be read is fetched again
+	entries, _ := os.ReadDir(v.Dir)
 	for _, entry := range entries {
-		path, s := filepath.Join(v.Dir, entry.Name()), named(entry)
-		if !isValid(s) {
-			os.Remove(path)
-		} else if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
-			f := newFile(file, s)
-			s.Sketch, files = f.readSketch(), append(files, f)
+		if named(entry.Name()) != nil {
+			files = append(files, v.open(filepath.Join(v.Dir, entry.Name())))
 		}
 	}
 	return files
+}
+
+func (v Store) open(path string) *File {
+	mode := os.O_RDWR
+	if v.ReadOnly {
+		mode = os.O_RDONLY
+	}
+	file, err := os.OpenFile(path, mode, 0)
+	f := newFile(file, named(filepath.Base(path)))
+	f.store, f.path, f.unopened = v, path, err
+	f.Snapshot.Sketch = f.readSketch()
+	return f
+}
+
+// Mark records that the run has a state, and returns once that would survive a loss of power.
+func (v Store) Mark() error {
+	return atomicfile.Write(v.Dir+markSuffix, strings.NewReader(""))
+}
+
+// IsMarked errs towards yes, which keeps more.
+func (v Store) IsMarked() bool {
+	_, err := os.Stat(v.Dir + markSuffix)
+	return !errors.Is(err, os.ErrNotExist)
 }
 
 // Create returns an empty file for a snapshot.
@@ -114,7 +162,9 @@ func (v Store) Create(s *pb.Snapshot) (*File, error) {
 		return nil, err
 	}
 	f := newFile(file, s)
-	if err := errors.Join(f.writeSketch(), v.Quota.Grow(file, f.size()+int64(checksumBytes*f.Layout.Chunks()))); err != nil {
+	f.store, f.path = v, file.Name()
+	unsealedBytes := f.size() + int64(checksumBytes*f.Layout.Chunks()) // from the start, or half a save would look damaged
+	if err := errors.Join(f.writeSketch(), v.Quota.Grow(file, unsealedBytes), f.Truncate(unsealedBytes)); err != nil {
 		f.Remove()
 		return nil, err
 	}
@@ -144,7 +194,7 @@ func (v Store) Save(input *os.File, sizeBytes int64, at *pb.Mark, sketch *pb.Ske
 }
 
 // fill copies a whole snapshot into an empty file, seals it, and reads it back.
-func (f *File) fill(input *os.File) (Contents, error) {
+func (f *File) fill(input io.Reader) (Contents, error) {
 	if _, err := io.Copy(f.File, io.LimitReader(input, f.size())); err != nil {
 		return Contents{}, err
 	}
@@ -152,8 +202,8 @@ func (f *File) fill(input *os.File) (Contents, error) {
 		return Contents{}, err
 	}
 	contents := f.Inspect()
-	if contents.Fingerprint.Digest() != vector.Digest(f.Snapshot.Digest) {
-		return Contents{}, errors.New("the copy differs from the input, which must not change until the reply")
+	if !contents.Sound {
+		return Contents{}, cmp.Or(contents.Err, errors.New("the copy differs from the input, which must not change until the reply"))
 	}
 	return contents, nil
 }
@@ -188,35 +238,101 @@ func syncNewDir(dir string) error {
 	return errors.Join(atomicfile.SyncDir(dir), atomicfile.SyncDir(filepath.Dir(dir)))
 }
 
-// Inspect reads the whole file. Only the digest can tell whether a file with every chunk is right.
+// Inspect reads all that the file has. Only the digest can tell whether a file with every chunk is right.
 func (f *File) Inspect() Contents {
 	defer quick.Hurry()()
-	checksums := make([]byte, checksumBytes*f.Layout.Chunks())
-	read, _ := f.File.ReadAt(checksums, f.size()) // a short read leaves zeros, which fit no chunk
+	c := Contents{Fingerprint: vector.NewFingerprint(f.Layout)}
 	info, err := f.Stat()
-	sealed := read == 0 && (err != nil || info.Size() > 0) // an empty one has only just been made
-	var mu sync.Mutex
-	var chunks vector.Set
-	fingerprint, _ := vector.Scan(f, f.Layout, func(chunk int, data []byte) error { // a failed read leaves chunks out
-		if sealed || vector.Checksum(data) == binary.LittleEndian.Uint32(checksums[checksumBytes*chunk:]) {
-			mu.Lock()
-			defer mu.Unlock()
-			chunks.Add(chunk)
+	if c.Err = cmp.Or(f.unopened, err); c.Err != nil {
+		return c
+	}
+	if c.Sealed = info.Size() > 0 && info.Size() <= f.size(); !c.Sealed { // an empty one has only just been made
+		c.Err = f.readWritten(&c)
+	} else if info.Size() == f.size() {
+		if c.Fingerprint, c.Err = vector.Scan(f, f.Layout, func(int, []byte) error { return nil }); c.Err == nil {
+			c.Chunks.AddRange(0, f.Layout.Chunks())
 		}
-		return nil
-	})
-	return Contents{fingerprint, chunks, sealed}
+	}
+	c.Sound = c.Chunks.CountWithout() == f.Layout.Chunks() && c.Fingerprint.Digest() == vector.Digest(f.Snapshot.Digest)
+	return c
 }
 
-// IsDamaged reads a sealed file anew, by its name and from the disk itself, as a later life would find it.
-func (f *File) IsDamaged() bool {
+// readWritten finds the chunks of an unsealed file that fit their checksums. It reads none that was never written.
+func (f *File) readWritten(c *Contents) error {
+	checksums := bufio.NewReader(io.NewSectionReader(f.File, f.size(), int64(checksumBytes*f.Layout.Chunks())))
+	buffer := make([]byte, f.Layout.Size(0))
+	var encoded [checksumBytes]byte
+	for chunk := range f.Layout.Chunks() {
+		if _, err := io.ReadFull(checksums, encoded[:]); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		checksum, data := binary.LittleEndian.Uint32(encoded[:]), buffer[:f.Layout.Size(chunk)]
+		if checksum == 0 {
+			continue
+		}
+		if _, err := f.ReadAt(data, f.Layout.Offset(chunk)); err != nil {
+			return err
+		}
+		if vector.Checksum(data) == checksum {
+			c.Fingerprint.Add(chunk, data)
+			c.Chunks.Add(chunk)
+		}
+	}
+	return nil
+}
+
+// ReadsBack reads a sealed file anew, by its name and from the disk itself, as a later life would find it.
+func (f *File) ReadsBack() bool {
 	file, err := os.Open(f.Name())
 	if err != nil {
-		return errors.Is(err, os.ErrNotExist) // other errors say nothing of its bytes
+		return false
 	}
 	defer file.Close()
 	uncache(file)
-	return newFile(file, f.Snapshot).Inspect().Fingerprint.Digest() != vector.Digest(f.Snapshot.Digest)
+	return newFile(file, f.Snapshot).Inspect().Sound
+}
+
+// Name is the file's path.
+func (f *File) Name() string { return f.path }
+
+// IsDeleted is true of a file that somebody has removed. It can still be read, but not by a trainer or a later life.
+func (f *File) IsDeleted() bool {
+	_, err := os.Stat(f.Name())
+	return errors.Is(err, os.ErrNotExist)
+}
+
+// Doubt hands a file that has failed a read to its store's Doubted, once. Remove spares it from then on.
+func (f *File) Doubt() {
+	if !f.aside {
+		f.aside = true
+		f.store.Doubted(f)
+	}
+}
+
+// Reopen closes the file, and returns it as a later life would find it. One that has been deleted is written anew from
+// what was open. If that fails, it is gone.
+func (f *File) Reopen() (*File, error) {
+	defer f.Close()
+	if !f.IsDeleted() {
+		again := f.store.open(f.Name())
+		if again.unopened == nil {
+			uncache(again.File)
+		}
+		return again, nil
+	}
+	s := named(filepath.Base(f.Name()))
+	s.Sketch = f.readSketch()
+	again, err := f.store.Create(s)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := again.fill(io.NewSectionReader(f.File, 0, f.size())); err != nil {
+		again.Remove()
+		return nil, err
+	}
+	return again, nil
 }
 
 // SetAside closes the file and moves it to a folder from which nothing is removed. It returns where the file now is.
@@ -224,7 +340,8 @@ func (f *File) IsDamaged() bool {
 func (f *File) SetAside(dir string) (string, error) {
 	f.aside = true
 	path := filepath.Join(dir, filepath.Base(f.Name()))
-	if err := errors.Join(f.Close(), os.MkdirAll(dir, 0o700), os.Rename(f.Name(), path)); err != nil {
+	f.Close()
+	if err := errors.Join(os.MkdirAll(dir, 0o700), os.Rename(f.Name(), path)); err != nil {
 		return f.Name(), err
 	}
 	return path, syncNewDir(dir)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
@@ -99,5 +100,20 @@ func TestASnapshotMustFitTheQuota(t *testing.T) {
 	}
 	if _, err := v.Create(saved.Snapshot); !errors.Is(err, quota.ErrExceeded) {
 		t.Errorf("a second one gave %v", err)
+	}
+}
+
+func TestAHalfFetchedFileIsReadOnlyWhereItWasWritten(t *testing.T) {
+	v := checkpointstore.Store{Dir: t.TempDir()}
+	file, err := v.Create(&pb.Snapshot{SizeBytes: 16 << 30, Digest: make([]byte, len(vector.Digest{}))})
+	check(t, err)
+	_, err = file.WriteAt(make([]byte, file.Layout.Size(0)), 0)
+	check(t, errors.Join(err, file.Close()))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, contents := reopen(t, v)
+	runtime.ReadMemStats(&after)
+	if took := after.TotalAlloc - before.TotalAlloc; took > 10e6 || contents.Chunks.CountWithout() != 1 {
+		t.Errorf("finding %d chunks takes %d bytes", contents.Chunks.CountWithout(), took)
 	}
 }

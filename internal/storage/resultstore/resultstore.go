@@ -5,10 +5,12 @@
 package resultstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +22,12 @@ import (
 )
 
 const quantizedName = "step-%d-%dbit-"
+
+// The folder may also have a person's files, so only these names are the store's.
+var (
+	resultName = regexp.MustCompile(`^step-\d+-(\d+bit-)?\d+$`)
+	litterName = regexp.MustCompile(`^(scratch|spill)-\d+$`)
+)
 
 // A Store is a folder of results.
 type Store struct {
@@ -39,9 +47,10 @@ type File struct {
 	Step  uint64
 	bits  quantize.Bits
 	spare bool
+	path  string // of one from an earlier life
 }
 
-// Open returns the store in dir, and the files that it holds. Anything else in dir is removed.
+// Open returns the store in dir, and the files that it holds. It removes an earlier life's scratch files.
 func Open(dir string) (*Store, []*File, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -56,13 +65,14 @@ func Open(dir string) (*Store, []*File, error) {
 	}
 	var files []*File
 	for _, entry := range entries {
-		path, f := filepath.Join(dir, entry.Name()), &File{}
-		if _, err := fmt.Sscanf(entry.Name(), "step-%d-", &f.Step); err != nil {
-			os.Remove(path)
-		} else if f.File.File, err = os.OpenFile(path, os.O_RDWR, 0); err == nil {
+		f := &File{path: filepath.Join(dir, entry.Name())}
+		if litterName.MatchString(entry.Name()) {
+			os.Remove(f.path)
+		} else if resultName.MatchString(entry.Name()) {
 			if _, err := fmt.Sscanf(entry.Name(), quantizedName, &f.Step, &f.bits); err != nil {
 				f.bits = 0
 			}
+			f.File.File, _ = os.OpenFile(f.path, os.O_RDWR, 0) // Inspect tries again
 			files = append(files, f)
 		}
 	}
@@ -153,15 +163,28 @@ func (s *Store) Flush() {
 	}
 }
 
-// Layout cuts a file from an earlier life into the chunks in which it was made, if it can have been a result.
-// Its last block may count as more values than it had.
-func (f *File) Layout() (layout vector.Layout, ok bool) {
-	info, err := f.Stat()
-	if err != nil || (f.bits != 0 && !f.bits.Valid()) {
-		return layout, false
+// ErrNoResult is for a file whose size fits no result, as when a crash left it empty.
+var ErrNoResult = errors.New("it was never a whole result")
+
+// Inspect reads a file from an earlier life, in the chunks in which it was made. It stops if ctx ends. Any error
+// but ErrNoResult says nothing of the file's bytes, and it may be called again.
+func (f *File) Inspect(ctx context.Context) (layout vector.Layout, fingerprint vector.Fingerprint, err error) {
+	f.Close()
+	if f.File.File, err = os.OpenFile(f.path, os.O_RDWR, 0); err != nil {
+		return layout, fingerprint, err
 	}
-	layout = vector.LayoutOfBytes(info.Size(), vector.ChunkValues, f.bits)
-	return layout, layout.Values > 0 && layout.Bytes() == info.Size()
+	info, err := f.Stat()
+	if err != nil {
+		return layout, fingerprint, err
+	}
+	if f.bits == 0 || f.bits.Valid() {
+		layout = vector.LayoutOfBytes(info.Size(), vector.ChunkValues, f.bits)
+	}
+	if layout.Values == 0 || layout.Bytes() != info.Size() {
+		return layout, fingerprint, ErrNoResult
+	}
+	fingerprint, err = vector.Scan(f, layout, func(int, []byte) error { return ctx.Err() })
+	return layout, fingerprint, err
 }
 
 // Keep returns once the result would survive a loss of power.

@@ -1,0 +1,114 @@
+package peer
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// peerWithAState has saved one, which it does not hold yet.
+func peerWithAState(t *testing.T) (*Peer, string) {
+	p, input := isolatedPeer(t), testkit.Must(os.Create(filepath.Join(t.TempDir(), "input")))
+	defer input.Close()
+	p.working = t.Context()
+	testkit.Must(input.WriteString("the only copy"))
+	testkit.Must(input.Seek(0, io.SeekStart))
+	file, _, err := p.state.store.Save(input, int64(len("the only copy")), &pb.Mark{Step: 1}, nil)
+	testkit.Check(t, err)
+	testkit.Check(t, file.Close())
+	return p, file.Name()
+}
+
+func (p *Peer) offersAState() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.state.Standing(time.Now()).GetSaved()) == 1
+}
+
+// A descriptor that is closed fails every read, as one does whose disk was unplugged for a moment.
+func TestAStateOutlastsReadsThatFail(t *testing.T) {
+	for name, atStart := range map[string]bool{"at the start": true, "later": false} {
+		t.Run(name, func(t *testing.T) {
+			p, path := peerWithAState(t)
+			file := p.state.store.Files()[0]
+			if atStart {
+				file.Close()
+			}
+			if p.examine(t.Context(), file, false, p.restoreSnapshot); !atStart {
+				file.Close()
+				result := p.member.Copies()[0]
+				if (&call{Peer: p}).passes(result, result.Reading().Audit()) {
+					t.Fatal("no read failed")
+				}
+			}
+			testkit.Eventually(t, "the state on offer again", p.offersAState)
+			if data, err := os.ReadFile(path); string(data) != "the only copy" {
+				t.Errorf("its file has %q (%v)", data, err)
+			}
+		})
+	}
+}
+
+func TestAResultThatCannotBeOpenedAtTheStartIsOfferedLater(t *testing.T) {
+	p, dir := isolatedPeer(t), t.TempDir()
+	// A link to a folder cannot be opened for writing.
+	path, real := filepath.Join(dir, "step-7-1"), filepath.Join(dir, "real")
+	testkit.Check(t, os.Mkdir(real, 0o700))
+	testkit.Check(t, os.Symlink(real, path))
+	_, files, err := resultstore.Open(dir)
+	testkit.Check(t, err)
+	p.restore(t.Context(), files)
+	testkit.Check(t, os.WriteFile(real+"-file", make([]byte, 4), 0o600))
+	testkit.Check(t, os.Rename(real+"-file", path))
+	testkit.Eventually(t, "the result on offer", func() bool { return p.has(7, zeroDigest()) })
+}
+
+func zeroDigest() vector.Digest {
+	fingerprint := vector.NewFingerprint(vector.Layout{Values: 1, ChunkValues: 1})
+	fingerprint.Add(0, make([]byte, 4))
+	return fingerprint.Digest()
+}
+
+func (p *Peer) has(step uint64, digest vector.Digest) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.member.Has(step, digest.Short())
+}
+
+// A failingFile has only zeros.
+type failingFile struct {
+	member.File
+	fails atomic.Bool
+}
+
+func (f *failingFile) ReadAt(b []byte, _ int64) (int, error) {
+	if f.fails.Load() {
+		return 0, syscall.EIO
+	}
+	clear(b)
+	return len(b), nil
+}
+
+func TestAResultIsServedAgainOnceItsReadsWork(t *testing.T) {
+	p, file, layout, digest := isolatedPeer(t), &failingFile{}, vector.Layout{Values: 1, ChunkValues: 1}, zeroDigest()
+	p.member.Restore(7, file, layout, testkit.Must(vector.Scan(file, layout, func(int, []byte) error { return nil })))
+	file.fails.Store(true)
+	result := p.member.Find(7, digest[:])
+	(&call{Peer: p}).passes(result, result.Reading().Audit())
+	if p.member.Decide(&pb.Receipt{Step: 7, Tag: 1, Digest: digest[:]}); p.has(7, digest) {
+		t.Fatal("it is offered while it cannot be read")
+	}
+	file.fails.Store(false)
+	p.running.Go(func() { p.watchDisk(t.Context()) })
+	testkit.Eventually(t, "the result on offer again", func() bool { return p.has(7, digest) })
+}

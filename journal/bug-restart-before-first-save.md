@@ -1,0 +1,5 @@
+# A restart before the first save deleted results
+
+**Fixed.** LOSS
+
+It is the same bug as [restart-prunes-unsaved-results](bug-restart-prunes-unsaved-results.md), which has the cause, the fix and the test.

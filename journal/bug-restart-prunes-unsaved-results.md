@@ -1,0 +1,14 @@
+# A restart deleted results that no state contained
+
+**Fixed.** LOSS
+
+**How it showed.** Trainers with a state skipped their saves, and their peers restarted. With its first schedule each deleted all but its last results, which were the only way to the model.
+
+**Cause.** A peer took an empty `state` folder to mean that the run has no state.
+
+**Fix.** A trainer's first word of a state leaves the synced file `state.in-use`, and a peer that finds it keeps all results until the conductor says what is safe.
+Without that file, as in an older folder or on a full disk, it still keeps the results that it finds until a trainer hands in without a state.
+
+**Test.** `TestResultsThatNoStateContainsOutliveARestart`, with the file and without.
+
+**Cost.** Format: one empty file. A restarted peer whose trainer never returns keeps its old results.
