@@ -31,6 +31,9 @@ func (c *Coordinator) serveControls(w http.ResponseWriter, r *http.Request) {
 func (c *Coordinator) changeControls(ctx context.Context, change controls.Change) (fromStep uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*ledgerTimeout)
 	defer cancel()
+	if c.ledgerIsOld() {
+		return 0, errOldLedger
+	}
 	before, err := c.ledger.PlanFor(ctx, math.MaxUint64)
 	if err != nil {
 		return 0, err

@@ -34,6 +34,7 @@ type Coordinator struct {
 	scribe      control.Scribe
 	relay       relay
 	traced      traced
+	credence    credence
 	watchdog    watchdog.Watchdog
 	// term is nil unless this coordinator conducts. It changes only under the lock, for which reports need not wait.
 	term atomic.Pointer[term]
@@ -80,6 +81,14 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err
 	}
+	if config.Force {
+		if err := l.Pardon(ctx, time.Now()); err != nil {
+			return err
+		}
+	}
+	if err := c.readCredence(ctx); err != nil {
+		return err
+	}
 	w := &watcher{Coordinator: c, record: observe.New(l.Settings())}
 	admin, err := c.serveAdmin(config.Dir, w)
 	if err != nil {
@@ -102,6 +111,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	pb.RegisterDiagnosticsServer(server, newDiagnostics(w))
 	c.running.Go(func() { _ = server.Serve(control.Tuned{Listener: listener}) }) // it ends only by Stop
 	c.running.Go(func() { c.sendHeartbeats(ctx) })
+	c.running.Go(func() { c.followCredence(ctx) })
 	c.running.Go(func() { _ = l.WatchRevoked(ctx, c.applyRevocation) }) // it ends only with the ledger
 	c.running.Go(func() { _ = l.WatchRounds(ctx, func() { c.recordedAt.Store(time.Now()) }) })
 	c.running.Go(func() {

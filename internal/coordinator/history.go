@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
@@ -12,19 +14,22 @@ import (
 )
 
 // sharesHistory reports whether the conductor may hear a peer. One that has seen a lost step would offer that step's
-// states to others. The ledger can only go back between two terms, so each stream is checked once in each.
+// states to others. The ledger can only go back between two terms, so a stream is checked again only when it shows something new.
 func (c *Coordinator) sharesHistory(t *term, s *session, report *pb.Report) bool {
-	if epoch := t.ledger.Epoch; s.tracedIn != epoch {
+	if epoch := t.ledger.Epoch; s.tracedIn != epoch || !slices.EqualFunc(s.shown, report.Testimonies, sameSeal) {
 		ctx, cancel := context.WithTimeout(t.ctx, ledgerTimeout)
 		defer cancel()
-		err := c.trace(ctx, report.Seen)
-		s.historyLost = errors.Is(err, history.ErrLost)
-		if s.historyLost {
+		sealed := c.believe(report.Testimonies)
+		err := c.trace(ctx, report.Seen, sealed)
+		if err == nil {
+			err = c.outbid(ctx, t, sealed)
+		}
+		if s.historyLost = errors.Is(err, history.ErrLost); s.historyLost && s.tracedIn != epoch {
 			c.log.Warn("a peer has seen steps that the ledger has lost; it must be restarted", "peer", identity.FormatID(s.id), "name", s.name)
-		} else if err != nil {
+		} else if err != nil && !s.historyLost {
 			return false // its next report tries again
 		}
-		s.tracedIn = epoch
+		s.tracedIn, s.shown = epoch, report.Testimonies
 	}
 	if s.historyLost {
 		c.mu.Lock()
@@ -34,9 +39,39 @@ func (c *Coordinator) sharesHistory(t *term, s *session, report *pb.Report) bool
 	return !s.historyLost
 }
 
-// trace returns history.ErrLost if the ledger has lost a step that a peer has seen.
-func (c *Coordinator) trace(ctx context.Context, seen []*pb.Mark) error {
-	read := func(stage uint32, step uint64) (*pb.Receipt, error) {
+func sameSeal(a, b *pb.Testimony) bool { return bytes.Equal(a.Seal, b.Seal) }
+
+// trace returns errOldLedger if the ledger lacks what a peer can prove. It returns history.ErrLost if the peer has seen
+// a step that the organiser has given up, or may have.
+func (c *Coordinator) trace(ctx context.Context, seen []*pb.Mark, sealed []*pb.Testimony) error {
+	if err := c.answerTo(ctx, sealed); err != nil {
+		return err
+	}
+	seen = seen[:min(len(seen), int(c.ledger.Settings().Stages))]
+	tooOld := 0
+	for _, mark := range seen {
+		if err := c.traceMark(ctx, mark); errors.Is(err, history.ErrTooOld) {
+			tooOld++
+		} else if err != nil {
+			return err
+		}
+	}
+	if tooOld > 0 && tooOld == len(seen) && !seenSince(sealed, c.credence.record.Load().GetPardonedBelow()) {
+		return history.ErrLost // it has been away since before a loss, and nothing is left to check it by
+	}
+	return nil
+}
+
+// seenSince reports whether a peer shows a step of this epoch or a later one.
+func seenSince(sealed []*pb.Testimony, epoch uint64) bool {
+	return epoch == 0 || slices.ContainsFunc(sealed, func(t *pb.Testimony) bool { return t.Mark != nil && t.Epoch >= epoch })
+}
+
+func (c *Coordinator) traceMark(ctx context.Context, mark *pb.Mark) error {
+	if c.traced.has(mark) {
+		return nil
+	}
+	err := history.Trace(mark, func(stage uint32, step uint64) (*pb.Receipt, error) {
 		receipt, err := c.ledger.ReceiptAtHand(ctx, stage, step)
 		switch {
 		case errors.Is(err, records.ErrUndecided):
@@ -45,18 +80,11 @@ func (c *Coordinator) trace(ctx context.Context, seen []*pb.Mark) error {
 			return nil, history.ErrTooOld
 		}
 		return receipt, err
+	})
+	if err == nil {
+		c.traced.note(mark)
 	}
-	for _, mark := range seen[:min(len(seen), int(c.ledger.Settings().Stages))] {
-		if c.traced.has(mark) {
-			continue
-		}
-		if err := history.Trace(mark, read); err == nil {
-			c.traced.note(mark)
-		} else if !errors.Is(err, history.ErrTooOld) {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
 // traced marks spare a new conductor from reading the same receipt for each of a stage's peers.

@@ -15,13 +15,13 @@ import (
 
 // Outcome reads a step's receipt for the stage in which the step's plan put the caller.
 func (c *Coordinator) Outcome(ctx context.Context, request *pb.OutcomeRequest) (*pb.Receipt, error) {
-	who, err := c.caller(ctx, identity.Peer)
+	who, err := c.client(ctx, identity.Peer)
 	if err != nil {
 		return nil, err
 	}
 	var stage uint32
 	var receipt *pb.Receipt
-	if err = c.trace(ctx, request.Seen); err == nil {
+	if err = c.trace(ctx, request.Seen, c.believe(request.Testimonies)); err == nil {
 		stage, err = c.stageOf(ctx, who.ID, request)
 	}
 	if err == nil && request.Last {
@@ -37,8 +37,9 @@ func (c *Coordinator) Outcome(ctx context.Context, request *pb.OutcomeRequest) (
 	case errors.Is(err, records.ErrUndecided):
 		return nil, status.Error(codes.NotFound, err.Error())
 	case err != nil:
-		return nil, status.Error(codes.Unavailable, err.Error())
+		return nil, status.Error(codes.Unavailable, status.Convert(err).Message())
 	}
+	c.sealReceipt(receipt)
 	return receipt, nil
 }
 

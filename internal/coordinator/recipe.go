@@ -14,7 +14,7 @@ import (
 
 // CheckRecipe refuses a recipe that is not the run's. A stage that has none takes the first that fits.
 func (c *Coordinator) CheckRecipe(ctx context.Context, theirs *pb.Recipe) (*pb.RecipeReply, error) {
-	who, err := c.caller(ctx, identity.Peer)
+	who, err := c.client(ctx, identity.Peer)
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +41,7 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, theirs *pb.Recipe) (*pb.R
 
 // AgreeOnFirstWeights names a stage's first weights, after heeding what the request offers or fixes.
 func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.FirstWeightsRequest) (*pb.FirstWeightsReply, error) {
-	who, err := c.caller(ctx, identity.Peer)
+	who, err := c.client(ctx, identity.Peer)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 
 // Deal gives the caller places in the run's stream of samples, which nobody else is given.
 func (c *Coordinator) Deal(ctx context.Context, request *pb.DealRequest) (*pb.Dealt, error) {
-	who, err := c.caller(ctx, identity.Peer, identity.Coordinator)
+	who, err := c.client(ctx, identity.Peer, identity.Coordinator)
 	if err != nil {
 		return nil, err
 	}

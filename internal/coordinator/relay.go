@@ -28,6 +28,7 @@ const (
 // A relay is this coordinator's connection to the leader.
 type relay struct {
 	forwardings atomic.Int32
+	heardAt     atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	leader string
@@ -46,8 +47,21 @@ func (r *relay) to(leader string, credentials *identity.Credentials) (*grpc.Clie
 			r.conn.Close()
 		}
 		r.leader, r.conn = leader, conn
+		r.hear()
 	}
 	return r.conn, nil
+}
+
+func (r *relay) hear() { r.heardAt.Store(new(time.Now())) }
+
+// dropIfQuiet has the next call dial afresh. After a long cut, TCP would take minutes to try again.
+func (r *relay) dropIfQuiet(patience time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.conn != nil && time.Since(*r.heardAt.Load()) > patience {
+		r.conn.Close()
+		r.leader, r.conn = "", nil
+	}
 }
 
 func (r *relay) close() {
@@ -110,7 +124,7 @@ func (c *Coordinator) carry(s *session, f *forwarding) {
 		if err != nil {
 			return
 		}
-		if order.Epoch != 0 {
+		if c.relay.hear(); order.Epoch != 0 {
 			c.mu.Lock()
 			s.send(order)
 			c.mu.Unlock()

@@ -29,7 +29,7 @@ func (c *Coordinator) caller(ctx context.Context, roles ...identity.Role) (ident
 
 // Enrol trades an invite's ticket for a certificate.
 func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.EnrolReply, error) {
-	who, err := c.caller(ctx, identity.Stranger)
+	who, err := c.client(ctx, identity.Stranger)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +52,7 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 
 // Revoke is for those who hold the run's key, and can therefore make a coordinator's certificate.
 func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*pb.Volunteer, error) {
-	if _, err := c.caller(ctx, identity.Coordinator); err != nil {
+	if _, err := c.client(ctx, identity.Coordinator); err != nil {
 		return nil, err
 	}
 	volunteer, err := c.ledger.Volunteer(ctx, request.Peer)

@@ -24,8 +24,9 @@ type session struct {
 	relayed bool // the stream is another coordinator's, on the peer's behalf
 	orders  *control.Mailbox[pb.Order]
 	end     context.CancelCauseFunc
-	// The term in which the peer's history was last checked, and the outcome. Only the stream's reader uses them.
+	// The term in which the peer's history was last checked, what it showed, and the outcome. Only the stream's reader uses them.
 	tracedIn    uint64
+	shown       []*pb.Testimony
 	historyLost bool
 
 	// Guarded by the coordinator's lock.
@@ -142,7 +143,7 @@ func (c *Coordinator) sendHeartbeats(ctx context.Context) {
 				s.coordinators, s.revoked = coordinators, len(c.revoked)
 				s.send(&pb.Order{Coordinators: coordinators, Revoked: c.revoked})
 			} else if time.Since(s.sentAt) >= control.HeartbeatEvery {
-				s.send(&pb.Order{})
+				s.send(&pb.Order{LedgerIsOld: c.ledgerIsOld()})
 			}
 		}
 		c.mu.Unlock()

@@ -3,10 +3,12 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -33,6 +35,9 @@ type term struct {
 	routes    map[uint64]route
 	reports   chan incomingReport
 	stored    chan []*pb.Receipt
+	// name is random, and plan is the newest that is stored.
+	name, plan uint64
+	testimony  *pb.Testimony
 }
 
 // An incomingReport is a report, and the stream on which it came.
@@ -45,6 +50,7 @@ type incomingReport struct {
 type route struct {
 	session      *session
 	life, number uint64
+	shown        []*pb.Testimony
 }
 
 func (c *Coordinator) leadWhenElected(ctx context.Context) {
@@ -52,7 +58,9 @@ func (c *Coordinator) leadWhenElected(ctx context.Context) {
 		changed := c.ledger.LeaderChanged()
 		var retry <-chan time.Time
 		if c.ledger.Leads() {
-			c.log.Info("stopped conducting", "why", c.conduct(ctx, changed))
+			if !c.ledgerIsOld() {
+				c.log.Info("stopped conducting", "why", c.conduct(ctx, changed))
+			}
 			retry = time.After(claimAgainAfter)
 		}
 		select {
@@ -81,7 +89,10 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 	t := &term{
 		ctx: ctx, end: end, ledger: claimed, conductor: conductor.New(time.Now(), config), routes: map[uint64]route{},
 		reports: make(chan incomingReport, mostWaiting), stored: make(chan []*pb.Receipt, config.Settings.Stages),
-		barrier: barrier.New(config.Settings, config.LastReceipts),
+		barrier: barrier.New(config.Settings, config.LastReceipts), name: rand.Uint64(),
+	}
+	if len(config.Plans) > 0 {
+		c.notePlan(t, config.Plans[len(config.Plans)-1])
 	}
 	c.log.Info("conducting", "epoch", claimed.Epoch)
 	c.startTerm(t)
@@ -114,8 +125,9 @@ func (c *Coordinator) startTerm(t *term) {
 		t.conductor.Revoke(id)
 	}
 	c.term.Store(t)
+	bare := c.testify(&pb.Testimony{Epoch: t.ledger.Epoch, Term: t.name}) // no plan may replace one that a peer has yet to show
 	for s := range c.sessions {
-		s.send(&pb.Order{Epoch: t.ledger.Epoch, Introduce: true})
+		s.send(&pb.Order{Epoch: t.ledger.Epoch, Introduce: true, Testimony: bare})
 	}
 }
 
@@ -135,6 +147,9 @@ func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Confi
 	if err != nil {
 		return nil, config, err
 	}
+	if err := c.readCredence(ctx); err != nil {
+		return nil, config, err
+	}
 	config.Epoch = claimed.Epoch
 	config.RecordedAt, _ = c.recordedAt.Load().(time.Time)
 	if config.Record, err = claimed.Rounds(ctx); err != nil {
@@ -151,7 +166,7 @@ func (c *Coordinator) deliver(t *term, reports []incomingReport) {
 		for i, l := range reports {
 			s, report := l.from, l.report
 			if r := t.routes[s.id]; c.sessions[s] && (r.life != report.Life || r.number < report.Number) {
-				t.routes[s.id] = route{s, report.Life, report.Number}
+				t.routes[s.id] = route{s, report.Life, report.Number, report.Testimonies}
 			}
 			arrivals[i] = conductor.Arrival{ID: s.id, Name: s.name, Report: report}
 		}
@@ -163,6 +178,9 @@ func (c *Coordinator) deliver(t *term, reports []incomingReport) {
 func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.ledgerIsOld() {
+		t.end(errOldLedger)
+	}
 	if t.ctx.Err() != nil {
 		return
 	}
@@ -172,8 +190,12 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 		c.seal(schedule)
 	}
 	for _, dispatch := range out.Orders {
-		if s := t.routes[dispatch.To].session; s != nil {
-			s.send(dispatch.Order)
+		if r := t.routes[dispatch.To]; r.session != nil {
+			c.sealReceipt(dispatch.Order.Receipt)
+			if now := c.testimonyOf(t); !slices.ContainsFunc(r.shown, func(had *pb.Testimony) bool { return sameSeal(had, now) }) {
+				dispatch.Order.Testimony = now
+			}
+			r.session.send(dispatch.Order)
 		}
 	}
 	t.barrier.Withdraw(out.Withdrawn...)
@@ -199,6 +221,9 @@ func (c *Coordinator) commit(t *term, receipts []*pb.Receipt) {
 	began := time.Now()
 	if !c.store(t, func(ctx context.Context) error { return t.ledger.Commit(ctx, receipts...) }) {
 		return
+	}
+	for _, receipt := range receipts {
+		c.traced.note(history.MarkOf(receipt)) // its peers are about to show it
 	}
 	t.stored <- receipts
 	for _, receipt := range receipts {
@@ -247,9 +272,18 @@ func (c *Coordinator) plan(t *term) {
 		var plan *pb.Plan
 		c.drive(t, func(time.Time) { plan = t.conductor.Propose(survey) })
 		if plan != nil && c.store(t, func(ctx context.Context) error { return t.ledger.StorePlan(ctx, plan) }) {
+			c.notePlan(t, plan)
 			c.drive(t, t.conductor.PlanStored)
 		}
 	}
+}
+
+// notePlan is told of the newest plan in the ledger.
+func (c *Coordinator) notePlan(t *term, plan *pb.Plan) {
+	c.credence.plan.Store(plan.Version)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t.plan = plan.Version
 }
 
 // waiting adds what a channel holds now. Only the channel's one reader may call it.

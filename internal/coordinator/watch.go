@@ -13,6 +13,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
@@ -29,6 +30,8 @@ type watcher struct {
 	recordMu sync.Mutex
 	record   *observe.Record
 	peekedAt sync.Map // by coordinator's address
+
+	isolation isolation // only run uses it
 }
 
 func (w *watcher) run(ctx context.Context) {
@@ -58,6 +61,7 @@ func (w *watcher) run(ctx context.Context) {
 			default:
 			}
 		}
+		w.resignIfIsolated(every)
 	}
 }
 
@@ -88,7 +92,12 @@ func (w *watcher) peek(ctx context.Context, leader string, every time.Duration) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second+every)
 	defer cancel()
-	glance, _ := pb.NewWatchClient(conn).Peek(ctx, &pb.PeekRequest{Address: w.ledger.Address()}) // the page shows a lasting failure
+	glance, err := pb.NewWatchClient(conn).Peek(ctx, &pb.PeekRequest{Address: w.ledger.Address()}) // the page shows a lasting failure
+	if status.Code(err) == codes.DeadlineExceeded {
+		w.relay.dropIfQuiet(control.RedialAfter + every)
+	} else {
+		w.relay.hear()
+	}
 	return glance
 }
 
@@ -96,11 +105,16 @@ func (w *watcher) peek(ctx context.Context, leader string, every time.Duration) 
 func (w *watcher) heardOf(within time.Duration) []string {
 	heard := []string{w.ledger.Address()}
 	for _, address := range w.ledger.Coordinators() {
-		if at, ok := w.peekedAt.Load(address); ok && time.Since(at.(time.Time)) < within {
+		if w.hasPeeked(address, within) {
 			heard = append(heard, address)
 		}
 	}
 	return heard
+}
+
+func (w *watcher) hasPeeked(address string, within time.Duration) bool {
+	at, ok := w.peekedAt.Load(address)
+	return ok && time.Since(at.(time.Time)) < within
 }
 
 // Peek gives another coordinator the latest glance.
@@ -168,6 +182,9 @@ func (w *watcher) Overview() (overview observe.Overview) {
 	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
 	if overview.InTouch && w.ledger.Settings().Values == 0 {
 		overview.Health = observe.AwaitingRecipe()
+	}
+	if lacks := w.credence.record.Load().GetLacks(); lacks != nil {
+		overview.Health = observe.Health{Verdict: observe.Stalled, Concerns: []string{whyOld(lacks)}}
 	}
 	return overview
 }

@@ -55,7 +55,7 @@ func (t turn) Write(data []byte) (int, error) {
 
 // ReadWeights gives a stage's tensors from the organiser's file.
 func (c *Coordinator) ReadWeights(request *pb.WeightsRequest, stream pb.Coordinator_ReadWeightsServer) error {
-	if _, err := c.caller(stream.Context(), identity.Peer); err != nil {
+	if _, err := c.client(stream.Context(), identity.Peer); err != nil {
 		return err
 	}
 	kept, err := c.ledger.Recipe(stream.Context())

@@ -8,7 +8,7 @@ import (
 // Resign passes the lead to a coordinator that can be heard, if this one leads and there is one. It does not wait for
 // the outcome. Close hands over to etcd's favourite, but here it is any: the favourite may be resigning too.
 func (l *Ledger) Resign() {
-	heard := l.heard()
+	heard := l.Heard()
 	if leaderOf(l.server) != l.folder.address || len(heard) == 0 || !l.resigning.CompareAndSwap(false, true) {
 		return
 	}
@@ -22,10 +22,10 @@ func (l *Ledger) Resign() {
 }
 
 // HearsAll says whether all the other voters are up and have caught up, so that this one could restart without waiting.
-func (l *Ledger) HearsAll() bool { return len(l.heard()) == l.Voters()-1 }
+func (l *Ledger) HearsAll() bool { return len(l.Heard()) == l.Voters()-1 }
 
-// heard lists the other voters whose heartbeats arrive.
-func (l *Ledger) heard() (addresses []string) {
+// Heard lists the other voters whose heartbeats arrive.
+func (l *Ledger) Heard() (addresses []string) {
 	if m := l.replica.monitor.Load(); m != nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()

@@ -219,7 +219,9 @@ type OutcomeRequest struct {
 	// As in a Report. A caller that has seen a lost step gets no receipt.
 	Seen []*Mark `protobuf:"bytes,4,rep,name=seen,proto3" json:"seen,omitempty"`
 	// Read that stage's last receipt, whatever the step.
-	Last          bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	Last bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	// As in a Report.
+	Testimonies   []*Testimony `protobuf:"bytes,130,rep,name=testimonies,proto3" json:"testimonies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *OutcomeRequest) GetLast() bool {
 		return x.Last
 	}
 	return false
+}
+
+func (x *OutcomeRequest) GetTestimonies() []*Testimony {
+	if x != nil {
+		return x.Testimonies
+	}
+	return nil
 }
 
 type RevokeRequest struct {
@@ -1040,6 +1049,10 @@ type Order struct {
 	SeenAs string `protobuf:"bytes,41,opt,name=seen_as,json=seenAs,proto3" json:"seen_as,omitempty"`
 	// The ledger has lost a step that this peer has seen, so its reports are not heard.
 	HistoryLost bool `protobuf:"varint,42,opt,name=history_lost,json=historyLost,proto3" json:"history_lost,omitempty"`
+	// Of the conductor's term, unless the peer has shown that it has it.
+	Testimony *Testimony `protobuf:"bytes,131,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	// In a heartbeat: a peer has proved that the ledger is old, and the run waits for its organiser.
+	LedgerIsOld bool `protobuf:"varint,132,opt,name=ledger_is_old,json=ledgerIsOld,proto3" json:"ledger_is_old,omitempty"`
 	// The receipt and the schedule, for a peer that has asked for shorthand: see package control.
 	ShortReceipt  []byte `protobuf:"bytes,8,opt,name=short_receipt,json=shortReceipt,proto3" json:"short_receipt,omitempty"`
 	ShortSchedule []byte `protobuf:"bytes,9,opt,name=short_schedule,json=shortSchedule,proto3" json:"short_schedule,omitempty"`
@@ -1208,6 +1221,20 @@ func (x *Order) GetSeenAs() string {
 func (x *Order) GetHistoryLost() bool {
 	if x != nil {
 		return x.HistoryLost
+	}
+	return false
+}
+
+func (x *Order) GetTestimony() *Testimony {
+	if x != nil {
+		return x.Testimony
+	}
+	return nil
+}
+
+func (x *Order) GetLedgerIsOld() bool {
+	if x != nil {
+		return x.LedgerIsOld
 	}
 	return false
 }
@@ -1768,6 +1795,8 @@ type Report struct {
 	Archive *ArchiveReport `protobuf:"bytes,70,opt,name=archive,proto3" json:"archive,omitempty"`
 	// For each stage, the latest step of which the peer has had a receipt or a snapshot in this life.
 	Seen []*Mark `protobuf:"bytes,21,rep,name=seen,proto3" json:"seen,omitempty"`
+	// The newest that the peer has been given, in any life.
+	Testimonies []*Testimony `protobuf:"bytes,130,rep,name=testimonies,proto3" json:"testimonies,omitempty"`
 	// Round trips to the coordinators, by address: landmarks for placement.
 	LandmarksUs   map[string]uint32 `protobuf:"bytes,12,rep,name=landmarks_us,json=landmarksUs,proto3" json:"landmarks_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -1961,6 +1990,13 @@ func (x *Report) GetArchive() *ArchiveReport {
 func (x *Report) GetSeen() []*Mark {
 	if x != nil {
 		return x.Seen
+	}
+	return nil
+}
+
+func (x *Report) GetTestimonies() []*Testimony {
+	if x != nil {
+		return x.Testimonies
 	}
 	return nil
 }
@@ -2690,13 +2726,14 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x0fDialBackRequest\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\")\n" +
 	"\rDialBackReply\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x8d\x01\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xca\x01\n" +
 	"\x0eOutcomeRequest\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
 	"\x05exact\x18\x03 \x01(\bR\x05exact\x12'\n" +
 	"\x04seen\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\"I\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\x12;\n" +
+	"\vtestimonies\x18\x82\x01 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\"I\n" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12$\n" +
 	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\x8c\x02\n" +
@@ -2801,7 +2838,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Duty\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\bschedule\x18\x02 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12'\n" +
-	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xec\x06\n" +
+	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xca\a\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12\x1c\n" +
@@ -2821,7 +2858,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\fcoordinators\x18\a \x03(\tR\fcoordinators\x12\x18\n" +
 	"\arevoked\x18( \x03(\x06R\arevoked\x12\x17\n" +
 	"\aseen_as\x18) \x01(\tR\x06seenAs\x12!\n" +
-	"\fhistory_lost\x18* \x01(\bR\vhistoryLost\x12#\n" +
+	"\fhistory_lost\x18* \x01(\bR\vhistoryLost\x127\n" +
+	"\ttestimony\x18\x83\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x12#\n" +
+	"\rledger_is_old\x18\x84\x01 \x01(\bR\vledgerIsOld\x12#\n" +
 	"\rshort_receipt\x18\b \x01(\fR\fshortReceipt\x12%\n" +
 	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\x12\x1b\n" +
 	"\tsame_pace\x18\n" +
@@ -2900,7 +2939,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05_loss\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xa9\a\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xe6\a\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -2926,7 +2965,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\arefusal\x182 \x01(\tR\arefusal\x123\n" +
 	"\bstanding\x18\x14 \x01(\v2\x17.swarmweave.v1.StandingR\bstanding\x126\n" +
 	"\aarchive\x18F \x01(\v2\x1c.swarmweave.v1.ArchiveReportR\aarchive\x12'\n" +
-	"\x04seen\x18\x15 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x12I\n" +
+	"\x04seen\x18\x15 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x12;\n" +
+	"\vtestimonies\x18\x82\x01 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\x12I\n" +
 	"\flandmarks_us\x18\f \x03(\v2&.swarmweave.v1.Report.LandmarksUsEntryR\vlandmarksUs\x1a>\n" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2986,100 +3026,104 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Traffic_Uplink)(nil),      // 27: swarmweave.v1.Traffic.Uplink
 	nil,                         // 28: swarmweave.v1.Report.LandmarksUsEntry
 	(*Mark)(nil),                // 29: swarmweave.v1.Mark
-	(*Drop)(nil),                // 30: swarmweave.v1.Drop
-	(*Range)(nil),               // 31: swarmweave.v1.Range
-	(*Slice)(nil),               // 32: swarmweave.v1.Slice
-	(Controls_State)(0),         // 33: swarmweave.v1.Controls.State
-	(*Bounds)(nil),              // 34: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 35: swarmweave.v1.Receipt
-	(*Course)(nil),              // 36: swarmweave.v1.Course
-	(*Source_Holder)(nil),       // 37: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 38: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 39: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 40: swarmweave.v1.Position
-	(*Sketch)(nil),              // 41: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 42: swarmweave.v1.Shift
-	(*Standing)(nil),            // 43: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 44: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 45: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 46: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 47: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 48: swarmweave.v1.DealRequest
-	(*RecipeReply)(nil),         // 49: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 50: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 51: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 52: swarmweave.v1.Dealt
-	(*Volunteer)(nil),           // 53: swarmweave.v1.Volunteer
+	(*Testimony)(nil),           // 30: swarmweave.v1.Testimony
+	(*Drop)(nil),                // 31: swarmweave.v1.Drop
+	(*Range)(nil),               // 32: swarmweave.v1.Range
+	(*Slice)(nil),               // 33: swarmweave.v1.Slice
+	(Controls_State)(0),         // 34: swarmweave.v1.Controls.State
+	(*Bounds)(nil),              // 35: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 36: swarmweave.v1.Receipt
+	(*Course)(nil),              // 37: swarmweave.v1.Course
+	(*Source_Holder)(nil),       // 38: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 39: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 40: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 41: swarmweave.v1.Position
+	(*Sketch)(nil),              // 42: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 43: swarmweave.v1.Shift
+	(*Standing)(nil),            // 44: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 45: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 46: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 47: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 48: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 49: swarmweave.v1.DealRequest
+	(*RecipeReply)(nil),         // 50: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 51: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 52: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 53: swarmweave.v1.Dealt
+	(*Volunteer)(nil),           // 54: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	29, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
-	30, // 1: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	31, // 2: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
-	6,  // 3: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	32, // 4: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	32, // 5: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	33, // 6: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	34, // 7: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	19, // 8: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
-	22, // 9: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	23, // 10: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	8,  // 11: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	24, // 12: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
-	7,  // 13: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
-	9,  // 14: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	35, // 15: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	7,  // 16: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	36, // 17: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	9,  // 18: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	10, // 19: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	37, // 20: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	37, // 21: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	38, // 22: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	39, // 23: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	40, // 24: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	8,  // 25: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 26: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	25, // 27: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	14, // 28: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	26, // 29: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	27, // 30: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	41, // 31: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	12, // 32: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	16, // 33: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	17, // 34: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	13, // 35: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	18, // 36: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	42, // 37: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	15, // 38: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	43, // 39: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	44, // 40: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	29, // 41: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	28, // 42: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	21, // 43: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	20, // 44: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	0,  // 45: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 46: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	45, // 47: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	46, // 48: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	47, // 49: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	48, // 50: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	18, // 51: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 52: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 53: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 54: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 55: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	49, // 56: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	50, // 57: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	51, // 58: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	52, // 59: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	11, // 60: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	35, // 61: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	53, // 62: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	54, // [54:63] is the sub-list for method output_type
-	45, // [45:54] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	30, // 1: swarmweave.v1.OutcomeRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	31, // 2: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	32, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
+	6,  // 4: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
+	33, // 5: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	33, // 6: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	34, // 7: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	35, // 8: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	19, // 9: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
+	22, // 10: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	23, // 11: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	8,  // 12: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	24, // 13: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
+	7,  // 14: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
+	9,  // 15: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
+	36, // 16: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	7,  // 17: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	37, // 18: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	9,  // 19: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	10, // 20: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	38, // 21: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	38, // 22: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	39, // 23: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	40, // 24: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	41, // 25: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	30, // 26: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	8,  // 27: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	7,  // 28: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	25, // 29: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	14, // 30: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	26, // 31: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	27, // 32: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	42, // 33: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	12, // 34: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	16, // 35: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	17, // 36: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	13, // 37: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	18, // 38: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	43, // 39: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	15, // 40: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	44, // 41: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	45, // 42: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	29, // 43: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	30, // 44: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	28, // 45: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	21, // 46: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	20, // 47: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	0,  // 48: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	2,  // 49: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	46, // 50: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	47, // 51: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	48, // 52: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	49, // 53: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	18, // 54: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	4,  // 55: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	5,  // 56: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	1,  // 57: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	3,  // 58: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	50, // 59: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	51, // 60: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	52, // 61: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	53, // 62: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	11, // 63: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	36, // 64: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	54, // 65: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	57, // [57:66] is the sub-list for method output_type
+	48, // [48:57] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

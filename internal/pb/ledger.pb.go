@@ -878,6 +878,8 @@ type Receipt struct {
 	ForecastMs uint32 `protobuf:"varint,16,opt,name=forecast_ms,json=forecastMs,proto3" json:"forecast_ms,omitempty"`
 	// Names the stage's results up to this one: see package history.
 	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
+	// Never stored. It makes the step a Testimony.
+	Seal []byte `protobuf:"bytes,130,opt,name=seal,proto3" json:"seal,omitempty"`
 	// Of the state on which the step was computed, as its hand-ins elected it: see package drift.
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// In its place, if one replica has handed in while another was not heard. It vouches for nothing, and overrules nobody.
@@ -1070,6 +1072,13 @@ func (x *Receipt) GetHistory() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 func (x *Receipt) GetSketch() *Sketch {
 	if x != nil {
 		return x.Sketch
@@ -1165,6 +1174,211 @@ func (x *Account) GetLines() []*Account_Line {
 	return nil
 }
 
+// A Testimony is a coordinator's sealed word of what the ledger held in an epoch: a step, or else a term with its
+// newest plan and its count of revocations. A peer keeps it, and can prove with it that a ledger is old.
+type Testimony struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Random. A ledger that has gone back may give one epoch to two terms.
+	Term          uint64 `protobuf:"fixed64,2,opt,name=term,proto3" json:"term,omitempty"`
+	Plan          uint64 `protobuf:"varint,3,opt,name=plan,proto3" json:"plan,omitempty"`
+	Revoked       uint64 `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Mark          *Mark  `protobuf:"bytes,5,opt,name=mark,proto3" json:"mark,omitempty"`
+	Seal          []byte `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Testimony) Reset() {
+	*x = Testimony{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Testimony) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Testimony) ProtoMessage() {}
+
+func (x *Testimony) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
+func (*Testimony) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Testimony) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Testimony) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Testimony) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
+}
+
+func (x *Testimony) GetRevoked() uint64 {
+	if x != nil {
+		return x.Revoked
+	}
+	return 0
+}
+
+func (x *Testimony) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *Testimony) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+// A Dossier is what a peer keeps on disk of the testimonies that it has been given.
+type Dossier struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Plan  *Testimony             `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The newest of each stage.
+	Steps []*Testimony `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Those that the organiser has given up.
+	Lost          []*Testimony `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dossier) Reset() {
+	*x = Dossier{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dossier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dossier) ProtoMessage() {}
+
+func (x *Dossier) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dossier.ProtoReflect.Descriptor instead.
+func (*Dossier) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Dossier) GetPlan() *Testimony {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *Dossier) GetSteps() []*Testimony {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Dossier) GetLost() []*Testimony {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+// Credence is what the ledger knows of its own age.
+type Credence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With a restore or a forced start, the organiser has given up whatever the ledger lacks of earlier epochs.
+	PardonedBelow uint64 `protobuf:"varint,1,opt,name=pardoned_below,json=pardonedBelow,proto3" json:"pardoned_below,omitempty"`
+	// A peer has shown this, and the ledger lacks it. Nothing is decided until a pardon.
+	Lacks         *Testimony `protobuf:"bytes,2,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credence) Reset() {
+	*x = Credence{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credence) ProtoMessage() {}
+
+func (x *Credence) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credence.ProtoReflect.Descriptor instead.
+func (*Credence) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Credence) GetPardonedBelow() uint64 {
+	if x != nil {
+		return x.PardonedBelow
+	}
+	return 0
+}
+
+func (x *Credence) GetLacks() *Testimony {
+	if x != nil {
+		return x.Lacks
+	}
+	return nil
+}
+
 type Plan_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peers         []uint64               `protobuf:"fixed64,1,rep,packed,name=peers,proto3" json:"peers,omitempty"`
@@ -1174,7 +1388,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1400,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1432,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1444,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1487,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1499,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1590,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1602,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1654,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1666,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1799,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xc9\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xde\n" +
 	"\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
@@ -1612,7 +1826,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x12\x1f\n" +
 	"\vforecast_ms\x18\x10 \x01(\rR\n" +
 	"forecastMs\x12\x18\n" +
-	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12-\n" +
+	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12\x13\n" +
+	"\x04seal\x18\x82\x01 \x01(\fR\x04seal\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x126\n" +
 	"\vlone_sketch\x18? \x01(\v2\x15.swarmweave.v1.SketchR\n" +
 	"loneSketch\x12#\n" +
@@ -1646,7 +1861,21 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\x01R\x06weight\x12\x1e\n" +
 	"\n" +
 	"aggregated\x18\x05 \x01(\x01R\n" +
-	"aggregatedB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"aggregated\"\xa0\x01\n" +
+	"\tTestimony\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x12\n" +
+	"\x04plan\x18\x03 \x01(\x04R\x04plan\x12\x18\n" +
+	"\arevoked\x18\x04 \x01(\x04R\arevoked\x12'\n" +
+	"\x04mark\x18\x05 \x01(\v2\x13.swarmweave.v1.MarkR\x04mark\x12\x12\n" +
+	"\x04seal\x18\x06 \x01(\fR\x04seal\"\x95\x01\n" +
+	"\aDossier\x12,\n" +
+	"\x04plan\x18\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04plan\x12.\n" +
+	"\x05steps\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\x05steps\x12,\n" +
+	"\x04lost\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\x04lost\"a\n" +
+	"\bCredence\x12%\n" +
+	"\x0epardoned_below\x18\x01 \x01(\x04R\rpardonedBelow\x12.\n" +
+	"\x05lacks\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\x05lacksB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_ledger_proto_rawDescOnce sync.Once
@@ -1661,7 +1890,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Controls_State)(0),    // 0: swarmweave.v1.Controls.State
 	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
@@ -1676,45 +1905,54 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Scale)(nil),          // 10: swarmweave.v1.Scale
 	(*Receipt)(nil),        // 11: swarmweave.v1.Receipt
 	(*Account)(nil),        // 12: swarmweave.v1.Account
-	(*Plan_Group)(nil),     // 13: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 14: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 15: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 16: swarmweave.v1.Receipt.Totals
-	(*Account_Line)(nil),   // 17: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 18: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 19: swarmweave.v1.Pipeline
-	(*Waiver)(nil),         // 20: swarmweave.v1.Waiver
-	(*Rollback)(nil),       // 21: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 22: swarmweave.v1.Sketch
+	(*Testimony)(nil),      // 13: swarmweave.v1.Testimony
+	(*Dossier)(nil),        // 14: swarmweave.v1.Dossier
+	(*Credence)(nil),       // 15: swarmweave.v1.Credence
+	(*Plan_Group)(nil),     // 16: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 17: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 18: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 19: swarmweave.v1.Receipt.Totals
+	(*Account_Line)(nil),   // 20: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 21: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 22: swarmweave.v1.Pipeline
+	(*Waiver)(nil),         // 23: swarmweave.v1.Waiver
+	(*Rollback)(nil),       // 24: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 25: swarmweave.v1.Sketch
+	(*Mark)(nil),           // 26: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	18, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	19, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	21, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	22, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	20, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	14, // 5: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	23, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	17, // 5: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
 	6,  // 6: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	1,  // 7: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	15, // 8: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	18, // 8: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
 	8,  // 9: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	8,  // 10: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	9,  // 11: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	15, // 12: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	16, // 13: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	21, // 14: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	22, // 15: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	22, // 16: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	18, // 12: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	19, // 13: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	24, // 14: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	25, // 15: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	25, // 16: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	5,  // 17: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
 	10, // 18: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	17, // 19: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	13, // 20: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 21: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 19: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	26, // 20: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	13, // 21: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	13, // 22: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	13, // 23: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	13, // 24: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	16, // 25: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 26: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -1726,15 +1964,15 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
-	file_swarmweave_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,3 +27,8 @@ func (r *Receipt) Totals() *Receipt_Totals {
 	}
 	return totals
 }
+
+// Testimony is the receipt's step, under the receipt's seal.
+func (r *Receipt) Testimony() *Testimony {
+	return &Testimony{Epoch: r.Epoch, Mark: &Mark{Stage: r.Stage, Step: r.Step, History: r.History}, Seal: r.Seal}
+}

@@ -64,6 +64,12 @@ func (c *call) conclude(reply trainer.Reply, err error) {
 	if err != nil && !errors.As(err, &reply.Error) {
 		reply.Error = failure(trainer.CodeUnavailable, "the peer is stopping; ask for the result of step %d when it is back", c.Step)
 	}
+	if r := reply.Receipt; r != nil {
+		c.awaitFiled() // so that the peer can testify to whatever a trainer has been told
+		c.noteTaught(trainer.State{Stage: r.Stage, Step: r.Step})
+	} else if reply.State != nil {
+		c.noteTaught(*reply.State)
+	}
 	c.emit(reply)
 }
 
@@ -114,6 +120,9 @@ func (c *call) awaitOr(bell <-chan struct{}, check func(now time.Time) (done boo
 func (c *call) futility() error {
 	if c.stranded {
 		return errStranded
+	}
+	if c.lines.News().LedgerIsOld {
+		return errOldLedger
 	}
 	if s := c.member.Schedule(); s != nil && s.RunState == pb.Controls_STATE_STOPPED && c.Step >= s.Step {
 		return failure(trainer.CodeStopped, "the organiser has ended the run after step %d: there is nothing left to train", s.Step-1)

@@ -26,6 +26,15 @@ var errStranded = failure(trainer.CodeLostHistory, "the run has been restored or
 
 var errUndone = errors.New("its step was given up")
 
+var errOldLedger = failure(trainer.CodeUnavailable, "the coordinators' ledger is older than what their peers have seen, so the run waits "+
+	"for its organiser to mend that: keep this peer's folder, and ask again later")
+
+// witness notes a receipt that the peer has been given.
+func (p *Peer) witness(receipt *pb.Receipt) {
+	p.seen.Note(history.MarkOf(receipt))
+	p.dossier.note(receipt.Testimony())
+}
+
 // strand ends the peer's part in the run. It does not exit: if it came back by itself, its trainer might never notice.
 func (p *Peer) strand() {
 	p.mu.Lock()
@@ -53,12 +62,15 @@ func (c *call) markOf(at *pb.Position) (*pb.Mark, error) {
 }
 
 // checkTrainer refuses a trainer that has another recipe, or whose state is of a lost step. Unless it names its
-// history, that shows only while the ledger has not reached the step again.
+// history, that shows only while the ledger has not reached the step again, or if this peer saw the lost one.
 func (c *call) checkTrainer() error {
 	if err := c.checkAccepted(); err != nil || c.State == nil || c.State.Step == 0 {
 		return err
 	}
 	mark, err := c.markOf(position(c.State))
+	if err == nil && c.History == "" {
+		err = c.checkUnnamed()
+	}
 	switch {
 	case errors.Is(err, history.ErrLost), err == nil && c.History != "" && c.History != history.Format(mark.History):
 		return failure(trainer.CodeLostHistory, "the run has no step %d in stage %d from which the trainer's state could come; a restore or a "+
@@ -82,7 +94,7 @@ func (p *Peer) traceFile(ctx context.Context, file *checkpointstore.File) bool {
 // trace is history.Trace, for as long as it takes the ledger to answer.
 func (p *Peer) trace(ctx context.Context, snapshot *pb.Snapshot) error {
 	for ; ctx.Err() == nil; sleep(ctx, linePoll) {
-		if p.lines.Client() == nil {
+		if p.lines.Client() == nil || p.lines.News().LedgerIsOld {
 			continue
 		}
 		c := &call{Peer: p, ctx: ctx, began: time.Now()}

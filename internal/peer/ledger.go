@@ -20,7 +20,7 @@ func (c *call) askLedger(request *pb.OutcomeRequest) (*pb.Receipt, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, control.RedialAfter)
 	defer cancel()
 	c.mu.Lock()
-	request.Seen = c.seen.Latest()
+	request.Seen, request.Testimonies = c.seen.Latest(), c.dossier.show()
 	c.mu.Unlock()
 	receipt, err := client.Outcome(ctx, request)
 	if status.Code(err) == codes.DataLoss {
@@ -28,7 +28,7 @@ func (c *call) askLedger(request *pb.OutcomeRequest) (*pb.Receipt, error) {
 	} else if err == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.seen.Note(history.MarkOf(receipt))
+		c.witness(receipt)
 	}
 	return receipt, err
 }

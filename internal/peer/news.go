@@ -47,6 +47,9 @@ func (p *Peer) heedNews(ctx context.Context) {
 		if news.HistoryLost {
 			p.strand()
 		}
+		if news.LedgerIsOld && !known.LedgerIsOld {
+			p.log.Warn(errOldLedger.Message)
+		}
 		if news.Mismatch != known.Mismatch {
 			p.log.Warn("a coordinator cannot serve this peer", "why", news.Mismatch)
 		}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
-	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -16,6 +15,7 @@ func (p *Peer) obey(order *pb.Order) {
 	if order.HistoryLost || p.stranded {
 		return
 	}
+	p.dossier.note(order.Testimony)
 	now := time.Now()
 	if order.Introduce != p.introduce || order.Epoch != p.epoch {
 		p.introduce, p.epoch = order.Introduce, order.Epoch
@@ -84,7 +84,7 @@ func (p *Peer) flush(s *allreduce.Schedule, pace *pb.Pace) {
 }
 
 func (p *Peer) decide(receipt *pb.Receipt) {
-	p.seen.Note(history.MarkOf(receipt))
+	p.witness(receipt)
 	if p.member.Outcome(receipt.Step) == nil {
 		if me := p.memberOf(receipt); me != nil && vector.ValidWeight(me.Weight) {
 			p.countedSteps, p.countedWeight = p.countedSteps+1, p.countedWeight+me.Weight

@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -92,6 +93,7 @@ type Peer struct {
 	holding   *member.Result       // the open attempt's, once it is whole
 	state     holdings
 	seen      history.Witness
+	dossier   dossier
 	stranded  bool // the ledger has lost a step that it has seen
 
 	countedSteps  uint64 // in this life
@@ -158,6 +160,8 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	if err := errors.Join(p.state.store.Check(), p.archivist.checkFolder()); err != nil {
 		return fmt.Errorf("cannot tell what this peer has saved (check its disk): %w", err)
 	}
+	p.openDossier()
+	earlierSteps := slices.Clone(p.dossier.steps)
 
 	// The work outlives ctx by a moment, to say goodbye.
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -173,6 +177,9 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 		p.restore(work, kept)
 		p.noteReading(false)
 	})
+
+	p.running.Go(func() { p.fileDossier(work) })
+	p.running.Go(func() { p.retrace(work, earlierSteps) })
 	p.running.Go(func() { p.checkSnapshots(work, snapshots) })
 	p.running.Go(func() { p.watchDisk(work) })
 	p.running.Go(func() { p.pump(work) })

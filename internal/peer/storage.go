@@ -88,7 +88,7 @@ func (p *Peer) restoreResult(ctx context.Context, file *resultstore.File) error 
 	case errors.Is(err, os.ErrNotExist):
 	case err != nil:
 		return err
-	default:
+	case !p.setLostResultAside(ctx, file, fingerprint.Digest()):
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.member.Restore(file.Step, file, layout, fingerprint)

@@ -15,6 +15,7 @@ const (
 	settingsKey = "settings"
 	recipeKey   = "recipe"
 	controlsKey = "controls"
+	credenceKey = "credence"
 	dealtKey    = "dealt"
 	epochKey    = "epoch"
 	clocksKey   = "clocks"

@@ -14,6 +14,15 @@ func (b *Book) Plans(ctx context.Context, fromVersion uint64) ([]*pb.Plan, error
 	return readAll[pb.Plan](ctx, b, planKey(fromVersion), planKey(never))
 }
 
+// NewestPlan returns the version of the last plan that was stored, or 0.
+func (b *Book) NewestPlan(ctx context.Context) (uint64, error) {
+	versions, _, err := b.readNumbers(ctx, firstStepKey(0), firstStepKey(never))
+	if len(versions) == 0 {
+		return 0, err
+	}
+	return versions[len(versions)-1] - 1, nil // the last is not yet stored
+}
+
 // PlanFor returns the plan in force for a step. It is empty if there is none, or if it is no longer kept.
 func (b *Book) PlanFor(ctx context.Context, step uint64) (*pb.Plan, error) {
 	versions, firstSteps, err := b.readNumbers(ctx, firstStepKey(0), firstStepKey(never))

@@ -66,16 +66,21 @@ func Found(database Database, settings *pb.Settings) error {
 // Refound lets a run go on from a copy of its records, with so many coordinators. It returns the new generation, and
 // one that the copy's does not exceed.
 //
-// The run may have gone on after the copy, and the copy may have been restored before. So epochs leap: by a
-// million, or to a thousand for each millisecond since 1970 if that is more. A generation is a thousandth of its first
+// The run may have gone on after the copy, and the copy may have been restored before. So epochs leap, and
+// whatever the copy lacks of earlier ones is pardoned. A generation is a thousandth of its first
 // epoch, so it follows the copy's whatever the clock says.
 func Refound(database Database, coordinators uint32, clockMs uint64) (generation, copied uint64, err error) {
 	stored, err := database.Get(epochKey)
 	if err != nil {
 		return 0, 0, err
 	}
-	epoch := max(numberIn(stored)+1<<20, clockMs<<10)
+	epoch := epochAfterLoss(numberIn(stored), clockMs)
+	pardon, err := encode(&pb.Credence{PardonedBelow: epoch})
+	if err != nil {
+		return 0, 0, err
+	}
 	database.Put(epochKey, number(epoch))
+	database.Put(credenceKey, pardon)
 	settings, err := ReadSettings(database.Get)
 	if err != nil {
 		return 0, 0, err

@@ -22,7 +22,7 @@ var (
 // A Term is the right to store plans, record rounds and commit receipts. It ends when anyone claims a newer one.
 type Term struct {
 	Book *Book
-	// Epoch is one more than that of the Term before, so a gap shows that a peer has missed a conductor.
+	// Epoch is one more than that of the Term before, unless the ledger may have gone back in between.
 	Epoch uint64
 }
 

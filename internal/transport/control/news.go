@@ -20,6 +20,8 @@ type News struct {
 	Mismatch string
 	// HistoryLost is set once a conductor has said that the ledger lacks a step which this peer has seen.
 	HistoryLost bool
+	// LedgerIsOld is set from when a coordinator says so until a conductor is heard.
+	LedgerIsOld bool
 }
 
 // News returns all that the coordinators have told.
@@ -41,6 +43,10 @@ func (l *Lines) note(line *line, order *pb.Order) {
 	}
 	if order.HistoryLost { // its epoch may have gone back with the ledger
 		l.news.HistoryLost = true
+		l.tell()
+	}
+	if old := order.LedgerIsOld || (l.news.LedgerIsOld && order.Epoch == 0); old != l.news.LedgerIsOld {
+		l.news.LedgerIsOld = old
 		l.tell()
 	}
 	if order.SeenAs != "" {

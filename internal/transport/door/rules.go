@@ -31,14 +31,16 @@ const (
 
 // rules are by the field's name within the package. The work that the short lists make grows faster than they do.
 var rules = map[protoreflect.FullName]rule{
-	"Report.duties":       {most: mostStages},
-	"Report.seen":         {most: mostStages},
-	"Report.sought":       {most: 64},
-	"Report.landmarks_us": {most: 64},
-	"Standing.saved":      {most: 64},
-	"Estimate.paths":      {most: 256},
-	"OutcomeRequest.seen": {most: mostStages},
-	"Recipe.stages":       {most: mostStages},
+	"Report.duties":              {most: mostStages},
+	"Report.seen":                {most: mostStages},
+	"Report.sought":              {most: 64},
+	"Report.landmarks_us":        {most: 64},
+	"Standing.saved":             {most: 64},
+	"Estimate.paths":             {most: 256},
+	"OutcomeRequest.seen":        {most: mostStages},
+	"Report.testimonies":         {most: mostStages + 2},
+	"OutcomeRequest.testimonies": {most: mostStages + 2},
+	"Recipe.stages":              {most: mostStages},
 
 	"Report.LandmarksUsEntry.key": {longest: 300},
 	"Progress.digest":             {longest: sha256.Size},

@@ -1,0 +1,65 @@
+package records
+
+import (
+	"context"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// epochLeap is more terms than the ledger can have lost without a peer having seen any.
+const epochLeap = 1 << 20
+
+// epochAfterLoss is beyond any that the run can have had: by a leap, or a thousand for each millisecond since 1970.
+func epochAfterLoss(known, clockMs uint64) uint64 { return max(known+epochLeap, clockMs<<10) }
+
+// CredenceAtHand returns what this coordinator's copy says of the ledger's own age.
+func (b *Book) CredenceAtHand(ctx context.Context) (*pb.Credence, error) {
+	found, err := b.store.Read(ctx, clientv3.OpGet(credenceKey, clientv3.WithSerializable()))
+	if err != nil {
+		return nil, err
+	}
+	return decode[pb.Credence](found.Value(0))
+}
+
+// Discredit records that the ledger lacks what was once confirmed, unless the organiser has given that up.
+func (b *Book) Discredit(ctx context.Context, lacks *pb.Testimony) error {
+	_, err := update(ctx, b, credenceKey, func(kept *pb.Credence) *pb.Credence {
+		if lacks.Epoch < max(kept.GetPardonedBelow(), kept.GetLacks().GetEpoch()+1) {
+			return kept
+		}
+		return &pb.Credence{PardonedBelow: kept.GetPardonedBelow(), Lacks: lacks}
+	})
+	return err
+}
+
+// Pardon is the organiser's word that the run goes on from this ledger, whatever it lacks. It ends any Term.
+func (b *Book) Pardon(ctx context.Context, now time.Time) error {
+	found, err := b.store.Read(ctx, clientv3.OpGet(epochKey), clientv3.OpGet(credenceKey))
+	if err != nil {
+		return err
+	}
+	before, err := decode[pb.Credence](found.Value(1))
+	if err != nil {
+		return err
+	}
+	epoch := epochAfterLoss(max(numberIn(found.Value(0)), before.Lacks.GetEpoch()), uint64(max(0, now.UnixMilli())))
+	after, err := encode(&pb.Credence{PardonedBelow: epoch})
+	if err != nil {
+		return err
+	}
+	// If the condition fails, another coordinator's pardon has leapt as far.
+	_, err = b.store.Insist(ctx, []clientv3.Cmp{is(epochKey, "<", epoch)},
+		[]clientv3.Op{clientv3.OpPut(epochKey, number(epoch)), clientv3.OpPut(credenceKey, after)}, nil)
+	return err
+}
+
+// Outbid ends the Term, so that the next is well beyond an epoch which the ledger has lost.
+// It does nothing if another Term has been claimed.
+func (t *Term) Outbid(ctx context.Context, lost uint64) error {
+	_, err := t.Book.store.Try(ctx, []clientv3.Cmp{is(epochKey, "=", t.Epoch)},
+		[]clientv3.Op{clientv3.OpPut(epochKey, number(max(t.Epoch, lost)+epochLeap))}, nil)
+	return err
+}

@@ -1,0 +1,255 @@
+package peer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+const (
+	dossierFile = "seen.bin"
+	// No receipt waits longer than this for a disk, and none at all for one that has taken longer.
+	filingPatience = time.Second
+)
+
+// A dossier has the newest of what the coordinators have sealed for this peer, in any of its lives.
+// The peer shows it, so that a coordinator can tell that its ledger is old. It is guarded by the peer's lock.
+type dossier struct {
+	term, plan *pb.Testimony
+	steps      []*pb.Testimony // one for each stage
+	lost       []*pb.Testimony // steps that the organiser has given up
+	// retraced is closed once the steps of earlier lives have been sought in the ledger.
+	retraced chan struct{}
+	// retaught are the steps decided again through which a trainer has been led in this life.
+	retaught map[trainer.State]bool
+
+	changedAt time.Time
+	filed     chan struct{} // closed once what has changed is on disk; nil if a write has that already
+	filing    chan struct{} // the same for the write that is under way
+	filingAt  time.Time
+	bell      chan struct{}
+}
+
+// note takes a testimony, or nil.
+func (d *dossier) note(t *pb.Testimony) {
+	if len(t.GetSeal()) == 0 {
+		return
+	}
+	if t.Mark != nil {
+		i := slices.IndexFunc(d.steps, func(had *pb.Testimony) bool { return had.Mark.GetStage() == t.Mark.Stage })
+		switch {
+		case i < 0:
+			d.steps = append(d.steps, t)
+		case cmp.Or(cmp.Compare(t.Epoch, d.steps[i].Epoch), cmp.Compare(t.Mark.Step, d.steps[i].Mark.GetStep())) > 0:
+			d.steps[i] = t
+		default:
+			return
+		}
+		d.change()
+		return
+	}
+	if t.Epoch > d.term.GetEpoch() {
+		d.term = t
+	}
+	// A conductor names a plan only once it has answered for the one that this replaces.
+	if t.Plan+t.Revoked > 0 && !bytes.Equal(t.Seal, d.plan.GetSeal()) {
+		d.plan = t
+		d.change()
+	}
+}
+
+func (d *dossier) change() {
+	if d.filed == nil {
+		d.filed, d.changedAt = make(chan struct{}), time.Now()
+	}
+	ring(d.bell)
+}
+
+// show returns all the testimonies.
+func (d *dossier) show() []*pb.Testimony {
+	all := slices.Clone(d.steps)
+	if d.plan != nil {
+		all = append(all, d.plan)
+	}
+	if d.term != nil && (d.term.Epoch != d.plan.GetEpoch() || d.term.Term != d.plan.GetTerm()) {
+		all = append(all, d.term)
+	}
+	return all
+}
+
+// hadLost returns a step that was given up, and that this step of the stage once led to, or nil.
+func (d *dossier) hadLost(at trainer.State) *pb.Testimony {
+	for _, t := range slices.Backward(d.lost) {
+		if int(t.Mark.GetStage()) == at.Stage && at.Step <= t.Mark.GetStep() {
+			return t
+		}
+	}
+	return nil
+}
+
+// openDossier reads that of an earlier life. Without one, the peer only cannot testify.
+func (p *Peer) openDossier() {
+	p.dossier = dossier{retraced: make(chan struct{}), retaught: map[trainer.State]bool{}, bell: make(chan struct{}, 1)}
+	data, err := os.ReadFile(filepath.Join(p.config.Dir, dossierFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	var kept pb.Dossier
+	if err != nil || len(data) < crc32.Size || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) ||
+		proto.Unmarshal(data[crc32.Size:], &kept) != nil {
+		p.log.Warn("cannot read which steps this peer has seen; check the disk", "file", dossierFile, "error", err)
+		return
+	}
+	p.dossier.plan, p.dossier.steps, p.dossier.lost = kept.Plan, kept.Steps, kept.Lost
+}
+
+// fileDossier keeps the disk up with the dossier.
+func (p *Peer) fileDossier(ctx context.Context) {
+	for d, failing := &p.dossier, false; ctx.Err() == nil; {
+		var again <-chan time.Time
+		if failing {
+			again = time.After(filingPatience)
+		}
+		select {
+		case <-ctx.Done():
+		case <-d.bell:
+		case <-again:
+		}
+		p.mu.Lock()
+		filed := d.filed
+		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost})
+		d.filed, d.filing, d.filingAt = nil, filed, d.changedAt
+		p.mu.Unlock()
+		if filed == nil && !failing {
+			continue
+		}
+		if err == nil {
+			data = append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...)
+			err = atomicfile.Write(filepath.Join(p.config.Dir, dossierFile), bytes.NewReader(data))
+		}
+		if err != nil && !failing {
+			p.log.Warn("cannot note which steps this peer has seen; free some space", "error", err)
+		}
+		if failing = err != nil; filed != nil {
+			close(filed)
+		}
+	}
+}
+
+// awaitFiled returns once all that the peer has seen is on its disk, unless that is too slow.
+func (p *Peer) awaitFiled() {
+	p.mu.Lock()
+	filed, since := p.dossier.filed, p.dossier.changedAt
+	if filed == nil {
+		filed, since = p.dossier.filing, p.dossier.filingAt
+	}
+	p.mu.Unlock()
+	if filed != nil {
+		select {
+		case <-filed:
+		case <-time.After(filingPatience - time.Since(since)):
+		}
+	}
+}
+
+// retrace finds out which steps of earlier lives have been given up. A ledger that is merely old gives no answer.
+func (p *Peer) retrace(ctx context.Context, steps []*pb.Testimony) {
+	const mostLost = 64
+	var tracing sync.WaitGroup
+	for _, t := range steps {
+		tracing.Go(func() {
+			err := p.trace(ctx, &pb.Snapshot{Stage: t.Mark.GetStage(), Step: t.Mark.GetStep(), History: t.Mark.GetHistory()})
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if d := &p.dossier; errors.Is(err, history.ErrLost) && !slices.ContainsFunc(d.lost, func(had *pb.Testimony) bool { return proto.Equal(had, t) }) {
+				d.lost = append(d.lost[max(0, len(d.lost)+1-mostLost):], t)
+				d.change()
+			}
+		})
+	}
+	tracing.Wait()
+	close(p.dossier.retraced)
+}
+
+// setLostResultAside reports whether a result of an earlier life is of a step that has been given up, and moves it if so.
+func (p *Peer) setLostResultAside(ctx context.Context, file *resultstore.File, digest vector.Digest) bool {
+	<-p.dossier.retraced
+	p.mu.Lock()
+	stages := slices.Concat(p.dossier.steps, p.dossier.lost)
+	// A keeper has a step's result before its receipt.
+	suspect := slices.ContainsFunc(p.dossier.lost, func(t *pb.Testimony) bool { return file.Step <= t.Mark.GetStep()+1 })
+	p.mu.Unlock()
+	if !suspect {
+		return false
+	}
+	for i := 0; i < len(stages); {
+		receipt, err := (&call{Peer: p, ctx: ctx, began: time.Now()}).readHistory(stages[i].Mark.GetStage(), file.Step)
+		switch {
+		case err == nil && bytes.Equal(receipt.Digest, digest[:]), errors.Is(err, history.ErrTooOld):
+			return false
+		case err == nil, errors.Is(err, history.ErrLost):
+			i++
+		case !sleep(ctx, retryAfter):
+			return true // it stays where it is
+		}
+	}
+	aside := filepath.Join(p.config.Dir, asideFolder+"-results")
+	path := filepath.Join(aside, filepath.Base(file.Name()))
+	err := errors.Join(file.Close(), os.MkdirAll(aside, 0o700), atomicfile.Rename(file.Name(), path))
+	p.log.Warn("set aside the result of a step that the run has given up. Delete it once you are sure that nobody needs it",
+		"step", file.Step, "path", path, "error", err)
+	return true
+}
+
+// checkUnnamed refuses a state without a history if this peer has seen its step decided twice, and has not led a trainer there since.
+func (c *call) checkUnnamed() error {
+	at := trainer.State{Stage: c.State.Stage, Step: c.State.Step}
+	var lost *pb.Testimony
+	err := c.awaitOr(c.dossier.retraced, func(time.Time) (bool, error) {
+		if !c.dossier.retaught[at] {
+			lost = c.dossier.hadLost(at)
+		}
+		select {
+		case <-c.dossier.retraced:
+			return true, nil
+		default:
+			return false, nil
+		}
+	})
+	if err != nil || lost == nil {
+		return err
+	}
+	receipt, err := c.readHistory(uint32(at.Stage), at.Step)
+	if err != nil || receipt.Epoch <= lost.Epoch { // epochs leap at a loss, so this step is from before it
+		return err
+	}
+	return failure(trainer.CodeLostHistory, "step %d of stage %d was lost and has been decided again, and the trainer does not say from which of the two "+
+		"its state comes. Keep a copy of the weights, then name their history, or catch up with no state", at.Step, at.Stage)
+}
+
+// noteTaught is told where a reply leads a trainer.
+func (p *Peer) noteTaught(at trainer.State) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if at.Path = ""; p.dossier.hadLost(at) != nil {
+		p.dossier.retaught[at] = true
+	}
+}

@@ -1,0 +1,258 @@
+package endtoend_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// copyFounder is for a coordinator that is stopped.
+func (s *swarm) copyFounder() ledger.Config {
+	old := s.founder
+	old.Dir += "-old"
+	testkit.Check(s, os.CopyFS(old.Dir, os.DirFS(s.founder.Dir)))
+	return old
+}
+
+func (s *swarm) countLines(words string) int {
+	return bytes.Count(testkit.Must(os.ReadFile(filepath.Join(s.dir, "log"))), []byte(words))
+}
+
+// wantStandstill waits until a peer tells its trainer that the ledger is old. It must not be given a seat meanwhile.
+func (s *swarm) wantStandstill(v *volunteer) {
+	s.Helper()
+	var err error
+	testkit.Eventually(s, "the ledger called old", func() bool {
+		if status, _ := v.Status(s.ctx); status.Joined {
+			s.Fatalf("%s has been seated by a coordinator on an old disk", v.config.Name)
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, 100*time.Millisecond)
+		defer cancel()
+		_, err = v.Result(ctx, 1)
+		return err != nil && bytes.Contains([]byte(err.Error()), []byte("ledger is older"))
+	})
+	s.wantAdvice(err, "waits", "keep this peer's folder")
+}
+
+func (s *swarm) stopAll(volunteers []*volunteer) {
+	for _, v := range volunteers {
+		v.stop()
+	}
+}
+
+func (s *swarm) startAll(volunteers []*volunteer) {
+	for _, v := range volunteers {
+		s.start(v)
+	}
+}
+
+func TestALoneCoordinatorOnAnOldDiskDecidesNothingUntilItHasTheRightOne(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stop, all := s.coordinate(s.founder), s.add(3)
+	s.settle()
+	common := s.train(past{{}}, forkStep, all)
+	newcomer := &volunteer{config: s.peerConfig("newcomer")}
+	newcomer.Socket = filepath.Join(newcomer.config.Dir, trainer.SocketName)
+	testkit.Check(t, os.Mkdir(newcomer.config.Dir, 0o700))
+	testkit.Must(peer.Enrol(s.ctx, newcomer.config))
+	stop()
+	old := s.copyFounder()
+	stop = s.coordinate(s.founder)
+	whole := s.train(common, lostStep, all)
+
+	// The whole machine restarts, so only the peers' disks can tell.
+	stop()
+	s.stopAll(all)
+	stop = s.coordinate(old)
+	s.startAll(all)
+	s.wantStandstill(all[0])
+
+	// It does not forget, though all who could tell are gone.
+	stop()
+	s.stopAll(all)
+	stop = s.coordinate(old)
+	s.start(newcomer)
+	s.wantStandstill(newcomer)
+	if s.countLines("start it once with --force") != 2 {
+		t.Error("each start must tell the organiser what to do")
+	}
+
+	stop()
+	newcomer.stop()
+	s.coordinate(s.founder)
+	s.restart(all[:1]...)
+	if loaded := s.wantToCatchUp(all[0], whole); loaded != lostStep {
+		t.Errorf("loaded step %d, want the last", loaded)
+	}
+}
+
+func TestAnOldDiskThatIsForcedGoesOnAndTheLostResultsAreSetAside(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stop, all := s.coordinate(s.founder), s.add(3)
+	s.settle()
+	kept, keptAverage := s.wantAverage(s.handInAll(1, all)...)
+	stop()
+	old := s.copyFounder()
+	stop = s.coordinate(s.founder)
+	_, lostAverage := s.wantAverage(s.handInAll(2, all)...)
+	stop()
+	s.stopAll(all)
+	stop = s.coordinate(old)
+	s.startAll(all)
+	s.wantStandstill(all[0])
+
+	stop()
+	old.Force = true
+	stop = s.coordinate(old)
+	s.settle()
+	s.wantAverage(s.handInAll(2, all)...)
+	s.wantToFetch(all[0], kept, keptAverage)
+	for _, v := range all {
+		testkit.Eventually(t, "the lost result set aside, and no other", func() bool {
+			paths := testkit.Must(filepath.Glob(filepath.Join(v.config.Dir, "set-aside-results", "*")))
+			return len(paths) == 1 && bytes.Equal(testkit.Must(os.ReadFile(paths[0])), lostAverage)
+		})
+	}
+
+	stop() // The organiser's word is needed once.
+	old.Force = false
+	s.coordinate(old)
+	s.wantAverage(s.handInAll(3, all)...)
+}
+
+func TestAnOldDiskThatLacksOnlyAPlanOrARevocationIsNoticed(t *testing.T) {
+	for lacks, happen := range map[string]func(s *swarm, witness *volunteer){
+		"a plan": func(s *swarm, _ *volunteer) {
+			s.add(1)
+			s.settle()
+			s.volunteers[1].stop()
+		},
+		"a revocation": func(s *swarm, witness *volunteer) {
+			dossier := filepath.Join(witness.config.Dir, "seen.bin")
+			before, _ := os.ReadFile(dossier)
+			testkit.Eventually(s, "the revocation", func() bool {
+				_, err := coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: "00000000000000ff"})
+				return err == nil
+			})
+			testkit.Eventually(s, "the peer's note of it", func() bool {
+				after, _ := os.ReadFile(dossier)
+				return len(after) > len(before)
+			})
+		},
+	} {
+		t.Run(lacks, func(t *testing.T) {
+			s := newRun(t, oneGroup)
+			stop, witness := s.coordinate(s.founder), s.add(1)
+			s.settle()
+			s.wantAverage(s.handInAll(1, witness)...)
+			stop()
+			old := s.copyFounder()
+			stop = s.coordinate(s.founder)
+			happen(s, witness[0])
+			stop()
+			s.stopAll(witness)
+			s.coordinate(old)
+			s.startAll(witness)
+			s.wantStandstill(witness[0])
+		})
+	}
+}
+
+// The old disk claims the epoch that the peers follow, or an earlier one.
+func TestAnOldDiskThatHasLostOnlyTermsIsFollowed(t *testing.T) {
+	for restarts := 1; restarts <= 2; restarts++ {
+		t.Run(fmt.Sprint(restarts), func(t *testing.T) {
+			s := newRun(t, oneGroup)
+			stop, all := s.coordinate(s.founder), s.add(1)
+			s.settle()
+			s.wantAverage(s.handInAll(1, all)...)
+			stop()
+			old := s.copyFounder()
+			for range restarts {
+				stop = s.coordinate(s.founder)
+				time.Sleep(3 * time.Second) // for the peer to follow it, which nothing shows
+				stop()
+			}
+			s.coordinate(old)
+			s.wantAverage(s.handInAll(2, all)...)
+		})
+	}
+}
+
+func TestAPeerThatMakesUpStepsStopsNoRun(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	all := s.add(1)
+	s.settle()
+	s.wantAverage(s.handInAll(1, all)...)
+
+	conn := testkit.Must(control.Dial(s.founder.Address, testkit.Must(s.token.Authority.NewPeer("liar")).DialCoordinator()))
+	defer conn.Close()
+	client := pb.NewCoordinatorClient(conn)
+	truth := testkit.Must(client.Outcome(s.ctx, &pb.OutcomeRequest{Step: 1, Exact: true}))
+	line := testkit.Must(client.Attend(s.ctx))
+	for i, change := range []func(*pb.Testimony){
+		func(t *pb.Testimony) { t.Mark.Step++ },
+		func(t *pb.Testimony) { t.Mark.History++ },
+		func(t *pb.Testimony) { t.Mark.Stage++ },
+		func(t *pb.Testimony) { t.Epoch++ },
+		func(t *pb.Testimony) { t.Mark, t.Plan = nil, 99 },
+		func(t *pb.Testimony) { t.Mark, t.Revoked = nil, 99 },
+		func(t *pb.Testimony) { t.Mark.Step, t.Seal = 99, nil },
+	} {
+		lie := []*pb.Testimony{truth.Testimony()}
+		change(lie[0])
+		testkit.Check(t, line.Send(&pb.Report{Life: 1, Number: uint64(i + 1), Testimonies: lie}))
+		testkit.Must(client.Outcome(s.ctx, &pb.OutcomeRequest{Step: 1, Exact: true, Testimonies: lie}))
+	}
+	if receipt, _ := s.wantAverage(s.handInAll(2, all)...); receipt.Epoch != truth.Epoch {
+		t.Errorf("a lie has moved the epoch from %d to %d", truth.Epoch, receipt.Epoch)
+	}
+}
+
+func TestAStateWithoutAHistoryIsRefusedWhereAStepWasDecidedTwice(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stop, backup, all := s.coordinate(s.founder), filepath.Join(s.dir, "backup.zip"), s.add(2)
+	s.settle()
+	common := s.train(past{{}}, forkStep, all)
+	testkit.Must(ledger.Backup(s.ctx, s.founder.Dir, backup))
+	s.train(common, lostStep, all)
+	s.stopAll(all)
+	stop()
+	s.founder.Dir += "-restored"
+	testkit.Check(t, ledger.Restore(backup, s.founder.Dir, s.founder.Address, 1))
+	s.coordinate(s.founder)
+	s.restart(all[0])
+	s.train(common, lostStep, all[:1])
+
+	absent := all[1]
+	s.restart(absent)
+	s.wantLost("catch up with no state", func() (trainer.Reply, error) { return absent.holding(lostStep, "").CatchUp(s.ctx) })
+	// From before the fork there is only one state, and the peer leads the trainer on from there.
+	var steps []uint64
+	for step := uint64(forkStep); ; {
+		reply, err := absent.holding(step, "").CatchUp(s.ctx)
+		if testkit.Check(t, err); reply.Current {
+			break
+		}
+		if step = lostStep; reply.State == nil {
+			step = reply.Receipt.Step
+		}
+		steps = append(steps, step)
+	}
+	if !slices.Contains(steps, lostStep) {
+		t.Errorf("the trainer was led through the steps %v", steps)
+	}
+}
