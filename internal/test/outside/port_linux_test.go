@@ -3,10 +3,13 @@ package outside_test
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -23,6 +26,10 @@ func closePort(t *testing.T, port uint16) {
 	closed.Priority, closed.Type, closed.IPProto, closed.Dport = 1, unix.FR_ACT_BLACKHOLE, syscall.IPPROTO_TCP, netlink.NewRulePortRange(port, port)
 	if err := errors.Join(netlink.RuleAdd(lateLocal), netlink.RuleAdd(closed), netlink.RuleDel(local)); err != nil {
 		t.Skip("this system cannot route by port:", err)
+	}
+	if conn, err := net.DialTimeout("tcp", fmt.Sprint("127.0.0.1:", port), time.Second); err == nil {
+		conn.Close()
+		t.Fatal("the port is still open")
 	}
 }
 
@@ -48,12 +55,11 @@ func TestALeaderThatOnlyTheLedgerReachesPassesTheLeadOn(t *testing.T) {
 	ada := s.join("ada", 1)
 	s.admit(ada)
 
-	for i, coordinator := range all {
-		if log := coordinator.logged(); strings.LastIndex(log, "msg=conducting") > strings.LastIndex(log, "stopped conducting") {
-			closePort(t, uint16(firstPort+10*i))
-			break
-		}
-	}
+	leader := slices.IndexFunc(all, func(p *process) bool {
+		log := p.logged()
+		return strings.LastIndex(log, "msg=conducting") > strings.LastIndex(log, "stopped conducting")
+	})
+	closePort(t, uint16(firstPort+10*leader))
 	s.admit(ada)
 	s.wantCommit(ada)
 }

@@ -1,0 +1,23 @@
+# A lone coordinator on an old disk decided committed steps again
+
+**Fixed.** LOSS, WRONG
+
+Put back on a disk that was ten steps old, it gave those steps second outcomes and called itself healthy. The peers deleted the first results.
+
+**Cause.** When a peer had seen a step that the ledger lacked, the peer was blamed, whether or not the organiser had given anything up. A peer that restarted forgot what it had seen.
+
+**Fix.** Every receipt, and each term's newest plan and count of revocations, comes to a peer under the run's seal: a *testimony*. The peer keeps the newest in `seen.bin`,
+before a trainer is given the receipt, and shows them in each report and each question to the ledger. A coordinator that lacks one writes that into the ledger. From then on none decides,
+deals, enrols, revokes or answers, through any restart, and the peers give nothing up. `--force` and `restore` make the epoch leap, and pardon all earlier ones.
+Only then is a step lost, and a restarted peer moves its results to `set-aside-results`. Without the run's key, nobody can make a testimony up.
+
+**Tests.** `TestALoneCoordinatorOnAnOldDiskDecidesNothingUntilItHasTheRightOne`, `TestAnOldDiskThatIsForcedGoesOnAndTheLostResultsAreSetAside`,
+`TestAnOldDiskThatLacksOnlyAPlanOrARevocationIsNoticed`, `TestAPeerThatMakesUpStepsStopsNoRun`.
+
+**Cost.**
+- Availability: an old disk stops the run until the organiser acts, even if it lacks only a plan. A restarted peer offers its results only once a coordinator has answered.
+- Speed: a small synced write for each step on each peer, beside the check of the result. A trainer waits 1 s at most for it. Reports grow by some 100 bytes.
+- Format and protocol: `seen.bin`, the ledger's record `credence`, and `Testimony`. Older folders have neither, and are read as before. Epochs leap at `--force`.
+
+**What is left.** While every peer that saw a step is away, nothing can tell; the run stops when the first returns. A peer whose disk was full or hung testifies only until it restarts.
+Deals of samples and enrolments are not testified.
