@@ -14,7 +14,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/coordinator/watchdog"
 	"github.com/commonweal/swarmweave/internal/ledger"
-	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -77,7 +76,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	}
 	defer listener.Close()
 	c := &Coordinator{ledger: l, authority: l.Authority(), credentials: credentials, log: config.Log, sessions: map[*session]bool{}}
-	c.dir, c.readers.activeAt = config.Dir, map[uint32]time.Time{}
+	c.dir, c.readers.turns = config.Dir, map[queue]map[identity.ID]*turn{}
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err
 	}
@@ -89,7 +88,8 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	if err := c.readCredence(ctx); err != nil {
 		return err
 	}
-	w := &watcher{Coordinator: c, record: observe.New(l.Settings())}
+	w := &watcher{Coordinator: c}
+	w.followSettings()
 	admin, err := c.serveAdmin(config.Dir, w)
 	if err != nil {
 		return err
@@ -113,10 +113,11 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	c.running.Go(func() { c.sendHeartbeats(ctx) })
 	c.running.Go(func() { c.followCredence(ctx) })
 	c.running.Go(func() { _ = l.WatchRevoked(ctx, c.applyRevocation) }) // it ends only with the ledger
+	c.running.Go(func() { _ = l.WatchRecipe(ctx, w.followSettings) })
 	c.running.Go(func() { _ = l.WatchRounds(ctx, func() { c.recordedAt.Store(time.Now()) }) })
 	c.running.Go(func() {
 		c.awaitValues(ctx)
-		w.WithRecord(func(*observe.Record) { w.record = observe.New(l.Settings()) }) // which are whole only now
+		w.followSettings()
 		c.leadWhenElected(ctx)
 	})
 	c.running.Go(func() { w.run(ctx) })

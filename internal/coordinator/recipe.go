@@ -2,12 +2,16 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"math"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
+	"github.com/commonweal/swarmweave/internal/coordinator/claims"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -18,16 +22,16 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, theirs *pb.Recipe) (*pb.R
 	if err != nil {
 		return nil, err
 	}
-	for _, stage := range theirs.Stages {
-		stage.Author = who.Name
-	}
-	var refusal error
-	kept, err := c.ledger.ChangeRecipe(ctx, func(kept *pb.Recipe) (merged *pb.Recipe) {
-		if merged, refusal = recipe.Merge(c.ledger.Settings(), kept, theirs); len(merged.GetStages()) > len(kept.GetStages()) {
-			return merged
+	kept, refusal, err := c.mergeRecipe(ctx, who, theirs, func(uint64) bool { return false })
+	if refusal != nil && claims.IsAbandoned(kept, theirs, c.isRevoked) {
+		var begun bool
+		for stage := uint32(0); stage < c.ledger.Settings().Stages && !begun && err == nil; stage++ {
+			begun, _, err = c.progress(ctx, stage)
 		}
-		return kept
-	})
+		if !begun && err == nil {
+			kept, refusal, err = c.mergeRecipe(ctx, who, theirs, c.isRevoked)
+		}
+	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
@@ -39,27 +43,32 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, theirs *pb.Recipe) (*pb.R
 	return &pb.RecipeReply{Stages: run.Stages, Missing: recipe.Missing(run, kept), Values: run.Values, StageValues: run.StageValues}, nil
 }
 
-// AgreeOnFirstWeights names a stage's first weights, after heeding what the request offers or fixes.
-func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.FirstWeightsRequest) (*pb.FirstWeightsReply, error) {
-	who, err := c.client(ctx, identity.Peer)
-	if err != nil {
-		return nil, err
+func (c *Coordinator) mergeRecipe(ctx context.Context, who identity.Party, theirs *pb.Recipe, revoked claims.Revoked) (kept *pb.Recipe, refusal, err error) {
+	kept, err = c.ledger.ChangeRecipe(ctx, func(kept *pb.Recipe) (merged *pb.Recipe) {
+		merged, refusal = claims.Recipe(c.ledger.Founding(), kept, theirs, claims.Key{ID: who.ID, Name: who.Name}, revoked)
+		return merged
+	})
+	return kept, refusal, err
+}
+
+// progress reports whether a stage has ever committed, and which step it has open.
+func (c *Coordinator) progress(ctx context.Context, stage uint32) (begun bool, open uint64, err error) {
+	last, err := c.ledger.LastReceipt(ctx, stage)
+	if errors.Is(err, records.ErrUndecided) {
+		err = nil
 	}
-	if offer := request.Offer; offer != nil && (offer.Stage != request.Stage || offer.Step != 0) {
-		return nil, status.Error(codes.InvalidArgument, "first weights are the state of their own stage at step 0")
+	return last != nil && (last.Aborted == "" || last.Scale != nil), last.GetStep() + 1, err // an abort passes the scale on
+}
+
+// isSeated reports whether a peer is in a stage's open step, or will be by the newest plan.
+func (c *Coordinator) isSeated(ctx context.Context, id identity.ID, stage uint32, open uint64) (bool, error) {
+	for _, step := range []uint64{open, math.MaxUint64} {
+		plan, err := c.ledger.PlanFor(ctx, step)
+		if at, placed := plan.StagesByPeer()[id]; err != nil || (placed && uint32(at) == stage) {
+			return err == nil, err
+		}
 	}
-	run := c.ledger.Settings()
-	kept, err := c.ledger.Recipe(ctx)
-	reply := &pb.FirstWeightsReply{Unrecorded: !recipe.HasState(recipe.Of(kept, request.Stage)), FromOrganiser: run.Weights != nil, DeadlineMs: run.DeadlineMs}
-	if err == nil && !reply.Unrecorded {
-		reply.First, err = c.ledger.ChangeFirstWeights(ctx, request.Stage, func(first *pb.FirstWeights) *pb.FirstWeights {
-			return recipe.FirstWeights(first, request, who.Name)
-		})
-	}
-	if err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	return reply, nil
+	return false, nil
 }
 
 // Deal gives the caller places in the run's stream of samples, which nobody else is given.

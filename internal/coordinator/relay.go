@@ -107,14 +107,18 @@ func (c *Coordinator) forward(ctx context.Context, s *session, f *forwarding, re
 	return f
 }
 
+// onBehalf names the session's peer in a call to the leader.
+func (s *session) onBehalf(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, peerIDHeader, identity.FormatID(s.id), peerNameHeader, s.name)
+}
+
 // carry moves reports one way and orders the other until something fails. The next report tries again.
 func (c *Coordinator) carry(s *session, f *forwarding) {
 	conn, err := c.relay.to(f.leader, c.credentials)
 	if err != nil {
 		return
 	}
-	onBehalf := metadata.AppendToOutgoingContext(f.ctx, peerIDHeader, identity.FormatID(s.id), peerNameHeader, s.name)
-	stream, err := pb.NewCoordinatorClient(conn).Attend(onBehalf)
+	stream, err := pb.NewCoordinatorClient(conn).Attend(s.onBehalf(f.ctx))
 	if err != nil {
 		return
 	}

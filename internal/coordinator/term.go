@@ -32,7 +32,9 @@ type term struct {
 	ledger    *records.Term
 	conductor *conductor.Conductor
 	barrier   *barrier.Barrier
+	settings  *pb.Settings
 	routes    map[uint64]route
+	missing   map[uint32]missing // first weights, by stage
 	reports   chan incomingReport
 	stored    chan []*pb.Receipt
 	// name is random, and plan is the newest that is stored.
@@ -89,6 +91,7 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 	t := &term{
 		ctx: ctx, end: end, ledger: claimed, conductor: conductor.New(time.Now(), config), routes: map[uint64]route{},
 		reports: make(chan incomingReport, mostWaiting), stored: make(chan []*pb.Receipt, config.Settings.Stages),
+		settings: config.Settings, missing: map[uint32]missing{},
 		barrier: barrier.New(config.Settings, config.LastReceipts), name: rand.Uint64(),
 	}
 	if len(config.Plans) > 0 {
@@ -253,6 +256,9 @@ func (c *Coordinator) store(t *term, write func(context.Context) error) bool {
 // plan keeps the plan up with the swarm and the organiser's controls. The search runs without the lock, so rounds go on meanwhile.
 func (c *Coordinator) plan(t *term) {
 	for ; t.ctx.Err() == nil; time.Sleep(surveyEvery) {
+		if c.ledger.Settings() != t.settings {
+			t.end(errors.New("the recipe was replaced"))
+		}
 		var survey *conductor.Survey
 		latest := c.controls(t.ctx)
 		c.readForLosses(t)

@@ -29,7 +29,8 @@ type watcher struct {
 
 	recordMu sync.Mutex
 	record   *observe.Record
-	peekedAt sync.Map // by coordinator's address
+	settings *pb.Settings // of the record
+	peekedAt sync.Map     // by coordinator's address
 
 	isolation isolation // only run uses it
 }
@@ -161,6 +162,15 @@ func (w *watcher) readContributions(ctx context.Context) {
 	if lines, err := w.ledger.Contributions(ctx); err == nil {
 		w.WithRecord(func(r *observe.Record) { r.Credited(lines) })
 	}
+}
+
+// followSettings starts the record afresh if the recipe has changed them.
+func (w *watcher) followSettings() {
+	w.WithRecord(func(*observe.Record) {
+		if settings := w.ledger.Settings(); settings != w.settings {
+			w.record, w.settings = observe.New(settings), settings
+		}
+	})
 }
 
 // WithRecord lends out the record.

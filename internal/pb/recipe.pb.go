@@ -25,8 +25,10 @@ const (
 
 // A Recipe is what all trainers of a run must agree on. The ledger keeps the first that is given for each stage.
 type Recipe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stages        []*Recipe_Stage        `protobuf:"bytes,1,rep,name=stages,proto3" json:"stages,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stages []*Recipe_Stage        `protobuf:"bytes,1,rep,name=stages,proto3" json:"stages,omitempty"`
+	// In the ledger: how often stages have given way, as all their backers were revoked.
+	Replacements  uint64 `protobuf:"varint,2,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +68,13 @@ func (x *Recipe) GetStages() []*Recipe_Stage {
 		return x.Stages
 	}
 	return nil
+}
+
+func (x *Recipe) GetReplacements() uint64 {
+	if x != nil {
+		return x.Replacements
+	}
+	return 0
 }
 
 type Tensor struct {
@@ -223,7 +232,10 @@ type FirstWeights struct {
 	// The name of the peer that made it.
 	Author string `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
 	// Something has been computed on it, so no other can take its place.
-	Fixed         bool `protobuf:"varint,3,opt,name=fixed,proto3" json:"fixed,omitempty"`
+	Fixed    bool   `protobuf:"varint,3,opt,name=fixed,proto3" json:"fixed,omitempty"`
+	AuthorId uint64 `protobuf:"fixed64,4,opt,name=author_id,json=authorId,proto3" json:"author_id,omitempty"`
+	// The first few keys that have fixed it: see package claims.
+	Backers       []uint64 `protobuf:"fixed64,5,rep,packed,name=backers,proto3" json:"backers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +289,20 @@ func (x *FirstWeights) GetFixed() bool {
 		return x.Fixed
 	}
 	return false
+}
+
+func (x *FirstWeights) GetAuthorId() uint64 {
+	if x != nil {
+		return x.AuthorId
+	}
+	return 0
+}
+
+func (x *FirstWeights) GetBackers() []uint64 {
+	if x != nil {
+		return x.Backers
+	}
+	return nil
 }
 
 // A FirstWeightsRequest without an offer or a snapshot to fix only reads.
@@ -359,6 +385,8 @@ type FirstWeightsReply struct {
 	// They are to be made from the organiser's file.
 	FromOrganiser bool   `protobuf:"varint,3,opt,name=from_organiser,json=fromOrganiser,proto3" json:"from_organiser,omitempty"`
 	DeadlineMs    uint32 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// Another peer has fixed them. They are not yet fixed for the caller, but it need not wait before it fixes them too.
+	InUse         bool `protobuf:"varint,5,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +447,13 @@ func (x *FirstWeightsReply) GetDeadlineMs() uint32 {
 		return x.DeadlineMs
 	}
 	return 0
+}
+
+func (x *FirstWeightsReply) GetInUse() bool {
+	if x != nil {
+		return x.InUse
+	}
+	return false
 }
 
 // A WeightsFile describes the safetensors file that the organiser gave for the first weights.
@@ -664,6 +699,8 @@ type Recipe_Stage struct {
 	Settings map[string]string `protobuf:"bytes,4,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The name of the peer that gave it. The coordinator fills it in.
 	Author string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	// The first few keys that have given it: see package claims. The coordinator fills them in too.
+	Backers []uint64 `protobuf:"fixed64,6,rep,packed,name=backers,proto3" json:"backers,omitempty"`
 	// Only in the first stage of a pipeline: it has the model's end too, so the stages make a ring.
 	Ring          bool `protobuf:"varint,90,opt,name=ring,proto3" json:"ring,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -735,6 +772,13 @@ func (x *Recipe_Stage) GetAuthor() string {
 	return ""
 }
 
+func (x *Recipe_Stage) GetBackers() []uint64 {
+	if x != nil {
+		return x.Backers
+	}
+	return nil
+}
+
 func (x *Recipe_Stage) GetRing() bool {
 	if x != nil {
 		return x.Ring
@@ -746,15 +790,17 @@ var File_swarmweave_v1_recipe_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xe1\x02\n" +
+	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\x9f\x03\n" +
 	"\x06Recipe\x123\n" +
-	"\x06stages\x18\x01 \x03(\v2\x1b.swarmweave.v1.Recipe.StageR\x06stages\x1a\xa1\x02\n" +
+	"\x06stages\x18\x01 \x03(\v2\x1b.swarmweave.v1.Recipe.StageR\x06stages\x12\"\n" +
+	"\freplacements\x18\x02 \x01(\x04R\freplacements\x1a\xbb\x02\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\x12!\n" +
 	"\fextra_values\x18\x03 \x01(\x04R\vextraValues\x12E\n" +
 	"\bsettings\x18\x04 \x03(\v2).swarmweave.v1.Recipe.Stage.SettingsEntryR\bsettings\x12\x16\n" +
-	"\x06author\x18\x05 \x01(\tR\x06author\x12\x12\n" +
+	"\x06author\x18\x05 \x01(\tR\x06author\x12\x18\n" +
+	"\abackers\x18\x06 \x03(\x06R\abackers\x12\x12\n" +
 	"\x04ring\x18Z \x01(\bR\x04ring\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -769,16 +815,18 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +
 	"\x06values\x18\x03 \x01(\x04R\x06values\x12!\n" +
-	"\fstage_values\x18Z \x03(\x04R\vstageValues\"q\n" +
+	"\fstage_values\x18Z \x03(\x04R\vstageValues\"\xa8\x01\n" +
 	"\fFirstWeights\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x14\n" +
-	"\x05fixed\x18\x03 \x01(\bR\x05fixed\"\xb2\x01\n" +
+	"\x05fixed\x18\x03 \x01(\bR\x05fixed\x12\x1b\n" +
+	"\tauthor_id\x18\x04 \x01(\x06R\bauthorId\x12\x18\n" +
+	"\abackers\x18\x05 \x03(\x06R\abackers\"\xb2\x01\n" +
 	"\x13FirstWeightsRequest\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12-\n" +
 	"\x05offer\x18\x02 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05offer\x12+\n" +
 	"\x04lost\x18\x03 \x01(\v2\x17.swarmweave.v1.SnapshotR\x04lost\x12)\n" +
-	"\x03fix\x18\x04 \x01(\v2\x17.swarmweave.v1.SnapshotR\x03fix\"\xae\x01\n" +
+	"\x03fix\x18\x04 \x01(\v2\x17.swarmweave.v1.SnapshotR\x03fix\"\xc5\x01\n" +
 	"\x11FirstWeightsReply\x121\n" +
 	"\x05first\x18\x01 \x01(\v2\x1b.swarmweave.v1.FirstWeightsR\x05first\x12\x1e\n" +
 	"\n" +
@@ -786,7 +834,8 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"unrecorded\x12%\n" +
 	"\x0efrom_organiser\x18\x03 \x01(\bR\rfromOrganiser\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\rR\n" +
-	"deadlineMs\"V\n" +
+	"deadlineMs\x12\x15\n" +
+	"\x06in_use\x18\x05 \x01(\bR\x05inUse\"V\n" +
 	"\vWeightsFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\"&\n" +

@@ -49,7 +49,8 @@ func (c *call) awaitSeat() (missed *pb.Receipt, err error) {
 		var waiting *pb.Position
 		seated := false
 		err = c.await(func(time.Time) (bool, error) {
-			seated, waiting = c.member.Schedule() != nil, c.waiting
+			s := c.member.Schedule()
+			seated, waiting = s != nil && (c.voidEpoch == 0 || s.Epoch > c.voidEpoch), c.waiting
 			return seated || c.Step <= waiting.GetStep(), nil
 		})
 		if err != nil || seated {

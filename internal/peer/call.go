@@ -24,11 +24,12 @@ const (
 type call struct {
 	*Peer
 	trainer.Request
-	ctx     context.Context
-	emit    func(trainer.Reply)
-	began   time.Time
-	askedAt time.Time // when it last asked about first weights
-	notice  string    // what it has told the trainer, if anything
+	ctx        context.Context
+	emit       func(trainer.Reply)
+	began      time.Time
+	askedAt    time.Time // when it last asked about first weights
+	firstInUse bool      // by the answer to that
+	notice     string    // what it has told the trainer, if anything
 }
 
 // run serves any request in which the trainer has no tasks to do.

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math"
 	"os"
 	"strconv"
 	"time"
@@ -23,6 +24,7 @@ func (c *call) askAboutFirst(request *pb.FirstWeightsRequest) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.state.LearnFirst(request, reply)
+	c.firstInUse = reply.InUse
 	ring(c.reportBell)
 	return nil
 }
@@ -57,8 +59,12 @@ func (c *call) offerFirst(made *pb.Snapshot) (taken bool, err error) {
 // clearState returns once the trainer may compute on its state: at step 0, when that is fixed as the stage's first.
 func (c *call) clearState() error {
 	for c.State != nil {
+		waited := time.Since(c.began)
+		if c.firstInUse {
+			waited = math.MaxInt64 // another trainer has done the waiting
+		}
 		c.mu.Lock()
-		clearance := c.state.Clear(position(c.State), c.start(), time.Since(c.began))
+		clearance := c.state.Clear(position(c.State), c.start(), waited)
 		c.mu.Unlock()
 		if clearance == (holder.Clearance{}) {
 			break

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -31,6 +32,9 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	}
 	if len(c.Recipe) > 0 {
 		c.refusal = ""
+	}
+	if s := c.member.Schedule(); s != nil && reply.Values > 0 && s.Values != reply.Values && !slices.Contains(reply.StageValues, s.Values) {
+		c.voidEpoch = s.Epoch
 	}
 	return trainer.Reply{Run: &trainer.Run{Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues}}, nil
 }

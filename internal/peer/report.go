@@ -38,6 +38,7 @@ type reporter struct {
 	busyAt    time.Time
 	wake      func() // set while the peer rests
 	epoch     uint64
+	voidEpoch uint64 // its schedules are for a recipe that has been replaced
 	introduce bool
 	leaving   bool
 	refusal   string // why the last recipe that a trainer gave was refused

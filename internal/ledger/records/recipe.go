@@ -3,6 +3,9 @@ package records
 import (
 	"context"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -15,10 +18,40 @@ func (b *Book) Recipe(ctx context.Context) (*pb.Recipe, error) {
 // ChangeRecipe stores what change makes of the run's recipe, and returns it.
 func (b *Book) ChangeRecipe(ctx context.Context, change func(*pb.Recipe) *pb.Recipe) (*pb.Recipe, error) {
 	kept, err := update(ctx, b, recipeKey, change)
-	if settings := b.Settings(); err == nil {
-		b.settings.CompareAndSwap(settings, recipe.Complete(settings, kept))
+	if err == nil {
+		b.settle(kept)
 	}
 	return kept, err
+}
+
+// settle brings the settings up to a recipe, unless they follow from a later one. They are other settings only if they differ.
+func (b *Book) settle(kept *pb.Recipe) {
+	b.settling.Lock()
+	defer b.settling.Unlock()
+	if count := kept.GetReplacements(); count > b.replacements || (count == b.replacements && b.Settings().Values == 0) {
+		b.replacements = count
+		if settings := recipe.Complete(b.founding, kept); !proto.Equal(settings, b.Settings()) {
+			b.settings.Store(settings)
+		}
+	}
+}
+
+// WatchRecipe keeps the settings up with the recipe, and calls seen after any change to it, until ctx ends or the ledger stops.
+func (b *Book) WatchRecipe(ctx context.Context, seen func()) error {
+	take := func(encoded []byte) {
+		if kept, err := decode[pb.Recipe](encoded); err == nil {
+			b.settle(kept)
+			seen()
+		}
+	}
+	for { // A watch ends if it falls behind the pruning.
+		found, err := b.store.Read(ctx, clientv3.OpGet(recipeKey))
+		if err != nil {
+			return err
+		}
+		take(found.Value(0))
+		b.store.Watch(ctx, recipeKey, found.Header.Revision+1, take)
+	}
 }
 
 // ChangeFirstWeights stores what change makes of a stage's first weights, and returns it.

@@ -68,7 +68,11 @@ type Book struct {
 	queues   sync.Map // by key: those who wait to change a record
 	store    Store
 	pin      identity.Pin
+	founding *pb.Settings
 	settings atomic.Pointer[pb.Settings]
+
+	settling     sync.Mutex
+	replacements uint64 // of the recipe from which the settings follow
 }
 
 // Open returns the records in the store of the run that pin names.
@@ -83,7 +87,7 @@ func Open(ctx context.Context, store Store, pin identity.Pin) (*Book, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Book{store: store, pin: pin}
+	b := &Book{store: store, pin: pin, founding: settings}
 	b.settings.Store(settings)
 	_, err = b.Recipe(ctx) // for the length of the vectors
 	return b, err
@@ -91,6 +95,9 @@ func Open(ctx context.Context, store Store, pin identity.Pin) (*Book, error) {
 
 // Settings returns the run's settings. Do not change them. Values may be 0 until Recipe has read a whole recipe.
 func (b *Book) Settings() *pb.Settings { return b.settings.Load() }
+
+// Founding returns the settings as the organiser gave them, without what the recipe decides.
+func (b *Book) Founding() *pb.Settings { return b.founding }
 
 type record[T any] interface {
 	*T
