@@ -40,6 +40,7 @@ func (p *Peer) pump(ctx context.Context) {
 // send makes the pacer's next write, or says when there may be one.
 func (p *Peer) send(now time.Time) (sent bool, wake time.Time) {
 	p.sender.Serve(now, p.member.Fetchers())
+	p.member.Ration(now, p.sender.Budget())
 	flow, wake := p.sender.Next(now, func(f *pacing.Flow) bool {
 		return (f.Fetch || p.member.Owes(f.To) || p.sender.Fills(now, f.To)) && p.mesh.CanSend(f.To)
 	})

@@ -28,6 +28,7 @@ type cache struct {
 	outcomes map[uint64]*Outcome
 	wanted   map[uint64][]*request // by the peer that asked
 
+	sharing       sharing
 	copies        []*Copy
 	inflow        inflow
 	keepAfter     uint64 // the results of later steps stay, however old

@@ -30,6 +30,8 @@ type fetch struct {
 	batch        int // the chunks in one request
 	dealt        int // no later chunk has been asked for
 	holders      []*holder
+	helpers      []*holder // see share.go
+	referred     vector.Set
 	wary         bool // a whole fetch came out wrong, so holders are now tried one at a time
 	wantedUntil  time.Time
 	wantedInStep uint64
@@ -78,7 +80,7 @@ func (m *Member) Fetch(now time.Time, step uint64) (holders []uint64, stalled ti
 
 // asked lists the peers from which a fetch awaits chunks.
 func (m *Member) asked(f *fetch) (holders []uint64) {
-	for _, h := range f.holders {
+	for _, h := range slices.Concat(f.holders, f.helpers) {
 		if len(h.asked) > 0 {
 			holders = append(holders, m.WayTo(h.id))
 		}
@@ -195,11 +197,13 @@ func (a *cache) deal(now time.Time, o *Outcome, busy []*holder) bool {
 	for _, h := range busy {
 		taken.AddAll(h.asked)
 	}
-	first := 0
+	help := f.awaitedHelp(now, o.result.have)
+	taken.AddAll(help)
+	first, helped := 0, help.CountWithout(o.result.have)
 	for batches := range requestsPerPeer / 2 {
 		for _, h := range busy {
 			pending := h.asked.CountWithout(o.result.have)
-			if pending > batches*f.batch || now.Before(h.restUntil) {
+			if pending+helped/len(busy) > batches*f.batch || now.Before(h.restUntil) {
 				continue
 			}
 			for first < chunks && taken.Has(first) {
@@ -212,7 +216,7 @@ func (a *cache) deal(now time.Time, o *Outcome, busy []*holder) bool {
 				h.heardAt = now
 			}
 			batch := h.assign(first, min(first+f.batch, chunks), taken)
-			a.member.want(h.id, wire.Frame{Kind: wire.Want, Step: o.Receipt.Step, Chunk: uint32(first), Name: f.name, Payload: batch.Append(nil)})
+			a.member.want(h.id, wire.Frame{Kind: wire.Want, Step: o.Receipt.Step, Chunk: uint32(first), Name: f.name, Coding: f.manner(first, batch), Payload: batch.Append(nil)})
 			first += f.batch
 			f.dealt = max(f.dealt, min(first, chunks))
 		}
@@ -294,10 +298,14 @@ func (a *cache) fetching(step, name uint64) []*Outcome {
 func (a *cache) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Frame) {
 	i := slices.IndexFunc(o.fetch.holders, func(h *holder) bool { return h.id == from })
 	r, chunk := o.result, int(f.Chunk)
-	if i < 0 || r == nil || r.whole() {
+	if r == nil || r.whole() || a.takeHelp(now, o, from, f) || i < 0 {
 		return
 	}
 	h := o.fetch.holders[i]
+	if f.Kind == wire.Lack && f.Coding != 0 {
+		a.takeReferral(now, o, h, f)
+		return
+	}
 	if f.Kind == wire.Lack {
 		o.fetch.rest(now, h)
 		a.ask(now, o)

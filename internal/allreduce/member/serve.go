@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -20,10 +21,12 @@ const (
 
 // A request is the chunks of a result that a fetcher has asked for, and not yet been sent.
 type request struct {
-	result *Result
-	back   wire.Routing // how the answer finds a fetcher behind a relay
-	chunks []int
-	madeAt time.Time
+	result   *Result
+	name     uint64
+	mayRefer bool
+	back     wire.Routing // how the answer finds a fetcher behind a relay
+	chunks   []int
+	madeAt   time.Time
 }
 
 func (a *cache) takeRequest(now time.Time, from uint64, f wire.Frame) {
@@ -34,11 +37,19 @@ func (a *cache) takeRequest(now time.Time, from uint64, f wire.Frame) {
 		result = kept
 	}
 	if !named(result) {
+		result = nil
+		for _, o := range a.fetching(f.Step, f.Name) {
+			if f.Coding == isReferred && !o.fetch.wary {
+				result = cmp.Or(result, o.result)
+			}
+		}
+	}
+	if result == nil {
 		a.member.post(from, wire.Frame{Kind: wire.Lack, Step: f.Step, Name: f.Name, Routing: back})
 		return
 	}
 	set, _, _ := vector.ParseSet(f.Payload)
-	r := &request{result: result, back: back, madeAt: now}
+	r := &request{result: result, name: f.Name, mayRefer: f.Coding == 0, back: back, madeAt: now}
 	isAlike := func(earlier *request) bool { return earlier.result == result && earlier.back == back }
 	if set.CountWithout() == 0 { // the fetcher has given up
 		if a.wanted[from] = slices.DeleteFunc(a.wanted[from], isAlike); len(a.wanted[from]) == 0 {
@@ -80,11 +91,15 @@ func (m *Member) NextKept(to uint64, buffer []byte) (wire.Frame, bool) {
 	a := &m.cache
 	for ; len(a.wanted[to]) > 0; a.wanted[to] = a.wanted[to][1:] {
 		for r := a.wanted[to][0]; len(r.chunks) > 0; {
+			if referral, ok := a.sharing.refer(r, to); ok {
+				return referral, true
+			}
 			chunk := r.chunks[0]
 			r.chunks = r.chunks[1:]
 			if data, ok := r.result.chunk(chunk, buffer); ok {
+				a.sharing.noteGiven(r, chunk, to)
 				return wire.Frame{
-					Kind: wire.Kept, Step: r.result.step, Chunk: uint32(chunk), Name: r.result.digest.Short(),
+					Kind: wire.Kept, Step: r.result.step, Chunk: uint32(chunk), Name: r.name,
 					Routing: r.back, Payload: data, Checksum: r.result.fingerprint.Checksum(chunk),
 				}, true
 			}

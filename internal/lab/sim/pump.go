@@ -27,6 +27,7 @@ func (p *peer) pump() {
 	}
 	next := func() (*pacing.Flow, time.Time) {
 		p.sender.Serve(now, p.member.Fetchers())
+		p.member.Ration(now, p.sender.Budget())
 		return p.sender.Next(now, func(f *pacing.Flow) bool { return (f.Fetch || p.member.Owes(f.To)) && p.canSend(f.To) })
 	}
 	flow, wake := next()

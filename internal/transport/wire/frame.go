@@ -26,7 +26,7 @@ const (
 	Want
 	// Kept is a chunk that was wanted.
 	Kept
-	// Lack says that the wanted result is not here.
+	// Lack says that the wanted result is not here. With a Coding, it only says that the peer of that ID has had a set of its chunks.
 	Lack
 	// Filler is traffic that exists only to be measured.
 	Filler
