@@ -482,3 +482,21 @@ func TestASlowRelayCostsTimeButNoMicrobatches(t *testing.T) {
 		t.Errorf("the stages finished %v in %.0f s", s.finished(), tookS)
 	}
 }
+
+func TestAStepEndsInTimeWhenManyLeaveWhileOthersJoin(t *testing.T) {
+	for seed := range uint64(4) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s := even(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000}, 6, peer{up: 1e7, down: 1e7, computeS: 0.5})
+		for _, stage := range s.stages {
+			stage[0].trainerAt = s.now.Add(seconds(60 * random.Float64())) // it still fetches its state
+			stage[0].station = station.New(stage[0].id, stage[0].life)
+			for _, i := range random.Perm(len(stage) - 1)[:2] {
+				s.after(seconds(3+5*random.Float64()), func() { stage[i+1].dead = true })
+			}
+		}
+		const threeNeedS = microbatches * 0.5 / 3
+		if tookS := s.run(); tookS > threeNeedS+deadline.Seconds() || slices.Min(s.finished()) < microbatches/2 {
+			t.Errorf("seed %d: the stages finished %v in %.0f s", seed, s.finished(), tookS)
+		}
+	}
+}
