@@ -78,10 +78,12 @@ func (c *Coordinator) Deal(ctx context.Context, request *pb.DealRequest) (*pb.De
 		return nil, err
 	}
 	// A follower that dealt for itself would always lose the race for the record to a busy leader.
-	if leader, self := c.ledger.Leader(); leader != "" && !self && who.Role == identity.Peer {
-		if dealt, err := c.dealAt(ctx, leader, request); err == nil {
-			return dealt, nil
-		}
+	switch leader, self := c.ledger.Leader(); {
+	case self:
+	case leader == "" || who.Role == identity.Coordinator:
+		return nil, status.Error(codes.Unavailable, "the coordinators are choosing a leader")
+	default:
+		return c.dealAt(ctx, leader, request)
 	}
 	dealt, err := c.ledger.Deal(ctx, request.Count)
 	if err != nil {

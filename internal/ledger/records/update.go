@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
@@ -12,6 +13,9 @@ import (
 
 // A read and a write take two round trips between continents, and hundreds of callers may want one record at once.
 // If they took turns or raced, most would run out of time. So all who wait share one read and one write.
+
+// Raft may drop a write without a word, and all who come later wait behind it.
+const writePatience = 3 * time.Second
 
 // A queue has those who wait to change one record.
 type queue[T any, R record[T]] struct {
@@ -125,8 +129,9 @@ func changeTogether[T any, R record[T]](ctx context.Context, store Store, key st
 			return err
 		}
 		unchanged := clientv3.Compare(clientv3.ModRevision(key), "=", revision)
-		stored, err := store.Try(ctx, []clientv3.Cmp{unchanged}, []clientv3.Op{clientv3.OpPut(key, encoded)}, nil)
-		if err != nil || stored.Succeeded {
+		writing, cancel := context.WithTimeout(ctx, writePatience)
+		stored, err := store.Try(writing, []clientv3.Cmp{unchanged}, []clientv3.Op{clientv3.OpPut(key, encoded)}, nil)
+		if cancel(); err != nil || stored.Succeeded {
 			return err
 		}
 	}
