@@ -168,11 +168,11 @@ func FuzzRead(f *testing.F) {
 		for group, slices := range s.Owners {
 			owned := 0
 			for _, slice := range slices {
-				if owned += slice.To - slice.From; !s.IsMember(slice.Owner) || s.Owner(group, slice.From) != slice.Owner {
+				if owned += slice.To - slice.From; !s.Works(slice.Owner) || s.Owner(group, slice.From) != slice.Owner {
 					t.Fatalf("took the slice %+v", slice)
 				}
 			}
-			if owned != 0 && owned != s.Layout.Chunks() {
+			if isWhole := s.Excerpt == nil || len(s.Members[group]) > 0; isWhole && owned != 0 && owned != s.Layout.Chunks() {
 				t.Fatalf("group %d has owners for %d of %d chunks", group, owned, s.Layout.Chunks())
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -30,7 +31,7 @@ func FuzzCalls(f *testing.F) {
 	config := ledger.Config{Dir: testkit.Must(os.MkdirTemp("", "run-")), Log: slog.New(slog.DiscardHandler)}
 	defer os.RemoveAll(config.Dir)
 	address := testkit.CoordinatorAddress(f)
-	testkit.Check(f, ledger.Init(config.Dir, address, &pb.Settings{Values: 1, Stages: 1, GroupMin: 1, GroupMax: 1, DeadlineMs: 1}))
+	testkit.Check(f, ledger.Init(config.Dir, address, &pb.Settings{Values: 1, Stages: 1, GroupMin: 1, GroupMax: 1, DeadlineMs: 1e9}))
 	authority := testkit.Must(ledger.ReadToken(config.Dir)).Authority
 	ctx, stop := context.WithCancel(f.Context())
 	var running sync.WaitGroup
@@ -41,35 +42,48 @@ func FuzzCalls(f *testing.F) {
 			panic(err)
 		}
 	})
-	dial := func(as *identity.Credentials) *grpc.ClientConn {
-		conn := testkit.Must(control.Dial(address, as.DialCoordinator()))
-		f.Cleanup(func() { conn.Close() })
-		return conn
+	snapshot := &pb.Snapshot{Digest: make([]byte, 32), SizeBytes: 1}
+	for _, seed := range []proto.Message{
+		&pb.EnrolRequest{Ticket: []byte("ticket"), Name: "name"},
+		&pb.OutcomeRequest{Step: 1, Stage: 7, Seen: []*pb.Mark{{Step: 1}}},
+		&pb.Recipe{Stages: []*pb.Recipe_Stage{{Tensors: []*pb.Tensor{{Name: "w", Shape: []uint64{1}}}, Settings: map[string]string{"lr": "1"}}}},
+		&pb.FirstWeightsRequest{Offer: snapshot, Lost: snapshot, Fix: snapshot},
+		&pb.Report{Life: 1, Number: 1, Leaving: true, Hello: &pb.Hello{}, HandIn: &pb.HandIn{Id: 7}, Standing: &pb.Standing{Saved: []*pb.Snapshot{snapshot}}},
+	} {
+		f.Add(testkit.Must(proto.Marshal(seed)))
 	}
-	stranger, peer := dial(testkit.Must(identity.NewStranger(authority.Pin()))), dial(testkit.Must(authority.NewPeer("peer")))
-
-	f.Add([]byte("\x0a\x06ticket\x12\x04name"))
-	f.Add([]byte("\x08\x01\x10\x07"))
 	f.Fuzz(func(t *testing.T, request []byte) {
-		call := func(conn *grpc.ClientConn, method string) error {
+		// A stranger's connection lasts for a few seconds and bytes, and a key for a few calls a second.
+		dial := func(as *identity.Credentials) *grpc.ClientConn {
+			conn := testkit.Must(control.Dial(address, as.DialCoordinator()))
+			t.Cleanup(func() { conn.Close() })
+			return conn
+		}
+		stranger, peer := dial(testkit.Must(identity.NewStranger(authority.Pin()))), dial(testkit.Must(authority.NewPeer("peer")))
+		call := func(conn *grpc.ClientConn, method string, request []byte) error {
 			// A message sends the fields that it does not know as they are.
-			carrier := &pb.EnrolReply{}
+			carrier := &emptypb.Empty{}
 			carrier.ProtoReflect().SetUnknown(request)
-			return conn.Invoke(t.Context(), method, carrier, &pb.Receipt{}, grpc.WaitForReady(true))
+			return conn.Invoke(t.Context(), method, carrier, &emptypb.Empty{}, grpc.WaitForReady(true))
 		}
 		for _, method := range []string{
-			pb.Coordinator_Enrol_FullMethodName, pb.Coordinator_DialBack_FullMethodName,
+			pb.Coordinator_Enrol_FullMethodName, pb.Coordinator_DialBack_FullMethodName, pb.Coordinator_Revoke_FullMethodName,
 			pb.Coordinator_Attend_FullMethodName, pb.Coordinator_Outcome_FullMethodName,
 			pb.Coordinator_CheckRecipe_FullMethodName, pb.Coordinator_AgreeOnFirstWeights_FullMethodName, pb.Coordinator_ReadWeights_FullMethodName,
 			pb.Coordinator_Deal_FullMethodName,
 		} {
 			// Internal is gRPC's word for a request that it cannot decode.
-			if err := call(stranger, method); !isOneOf(err, codes.PermissionDenied, codes.InvalidArgument, codes.Internal) {
+			const strangerBytes = 512
+			if err := call(stranger, method, request[:min(len(request), strangerBytes)]); !isOneOf(err, codes.PermissionDenied, codes.InvalidArgument, codes.Internal) {
 				t.Errorf("%s gave a stranger %v", method, err)
 			}
-		}
-		if call(peer, pb.Coordinator_Outcome_FullMethodName) == nil {
-			t.Error("a run without a step has an outcome")
+			if method == pb.Coordinator_DialBack_FullMethodName {
+				continue
+			}
+			forbidden := []string{pb.Coordinator_Outcome_FullMethodName, pb.Coordinator_Enrol_FullMethodName, pb.Coordinator_Revoke_FullMethodName}
+			if call(peer, method, request) == nil && slices.Contains(forbidden, method) { // no step is ever decided
+				t.Errorf("%s answered a peer", method)
+			}
 		}
 	})
 }

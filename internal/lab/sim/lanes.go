@@ -74,6 +74,9 @@ func (p *peer) receive(from *peer, sent *parcel) {
 	if err != nil {
 		panic(err)
 	}
+	if p.w.liar != nil {
+		f = p.w.liar.frame(from, f)
+	}
 	p.lanes[from.index].receivedBytes += uint32(sent.size)
 	p.sender.Received(p.clock(), sent.size)
 	sent.lane.noteLag(sent.lag)

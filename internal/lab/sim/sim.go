@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -59,6 +60,7 @@ type world struct {
 	network
 	transcript io.Writer // nil if nobody reads it
 	tally      Tally
+	liar       liar // mostly nil
 
 	story      Story
 	hasTarget  bool
@@ -114,7 +116,17 @@ func Run(seed uint64, transcript io.Writer, stories ...Story) (result Result) {
 	return result
 }
 
-func tell(seed uint64, name Story, transcript io.Writer) (result Result) {
+func tell(seed uint64, name Story, transcript io.Writer) Result {
+	return tellWith(nil, seed, name, transcript)
+}
+
+// A liar changes what peers send, for a fuzzer. The judge sees what they meant to send.
+type liar interface {
+	report(from *peer, report *pb.Report) *pb.Report
+	frame(from *peer, f wire.Frame) wire.Frame
+}
+
+func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result Result) {
 	plain, isLarge := strings.CutSuffix(string(name), asLarge)
 	plain, hasTarget := strings.CutSuffix(plain, withTarget)
 	story, isFickle := Story(plain), Story(plain) == Fickle
@@ -124,7 +136,7 @@ func tell(seed uint64, name Story, transcript io.Writer) (result Result) {
 	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133}
 	w := &world{
 		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
-		transcript: transcript, byID: map[uint64]*machine{},
+		liar: liar, transcript: transcript, byID: map[uint64]*machine{},
 	}
 	defer func() {
 		switch failure := recover().(type) {

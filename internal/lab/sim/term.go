@@ -185,7 +185,9 @@ func (t *term) sendReport(from *peer, report *pb.Report) {
 	}
 	t.w.travel(from.held()+from.delay+t.w.extraDelay(&from.up), func() {
 		t.soon(0, func() {
-			t.w.judge.heard(t, from, report)
+			if t.w.judge.heard(t, from, report); t.w.liar != nil {
+				report = t.w.liar.report(from, report)
+			}
 			t.conductor.Hear(t.clock(), conductor.Arrival{ID: from.id, Name: from.name, Report: report})
 			t.drain()
 		})
