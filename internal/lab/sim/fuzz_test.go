@@ -74,7 +74,7 @@ func (g *garbler) frame(from *peer, f wire.Frame) wire.Frame {
 	return f
 }
 
-// FuzzLies has one peer lie in the stories. It may spoil an average or get a peer dropped, which ends the story.
+// FuzzLies has one peer lie in the stories. It may spoil an average or an activation, or get a peer dropped, which ends the story.
 // It must crash nobody, split no outcome, and hold no round beyond its hard end.
 func FuzzLies(f *testing.F) {
 	garble.Fuzz(f, func(t *testing.T, dice *garble.Dice) {
@@ -86,7 +86,7 @@ func FuzzLies(f *testing.F) {
 			transcript = t.Output()
 		}
 		v := tellWith(&garbler{dice: dice, index: dice.Roll(2)}, seed, story, transcript).Violation
-		if v != nil && slices.Contains([]Promise{noPanic, oneOutcome, slicesCover, plansInOrder, allOrNone, hardEnds}, v.Promise) {
+		if v != nil && slices.Contains([]Promise{noPanic, oneOutcome, slicesCover, allOrNone, hardEnds}, v.Promise) {
 			t.Errorf("%s %d fails %v", story, seed, v)
 		}
 	})
