@@ -16,17 +16,18 @@ const (
 	// and has looked so for doomedFor without a break.
 	doomMargin = 1.5
 	doomedFor  = 2 * time.Second
-	// It is dropped then, but the step is not decided before this, so that a short dip costs no peer its place.
+	// It is dropped then, but the step is not decided before this or its due time, so that a short dip costs no peer its place.
 	appealFor = 5500 * time.Millisecond
 )
 
-// allowTime keeps a punctual member from being late while its parts move or wait for an owner. Whatever delays them
-// is then the plan's doing: parts to send again, a dead owner, or the results that it serves.
+// allowTime keeps a punctual member from being late for others' faults: while its parts wait for an owner, and while they
+// move after that, or after slices have changed hands. One that turns out to be late by itself loses what it was given.
 func (s *stage) allowTime(now time.Time) {
 	unfit := make([]bool, len(s.peers))
 	for i, owner := range s.peers {
 		unfit[i] = !s.canReceive(now, owner)
 	}
+	working := s.count((*seat).works)
 	for _, seat := range s.seats {
 		times := s.outlook.Members[seat.index]
 		owed, serves, held := 0, 0, times.Arrives-times.Sent > commit.RoundTrips.Seconds()/2
@@ -36,13 +37,16 @@ func (s *stage) allowTime(now time.Time) {
 		if owed > 0 {
 			owed, held = owed+serves, held || !seat.contributes() // the owners may have to hear of that from a schedule
 		}
-		// The last flow may limp, and pass for the uplink. To wait for so little is quicker than to try again without it.
-		punctual, moves := s.isPunctual(seat), owed != seat.owed
-		nearlyDone := seat.wasPunctual && times.Sent <= commit.RoundTrips.Seconds()
-		if seat.wasPunctual = seat.wasPunctual || punctual; (held && punctual) || (moves && (punctual || nearlyDone)) {
-			s.putOff(seat, now.Add(min(seconds(times.Arrives), s.deadline)+commit.RoundTrips))
+		seat.wasHeld = seat.wasHeld || held
+		switch moves := owed != seat.owed; {
+		case !seat.isMember():
+		case !s.isPunctual(seat) || 2*seat.cuts > max(working, 2):
+			seat.forOthers = 0
+		case held || (moves && (seat.wasHeld || s.disturbed)):
+			seat.forOthers = max(seat.forOthers, s.elapsed(now.Add(min(seconds(times.Arrives), s.deadline)+commit.RoundTrips))-s.deadline)
 		}
 		seat.owed = owed
+		s.round.Propose(seat.index, s.terms(seat))
 	}
 }
 
@@ -54,7 +58,7 @@ func (s *stage) isPunctual(seat *seat) bool {
 	return seat.Known() && (!up.Limited || !seat.contributes() || s.elapsed(seat.handedInAt)+takes <= s.deadline)
 }
 
-// putOff proposes that a member is not late before some time.
+// putOff proposes that a member is not late before some time, because the conductor has kept it waiting.
 func (s *stage) putOff(seat *seat, until time.Time) {
 	if s.started() {
 		seat.allowance = max(seat.allowance, s.elapsed(until)-s.deadline)

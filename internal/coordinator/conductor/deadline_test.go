@@ -160,30 +160,88 @@ func TestAPeerWhoseReportsWereStuckBeforeTheRoundHasAnAppeal(t *testing.T) {
 	}
 }
 
-func TestAMemberWhoseLastFlowLimpsIsGivenTheLittleTimeThatItNeeds(t *testing.T) {
-	const limping = 3
-	for parts, kept := range map[uint32]bool{1: true, 20: false} {
-		s := newScript(t, fastLink, fastLink, fastLink, fastLink)
-		lacks := func(parts uint32) func(int) *pb.Progress {
-			return func(seat int) *pb.Progress {
-				if seat > 0 {
-					return waiting(seat)
-				}
-				return &pb.Progress{ResultsMissing: scriptedChunks, Flows: []*pb.Progress_Flow{{Seat: limping, PartsMissing: parts}}}
-			}
+// trickling is the progress of peers of which the first gets one more of a member's parts with each report.
+func trickling(member, parts uint32) func(int) *pb.Progress {
+	return func(seat int) *pb.Progress {
+		if seat > 0 {
+			return waiting(seat)
 		}
-		s.peers[limping].address = ""
-		s.play(scriptedDeadline-3*time.Second, lacks(parts+1))
-		for from, lagMs := range map[int]uint32{1: 0, limping: 2000} {
-			s.peers[from].traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds()), Neighbours: []*pb.Traffic_Neighbour{{
-				Id: s.seats[0].id, OfferedBytes: 5000 + 10*lagMs, DeliveredBytes: 5000, LagMs: &lagMs,
-			}}}
-		}
-		s.play(2500*time.Millisecond, lacks(parts+1))
-		if s.play(2*time.Second, lacks(parts)); s.isPunctual(s.seats[limping]) || s.seats[limping].isMember() != kept {
-			t.Errorf("with %d parts left at %v, its drop is %v", parts, s.up(s.seats[limping]), s.seats[limping].drop)
-		}
+		parts = max(1, parts-1)
+		return &pb.Progress{ResultsMissing: scriptedChunks, Flows: []*pb.Progress_Flow{{Seat: member, PartsMissing: parts}}}
 	}
+}
+
+// limp has a seat report that its uplink takes little of what it offers the first, while another's has no trouble.
+func (s *script) limp(seat int) {
+	for from, lagMs := range map[int]uint32{1: 0, seat: 2000} {
+		s.peers[from].traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds()), Neighbours: []*pb.Traffic_Neighbour{{
+			Id: s.seats[0].id, OfferedBytes: 5000 + 10*lagMs, DeliveredBytes: 5000, LagMs: &lagMs,
+		}}}
+	}
+}
+
+// checkStragglerIsOut plays to a second after the deadline, by which the others must have committed without it.
+func (s *script) checkStragglerIsOut(straggler int, progress func(int) *pb.Progress) {
+	s.Helper()
+	s.play(scriptedDeadline+time.Second-s.elapsed(s.now), func(seat int) *pb.Progress {
+		if s.seats[straggler].isMember() {
+			return progress(seat)
+		}
+		return s.holding(seat)
+	})
+	if s.outcome.GetDigest() == nil || s.hasMember(straggler) {
+		s.Errorf("the straggler's drop is %v, and the outcome is %v", s.seats[straggler].drop, s.outcome)
+	}
+}
+
+func TestAMemberWhoseLastFlowLimpsIsDroppedAtTheDeadline(t *testing.T) {
+	const limping = 3
+	for _, parts := range []uint32{1, 20} {
+		s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+		s.peers[limping].address = ""
+		s.play(scriptedDeadline-3*time.Second, trickling(limping, 2))
+		s.limp(limping)
+		s.checkStragglerIsOut(limping, trickling(limping, parts+10))
+	}
+}
+
+func TestAMemberThatKeepsSendingGetsNoTimeBeyondTheDeadline(t *testing.T) {
+	const late = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.peers[1].address, s.peers[2].address, s.peers[late].address = "", "", ""
+	s.play(time.Second, trickling(late, scriptedChunks))
+	s.checkStragglerIsOut(late, trickling(late, scriptedChunks-4))
+}
+
+func TestAMemberThatTurnsOutSlowLosesTheTimeThatItWasGivenForAnOwner(t *testing.T) {
+	const slow, owner = 3, 2
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.peers[slow].address = ""
+	s.play(scriptedDeadline-3*time.Second, trickling(slow, scriptedChunks))
+	s.relieve(s.seats[owner])
+	s.play(time.Second, trickling(slow, 30))
+	s.outlook.Members[slow].Arrives, s.outlook.Members[slow].Sent = 8, 1
+	if s.allowTime(s.now); s.round.Due(slow).Sub(s.round.StartedAt()) < scriptedDeadline+5*time.Second {
+		t.Fatal("it is given no time")
+	}
+	s.limp(slow)
+	s.checkStragglerIsOut(slow, trickling(slow, 26))
+}
+
+func TestNoDownloadIsWaitedForLongAfterTheDeadline(t *testing.T) {
+	const slow = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.peers[slow].address = ""
+	s.play(scriptedDeadline-3*time.Second, waiting)
+	missing := uint32(scriptedChunks)
+	s.play(5*time.Second, func(seat int) *pb.Progress {
+		if seat == slow {
+			missing -= 2
+			return &pb.Progress{ResultsMissing: missing}
+		}
+		return s.holding(seat)
+	})
+	s.checkAllCount()
 }
 
 func TestAMemberThatIsSlowToReachANewConductorKeepsItsPlace(t *testing.T) {

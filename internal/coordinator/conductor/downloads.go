@@ -38,13 +38,14 @@ func (d *download) isOverdue(now time.Time, missing int, perChunk time.Duration)
 func (s *stage) blameDownloads(now time.Time) {
 	settled := s.round.IsSettled()
 	watching := settled || (!s.isStale() && s.elapsed(now) > s.deadline-commit.RoundTrips && s.areOwnersReady(now))
+	isOver := !s.disturbed && s.elapsed(now) > s.deadline+commit.RoundTrips/2 // however fast they are
 	var overdue []*seat
 	for _, seat := range s.seats {
 		switch d := &seat.download; {
 		case !watching || !seat.isActive() || seat.IsQuiet(now) || seat.holds():
 			d.restart()
 		case seat.progress == nil && now.Sub(s.announcedAt) < commit.RoundTrips: // it has yet to say what it holds
-		case d.isOverdue(now, s.awaitedBy(seat), s.deadline/time.Duration(s.layout.Chunks())):
+		case d.isOverdue(now, s.awaitedBy(seat), s.deadline/time.Duration(s.layout.Chunks())) || (settled && isOver):
 			overdue = append(overdue, seat)
 			d.lagging = d.lagging || settled
 		}

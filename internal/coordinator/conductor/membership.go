@@ -52,7 +52,7 @@ func (s *seat) presence(now time.Time) commit.Presence {
 
 // terms are what the planning asks of the round for a seat.
 func (s *stage) terms(seat *seat) commit.Terms {
-	return commit.Terms{Allowance: seat.allowance, Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging, Unsynced: seat.unsynced}
+	return commit.Terms{Allowance: max(seat.allowance, seat.forOthers), Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging, Unsynced: seat.unsynced}
 }
 
 // evidenceIn takes a progress whose flows name seats that exist.
@@ -121,6 +121,9 @@ func (s *stage) refuse(now time.Time, seat *seat, why *pb.Drop) {
 func (s *stage) noteDrop(now time.Time, seat *seat, why *pb.Drop) {
 	if s.started() {
 		s.log.Info("dropped", "stage", s.index, "step", s.step, "after", s.elapsed(now), "peer", seat.name, "why", why.Detail)
+	}
+	if why.Reason != pb.Drop_REASON_SILENT {
+		seat.forOthers = 0 // so its appeal ends at the deadline
 	}
 	seat.drop, seat.droppedAt, seat.gone, seat.cutOff, seat.owing = why, now, nil, nil, false
 }

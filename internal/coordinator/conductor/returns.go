@@ -17,14 +17,12 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 	if seat.hello == nil {
 		return // after a takeover everybody's silence starts anew, which is no sign of life
 	}
-	if seat.presumed && seat.Known() {
+	if seat.presumed && seat.Known() && s.isInTime(now, seat) {
 		s.putOff(seat, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
 	}
 	if s.mayReturn(now, seat) && s.admit(now, seat) {
 		s.log.Info("admitted", "stage", s.index, "step", s.step, "peer", seat.name)
-		if s.noteHandIn(now, seat); now.Before(seat.appealUntil) {
-			s.putOff(seat, s.round.Due(seat.index).Add(min(now.Sub(seat.droppedAt), s.elapsed(now))))
-		}
+		s.noteHandIn(now, seat)
 		seat.doomedAt, seat.appealUntil = time.Time{}, time.Time{}
 	}
 	seat.presumed = false
@@ -73,8 +71,10 @@ func (s *seat) hadHiccup() bool {
 
 // isAppealing reports whether a peer that was dropped early can still get back in by showing that its link has recovered.
 func (s *stage) isAppealing(now time.Time, seat *seat) bool {
-	return !seat.isMember() && now.Before(seat.appealUntil) && now.Before(s.round.Due(seat.index))
+	return !seat.isMember() && now.Before(seat.appealUntil) && s.isInTime(now, seat)
 }
+
+func (s *stage) isInTime(now time.Time, seat *seat) bool { return now.Before(s.round.Due(seat.index)) }
 
 func (s *seat) wasDroppedInRound() bool {
 	return s.stage.started() && s.droppedAt.After(s.stage.round.StartedAt())
@@ -86,7 +86,8 @@ func (s *stage) awaitsVerdict(now time.Time) bool {
 		presumed := seat.presumed && !seat.isMember() && now.Sub(seat.presumedAt) < longestHiccup
 		alive := seat.silence(now) == nil
 		// Nobody hears one whose connections were flushed until it has dialled again.
-		return (presumed && alive) || (s.isAppealing(now, seat) && (alive || seat.flush)) || s.awaitsReturn(now, seat)
+		awaited := (presumed && alive) || (s.isAppealing(now, seat) && (alive || seat.flush)) || s.awaitsReturn(now, seat)
+		return awaited && (!s.started() || s.isInTime(now, seat))
 	})
 }
 

@@ -47,8 +47,9 @@ type seat struct {
 	drafted     float64  // the most of the result that it has had in one attempt, in the present bits
 	cutOff      *pb.Drop // why it can do no more while its cuts last
 	appealUntil time.Time
-	allowance   time.Duration // on top of the deadline
-	wasPunctual bool          // at some time in this step
+	allowance   time.Duration // on top of the deadline: see putOff
+	forOthers   time.Duration // likewise: see allowTime
+	wasHeld     bool          // its parts have waited for an owner
 	owed        int           // at the last tick: its parts that had yet to arrive, and what it had to send with them, along these flows
 	declinedAt  time.Time     // when the planner last thought about letting it in
 	isNewcomer  bool          // it was left out for having no trainer yet

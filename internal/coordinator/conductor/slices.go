@@ -99,6 +99,7 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 	if s.route(now, layout); !s.started() {
 		return
 	}
+	s.disturbed = s.disturbed || moved
 	s.allowTime(now)
 	if moved {
 		s.log.Info("resliced", "stage", s.index, "step", s.step, "after", s.elapsed(now), "slices", len(owners),

@@ -77,6 +77,7 @@ type attempt struct {
 	changed                bool // a new schedule must be announced
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
 	inherited              bool // bytes may be moving along the slices, though no hand-in has been heard of
+	disturbed              bool // since the first hand-in, slices have moved or an attempt has been given up
 	mirroredAll            bool // owners have been told to copy everybody's parts
 	cutsAreRipe            bool
 	ownerlessAt, ownedAt   time.Time // since when it has had no owners, or has had some
@@ -331,7 +332,7 @@ func (s *stage) announce(now time.Time) {
 
 // beginRetry forgets the last attempt's results.
 func (s *stage) beginRetry(now time.Time) {
-	s.retriedAt, s.ripeAt = now, time.Time{}
+	s.retriedAt, s.ripeAt, s.disturbed = now, time.Time{}, true
 	for _, f := range s.flows {
 		f.resultsSent = 0
 	}
