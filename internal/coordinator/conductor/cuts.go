@@ -17,11 +17,42 @@ func (s *stage) settleCuts(now time.Time) {
 	if s.findCuts(now); !s.cutsAreRipe || s.round.IsSettled() {
 		return
 	}
-	for _, i := range s.situation(now).Severs() {
+	for _, i := range s.sparingTheLastOwner(s.situation(now).Severs()) {
 		seat := s.peers[i]
 		seat.cutOff = seat.dropped(pb.Drop_REASON_CUT_OFF, "it cannot reach %d peers of its stage: check its firewall and route", seat.cuts)
 		seat.gone, seat.appealUntil = seat.cutOff, now.Add(commit.SilentAfter) // a link that has just slowed leaves pings unanswered too
 	}
+}
+
+// sparingTheLastOwner goes without those who are cut from the run's only owner, in place of that one, if half are left.
+func (s *stage) sparingTheLastOwner(severed []int) []int {
+	owners := slices.DeleteFunc(slices.Clone(s.peers), func(seat *seat) bool { return !s.mayOwn(seat) })
+	if len(s.stages) > 1 || len(owners) != 1 || !slices.Contains(severed, owners[0].index) {
+		return severed
+	}
+	var others []int
+	for _, seat := range s.seats {
+		if seat.works() && s.areCut(seat, owners[0]) {
+			others = append(others, seat.index)
+		}
+	}
+	if 2*len(others) > s.count((*seat).works)+1 {
+		return severed
+	}
+	return others
+}
+
+// areCut reports whether the way between two peers is cut in either direction, or is remembered to be.
+func (s *stage) areCut(a, b *seat) bool {
+	isCut := func(from, to *seat) bool {
+		for id, path := range s.paths(from) {
+			if id == to.id {
+				return path.Likely == 0
+			}
+		}
+		return false
+	}
+	return isCut(a, b) || isCut(b, a)
 }
 
 // findCuts notes who is cut from whom. Cuts are ripe once they have stopped spreading, or have had long enough to.

@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -69,6 +70,35 @@ func TestACutThatNoFlowCrossesCostsNobodyARoundThatHasBegun(t *testing.T) {
 		s.review(now)
 		if s.reslice(now, true); s.isCut() || (!crossed && (!cut.isMember() || s.slices[0].Owner != 5)) {
 			t.Errorf("crossed by a flow: %v; still a member: %v, under the slices %v", crossed, cut.isMember(), s.slices)
+		}
+	}
+}
+
+// Two peers lose the other two, and the four cuts are found one by one, in any order.
+func TestACutBetweenTwoPairsCostsOnlyOnePair(t *testing.T) {
+	for seed := range uint64(40) {
+		s, dice := newScript(t, fastLink, fastLink, fastLink, fastLink), rand.New(rand.NewPCG(seed, 0))
+		for _, i := range dice.Perm(4)[:dice.IntN(4)] {
+			s.peers[i].address = ""
+		}
+		wanting := func(seat int) *pb.Progress {
+			p := waiting(seat)
+			for other := range s.seats {
+				if other/2 != seat/2 && s.seats[other].isMember() && s.owns(s.seats[seat]) {
+					p.Flows = append(p.Flows, &pb.Progress_Flow{Seat: uint32(other), PartsMissing: 1})
+				}
+			}
+			return p
+		}
+		s.play(time.Second, wanting)
+		for _, cut := range dice.Perm(4) {
+			from, to := s.peers[cut/2], s.seats[2+cut%2]
+			from.traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds()), Neighbours: append(from.traffic.GetNeighbours(), &pb.Traffic_Neighbour{Id: to.id, Unheard: true})}
+			s.play(time.Duration(dice.IntN(3))*time.Second, wanting)
+		}
+		s.play(5*time.Second, wanting)
+		if s.play(scriptedHardEnd, s.holding); len(s.outcome.GetMembers()) != 2 {
+			t.Errorf("with seed %d, the outcome is %v", seed, s.outcome)
 		}
 	}
 }

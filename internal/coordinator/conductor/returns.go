@@ -39,8 +39,8 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 	case seat.hadHiccup():
 		return true
 	case s.isAppealing(now, seat):
-		return s.canMeetDeadline(seat) && !seat.IsQuiet(now) && seat.cuts == 0
-	case s.awaitsReturn(now, seat):
+		return s.canMeetDeadline(seat) && !seat.IsQuiet(now) && (seat.cuts == 0 || s.isCutOnlyFromOutsiders(seat))
+	case s.awaitsReturn(now, seat), reason == pb.Drop_REASON_CUT_OFF && s.isCutOnlyFromOutsiders(seat):
 		return true
 	case reason == pb.Drop_REASON_CUT_OFF || ((reason == pb.Drop_REASON_TOO_SLOW || reason == pb.Drop_REASON_DISK_FULL) && seat.wasDroppedInRound()):
 		return false // nothing has shown that the cause is gone
@@ -61,6 +61,12 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 	}
 	s.admittingAt = now
 	return s.situation(now).Admits(seat.index, seat.contributes(), owning, s.round.Due(seat.index).Sub(now).Seconds(), s.lacksQuorum || seat.isNewcomer)
+}
+
+// isCutOnlyFromOutsiders reports whether all from whom a peer is cut are out as well, so that its own drop gains nothing.
+// Cuts are found one by one, and the first to go may be on the side that stays.
+func (s *stage) isCutOnlyFromOutsiders(peer *seat) bool {
+	return peer.cuts > 0 && !slices.ContainsFunc(s.peers, func(other *seat) bool { return other.works() && s.areCut(peer, other) })
 }
 
 // hadHiccup reports whether a peer that was dropped for silence was only presumed gone, or soon came back.

@@ -263,7 +263,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 // and the members' may never come.
 func (s *stage) startForOutsiders(now time.Time) {
 	for _, seat := range s.seats {
-		if !s.round.IsTimed() && seat.Known() && !seat.isMember() && now.Sub(seat.handedInAt) > commit.QuietAfter && seat.absence(now) == nil && !seat.isEarly() {
+		if !s.round.IsTimed() && seat.Known() && !seat.isMember() && seat.absence(now) == nil && !seat.isEarly() {
 			s.startFor(now, seat)
 		}
 	}

@@ -225,6 +225,9 @@ func (s *stage) mayTrain(now time.Time, seat *seat) bool {
 // waits so, as it would otherwise be lost.
 func (s *stage) awaitsOwner(now time.Time) bool {
 	return s.elapsed(now) <= s.deadline && slices.ContainsFunc(s.seats, func(seat *seat) bool {
-		return (seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP || seat.isElsewhere()) && seat.aggregates() && seat.absence(now) == nil
+		if seat.isElsewhere() { // however many steps it has left there, which take no longer for this one's waiting
+			return seat.aggregates() && !seat.hasMovedOn() && seat.silence(now) == nil
+		}
+		return seat.drop.GetReason() == pb.Drop_REASON_CATCHING_UP && seat.aggregates() && seat.absence(now) == nil
 	})
 }

@@ -69,3 +69,28 @@ func TestAStepInWhichNobodyCanTrainMakesWayForTheNextPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepWaitsForItsOnlyOwnerToFinishItsStepsInAnotherStage(t *testing.T) {
+	const mover = 1
+	s := newScript(t, fastLink, fastLink, fastLink)
+	stage := func(ids ...uint64) *pb.Plan_Stage { return &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: ids}}} }
+	s.config.Settings.Stages, s.config.LastReceipts = 2, []*pb.Receipt{{Step: 9, Plan: 1}, {Stage: 1, Step: 6, Plan: 1}}
+	s.config.Plans = []*pb.Plan{
+		{Version: 1, FirstStep: 1, Stages: []*pb.Plan_Stage{stage(1), stage(2, 3)}},
+		{Version: 2, FirstStep: 10, Stages: []*pb.Plan_Stage{stage(1, 2), stage(3)}},
+	}
+	s.takeOver()
+	s.peers[0].address, s.peers[2].address, s.peers[mover].idle, s.peers[2].idle = "", "", true, true
+	if s.play(scriptedDeadline/2, waiting); s.outcome != nil {
+		t.Fatalf("the outcome is %v", s.outcome)
+	}
+	for step := uint64(7); step < 10; step++ {
+		s.Stored(s.now, &pb.Receipt{Stage: 1, Step: step, Plan: 1})
+	}
+	s.play(time.Second, waiting)
+	s.peers[mover].idle = false
+	s.play(time.Second, waiting)
+	if s.play(time.Second, s.holding); len(s.outcome.GetMembers()) != 2 {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
