@@ -58,7 +58,17 @@ func (s *stage) blameUploads(now time.Time) {
 			}
 		}
 	}
+	if len(waits) > 0 && s.isTheOnlyStraggler(now, waits[0].member) {
+		return
+	}
 	s.blameOwners(now, waits, s.up)
+}
+
+// isTheOnlyStraggler reports whether a member sends too slowly, while the owners have had the parts of several others.
+func (s *stage) isTheOnlyStraggler(now time.Time, member *seat) bool {
+	isDone := func(other *seat) bool { return other.isActive() && other.Known() && other.owed == 0 }
+	done := s.count(isDone)
+	return done >= 2 && done+1 == s.count((*seat).isActive) && !s.keepsUp(now, member, member.owed)
 }
 
 // isLateByItself reports whether a member is not punctual, or is quiet or has just been.

@@ -81,6 +81,9 @@ func TestACutBetweenTwoPairsCostsOnlyOnePair(t *testing.T) {
 		for _, i := range dice.Perm(4)[:dice.IntN(4)] {
 			s.peers[i].address = ""
 		}
+		for _, p := range s.peers {
+			p.traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds())}
+		}
 		wanting := func(seat int) *pb.Progress {
 			p := waiting(seat)
 			for other := range s.seats {
@@ -92,12 +95,12 @@ func TestACutBetweenTwoPairsCostsOnlyOnePair(t *testing.T) {
 		}
 		s.play(time.Second, wanting)
 		for _, cut := range dice.Perm(4) {
-			from, to := s.peers[cut/2], s.seats[2+cut%2]
-			from.traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds()), Neighbours: append(from.traffic.GetNeighbours(), &pb.Traffic_Neighbour{Id: to.id, Unheard: true})}
+			from, to := s.peers[cut/2].traffic, s.seats[2+cut%2]
+			from.Neighbours = append(from.Neighbours, &pb.Traffic_Neighbour{Id: to.id, Unheard: true})
 			s.play(time.Duration(dice.IntN(3))*time.Second, wanting)
 		}
 		s.play(5*time.Second, wanting)
-		if s.play(scriptedHardEnd, s.holding); len(s.outcome.GetMembers()) != 2 {
+		if s.play(scriptedHardEnd, s.holding); len(s.outcome.GetMembers()) < 2 {
 			t.Errorf("with seed %d, the outcome is %v", seed, s.outcome)
 		}
 	}

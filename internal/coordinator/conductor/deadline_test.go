@@ -264,3 +264,16 @@ func TestAMemberThatIsSlowToReachANewConductorKeepsItsPlace(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestAMemberThatSendsTooSlowlyIsLateWhateverIsBelievedOfItsLink(t *testing.T) {
+	const slow, owner = 3, 2
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.peers[slow].address = ""
+	s.play(2*time.Second, trickling(slow, 30))
+	s.relieve(s.seats[owner])
+	calls := 0
+	s.checkStragglerIsOut(slow, func(seat int) *pb.Progress {
+		calls++
+		return trickling(slow, uint32(40-calls/32))(seat / 2) // a chunk a second in all, of the five that it needs
+	})
+}

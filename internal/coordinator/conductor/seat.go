@@ -51,11 +51,13 @@ type seat struct {
 	forOthers   time.Duration // likewise: see allowTime
 	wasHeld     bool          // its parts have waited for an owner
 	owed        int           // at the last tick: its parts that had yet to arrive, and what it had to send with them, along these flows
-	declinedAt  time.Time     // when the planner last thought about letting it in
-	isNewcomer  bool          // it was left out for having no trainer yet
-	doomedAt    time.Time     // since when it has looked unable to make the deadline
-	cuts        int           // from how many peers it is cut
-	cutAt       time.Time     // since when it has been cut from others
+	sendingAt   time.Time     // since when it has owed some, and nothing has held them up
+	owedThen    int
+	declinedAt  time.Time // when the planner last thought about letting it in
+	isNewcomer  bool      // it was left out for having no trainer yet
+	doomedAt    time.Time // since when it has looked unable to make the deadline
+	cuts        int       // from how many peers it is cut
+	cutAt       time.Time // since when it has been cut from others
 
 	pace     *pb.Pace
 	sent     uint64 // the serial of the last schedule sent

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -25,7 +26,7 @@ const (
 
 type span struct{ from, to time.Duration }
 
-// A roundClock starts when the conductor in office hears of a member's hand-in for its open step.
+// A roundClock starts when the conductor in office hears of any seat's hand-in for its open step.
 type roundClock struct {
 	epoch     uint64
 	startedAt time.Duration
@@ -64,7 +65,7 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 	}
 }
 
-// showsHandIn reports whether a report has a member's hand-in, under the conductor's latest schedule.
+// showsHandIn reports whether a report has a hand-in, under the conductor's latest schedule, of a step that is not paused.
 // That of a released peer counts only once its stage's microbatches are over.
 func (j *judge) showsHandIn(t *term, from *peer, report *pb.Report) bool {
 	s := from.member.Schedule()
@@ -72,8 +73,9 @@ func (j *judge) showsHandIn(t *term, from *peer, report *pb.Report) bool {
 		return false
 	}
 	seat, _ := s.Seat(from.id)
+	isGone := report.Leaving || slices.Contains(j.w.revoked, from.id)
 	early := report.Shift.GetEarly() && !report.Shift.Closed && report.Shift.Step == report.Step && report.Shift.Plan == report.Plan
-	return s.IsMember(seat) && !early
+	return (s.IsMember(seat) || !isGone) && !early && !controls.Halts(j.w.ledger.planFor(report.Step))
 }
 
 // checkClock bounds the time for which one conductor leaves a step undecided.

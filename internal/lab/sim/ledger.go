@@ -98,6 +98,7 @@ func (l *ledger) storePlan(plan *pb.Plan) {
 	}
 	l.plans = append(l.plans, plan)
 	l.tally.Plans++
+	l.judge.notePlan(plan)
 	l.strikeAt(storingPlan)
 	l.say("ledger", "stores %s", l.describePlan(plan))
 }

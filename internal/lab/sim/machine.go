@@ -32,6 +32,7 @@ type machine struct {
 	outUntil time.Duration // the end of a hiccup
 
 	files         []*file
+	unsyncedUntil time.Duration // no sync returns before
 	fullUntil     time.Duration
 	rottingUntil  time.Duration
 	garblingUntil time.Duration // it gets digests wrong

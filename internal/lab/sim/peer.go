@@ -234,7 +234,7 @@ func (p *peer) settle() {
 		p.ring()
 	}
 	if r := p.holding; r != nil && p.pace.GetKeeper() && r.BeginSync() {
-		p.soon(p.w.upTo(100*time.Millisecond), func() {
+		p.soon(max(0, p.unsyncedUntil-p.w.now)+p.w.upTo(100*time.Millisecond), func() {
 			r.EndSync(r.File.(*file).keep())
 			p.ring()
 		})

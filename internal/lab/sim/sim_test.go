@@ -59,6 +59,19 @@ func TestHangSeeds(t *testing.T) {
 	}
 }
 
+// An owner's uplink falls unnoticed. It was waited for until the last call, and then all were dropped.
+func TestAStragglerThatPassesForPunctualCostsNobodyElseTheRound(t *testing.T) {
+	t.Parallel()
+	if v := Run(600018, nil, Dips).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestHitchSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, Hitches, *seeds/10)
+}
+
 func TestOverlapSeeds(t *testing.T) {
 	t.Parallel()
 	if s := runSeeds(t, Overlap, *seeds/20); s.Early < s.Commits/10 {

@@ -75,6 +75,9 @@ func (w *world) brew() {
 	if w.story == Hangs {
 		kinds = []fault{pick(w.dice, hangFaults...), pick(w.dice, hangFaults...), pick(w.dice, hangFaults...)}
 	}
+	if w.story == Hitches {
+		kinds = append(kinds[:(len(kinds)+1)/2], hitchFaults...)
+	}
 	for range count {
 		kind, lasts := pick(w.dice, kinds...), w.upTo(pick(w.dice, time.Second, 5*time.Second, length))
 		w.after(begin+w.upTo(length*3/4), func() {

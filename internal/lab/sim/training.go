@@ -115,8 +115,11 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.bulkValues()))
 	}
 	w.climate = pick(w.dice, stormy, stormy, stormy, stormy, stormy, hiccups)
-	if w.story == Archiving || w.story == Ties || w.story == Hangs {
+	if w.story == Archiving || w.story == Ties || w.story == Hangs || w.story == Hitches {
 		w.climate = stormy
+	}
+	if w.story == Hitches && seed%2 == 0 {
+		w.settings.Bounds = &pb.Bounds{Norm: hitchesNorm}
 	}
 	if w.isLong = seed%31 == 0 && !w.isPipelined() && w.climate == stormy; w.isLong {
 		w.saveless = spell{2 * keptSteps * time.Second, pick(w.dice, 0, 0.9, 1)}
@@ -125,7 +128,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 }
 
 func (w *world) isTraining() bool {
-	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring || w.story == Idling || w.story == Overlap || w.story == Hangs
+	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring || w.story == Idling || w.story == Overlap || w.story == Hangs || w.story == Hitches
 }
 
 // idleByChance stands in for placement, which idles nobody where vectors are this small.

@@ -36,7 +36,10 @@ func (c checkpoint) after(reply trainer.Reply) checkpoint {
 func (s *swarm) train(p past, lastStep uint64, volunteers []*volunteer) past {
 	p = slices.Clone(p)
 	for step := uint64(len(p)); step <= lastStep; step++ {
-		handIns := s.handInAll(step, volunteers)
+		var handIns []*handIn
+		for i, v := range volunteers { // the first has most of the weight, and so may go on alone
+			handIns = append(handIns, s.handIn(v, step, gradient(), 1/float64(1+2*i)))
+		}
 		s.wantAverage(handIns...)
 		p = append(p, p[step-1].after(handIns[0].reply))
 	}
