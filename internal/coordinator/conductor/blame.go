@@ -68,7 +68,7 @@ func (s *stage) blameUploads(now time.Time) {
 func (s *stage) isTheOnlyStraggler(now time.Time, member *seat) bool {
 	isDone := func(other *seat) bool { return other.isActive() && other.Known() && other.owed == 0 }
 	done := s.count(isDone)
-	return done >= 2 && done+1 == s.count((*seat).isActive) && !s.keepsUp(now, member, member.owed)
+	return done >= 2 && done+1 == s.count((*seat).isActive) && member.upload.lagging
 }
 
 // isLateByItself reports whether a member is not punctual, or is quiet or has just been.

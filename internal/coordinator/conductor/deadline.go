@@ -38,12 +38,14 @@ func (s *stage) allowTime(now time.Time) {
 			owed, held = owed+serves, held || !seat.contributes() // the owners may have to hear of that from a schedule
 		}
 		if held || owed == 0 || seat.owed == 0 { // and so whenever its flows are new
-			seat.sendingAt, seat.owedThen = now, owed
+			seat.upload.restart()
 		}
+		// The estimate of a link that has fallen can be many seconds behind.
+		seat.upload.lagging = seat.upload.isOverdue(now, owed, s.deadline/time.Duration(s.layout.Chunks()))
 		seat.wasHeld = seat.wasHeld || held
 		switch moves := owed != seat.owed; {
 		case !seat.isMember():
-		case !s.isPunctual(seat) || !s.keepsUp(now, seat, owed) || 2*seat.cuts > max(working, 2):
+		case !s.isPunctual(seat) || seat.upload.lagging || 2*seat.cuts > max(working, 2):
 			seat.forOthers = 0
 		case held || (moves && (seat.wasHeld || s.disturbed)):
 			seat.forOthers = max(seat.forOthers, s.elapsed(now.Add(min(seconds(times.Arrives), s.deadline)+commit.RoundTrips))-s.deadline)
@@ -59,13 +61,6 @@ func (s *stage) isPunctual(seat *seat) bool {
 	up := s.up(seat)
 	takes := seconds(s.leastBytes(outbound) / max(up.Proven, up.Likely))
 	return seat.Known() && (!up.Limited || !seat.contributes() || s.elapsed(seat.handedInAt)+takes <= s.deadline)
-}
-
-// keepsUp reports whether a member has sent as fast as the deadline asks of any, since nothing last held it up.
-// The estimate of a link that has fallen can be seconds behind.
-func (s *stage) keepsUp(now time.Time, seat *seat, owed int) bool {
-	worth := s.deadline / time.Duration(s.layout.Chunks()) * time.Duration(max(0, seat.owedThen-owed)+1)
-	return now.Sub(seat.sendingAt) <= worth+commit.RoundTrips
 }
 
 // putOff proposes that a member is not late before some time, because the conductor has kept it waiting.

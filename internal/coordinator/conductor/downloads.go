@@ -12,18 +12,23 @@ import (
 // A download is a member's way to the result, once all parts have arrived. Nobody is dropped for it. The commit waits
 // for it while it is as fast as the deadline asks of any link, and otherwise leaves the member to fetch the rest.
 type download struct {
-	missing    int
+	transfer
 	advancedAt time.Time
-	waitUntil  time.Time // each chunk puts it off by that chunk's share of the deadline, up to a few round trips from now
-	lagging    bool
 	standIn    *seat
 	standInAt  time.Time
 }
 
-func (d *download) restart() { d.waitUntil = time.Time{} }
+// A transfer is chunks that should move as fast as the deadline asks.
+type transfer struct {
+	missing   int
+	waitUntil time.Time // each chunk puts it off by that chunk's share of the deadline, up to a few round trips from now
+	lagging   bool
+}
+
+func (d *transfer) restart() { d.waitUntil = time.Time{} }
 
 // isOverdue takes how much is missing now.
-func (d *download) isOverdue(now time.Time, missing int, perChunk time.Duration) bool {
+func (d *transfer) isOverdue(now time.Time, missing int, perChunk time.Duration) bool {
 	if most := now.Add(commit.RoundTrips); d.waitUntil.IsZero() {
 		d.waitUntil = most
 	} else if missing < d.missing {

@@ -43,6 +43,7 @@ type seat struct {
 	mirrored    bool   // its parts are copied to their chunks' mirrors
 	relieved    bool   // it was in trouble as an owner, and owns nothing more in this step
 	download    download
+	upload      transfer // lagging while it sends more slowly than the deadline asks of any link
 	peaks       [2]peak  // by way
 	drafted     float64  // the most of the result that it has had in one attempt, in the present bits
 	cutOff      *pb.Drop // why it can do no more while its cuts last
@@ -51,13 +52,11 @@ type seat struct {
 	forOthers   time.Duration // likewise: see allowTime
 	wasHeld     bool          // its parts have waited for an owner
 	owed        int           // at the last tick: its parts that had yet to arrive, and what it had to send with them, along these flows
-	sendingAt   time.Time     // since when it has owed some, and nothing has held them up
-	owedThen    int
-	declinedAt  time.Time // when the planner last thought about letting it in
-	isNewcomer  bool      // it was left out for having no trainer yet
-	doomedAt    time.Time // since when it has looked unable to make the deadline
-	cuts        int       // from how many peers it is cut
-	cutAt       time.Time // since when it has been cut from others
+	declinedAt  time.Time     // when the planner last thought about letting it in
+	isNewcomer  bool          // it was left out for having no trainer yet
+	doomedAt    time.Time     // since when it has looked unable to make the deadline
+	cuts        int           // from how many peers it is cut
+	cutAt       time.Time     // since when it has been cut from others
 
 	pace     *pb.Pace
 	sent     uint64 // the serial of the last schedule sent
