@@ -82,7 +82,9 @@ type Reply struct {
 	// Notice is something that the trainer's owner should read.
 	Notice string `json:"notice,omitempty"`
 	// HandIn names the data that counts for this step: the first that the peer accepted.
-	HandIn  string   `json:"hand_in,omitempty"`
+	HandIn string `json:"hand_in,omitempty"`
+	// Given names this request's own input, if the peer has read it. That counts only if HandIn is the same.
+	Given   string   `json:"given,omitempty"`
 	Receipt *Receipt `json:"receipt,omitempty"`
 	// Result names a read-only file that holds the committed average.
 	Result string `json:"result,omitempty"`
@@ -196,6 +198,10 @@ type Tensor struct {
 	Frozen bool     `json:"frozen,omitempty"`
 	// BaseName is its name in a base model, if adapters have changed that.
 	BaseName string `json:"base_name,omitempty"`
+	// Buffer marks a frozen tensor that is no parameter, such as a mask.
+	Buffer bool `json:"buffer,omitempty"`
+	// TiedNames are the other names of a weight that several layers share.
+	TiedNames []string `json:"tied_names,omitempty"`
 }
 
 // A Run is the answer to a recipe that was accepted.

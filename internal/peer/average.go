@@ -39,7 +39,9 @@ func (c *call) average() (trainer.Reply, error) {
 	if err != nil {
 		return trainer.Reply{}, err
 	}
-	return c.awaitOutcome(handIn)
+	reply, err := c.awaitOutcome(handIn)
+	reply.Given = c.given
+	return reply, err
 }
 
 // awaitSeat waits until the peer has a schedule. For a joiner that can take a whole step, so it ends early,
@@ -105,7 +107,8 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 	if stands == 0 || stale != nil {
 		return "", stale // or else the step is over
 	}
-	c.emit(trainer.Reply{Event: trainer.EventAccepted, HandIn: identity.FormatID(stands)})
+	c.given = identity.FormatID(input.HandIn)
+	c.emit(trainer.Reply{Event: trainer.EventAccepted, HandIn: identity.FormatID(stands), Given: c.given})
 	return identity.FormatID(stands), nil
 }
 

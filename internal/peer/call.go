@@ -30,6 +30,7 @@ type call struct {
 	askedAt    time.Time // when it last asked about first weights
 	firstInUse bool      // by the answer to that
 	notice     string    // what it has told the trainer, if anything
+	given      string    // the name of its input, once that has been read
 }
 
 // run serves any request in which the trainer has no tasks to do.
@@ -52,7 +53,8 @@ func (c *call) run() (trainer.Reply, error) {
 	case trainer.OpSave:
 		return trainer.Reply{}, c.save()
 	case trainer.OpCatchUp:
-		return c.catchUp()
+		reply, err := c.catchUp()
+		return reply, c.unlessStopped(err)
 	case trainer.OpAverage:
 		return c.average()
 	default:
@@ -129,6 +131,18 @@ func (c *call) futility() error {
 		return failure(trainer.CodeStopped, "the organiser has ended the run after step %d: there is nothing left to train", s.Step-1)
 	}
 	return nil
+}
+
+// unlessStopped turns "ask again" into "stopped" once the run has ended, as those who could answer have then left.
+func (c *call) unlessStopped(err error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var failed *trainer.Error
+	if s := c.member.Schedule(); s != nil && s.RunState == pb.Controls_STATE_STOPPED && errors.As(err, &failed) && failed.Code == trainer.CodeUnavailable {
+		return failure(trainer.CodeStopped, "the organiser has ended the run after step %d. This trainer does not have that step's model, "+
+			"so get it from the organiser (%s)", s.Step-1, failed.Message)
+	}
+	return err
 }
 
 // awaitStep waits until the peer has a stage, and the stage is at most one step short of the call's.

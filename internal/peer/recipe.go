@@ -54,7 +54,9 @@ func recipeMessage(stages []trainer.Recipe) *pb.Recipe {
 	for _, given := range stages {
 		stage := &pb.Recipe_Stage{Stage: given.Stage, ExtraValues: given.ExtraValues, Settings: given.Settings, Ring: given.Ring}
 		for _, t := range given.Tensors {
-			stage.Tensors = append(stage.Tensors, &pb.Tensor{Name: t.Name, Shape: t.Shape, Type: t.Type, Frozen: t.Frozen, BaseName: t.BaseName})
+			stage.Tensors = append(stage.Tensors, &pb.Tensor{
+				Name: t.Name, Shape: t.Shape, Type: t.Type, Frozen: t.Frozen, BaseName: t.BaseName, Buffer: t.Buffer, TiedNames: t.TiedNames,
+			})
 		}
 		recipe.Stages = append(recipe.Stages, stage)
 	}

@@ -153,14 +153,15 @@ func Load(dir string, wanted *pb.WeightsFile, progress io.Writer) (*Weights, err
 }
 
 // Cut returns one stage's tensors, with the optimizer's state of those that the stage trains.
-// A tensor that the file has only under its name in a base model is renamed.
+// A tensor that the file has only under its name in a base model, or under that of a weight it is tied to, is renamed.
 func (w *Weights) Cut(stage *pb.Recipe_Stage) *Weights {
 	frozen := map[string]bool{}
 	cut := &Weights{state: map[string]json.RawMessage{}}
 	for _, tensor := range stage.GetTensors() {
 		frozen[tensor.Name] = tensor.Frozen
-		if at := w.index(tensor.BaseName); at >= 0 && w.index(tensor.Name) < 0 {
-			renamed := w.tensors[at]
+		names := append([]string{tensor.Name, tensor.BaseName}, tensor.TiedNames...)
+		if known := slices.IndexFunc(names, func(name string) bool { return w.index(name) >= 0 }); known > 0 {
+			renamed := w.tensors[w.index(names[known])]
 			renamed.Name = tensor.Name
 			cut.tensors = append(cut.tensors, renamed)
 		}
