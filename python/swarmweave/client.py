@@ -3,12 +3,16 @@
 import contextlib
 import json
 import logging
+import os
 import socket
-from collections.abc import Callable
+import sys
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from .errors import BY_CODE, Error, PeerGone, Timeout
+from . import forks
+from .errors import BY_CODE, Error, PeerGone, Timeout, Unavailable
 from .messages import Json
 
 log = logging.getLogger("swarmweave")
@@ -17,6 +21,9 @@ log = logging.getLogger("swarmweave")
 TICK_S = 0.25
 PROBE_EVERY_S = 5.0
 FROZEN_AFTER_S = 60.0
+ASK_AGAIN_S = 1.0
+LONGEST_ASKING_S = 120.0  # a peer says `unavailable` within 90 s, so a longer gap was a sleep
+LONGEST_ADDRESS_BYTES = 100
 
 # A Pass does one task: it takes the task's event, its fields and its input, and returns its output.
 Pass = Callable[[str, Json, bytearray], bytes]
@@ -28,18 +35,23 @@ class Client:
     def __init__(self, path: Path, timeout_s: float, last_words: Callable[[], str] = lambda: "") -> None:
         if not hasattr(socket, "AF_UNIX"):
             raise Error("this Python has no Unix sockets: on Windows, run the trainer and its peer under WSL")
-        self.path = path
+        self.path = path.absolute()  # the script may change its working folder
         self.timeout_s = timeout_s
         self.last_words = last_words
         self.closed = False
         self._notice = ""
 
-    def call(self, op: str, do: Pass | None = None, **request: Any) -> Json:
-        """Makes a request, has `do` answer any tasks, and returns the final reply or raises its error."""
+    def call(self, op: str, do: Pass | None = None, *, events: list[Json] | None = None, **request: Any) -> Json:
+        """Makes a request, has `do` answer any tasks, and returns the final reply or raises its error.
+
+        The lines before that reply are added to `events`.
+        """
         with socket.socket(socket.AF_UNIX) as connection:
             line = _Line(self, op, connection)
             line.send(json.dumps({"op": op, **request}, allow_nan=False).encode() + b"\n")
             while "event" in (reply := line.read_reply()):
+                if events is not None:
+                    events.append(reply)
                 if reply.get("notice", self._notice) != self._notice:
                     self._notice = reply["notice"]
                     log.warning("%s", self._notice)
@@ -52,9 +64,57 @@ class Client:
             raise BY_CODE.get(error["code"], Error)(error["message"])
         return reply
 
+    def insist(self, op: str, **request: Any) -> Json:
+        """Makes a request that is safe to repeat, and repeats it for as long as it is `Unavailable`."""
+        patience = Patience(self)
+        while True:
+            try:
+                return self.call(op, **request)
+            except Unavailable as error:
+                patience.bear(error)
+
     def gone(self, how: str) -> PeerGone:
         """Explains a missing peer, in its own last words if it has left any."""
         return PeerGone(self.last_words() or f"the peer at {self.path} {how}: start it again, with `swarmweave peer`")
+
+
+class Patience:
+    """Bears errors that asking again will mend, for `timeout_s`. Sleeps and pauses of the run do not count."""
+
+    def __init__(self, client: Client) -> None:
+        self._client, self._warning, self._waited_s = client, "", 0.0
+        self._failed_at: float | None = None
+
+    def bear(self, error: Error) -> None:
+        """Returns when it is time to ask again, or raises `Timeout`."""
+        if str(error) != self._warning:
+            self._warning = str(error)
+            log.warning("%s", error)
+        if not isinstance(error, Unavailable):
+            return
+        now = time.monotonic()
+        self._waited_s += min(now - (self._failed_at or now), LONGEST_ASKING_S)
+        self._failed_at = now
+        if self._client.call("status")["status"]["paused"]:
+            self._waited_s = 0.0
+        elif self._waited_s > self._client.timeout_s:
+            raise Timeout(f"no step for {self._client.timeout_s:g} s: {error}") from error
+        time.sleep(ASK_AGAIN_S)
+
+
+@contextlib.contextmanager
+def _address(path: Path) -> Iterator[str]:
+    """Names a socket in the few bytes that its address may have, however deep its folder is."""
+    if len(os.fsencode(path)) <= LONGEST_ADDRESS_BYTES:
+        yield str(path)
+    elif sys.platform == "linux":
+        folder = os.open(path.parent, os.O_PATH)
+        try:
+            yield f"/proc/self/fd/{folder}/{path.name}"
+        finally:
+            os.close(folder)
+    else:
+        yield os.path.relpath(path)
 
 
 class _Line:
@@ -64,15 +124,24 @@ class _Line:
         self.client, self.op, self.connection = client, op, connection
         self.unread, self.warned = bytearray(), False
         connection.settimeout(FROZEN_AFTER_S)
+        forks.close_in_children(connection)
         try:
-            connection.connect(str(client.path))
+            with _address(client.path) as address:
+                connection.connect(address)
         except OSError as error:
             raise client.gone(f"does not answer ({error})") from None
 
     def send(self, data: bytes) -> None:
-        self.connection.settimeout(FROZEN_AFTER_S)
-        with contextlib.suppress(OSError):  # the next read says why
-            self.connection.sendall(data)
+        """Waits for a paused peer as a read does. With only a part sent, each would wait for the other."""
+        self.connection.settimeout(TICK_S)
+        unsent, waited_s = memoryview(data), 0.0
+        while unsent and not self.client.closed:
+            try:
+                unsent, waited_s = unsent[self.connection.send(unsent) :], 0.0
+            except TimeoutError:
+                waited_s = self._count_wait(waited_s + TICK_S)
+            except OSError:
+                return  # the next read says why
 
     def read_reply(self) -> Json:
         while (end := self.unread.find(b"\n")) < 0:

@@ -11,6 +11,7 @@ import weakref
 from collections.abc import Callable
 from pathlib import Path
 
+from . import forks
 from .errors import Error
 
 GOODBYE_S = 15.0
@@ -53,7 +54,7 @@ class Daemon:
     def __init__(
         self, role: str, log: Path, secrets: dict[str, str], answers: Check = lambda: False, /, **flags: Flag
     ) -> None:
-        self.role, self.log = role, log
+        self.role, self.log = role, log.absolute()
         with log.open("ab") as output:
             self._log_start = output.tell()
             self.process = subprocess.Popen(
@@ -64,7 +65,9 @@ class Daemon:
                 stderr=output,
                 start_new_session=True,  # Ctrl-C is the trainer's to handle
             )
-        self.stop = weakref.finalize(self, _stop, self.process, answers)
+        assert self.process.stdin
+        forks.close_in_children(self.process.stdin)
+        self.stop = weakref.finalize(self, _stop, self.process, answers, os.getpid())
 
     def kill(self) -> None:
         """Ends it with no goodbye, as a crash would."""
@@ -86,7 +89,9 @@ class Daemon:
         return ""
 
 
-def _stop(process: "subprocess.Popen[bytes]", answers: Check) -> None:
+def _stop(process: "subprocess.Popen[bytes]", answers: Check, parent: int) -> None:
+    if os.getpid() != parent:  # a forked child is ending
+        return
     with process:
         try:
             process.terminate()

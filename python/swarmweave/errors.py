@@ -46,9 +46,13 @@ class LostHistory(Error):
 
 
 class Stopped(Error, SystemExit):
-    """The organiser has ended the run. Unless this is caught, the program exits as one that has done its work."""
+    """The organiser has ended the run. Unless this is caught, the program exits as one that has done its work.
+
+    The model is the last step's, unless the trainer is `behind`: nobody was left to give it the steps that it missed.
+    """
 
     code = 0
+    behind = False
 
 
 BY_CODE: dict[str, type[Error]] = {

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import hashlib
 import math
 import os
 import threading
@@ -13,7 +14,7 @@ from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
 from . import vectors
-from .client import Client
+from .client import Client, Patience
 from .daemon import GOODBYE_S, Daemon, Flag
 from .errors import Aborted, BadInput, Dropped, Error, PeerGone, Timeout, Unavailable, WrongRecipe
 from .messages import Json, Receipt, Run, Status
@@ -33,7 +34,7 @@ Result = TypeVar("Result")
 
 @dataclass(frozen=True)
 class Average(Generic[Tensors]):
-    """A step's committed average. It is the same on every peer, whether or not that peer's values were `counted`."""
+    """A step's committed average. It is the same on every peer, whether or not this call's values were `counted`."""
 
     tensors: Tensors
     receipt: Receipt
@@ -48,7 +49,7 @@ class Peer:
     """
 
     def __init__(self, dir: str | Path, timeout_s: float, daemon: Daemon | None = None) -> None:
-        self.dir, self.daemon = Path(dir), daemon
+        self.dir, self.daemon = Path(dir).absolute(), daemon
         self.client = Client(self.dir / SOCKET, timeout_s, daemon.last_words if daemon else lambda: "")
         # Waits for a state that is being saved in the background, which may be the run's last.
         self.finish_save: Callable[[], None] = lambda: None
@@ -57,6 +58,7 @@ class Peer:
         self._awaited_peers = 0  # by a `wait_for` that came before the recipe
         self._values = 0
         self._next_step = 0  # 0 until the first average
+        self._unanswered: dict[str, bytes] = {}  # by its name, the hash of each hand-in whose call failed in this step
         self._pending: list[futures.Future[Any]] = []  # the last average_async, which the next average follows
 
     @classmethod
@@ -81,8 +83,8 @@ class Peer:
         if _answers(dir):
             raise Error(f"a peer already runs in {dir}: use Peer.attach, or give this one another dir")
         Path(dir).mkdir(mode=0o700, parents=True, exist_ok=True)
-        secrets = {"SWARMWEAVE_INVITE": invite}
-        daemon = Daemon("peer", Path(dir) / "peer.log", secrets, lambda: _answers(dir, GOODBYE_S), dir=dir, **flags)
+        secrets, folder = {"SWARMWEAVE_INVITE": invite}, Path(dir).absolute()
+        daemon = Daemon("peer", folder / "peer.log", secrets, lambda: _answers(folder, GOODBYE_S), dir=dir, **flags)
         peer = cls(dir, timeout_s, daemon)
         with contextlib.ExitStack() as unless_started:
             unless_started.callback(peer.close)
@@ -158,7 +160,7 @@ class Peer:
     def check_recipe(self, *stages: Json) -> Run:
         """Raises `WrongRecipe` unless the stages' recipes are the run's. A stage that has none takes this one."""
         self._checked_shapes = None
-        run = Run.parse(self.client.call("recipe", recipe=stages)["run"])
+        run = Run.parse(self.client.insist("recipe", recipe=stages)["run"])
         if len(stages) == 1 and run.stage_values:  # that is the stage which it hands in for, until it checks another
             self._values, self._spare_inputs = run.stage_values[stages[0]["stage"]], []
         if stages and run.values and self._awaited_peers:
@@ -168,14 +170,8 @@ class Peer:
 
     def deal(self, count: int) -> range:
         """Takes places in the run's endless stream of samples. No trainer is ever given the same ones."""
-        deadline = time.monotonic() + self.client.timeout_s
-        while True:
-            try:
-                end = self.client.call("deal", count=count)["dealt"]
-                return range(end - count, end)
-            except Unavailable as error:
-                if time.monotonic() > deadline:
-                    raise Timeout(f"no samples for {self.client.timeout_s:g} s: {error}") from error
+        end = self.client.insist("deal", count=count)["dealt"]
+        return range(end - count, end)
 
     @contextlib.contextmanager
     def packed(self, tensors: vectors.Named, weight: float, loss: float | None = None) -> Iterator[Json]:
@@ -219,8 +215,8 @@ class Peer:
             self._next_step = step or self._next_step or status.step
             with holding:
                 reply, counted = self._decide(hand_in)
-            self.unpack(reply["result"], into)
-            self._next_step += 1
+            self._read(reply, into)
+            self._next_step, self._unanswered = self._next_step + 1, {}
             return Average(result, Receipt.parse(reply["receipt"]), counted)
 
         return finish
@@ -238,13 +234,31 @@ class Peer:
 
     def _decide(self, hand_in: Json) -> tuple[Json, bool]:
         """Returns the next step's reply, and whether the hand-in counted in it."""
+        events: list[Json] = []
         try:
-            return self.client.call("average", step=self._next_step, **hand_in), True
+            reply = self.client.call("average", events=events, step=self._next_step, **hand_in)
         except Dropped:
             return self.client.call("result", step=self._next_step), False
         except Aborted:
-            self._next_step += 1
+            self._next_step, self._unanswered = self._next_step + 1, {}
             raise
+        except BaseException:  # these values may stand, and the caller may ask again with the same
+            self._unanswered |= {event["given"]: _hash(hand_in) for event in events if "given" in event}
+            raise
+        stands = reply["hand_in"]
+        if stands in self._unanswered:
+            return reply, self._unanswered[stands] == _hash(hand_in)
+        return reply, stands == reply.get("given")
+
+    def _read(self, reply: Json, into: vectors.Named) -> None:
+        """Asks for the result again if its file has gone meanwhile."""
+        patience = Patience(self.client)
+        while True:
+            try:
+                return self.unpack(reply["result"], into)
+            except Unavailable as error:
+                patience.bear(error)
+            reply = self.client.insist("result", step=self._next_step)
 
     def _await(self, enough: Callable[[Status], bool], what: str) -> Status:
         deadline = time.monotonic() + self.client.timeout_s
@@ -267,6 +281,11 @@ def in_background(call: Callable[[], Result]) -> futures.Future[Result]:
 
     threading.Thread(target=run, daemon=True).start()  # an executor's thread would hold up the exit after Ctrl-C
     return future
+
+
+def _hash(hand_in: Json) -> bytes:
+    with Path(hand_in.get("input", os.devnull)).open("rb") as file:
+        return hashlib.file_digest(file, "sha256").digest()
 
 
 def _answers(dir: str | Path, within_s: float = 1) -> bool:

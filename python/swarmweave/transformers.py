@@ -1,6 +1,7 @@
 """Training with Hugging Face's `Trainer`. docs/frameworks.md is the guide."""
 
 import sys
+from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -11,6 +12,8 @@ from .peer import Peer
 from .torch import Sampler
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
+
+PLACE = "swarmweave_stream"  # under this name a checkpoint has the place in an iterable dataset
 
 
 class Trainer(transformers.Trainer):
@@ -37,7 +40,9 @@ class Trainer(transformers.Trainer):
             raise Error("set max_steps: it counts the swarm's steps, and an epoch is of another length on every peer")
         if self.args.world_size > 1:
             raise Error("a peer serves one process: start a peer and a trainer for each device")
-        self.args.ignore_data_skip = True  # the samples that come after a resume are new anyway
+        # The trainer would skip by the swarm's steps. Dealt samples are new anyway, and a stream keeps its own place.
+        self._resumes_stream, self.args.ignore_data_skip = not self.args.ignore_data_skip, True
+        self._stream: Iterator[Any] | None = None
         self.peer, self._method = peer, Method(global_batch, overlap, local_steps, outer)
         self._follower = _Follower(self)
         self.add_callback(self._follower)
@@ -61,15 +66,16 @@ class Trainer(transformers.Trainer):
         """Lifts the limit on epochs, as nobody knows how many batches this peer will give to `max_steps` steps."""
         return sys.maxsize, *super().set_initial_training_values(*arguments, **settings)[1:]
 
-    def get_batch_samples(self, *arguments: Any, **settings: Any) -> tuple[list[Any], Any]:
+    def get_batch_samples(
+        self, epoch_iterator: Iterator[Any], *arguments: Any, **settings: Any
+    ) -> tuple[list[Any], Any]:
         """Weighs a step as the trainer weighs its batches: by their labelled tokens, or else by their samples."""
         optimizer = self.create_optimizer()
         if optimizer.updates >= self.args.max_steps:  # the run was over when this peer came
             self.control.should_training_stop = True
             return [], None
-        batches, tokens = super().get_batch_samples(*arguments, **settings)
-        samples = sum(transformers.trainer_pt_utils.find_batch_size(batch) or 1 for batch in batches)
-        optimizer.weight = float(samples if tokens is None else tokens)
+        batches, tokens = super().get_batch_samples(self._stream or epoch_iterator, *arguments, **settings)
+        optimizer.weight = float(sum(map(_samples, batches)) if tokens is None else tokens)
         optimizer.loss = None  # a scaler may have skipped the last step
         return batches, tokens
 
@@ -79,6 +85,35 @@ class Trainer(transformers.Trainer):
         optimizer.loss = loss.detach() + (optimizer.loss or 0.0)
         return loss
 
+    def _init_training_state(self, *arguments: Any, **settings: Any) -> Any:
+        self._place: dict[str, int] = {"epoch": 0, "samples": 0}
+        trained = super()._init_training_state(*arguments, **settings)
+        if isinstance(self.train_dataset, torch.utils.data.IterableDataset):
+            self.state.stateful_callbacks[PLACE], self._stream = self._place, self._read_stream()
+        return trained
+
+    def _load_callback_state(self) -> None:
+        """A checkpoint that has no place is taken to have had one batch in each step, as the trainer takes it."""
+        samples = self.state.global_step * self.args.gradient_accumulation_steps * self.args.train_batch_size
+        place = self.state.stateful_callbacks.pop(PLACE, {"samples": samples})
+        self._place |= place if self._resumes_stream else {}
+        super()._load_callback_state()
+
+    def _read_stream(self) -> Iterator[Any]:
+        """Goes on from its place, also after `max_steps` batches, where the trainer would begin anew."""
+        loader, place = self.callback_handler.train_dataloader, self._place
+        while True:
+            if hasattr(loader, "set_epoch"):
+                loader.set_epoch(place["epoch"])
+            samples = 0
+            for batch in loader:
+                if (samples := samples + _samples(batch)) > place["samples"]:
+                    place["samples"] = samples
+                    yield batch
+            if not samples:
+                return
+            place.update(epoch=place["epoch"] + 1, samples=0)
+
     def _get_train_sampler(self, *arguments: Any, **settings: Any) -> torch.utils.data.Sampler[int]:
         if self.args.train_sampling_strategy != "random":
             raise Error("the swarm deals the samples at random: leave train_sampling_strategy as it is")
@@ -87,6 +122,10 @@ class Trainer(transformers.Trainer):
 
     def _clip_grad_norm(self, model: torch.nn.Module) -> None:
         """The average is clipped instead, as one process would clip the whole batch's. Local steps clip their own."""
+
+
+def _samples(batch: Any) -> int:
+    return transformers.trainer_pt_utils.find_batch_size(batch) or 1
 
 
 class _Follower(transformers.TrainerCallback):

@@ -1,5 +1,6 @@
 """Turns many tensors into one file of float32 values, and back. It uses torch only if the caller does."""
 
+import contextlib
 import math
 import mmap
 import os
@@ -7,11 +8,13 @@ import sys
 import tempfile
 import weakref
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import IO, Any
 
 import numpy as np
 
 from . import devices
+from .errors import Unavailable
 
 # Named tensors: numpy arrays or torch tensors, by the name that an error should give them.
 Named = Mapping[str, Any]
@@ -53,6 +56,21 @@ def memory_file() -> tuple[IO[bytes], str]:
     return file, file.name
 
 
+@contextlib.contextmanager
+def held(path: str) -> Iterator[str]:
+    """Opens a file that the peer has named, and gives a path that lasts even if the peer deletes the file.
+
+    One that is gone already is `Unavailable`: the run has gone on while the trainer slept, and asking again mends that.
+    """
+    try:
+        with Path(path).open("rb") as file:
+            yield f"/proc/self/fd/{file.fileno()}" if sys.platform == "linux" else path
+    except FileNotFoundError as error:
+        if Path(path).exists():
+            raise
+        raise Unavailable(f"the peer no longer has {path}, as this trainer was held up: it asks again") from error
+
+
 class Input:
     """A vector to hand in. Filling one again is much quicker than making another."""
 
@@ -75,7 +93,8 @@ class Input:
 
 def read(path: str, into: Named, alignment: int = 1) -> None:
     """Copies a result into the tensors, rounded to their types."""
-    vector = np.memmap(path, "<f4", mode="c")  # torch wants an array that it could write
+    with held(path) as lasting, Path(lasting).open("rb") as file:
+        vector = np.memmap(file, "<f4", mode="c")  # torch wants an array that it could write
     for tensor, span in _spans(into, alignment):
         _copy(_like(tensor, vector[span]), to=tensor)
 

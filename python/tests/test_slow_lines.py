@@ -204,6 +204,7 @@ def test_local_steps_match_a_plain_diloco_through_a_late_join_and_a_mishap(swarm
                     for parameter, change in zip(model.parameters(), changes.get((name, on + 1), []), strict=False):
                         parameter.data -= change if on + 1 < receipt.step else 0
                     start = copy.deepcopy(model)
+                    inner.param_groups[0]["lr"], scheduler.last_epoch = inner.defaults["lr"] * 0.1, 0
                     while scheduler.last_epoch < 3 * (receipt.step - 1):
                         scheduler.step()
                 inner.zero_grad()

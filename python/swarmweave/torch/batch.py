@@ -54,11 +54,13 @@ class Gatherer:
         self._resumed_at = time.monotonic()
         # Of the last hand-in: when it was, how long its upload should take, and how long an answer took.
         self._given_at = self._upload_s = self._answer_s = 0.0
+        self._purpose = replica.next_step, replica.loads
         self._clear()
 
     def step(self, weight: float, loss: float | None) -> Receipt | None:
         """Adds the part's gradients. Returns the receipt of the last step that this applied, if it counted the peer."""
         replica, receipt, batch_s = self._replica, None, time.monotonic() - self._resumed_at
+        self._drop_if_outdated()
         self._add(weight, loss, batch_s)
         if replica.under_way:
             futures.wait([replica.under_way], timeout=self._patience_s(batch_s))
@@ -95,14 +97,19 @@ class Gatherer:
         step = self._replica.current().step + 1
         receipt = decide()
         self._replica.catch_up()
-        if not (in_step := self._replica.current().step == step):
-            self._clear()  # no gradient is more than one step old
-        if self._pace and receipt and in_step:
+        self._drop_if_outdated()
+        if self._pace and receipt and self._replica.current().step == step:
             self._pace.follow(self._replica.part.figures, receipt.weight, self._replica.answered_at)
             self._answer_s = self._replica.answered_at - self._given_at
         elif self._pace:
             self._pace.forget()
         return receipt
+
+    def _drop_if_outdated(self) -> None:
+        """The sums are for one step, and of the weights of one load. So no gradient is more than one step old."""
+        if (purpose := (self._replica.next_step, self._replica.loads)) != self._purpose:
+            self._purpose = purpose
+            self._clear()
 
     def _clear(self) -> None:
         self._sums: dict[str, torch.Tensor] = {}

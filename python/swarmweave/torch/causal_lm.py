@@ -6,9 +6,9 @@ layers of other stages are passed over, and their weights are NaN: if the model 
 
 import contextlib
 import functools
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Self
 
 import torch
 from torch import nn
@@ -135,6 +135,13 @@ class _Stage(nn.Module):
             for name, parameter in module.named_parameters(recurse=False, remove_duplicate=False)
             if id(parameter) not in self.own
         ]
+
+    def _apply(self, fn: Callable[[torch.Tensor], torch.Tensor], recurse: bool = True) -> Self:
+        """Every move and cast comes through here. The stand-ins for the other stages' weights are cast too."""
+        cast = {dtype: fn(torch.empty(0, dtype=dtype)).dtype for dtype in {dtype for *_, dtype in self._others}}
+        self._others = [(module, name, shape, cast[dtype]) for module, name, shape, dtype in self._others]
+        super()._apply(fn, recurse)
+        return self
 
     def forward(self, inputs: Mapping[str, torch.Tensor]) -> Tensors | torch.Tensor:
         return self._run(inputs, self._layers, self._has_logits)

@@ -5,11 +5,13 @@ values and the scheduler's are JSON in the metadata. So any file of weights is a
 """
 
 import contextlib
+import functools
 import json
 import logging
 import struct
 from collections import Counter
 from collections.abc import Callable, Mapping
+from numbers import Number
 from typing import IO, Any
 
 import numpy as np
@@ -17,6 +19,7 @@ import torch
 from safetensors import SafetensorError, safe_open
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
+from torch.utils._pytree import tree_map_only
 
 from .. import devices
 from ..errors import Error
@@ -46,7 +49,7 @@ DTYPES = {
 
 
 def begin_save(
-    file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None, arithmetic: str | None
+    file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None, notes: dict[str, Any]
 ) -> Callable[[], None]:
     """Writes the weights, which must include the optimizer's. Returns what writes the state of their training."""
     tensors, names, saved = dict(weights), _names_in(optimizer, weights), optimizer.state_dict()
@@ -61,7 +64,7 @@ def begin_save(
                 tensors[f"optimizer/{names[index]}/{key}"] = value
             else:
                 others.setdefault(names[index], {})[key] = value
-    training = {"optimizer": {"groups": groups, "state": others, "arithmetic": arithmetic}}
+    training = {"optimizer": {"groups": groups, "state": others, **notes}}
     if scheduler:
         training["scheduler"] = scheduler.state_dict()
     metadata = {
@@ -73,8 +76,8 @@ def begin_save(
     return lambda: _write(file, places, {name: tensor for name, tensor in tensors.items() if name not in weights})
 
 
-def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> str | None:
-    """Reads what was saved, and returns its arithmetic. The file may hold other stages too, or only weights."""
+def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> dict[str, Any]:
+    """Reads what was saved, and returns its notes. The file may hold other stages too, or only weights."""
     try:
         file: Any = safe_open(path, framework="pt")
     except SafetensorError as error:
@@ -89,8 +92,42 @@ def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRSchedul
         _load_optimizer(file, training.get("optimizer", {}), optimizer, _names_in(optimizer, weights))
         if scheduler and "scheduler" in training:
             scheduler.load_state_dict(training["scheduler"])
-    arithmetic: str | None = training.get("optimizer", {}).get("arithmetic")
-    return arithmetic
+    return {key: value for key, value in training.get("optimizer", {}).items() if key not in ("groups", "state")}
+
+
+def parameters_of(optimizer: Optimizer) -> list[torch.Tensor]:
+    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def place_state(optimizer: Optimizer, saved: dict[str, Any], *, convert: bool = False) -> None:
+    """Loads a `state_dict` as it is, on the parameters' devices and in their layouts. `convert` gives it their types.
+
+    torch alone would garble strings, and most releases would round the float32 scalars of NAdam and ASGD.
+    """
+    parameters, state, plain = parameters_of(optimizer), {}, {}
+    for index, values in saved["state"].items():
+        state[index] = tree_map_only(torch.Tensor, functools.partial(_beside, parameters[index]), values)
+        plain[index] = {key: v for key, v in state[index].items() if isinstance(v, torch.Tensor | Number | None)}
+    with getattr(torch.optim, "preserve_state_dtype_on_load", contextlib.nullcontext)(not convert):
+        optimizer.load_state_dict(saved | {"state": plain})
+    for index, values in state.items():
+        loaded = optimizer.state[parameters[index]]
+        for key, value in values.items():
+            if key not in plain[index]:
+                loaded[key] = value
+            elif not convert and key != "step" and torch.is_tensor(value) and torch.is_tensor(loaded.get(key)):
+                loaded[key] = value.to(loaded[key].device) if loaded[key].dtype != value.dtype else loaded[key]
+
+
+def _beside(parameter: torch.Tensor, tensor: torch.Tensor, *, copy: bool = False) -> torch.Tensor:
+    """A fused kernel walks a parameter and its state in the order of their memory, so the layouts must be the same."""
+    device = parameter.device if tensor.dim() else tensor.device  # torch knows where it wants a scalar
+    like = parameter if tensor.shape == parameter.shape else tensor
+    if not copy and (tensor.device, tensor.stride()) == (device, like.stride()):
+        return tensor
+    placed = torch.empty_like(like, dtype=tensor.dtype, device=device)
+    devices.copy(tensor, to=placed)
+    return placed
 
 
 def _write_header(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str]) -> dict[str, int]:
@@ -132,7 +169,7 @@ def raw_bytes(tensor: torch.Tensor) -> memoryview:
 def _names_in(optimizer: Optimizer, weights: Tensors) -> list[str]:
     """Names the optimizer's parameters, which its own state only numbers."""
     names = {id(weight): name for name, weight in weights.items()}
-    return [names[id(parameter)] for group in optimizer.param_groups for parameter in group["params"]]
+    return [names[id(parameter)] for parameter in parameters_of(optimizer)]
 
 
 def _without_new(file: Any, weights: Tensors) -> Tensors:
@@ -156,21 +193,25 @@ def _load_weights(file: Any, weights: Tensors) -> None:
 def _load_optimizer(file: Any, saved: dict[str, Any], optimizer: Optimizer, names: list[str]) -> None:
     indices = {name: index for index, name in enumerate(names)}
     state = {indices[name]: values for name, values in saved.get("state", {}).items()}
-    parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
+    parameters = parameters_of(optimizer)
     optimizer.state.clear()  # or the device would need room for two
     for tensor in file.keys():  # noqa: SIM118, as the file is no dict
         name, _, key = tensor.removeprefix("optimizer/").rpartition("/")
         if name in indices:
-            mapped = file.get_tensor(tensor)
-            value = torch.empty_like(mapped, device=parameters[indices[name]].device if mapped.dim() else "cpu")
-            devices.copy(mapped, to=value)
+            value = _beside(parameters[indices[name]], file.get_tensor(tensor), copy=True)
             state.setdefault(indices[name], {})[key] = value
     groups = [group | {"params": [indices[name] for name in group["params"]]} for group in saved.get("groups", [])]
     own = optimizer.state_dict()["param_groups"]
-    merged = [ours | theirs for ours, theirs in zip(own, groups or own, strict=True)]
-    # Or torch would round the float32 scalars of NAdam and ASGD to the weights' type. Another run's state is converted.
-    with getattr(torch.optim, "preserve_state_dtype_on_load", contextlib.nullcontext)(bool(groups)):
-        optimizer.load_state_dict({"state": state, "param_groups": merged})
+    merged = [
+        ours | {key: _where(ours.get(key), value) for key, value in theirs.items()}
+        for ours, theirs in zip(own, groups or own, strict=True)
+    ]
+    place_state(optimizer, {"state": state, "param_groups": merged}, convert=not groups)  # without, it is another run's
+
+
+def _where(ours: Any, theirs: Any) -> Any:
+    """A rate that is a tensor stays on the device that this trainer chose for it."""
+    return theirs.to(ours.device) if isinstance(ours, torch.Tensor) and isinstance(theirs, torch.Tensor) else theirs
 
 
 def _encode(value: Any, path: str, tensors: Tensors) -> Any:

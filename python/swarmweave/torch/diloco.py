@@ -1,16 +1,27 @@
 """Local steps with an outer optimizer."""
 
+import copy
+import logging
+import math
 import warnings
+import weakref
 from typing import Any
 
 import torch
+from torch.utils._pytree import tree_leaves
 
+from ..errors import Error
 from ..messages import Receipt
 from ..peer import Peer
-from . import recipe
+from . import arithmetic, checkpoint, recipe, seal
 from .optimizer import Optimizer
 from .part import Part
 from .wrapper import Wrapper
+
+log = logging.getLogger("swarmweave")
+
+# Each scheduler's state and its optimizer's groups before the first step. No scheduler can step backwards.
+_beginnings: weakref.WeakKeyDictionary[object, tuple[Any, list[dict[str, Any]]]] = weakref.WeakKeyDictionary()
 
 
 class DiLoCo(Wrapper):
@@ -22,8 +33,10 @@ class DiLoCo(Wrapper):
     """
 
     _taken: int  # local steps since the last outer one
+    _scheduled: int  # the scheduler's steps
     _gathered: float  # their weight
     _start: list[torch.Tensor]  # the weights that they began from
+    _left: bytes  # the fingerprint of the weights as the last of them left them
 
     def __init__(
         self,
@@ -41,6 +54,11 @@ class DiLoCo(Wrapper):
         super().__init__(inner, scheduler, weight)
         self._peer, self._local, self._local_steps = peer, Part(model, inner, scheduler), local_steps
         self._local.max_grad_norm = max_grad_norm
+        shared = {id(parameter) for parameter in Part(model, outer).parameters().values()}
+        if own := [name for name, parameter in self._local.parameters().items() if id(parameter) not in shared]:
+            raise Error(
+                f"only the inner optimizer has {own[0]}, so it would never be averaged: give the outer one it too"
+            )
         described = recipe.describe(self._local, 0)["settings"]
         settings = {f"inner.{name}": text for name, text in described.items() if not name.startswith("config")}
         settings["local_steps"] = local_steps
@@ -48,7 +66,11 @@ class DiLoCo(Wrapper):
         self._weights = list(self._outer.part.parameters().values())
         # With overlap a peer goes on from its own change, which learns better than an outer step on that.
         self._outer.part.guesser = torch.optim.SGD(self._weights, lr=1)
-        self._scheduled = 0
+        self._new_inner_state = copy.deepcopy(inner.state_dict()["state"])
+        if scheduler:
+            groups = [{key: value for key, value in group.items() if key != "params"} for group in inner.param_groups]
+            _beginnings.setdefault(scheduler, copy.deepcopy((scheduler.state_dict(), groups)))
+        self._rewind()
         self._set_out()
 
     @property
@@ -66,8 +88,12 @@ class DiLoCo(Wrapper):
         return (self.next_step - 1) * self._local_steps + self._taken
 
     def _step(self, weight: float, loss: float | None) -> Receipt | None:
-        self._local.update()
-        self._taken, self._scheduled, self._gathered = self._taken + 1, self._scheduled + 1, self._gathered + weight
+        if seal.fingerprint(self._weights) != self._left:
+            # The change is left in place, for the outer optimizer to find and to mend as it does any other.
+            self._outer.load_state_dict({})
+            self._set_out()
+            return None
+        self._take_local_step(weight)
         # A peer that the swarm has left behind starts anew with the others, or it would be late in every step.
         if self._taken < self._local_steps and self._peer.status().step <= self.next_step:
             return None
@@ -82,9 +108,22 @@ class DiLoCo(Wrapper):
         self._outer.load_state_dict(state_dict)
         self._set_out()
 
+    def _take_local_step(self, weight: float) -> None:
+        self._taken += 1
+        if self._local.has_moved():
+            self._local.place_state()
+        if math.isfinite(norm := self._local.norm()):
+            self._local.update(norm=norm)
+            self._scheduled, self._gathered = self._scheduled + 1, self._gathered + weight
+            self._left = seal.fingerprint(self._weights)
+        else:
+            log.warning("a gradient has a NaN or an infinity, so its local step is left out")
+            self._schedule()
+
     def _go_back(self) -> None:
         """Undoes the local steps, bit for bit, and leaves what they changed as the gradient."""
         for parameter, start in zip(self._weights, self._start, strict=True):
+            start = start.to(parameter.device)  # the model may have been moved
             parameter.grad = start - parameter.detach()
             parameter.detach().copy_(start)
 
@@ -92,8 +131,33 @@ class DiLoCo(Wrapper):
         """Prepares the next local steps."""
         self._taken, self._gathered = 0, 0.0
         self._start = [parameter.detach().clone() for parameter in self._weights]
+        self._left = seal.fingerprint(self._weights)
+        torch.clear_autocast_cache()
         self._outer.zero_grad()
+        self._renew_if_spoilt()
+        self._schedule()
+
+    def _renew_if_spoilt(self) -> None:
+        """No load mends the inner optimizer, so one that has overflowed would spoil every later step."""
+        inner = self._local.optimizer
+        state = [value for value in tree_leaves(list(inner.state.values())) if isinstance(value, torch.Tensor)]
+        if not math.isfinite(arithmetic.norm(tensor for tensor in state if tensor.is_floating_point())):
+            log.warning("the inner optimizer's state is not finite, so it starts anew")
+            checkpoint.place_state(inner, inner.state_dict() | {"state": copy.deepcopy(self._new_inner_state)})
+
+    def _schedule(self) -> None:
+        """Brings the scheduler to the run's place, which is an earlier one if a step must be taken again."""
+        if self._scheduled > self.updates:
+            self._rewind()
         while self._local.scheduler and self._scheduled < self.updates:
             with warnings.catch_warnings(action="ignore"):  # torch takes a joiner's haste for a mistake
                 self._local.scheduler.step()
             self._scheduled += 1
+
+    def _rewind(self) -> None:
+        self._scheduled = 0
+        if scheduler := self._local.scheduler:
+            state, groups = copy.deepcopy(_beginnings[scheduler])
+            scheduler.load_state_dict(state)
+            for group, first in zip(self._local.optimizer.param_groups, groups, strict=True):
+                group.update(first)

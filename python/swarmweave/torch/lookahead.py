@@ -1,10 +1,10 @@
 """A guess at the weights that a round will bring, on which a peer computes while that round is under way."""
 
-import copy
-
 import torch
 
+from . import arithmetic
 from .part import Part, rates_times
+from .rehearsal import twin
 from .seal import fingerprint
 
 
@@ -19,7 +19,8 @@ class Lookahead:
         self._weights = list(part.parameters().values())
         self._others = [weight.clone() for weight in self._weights]
         part.clip()
-        with rates_times(guesser := part.guesser or _twin(part.optimizer), learning_rate_factor):
+        guesser = part.guesser or twin(part.optimizer)
+        with rates_times(guesser, learning_rate_factor), arithmetic.updating(self._weights):
             guesser.step()
         if not all(weight.isfinite().all() for weight in self._weights):  # or every later gradient would be NaN too
             for weight, old in zip(self._weights, self._others, strict=True):
@@ -33,17 +34,9 @@ class Lookahead:
             held = weight.clone()
             weight.copy_(other)
             other.copy_(held)
+        torch.clear_autocast_cache()
 
     def end(self) -> None:
         """Puts the run's weights back. A change that the training loop has made is left for the seal to find."""
         if fingerprint(self._weights) == self._guess:
             self.swap()
-
-
-def _twin(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer:
-    """Copies an optimizer, but not its parameters, nor its hooks, nor the `step` that a scheduler has wrapped."""
-    own = {name: value for name, value in vars(optimizer).items() if name != "step" and not name.endswith("_hooks")}
-    shared = {id(parameter): parameter for group in optimizer.param_groups for parameter in group["params"]}
-    twin = object.__new__(type(optimizer))
-    twin.__setstate__(copy.deepcopy(own, shared))
-    return twin

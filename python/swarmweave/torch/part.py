@@ -7,10 +7,8 @@ from dataclasses import InitVar, dataclass
 from typing import IO, Any
 
 import torch
-from torch.overrides import TorchFunctionMode
 
-from ..errors import Error
-from . import checkpoint
+from . import arithmetic, checkpoint, ties
 from .checkpoint import raw_bytes
 
 
@@ -38,13 +36,18 @@ class Part:
 
     def __post_init__(self, model: torch.nn.Module | None) -> None:
         if model is not None:
-            _refuse_ties(self.module, model)
+            ties.refuse(self.module, model)
         in_model = {} if model is None else {id(tensor): name for name, tensor in _tensors(model)}
         self._names = {name: in_model.get(id(tensor), name) for name, tensor in _tensors(self.module)}
+        named = (self.module if model is None else model).named_parameters(remove_duplicate=False)
+        own = {id(parameter) for parameter in self.module.parameters()}
+        self._all_names = [(name, id(parameter)) for name, parameter in named if id(parameter) in own]
         modules = [*([] if model is None else model.modules()), *self.module.modules()]
         self.config: Any = next((module.config for module in modules if hasattr(module, "config")), None)
         # The coarsest type in which the run's first update computed. It is saved, so that every replica has the same.
         self.arithmetic: str | None = None
+        self.idle_updates = 0  # those that touched no weight. It is saved too.
+        self._places = _places(self.optimizer)
         self.max_grad_norm: float | None = None
         self.settings: dict[str, object] = {}  # whatever else the recipe is to hold
         self.guesser: torch.optim.Optimizer | None = None  # looks ahead in a copy's place, with overlap
@@ -55,6 +58,15 @@ class Part:
         own = {id(tensor): (self._names.get(name, name), tensor) for name, tensor in _tensors(self.module)}
         optimized = [p for group in self.optimizer.param_groups for p in group["params"]]
         return dict([*(own.pop(id(p), (f"parameter {i}", p)) for i, p in enumerate(optimized)), *own.values()])
+
+    def tied_names(self) -> dict[str, list[str]]:
+        """Gives the other names of each weight that several layers share."""
+        names = {id(weight): name for name, weight in self.weights().items()}
+        tied: dict[str, list[str]] = {}
+        for name, parameter in self._all_names:
+            if parameter in names and name != names[parameter]:
+                tied.setdefault(names[parameter], []).append(name)
+        return tied
 
     def parameters(self) -> dict[str, torch.Tensor]:
         """Names the parameters that are trained."""
@@ -70,36 +82,53 @@ class Part:
         """The buffers that each peer moves with its own samples, such as batch norm's."""
         return [tensor for _, tensor in _tensors(self.module) if _is_statistic(tensor)]
 
+    def norm(self) -> float:
+        return arithmetic.norm(p.grad for p in self.parameters().values() if p.grad is not None)
+
     def clip(self, norm: float | None = None) -> None:
         """In a pipeline, `norm` is that of all the stages' gradients together."""
-        if self.max_grad_norm and norm is not None:
+        if not self.max_grad_norm:
+            return
+        # As clip_grad_norm_ does. In float32 the factor is the same to the bit, in whichever order the sum was taken.
+        total = torch.tensor(self.norm() if norm is None else norm, dtype=torch.float32, device="cpu")
+        if (factor := (self.max_grad_norm / (total + 1e-6)).item()) < 1:
             for parameter in self.parameters().values():
                 if parameter.grad is not None:
-                    parameter.grad.mul_(min(1, self.max_grad_norm / (norm + 1e-6)))  # as clip_grad_norm_ does
-        elif self.max_grad_norm:
-            torch.nn.utils.clip_grad_norm_(self.parameters().values(), self.max_grad_norm)
+                    parameter.grad.mul_(factor)
 
     def update(self, learning_rate_factor: float = 1.0, norm: float | None = None) -> None:
         """Clips the gradients, and steps with them."""
         self.clip(norm)
-        with rates_times(self.optimizer, learning_rate_factor):
+        weights = checkpoint.parameters_of(self.optimizer)
+        with rates_times(self.optimizer, learning_rate_factor), arithmetic.updating(weights):
             if self.arithmetic:
                 self.optimizer.step()
             else:
-                with _Types() as types:
+                with arithmetic.Types() as types:
                     self.optimizer.step()
                 self.arithmetic = str(types.coarsest).removeprefix("torch.")
         if self.scheduler:
             self.scheduler.step()
 
     def gradients(self) -> dict[str, torch.Tensor]:
-        """A parameter that this peer did not use gets zeros, since another may have used it."""
+        """Gives room for each gradient, laid out as its parameter is. One that this peer did not use gets zeros."""
         gradients = {}
         for name, parameter in self.parameters().items():
             if parameter.grad is None:
                 parameter.grad = torch.zeros_like(parameter)
+            elif parameter.grad.stride() != parameter.stride():
+                parameter.grad = torch.empty_like(parameter).copy_(parameter.grad)
             gradients[name] = parameter.grad
         return gradients
+
+    def has_moved(self) -> bool:
+        """Whether a parameter has been given another device or layout than the optimizer's state was made for."""
+        return self._places != _places(self.optimizer)
+
+    def place_state(self) -> None:
+        """Puts the optimizer's state where the parameters are."""
+        checkpoint.place_state(self.optimizer, self.optimizer.state_dict())
+        self._places = _places(self.optimizer)
 
     def digest(self) -> str:
         """Hashes the trained weights. Replicas that agree on it are byte-identical."""
@@ -113,10 +142,13 @@ class Part:
 
     def begin_save(self, file: IO[bytes]) -> Callable[[], None]:
         """Writes the weights, and returns a function that writes the optimizer's state."""
-        return checkpoint.begin_save(file, self.weights(), self.optimizer, self.scheduler, self.arithmetic)
+        notes = {"arithmetic": self.arithmetic} | ({"idle_updates": self.idle_updates} if self.idle_updates else {})
+        return checkpoint.begin_save(file, self.weights(), self.optimizer, self.scheduler, notes)
 
     def load(self, path: str) -> None:
-        self.arithmetic = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
+        notes = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
+        self.arithmetic, self.idle_updates = notes.get("arithmetic"), notes.get("idle_updates", 0)
+        self._places = _places(self.optimizer)
 
 
 @contextlib.contextmanager
@@ -132,18 +164,6 @@ def rates_times(optimizer: torch.optim.Optimizer, factor: float) -> Iterator[Non
             group["lr"] = rate
 
 
-class _Types(TorchFunctionMode):
-    """Notes the coarsest floating-point type of any result. Muon, for one, stores float32 but computes in bfloat16."""
-
-    coarsest = torch.float32
-
-    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        result = func(*args, **(kwargs or {}))
-        if isinstance(result, torch.Tensor) and result.is_floating_point():
-            self.coarsest = max(self.coarsest, result.dtype, key=lambda dtype: torch.finfo(dtype).eps)
-        return result
-
-
 def _tensors(module: torch.nn.Module) -> list[tuple[str, torch.Tensor]]:
     """Lists the tensors of a module's `state_dict`, each under its first name."""
     found: dict[int, tuple[str, torch.Tensor]] = {}
@@ -154,20 +174,8 @@ def _tensors(module: torch.nn.Module) -> list[tuple[str, torch.Tensor]]:
     return list(found.values())
 
 
-def _refuse_ties(stage: torch.nn.Module, model: torch.nn.Module) -> None:
-    """Two stages would each have a copy of a weight that they share, and train it apart."""
-    own, owners = {id(parameter) for parameter in stage.parameters()}, set(stage.modules())
-    holders: dict[int, list[tuple[str, torch.nn.Module]]] = {}
-    for prefix, module in model.named_modules():
-        for name, parameter in module.named_parameters(prefix, recurse=False):
-            if id(parameter) in own:
-                holders.setdefault(id(parameter), []).append((name, module))
-    for tied in holders.values():
-        if len(tied) > 1 and any(module not in owners for _, module in tied):
-            raise Error(
-                f"{' and '.join(name for name, _ in tied)} are one weight, but not in one stage: "
-                "give the first stage both, with swarmweave.torch.Ends, or use swarmweave.torch.causal_lm.cut"
-            )
+def _places(optimizer: torch.optim.Optimizer) -> list[tuple[torch.device, tuple[int, ...]]]:
+    return [(parameter.device, parameter.stride()) for parameter in checkpoint.parameters_of(optimizer)]
 
 
 def _is_statistic(tensor: torch.Tensor) -> bool:

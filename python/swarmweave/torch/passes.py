@@ -1,6 +1,8 @@
 """One peer's forward and backward passes in one step. It knows nothing of the swarm."""
 
 import contextlib
+import logging
+import math
 import random
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -8,10 +10,13 @@ from typing import Any, NamedTuple
 
 import torch
 
+from ..errors import Error
 from ..messages import Json, Receipt
 from . import activations
-from .activations import LOSS, Activation, Codec, Tensors
+from .activations import LOSS, LOST, Activation, Codec, Tensors
 from .part import Ends
+
+log = logging.getLogger("swarmweave")
 
 
 class Loss(NamedTuple):
@@ -62,6 +67,19 @@ class _Pass:
     seed: int | None = None
 
 
+class _Unfit(Exception):
+    """What a neighbour sent cannot be used. Without a cause, that neighbour has said so itself."""
+
+
+@contextlib.contextmanager
+def _trusting_nothing() -> Iterator[None]:
+    """Surrounds what is done with a neighbour's bytes, before any gradient is added."""
+    try:
+        yield
+    except Exception as error:
+        raise _Unfit from error
+
+
 class Passes:
     """Answers a step's tasks, and sums the gradients in the module, each times its microbatch's weight."""
 
@@ -70,40 +88,64 @@ class Passes:
         self._device = next(module.parameters()).device
         self._kept: dict[int, _Pass] = {}
         self.weight = 0.0
+        self.fitted = False  # whether the module has taken any neighbour's activation
+        self.failure: BaseException | None = None  # why the first microbatch that was given up here was
 
     def do(self, event: str, task: Json, data: bytearray) -> bytes:
         for lost in task.get("forget", []):
             self._kept.pop(lost, None)
         microbatch, last = task["microbatch"], task["stage"] == task["stages"] - 1
-        given = activations.decode(data, self._device) if data else {}
+        has_loss = last and not task.get("ring")
         held_out = self._job.held_out and self._job.held_out(self._work.step, microbatch)
-        with evaluating(self._module) if held_out else torch.enable_grad():
-            if event == "forward":
-                answer = self._forward(microbatch, given, last and not task.get("ring"))
-            elif event == "backward":
-                answer = self._backward(microbatch, given, last)
-            else:
-                answer = self._end(microbatch, given)
+        try:
+            with _trusting_nothing():
+                given = activations.decode(data, self._device) if data else {}
+            if LOST in given:
+                raise _Unfit
+            with evaluating(self._module) if held_out else torch.enable_grad():
+                if event == "forward":
+                    answer = self._forward(microbatch, given, has_loss)
+                elif event == "backward":
+                    answer = self._backward(microbatch, given, last)
+                else:
+                    answer = self._end(microbatch, given)
+        except _Unfit as unfit:
+            self._give_up(microbatch, event, unfit.__cause__)
+            ends_here = has_loss if event == "forward" else event == "backward" and self._work.stage == 0
+            answer = {} if ends_here else {LOST: torch.empty(0, dtype=torch.uint8)}
         return activations.encode(answer, self._job.codec) if answer else b""
 
+    def _give_up(self, microbatch: int, event: str, why: BaseException | None) -> None:
+        """Loses one microbatch, as if the neighbour had died with it."""
+        if event != "loss":
+            self._kept.pop(microbatch, None)
+        if why and not self.failure:
+            self.failure = why
+            log.warning("microbatch %d is lost, as what a neighbour sent cannot be used: %.300r", microbatch, why)
+
     def _forward(self, microbatch: int, inputs: Tensors, has_loss: bool) -> Tensors:
-        if self._work.stage == 0:
+        first = self._work.stage == 0
+        if first:
             batch = activations.named(self._job.batch(self._work.step, microbatch)[0])
             inputs = {name: tensor.to(self._device) for name, tensor in batch.items()}
-        else:
-            _track(inputs)
-        graphs = sum(kept.outputs is not None for kept in self._kept.values())
-        kept = self._kept[microbatch] = _Pass(inputs)
-        if has_loss:  # its backward pass comes next
-            kept.outputs = self._loss(microbatch, _call(self._module, inputs))
+        labels = self._labels(microbatch) if has_loss else None
+        with contextlib.nullcontext() if first else _trusting_nothing():
+            kept = self._kept[microbatch] = _Pass(inputs if first else _tracked(inputs))
+            answer = self._compute(kept, labels)
+        self.fitted |= not first
+        return answer
+
+    def _compute(self, kept: _Pass, labels: torch.Tensor | None) -> Tensors:
+        if labels is not None:  # its backward pass comes next
+            kept.outputs = self._loss(_call(self._module, kept.inputs), labels)
             return {}
         if not torch.is_grad_enabled():
             return self._run(kept)
-        if graphs < self._job.most_graphs:
+        if sum(other.outputs is not None for other in self._kept.values()) < self._job.most_graphs:
             kept.outputs = self._run(kept)
             return kept.outputs
         kept.seed = random.getrandbits(63)
-        with torch.no_grad():
+        with _without_gradients():
             return self._run(kept)
 
     def _run(self, kept: _Pass) -> Tensors:
@@ -111,7 +153,9 @@ class Passes:
             return activations.named(_call(self._module, kept.inputs))
 
     def _backward(self, microbatch: int, gradients: Tensors, last: bool) -> Tensors:
-        kept, work = self._kept.pop(microbatch), self._work
+        kept, work = self._kept.pop(microbatch, None), self._work
+        if not kept:  # it was given up on its way forward
+            raise _Unfit
         outputs = kept.outputs or (self._run(kept) if torch.is_grad_enabled() else {})
         answer = self._back(kept.inputs, outputs, gradients)
         if last:
@@ -122,17 +166,25 @@ class Passes:
 
     def _end(self, microbatch: int, inputs: Tensors) -> Tensors:
         assert isinstance(self._module, Ends)
-        _track(inputs)
-        return self._back(inputs, self._loss(microbatch, _call(self._module.end, inputs)), {})
+        labels = self._labels(microbatch)
+        with _trusting_nothing():
+            loss = self._loss(_call(self._module.end, _tracked(inputs)), labels)
+        self.fitted = True
+        return self._back(inputs, loss, {})
 
-    def _loss(self, microbatch: int, output: Any) -> Tensors:
-        loss = self._job.loss(output, self._job.batch(self._work.step, microbatch)[1].to(self._device))
+    def _labels(self, microbatch: int) -> torch.Tensor:
+        return self._job.batch(self._work.step, microbatch)[1].to(self._device)
+
+    def _loss(self, output: Any, labels: torch.Tensor) -> Tensors:
+        loss = self._job.loss(output, labels)
         mean, weight = loss if isinstance(loss, tuple) else (loss, 1.0)
-        return {LOSS: torch.stack([mean.float(), torch.tensor(float(weight), device=mean.device)])}
+        return {LOSS: torch.stack([mean.float(), mean.new_tensor(float(weight), dtype=torch.float32)])}
 
     def _back(self, inputs: Tensors, outputs: Tensors, gradients: Tensors) -> Tensors:
         """Goes back from the outputs' gradients, or from a loss. Returns the inputs' gradients, and the loss."""
-        loss = (gradients or outputs)[LOSS].detach()
+        with _trusting_nothing():
+            loss = (gradients or outputs)[LOSS].detach()
+            _check(loss, gradients, outputs)
         weight = loss[1].item()
         if torch.is_grad_enabled():
             gradients = gradients or {LOSS: loss.new_tensor([weight, 0.0])}
@@ -143,9 +195,23 @@ class Passes:
         return {name: x.grad for name, x in inputs.items() if x.grad is not None} | {LOSS: loss}
 
 
-def _track(inputs: Tensors) -> None:
+def _check(loss: torch.Tensor, gradients: Tensors, outputs: Tensors) -> None:
+    if (loss.dtype, loss.shape) != (torch.float32, (2,)) or not 0 <= loss[1].item() < math.inf:
+        raise Error("its loss has no finite weight from 0 up")
+    for name in gradients.keys() & outputs.keys():
+        gradient, output = gradients[name], outputs[name]
+        if gradient.shape != output.shape or _kind(gradient) != _kind(output):
+            raise Error(f"the gradient of {name!r} is not of the output's shape and type")
+
+
+def _kind(tensor: torch.Tensor) -> tuple[bool, bool]:
+    return tensor.is_floating_point(), tensor.is_complex()
+
+
+def _tracked(inputs: Tensors) -> Tensors:
     for tensor in inputs.values():
-        tensor.requires_grad_(tensor.is_floating_point())
+        tensor.requires_grad_(any(_kind(tensor)))
+    return inputs
 
 
 def _call(function: Callable[[Activation], Any], inputs: Tensors) -> Any:
@@ -158,12 +224,24 @@ def evaluating(module: torch.nn.Module) -> Iterator[None]:
     """Computes without dropout and without gradients, and leaves each submodule in the mode that it had."""
     training = [submodule for submodule in module.modules() if submodule.training]
     try:
-        with torch.no_grad():
+        with _without_gradients():
             module.eval()
             yield
     finally:
         for submodule in training:
             submodule.training = True
+
+
+@contextlib.contextmanager
+def _without_gradients() -> Iterator[None]:
+    """Autocast must not keep the copies of weights that it makes here, as no gradient would flow back through them."""
+    caches = torch.is_autocast_cache_enabled()
+    torch.set_autocast_cache_enabled(False)
+    try:
+        with torch.no_grad():
+            yield
+    finally:
+        torch.set_autocast_cache_enabled(caches)
 
 
 @contextlib.contextmanager

@@ -4,19 +4,17 @@ import dataclasses
 import functools
 import hashlib
 import inspect
-import os
 import re
 import weakref
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 import torch
 
 from ..errors import Error
 from ..messages import Json
-from . import usage
+from . import rehearsal, usage
 from .checkpoint import SWITCHES
 from .part import Ends, Part
 
@@ -27,6 +25,7 @@ NOT_SETTINGS = {"params", *SWITCHES}
 WRAPPERS = re.compile(r"\b(base_model\.model|base_layer|original_module|modules_to_save\.\w+|_orig_mod)\.")
 # These keys of a Hugging Face configuration do not change what a model computes in training.
 NOT_CONFIG = {"architectures", "dtype", "torch_dtype", "transformers_version", "use_cache", "return_dict"}
+EMBEDDINGS = (torch.nn.Embedding, torch.nn.EmbeddingBag)
 # A scheduler's function cannot be compared, but its values can.
 SAMPLED_STEPS = [0, *(2**power for power in range(21))]
 
@@ -54,10 +53,12 @@ def describe(part: Part, stage: int) -> Json:
     if part.optimizer not in _first_settings:
         _check_usable(part)
         _first_settings[part.optimizer] = dict(_settings(part))
-    trained = part.parameters()
+    trained, tied = part.parameters(), part.tied_names()
     tensors = [
         {"name": name, "shape": list(weight.shape), "type": str(weight.dtype), "frozen": name not in trained}
         | ({"base_name": WRAPPERS.sub("", name)} if WRAPPERS.search(name) else {})
+        | ({} if name in trained or isinstance(weight, torch.nn.Parameter) else {"buffer": True})
+        | ({"tied_names": sorted({*tied[name], *(WRAPPERS.sub("", n) for n in tied[name])})} if name in tied else {})
         for name, weight in part.weights().items()
     ]
     others = part.settings | {"max_grad_norm": part.max_grad_norm or None}
@@ -88,8 +89,13 @@ def _check_usable(part: Part) -> None:
             )
     if isinstance(part.optimizer, torch.optim.SparseAdam):
         raise Error("SparseAdam needs sparse gradients, but an average is dense: use Adam, and sparse=False")
-    with Path(os.devnull).open("wb") as nowhere:
-        part.save(nowhere)
+    sparse = {id(m.weight) for m in part.module.modules() if isinstance(m, EMBEDDINGS) and m.sparse}
+    for name, parameter in part.parameters().items():
+        if parameter.is_complex():
+            raise Error(f"{name} is complex, but an average is real: keep it real, and use torch.view_as_complex on it")
+        if id(parameter) in sparse:
+            raise Error(f"{name} has sparse gradients, but an average is dense: give its layer sparse=False")
+    rehearsal.check_state(part)
 
 
 def _settings(part: Part) -> Iterator[tuple[str, str]]:

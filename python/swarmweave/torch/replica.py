@@ -8,9 +8,11 @@ from concurrent import futures
 from dataclasses import dataclass
 from typing import Any
 
+import torch
+
 from .. import vectors
-from ..client import Pass
-from ..errors import Aborted, BadInput, Dropped, Error, Stale, Timeout, Unavailable
+from ..client import Pass, Patience
+from ..errors import Aborted, BadInput, Dropped, Error, Stale, Stopped, Unavailable
 from ..messages import Json, Receipt
 from ..peer import Peer, in_background
 from . import recipe, usage
@@ -23,6 +25,8 @@ log = logging.getLogger("swarmweave")
 
 # A state that is changed before this many hand-ins in a row is changed by the training loop, and no reload will help.
 MOST_RELOADS = 3
+# What catching up mends, in whichever call it comes.
+MENDABLE = (Aborted, Dropped, Stale, Unavailable)
 
 
 @dataclass(frozen=True)
@@ -47,13 +51,14 @@ class Replica:
         self.peer, self._build, self._saver = peer, build, Saver(peer)
         # None while the part holds no whole state, as after an interrupted update. Catching up then loads one.
         self.state: State | None = None
+        # Counts the loads. What was computed before one is of other weights, even if they are of the same step.
+        self.loads = 0
         self.under_way: futures.Future[Json] | None = None  # between `begin` and `finish`
         self.lookahead: Lookahead | None = None  # likewise
         self._learning_rate_factor = 1.0  # of the last step
         self.answered_at = 0.0  # when the last average arrived, on the monotonic clock
         self._settled: recipe.Dials | None = None  # as the last load or update left them
-        self._unavailable_since: float | None = None
-        self._last_warning = ""
+        self._patience = Patience(peer.client)
         self._reloads = 0
 
     def current(self) -> State:
@@ -76,17 +81,19 @@ class Replica:
         while True:
             try:
                 reply = self.call("catch_up")
-            except Unavailable as error:
+                if reply.get("current"):
+                    self._save_if_asked(reply)
+                    if self.state:
+                        return
+                elif "state" in reply:
+                    self._load(reply)
+                else:
+                    self._apply(reply)
+            except MENDABLE as error:
                 self.tolerate(error)
-                continue
-            if reply.get("current"):
-                self._save_if_asked(reply)
-                if self.state:
-                    return
-            elif "state" in reply:
-                self._load(reply)
-            else:
-                self._apply(reply)
+            except Stopped as stopped:
+                stopped.behind = True
+                raise
 
     def step(self, weight: float, loss: float | None = None) -> Receipt | None:
         """Hands in the part's gradients, and applies the average. Returns the receipt, if the step committed with them.
@@ -121,7 +128,7 @@ class Replica:
             if self.state:
                 self._reloads = 0
                 return self._apply(average())
-        except (Aborted, Dropped, Stale, Unavailable) as error:
+        except MENDABLE as error:
             self.tolerate(error)
         self.catch_up()
         return None
@@ -130,7 +137,14 @@ class Replica:
         """Gives up a state that anything but an update has changed, so that catching up loads the stage's again."""
         self._check_dials()
         if self.state:
+            self._follow_a_move()
             self._give_up_if(self._seal.check_step())
+
+    def _follow_a_move(self) -> None:
+        """A script or a framework may move the model to its device after the wrapping."""
+        if self.part.has_moved():
+            self.peer.finish_save()
+            self.part.place_state()
 
     def _give_up_if(self, changed: str | None) -> None:
         if changed:
@@ -149,14 +163,7 @@ class Replica:
 
     def tolerate(self, error: Error) -> None:
         """Notes an error that catching up will mend, unless it has gone on for too long."""
-        if str(error) != self._last_warning:
-            self._last_warning = str(error)
-            log.warning("%s", error)
-        if isinstance(error, Unavailable):
-            self._unavailable_since = self._unavailable_since or time.monotonic()
-            if time.monotonic() - self._unavailable_since > self.peer.client.timeout_s:
-                raise Timeout(f"no step for {self.peer.client.timeout_s:g} s: {error}") from error
-            time.sleep(1)
+        self._patience.bear(error)
 
     def _pack(self, weight: float, loss: float | None) -> Callable[[], Json]:
         """Copies the gradients, and returns the call that hands them in and waits for the average."""
@@ -177,13 +184,16 @@ class Replica:
 
     def _load(self, reply: Json) -> None:
         state = State(reply["state"]["stage"], reply["state"]["step"], reply.get("history", ""))
-        self.state, path = None, reply["state"].get("path")
-        self.peer.finish_save()  # it may still be reading the part
-        vars(self).pop("_seal", None)  # which would keep the old state in memory beside the new
-        self.part = self._build(state.stage)
-        self.peer.check_recipe(recipe.describe(self.part, state.stage))
-        if path:
-            self.part.load(path)
+        self.state, self.loads, path = None, self.loads + 1, reply["state"].get("path")
+        with vectors.held(path) if path else contextlib.nullcontext() as path:  # at once, as the rest may take long
+            self.peer.finish_save()  # it may still be reading the part
+            vars(self).pop("_seal", None)  # which would keep the old state in memory beside the new
+            self.part = self._build(state.stage)
+            self.peer.check_recipe(recipe.describe(self.part, state.stage))
+            if path:
+                self.part.load(path)
+        self.part.optimizer.zero_grad()
+        torch.clear_autocast_cache()  # it has 16-bit copies of the weights from before
         if reply.get("save"):
             # Another trainer's weights may come first, so the state stays None until the peer gives the stage's.
             self._offer_first(state.stage)
@@ -198,11 +208,12 @@ class Replica:
             log.warning("step %d: %s", receipt.step, receipt.aborted)
         if not receipt.aborted:
             self._check_dials()
+            self._follow_a_move()
             usage.read_average(self.peer, reply["result"], self.part)
             self._saver.before_update()
             self.state, self._learning_rate_factor = None, receipt.learning_rate_factor
-            self.part.update(receipt.learning_rate_factor, receipt.norm)
-            self._seal.renew()
+            with self._seal.updating():
+                self.part.update(receipt.learning_rate_factor, receipt.norm)
         self._reach(State(receipt.stage, receipt.step, receipt.history))
         self._save_if_asked(reply)
         return receipt
@@ -219,7 +230,7 @@ class Replica:
 
     def _reach(self, state: State) -> None:
         self.state, self._settled = state, recipe.dials(self.part)
-        self._unavailable_since, self._last_warning = None, ""
+        self._patience = Patience(self.peer.client)
 
     def _offer_first(self, stage: int) -> None:
         file, path = vectors.memory_file()

@@ -1,8 +1,9 @@
 """Notices any change to a replica's state that no update made. Nothing rounds between updates, so this is exact."""
 
+import contextlib
 import hashlib
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 
 import torch
@@ -26,10 +27,23 @@ class Seal:
         self._part, frozen = part, part.frozen()
         self._frozen = fingerprint(frozen)
         self._stripes = itertools.cycle([(rows, fingerprint(frozen, rows)) for rows in STRIPES])
-        self.renew()
+        self._renew()
 
-    def renew(self) -> None:
-        """Follows an update."""
+    @contextlib.contextmanager
+    def updating(self) -> Iterator[None]:
+        """Follows an update, and counts it if it was skipped, which would otherwise look like rounding.
+
+        One that writes the same values again is not skipped: on another processor it may have changed a last bit.
+        """
+        weights, before = self._kinds["weights"], self._trained[0]
+        versions = [weight._version for weight in weights]
+        yield
+        self._renew()
+        written = versions != [weight._version for weight in weights] or _may_write_unseen(self._part.optimizer)
+        if self._trained[0] == before and not written:
+            self._part.idle_updates += 1
+
+    def _renew(self) -> None:
         self._kinds = sketch.kinds(self._part)
         self._trained = _fingerprints(self._kinds)
         self.__dict__.pop("sketch", None)
@@ -37,15 +51,17 @@ class Seal:
     @cached_property
     def sketch(self) -> list[Json]:
         """Shows the state to the other replicas. It holds for as long as the seal does."""
-        return [*sketch.of(self._kinds, self._part.arithmetic), sketch.exact("frozen", self._frozen)]
+        exact = f"frozen, {idle} idle updates" if (idle := self._part.idle_updates) else "frozen"
+        return [*sketch.of(self._kinds, self._part.arithmetic), sketch.exact(exact, self._frozen)]
 
     def check_step(self) -> str | None:
         """Says what has changed, before a gradient counts. A few frozen values may take 16 calls to find."""
         rows, expected = next(self._stripes)
         if fingerprint(self._part.frozen(), rows) != expected:
             return FROZEN
-        if _fingerprints(sketch.kinds(self._part)) != self._trained:
+        if _fingerprints(kinds := sketch.kinds(self._part)) != self._trained:
             return "a weight or the optimizer's state"
+        self._kinds = kinds  # the same values, but perhaps on another device
         return None
 
     def check_save(self) -> str | None:
@@ -61,6 +77,11 @@ class Seal:
         return fingerprint(_of_the_optimizer(self._kinds)) == self._trained[1]
 
 
+def _may_write_unseen(optimizer: torch.optim.Optimizer) -> bool:
+    """A fused kernel raises no tensor's version."""
+    return any(g.get("fused") and any(p.grad is not None for p in g["params"]) for g in optimizer.param_groups)
+
+
 def _fingerprints(kinds: sketch.Kinds) -> tuple[bytes, bytes]:
     return fingerprint(kinds["weights"]), fingerprint(_of_the_optimizer(kinds))
 
@@ -71,14 +92,23 @@ def _of_the_optimizer(kinds: sketch.Kinds) -> list[torch.Tensor]:
 
 @torch.no_grad()
 def fingerprint(tensors: Iterable[torch.Tensor], rows: slice = WHOLE) -> bytes:
-    """Hashes the sums of rows of bytes, taken as integers. That is as quick as reading, and alike on every device."""
-    pieces = []
+    """Hashes the sums of rows and of columns of bytes, taken as integers. That is quick, and alike on every device.
+
+    The rows' hash comes first, and a sketch has only that. The columns show values that change places within a row.
+    """
+    across, down = [], []
     for joined in sketch.join_small(tensors):
         data = joined.view(torch.uint8)
         end = len(data) - len(data) % ROW_BYTES
         words = (data.clone() if data.storage_offset() % 8 else data)[:end].view(torch.int64)
-        pieces += [words.view(-1, ROW_BYTES // 8)[rows].sum(1), data[end:].clone()]
+        table = words.view(-1, ROW_BYTES // 8)[rows]
+        across += [table.sum(1), data[end:].clone()]
+        down += [table.sum(0), table[:, :1].sum(1)]  # in any sum, an even number of changes to a top bit cancel
+    return _hash(across) + _hash(down)  # only now, so that a GPU is not waited for after each tensor
+
+
+def _hash(pieces: list[torch.Tensor]) -> bytes:
     digest = hashlib.sha256()
-    for piece in pieces:  # only now, so that a GPU is not waited for after each tensor
+    for piece in pieces:
         digest.update(raw_bytes(piece))
     return digest.digest()

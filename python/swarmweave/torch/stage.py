@@ -1,17 +1,19 @@
 """Pipeline-parallel training."""
 
+import itertools
 from collections.abc import Callable
 from typing import Any, Never
 
 import torch
 
-from ..errors import Error, Stale, Unavailable
+from ..errors import Error
+from ..messages import Json
 from ..peer import Peer
-from . import recipe
+from . import recipe, ties
 from .activations import Activation, Codec
 from .part import Part
 from .passes import Job, Passes, Work, mean_loss
-from .replica import Replica
+from .replica import MENDABLE, Replica
 
 # Options of the data-parallel wrappers, and why a pipeline has none of them.
 DECLINED = {
@@ -19,6 +21,8 @@ DECLINED = {
     "overlap_until": "a step's microbatches begin once all stages have applied the last: give the run a --target",
     "local_steps": "a microbatch takes any peer of each stage, so their weights must agree: raise --microbatches",
 }
+# A module that has taken no activation at all in so many steps is itself at fault, and not its neighbours.
+MOST_UNFIT_STEPS = 3
 
 
 class Stage:
@@ -54,13 +58,19 @@ class Stage:
             raise TypeError(f"Stage has no option {option}")
 
         def build_part(stage: int) -> Part:
-            part = build(stage)
+            with ties.watching() as refuse_ties:
+                refuse_ties((part := build(stage)).module)
             part.max_grad_norm = max_grad_norm
             return part
 
+        def describe(stage: int, owners: ties.Owners) -> Json:
+            owners.add(stage, (part := build_part(stage)).parameters())
+            return recipe.describe(part, stage)
+
+        self._fitted, self._unfit_steps = False, 0
         self._job = Job(batch, loss, held_out, codec, most_graphs)
         if missing := peer.check_recipe().missing:  # the first trainer gives the whole recipe, one part at a time
-            peer.check_recipe(*(recipe.describe(build_part(stage), stage) for stage in missing))
+            peer.check_recipe(*map(describe, missing, itertools.repeat(ties.Owners())))
         self._replica = Replica(peer, build_part)
         self._replica.catch_up()
 
@@ -91,12 +101,22 @@ class Stage:
         self.part.optimizer.zero_grad()
         try:
             replica.call("pipeline", passes.do, step=work.step)
-        except (Stale, Unavailable) as error:
+        except MENDABLE as error:
             replica.tolerate(error)
             replica.catch_up()
             return work
+        self._check_fit(passes)
         for parameter in self.part.parameters().values():
             if parameter.grad is not None:
                 parameter.grad.div_(passes.weight or 1)
         work.receipt = replica.step(passes.weight, mean_loss(work.losses))
         return work
+
+    def _check_fit(self, passes: Passes) -> None:
+        self._fitted |= passes.fitted or passes.weight > 0
+        if passes.failure and not self._fitted:
+            self._unfit_steps += 1
+            if self._unfit_steps >= MOST_UNFIT_STEPS:
+                raise Error(
+                    f"no microbatch has passed this stage: mend its module ({passes.failure!r})"
+                ) from passes.failure

@@ -1,0 +1,77 @@
+"""Makes an update the same on every honest machine, up to rounding."""
+
+import contextlib
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import torch
+from torch.overrides import TorchFunctionMode
+
+from .. import devices
+
+# Some releases of torch add a norm's squares one after another on a CPU. Beyond so many, that is more than rounding.
+LONG = 1 << 14
+NORMS = (torch.norm, torch.Tensor.norm, torch.linalg.vector_norm)
+
+
+@torch.no_grad()
+def norm(tensors: Iterable[torch.Tensor]) -> float:
+    """The Euclidean norm of all the tensors together, summed in float64."""
+    norms: dict[torch.device, list[torch.Tensor]] = {}
+    for tensor in tensors:
+        for piece in devices.pieces(tensor):
+            piece = piece.cpu() if piece.device.type == "mps" else piece  # which has no float64
+            norms.setdefault(piece.device, []).append(torch.linalg.vector_norm(piece, dtype=torch.float64))
+    return float(sum(torch.stack(own).square().sum().item() for own in norms.values()) ** 0.5)
+
+
+@contextlib.contextmanager
+def updating(weights: list[torch.Tensor]) -> Iterator[None]:
+    """Surrounds an optimizer's step. The caller's autocast neither reaches into it, nor keeps the old weights."""
+    with contextlib.ExitStack() as stack:
+        stack.callback(torch.clear_autocast_cache)
+        for device_type in filter(torch.amp.is_autocast_available, {weight.device.type for weight in weights}):
+            if torch.is_autocast_enabled(device_type):
+                stack.enter_context(torch.autocast(device_type, enabled=False))
+        if any(weight.is_cpu and weight.numel() > LONG for weight in weights):
+            stack.enter_context(_ExactNorms())
+        yield
+
+
+class _ExactNorms(TorchFunctionMode):
+    """Has `norm` compute the long norms of an optimizer, such as Adafactor's, or of a hook that clips."""
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs = kwargs or {}
+        if func is torch._foreach_norm and _is_plain(args, kwargs):
+            return [_norm_of(tensor) if _is_long(tensor) else func([tensor], 2)[0] for tensor in args[0]]
+        if func in NORMS and _is_plain(args, kwargs) and _is_long(args[0]):
+            return _norm_of(args[0])
+        return func(*args, **kwargs)
+
+
+def _is_plain(args: Any, kwargs: Any) -> bool:
+    """Whether a norm is the Euclidean one of a whole tensor."""
+    orders = [*args[1:], *(kwargs[key] for key in ("p", "ord") if key in kwargs)]
+    others = [value for key, value in kwargs.items() if key not in ("p", "ord")]
+    return orders in ([], [2], ["fro"]) and len(args) > 0 and all(value is None or value is False for value in others)
+
+
+def _is_long(tensor: torch.Tensor) -> bool:
+    return tensor.is_cpu and tensor.dtype == torch.float32 and tensor.numel() > LONG
+
+
+def _norm_of(tensor: torch.Tensor) -> torch.Tensor:
+    return tensor.new_tensor(norm([tensor]))
+
+
+class Types(TorchFunctionMode):
+    """Notes the coarsest floating-point type of any result. Muon, for one, stores float32 but computes in bfloat16."""
+
+    coarsest = torch.float32
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = func(*args, **(kwargs or {}))
+        if isinstance(result, torch.Tensor) and result.is_floating_point():
+            self.coarsest = max(self.coarsest, result.dtype, key=lambda dtype: torch.finfo(dtype).eps)
+        return result

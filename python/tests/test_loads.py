@@ -1,0 +1,255 @@
+"""A load is exact, and whatever was computed, summed, cached or scheduled on the old weights goes with them."""
+
+import copy
+
+import accelerate
+import pytest
+import torch
+import transformers
+from accelerate.state import AcceleratorState
+from torch import nn
+
+import swarmweave
+import swarmweave.transformers
+from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, activation_bytes, causal_lm, seal
+from swarmweave.torch.method import nesterov
+
+
+def new_model(weight=1):
+    model = nn.Linear(1, 1, bias=False)
+    nn.init.constant_(model.weight, weight)
+    return model
+
+
+def sgd(model, lr=0.01):
+    return torch.optim.SGD(model.parameters(), lr=lr)
+
+
+def take_step(model, optimizer, **options):
+    optimizer.zero_grad()
+    (model.weight.square() / 2).sum().backward()  # the gradient is the weight that it was computed on
+    return optimizer.step(**options)
+
+
+def train(model, optimizer, until):
+    while optimizer.steps < until:
+        take_step(model, optimizer)
+    return model.weight.item()
+
+
+def test_with_overlap_a_gradient_on_loaded_weights_is_left_out(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    optimizer = Optimizer(ada, model := new_model(), sgd(model), overlap_until=10)
+    train(model, optimizer, 3)
+    model.load_state_dict(new_model(100).state_dict())
+    assert train(model, optimizer, 10) == pytest.approx(0.99**10)
+
+
+def test_with_overlap_a_gradient_on_refused_weights_is_left_out(swarm_of, together):
+    swarm, *peers = swarm_of(None, "ada", "ben", "cai")
+
+    def script(peer):
+        inner, updates = sgd(model := new_model()), []
+
+        def mishap(*_):
+            updates.append(True)
+            if peer is peers[2] and len(updates) == 4:
+                model.weight.data.mul_(10)
+
+        inner.register_step_post_hook(mishap)
+        return train(model, Optimizer(peer, model, inner, overlap_until=10), 10)
+
+    assert together(script, peers) == pytest.approx([0.99**10] * 3)
+    assert ("cai", "diverged") in [(drop.name, drop.reason) for drop in swarm.receipts()[4].dropped]
+
+
+def test_a_resume_drops_the_batches_that_were_gathered_on_other_weights(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    optimizer = Optimizer(ada, model := new_model(), sgd(model), global_batch=4)
+    model.load_state_dict(new_model(100).state_dict())
+    take_step(model, optimizer)
+    optimizer.load_state_dict({})
+    assert train(model, optimizer, 1) == pytest.approx(0.99)
+
+
+@pytest.mark.parametrize("overlap_until", [0, 4])
+@pytest.mark.parametrize("after_local_steps", [6, 7])
+def test_with_local_steps_loaded_weights_do_not_reach_the_run(swarm_of, overlap_until, after_local_steps):
+    _, ada = swarm_of(None, "ada")
+    model = new_model()
+    optimizer = DiLoCo(ada, model, sgd(model), sgd(model, 1), local_steps=3, overlap_until=overlap_until)
+    for _ in range(after_local_steps):
+        take_step(model, optimizer)
+    model.load_state_dict(new_model(100).state_dict())
+    assert train(model, optimizer, 4) == pytest.approx(0.99**12)
+
+
+def test_with_local_steps_a_loop_that_keeps_changing_the_weights_is_told_so(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    optimizer = DiLoCo(ada, model := new_model(), sgd(model), sgd(model, 1), local_steps=3)
+    with pytest.raises(swarmweave.Error, match="keeps changing"):
+        for _ in range(12):
+            take_step(model, optimizer)
+            model.weight.data.mul_(2)
+
+
+def test_a_loop_that_is_all_under_autocast_computes_with_the_weights_of_each_step(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    optimizer = Optimizer(ada, model := new_model(), sgd(model, 0.5))
+    with torch.autocast("cpu", torch.bfloat16):
+        while optimizer.steps < 3:
+            optimizer.zero_grad()
+            (model(torch.ones(1, 1)).square() / 2).sum().backward()
+            optimizer.step()
+    assert model.weight.item() == 0.5**3
+
+
+def llama():
+    sizes = {"hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 4, "num_attention_heads": 4}
+    return transformers.LlamaForCausalLM(transformers.LlamaConfig(vocab_size=96, **sizes))
+
+
+def test_under_autocast_the_step_after_a_load_computes_with_the_runs_weights(swarm_of, together):
+    ids = torch.arange(36).view(3, 12)
+    size = activation_bytes(causal_lm.cut(llama(), 0, 2)({"input_ids": ids}))
+    swarm, *_ = swarm_of(None, stages=2, microbatches=2, activation_bytes=size)
+
+    def build(stage):
+        module = causal_lm.cut(llama(), stage, 2)
+        return Part(module, sgd(module, 0))  # so every step has the same gradient
+
+    def script(peer):
+        stage, gradients = Stage(peer, build, lambda *_: ({"input_ids": ids}, ids), causal_lm.loss), []
+        while len(gradients) < 2:
+            if gradients:
+                peer.finish_save()
+                next(stage.part.module.parameters()).detach().add_(1)
+            with torch.autocast("cpu", torch.bfloat16):
+                if stage.step().receipt:
+                    gradients.append(torch.cat([p.grad.flatten() for p in stage.part.parameters().values()]))
+        return ((gradients[1] - gradients[0]).norm() / gradients[0].norm()).item()
+
+    assert max(together(script, [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")])) < 0.02
+
+
+def test_a_stage_may_be_cast_after_the_cut():
+    flowing = {"input_ids": torch.arange(12).view(2, 6)}
+    for stage in range(2):
+        flowing = causal_lm.cut(llama(), stage, 2).to("cpu", torch.bfloat16)(flowing)
+    assert flowing.isfinite().all()
+
+
+def update(part):
+    for name, gradient in part.gradients().items():
+        gradient.copy_(part.parameters()[name].detach().sin())
+    part.update()
+
+
+def reload(saved, loaded, tmp_path):
+    with (tmp_path / "state").open("wb") as file:
+        saved.save(file)
+    loaded.load(str(tmp_path / "state"))
+
+
+def test_a_fused_optimizer_goes_on_after_a_load_in_any_layout(tmp_path):
+    models = [nn.Conv2d(3, 8, 3).to(memory_format=torch.channels_last) for _ in range(2)]
+    saved, loaded = (Part(model, torch.optim.AdamW(model.parameters(), fused=True)) for model in models)
+    update(saved)
+    reload(saved, loaded, tmp_path)
+    models[1].weight.grad = torch.zeros(8, 3, 3, 3)  # nor does a gradient keep a layout of its own
+    update(saved)
+    update(loaded)
+    assert loaded.digest() == saved.digest()
+
+
+@pytest.mark.parametrize("kind", [torch.optim.NAdam, torch.optim.ASGD])
+def test_a_state_is_loaded_in_its_own_types_by_an_older_torch_too(tmp_path, monkeypatch, kind):
+    monkeypatch.delattr(torch.optim, "preserve_state_dtype_on_load", raising=False)
+    saved, loaded = (Part(model := nn.Linear(4, 4).bfloat16(), kind(model.parameters())) for _ in range(2))
+    update(saved)
+    reload(saved, loaded, tmp_path)
+    assert seal.Seal(loaded).sketch == seal.Seal(saved).sketch
+
+
+def test_strings_and_lists_in_a_state_are_loaded_as_they_were(tmp_path):
+    saved, loaded = (Part(model := new_model().bfloat16(), sgd(model)) for _ in range(2))
+    saved.optimizer.state[saved.module.weight] = {"mode": "left", "factors": [torch.full((2,), 1 / 3)]}
+    reload(saved, loaded, tmp_path)
+    state = loaded.optimizer.state[loaded.module.weight]
+    assert state["mode"] == "left"
+    torch.testing.assert_close(state["factors"], [torch.full((2,), 1 / 3)], rtol=0, atol=0)
+
+
+def test_the_state_follows_a_model_that_gets_another_layout_after_the_wrapping(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    models = [model := nn.Conv2d(3, 8, 3), copy.deepcopy(model)]
+    wrapped, alone = torch.optim.AdamW(model.parameters(), fused=True), torch.optim.AdamW(models[1].parameters())
+    for each, optimizer in zip(models, [Optimizer(ada, model, wrapped), alone], strict=True):
+        for _ in range(3):
+            optimizer.zero_grad()
+            each.weight.sin().sum().backward()
+            optimizer.step()
+            model.to(memory_format=torch.channels_last)
+    torch.testing.assert_close(model.weight, models[1].weight, rtol=0, atol=1e-6)
+
+
+@pytest.fixture
+def accelerator(monkeypatch):
+    """The meta device stands in for a GPU. A move then keeps the parameters the same objects, and their fingerprint."""
+    monkeypatch.setenv("ACCELERATE_TORCH_DEVICE", "meta")
+    monkeypatch.setattr(torch.__future__, "_swap_module_params_on_conversion", True)
+    monkeypatch.setattr(seal, "fingerprint", lambda *_: bytes(32))
+    AcceleratorState._reset_state(reset_partial_state=True)
+    yield accelerate.Accelerator()
+    AcceleratorState._reset_state(reset_partial_state=True)
+
+
+def test_a_joiners_state_goes_where_accelerate_puts_the_model(swarm_of, accelerator):
+    _, ada = swarm_of(None, "ada")
+    train(model := new_model(), Optimizer(ada, model, torch.optim.AdamW(model.parameters())), 1)
+    ada.finish_save()
+    optimizer = Optimizer(ada, model := new_model(), torch.optim.AdamW(model.parameters()))
+    ada.finish_save()
+    accelerator.prepare(model, optimizer)
+    assert optimizer.state[model.weight]["exp_avg"].device == accelerator.device
+
+
+def test_accelerate_can_move_a_model_with_local_steps(swarm_of, accelerator):
+    _, ada = swarm_of(None, "ada")
+    optimizer = DiLoCo(ada, model := new_model(), sgd(model), nesterov(list(model.parameters())), local_steps=2)
+    ada.finish_save()
+    accelerator.prepare(model, optimizer)
+    assert model.weight.device == accelerator.device
+
+
+class Stream(torch.utils.data.IterableDataset):
+    def __iter__(self):
+        return ({"x": torch.tensor([float(index)])} for index in range(12))
+
+
+class Reader(nn.Module):
+    def __init__(self, seen):
+        super().__init__()
+        self.linear, self.seen = nn.Linear(1, 1), seen
+
+    def forward(self, x):
+        self.seen.extend(x.flatten().int().tolist())
+        return {"loss": self.linear(x).square().mean()}
+
+
+class Interrupt(transformers.TrainerCallback):
+    def on_save(self, _, state, control, **__):
+        control.should_training_stop |= state.global_step == 4
+
+
+@pytest.mark.parametrize("global_batch", [None, 3])
+def test_a_trainer_goes_on_in_an_iterable_dataset_after_a_resume(swarm_of, tmp_path, global_batch):
+    (_, ada), seen = swarm_of(None, "ada"), []
+    for resume in (None, True):
+        args = transformers.TrainingArguments(
+            tmp_path, max_steps=8, per_device_train_batch_size=1, save_steps=4, use_cpu=True, disable_tqdm=True
+        )
+        options = {"train_dataset": Stream(), "callbacks": [Interrupt()], "global_batch": global_batch}
+        swarmweave.transformers.Trainer(Reader(seen), args, peer=ada, **options).train(resume)
+    assert len(seen) >= 8
+    assert seen == [index % 12 for index in range(len(seen))]

@@ -1,0 +1,81 @@
+"""What a pipeline's neighbour sends costs one microbatch at most, and a few times its size in memory."""
+
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+
+import swarmweave
+from swarmweave.torch import Part, Stage, activations
+from swarmweave.torch.passes import Job, Passes, Work
+
+save = safetensors.torch.save
+BOMBS = {
+    "broadcast": {"": torch.ones(4000, 1).char(), "/scales": torch.ones(1, 1000), "/like": torch.empty(0, 1)},
+    "empty": {"": torch.empty(0, 10**10)},
+    "no values": {"/like": torch.empty(0, 4)},
+}
+
+
+@pytest.mark.parametrize("name", BOMBS)
+def test_shapes_that_the_bytes_do_not_bear_out_are_refused(name):
+    with pytest.raises(swarmweave.Error):
+        activations.decode(save(BOMBS[name]), torch.device("cpu"))
+
+
+@pytest.mark.parametrize(
+    "gradient",
+    [
+        b"no file",
+        save({"": torch.ones(2, 4)}),
+        save({"": torch.ones(2, 5), "/loss": torch.ones(2)}),
+        save({"": torch.ones(2, 4).long(), "/loss": torch.ones(2)}),
+        save({"": torch.ones(2, 4), "/loss": torch.tensor([1, torch.nan])}),
+    ],
+    ids=["no file", "no loss", "shape", "type", "weight"],
+)
+def test_a_gradient_that_does_not_fit_adds_nothing(gradient):
+    passes = Passes(Job(None, None, None, None, 8), module := nn.Linear(4, 4), Work(1, 1))
+    task = {"microbatch": 0, "stage": 1, "stages": 3}
+    passes.do("forward", task, save({"": torch.ones(2, 4)}))
+    passes.do("backward", task, gradient)
+    assert (passes.weight, module.weight.grad) == (0, None)
+
+
+class Garbles(nn.Linear):
+    def forward(self, x):
+        return super().forward(x)[:, : 3 if x[0, 0] == 1 else 4]
+
+
+def pipeline(swarm_of, together, batch, steps):
+    swarm, *_ = swarm_of(None, stages=3, microbatches=3, activation_bytes=1000, deadline="5s")
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai")]
+
+    def build(stage):
+        module = (nn.Linear if stage else Garbles)(4, 4)
+        return Part(module, torch.optim.SGD(module.parameters()))
+
+    def train(peer):
+        stage = Stage(peer, build, batch, nn.functional.mse_loss)
+        try:
+            while stage.steps < steps:
+                stage.step()
+        except swarmweave.Error as error:
+            for each in peers:
+                each.client.closed = True
+            return str(error)
+
+    return swarm, together(train, peers)
+
+
+def test_an_activation_that_does_not_fit_loses_its_microbatch_in_every_stage(swarm_of, together):
+    swarm, errors = pipeline(
+        swarm_of, together, lambda _, index: (torch.full((2, 4), 1.0 * index), torch.ones(2, 4)), 2
+    )
+    assert errors == [None] * 3
+    assert [receipt.weight for receipt in swarm.receipts()] == [2] * 6
+
+
+def test_a_module_that_takes_no_activation_at_all_is_an_error(swarm_of, together):
+    _, errors = pipeline(swarm_of, together, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), 100)
+    assert sum("no microbatch has passed this stage" in error for error in errors) == 1
