@@ -84,7 +84,11 @@ type Tensor struct {
 	Type   string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
 	Frozen bool                   `protobuf:"varint,4,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// Its name in a base model, if adapters have changed that. The organiser's first weights may use either.
-	BaseName      string `protobuf:"bytes,5,opt,name=base_name,json=baseName,proto3" json:"base_name,omitempty"`
+	BaseName string `protobuf:"bytes,5,opt,name=base_name,json=baseName,proto3" json:"base_name,omitempty"`
+	// A buffer is frozen, but is no part of a base model that adapters are trained on.
+	Buffer bool `protobuf:"varint,6,opt,name=buffer,proto3" json:"buffer,omitempty"`
+	// The other names of a tied weight. A file has it under only one.
+	TiedNames     []string `protobuf:"bytes,7,rep,name=tied_names,json=tiedNames,proto3" json:"tied_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +156,20 @@ func (x *Tensor) GetBaseName() string {
 		return x.BaseName
 	}
 	return ""
+}
+
+func (x *Tensor) GetBuffer() bool {
+	if x != nil {
+		return x.Buffer
+	}
+	return false
+}
+
+func (x *Tensor) GetTiedNames() []string {
+	if x != nil {
+		return x.TiedNames
+	}
+	return nil
 }
 
 type RecipeReply struct {
@@ -804,13 +822,16 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x04ring\x18Z \x01(\bR\x04ring\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"{\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x01\n" +
 	"\x06Tensor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shape\x18\x02 \x03(\x04R\x05shape\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x16\n" +
 	"\x06frozen\x18\x04 \x01(\bR\x06frozen\x12\x1b\n" +
-	"\tbase_name\x18\x05 \x01(\tR\bbaseName\"z\n" +
+	"\tbase_name\x18\x05 \x01(\tR\bbaseName\x12\x16\n" +
+	"\x06buffer\x18\x06 \x01(\bR\x06buffer\x12\x1d\n" +
+	"\n" +
+	"tied_names\x18\a \x03(\tR\ttiedNames\"z\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +
