@@ -48,15 +48,19 @@ func (c *Coordinator) trace(ctx context.Context, seen []*pb.Mark, sealed []*pb.T
 		return err
 	}
 	seen = seen[:min(len(seen), int(c.ledger.Settings().Stages))]
+	return traceSeen(seen, sealed, c.credence.record.Load().GetPardonedBelow(), func(mark *pb.Mark) error { return c.traceMark(ctx, mark) })
+}
+
+func traceSeen(seen []*pb.Mark, sealed []*pb.Testimony, pardonedBelow uint64, trace func(*pb.Mark) error) error {
 	tooOld := 0
 	for _, mark := range seen {
-		if err := c.traceMark(ctx, mark); errors.Is(err, history.ErrTooOld) {
+		if err := trace(mark); errors.Is(err, history.ErrTooOld) {
 			tooOld++
 		} else if err != nil {
 			return err
 		}
 	}
-	if tooOld > 0 && tooOld == len(seen) && !seenSince(sealed, c.credence.record.Load().GetPardonedBelow()) {
+	if tooOld > 0 && tooOld == len(seen) && !seenSince(sealed, pardonedBelow) {
 		return history.ErrLost // it has been away since before a loss, and nothing is left to check it by
 	}
 	return nil

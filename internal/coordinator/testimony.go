@@ -79,7 +79,7 @@ func whyOld(lacks *pb.Testimony) string {
 func (c *Coordinator) sealOf(t *pb.Testimony) []byte {
 	const sealBytes = 16
 	sealed := []byte("\x00testimony")
-	for _, n := range []uint64{t.Epoch, t.Term, t.Plan, t.Revoked, uint64(t.Mark.GetStage()), t.Mark.GetStep(), t.Mark.GetHistory()} {
+	for _, n := range []uint64{t.Epoch, t.Term, t.Plan, t.Revoked, t.PardonedBelow, uint64(t.Mark.GetStage()), t.Mark.GetStep(), t.Mark.GetHistory()} {
 		sealed = binary.BigEndian.AppendUint64(sealed, n)
 	}
 	return c.authority.Seal(sealed)[:sealBytes]
@@ -174,7 +174,7 @@ func (c *Coordinator) outbid(ctx context.Context, t *term, sealed []*pb.Testimon
 // testimonyOf is what a term has to say of itself now. The coordinator's lock must be held.
 func (c *Coordinator) testimonyOf(t *term) *pb.Testimony {
 	if revoked := uint64(len(c.revoked)); t.testimony == nil || t.testimony.Plan != t.plan || t.testimony.Revoked != revoked {
-		t.testimony = c.testify(&pb.Testimony{Epoch: t.ledger.Epoch, Term: t.name, Plan: t.plan, Revoked: revoked})
+		t.testimony = c.testify(&pb.Testimony{Epoch: t.ledger.Epoch, Term: t.name, PardonedBelow: t.pardonedBelow, Plan: t.plan, Revoked: revoked})
 	}
 	return t.testimony
 }

@@ -1180,11 +1180,13 @@ type Testimony struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Random. A ledger that has gone back may give one epoch to two terms.
-	Term          uint64 `protobuf:"fixed64,2,opt,name=term,proto3" json:"term,omitempty"`
-	Plan          uint64 `protobuf:"varint,3,opt,name=plan,proto3" json:"plan,omitempty"`
-	Revoked       uint64 `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	Mark          *Mark  `protobuf:"bytes,5,opt,name=mark,proto3" json:"mark,omitempty"`
-	Seal          []byte `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
+	Term    uint64 `protobuf:"fixed64,2,opt,name=term,proto3" json:"term,omitempty"`
+	Plan    uint64 `protobuf:"varint,3,opt,name=plan,proto3" json:"plan,omitempty"`
+	Revoked uint64 `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Mark    *Mark  `protobuf:"bytes,5,opt,name=mark,proto3" json:"mark,omitempty"`
+	Seal    []byte `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
+	// With a term: that of the ledger's Credence.
+	PardonedBelow uint64 `protobuf:"varint,7,opt,name=pardoned_below,json=pardonedBelow,proto3" json:"pardoned_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1263,13 @@ func (x *Testimony) GetSeal() []byte {
 	return nil
 }
 
+func (x *Testimony) GetPardonedBelow() uint64 {
+	if x != nil {
+		return x.PardonedBelow
+	}
+	return 0
+}
+
 // A Dossier is what a peer keeps on disk of the testimonies that it has been given.
 type Dossier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1268,7 +1277,9 @@ type Dossier struct {
 	// The newest of each stage.
 	Steps []*Testimony `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Those that the organiser has given up.
-	Lost          []*Testimony `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost []*Testimony `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
+	// In a run that may have lost steps: the last to which it has led a trainer that names no history.
+	Taught        []*Mark `protobuf:"bytes,4,rep,name=taught,proto3" json:"taught,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1320,6 +1331,13 @@ func (x *Dossier) GetSteps() []*Testimony {
 func (x *Dossier) GetLost() []*Testimony {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *Dossier) GetTaught() []*Mark {
+	if x != nil {
+		return x.Taught
 	}
 	return nil
 }
@@ -1861,18 +1879,20 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\x01R\x06weight\x12\x1e\n" +
 	"\n" +
 	"aggregated\x18\x05 \x01(\x01R\n" +
-	"aggregated\"\xa0\x01\n" +
+	"aggregated\"\xc7\x01\n" +
 	"\tTestimony\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x12\n" +
 	"\x04plan\x18\x03 \x01(\x04R\x04plan\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\x04R\arevoked\x12'\n" +
 	"\x04mark\x18\x05 \x01(\v2\x13.swarmweave.v1.MarkR\x04mark\x12\x12\n" +
-	"\x04seal\x18\x06 \x01(\fR\x04seal\"\x95\x01\n" +
+	"\x04seal\x18\x06 \x01(\fR\x04seal\x12%\n" +
+	"\x0epardoned_below\x18\a \x01(\x04R\rpardonedBelow\"\xc2\x01\n" +
 	"\aDossier\x12,\n" +
 	"\x04plan\x18\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04plan\x12.\n" +
 	"\x05steps\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\x05steps\x12,\n" +
-	"\x04lost\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\x04lost\"a\n" +
+	"\x04lost\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\x04lost\x12+\n" +
+	"\x06taught\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x06taught\"a\n" +
 	"\bCredence\x12%\n" +
 	"\x0epardoned_below\x18\x01 \x01(\x04R\rpardonedBelow\x12.\n" +
 	"\x05lacks\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\x05lacksB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
@@ -1945,14 +1965,15 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	13, // 21: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
 	13, // 22: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
 	13, // 23: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	13, // 24: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	16, // 25: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 26: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 24: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	13, // 25: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	16, // 26: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 27: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

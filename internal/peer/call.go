@@ -67,11 +67,9 @@ func (c *call) conclude(reply trainer.Reply, err error) {
 	if err != nil && !errors.As(err, &reply.Error) {
 		reply.Error = failure(trainer.CodeUnavailable, "the peer is stopping; ask for the result of step %d when it is back", c.Step)
 	}
-	if r := reply.Receipt; r != nil {
+	if reply.Receipt != nil || reply.State != nil {
+		c.noteTaught(reply)
 		c.awaitFiled() // so that the peer can testify to whatever a trainer has been told
-		c.noteTaught(trainer.State{Stage: r.Stage, Step: r.Step})
-	} else if reply.State != nil {
-		c.noteTaught(*reply.State)
 	}
 	c.emit(reply)
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -38,8 +39,7 @@ type dossier struct {
 	lost       []*pb.Testimony // steps that the organiser has given up
 	// retraced is closed once the steps of earlier lives have been sought in the ledger.
 	retraced chan struct{}
-	// retaught are the steps decided again through which a trainer has been led in this life.
-	retaught map[trainer.State]bool
+	taught   []*pb.Mark // where it has lately led a trainer that names no history
 
 	changedAt time.Time
 	filed     chan struct{} // closed once what has changed is on disk; nil if a write has that already
@@ -95,19 +95,9 @@ func (d *dossier) show() []*pb.Testimony {
 	return all
 }
 
-// hadLost returns a step that was given up, and that this step of the stage once led to, or nil.
-func (d *dossier) hadLost(at trainer.State) *pb.Testimony {
-	for _, t := range slices.Backward(d.lost) {
-		if int(t.Mark.GetStage()) == at.Stage && at.Step <= t.Mark.GetStep() {
-			return t
-		}
-	}
-	return nil
-}
-
 // openDossier reads that of an earlier life. Without one, the peer only cannot testify.
 func (p *Peer) openDossier() {
-	p.dossier = dossier{retraced: make(chan struct{}), retaught: map[trainer.State]bool{}, bell: make(chan struct{}, 1)}
+	p.dossier = dossier{retraced: make(chan struct{}), bell: make(chan struct{}, 1)}
 	data, err := os.ReadFile(filepath.Join(p.config.Dir, dossierFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return
@@ -118,7 +108,7 @@ func (p *Peer) openDossier() {
 		p.log.Warn("cannot read which steps this peer has seen; check the disk", "file", dossierFile, "error", err)
 		return
 	}
-	p.dossier.plan, p.dossier.steps, p.dossier.lost = kept.Plan, kept.Steps, kept.Lost
+	p.dossier.plan, p.dossier.steps, p.dossier.lost, p.dossier.taught = kept.Plan, kept.Steps, kept.Lost, kept.Taught
 }
 
 // fileDossier keeps the disk up with the dossier.
@@ -135,7 +125,7 @@ func (p *Peer) fileDossier(ctx context.Context) {
 		}
 		p.mu.Lock()
 		filed := d.filed
-		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost})
+		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost, Taught: d.taught})
 		d.filed, d.filing, d.filingAt = nil, filed, d.changedAt
 		p.mu.Unlock()
 		if filed == nil && !failing {
@@ -219,37 +209,44 @@ func (p *Peer) setLostResultAside(ctx context.Context, file *resultstore.File, d
 	return true
 }
 
-// checkUnnamed refuses a state without a history if this peer has seen its step decided twice, and has not led a trainer there since.
-func (c *call) checkUnnamed() error {
-	at := trainer.State{Stage: c.State.Stage, Step: c.State.Step}
-	var lost *pb.Testimony
-	err := c.awaitOr(c.dossier.retraced, func(time.Time) (bool, error) {
-		if !c.dossier.retaught[at] {
-			lost = c.dossier.hadLost(at)
-		}
-		select {
-		case <-c.dossier.retraced:
-			return true, nil
-		default:
-			return false, nil
-		}
+// checkUnnamed is for a state that comes without a history, given the ledger's mark for its step. A step that was decided
+// after a restore or a forced start may have been decided twice. Then this peer must itself have led a trainer there.
+func (c *call) checkUnnamed(mark *pb.Mark) error {
+	var pardonedBelow uint64
+	var taught bool
+	err := c.await(func(time.Time) (bool, error) {
+		d := &c.dossier
+		pardonedBelow, taught = d.term.GetPardonedBelow(), slices.ContainsFunc(d.taught, func(m *pb.Mark) bool { return proto.Equal(m, mark) })
+		return taught || d.term != nil, nil
 	})
-	if err != nil || lost == nil {
+	if err != nil || taught || pardonedBelow == 0 {
 		return err
 	}
-	receipt, err := c.readHistory(uint32(at.Stage), at.Step)
-	if err != nil || receipt.Epoch <= lost.Epoch { // epochs leap at a loss, so this step is from before it
+	receipt, err := c.readHistory(mark.Stage, mark.Step)
+	if err != nil || receipt.Epoch < pardonedBelow {
 		return err
 	}
-	return failure(trainer.CodeLostHistory, "step %d of stage %d was lost and has been decided again, and the trainer does not say from which of the two "+
-		"its state comes. Keep a copy of the weights, then name their history, or catch up with no state", at.Step, at.Stage)
+	return failure(trainer.CodeLostHistory, "step %d of stage %d was decided after a restore or a forced start, and the trainer does not show that its "+
+		"state comes from that step and not from a lost one. Keep a copy of the weights, then name their history, or catch up with no state", mark.Step, mark.Stage)
 }
 
-// noteTaught is told where a reply leads a trainer.
-func (p *Peer) noteTaught(at trainer.State) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if at.Path = ""; p.dossier.hadLost(at) != nil {
-		p.dossier.retaught[at] = true
+// noteTaught remembers where a reply leads a trainer that names no history.
+func (c *call) noteTaught(reply trainer.Reply) {
+	const mostTaught = 64
+	mark, text := &pb.Mark{}, reply.History
+	switch {
+	case c.History != "":
+		return
+	case reply.Receipt != nil:
+		mark.Stage, mark.Step, text = uint32(reply.Receipt.Stage), reply.Receipt.Step, reply.Receipt.History
+	case reply.State != nil:
+		mark.Stage, mark.Step = uint32(reply.State.Stage), reply.State.Step
+	}
+	mark.History, _ = strconv.ParseUint(text, 16, 64)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if d := &c.dossier; mark.Step > 0 && d.term.GetPardonedBelow() > 0 && !slices.ContainsFunc(d.taught, func(m *pb.Mark) bool { return proto.Equal(m, mark) }) {
+		d.taught = append(d.taught[max(0, len(d.taught)+1-mostTaught):], mark)
+		d.change()
 	}
 }

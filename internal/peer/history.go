@@ -61,15 +61,14 @@ func (c *call) markOf(at *pb.Position) (*pb.Mark, error) {
 	return history.MarkOf(receipt), err
 }
 
-// checkTrainer refuses a trainer that has another recipe, or whose state is of a lost step. Unless it names its
-// history, that shows only while the ledger has not reached the step again, or if this peer saw the lost one.
+// checkTrainer refuses a trainer that has another recipe, or whose state is of a lost step.
 func (c *call) checkTrainer() error {
 	if err := c.checkAccepted(); err != nil || c.State == nil || c.State.Step == 0 {
 		return err
 	}
 	mark, err := c.markOf(position(c.State))
 	if err == nil && c.History == "" {
-		err = c.checkUnnamed()
+		err = c.checkUnnamed(mark)
 	}
 	switch {
 	case errors.Is(err, history.ErrLost), err == nil && c.History != "" && c.History != history.Format(mark.History):

@@ -239,7 +239,11 @@ func TestAStateWithoutAHistoryIsRefusedWhereAStepWasDecidedTwice(t *testing.T) {
 
 	absent := all[1]
 	s.restart(absent)
-	s.wantLost("catch up with no state", func() (trainer.Reply, error) { return absent.holding(lostStep, "").CatchUp(s.ctx) })
+	fresh := s.add(1)[0]
+	s.settle()
+	for _, v := range []*volunteer{absent, fresh} {
+		s.wantLost("catch up with no state", func() (trainer.Reply, error) { return v.holding(lostStep, "").CatchUp(s.ctx) })
+	}
 	// From before the fork there is only one state, and the peer leads the trainer on from there.
 	var steps []uint64
 	for step := uint64(forkStep); ; {
@@ -255,4 +259,6 @@ func TestAStateWithoutAHistoryIsRefusedWhereAStepWasDecidedTwice(t *testing.T) {
 	if !slices.Contains(steps, lostStep) {
 		t.Errorf("the trainer was led through the steps %v", steps)
 	}
+	s.restart(absent) // It remembers that.
+	testkit.Must(absent.holding(lostStep, "").CatchUp(s.ctx))
 }

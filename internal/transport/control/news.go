@@ -3,6 +3,7 @@ package control
 import (
 	"net"
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -45,7 +46,9 @@ func (l *Lines) note(line *line, order *pb.Order) {
 		l.news.HistoryLost = true
 		l.tell()
 	}
-	if old := order.LedgerIsOld || (l.news.LedgerIsOld && order.Epoch == 0); old != l.news.LedgerIsOld {
+	// While a conductor is heard, one that says so is cut off, and has missed the organiser's word.
+	told := order.LedgerIsOld && time.Since(l.orderedAt) > SeekAfter
+	if old := told || (l.news.LedgerIsOld && order.Epoch == 0); old != l.news.LedgerIsOld {
 		l.news.LedgerIsOld = old
 		l.tell()
 	}

@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -18,5 +19,17 @@ func TestARevocationAfterARestoreReachesARunningPeer(t *testing.T) {
 				t.Errorf("peer 2 is revoked, but this peer bars only %v", revoked)
 			}
 		})
+	}
+}
+
+func TestAStrayCoordinatorWithAnOldLedgerDisturbsNoPeerThatIsConducted(t *testing.T) {
+	l, stray, conducting := &Lines{Told: make(chan struct{}, 1)}, &line{}, &line{}
+	if l.accept(stray, nil, &pb.Order{LedgerIsOld: true}); !l.News().LedgerIsOld {
+		t.Error("the peer does not know that the ledger is old")
+	}
+	l.accept(conducting, nil, &pb.Order{Epoch: 1})
+	l.orderedAt = time.Now().Add(time.Hour) // however slow this machine is
+	if l.accept(stray, nil, &pb.Order{LedgerIsOld: true}); l.News().LedgerIsOld {
+		t.Error("the peer believes the stray")
 	}
 }
