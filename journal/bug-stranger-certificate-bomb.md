@@ -12,6 +12,6 @@ to coordinators and to other ledgers, the dial-back and the doctor's. A stranger
 
 **Tests.** outside: `TestCertificatesTakeLittleMemoryAtAnyPort`; control: `TestADiallerTakesNoChainOfCertificates`.
 
-**Left.** etcd makes raft's own dials, and offers no hook under their TLS. They go only to the organiser's coordinators, a few at a time, so only somebody on that path can answer one, for 24 MB each.
+**Left.** Raft's own dials are rationed too, but for etcd's probes and its first dial at each start. Those go only to the organiser's coordinators, a few at a time, so only somebody on that path can answer one, for 24 MB each.
 
 **Cost.** None measured.

@@ -146,6 +146,6 @@ func Restore(path, dir, address string, coordinators uint32) error {
 		return unreadable(err)
 	}
 	defer database.Close()
-	f := &folder{dir: dir, address: address, authority: token.Authority}
+	f := &folder{dir: dir, address: address, authority: token.Authority, former: token.Coordinators}
 	return f.refound(database, coordinators)
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -15,7 +14,6 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"github.com/commonweal/swarmweave/internal/transport/backlog"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -39,21 +37,7 @@ func newCaller(f *folder) (caller, error) {
 	if err != nil {
 		return caller{}, err
 	}
-	roundTripper.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		rationed := backlog.Ration(conn)
-		secured := tls.Client(rationed, trusting(rationed, roundTripper.TLSClientConfig))
-		ctx, cancel := context.WithTimeout(ctx, roundTripper.TLSHandshakeTimeout)
-		defer cancel()
-		if err := secured.HandshakeContext(ctx); err != nil {
-			conn.Close()
-			return nil, err
-		}
-		return secured, nil
-	}
+	secureDials(roundTripper, func(conn net.Conn) net.Conn { return conn })
 	roundTripper.MaxIdleConnsPerHost = 2 // Spare each call a handshake.
 	return caller{f.address, &http.Client{Transport: roundTripper}, &sync.Map{}, &atomic.Uint64{}}, nil
 }
@@ -112,11 +96,11 @@ func (c caller) callAllWithin(ctx context.Context, limit time.Duration, addresse
 
 // announce makes this coordinator known to one whose disk is so old that it has not heard of it. It does not wait, but
 // makes only one call at a time to each: more would cost a handshake each, just when that coordinator is slow.
-func (c caller) announce(ctx context.Context, addresses []string) {
+func (c caller) announce(ctx context.Context, addresses []string, path string) {
 	for _, address := range addresses {
 		if _, busy := c.announcing.LoadOrStore(address, true); !busy {
 			go func() {
-				<-c.callAll(ctx, []string{address}, announcePath)
+				<-c.callAll(ctx, []string{address}, path)
 				c.announcing.Delete(address)
 			}()
 		}

@@ -31,6 +31,8 @@ type folder struct {
 	laterGeneration uint64
 	// restoredFrom is no earlier than the generation of the backup, if the folder was made from one.
 	restoredFrom uint64
+	// former are the coordinators that the backup names.
+	former []string
 }
 
 type savedFolder struct {
@@ -38,12 +40,13 @@ type savedFolder struct {
 	Token   string `json:"token"`
 	Alone   bool   `json:"alone,omitempty"`
 
-	LaterGeneration uint64 `json:"laterGeneration,omitempty"`
-	RestoredFrom    uint64 `json:"restoredFrom,omitempty"`
+	LaterGeneration uint64   `json:"laterGeneration,omitempty"`
+	RestoredFrom    uint64   `json:"restoredFrom,omitempty"`
+	Former          []string `json:"former,omitempty"`
 }
 
 func (f *folder) saved() savedFolder {
-	return savedFolder{f.address, f.token().Encode(), f.alone, f.laterGeneration, f.restoredFrom}
+	return savedFolder{f.address, f.token().Encode(), f.alone, f.laterGeneration, f.restoredFrom, f.former}
 }
 
 func (f *folder) savedPath() string       { return filepath.Join(f.dir, "coordinator.json") }
@@ -98,7 +101,7 @@ func readFolder(dir string) (*folder, error) {
 			"coordinator with --address and --join. The token is the run's own: another coordinator prints it, and a backup has it in the file `token`", f.savedPath())
 	}
 	f.address, f.authority, f.coordinators, f.alone = saved.Address, token.Authority, token.Coordinators, saved.Alone
-	f.laterGeneration, f.restoredFrom = saved.LaterGeneration, saved.RestoredFrom
+	f.laterGeneration, f.restoredFrom, f.former = saved.LaterGeneration, saved.RestoredFrom, saved.Former
 	return f, nil
 }
 

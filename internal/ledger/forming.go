@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -51,6 +53,7 @@ func (rep *replica) checkFormed(ctx context.Context, server *etcdserver.EtcdServ
 	if err := pause(ctx, announceInterval); err != nil { // Asking more often would slow those who are joining.
 		return err
 	}
+	rep.summonFormer(ctx, server)
 	leader, reports := rep.survey(ctx, rep.hearOf())
 	if leader != nil {
 		reports = append(reports, *leader)
@@ -64,4 +67,23 @@ func (rep *replica) checkFormed(ctx context.Context, server *etcdserver.EtcdServ
 	}
 	return fmt.Errorf("%d of the run's %d coordinators have joined, and it serves nobody until most have: start the others, "+
 		"with the token from `swarmweave invite --coordinator` if they are new", len(own.Voters), wanted)
+}
+
+// summonFormer calls the backup's coordinators while a restored run lacks some. Their tokens may name none that is left.
+func (rep *replica) summonFormer(ctx context.Context, server *etcdserver.EtcdServer) {
+	members := addressesOf(server.Cluster().Members())
+	absent := slices.DeleteFunc(slices.Clone(rep.folder.former), func(address string) bool { return slices.Contains(members, address) })
+	if len(absent) == 0 {
+		return
+	}
+	if wanted, err := rep.madeFor(ctx, server); err == nil && len(members) < wanted {
+		rep.announce(ctx, absent, summonPath)
+	}
+}
+
+// serveSummons is heeded only by a coordinator that has no ledger. The caller may be no more than a trial of a backup.
+func (rep *replica) serveSummons(_ http.ResponseWriter, request *http.Request) {
+	if from := request.Header.Get(fromHeader); checkAddress(from) == nil && !rep.folder.hasLedger() {
+		rep.hearOf(from)
+	}
 }

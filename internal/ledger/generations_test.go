@@ -181,3 +181,37 @@ func TestADamagedKeyIsNotToBeDeleted(t *testing.T) {
 		t.Errorf("about what may be the only copy of the run's key, it says: %v", err)
 	}
 }
+
+// The others have empty disks, and all tokens name only a coordinator which is gone.
+func TestARestoredRunFindsACoordinatorWithAnOldToken(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	gone := testkit.Must(ReadToken(nodes[0].config.Dir))
+	gone.Coordinators = []string{testkit.CoordinatorAddress(t)}
+	for _, n := range nodes {
+		n.config.JoinToken = gone.Encode()
+	}
+	restoreRun(backUp(nodes[0]), nodes...)
+}
+
+// One backup is restored twice, and the first time by a clock that is ahead. So that founder's first disk looks the later.
+func TestTheFirstDiskOfAnotherRestoreReplacesNoLedger(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	founder := nodes[0]
+	backup, rivalDisk := backUp(founder), t.TempDir()
+	restoreRun(backup, nodes...)
+	_, _, term := lead(nodes)
+	commit(t, term, 0, 3)
+	for _, n := range nodes {
+		n.kill()
+	}
+	testkit.Check(t, Restore(backup, rivalDisk, founder.config.Address, 3))
+	founder.config.Dir = rivalDisk
+	wantWaiting(t, founder)
+	wantWaiting(t, nodes[1])
+	founder.kill()
+	founder.config.Dir = t.TempDir()
+	open(nodes...)
+	wantSteps(t, 3, nodes...)
+}

@@ -111,7 +111,10 @@ func (l *Ledger) keepInTouch(ctx context.Context) {
 		members = l.Coordinators()
 		l.replica.remember(union(before, members))
 	})
-	l.every(ctx, announceInterval, func() { l.replica.announce(ctx, l.Coordinators()) })
+	l.every(ctx, announceInterval, func() {
+		l.replica.announce(ctx, l.Coordinators(), announcePath)
+		l.replica.summonFormer(ctx, l.server)
+	})
 }
 
 func (l *Ledger) every(ctx context.Context, interval time.Duration, do func()) {

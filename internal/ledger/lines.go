@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"reflect"
@@ -10,6 +11,8 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/commonweal/swarmweave/internal/transport/backlog"
 )
 
 // etcd means to give up a connection that stands still for 5 s, but Go ignores the dialler with which it would. After a
@@ -42,14 +45,27 @@ func hiddenField[T any](owner reflect.Value, name string) *T {
 func bounded(etcds http.RoundTripper, patience time.Duration, wrap func(net.Conn) net.Conn) *http.Transport {
 	client := etcds.(*http.Transport).Clone()
 	client.ResponseHeaderTimeout, client.TLSHandshakeTimeout, client.IdleConnTimeout = patience, rafthttp.ConnReadTimeout, rafthttp.ConnReadTimeout
-	client.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+	secureDials(client, wrap)
+	return client
+}
+
+// secureDials has a client wrap its connections, and read little from them until the other end has shown its key.
+func secureDials(client *http.Transport, wrap func(net.Conn) net.Conn) {
+	client.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return wrap(conn), nil
+		rationed := backlog.Ration(wrap(conn))
+		secured := tls.Client(rationed, trusting(rationed, client.TLSClientConfig))
+		ctx, cancel := context.WithTimeout(ctx, client.TLSHandshakeTimeout)
+		defer cancel()
+		if err := secured.HandshakeContext(ctx); err != nil {
+			conn.Close()
+			return nil, err
+		}
+		return secured, nil
 	}
-	return client
 }
 
 // byRequest allows for a database, which is verified before it is answered.

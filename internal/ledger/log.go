@@ -84,6 +84,18 @@ func (l raftLog) checkShape() error {
 	return nil
 }
 
+// goesOnFrom says whether the log has this entry, and no change of members after it.
+func (l raftLog) goesOnFrom(index, term uint64) bool {
+	found := l.Snapshot.GetIndex() == index && l.Snapshot.GetTerm() == term
+	for _, entry := range l.Entries {
+		if entry.GetIndex() > index && entry.GetType() != raftpb.EntryNormal {
+			return false
+		}
+		found = found || entry.GetIndex() == index && entry.GetTerm() == term
+	}
+	return found
+}
+
 // membersAtEnd says of each member whether it votes, at the end of the log, given the members as of any point in it.
 func (l raftLog) membersAtEnd(known *raftpb.ConfState) map[uint64]bool {
 	votes := map[uint64]bool{}

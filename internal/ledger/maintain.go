@@ -58,6 +58,12 @@ func (l *Ledger) prune(ctx context.Context, keep retention) error {
 	if err := l.replica.withVerified(ctx, l.server, func(_ backend.Snapshot, c *contents) { manifest = c.manifest }); err != nil {
 		return err
 	}
+	// One against one, it cannot tell who is wrong. It stops all the same, and a third decides when it is back.
+	if err := l.replica.poll(ctx, l.server, manifest, true, ""); errors.Is(err, errContradicted) {
+		return store{l}.quarantine(err)
+	} else if err != nil {
+		return err
+	}
 	if _, err := (store{l}).Try(ctx, nil, []clientv3.Op{clientv3.OpPut(integrity.ManifestKey, manifest.Encode())}, nil); err != nil {
 		return err
 	}

@@ -175,13 +175,8 @@ func (rep *replica) foundAgain() error {
 	return seed{log.Member, log.Cluster.foundAgain(), database, sameLog}.install(rep.folder.dataDir())
 }
 
+// copyBest keeps this member's own database if it can. Nobody can vouch for another's while nobody leads.
 func (rep *replica) copyBest(ctx context.Context, r resumption) error {
-	response, err := rep.call(ctx, r.best.Address, databasePath)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	// The log is fetched second, so that it reaches at least as far as the database.
 	fetchLog := func(backend.Backend) (log raftLog, err error) {
 		response, err := rep.call(ctx, r.best.Address, logPath)
 		if err != nil {
@@ -195,6 +190,26 @@ func (rep *replica) copyBest(ctx context.Context, r resumption) error {
 		log.State = &raftpb.HardState{Term: new(max(log.State.GetTerm(), r.electionTerm))}
 		return log, err
 	}
+	if own, c, err := verifyStopped(rep.folder.dataDir()); err == nil && own.Member == r.member && own.Cluster == r.best.Cluster {
+		log, err := fetchLog(nil)
+		if err != nil {
+			return err
+		}
+		if log.goesOnFrom(c.applied, c.appliedTerm) {
+			database, err := os.Open(own.databasePath(rep.folder.dataDir()))
+			if err != nil {
+				return err
+			}
+			defer database.Close()
+			return rep.install(r.best.Address, seed{r.member, r.best.Cluster, database, func(backend.Backend) (raftLog, error) { return log, nil }})
+		}
+	}
+	response, err := rep.call(ctx, r.best.Address, databasePath)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	// The log is fetched second, so that it reaches at least as far as the database.
 	return rep.install(r.best.Address, seed{r.member, r.best.Cluster, response.Body, fetchLog})
 }
 

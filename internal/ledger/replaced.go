@@ -7,9 +7,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/commonweal/swarmweave/internal/ledger/integrity"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
@@ -75,11 +72,10 @@ func checksumsIn(dataDir string) (map[string]uint64, error) {
 	}
 	checksums := c.history.Checksums()
 	for _, entry := range log.Entries {
-		var request etcdserverpb.InternalRaftRequest
-		if entry.GetIndex() <= c.applied || proto.Unmarshal(entry.Data, &request) != nil {
+		if entry.GetIndex() <= c.applied {
 			continue
 		}
-		for key, checksum := range integrity.WritesOf(&request) {
+		for key, checksum := range integrity.WritesOf(requestIn(entry)) {
 			if _, written := checksums[key]; !written {
 				checksums[key] = checksum
 			}

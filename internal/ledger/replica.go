@@ -60,6 +60,7 @@ const (
 	reportPath    = "/ledger/report"
 	fencePath     = "/ledger/fence"
 	announcePath  = "/ledger/announce"
+	summonPath    = "/ledger/summon"
 	admitPath     = "/ledger/admit"
 	vouchPath     = "/ledger/vouch"
 	heartbeatPath = "/ledger/heartbeat"
@@ -118,6 +119,7 @@ func listenAddress(address string) string {
 func (rep *replica) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+announcePath, rep.handle(func(http.ResponseWriter, *http.Request) error { return nil }))
+	mux.HandleFunc("POST "+summonPath, rep.serveSummons)
 	mux.Handle("POST "+reportPath, rep.handle(rep.serveReport))
 	mux.Handle("POST "+fencePath, rep.handle(rep.serveFence))
 	mux.Handle("POST "+admitPath, rep.handle(rep.serveAdmit))

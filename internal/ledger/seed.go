@@ -58,6 +58,9 @@ func (s seed) install(dataDir string) error {
 	if err := errors.Join(s.beginLog(fresh, store), store.Close(), atomicfile.SyncDir(datadir.ToSnapDir(fresh)), atomicfile.SyncDir(fresh)); err != nil {
 		return err
 	}
+	if err := noteReachOf(fresh); err != nil {
+		return err
+	}
 	if err := os.Rename(dataDir, dataDir+staleSuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}

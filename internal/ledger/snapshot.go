@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -28,7 +30,7 @@ func (rep *replica) serveSnapshot(w http.ResponseWriter, request *http.Request) 
 		length, err = io.Copy(database, request.Body)
 	}
 	if err == nil {
-		_, err = verifyFile(database.Name())
+		err = rep.checkSnapshot(request.Context(), database.Name())
 	}
 	if err != nil {
 		rep.log.Warn("refused the leader's copy of the ledger; it will be sent again", "error", err)
@@ -37,4 +39,20 @@ func (rep *replica) serveSnapshot(w http.ResponseWriter, request *http.Request) 
 	}
 	request.Body = io.NopCloser(io.MultiReader(&message, io.NewSectionReader(database, 0, length)))
 	rep.serveRaft(w, request)
+}
+
+// checkSnapshot does not insist on a majority's word, because without this member there may be none. It heeds dissent.
+func (rep *replica) checkSnapshot(ctx context.Context, path string) error {
+	c, err := verifyFile(path)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, stallLimit)
+	defer cancel()
+	if server := rep.member(); server != nil {
+		if err := rep.poll(ctx, server, c.manifest, false, ""); errors.Is(err, errContradicted) {
+			return err
+		}
+	}
+	return c.noteReach(rep.folder.dataDir())
 }

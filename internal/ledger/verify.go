@@ -180,6 +180,9 @@ func verifyStopped(dataDir string) (raftLog, *contents, error) {
 	if err == nil {
 		err = c.verifyAgainst(log)
 	}
+	if err == nil {
+		err = c.verifyReach(dataDir, log)
+	}
 	return log, c, err
 }
 
@@ -190,9 +193,8 @@ func (c *contents) isAheadOf(log raftLog) bool {
 		return false
 	}
 	for _, entry := range slices.Backward(log.Entries) {
-		var request etcdserverpb.InternalRaftRequest
-		if entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.Data, &request) == nil && integrity.MarkerOf(&request) != nil {
-			return c.history.GoesBeyond(integrity.MarkerOf(&request))
+		if marker := markerIn(entry); marker != nil {
+			return c.history.GoesBeyond(marker)
 		}
 	}
 	return false

@@ -121,10 +121,13 @@ func (h *History) Verify() (Manifest, error) {
 	return Manifest{revision - 1, s.digest}, nil
 }
 
+// ErrTooOld means that a history no longer reaches back to a manifest.
+var ErrTooOld = errors.New("the revision is too old to compare")
+
 // Matches checks a verified history against another replica's manifest.
 func (h *History) Matches(theirs Manifest) error {
 	if theirs.Revision < h.Agreed.Revision {
-		return fmt.Errorf("revision %d is too old to compare", theirs.Revision)
+		return ErrTooOld
 	}
 	_, _, err := h.replay(theirs)
 	return err

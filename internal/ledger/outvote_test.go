@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+func wantNoneRevoked(t *testing.T, nodes ...*node) {
+	t.Helper()
+	for _, n := range nodes {
+		if revoked := testkit.Must(n.Revoked(within(t, longWait))); len(revoked) > 0 {
+			t.Errorf("%s has a record that only one had", n.Address())
+		}
+	}
+}
+
+func TestTwoEqualCopiesOutvoteTheirLeader(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	leader, others, term := lead(nodes)
+	commit(t, term, 0, 3)
+	leader.diverge()
+	commit(t, term, 3, 4)
+	if settle(t, func(ctx context.Context) error { return leader.prune(ctx, defaultRetention) }) == nil {
+		t.Fatal("it has told the others that they are wrong")
+	}
+	leader.reopen()
+	_, _, term = lead(nodes)
+	commit(t, term, 4, 5)
+	wantSteps(t, 5, others...)
+	wantNoneRevoked(t, nodes...)
+}
+
+// After an outage, the one that differs has the best log.
+func TestTheBestLogDoesNotBringItsDatabase(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	leader, others, term := lead(nodes)
+	commit(t, term, 0, 3)
+	wantSteps(t, 3, nodes...)
+	leader.diverge()
+	others[0].kill()
+	commit(t, term, 3, 4)
+	others[1].kill()
+	_ = term.Commit(within(t, 10*tick), receipt(0, 4, 1)) // It reaches no other log.
+	leader.kill()
+
+	// By hand, so that nobody is elected and then copied.
+	best := leader.openReplica()
+	rep := others[0].openReplica()
+	testkit.Check(t, rep.copyBest(t.Context(), resumption{member: rep.stopped.Member, best: best.stopped}))
+	if rep.stopped.End != best.stopped.End {
+		t.Fatalf("its log ends at %v, not %v", rep.stopped.End, best.stopped.End)
+	}
+	rep.close()
+	others[0].config.Dir = restoredAlone(others[0])
+	open(others[0])
+	wantNoneRevoked(t, others[0])
+	testkit.Must(others[0].Receipt(t.Context(), 0, 3))
+}
+
+func restoredAlone(n *node) (dir string) {
+	dir = n.t.TempDir()
+	testkit.Check(n.t, Restore(backUp(n), dir, n.config.Address, 1))
+	return dir
+}
+
+func TestEtcdsCopyIsRefusedIfAnotherCoordinatorContradictsIt(t *testing.T) {
+	t.Parallel()
+	leader, others, term := lead(newRun(t, 3))
+	commit(t, term, 0, 3)
+	leader.diverge()
+	commit(t, term, 3, 4)
+	message := testkit.Must(proto.Marshal(&raftpb.Message{}))
+	body := bytes.NewBuffer(append(binary.BigEndian.AppendUint64(nil, uint64(len(message))), message...))
+	snapshot := leader.server.Backend().Snapshot()
+	testkit.Must(snapshot.WriteTo(body))
+	testkit.Check(t, snapshot.Close())
+	eventually(t, "it refused", func() bool {
+		answer := httptest.NewRecorder()
+		others[0].replica.routes().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, rafthttp.RaftSnapshotPrefix, bytes.NewReader(body.Bytes())))
+		return strings.Contains(answer.Body.String(), "differ")
+	})
+}
+
+// loseLastTransaction leaves a stopped node's database consistent in itself.
+func (n *node) loseLastTransaction() {
+	database := testkit.Must(bolt.Open(n.databasePath(), 0o600, nil))
+	testkit.Check(n.t, errors.Join(database.Update(func(tx *bolt.Tx) error {
+		keys := tx.Bucket(schema.Key.Name())
+		name, _ := keys.Cursor().Last()
+		for last := mvcc.BytesToRev(name).Main; mvcc.BytesToRev(name).Main == last; name, _ = keys.Cursor().Last() {
+			testkit.Check(n.t, keys.Delete(name))
+		}
+		return nil
+	}), database.Close()))
+}
+
+// Its log has no transaction after its snapshot, against which to hold the database's last.
+func TestAStoppedMemberMissesItsLastTransaction(t *testing.T) {
+	t.Parallel()
+	for name, stopped := range map[string]func(t *testing.T) *node{
+		"after a copy": func(t *testing.T) *node {
+			_, others, term := lead(newRun(t, 3))
+			commit(t, term, 0, 3)
+			others[0].kill()
+			open(others[0])
+			others[0].kill()
+			return others[0]
+		},
+		"after a restore": func(t *testing.T) *node {
+			n := stoppedLedger(t)
+			n.config.Dir = restoredAlone(n)
+			return n
+		},
+		"after a snapshot of its own": func(t *testing.T) *node {
+			n, _, term := lead(newRun(t, 1))
+			commit(t, term, 0, 3)
+			n.kill()
+			n.noteSnapshotAtEnd()
+			return n
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := stopped(t)
+			_, _, err := verifyStopped(n.dataDir())
+			testkit.Check(t, err)
+			n.loseLastTransaction()
+			_, _, err = verifyStopped(n.dataDir())
+			wantError(t, err, ErrDamaged)
+		})
+	}
+}
+
+func (n *node) noteSnapshotAtEnd() {
+	log := testkit.Must(readLog(n.dataDir()))
+	file := testkit.Must(wal.Open(zap.NewNop(), datadir.ToWALDir(n.dataDir()), log.Snapshot))
+	_, _, _, err := file.ReadAll()
+	testkit.Check(n.t, errors.Join(err,
+		file.SaveSnapshot(&walpb.Snapshot{Index: &log.End.Index, Term: &log.End.Term, ConfState: log.Snapshot.ConfState}),
+		file.Save(&raftpb.HardState{Term: log.State.Term, Commit: &log.End.Index}, nil), file.Close()))
+}
