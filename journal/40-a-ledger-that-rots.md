@@ -146,11 +146,7 @@ Each was a failing test first.
 ## What is still assumed
 
 - A damaged disk is the one bad disk that the ledger allows for. With two of three, it waits and says so.
-- The leader's manifest is believed. A leader whose records differ, yet pass every check, puts both followers in
-  quarantine. The run stops, although two copies are sound, and `--force` would keep the wrong one.
-- Two kinds of copy are verified, but need no majority's word: etcd's own, to a follower that is 1,000 entries behind,
-  and that of the best log after an outage.
-- If the log holds no transaction since its snapshot, a database that lost its last transactions whole while its
-  coordinator was down passes for sound until the next manifest.
+- The leader's manifest was believed, and two kinds of copy needed no majority's word. [What is left of that](bug-leader-outvotes-sound-copies.md) is small.
+- A database could lose its last transactions unnoticed. [That is mended](bug-lost-last-transaction.md).
 - A lone coordinator cannot tell a log that has lost its last 100 ms from one that never had them.
 - The checksums are against accidents. Whoever can write the files has the run's key anyway.

@@ -191,3 +191,27 @@ func TestADatabaseThatIsAheadOfItsLogIsNoDamage(t *testing.T) {
 		testkit.Check(t, file.Save(&raftpb.HardState{Term: log.State.Term, Commit: written[len(written)-1].Index}, written))
 	})
 }
+
+func TestAStepOfTwiceTheLargestRunFitsOneWrite(t *testing.T) {
+	t.Parallel()
+	_, _, term := lead(newRun(t, 1))
+	plan, record, name := &pb.Plan{Version: 1}, &pb.RoundRecord{Number: 1}, strings.Repeat("n", 64)
+	var receipts []*pb.Receipt
+	for stage := range uint32(8) {
+		r, schedule := receipt(stage, 1, 1), &pb.Schedule{Stage: stage}
+		var peers []uint64
+		for i := range uint32(2500) {
+			id := ^uint64(stage<<16 | i)
+			peers = append(peers, id)
+			r.Members = append(r.Members, &pb.Receipt_Member{Id: id, Name: name, Group: i / 50, HandIn: id, Weight: 8, Loss: new(float32(1))})
+			r.Slices = append(r.Slices, &pb.Slice{Owner: id, From: i << 16, To: (i + 1) << 16})
+			schedule.Seats = append(schedule.Seats, &pb.Seat{Id: id, Name: name, Group: i / 50, Address: "[2001:db8:1111:2222:3333:4444:5555:6666]:7400"})
+		}
+		r.FirstSlices, schedule.Slices, schedule.Mirrors = r.Slices, r.Slices, r.Slices
+		plan.Stages, receipts = append(plan.Stages, seating(peers...)), append(receipts, r)
+		record.Memberships = append(record.Memberships, &pb.Membership{Schedule: schedule})
+	}
+	testkit.Check(t, storePlan(t, term, plan))
+	testkit.Check(t, settle(t, func(ctx context.Context) error { return term.RecordRounds(ctx, record) }))
+	testkit.Check(t, settle(t, func(ctx context.Context) error { return term.Commit(ctx, receipts...) }))
+}

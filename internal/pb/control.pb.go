@@ -24,6 +24,67 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Bans are the peers that have been revoked and the invites that have been withdrawn, under a coordinator's seal.
+type Bans struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revoked       []uint64               `protobuf:"fixed64,1,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	Withdrawn     []uint64               `protobuf:"fixed64,2,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Seal          []byte                 `protobuf:"bytes,3,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bans) Reset() {
+	*x = Bans{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bans) ProtoMessage() {}
+
+func (x *Bans) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bans.ProtoReflect.Descriptor instead.
+func (*Bans) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Bans) GetRevoked() []uint64 {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Bans) GetWithdrawn() []uint64 {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return nil
+}
+
+func (x *Bans) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 type EnrolRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ticket        []byte                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -34,7 +95,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[0]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +107,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[0]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +120,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *EnrolRequest) GetTicket() []byte {
@@ -85,7 +146,7 @@ type EnrolReply struct {
 
 func (x *EnrolReply) Reset() {
 	*x = EnrolReply{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +158,7 @@ func (x *EnrolReply) String() string {
 func (*EnrolReply) ProtoMessage() {}
 
 func (x *EnrolReply) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +171,7 @@ func (x *EnrolReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolReply.ProtoReflect.Descriptor instead.
 func (*EnrolReply) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EnrolReply) GetCertificate() []byte {
@@ -129,7 +190,7 @@ type DialBackRequest struct {
 
 func (x *DialBackRequest) Reset() {
 	*x = DialBackRequest{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +202,7 @@ func (x *DialBackRequest) String() string {
 func (*DialBackRequest) ProtoMessage() {}
 
 func (x *DialBackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +215,7 @@ func (x *DialBackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialBackRequest.ProtoReflect.Descriptor instead.
 func (*DialBackRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DialBackRequest) GetPort() uint32 {
@@ -174,7 +235,7 @@ type DialBackReply struct {
 
 func (x *DialBackReply) Reset() {
 	*x = DialBackReply{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +247,7 @@ func (x *DialBackReply) String() string {
 func (*DialBackReply) ProtoMessage() {}
 
 func (x *DialBackReply) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +260,7 @@ func (x *DialBackReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialBackReply.ProtoReflect.Descriptor instead.
 func (*DialBackReply) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DialBackReply) GetAddress() string {
@@ -228,7 +289,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +301,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +314,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OutcomeRequest) GetStep() uint64 {
@@ -309,7 +370,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +382,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +395,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RevokeRequest) GetPeer() string {
@@ -377,7 +438,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +450,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +463,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Seat) GetId() uint64 {
@@ -510,7 +571,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +583,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +596,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Schedule) GetEpoch() uint64 {
@@ -685,7 +746,7 @@ type Estimate struct {
 
 func (x *Estimate) Reset() {
 	*x = Estimate{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +758,7 @@ func (x *Estimate) String() string {
 func (*Estimate) ProtoMessage() {}
 
 func (x *Estimate) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +771,7 @@ func (x *Estimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
 func (*Estimate) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Estimate) GetUp() float32 {
@@ -842,7 +903,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +915,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +928,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pace) GetSerial() uint64 {
@@ -967,7 +1028,7 @@ type Duty struct {
 
 func (x *Duty) Reset() {
 	*x = Duty{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1040,7 @@ func (x *Duty) String() string {
 func (*Duty) ProtoMessage() {}
 
 func (x *Duty) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1053,7 @@ func (x *Duty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duty.ProtoReflect.Descriptor instead.
 func (*Duty) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Duty) GetStage() uint32 {
@@ -1064,7 +1125,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1137,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1150,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Order) GetEpoch() uint64 {
@@ -1278,7 +1339,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1351,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1364,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hello) GetDeclared() float32 {
@@ -1372,7 +1433,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1445,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1458,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Progress) GetFlows() []*Progress_Flow {
@@ -1484,7 +1545,7 @@ type Norms struct {
 
 func (x *Norms) Reset() {
 	*x = Norms{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1557,7 @@ func (x *Norms) String() string {
 func (*Norms) ProtoMessage() {}
 
 func (x *Norms) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1570,7 @@ func (x *Norms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Norms.ProtoReflect.Descriptor instead.
 func (*Norms) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Norms) GetPartSquares() []float64 {
@@ -1548,7 +1609,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1621,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1634,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Traffic) GetIntervalUs() uint32 {
@@ -1631,7 +1692,7 @@ type HandIn struct {
 
 func (x *HandIn) Reset() {
 	*x = HandIn{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1704,7 @@ func (x *HandIn) String() string {
 func (*HandIn) ProtoMessage() {}
 
 func (x *HandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1717,7 @@ func (x *HandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandIn.ProtoReflect.Descriptor instead.
 func (*HandIn) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HandIn) GetId() uint64 {
@@ -1719,7 +1780,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1792,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1805,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Miss) GetStep() uint64 {
@@ -1805,7 +1866,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1878,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1891,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetLife() uint64 {
@@ -2022,7 +2083,7 @@ type Schedule_Excerpt struct {
 
 func (x *Schedule_Excerpt) Reset() {
 	*x = Schedule_Excerpt{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2095,7 @@ func (x *Schedule_Excerpt) String() string {
 func (*Schedule_Excerpt) ProtoMessage() {}
 
 func (x *Schedule_Excerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2108,7 @@ func (x *Schedule_Excerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule_Excerpt.ProtoReflect.Descriptor instead.
 func (*Schedule_Excerpt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{7, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Schedule_Excerpt) GetPlaces() []uint32 {
@@ -2082,7 +2143,7 @@ type Schedule_Span struct {
 
 func (x *Schedule_Span) Reset() {
 	*x = Schedule_Span{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2155,7 @@ func (x *Schedule_Span) String() string {
 func (*Schedule_Span) ProtoMessage() {}
 
 func (x *Schedule_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2168,7 @@ func (x *Schedule_Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule_Span.ProtoReflect.Descriptor instead.
 func (*Schedule_Span) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{7, 1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8, 1}
 }
 
 func (x *Schedule_Span) GetFrom() float64 {
@@ -2141,7 +2202,7 @@ type Schedule_Summary struct {
 
 func (x *Schedule_Summary) Reset() {
 	*x = Schedule_Summary{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2214,7 @@ func (x *Schedule_Summary) String() string {
 func (*Schedule_Summary) ProtoMessage() {}
 
 func (x *Schedule_Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2227,7 @@ func (x *Schedule_Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule_Summary.ProtoReflect.Descriptor instead.
 func (*Schedule_Summary) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{7, 2}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8, 2}
 }
 
 func (x *Schedule_Summary) GetSeats() uint32 {
@@ -2214,7 +2275,7 @@ type Estimate_Path struct {
 
 func (x *Estimate_Path) Reset() {
 	*x = Estimate_Path{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2287,7 @@ func (x *Estimate_Path) String() string {
 func (*Estimate_Path) ProtoMessage() {}
 
 func (x *Estimate_Path) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2300,7 @@ func (x *Estimate_Path) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate_Path.ProtoReflect.Descriptor instead.
 func (*Estimate_Path) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Estimate_Path) GetTo() uint64 {
@@ -2278,7 +2339,7 @@ type Pace_Flow struct {
 
 func (x *Pace_Flow) Reset() {
 	*x = Pace_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2351,7 @@ func (x *Pace_Flow) String() string {
 func (*Pace_Flow) ProtoMessage() {}
 
 func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2364,7 @@ func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace_Flow.ProtoReflect.Descriptor instead.
 func (*Pace_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Pace_Flow) GetSeat() uint32 {
@@ -2376,7 +2437,7 @@ type Pace_Level struct {
 
 func (x *Pace_Level) Reset() {
 	*x = Pace_Level{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2449,7 @@ func (x *Pace_Level) String() string {
 func (*Pace_Level) ProtoMessage() {}
 
 func (x *Pace_Level) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2462,7 @@ func (x *Pace_Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace_Level.ProtoReflect.Descriptor instead.
 func (*Pace_Level) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9, 1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *Pace_Level) GetUrgentS() float32 {
@@ -2445,7 +2506,7 @@ type Progress_Flow struct {
 
 func (x *Progress_Flow) Reset() {
 	*x = Progress_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2518,7 @@ func (x *Progress_Flow) String() string {
 func (*Progress_Flow) ProtoMessage() {}
 
 func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2531,7 @@ func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Flow.ProtoReflect.Descriptor instead.
 func (*Progress_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Progress_Flow) GetSeat() uint32 {
@@ -2551,7 +2612,7 @@ type Traffic_Neighbour struct {
 
 func (x *Traffic_Neighbour) Reset() {
 	*x = Traffic_Neighbour{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2624,7 @@ func (x *Traffic_Neighbour) String() string {
 func (*Traffic_Neighbour) ProtoMessage() {}
 
 func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2637,7 @@ func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Neighbour.ProtoReflect.Descriptor instead.
 func (*Traffic_Neighbour) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Traffic_Neighbour) GetId() uint64 {
@@ -2663,7 +2724,7 @@ type Traffic_Uplink struct {
 
 func (x *Traffic_Uplink) Reset() {
 	*x = Traffic_Uplink{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2736,7 @@ func (x *Traffic_Uplink) String() string {
 func (*Traffic_Uplink) ProtoMessage() {}
 
 func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2749,7 @@ func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Uplink.ProtoReflect.Descriptor instead.
 func (*Traffic_Uplink) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15, 1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16, 1}
 }
 
 func (x *Traffic_Uplink) GetBudget() float32 {
@@ -2716,7 +2777,11 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\":\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"R\n" +
+	"\x04Bans\x12\x18\n" +
+	"\arevoked\x18\x01 \x03(\x06R\arevoked\x12\x1c\n" +
+	"\twithdrawn\x18\x02 \x03(\x06R\twithdrawn\x12\x12\n" +
+	"\x04seal\x18\x03 \x01(\fR\x04seal\":\n" +
 	"\fEnrolRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\".\n" +
@@ -2970,7 +3035,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\flandmarks_us\x18\f \x03(\v2&.swarmweave.v1.Report.LandmarksUsEntryR\vlandmarksUs\x1a>\n" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xfd\x04\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xb4\x05\n" +
 	"\vCoordinator\x12?\n" +
 	"\x05Enrol\x12\x1b.swarmweave.v1.EnrolRequest\x1a\x19.swarmweave.v1.EnrolReply\x12H\n" +
 	"\bDialBack\x12\x1e.swarmweave.v1.DialBackRequest\x1a\x1c.swarmweave.v1.DialBackReply\x12@\n" +
@@ -2980,7 +3045,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Deal\x12\x1a.swarmweave.v1.DealRequest\x1a\x14.swarmweave.v1.Dealt\x129\n" +
 	"\x06Attend\x12\x15.swarmweave.v1.Report\x1a\x14.swarmweave.v1.Order(\x010\x01\x12@\n" +
 	"\aOutcome\x12\x1d.swarmweave.v1.OutcomeRequest\x1a\x16.swarmweave.v1.Receipt\x12@\n" +
-	"\x06Revoke\x12\x1c.swarmweave.v1.RevokeRequest\x1a\x18.swarmweave.v1.VolunteerB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x06Revoke\x12\x1c.swarmweave.v1.RevokeRequest\x1a\x18.swarmweave.v1.Volunteer\x125\n" +
+	"\tTradeBans\x12\x13.swarmweave.v1.Bans\x1a\x13.swarmweave.v1.BansB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_control_proto_rawDescOnce sync.Once
@@ -2994,133 +3060,136 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_control_proto_rawDescData
 }
 
-var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_swarmweave_v1_control_proto_goTypes = []any{
-	(*EnrolRequest)(nil),        // 0: swarmweave.v1.EnrolRequest
-	(*EnrolReply)(nil),          // 1: swarmweave.v1.EnrolReply
-	(*DialBackRequest)(nil),     // 2: swarmweave.v1.DialBackRequest
-	(*DialBackReply)(nil),       // 3: swarmweave.v1.DialBackReply
-	(*OutcomeRequest)(nil),      // 4: swarmweave.v1.OutcomeRequest
-	(*RevokeRequest)(nil),       // 5: swarmweave.v1.RevokeRequest
-	(*Seat)(nil),                // 6: swarmweave.v1.Seat
-	(*Schedule)(nil),            // 7: swarmweave.v1.Schedule
-	(*Estimate)(nil),            // 8: swarmweave.v1.Estimate
-	(*Pace)(nil),                // 9: swarmweave.v1.Pace
-	(*Duty)(nil),                // 10: swarmweave.v1.Duty
-	(*Order)(nil),               // 11: swarmweave.v1.Order
-	(*Hello)(nil),               // 12: swarmweave.v1.Hello
-	(*Progress)(nil),            // 13: swarmweave.v1.Progress
-	(*Norms)(nil),               // 14: swarmweave.v1.Norms
-	(*Traffic)(nil),             // 15: swarmweave.v1.Traffic
-	(*HandIn)(nil),              // 16: swarmweave.v1.HandIn
-	(*Miss)(nil),                // 17: swarmweave.v1.Miss
-	(*Report)(nil),              // 18: swarmweave.v1.Report
-	(*Schedule_Excerpt)(nil),    // 19: swarmweave.v1.Schedule.Excerpt
-	(*Schedule_Span)(nil),       // 20: swarmweave.v1.Schedule.Span
-	(*Schedule_Summary)(nil),    // 21: swarmweave.v1.Schedule.Summary
-	(*Estimate_Path)(nil),       // 22: swarmweave.v1.Estimate.Path
-	(*Pace_Flow)(nil),           // 23: swarmweave.v1.Pace.Flow
-	(*Pace_Level)(nil),          // 24: swarmweave.v1.Pace.Level
-	(*Progress_Flow)(nil),       // 25: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil),   // 26: swarmweave.v1.Traffic.Neighbour
-	(*Traffic_Uplink)(nil),      // 27: swarmweave.v1.Traffic.Uplink
-	nil,                         // 28: swarmweave.v1.Report.LandmarksUsEntry
-	(*Mark)(nil),                // 29: swarmweave.v1.Mark
-	(*Testimony)(nil),           // 30: swarmweave.v1.Testimony
-	(*Drop)(nil),                // 31: swarmweave.v1.Drop
-	(*Range)(nil),               // 32: swarmweave.v1.Range
-	(*Slice)(nil),               // 33: swarmweave.v1.Slice
-	(Controls_State)(0),         // 34: swarmweave.v1.Controls.State
-	(*Bounds)(nil),              // 35: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 36: swarmweave.v1.Receipt
-	(*Course)(nil),              // 37: swarmweave.v1.Course
-	(*Source_Holder)(nil),       // 38: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 39: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 40: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 41: swarmweave.v1.Position
-	(*Sketch)(nil),              // 42: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 43: swarmweave.v1.Shift
-	(*Standing)(nil),            // 44: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 45: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 46: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 47: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 48: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 49: swarmweave.v1.DealRequest
-	(*RecipeReply)(nil),         // 50: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 51: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 52: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 53: swarmweave.v1.Dealt
-	(*Volunteer)(nil),           // 54: swarmweave.v1.Volunteer
+	(*Bans)(nil),                // 0: swarmweave.v1.Bans
+	(*EnrolRequest)(nil),        // 1: swarmweave.v1.EnrolRequest
+	(*EnrolReply)(nil),          // 2: swarmweave.v1.EnrolReply
+	(*DialBackRequest)(nil),     // 3: swarmweave.v1.DialBackRequest
+	(*DialBackReply)(nil),       // 4: swarmweave.v1.DialBackReply
+	(*OutcomeRequest)(nil),      // 5: swarmweave.v1.OutcomeRequest
+	(*RevokeRequest)(nil),       // 6: swarmweave.v1.RevokeRequest
+	(*Seat)(nil),                // 7: swarmweave.v1.Seat
+	(*Schedule)(nil),            // 8: swarmweave.v1.Schedule
+	(*Estimate)(nil),            // 9: swarmweave.v1.Estimate
+	(*Pace)(nil),                // 10: swarmweave.v1.Pace
+	(*Duty)(nil),                // 11: swarmweave.v1.Duty
+	(*Order)(nil),               // 12: swarmweave.v1.Order
+	(*Hello)(nil),               // 13: swarmweave.v1.Hello
+	(*Progress)(nil),            // 14: swarmweave.v1.Progress
+	(*Norms)(nil),               // 15: swarmweave.v1.Norms
+	(*Traffic)(nil),             // 16: swarmweave.v1.Traffic
+	(*HandIn)(nil),              // 17: swarmweave.v1.HandIn
+	(*Miss)(nil),                // 18: swarmweave.v1.Miss
+	(*Report)(nil),              // 19: swarmweave.v1.Report
+	(*Schedule_Excerpt)(nil),    // 20: swarmweave.v1.Schedule.Excerpt
+	(*Schedule_Span)(nil),       // 21: swarmweave.v1.Schedule.Span
+	(*Schedule_Summary)(nil),    // 22: swarmweave.v1.Schedule.Summary
+	(*Estimate_Path)(nil),       // 23: swarmweave.v1.Estimate.Path
+	(*Pace_Flow)(nil),           // 24: swarmweave.v1.Pace.Flow
+	(*Pace_Level)(nil),          // 25: swarmweave.v1.Pace.Level
+	(*Progress_Flow)(nil),       // 26: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil),   // 27: swarmweave.v1.Traffic.Neighbour
+	(*Traffic_Uplink)(nil),      // 28: swarmweave.v1.Traffic.Uplink
+	nil,                         // 29: swarmweave.v1.Report.LandmarksUsEntry
+	(*Mark)(nil),                // 30: swarmweave.v1.Mark
+	(*Testimony)(nil),           // 31: swarmweave.v1.Testimony
+	(*Drop)(nil),                // 32: swarmweave.v1.Drop
+	(*Range)(nil),               // 33: swarmweave.v1.Range
+	(*Slice)(nil),               // 34: swarmweave.v1.Slice
+	(Controls_State)(0),         // 35: swarmweave.v1.Controls.State
+	(*Bounds)(nil),              // 36: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 37: swarmweave.v1.Receipt
+	(*Course)(nil),              // 38: swarmweave.v1.Course
+	(*Source_Holder)(nil),       // 39: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 40: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 41: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 42: swarmweave.v1.Position
+	(*Sketch)(nil),              // 43: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 44: swarmweave.v1.Shift
+	(*Standing)(nil),            // 45: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 46: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 47: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 48: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 49: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 50: swarmweave.v1.DealRequest
+	(*RecipeReply)(nil),         // 51: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 52: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 53: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 54: swarmweave.v1.Dealt
+	(*Volunteer)(nil),           // 55: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	29, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
-	30, // 1: swarmweave.v1.OutcomeRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	31, // 2: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	32, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
-	6,  // 4: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	33, // 5: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	33, // 6: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	34, // 7: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	35, // 8: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	19, // 9: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
-	22, // 10: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	23, // 11: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	8,  // 12: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	24, // 13: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
-	7,  // 14: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
-	9,  // 15: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	36, // 16: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	7,  // 17: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	37, // 18: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	9,  // 19: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	10, // 20: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	38, // 21: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	38, // 22: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	39, // 23: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	40, // 24: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	41, // 25: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	30, // 26: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	8,  // 27: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	7,  // 28: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	25, // 29: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	14, // 30: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	26, // 31: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	27, // 32: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	42, // 33: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	12, // 34: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	16, // 35: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	17, // 36: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	13, // 37: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	18, // 38: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	43, // 39: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	15, // 40: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	44, // 41: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	45, // 42: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	29, // 43: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	30, // 44: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	28, // 45: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	21, // 46: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	20, // 47: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	0,  // 48: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	2,  // 49: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	46, // 50: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	47, // 51: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	48, // 52: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	49, // 53: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	18, // 54: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	4,  // 55: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	5,  // 56: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	1,  // 57: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	3,  // 58: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	50, // 59: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	51, // 60: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	52, // 61: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	53, // 62: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	11, // 63: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	36, // 64: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	54, // 65: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	57, // [57:66] is the sub-list for method output_type
-	48, // [48:57] is the sub-list for method input_type
+	30, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
+	31, // 1: swarmweave.v1.OutcomeRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	32, // 2: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	33, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
+	7,  // 4: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
+	34, // 5: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	34, // 6: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	35, // 7: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	36, // 8: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	20, // 9: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
+	23, // 10: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	24, // 11: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	9,  // 12: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	25, // 13: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
+	8,  // 14: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
+	10, // 15: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
+	37, // 16: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	8,  // 17: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	38, // 18: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	10, // 19: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	11, // 20: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	39, // 21: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	39, // 22: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	40, // 23: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	41, // 24: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	42, // 25: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	31, // 26: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	9,  // 27: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	8,  // 28: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	26, // 29: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	15, // 30: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	27, // 31: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	28, // 32: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	43, // 33: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	13, // 34: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	17, // 35: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	18, // 36: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	14, // 37: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	19, // 38: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	44, // 39: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	16, // 40: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	45, // 41: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	46, // 42: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	30, // 43: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	31, // 44: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	29, // 45: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	22, // 46: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	21, // 47: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 48: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 49: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	47, // 50: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	48, // 51: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	49, // 52: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	50, // 53: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	19, // 54: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 55: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	6,  // 56: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 57: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 58: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 59: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	51, // 60: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	52, // 61: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	53, // 62: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	54, // 63: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	12, // 64: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	37, // 65: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	55, // 66: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 67: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	58, // [58:68] is the sub-list for method output_type
+	48, // [48:58] is the sub-list for method input_type
 	48, // [48:48] is the sub-list for extension type_name
 	48, // [48:48] is the sub-list for extension extendee
 	0,  // [0:48] is the sub-list for field type_name
@@ -3137,18 +3206,18 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
-	file_swarmweave_v1_control_proto_msgTypes[8].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[11].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[9].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[12].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[16].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[26].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[13].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[17].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_control_proto_rawDesc), len(file_swarmweave_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,7 @@ const (
 	Coordinator_Attend_FullMethodName              = "/swarmweave.v1.Coordinator/Attend"
 	Coordinator_Outcome_FullMethodName             = "/swarmweave.v1.Coordinator/Outcome"
 	Coordinator_Revoke_FullMethodName              = "/swarmweave.v1.Coordinator/Revoke"
+	Coordinator_TradeBans_FullMethodName           = "/swarmweave.v1.Coordinator/TradeBans"
 )
 
 // CoordinatorClient is the client API for Coordinator service.
@@ -55,6 +56,8 @@ type CoordinatorClient interface {
 	Outcome(ctx context.Context, in *OutcomeRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Revoke puts a peer out of the run for good. It needs the run's key.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*Volunteer, error)
+	// TradeBans adds those that the caller has kept to the ledger's, and gives it all of them to keep.
+	TradeBans(ctx context.Context, in *Bans, opts ...grpc.CallOption) (*Bans, error)
 }
 
 type coordinatorClient struct {
@@ -167,6 +170,16 @@ func (c *coordinatorClient) Revoke(ctx context.Context, in *RevokeRequest, opts 
 	return out, nil
 }
 
+func (c *coordinatorClient) TradeBans(ctx context.Context, in *Bans, opts ...grpc.CallOption) (*Bans, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Bans)
+	err := c.cc.Invoke(ctx, Coordinator_TradeBans_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CoordinatorServer is the server API for Coordinator service.
 // All implementations must embed UnimplementedCoordinatorServer
 // for forward compatibility.
@@ -189,6 +202,8 @@ type CoordinatorServer interface {
 	Outcome(context.Context, *OutcomeRequest) (*Receipt, error)
 	// Revoke puts a peer out of the run for good. It needs the run's key.
 	Revoke(context.Context, *RevokeRequest) (*Volunteer, error)
+	// TradeBans adds those that the caller has kept to the ledger's, and gives it all of them to keep.
+	TradeBans(context.Context, *Bans) (*Bans, error)
 	mustEmbedUnimplementedCoordinatorServer()
 }
 
@@ -225,6 +240,9 @@ func (UnimplementedCoordinatorServer) Outcome(context.Context, *OutcomeRequest) 
 }
 func (UnimplementedCoordinatorServer) Revoke(context.Context, *RevokeRequest) (*Volunteer, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
+}
+func (UnimplementedCoordinatorServer) TradeBans(context.Context, *Bans) (*Bans, error) {
+	return nil, status.Error(codes.Unimplemented, "method TradeBans not implemented")
 }
 func (UnimplementedCoordinatorServer) mustEmbedUnimplementedCoordinatorServer() {}
 func (UnimplementedCoordinatorServer) testEmbeddedByValue()                     {}
@@ -391,6 +409,24 @@ func _Coordinator_Revoke_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_TradeBans_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Bans)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).TradeBans(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_TradeBans_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).TradeBans(ctx, req.(*Bans))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Coordinator_ServiceDesc is the grpc.ServiceDesc for Coordinator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -425,6 +461,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Revoke",
 			Handler:    _Coordinator_Revoke_Handler,
+		},
+		{
+			MethodName: "TradeBans",
+			Handler:    _Coordinator_TradeBans_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

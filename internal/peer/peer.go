@@ -186,6 +186,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.running.Go(func() { p.tickStation(work) })
 	p.running.Go(func() { p.report(work) })
 	p.running.Go(func() { p.heedNews(work) })
+	p.running.Go(func() { p.keepBans(work) })
 	p.running.Go(func() { p.learnAddress(work) })
 	p.running.Go(func() { p.serve(work, api) })
 	if p.archivist != nil {

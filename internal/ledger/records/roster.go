@@ -113,13 +113,13 @@ func (b *Book) Volunteer(ctx context.Context, idOrName string) (*pb.Volunteer, e
 
 // Withdraw keeps anyone else from enrolling with a ticket.
 func (b *Book) Withdraw(ctx context.Context, ticket uint64) error {
-	_, err := b.store.Insist(ctx, nil, []clientv3.Op{clientv3.OpPut(withdrawnKey(ticket), "")}, nil)
+	_, err := b.store.Insist(ctx, nil, []clientv3.Op{withdrawal(ticket)}, nil)
 	return err
 }
 
 // Revoke bars a peer from the run for good.
 func (b *Book) Revoke(ctx context.Context, id identity.ID) error {
-	_, err := b.store.Insist(ctx, nil, []clientv3.Op{clientv3.OpPut(revokedKey(id), number(id))}, nil)
+	_, err := b.store.Insist(ctx, nil, []clientv3.Op{revocation(id)}, nil)
 	return err
 }
 

@@ -13,6 +13,8 @@ import (
 type News struct {
 	Coordinators []string
 	Revoked      []identity.ID
+	// Greetings counts the times that a line has been opened.
+	Greetings int
 	// Moves counts the times that a coordinator has seen the peer come back from another address.
 	Moves int
 	// BeyondNAT is a coordinator that sees the peer under another address than its own, or nil.
@@ -53,6 +55,7 @@ func (l *Lines) note(line *line, order *pb.Order) {
 		l.tell()
 	}
 	if order.SeenAs != "" {
+		l.news.Greetings++
 		l.noteWhereabouts(line, order.SeenAs)
 	}
 }

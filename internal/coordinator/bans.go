@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/hmac"
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+// TradeBans lets the peers remember what a restore or a forced start makes the ledger forget. No ban is ever lifted, so
+// a list that a coordinator has sealed is true whoever brings it, and however old it is.
+func (c *Coordinator) TradeBans(ctx context.Context, kept *pb.Bans) (*pb.Bans, error) {
+	if _, err := c.client(ctx, identity.Peer, identity.Coordinator); err != nil {
+		return nil, err
+	}
+	if !hmac.Equal(kept.Seal, c.sealOfBans(kept)) {
+		kept = nil
+	}
+	all, err := c.ledger.MergeBans(ctx, kept)
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	all.Seal = c.sealOfBans(all)
+	return all, nil
+}
+
+// sealOfBans begins with a byte that no message does, so that no schedule's seal can pass for it.
+func (c *Coordinator) sealOfBans(bans *pb.Bans) []byte {
+	sealed := []byte("\x00bans")
+	for _, n := range slices.Concat([]uint64{uint64(len(bans.Revoked))}, bans.Revoked, bans.Withdrawn) {
+		sealed = binary.BigEndian.AppendUint64(sealed, n)
+	}
+	return c.authority.Seal(sealed)
+}

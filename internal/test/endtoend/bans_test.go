@@ -1,0 +1,51 @@
+package endtoend_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+func TestBansOutliveARestore(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stop, backup, witness := s.coordinate(s.founder), filepath.Join(s.dir, "backup.zip"), s.add(1)[0]
+	s.settle()
+	testkit.Must(ledger.Backup(s.ctx, s.founder.Dir, backup))
+	banned := s.peerConfig("banned")
+	testkit.Check(t, os.MkdirAll(banned.Dir, 0o700))
+	testkit.Must(peer.Enrol(s.ctx, banned))
+	testkit.Must(coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: "banned", AndItsInvite: true}))
+	for began := time.Now(); time.Since(began) < testkit.Patience/2; time.Sleep(50 * time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(witness.config.Dir, "bans.bin")); err == nil {
+			break
+		}
+	}
+	stop()
+	witness.stop()
+
+	s.founder.Dir += "-restored"
+	testkit.Check(t, ledger.Restore(backup, s.founder.Dir, s.founder.Address, 1))
+	s.coordinate(s.founder)
+	s.start(witness)
+	keys := 0
+	testkit.Eventually(t, "the invite refused", func() bool {
+		time.Sleep(time.Second / 2)
+		keys++
+		again := banned
+		again.Dir, again.Name = t.TempDir(), fmt.Sprint("again-", keys)
+		_, err := peer.Enrol(s.ctx, again)
+		return err != nil && strings.Contains(err.Error(), "withdrawn")
+	})
+	if err := peer.Run(s.ctx, banned); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("the revoked peer ended with %v", err)
+	}
+}

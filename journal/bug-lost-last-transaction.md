@@ -1,0 +1,12 @@
+# A database could lose its last transactions unnoticed
+
+**Fixed.** LOSS
+
+If the log had no applied transaction since its snapshot, nothing showed that a stopped member's database had lost its last ones whole.
+
+**Fix.** After a snapshot of its own, the entries before it are read from the log's files. With a copy or a restore, the file
+`ledger/reach` notes the revision that it had. A folder without that file is read as before.
+
+**Test.** `TestAStoppedMemberMissesItsLastTransaction`.
+
+**Cost.** One more verification for each copy, and one small file.

@@ -1,0 +1,12 @@
+# An old token stranded a coordinator with an empty disk
+
+**Fixed.** HANG
+
+After a restore, a coordinator whose token named only retired ones had nobody to ask, and the restored run did not know it.
+
+**Fix.** While a restored run lacks coordinators, its founder calls those that the backup names. Only one without a ledger heeds that, so trying
+a backup out disturbs no running coordinator. Members were called already.
+
+**Test.** `TestARestoredRunFindsACoordinatorWithAnOldToken`.
+
+**Cost.** One optional field in `coordinator.json`. A coordinator at a new address still needs a token that names one that is there: neither knows of the other.
