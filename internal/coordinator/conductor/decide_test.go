@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const scriptedHardEnd = scriptedDeadline*3/2 + 5*time.Second
@@ -149,5 +150,29 @@ func TestAStageInWhichNobodyHandsInEndsOnceItsMicrobatchesAreOver(t *testing.T) 
 	s.peers[0].shift = &pb.Shift{Plan: 1, Step: 1, Asked: true, Closed: true}
 	if s.play(scriptedHardEnd, waiting); s.outcome.GetAborted() == "" {
 		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestALoneMembersWrongDigestIsNotCommitted(t *testing.T) {
+	testkit.KnownBug(t, "lone-member-wrong-digest", "commits a garbled digest")
+	s := newScript(t, fastLink)
+	if s.play(scriptedHardEnd, s.disputing(0, func(p *pb.Progress) { p.Digest[0]++ })); s.outcome.GetDigest() != nil {
+		t.Error("the step commits a garbled digest")
+	}
+}
+
+func TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost(t *testing.T) {
+	testkit.KnownBug(t, "sound-peers-are-dropped", "the sound member is dropped")
+	const sound = 3
+	s := newScript(t, fastLink, fastLink, fastLink, slowLink)
+	s.peers[sound].address = ""
+	s.play(time.Second, waiting)
+	for _, owner := range []int{2, 1} {
+		s.play(scriptedDeadline*3/4-time.Second, waiting)
+		s.peers[owner].dead = true
+	}
+	s.play(6*time.Second, trickling(sound, 50))
+	if !s.seats[sound].isMember() {
+		t.Errorf("the sound member is dropped: %v", s.seats[sound].drop)
 	}
 }

@@ -30,11 +30,11 @@ def owners_can_be_dialled(record):
 
 
 def revoked_own_nothing(record):
-    """No slice of a revoked peer is in a step that was still open. A pipeline's receipt may wait for other stages."""
+    """No slice of a revoked peer is in a step that was still open."""
     for bar in record.entries["barred"]:
         later = [listing for listing in record.entries["listing"] if listing["asked_at"] > bar["from"] + WRITE_S]
         for r in (r for r in record.commits if bar["name"] in owners(r, r["slices"])):
-            unlisted = not record.settings.microbatches and any(list(key(r)) not in listing["steps"] for listing in later)
+            unlisted = any(list(key(r)) not in listing["steps"] for listing in later)
             if unlisted or any(record.sent_at(r, m) > bar["from"] for m in r["members"]):
                 yield f"{key(r)} has a slice that {bar['name']} reduced, though it was revoked"
         for r in (r for r in record.commits if r["attempt"] == 1 and record.decided_at.get(key(r), 0) > bar["from"]):

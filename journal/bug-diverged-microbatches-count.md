@@ -1,0 +1,14 @@
+# The other stages applied a diverged replica's microbatches
+
+**Fixed.** WRONG
+
+**How it showed.** In a pipeline, a replica with wrong weights was left out of its own stage's average. The activations and gradients that it had passed on counted in all the others.
+
+**Cause.** A refusal was taken for a matter of one stage.
+
+**Fix.** If a replica that took microbatches is outvoted, member or not, its stage aborts, and so do all. It then gets no microbatches until it has shown the right weights in two committed steps,
+unless nobody else could do them. So a trainer that gets every update wrong costs one step, and not every other. Microbatches that are only lost with a dead peer abort nothing.
+
+**Tests.** `TestADivergedReplicasMicrobatchesAbortAPipelinesStep` and `TestAReplicaThatWasOutvotedGetsNoMicrobatchesAtFirst`.
+
+**Cost.** A step for each refusal. A replica that shows no sketch before its stage's round ends, as when it dies, is not found out.

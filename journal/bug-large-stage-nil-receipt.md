@@ -1,0 +1,13 @@
+# One report crashed the coordinator of a large stage
+
+**Fixed.** CRASH
+
+**How it showed.** Before a stage of over 256 had decided a step, a report with an empty progress and no step made the leader panic.
+
+**Cause.** The getters of a missing receipt give zeros, so that peer seemed to await it, and an excerpt was cut from nothing.
+
+**Fix.** Nobody awaits a receipt that does not exist.
+
+**Test.** `TestProgressBeforeALargeStagesFirstReceipt`.
+
+**Cost.** None.

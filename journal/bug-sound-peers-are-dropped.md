@@ -1,0 +1,11 @@
+# A sound peer can still be left out of a step
+
+**Open.** PROMISE
+
+**How it shows.** When owners are lost one after another late in a round, members that must send again run into the last call, and are dropped or the step aborts.
+It has also been seen on rough lines, for a helper at 0.1 Mbit/s, and for a peer that two plans move there and back. It costs time only: the average is right for its receipt.
+
+**What is fixed.** [Cuts](bug-a-cut-costs-more-than-the-fewest.md), [a straggler that used up everybody's time](bug-straggler-past-deadline.md), [a hung disk](bug-hung-sync-aborts-every-step.md) and [an owner that is moving](bug-a-moved-owner-owns-nowhere.md).
+
+**What is not.** Bytes that must go again can need more time than the hard end leaves, and the hard end comes first. The other cases were not traced.
+`TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost` is expected to fail.
