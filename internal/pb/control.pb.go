@@ -1425,7 +1425,7 @@ type Progress struct {
 	PartsFull bool `protobuf:"varint,8,opt,name=parts_full,json=partsFull,proto3" json:"parts_full,omitempty"`
 	// As a mirror: the set of seats that copies_missing covers, besides its owners. It repeats the pace that it has had.
 	MirroredSeats []byte `protobuf:"bytes,9,opt,name=mirrored_seats,json=mirroredSeats,proto3" json:"mirrored_seats,omitempty"`
-	// With the digest, in a run that bounds norms.
+	// With the digest, in a pipeline or a run that bounds norms, or if the result is not finite.
 	Norms         *Norms `protobuf:"bytes,40,opt,name=norms,proto3" json:"norms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
