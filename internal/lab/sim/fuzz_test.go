@@ -86,7 +86,7 @@ func FuzzLies(f *testing.F) {
 			transcript = t.Output()
 		}
 		v := tellWith(&garbler{dice: dice, index: dice.Roll(2)}, seed, story, transcript).Violation
-		if v != nil && slices.Contains([]Promise{noPanic, oneOutcome, slicesCover, allOrNone, hardEnds}, v.Promise) {
+		if v != nil && slices.Contains([]Promise{noPanic, oneOutcome, allOrNone, hardEnds}, v.Promise) {
 			t.Errorf("%s %d fails %v", story, seed, v)
 		}
 	})

@@ -186,7 +186,9 @@ func (t *term) sendReport(from *peer, report *pb.Report) {
 	}
 	t.w.travel(from.held()+from.delay+t.w.extraDelay(&from.up), func() {
 		t.soon(0, func() {
-			if t.w.judge.heard(t, from, report); t.w.liar != nil {
+			t.w.judge.heard(t, from, report)
+			report := report // it may arrive twice
+			if t.w.liar != nil {
 				report = t.w.liar.report(from, report)
 			}
 			t.conductor.Hear(t.clock(), conductor.Arrival{ID: from.id, Name: from.name, Report: report})
