@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // A slow machine only makes fewer calls.
@@ -89,4 +92,41 @@ func TestABarredKeyLosesItsCallsAndIsToldWhy(t *testing.T) {
 		}
 		return status.Code(err) == codes.PermissionDenied
 	})
+}
+
+// Outcome answers with more than a stream's window.
+func (*desk) Outcome(context.Context, *pb.OutcomeRequest) (*pb.Receipt, error) {
+	return &pb.Receipt{Digest: make([]byte, 100_000)}, nil
+}
+
+// A call is over for gRPC once its answer is queued, though the caller may never make room for it.
+func TestFewAnswersWaitForAKeyThatDoesNotRead(t *testing.T) {
+	d := newDesk(t)
+	unread := func(as *identity.Credentials) (calls int) {
+		conn := testkit.Must(grpc.NewClient("passthrough:///"+d.address, grpc.WithUserAgent(wire.Spoken.String()),
+			grpc.WithTransportCredentials(credentials.NewTLS(as.DialCoordinator())), grpc.WithStaticStreamWindowSize(1<<16)))
+		defer conn.Close()
+		for ; calls < 100; calls++ {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			patience := testkit.Patience
+			if as.Role == identity.Peer {
+				patience = time.Second // a slow machine only makes fewer calls
+			}
+			waiting := time.AfterFunc(patience, cancel)
+			stream, err := conn.NewStream(ctx, &grpc.StreamDesc{}, pb.Coordinator_Outcome_FullMethodName)
+			if err != nil || stream.SendMsg(&pb.OutcomeRequest{}) != nil {
+				break
+			}
+			_, _ = stream.Header() // the answer is on its way
+			waiting.Stop()
+		}
+		return calls
+	}
+	if calls := unread(testkit.Must(d.run.NewPeer("mallory"))); calls > 64 {
+		t.Errorf("%d answers wait for one connection", calls)
+	}
+	if calls := unread(testkit.Must(d.run.NewCoordinator())); calls < 100 {
+		t.Errorf("a coordinator, which relays for many, got %d calls", calls)
+	}
 }

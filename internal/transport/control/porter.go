@@ -17,8 +17,9 @@ import (
 // A porter does the server's handshakes, and keeps count of who is in.
 type porter struct {
 	credentials.TransportCredentials
-	own   *identity.Credentials
-	lobby *backlog.Backlog
+	own        *identity.Credentials
+	lobby      *backlog.Backlog
+	colleagues *colleagues
 
 	mu      sync.Mutex
 	callers map[identity.ID]*Caller
@@ -47,7 +48,12 @@ func (p *porter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, 
 	}
 	rationed.Trust()
 	p.lobby.Leave(raw)
-	return visit{conn, func() { p.release(caller, raw) }}, pass{caller, raw}, nil
+	conn = visit{conn, func() { p.release(caller, raw) }}
+	if who.Role == identity.Coordinator {
+		p.colleagues.take(conn, pass{caller, raw})
+		return nil, nil, credentials.ErrConnDispatched
+	}
+	return conn, pass{caller, raw}, nil
 }
 
 func newCaller(who identity.Party) *Caller {
@@ -95,8 +101,7 @@ func (p *porter) release(c *Caller, conn net.Conn) {
 	c.forget.Reset(limitsLast)
 }
 
-// Bar closes a revoked key's connections, and with them its calls. From then on it is a stranger, but for being told why.
-func (p *porter) Bar(id identity.ID) {
+func (p *porter) bar(id identity.ID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.barred[id] = true; p.callers[id] != nil {

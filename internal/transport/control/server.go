@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -38,6 +39,8 @@ const (
 	mostConnections = 4
 	mostCalls       = 32
 	callsPerS       = 100
+	// On one connection. A stream outlasts its call for as long as the caller leaves the answer unread.
+	mostStreams = 2 * mostCalls
 	// Of reports, and as much again of other requests: a large recipe must not hold up the reports.
 	bytesPerS = door.MostCostBytes
 	// A message counts as at least this large, for the work that any makes.
@@ -53,18 +56,38 @@ var ErrRevoked = status.Error(codes.PermissionDenied, "it was revoked; ask the r
 // A Server is the other end of Dial. It bounds what anyone but a coordinator can take of it, and lets every
 // message in through package door.
 type Server struct {
-	*grpc.Server
-	*porter
+	porter                    *porter
+	forMembers, forColleagues *grpc.Server
 }
 
 // NewServer returns a server that has no service yet.
 func NewServer(own *identity.Credentials) *Server {
+	secure := credentials.NewTLS(own.AcceptAnyone())
 	p := &porter{
-		TransportCredentials: credentials.NewTLS(own.AcceptAnyone()),
-		own:                  own, lobby: backlog.New(mostStrangers), callers: map[identity.ID]*Caller{}, barred: map[identity.ID]bool{},
+		TransportCredentials: secure, colleagues: newColleagues(secure),
+		own: own, lobby: backlog.New(mostStrangers), callers: map[identity.ID]*Caller{}, barred: map[identity.ID]bool{},
 	}
-	return &Server{porter: p, Server: grpc.NewServer(
-		grpc.Creds(p), grpc.InTapHandle(countCall), grpc.MaxHeaderListSize(mostHeaderBytes),
+	return &Server{p, newGRPC(p, mostStreams), newGRPC(p.colleagues, math.MaxUint32)}
+}
+
+// Serve answers calls until Stop.
+func (s *Server) Serve(listener net.Listener) error {
+	go func() { _ = s.forColleagues.Serve(s.porter.colleagues) }() // it ends only by Stop
+	return s.forMembers.Serve(listener)
+}
+
+// Stop closes all connections.
+func (s *Server) Stop() {
+	s.forMembers.Stop()
+	s.forColleagues.Stop()
+}
+
+// Bar closes a revoked key's connections, and with them its calls. From then on it is a stranger, but for being told why.
+func (s *Server) Bar(id identity.ID) { s.porter.bar(id) }
+
+func newGRPC(greeter credentials.TransportCredentials, streams uint32) *grpc.Server {
+	return grpc.NewServer(
+		grpc.Creds(greeter), grpc.MaxConcurrentStreams(streams), grpc.InTapHandle(countCall), grpc.MaxHeaderListSize(mostHeaderBytes),
 		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, serve grpc.StreamHandler) error {
 			if err := screen(stream.Context()); err != nil {
 				return err
@@ -74,7 +97,7 @@ func NewServer(own *identity.Credentials) *Server {
 		grpc.ReadBufferSize(readBufferBytes),
 		grpc.StaticStreamWindowSize(WindowBytes), grpc.StaticConnWindowSize(WindowBytes),
 		grpc.MaxRecvMsgSize(WindowBytes), grpc.ConnectionTimeout(10*time.Second),
-	)}
+	)
 }
 
 // RegisterService wraps the calls that are no streams, as gRPC decodes their requests before any interceptor sees them.
@@ -89,7 +112,8 @@ func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) 
 			return method.Handler(server, ctx, func(request any) error { return receive(ctx, read, request) }, nil)
 		}
 	}
-	s.Server.RegisterService(&guarded, implementation)
+	s.forMembers.RegisterService(&guarded, implementation)
+	s.forColleagues.RegisterService(&guarded, implementation)
 }
 
 type guardedStream struct{ grpc.ServerStream }

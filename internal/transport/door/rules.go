@@ -36,6 +36,7 @@ var rules = map[protoreflect.FullName]rule{
 	"Report.sought":              {most: 64},
 	"Report.landmarks_us":        {most: 64},
 	"Standing.saved":             {most: 64},
+	"Standing.spans":             {most: 256},
 	"Estimate.paths":             {most: 256},
 	"OutcomeRequest.seen":        {most: mostStages},
 	"Report.testimonies":         {most: mostStages + 2},
