@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -207,6 +208,39 @@ func TestReceiptsAreKeptWhileATieStands(t *testing.T) {
 	testkit.Check(t, settle(t, func(ctx context.Context) error { return l.maintain(ctx, keep) }))
 	if kept := len(testkit.Must(l.Receipts(within(t, longWait), 0, 0))); kept != 5 {
 		t.Errorf("kept %d receipts", kept)
+	}
+}
+
+func TestAbortsDoNotPushOutTheReceiptsOfTheLastCommits(t *testing.T) {
+	for name, keep := range map[string]records.Retention{
+		"by their number": {ReceiptsPerStage: 3, ReceiptBytes: 1 << 30},
+		"by their size":   {ReceiptsPerStage: 100, ReceiptBytes: 8 * 40_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l, _, term := lead(newRun(t, 1))
+			testkit.Check(t, storePlan(t, term, &pb.Plan{Version: 1}))
+			const firstCommit, lastStep = 0, 22
+			for step := range uint64(lastStep + 1) {
+				r := receipt(0, step, 1)
+				if r.History = step; step > 1 && step < lastStep {
+					r.Digest, r.Aborted, r.Dropped = nil, "nobody came", []*pb.Drop{{Id: 1, Detail: strings.Repeat("x", 5000)}}
+				}
+				testkit.Check(t, storeReceipt(t, term, r))
+				if step%11 == 0 {
+					testkit.Check(t, settle(t, func(ctx context.Context) error { return l.maintain(ctx, retention{Retention: keep}) }))
+				}
+			}
+			kept, sizeBytes := testkit.Must(l.Receipts(within(t, longWait), 0, 0)), 0
+			for i, r := range kept {
+				if sizeBytes += proto.Size(r); r.History != firstCommit+uint64(i) || (r.Aborted == "") == (r.Digest == nil) {
+					t.Fatalf("receipt %d of those kept is of step %d, with the history %d", i, r.Step, r.History)
+				}
+			}
+			if len(kept) != lastStep+1 || sizeBytes > 40_000 {
+				t.Errorf("it keeps %d receipts, of %d bytes", len(kept), sizeBytes)
+			}
+		})
 	}
 }
 

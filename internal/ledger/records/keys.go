@@ -47,7 +47,7 @@ func receiptKey(stage uint32, step uint64) string {
 
 func membershipKey(stage uint32) string { return "membership/" + number(uint64(stage)) }
 
-// sizeKey holds a receipt's length, so that pruning need not read receipts.
+// sizeKey holds a receipt's length, and whether it is an abort's, so that pruning need not read receipts.
 func sizeKey(stage uint32, step uint64) string {
 	return "size/" + number(uint64(stage)) + "/" + number(step)
 }

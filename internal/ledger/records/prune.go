@@ -46,11 +46,11 @@ func (b *Book) receiptDeletes(ctx context.Context, keep Retention) (deletes []cl
 	var keptFrom []uint64
 	notBegun := map[int]bool{}
 	for stage := range b.Settings().Stages {
-		steps, sizes, err := b.readNumbers(ctx, sizeKey(stage, 0), sizeKey(stage, never))
+		sizes, err := b.readSizes(ctx, stage)
 		if err != nil {
 			return nil, 0, err
 		}
-		if len(steps) == 0 {
+		if len(sizes) == 0 {
 			notBegun[int(stage)] = true
 			continue
 		}
@@ -60,11 +60,16 @@ func (b *Book) receiptDeletes(ctx context.Context, keep Retention) (deletes []cl
 		}
 		count := keep.ReceiptsPerStage
 		if len(last.Tie) > 0 { // the replicas must recompute their states from before it, however long it lasts
-			count = len(steps)
+			count = len(sizes)
 		}
-		from := steps[len(steps)-receiptsToKeep(sizes, count, keep.ReceiptBytes/uint64(b.Settings().Stages))]
-		keptFrom = append(keptFrom, from)
-		if from > steps[0] {
+		whole, all := receiptsToKeep(sizes, count, keep.ReceiptBytes/uint64(b.Settings().Stages))
+		abridged, err := b.abridge(ctx, stage, sizes[len(sizes)-all:len(sizes)-whole])
+		if err != nil {
+			return nil, 0, err
+		}
+		from := sizes[len(sizes)-all].step
+		keptFrom, deletes = append(keptFrom, from), append(deletes, abridged...)
+		if from > sizes[0].step {
 			deletes = append(deletes,
 				clientv3.OpDelete(receiptKey(stage, 0), clientv3.WithRange(receiptKey(stage, from))),
 				clientv3.OpDelete(sizeKey(stage, 0), clientv3.WithRange(sizeKey(stage, from))))
@@ -93,18 +98,6 @@ func (b *Book) placesAnyIn(ctx context.Context, stages map[int]bool) (bool, erro
 		}
 	}
 	return false, err
-}
-
-// receiptsToKeep says how many of a stage's newest receipts fit. The last always does.
-func receiptsToKeep(sizes []uint64, maxCount int, maxBytes uint64) (count int) {
-	var bytes uint64
-	for _, size := range slices.Backward(sizes) {
-		if bytes += size; count > 0 && (count == maxCount || bytes > maxBytes) {
-			break
-		}
-		count++
-	}
-	return count
 }
 
 // planDeletes drops the plans that are in force for no step from oldestStep on. A kept plan also needs the next

@@ -133,7 +133,7 @@ func (t *Term) Commit(ctx context.Context, receipts ...*pb.Receipt) error {
 		conditions = append(conditions, is(earliestKey(receipt.Stage), "<", step+1), atLeast(latestKey(receipt.Stage), step))
 		writes = append(writes,
 			clientv3.OpPut(receiptKey(receipt.Stage, step), encoded),
-			clientv3.OpPut(sizeKey(receipt.Stage, step), number(uint64(len(encoded)))),
+			clientv3.OpPut(sizeKey(receipt.Stage, step), sizeOf(receipt, encoded)),
 			clientv3.OpPut(earliestKey(receipt.Stage), number(step+1)),
 			clientv3.OpPut(latestKey(receipt.Stage), number(step+1)),
 			clientv3.OpDelete(membershipKey(receipt.Stage)))

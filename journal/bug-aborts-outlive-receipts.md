@@ -1,0 +1,16 @@
+# Aborts pushed out the receipts that led from the archive's state
+
+**Fixed.** LOSS
+
+**How it showed.** After 4,096 aborted steps no newcomer could go on from an archive that was "up to date". At its next start the archive deleted its results, and had nothing to export.
+
+**Cause.** Receipts were kept by their number and size, though an abort brings no new state. The archive took "too old to trace" for "of lost steps", and removed such results.
+
+**Fix.** A stage keeps the receipts of its last 256 commits, and all since. To stay within the ledger's bytes, older aborts among them lose their lists of peers.
+The archive moves states and results that are too old to `set-aside/too-old`, where `export` finds them, and results of lost steps to `set-aside/steps`.
+
+**Tests.** `TestAbortsDoNotPushOutTheReceiptsOfTheLastCommits`, `TestStatesThatAreTooOldToTraceCanStillBeExported`.
+
+**Cost.** Format: the record of an abort's size has a mark, and aborts that an older version stored count as commits. An old abort's receipt may no longer say who was dropped.
+The ledger is still bounded: to at least 500,000 aborts in a row divided by the stages, which with 8 stages and one abort a minute is 45 days. Beyond that the run cannot go on
+from the old state, but no file is deleted, and a new run can start from the export.
