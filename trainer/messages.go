@@ -112,6 +112,7 @@ const (
 	CodeDropped     = "dropped"      // the step committed without this hand-in; the reply has its receipt
 	CodeAborted     = "aborted"      // the step has no average; the reply has its receipt
 	CodeUnavailable = "unavailable"  // the outcome is not known here yet; ask again
+	CodeGone        = "gone"         // the step is too long ago for its result to be had; do not ask again
 	CodeStale       = "stale"        // the peer has moved to another stage, or that has other first weights; catch up
 	CodeWrongRecipe = "wrong_recipe" // the run has another model, or other settings
 	CodeStopped     = "stopped"      // the organiser has ended the run before this step

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/status"
-
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/observe/view"
@@ -97,7 +95,7 @@ func (c *call) awaitReceipt() (*pb.Receipt, error) {
 			c.emit(trainer.Reply{Event: trainer.EventHolding})
 		default:
 			if err := c.decideMissed(stage, c.Step); isTooOld(err) {
-				return nil, failure(trainer.CodeUnavailable, "%s", status.Convert(err).Message())
+				return nil, c.gone("the ledger no longer keeps its receipt")
 			} else if err != nil {
 				return nil, err
 			}
@@ -129,14 +127,27 @@ func (c *call) awaitResult(receipt *pb.Receipt) (string, error) {
 // fetch returns the step's result if it is here, and otherwise asks others for it.
 func (c *call) fetch(now time.Time) (*member.Result, error) {
 	holders, stalled := c.member.Fetch(now, c.Step)
-	switch outcome := c.member.Outcome(c.Step); {
-	case outcome == nil || stalled > fetchPatience:
-		return nil, failure(trainer.CodeUnavailable, "step %d is committed, but no peer that still keeps its result answers; ask again, or carry on from a newer step", c.Step)
-	case outcome.Result() != nil:
+	outcome := c.member.Outcome(c.Step)
+	if outcome != nil && outcome.Result() != nil {
 		return outcome.Result(), nil
 	}
 	c.connect(now, holders)
-	return nil, nil
+	switch {
+	case outcome != nil && min(stalled, now.Sub(c.began)) <= fetchPatience: // a holder may be back since the last call gave up
+		return nil, nil
+	case c.member.IsGone(c.Step):
+		return nil, c.gone("peers no longer keep its result")
+	}
+	return nil, failure(trainer.CodeUnavailable, "step %d is committed, but no peer that still keeps its result answers; ask again, or carry on from a newer step", c.Step)
+}
+
+// gone tells the trainer that asking again is of no use. One that has a state needs no particular result.
+func (c *call) gone(why string) error {
+	if c.State != nil {
+		return failure(trainer.CodeStale, "step %d is too long ago, and %s: catch up", c.Step, why)
+	}
+	return failure(trainer.CodeGone, "step %d is too long ago, and %s: take newer weights from another trainer, and carry on from their step. "+
+		"A trainer that sends its state is given those by catch_up", c.Step, why)
 }
 
 // deliver returns the path of a result as float32 values, or "" if the result must be fetched again.

@@ -3,7 +3,18 @@
 `Peer` averages numpy arrays and torch tensors. `swarmweave.torch` has the wrappers that train: `Optimizer` and `Stage`.
 """
 
-from .errors import Aborted, BadInput, Error, LostHistory, PeerGone, Stopped, Timeout, Unavailable, WrongRecipe
+from .errors import (
+    Aborted,
+    BadInput,
+    Error,
+    Gone,
+    LostHistory,
+    PeerGone,
+    Stopped,
+    Timeout,
+    Unavailable,
+    WrongRecipe,
+)
 from .local_swarm import LocalSwarm
 from .messages import Receipt, Status
 from .peer import Average, Peer
@@ -13,6 +24,7 @@ __all__ = [
     "Average",
     "BadInput",
     "Error",
+    "Gone",
     "LocalSwarm",
     "LostHistory",
     "Peer",

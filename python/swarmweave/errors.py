@@ -29,6 +29,10 @@ class Unavailable(Error):
     """The step's outcome is not known here yet. Asking again is safe."""
 
 
+class Gone(Error):
+    """The step is too long ago for its result to be had. Asking again is of no use."""
+
+
 class Dropped(Error):
     """The step was averaged without this peer."""
 
@@ -59,6 +63,7 @@ BY_CODE: dict[str, type[Error]] = {
     "aborted": Aborted,
     "bad_input": BadInput,
     "dropped": Dropped,
+    "gone": Gone,
     "lost_history": LostHistory,
     "not_saved": NotSaved,
     "stale": Stale,

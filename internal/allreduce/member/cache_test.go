@@ -3,6 +3,7 @@ package member_test
 import (
 	"testing"
 
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/garble"
 )
 
@@ -22,5 +23,22 @@ func TestAResultOutlivesAMoveToAStageThatIsAhead(t *testing.T) {
 		if o := m.Outcome(1); (o != nil && o.Result() != nil) != next.kept {
 			t.Errorf("in step %d: want the result of step 1 kept: %v", next.step, next.kept)
 		}
+	}
+}
+
+func TestAResultIsKeptForAMemberThatIsAwayForLong(t *testing.T) {
+	testkit.KnownBug(t, "missed-commit-is-lost", "can never get its bytes")
+	s := newGarbledStage(t, &garble.Dice{})
+	for s.exchange() {
+		continue
+	}
+	keeper := s.members[0] // the others never hear of the commit
+	keeper.Holding().EndSync(true)
+	s.decide(keeper)
+	for s.schedule.Step = 2; s.schedule.Step <= 110; s.schedule.Step++ {
+		s.announce()
+	}
+	if o := keeper.Outcome(1); o == nil || o.Result() == nil {
+		t.Error("a member that comes back after 110 steps can never get its bytes")
 	}
 }

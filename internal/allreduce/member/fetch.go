@@ -45,7 +45,8 @@ type holder struct {
 	heardAt   time.Time
 	restUntil time.Time
 	silences  int
-	given     int // chunks
+	given     int  // chunks
+	lacks     bool // as it last said
 }
 
 // Fetch asks for a decided step's result; call it again for as long as the result is wanted.
@@ -76,6 +77,20 @@ func (m *Member) Fetch(now time.Time, step uint64) (holders []uint64, stalled ti
 	}
 	m.cache.ask(now, o)
 	return m.asked(o.fetch), now.Sub(o.fetch.gainedAt)
+}
+
+// IsGone reports whether it is no use to wait for a result whose fetch has stalled: it is older than any that are kept for
+// others, or all who put it on disk have said that they lack it.
+func (m *Member) IsGone(step uint64) bool {
+	o := m.cache.outcomes[step]
+	if o == nil || o.fetch == nil || (o.result != nil && o.result.isSpoilt()) {
+		return false
+	}
+	mayHaveIt := func(keeper *pb.Receipt_Member) bool {
+		lacks := func(h *holder) bool { return h.id == keeper.Id && h.lacks }
+		return keeper.OnDisk && keeper.Id != m.id && !slices.ContainsFunc(o.fetch.holders, lacks)
+	}
+	return m.step != nil && (step+keptSteps < m.step.Step || (step+recentSteps < m.step.Step && !slices.ContainsFunc(o.Receipt.Members, mayHaveIt)))
 }
 
 // asked lists the peers from which a fetch awaits chunks.
@@ -306,7 +321,7 @@ func (a *cache) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Frame)
 		a.takeReferral(now, o, h, f)
 		return
 	}
-	if f.Kind == wire.Lack {
+	if h.lacks = f.Kind == wire.Lack; h.lacks {
 		o.fetch.rest(now, h)
 		a.ask(now, o)
 		return
