@@ -61,6 +61,8 @@ func TestAStateOutlastsReadsThatFail(t *testing.T) {
 
 func TestAResultThatCannotBeOpenedAtTheStartIsOfferedLater(t *testing.T) {
 	p, dir := isolatedPeer(t), t.TempDir()
+	p.dossier.retraced = make(chan struct{})
+	close(p.dossier.retraced)
 	// A link to a folder cannot be opened for writing.
 	path, real := filepath.Join(dir, "step-7-1"), filepath.Join(dir, "real")
 	testkit.Check(t, os.Mkdir(real, 0o700))
