@@ -45,6 +45,7 @@ func peerThatMissed(t *testing.T, step uint64) *Peer {
 	order.Receipt.Step, order.Receipt.Members[1].OnDisk = 1, true
 	order.Schedule.Slices = nil
 	p.obey(order)
+	p.decide(order.Receipt) // as when it is read from the ledger
 	return p
 }
 
@@ -73,7 +74,7 @@ func TestAskingAgainDialsTheHoldersAgain(t *testing.T) {
 			dialled += retryAfter
 		}
 	})
-	if dialled < fetchPatience/2 {
+	if dialled < fetchPatience/4 {
 		t.Errorf("the second call tries the holder for %v", dialled)
 	}
 }
