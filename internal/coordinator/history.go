@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
@@ -13,10 +14,17 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
+// retracePause keeps a peer that shows something new in every report from having the ledger read without end.
+const retracePause = 20 * time.Millisecond
+
 // sharesHistory reports whether the conductor may hear a peer. One that has seen a lost step would offer that step's
 // states to others. The ledger can only go back between two terms, so a stream is checked again only when it shows something new.
 func (c *Coordinator) sharesHistory(t *term, s *session, report *pb.Report) bool {
-	if epoch := t.ledger.Epoch; s.tracedIn != epoch || !slices.EqualFunc(s.shown, report.Testimonies, sameSeal) {
+	report.Testimonies = c.atMost(report.Testimonies)
+	if epoch := t.ledger.Epoch; s.tracedIn != epoch || c.showsNews(t, s, report) {
+		if s.tracedIn == epoch {
+			time.Sleep(retracePause)
+		}
 		ctx, cancel := context.WithTimeout(t.ctx, ledgerTimeout)
 		defer cancel()
 		sealed := c.believe(report.Testimonies)
@@ -29,8 +37,9 @@ func (c *Coordinator) sharesHistory(t *term, s *session, report *pb.Report) bool
 		} else if err != nil && !s.historyLost {
 			return false // its next report tries again
 		}
-		s.tracedIn, s.shown = epoch, report.Testimonies
+		s.tracedIn = epoch
 	}
+	s.shown = report.Testimonies
 	if s.historyLost {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -39,7 +48,16 @@ func (c *Coordinator) sharesHistory(t *term, s *session, report *pb.Report) bool
 	return !s.historyLost
 }
 
-func sameSeal(a, b *pb.Testimony) bool { return bytes.Equal(a.Seal, b.Seal) }
+// showsNews reports whether a peer shows something that its stream has not shown before, and that this term does not know.
+func (c *Coordinator) showsNews(t *term, s *session, report *pb.Report) bool {
+	return slices.ContainsFunc(report.Testimonies, func(now *pb.Testimony) bool {
+		return !isAmong(s.shown, now) && now.Term != t.name && (now.Mark == nil || !c.traced.has(now.Mark))
+	})
+}
+
+func isAmong(all []*pb.Testimony, t *pb.Testimony) bool {
+	return slices.ContainsFunc(all, func(other *pb.Testimony) bool { return bytes.Equal(t.Seal, other.Seal) })
+}
 
 // trace returns errOldLedger if the ledger lacks what a peer can prove. It returns history.ErrLost if the peer has seen
 // a step that the organiser has given up, or may have.

@@ -197,7 +197,7 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 	for _, dispatch := range out.Orders {
 		if r := t.routes[dispatch.To]; r.session != nil {
 			c.sealReceipt(dispatch.Order.Receipt)
-			if now := c.testimonyOf(t); !slices.ContainsFunc(r.shown, func(had *pb.Testimony) bool { return sameSeal(had, now) }) {
+			if now := c.testimonyOf(t); !isAmong(r.shown, now) {
 				dispatch.Order.Testimony = now
 			}
 			r.session.send(dispatch.Order)

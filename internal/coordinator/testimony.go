@@ -97,10 +97,14 @@ func (c *Coordinator) sealReceipt(receipt *pb.Receipt) {
 	}
 }
 
+// atMost cuts a list to what an honest peer may have: a step of each stage, a plan and a term.
+func (c *Coordinator) atMost(shown []*pb.Testimony) []*pb.Testimony {
+	return shown[:min(len(shown), int(c.ledger.Settings().Stages)+2)]
+}
+
 // believe returns those of a peer's testimonies that a coordinator has sealed.
 func (c *Coordinator) believe(shown []*pb.Testimony) (sealed []*pb.Testimony) {
-	const besidesSteps = 2
-	for _, t := range shown[:min(len(shown), int(c.ledger.Settings().Stages)+besidesSteps)] {
+	for _, t := range c.atMost(shown) {
 		if hmac.Equal(t.Seal, c.sealOf(t)) {
 			sealed = append(sealed, t)
 		}

@@ -113,13 +113,15 @@ func (p *Peer) openDossier() {
 
 // fileDossier keeps the disk up with the dossier.
 func (p *Peer) fileDossier(ctx context.Context) {
-	for d, failing := &p.dossier, false; ctx.Err() == nil; {
+	d := &p.dossier
+	for failing, last := false, false; !last; {
 		var again <-chan time.Time
 		if failing {
 			again = time.After(filingPatience)
 		}
 		select {
 		case <-ctx.Done():
+			last = true
 		case <-d.bell:
 		case <-again:
 		}

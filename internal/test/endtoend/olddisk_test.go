@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
@@ -141,15 +144,14 @@ func TestAnOldDiskThatLacksOnlyAPlanOrARevocationIsNoticed(t *testing.T) {
 			s.volunteers[1].stop()
 		},
 		"a revocation": func(s *swarm, witness *volunteer) {
-			dossier := filepath.Join(witness.config.Dir, "seen.bin")
-			before, _ := os.ReadFile(dossier)
 			testkit.Eventually(s, "the revocation", func() bool {
 				_, err := coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: "00000000000000ff"})
 				return err == nil
 			})
 			testkit.Eventually(s, "the peer's note of it", func() bool {
-				after, _ := os.ReadFile(dossier)
-				return len(after) > len(before)
+				var kept pb.Dossier
+				data, _ := os.ReadFile(filepath.Join(witness.config.Dir, "seen.bin"))
+				return len(data) > crc32.Size && proto.Unmarshal(data[crc32.Size:], &kept) == nil && kept.Plan.GetRevoked() == 1
 			})
 		},
 	} {

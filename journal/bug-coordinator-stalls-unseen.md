@@ -1,0 +1,20 @@
+# A coordinator that decides nothing, or whose disk hangs, was suspected of stopping the run unseen
+
+**Refuted.** HANG, for the first two of these. The other two were not tried again.
+
+- **A conductor that keeps turning and decides nothing** passes the watchdog, but not `status`: that says `stalled` once a round has lasted twice its deadline (`watch_test.go`). Nothing replaces such a conductor by itself.
+- **A hung disk.** On real processes, every `fsync` of one coordinator was held for 35 s. With three, steps went on with no gap of 2 s, whether it led or followed. A lone one stood still, and went on 3 s after its disk did.
+  A follower whose disk hangs is still shown as standing by.
+- **A slow read** can still stop raft for a second inside etcd, [as before](06-the-ledger.md). It costs an election at most.
+- **10,000 volunteers on a machine that was 92% busy** [once fell behind for good](37-failover.md). The cause is still unknown.
+
+## Every call, by 640 at once
+
+Three coordinators were 200 ms apart on the ledger's port, and each caller asked any of them, four times running. Then all five calls ran together while the leader was stopped. Seconds, median and worst:
+
+| | enrol | recipe | first weights | outcome | deal | dial back |
+| --- | --- | --- | --- | --- | --- | --- |
+| calm | 1.7, 1.9 | 0.8, 2.3 | 2.4, 3.3 | 1.6, 1.7 | 0.8, 0.9 | 0.03, 0.09 |
+| through the failover | | 1.5, 1.9 | 2.5, 3.4 | 1.5, 2.5 | 1.2, 2.1 | 0.03, 0.2 |
+
+No call ran out of time. At first 321 deals did, after the failover. Since then a follower that cannot pass a deal on no longer races the leader for the record, and a write that raft has dropped is given up after 3 s.
