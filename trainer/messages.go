@@ -88,6 +88,8 @@ type Reply struct {
 	Receipt *Receipt `json:"receipt,omitempty"`
 	// Result names a read-only file that holds the committed average.
 	Result string `json:"result,omitempty"`
+	// ResultSum shows damage that comes after the peer has checked the file: see Holds.
+	ResultSum string `json:"result_sum,omitempty"`
 
 	// Dealt is the place after the last of those that the trainer asked for.
 	Dealt uint64 `json:"dealt,omitempty"`

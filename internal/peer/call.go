@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -30,6 +31,7 @@ type call struct {
 	askedAt    time.Time // when it last asked about first weights
 	firstInUse bool      // by the answer to that
 	notice     string    // what it has told the trainer, if anything
+	sum        uint64    // of the result that it has delivered
 	given      string    // the name of its input, once that has been read
 }
 
@@ -70,6 +72,9 @@ func (c *call) conclude(reply trainer.Reply, err error) {
 	if reply.Receipt != nil || reply.State != nil {
 		c.noteTaught(reply)
 		c.awaitFiled() // so that the peer can testify to whatever a trainer has been told
+	}
+	if reply.Result != "" {
+		reply.ResultSum = fmt.Sprintf("%016x", c.sum)
 	}
 	c.emit(reply)
 }

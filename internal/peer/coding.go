@@ -1,7 +1,9 @@
 package peer
 
 import (
+	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -42,6 +44,7 @@ func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member
 		return "", err
 	}
 	if ready != nil && ready.IsStillSound(time.Now()) {
+		c.sum = ready.Sum()
 		return c.keepDecoded(ready.File.(*resultstore.File), receipt.Step, layout), nil
 	} else if ready != nil {
 		c.log.Warn("the disk damaged a decoded result; decoding it again")
@@ -51,12 +54,24 @@ func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member
 	if err != nil {
 		return "", c.cannotDecode(receipt, err)
 	}
-	damaged, err := reading.Decode(layout, allreduce.ResultCoder(receipt), file)
-	if !c.passes(result, damaged) || err != nil {
+	output := &summer{WriterAt: file}
+	damaged, err := reading.Decode(layout, allreduce.ResultCoder(receipt), output)
+	if c.sum = output.sum.Load(); !c.passes(result, damaged) || err != nil {
 		file.Remove()
 		return "", c.cannotDecode(receipt, err)
 	}
 	return c.keepDecoded(file, receipt.Step, layout), nil
+}
+
+// A summer takes the vector.Sum of what is written through it.
+type summer struct {
+	io.WriterAt
+	sum atomic.Uint64
+}
+
+func (s *summer) WriteAt(data []byte, offset int64) (int, error) {
+	s.sum.Add(vector.Sum(data, int(offset/vector.ValueBytes)))
+	return s.WriterAt.WriteAt(data, offset)
 }
 
 // checkEarly begins to read back a large result that is nearly whole. A small one takes no time after the commit.

@@ -162,7 +162,9 @@ func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading membe
 	if !isResult || !allreduce.LayoutOf(receipt, vector.ChunkValues).IsPlain() || isDeleted(file) {
 		return c.decode(receipt, result, reading)
 	}
-	if !c.passes(result, audit(reading)) {
+	defer quick.Hurry()()
+	var damaged []int
+	if c.sum, damaged = reading.Sum(); !c.passes(result, damaged) {
 		return "", nil
 	}
 	return file.Name(), nil

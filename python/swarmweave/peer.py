@@ -188,9 +188,9 @@ class Peer:
         yield {"input": vector.path, "weight": float(weight), "loss": loss}
         self._spare_inputs.append(vector)  # not after an error, when the peer may still be reading it
 
-    def unpack(self, result: str, into: vectors.Named) -> None:
+    def unpack(self, result: str, into: vectors.Named, result_sum: str | None = None) -> None:
         """Copies the file of a result into tensors like those that were packed."""
-        vectors.read(result, into, self._alignment)
+        vectors.read(result, into, self._alignment, result_sum)
 
     @functools.cached_property
     def _alignment(self) -> int:
@@ -251,11 +251,11 @@ class Peer:
         return reply, stands == reply.get("given")
 
     def _read(self, reply: Json, into: vectors.Named) -> None:
-        """Asks for the result again if its file has gone meanwhile."""
+        """Asks for the result again if its file has gone or been damaged meanwhile."""
         patience = Patience(self.client)
         while True:
             try:
-                return self.unpack(reply["result"], into)
+                return self.unpack(reply["result"], into, reply.get("result_sum"))
             except Unavailable as error:
                 patience.bear(error)
             reply = self.client.insist("result", step=self._next_step)

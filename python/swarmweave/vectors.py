@@ -18,6 +18,8 @@ from .errors import Unavailable
 
 # Named tensors: numpy arrays or torch tensors, by the name that an error should give them.
 Named = Mapping[str, Any]
+# A result's sum weighs its values by blocks of this length.
+SUM_BLOCK_VALUES = 1024
 
 
 def named(tensors: Any) -> Named:
@@ -91,12 +93,22 @@ class Input:
         self._vector[filled:] = 0
 
 
-def read(path: str, into: Named, alignment: int = 1) -> None:
-    """Copies a result into the tensors, rounded to their types."""
+def read(path: str, into: Named, alignment: int = 1, result_sum: str | None = None) -> None:
+    """Copies a result into the tensors, rounded to their types. It is `Unavailable` unless it then still has its sum."""
     with held(path) as lasting, Path(lasting).open("rb") as file:
         vector = np.memmap(file, "<f4", mode="c")  # torch wants an array that it could write
     for tensor, span in _spans(into, alignment):
         _copy(_like(tensor, vector[span]), to=tensor)
+    if result_sum and _sum(vector) != int(result_sum, 16):
+        raise Unavailable(f"the disk damaged {path} while it was read: the trainer asks again")
+
+
+def _sum(vector: Any) -> int:
+    words = np.asarray(vector).view("<u4")
+    whole = len(words) - len(words) % SUM_BLOCK_VALUES
+    sums = words[:whole].reshape(-1, SUM_BLOCK_VALUES).sum(axis=1, dtype=np.uint64)
+    sums = np.append(sums, words[whole:].sum(dtype=np.uint64))
+    return int((sums * np.arange(1, 2 * len(sums), 2, dtype=np.uint64)).sum())
 
 
 def _spans(tensors: Named, alignment: int) -> Iterator[tuple[Any, slice]]:

@@ -19,6 +19,7 @@ type Decoding struct {
 	decoder   *vector.Decoder
 	layout    vector.Layout
 	checksums []uint32
+	sums      []uint64
 
 	checking                  *Check
 	checked                   vector.Set // by a Check, and not written since
@@ -29,6 +30,7 @@ type Decoding struct {
 func (r *Result) beginDecoding(storage Storage, coder quantize.Coding) {
 	if file, err := storage.NewScratch(r.layout.Plain().Bytes()); err == nil {
 		r.decoding = &Decoding{File: file, coder: coder, decoder: vector.NewDecoder(r.layout), layout: r.layout.Plain(), checksums: make([]uint32, r.layout.Chunks())}
+		r.decoding.sums = make([]uint64, r.layout.Chunks())
 	}
 }
 
@@ -38,7 +40,7 @@ func (r *Result) decode(chunk int, coded []byte) {
 		return
 	}
 	plain := d.decoder.Decode(chunk, coded, d.coder)
-	d.checksums[chunk] = vector.Checksum(plain)
+	d.checksums[chunk], d.sums[chunk] = vector.Checksum(plain), vector.Sum(plain, d.layout.Start(chunk))
 	if d.checked.Remove(chunk); d.checking != nil {
 		d.checking.rewritten.Add(chunk)
 	}
@@ -60,6 +62,14 @@ func (r *Result) TakeDecoding(receipt *pb.Receipt) (d *Decoding) {
 		d, r.decoding = r.decoding, nil
 	}
 	return d
+}
+
+// Sum is the vector.Sum of what was written.
+func (d *Decoding) Sum() (sum uint64) {
+	for _, ofChunk := range d.sums {
+		sum += ofChunk
+	}
+	return sum
 }
 
 // IsSound reports whether the file reads back as it was written. That is slow, and needs no lock.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -121,6 +122,16 @@ func (r *Result) Reading() Reading {
 func (r Reading) Audit() []int {
 	damaged, _ := r.each(r.layout, func(*vector.Decoder, int, []byte) error { return nil })
 	return damaged
+}
+
+// Sum is an Audit of float32 values that also returns their vector.Sum.
+func (r Reading) Sum() (uint64, []int) {
+	var sum atomic.Uint64
+	damaged, _ := r.each(r.layout, func(_ *vector.Decoder, chunk int, data []byte) error {
+		sum.Add(vector.Sum(data, r.layout.Start(chunk)))
+		return nil
+	})
+	return sum.Load(), damaged
 }
 
 // Decode is an Audit that also writes the result as float32 values. It takes the layout and the coder from the result's

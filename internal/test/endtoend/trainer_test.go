@@ -105,7 +105,7 @@ func (s *swarm) wantCommit(handIns []*handIn) (*trainer.Receipt, [][]*handIn) {
 
 func (s *swarm) wantResult(reply trainer.Reply, receipt *trainer.Receipt, want []byte) {
 	s.Helper()
-	if got, err := os.ReadFile(reply.Result); err != nil || !bytes.Equal(got, want) || reply.Receipt.Digest != receipt.Digest {
+	if got, err := os.ReadFile(reply.Result); err != nil || !bytes.Equal(got, want) || !reply.Holds(got) || reply.Receipt.Digest != receipt.Digest {
 		s.Errorf("%s is not the average of step %d (%v)", reply.Result, receipt.Step, err)
 	}
 }

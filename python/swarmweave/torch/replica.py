@@ -209,7 +209,7 @@ class Replica:
         if not receipt.aborted:
             self._check_dials()
             self._follow_a_move()
-            usage.read_average(self.peer, reply["result"], self.part)
+            usage.read_average(self.peer, reply["result"], self.part, reply.get("result_sum"))
             self._saver.before_update()
             self.state, self._learning_rate_factor = None, receipt.learning_rate_factor
             with self._seal.updating():

@@ -31,10 +31,10 @@ def to_average(part: Part) -> vectors.Named:
     return {name: _gradient(p) for name, p in part.parameters().items()} | {"": extra}
 
 
-def read_average(peer: Peer, path: str, part: Part) -> None:
+def read_average(peer: Peer, path: str, part: Part, result_sum: str | None = None) -> None:
     """Gives the part the gradients that one process would have had on all the members' samples."""
     extra, parameters = _blocks(part), part.parameters().values()
-    peer.unpack(path, part.gradients() | {"": extra})
+    peer.unpack(path, part.gradients() | {"": extra}, result_sum)
     marks, figures = (extra[:, -1].double() / UNIT).tensor_split([len(parameters)])
     part.figures = figures.view(COPIES, len(part.figures)).mean(0).tolist()
     for parameter, mark in zip(parameters, marks.tolist(), strict=True):
