@@ -36,8 +36,8 @@ func (c *restoreCommand) Run() error {
 	err := ledger.Restore(c.File, c.Dir, c.Address, c.Coordinators)
 	if err == nil {
 		fmt.Fprintf(os.Stderr, "Restored the run. Stop all its old coordinators, then:\n  swarmweave coordinator --dir %s\n"+
-			"and join any others again with --join. If the run began with `init --weights`, copy first-weights.safetensors\n"+
-			"into that folder: no backup has it.\n", c.Dir)
+			"and join any others again with --join. If the run began with `init --weights`, see that this folder has\n"+
+			"first-weights.safetensors: a backup has it if its coordinator had.\n", c.Dir)
 	}
 	return err
 }

@@ -17,10 +17,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// A backup is a zip archive of these two files. The token makes it a secret.
+// A backup is a zip archive of these two files, and of the first weights if the folder has them. The token makes it a secret.
 const (
 	tokenFile    = "token"
 	databaseFile = "ledger.db"
@@ -95,7 +96,7 @@ func (f *folder) writeBackup(path string, database io.WriterTo) error {
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		writer.CloseWithError(writeArchive(writer, f.token(), database))
+		writer.CloseWithError(writeArchive(writer, f.token(), database, f.dir))
 	}()
 	err := atomicfile.Write(path, reader)
 	_ = reader.Close()
@@ -106,7 +107,7 @@ func (f *folder) writeBackup(path string, database io.WriterTo) error {
 	return nil
 }
 
-func writeArchive(w io.Writer, token identity.Token, database io.WriterTo) error {
+func writeArchive(w io.Writer, token identity.Token, database io.WriterTo, dir string) error {
 	archive := zip.NewWriter(w)
 	file, err := archive.Create(tokenFile)
 	if err == nil {
@@ -118,8 +119,42 @@ func writeArchive(w io.Writer, token identity.Token, database io.WriterTo) error
 	if err != nil {
 		return err
 	}
-	_, err = database.WriteTo(file)
+	if _, err = database.WriteTo(file); err == nil {
+		err = addFirstWeights(archive, dir)
+	}
 	return errors.Join(err, archive.Close())
+}
+
+// addFirstWeights does nothing if the folder has none.
+func addFirstWeights(archive *zip.Writer, dir string) error {
+	weights, err := os.Open(filepath.Join(dir, firstweights.FileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer weights.Close()
+	file, err := archive.CreateHeader(&zip.FileHeader{Name: firstweights.FileName, Method: zip.Store})
+	if err == nil {
+		_, err = io.Copy(file, weights)
+	}
+	return err
+}
+
+// restoreFirstWeights leaves alone any that the folder has.
+func restoreFirstWeights(archive fs.FS, dir string) error {
+	path := filepath.Join(dir, firstweights.FileName)
+	weights, err := archive.Open(firstweights.FileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer weights.Close()
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return atomicfile.Write(path, weights)
 }
 
 // Restore makes dir the folder of the first of so many coordinators of the run in a backup. Invites, tokens and
@@ -147,5 +182,11 @@ func Restore(path, dir, address string, coordinators uint32) error {
 	}
 	defer database.Close()
 	f := &folder{dir: dir, address: address, authority: token.Authority, former: token.Coordinators}
-	return f.refound(database, coordinators)
+	if err := f.refound(database, coordinators); err != nil {
+		return err
+	}
+	if err := restoreFirstWeights(archive, dir); err != nil {
+		return fmt.Errorf("the run is restored, but not its first weights (%w): unzip %s from the backup into %s", err, firstweights.FileName, dir)
+	}
+	return nil
 }
