@@ -29,6 +29,7 @@ type puppet struct {
 	introduce   bool
 	quarrelsome bool
 	ownsNothing bool
+	leaving     bool
 }
 
 // A role is a puppet's part in one stage.
@@ -73,6 +74,7 @@ func (p *puppet) report() *pb.Report {
 	const handInAt = 2
 	s, r := p.schedule, p.account(&p.role)
 	p.number++
+	r.Leaving = p.leaving
 	r.Life, r.Number, r.Address, r.HasTrainer, r.LandmarksUs = p.life, p.number, "puppet", true, map[string]uint32{"coordinator": 9000}
 	r.Traffic = &pb.Traffic{IntervalUs: 250_000, DeliveredBytes: 250_000, ReceivedBytes: 250_000}
 	r.Shift = &pb.Shift{

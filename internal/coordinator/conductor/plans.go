@@ -14,6 +14,13 @@ import (
 // Before the first step, a rehearsal may lead to a better plan, which is rehearsed in turn.
 const mostTrials = 2
 
+// Every plan is stored, and sent to all. So a key that keeps leaving and coming back is placed at once only so many times.
+const placingsAtFirst, placingEvery = 8, 5 * time.Second
+
+func (v *volunteer) mayBePlaced(now time.Time) bool {
+	return v.placingsPaidAt.Sub(now) <= (placingsAtFirst-1)*placingEvery
+}
+
 // planFor returns the plan in force for a step, or nil.
 func (c *Conductor) planFor(step uint64) *pb.Plan {
 	for _, plan := range slices.Backward(c.plans) {
@@ -114,7 +121,7 @@ func (c *Conductor) Propose(survey *Survey) *pb.Plan {
 
 // PlanStored says that the ledger holds the proposed plan. Only now is it announced.
 func (c *Conductor) PlanStored(now time.Time) {
-	plan := c.proposal
+	plan, before := c.proposal, c.stageByID
 	c.plans, c.proposal, c.stageByID = append(c.plans, plan), nil, placementOf(plan).StageOf()
 	c.log.Info("planned", "version", plan.Version, "first_step", plan.FirstStep, "peers", len(c.stageByID), "idled", len(plan.Idled))
 	oldest := plan.FirstStep
@@ -131,7 +138,11 @@ func (c *Conductor) PlanStored(now time.Time) {
 	if first := slices.Index(c.plans, c.planFor(oldest)); first > 0 {
 		c.plans = c.plans[first:]
 	}
-	for _, v := range c.volunteers {
+	for id, v := range c.volunteers {
+		_, was := before[id]
+		if _, is := c.stageByID[id]; is && !was {
+			v.placingsPaidAt = latest(v.placingsPaidAt, now).Add(placingEvery)
+		}
 		maps.DeleteFunc(v.roundTrip, func(other uint64, _ time.Duration) bool { return c.volunteers[other] == nil })
 	}
 	c.rehome()

@@ -56,7 +56,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
 		v := c.volunteers[id]
 		_, wasPlaced := c.stageByID[id]
-		stays := v.hello != nil && v.silence(now) == nil
+		stays := v.hello != nil && v.silence(now) == nil && v.mayBePlaced(now)
 		if wasPlaced {
 			stays = now.Sub(latest(v.ReportedAt, v.ExcusedAt)) < forgetAfter && !v.revoked
 		}

@@ -38,6 +38,8 @@ type volunteer struct {
 	leftAt    time.Time
 	orderedAt time.Time
 
+	placingsPaidAt time.Time // when it will have its whole allowance of placings back
+
 	measured  bool
 	probes    [2]probe    // by way: the link's last
 	traffic   *pb.Traffic // its latest
