@@ -9,7 +9,9 @@
 **Fix.** The clock also runs from the end of the stage's microbatches. And the conductor times how long steps have been going on without each peer's trainer,
 unless that is catching up. After half a deadline the peer is not wired, and no longer keeps an idled one from working.
 After a deadline, and 20 s at least, placement takes it for one without a trainer and makes a new plan. It counts again as soon as it asks for a step.
+A stage that only averages was stranded in the same way, and is helped once the foremost has also made over 20 steps.
 
-**Tests.** `TestAnIdledPeerWorksWhenTheOtherTrainersOfItsStageHang`, `TestAStageWhoseTrainersHangIsGivenAnother`, and the simulator's story `hangs`.
+**Tests.** `TestAnIdledPeerWorksWhenTheOtherTrainersOfItsStageHang`, `TestAStageWhoseTrainersHangIsGivenAnother`,
+`TestAStageThatOnlyAveragesIsGivenOthersWhenItsTrainersAreGone`, and the simulator's story `hangs`.
 
 **Cost.** Steps abort until the stage has a worker. A script that pauses for so long may have peers moved that need not have been. Reports have one more field.

@@ -78,7 +78,7 @@ func stallsOf(o Overview) (stalls []string) {
 			stalls = append(stalls, fmt.Sprintf("Stage %d aborted step %d: %s.", index, stage.Last.Step, stage.Last.Aborted))
 		case stage.Last != nil && stage.Members == 0:
 			stalls = append(stalls, fmt.Sprintf("Stage %d has no peer that can work: the run needs more volunteers.", index))
-		case stage.Phase != "microbatches" && !(stage.decided && isOpen) && stage.ElapsedS > 2*o.DeadlineS:
+		case stage.Phase != "microbatches" && (!stage.decided || !isOpen) && stage.ElapsedS > 2*o.DeadlineS:
 			stalls = append(stalls, fmt.Sprintf("Stage %d has been at step %d for %s, over twice its deadline: see its timeline.", index, stage.Step, Duration(stage.ElapsedS)))
 		}
 	}

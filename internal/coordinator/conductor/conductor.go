@@ -241,6 +241,7 @@ func (c *Conductor) Tick(now time.Time) {
 	}
 	c.inStages(c.stages, func(s *stage) { s.tick(now) })
 	c.recordRounds(now)
+	c.watchTrainers(now)
 	c.runPipeline(now)
 	ids := slices.Sorted(maps.Keys(c.volunteers))
 	c.findWays(ids)

@@ -4,34 +4,50 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
+	"github.com/commonweal/swarmweave/internal/placement"
 )
 
 // A peer that has sat out a deadline, and this at least, is placed as one without a trainer. Less may be a script's start.
 const offWorkAfter = 20 * time.Second
 
-// A sittingOut is how long a pipeline's steps have been going on while a peer's trainer neither asked for them, nor was catching up.
+// A sittingOut is how long the run has gone on while a peer's trainer neither took part, nor was catching up.
 type sittingOut struct {
 	lasted  time.Duration
+	since   uint64 // the foremost stage's step
 	stage   *stage
 	offWork bool
 }
 
-// watchTrainers takes some time in which the dealer's step had begun. It reports whether a peer has gone off work, or is back.
-func (s *stage) watchTrainers(elapsed time.Duration) (changed bool) {
-	for _, seat := range s.seats {
-		out, shift := &seat.sitsOut, seat.last.GetShift()
-		if !seat.isHome() {
-			continue
-		}
-		asked := seat.Known() || (shift.GetAsked() && shift.Step == s.step)
-		if out.lasted += elapsed; asked || seat.last.GetFetches() || seat.last.GetStanding().GetStuck() || (out.stage != s && !out.offWork) {
-			out.lasted = 0
-		}
-		offWork := out.lasted > max(s.deadline, offWorkAfter)
-		out.stage, out.offWork, changed = s, offWork, changed || offWork != out.offWork
+// watchTrainers finds the peers that are off work. A pipeline goes on while its step has begun. Stages that only average
+// may compute for any time, so there the foremost must also have gone far ahead.
+func (c *Conductor) watchTrainers(now time.Time) {
+	elapsed, foremost := min(now.Sub(c.watchedAt), commit.QuietAfter), uint64(0)
+	if c.watchedAt = now; c.isPipelined() && (c.dealer == nil || !c.dealer.HasBegun()) {
+		return
 	}
-	return changed
+	for _, s := range c.stages {
+		foremost = max(foremost, s.step)
+	}
+	for _, s := range c.stages {
+		for _, seat := range s.seats {
+			out := &seat.sitsOut
+			if !seat.isHome() {
+				continue
+			}
+			if out.lasted += elapsed; seat.hasTrainerAtWork() || (out.stage != s && !out.offWork) {
+				out.lasted, out.since = 0, foremost
+			}
+			offWork := out.lasted > max(s.deadline, offWorkAfter) && (c.isPipelined() || (len(c.stages) > 1 && s.last != nil && placement.IsFarBehind(out.since, foremost)))
+			out.stage, out.offWork, c.workersChanged = s, offWork, c.workersChanged || offWork != out.offWork
+		}
+	}
+}
+
+func (s *seat) hasTrainerAtWork() bool {
+	shift := s.last.GetShift()
+	return s.Known() || (shift.GetAsked() && shift.Step == s.stage.step) || s.last.GetFetches() || s.last.GetStanding().GetStuck()
 }
 
 // isAway reports whether the seat's trainer is gone or hung, for all that a step can tell. It may come back at any time.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
@@ -52,13 +51,8 @@ func (c *Conductor) runPipeline(now time.Time) {
 		c.dealer = dealer.New(config)
 	}
 	wasRunning := c.dealer.IsRunning()
-	elapsed := min(now.Sub(c.watchedAt), commit.QuietAfter)
-	c.watchedAt = now
 	stages := make([][]dealer.Peer, len(c.stages))
 	for i, s := range c.stages {
-		if c.dealer.HasBegun() && s.watchTrainers(elapsed) {
-			c.workersChanged = true
-		}
 		if s.round.IsTimed() || s.decided {
 			c.dealer.Close(i)
 		}

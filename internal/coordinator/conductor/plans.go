@@ -53,8 +53,8 @@ func (s *stage) skipToPlan(now time.Time) {
 	if s.plan == nil || s.step >= next.FirstStep || s.recovering || s.decided || s.started() || controls.Halts(next) {
 		return
 	}
-	if s.skipsTo[s.index] <= s.step && placement.IsFarBehind(s.step, next.FirstStep) {
-		present, coming := s.count(func(seat *seat) bool { return seat.absence(now) == nil }), 0
+	if s.skipsTo[s.index] <= s.step && !s.isPipelined() && !s.isSilent(now) {
+		working, coming := s.count(func(seat *seat) bool { return seat.absence(now) == nil && !seat.sitsOut.offWork }), 0
 		for _, group := range next.Stages[s.index].Groups {
 			for _, id := range group.Peers {
 				if v := s.volunteers[id]; v != nil && s.seatOf[id] == nil && v.silence(now) == nil {
@@ -62,7 +62,8 @@ func (s *stage) skipToPlan(now time.Time) {
 				}
 			}
 		}
-		if present > 0 && coming > 0 && placement.IsShort(present, len(s.stageByID), len(s.stages)) {
+		isFar := working == 0 || placement.IsFarBehind(s.step, next.FirstStep)
+		if coming > 0 && isFar && placement.IsShort(working, len(s.stageByID), len(s.stages)) {
 			s.skipsTo[s.index] = next.FirstStep
 		}
 	}

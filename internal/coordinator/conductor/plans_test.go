@@ -107,6 +107,7 @@ type parade struct {
 	now     time.Time
 	reports map[uint64]*pb.Report
 	orders  map[uint64]*pb.Order // the latest
+	handsIn func(id uint64) bool // no bytes follow, so its steps abort
 	plan    *pb.Plan
 	steps   []uint64 // by stage, the last that is decided
 }
@@ -136,7 +137,9 @@ func (p *parade) join(ids ...uint64) {
 func (p *parade) pass(t *testing.T, span time.Duration) {
 	for end := p.now.Add(span); p.now.Before(end); p.now = p.now.Add(100 * time.Millisecond) {
 		for _, id := range slices.Sorted(maps.Keys(p.reports)) {
-			p.reports[id].Number++
+			if p.reports[id].Number++; p.handsIn != nil && p.handsIn(id) {
+				p.reports[id].HandIn = &pb.HandIn{Id: 7, Weight: 1}
+			}
 			p.Hear(p.now, conductor.Arrival{ID: id, Report: proto.CloneOf(p.reports[id])})
 		}
 		p.Tick(p.now)
@@ -186,5 +189,16 @@ func TestARefusedHolderKeepsItsStageFromNewcomersForOneDeadlineOnly(t *testing.T
 	}
 	if p.pass(t, 5*time.Second); p.steps[1]+1 != p.plan.FirstStep {
 		t.Errorf("the stage has decided step %d, and its newcomers wait for step %d", p.steps[1], p.plan.FirstStep)
+	}
+}
+
+func TestAStageThatOnlyAveragesIsGivenOthersWhenItsTrainersAreGone(t *testing.T) {
+	p := newParade([]uint64{10, 10}, []uint64{1, 2, 3, 4}, []uint64{5, 6, 7})
+	if p.pass(t, time.Minute); p.plan.Version != 1 {
+		t.Fatalf("while all may be computing, there is the plan %v", p.plan)
+	}
+	p.handsIn = func(id uint64) bool { return id <= 4 }
+	if p.pass(t, 6*time.Minute); p.steps[1] <= 10 || !slices.ContainsFunc(p.Glance(p.now).Stages[1].Seats, func(s *pb.Glance_Seat) bool { return p.handsIn(s.Id) }) {
+		t.Errorf("the stages have decided the steps %v, and the plan is %v", p.steps, p.plan)
 	}
 }
