@@ -19,6 +19,8 @@ const (
 	lockPatience = time.Second
 	// The files are looked at this often. One that could not be read is tried again no sooner.
 	watchEvery = time.Second
+	// A volunteer reads its states back no more often than this.
+	scrubStatesEvery = time.Minute
 )
 
 // lockFolder keeps other peers out of a folder, also those of other machines that share it.
@@ -100,5 +102,27 @@ func (p *Peer) watchDisk(ctx context.Context) {
 				p.mu.Unlock()
 			}
 		}
+	}
+}
+
+// scrubStates reads a volunteer's states back, and lets go of those that fail, so that they count as no copy.
+func (p *Peer) scrubStates() {
+	p.mu.Lock()
+	copies := p.member.Copies()
+	p.mu.Unlock()
+	for _, result := range copies {
+		if file, ok := result.File.(*checkpointstore.File); ok && p.working.Err() == nil && !file.ReadsBack() {
+			p.mu.Lock()
+			result.Forget(0)
+			p.mu.Unlock()
+		}
+	}
+}
+
+func (p *Peer) keepScrubbing(ctx context.Context) {
+	for took := time.Duration(0); sleep(ctx, max(scrubStatesEvery, scrubRest*took)); {
+		began := time.Now()
+		p.scrubStates()
+		took = time.Since(began)
 	}
 }

@@ -59,6 +59,18 @@ func TestAStateOutlastsReadsThatFail(t *testing.T) {
 	}
 }
 
+func TestAStateThatRotsUnreadStopsCountingAsACopy(t *testing.T) {
+	p, path := peerWithAState(t)
+	p.examine(t.Context(), p.state.store.Files()[0], false, p.restoreSnapshot)
+	if p.scrubStates(); !p.offersAState() {
+		t.Fatal("a sound state is not offered")
+	}
+	testkit.Check(t, os.WriteFile(path, []byte("the only c0py"), 0o600))
+	if p.scrubStates(); p.offersAState() {
+		t.Error("a rotten state is still reported")
+	}
+}
+
 func TestAResultThatCannotBeOpenedAtTheStartIsOfferedLater(t *testing.T) {
 	p, dir := isolatedPeer(t), t.TempDir()
 	p.dossier.retraced = make(chan struct{})

@@ -182,6 +182,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.running.Go(func() { p.retrace(work, earlierSteps) })
 	p.running.Go(func() { p.checkSnapshots(work, snapshots) })
 	p.running.Go(func() { p.watchDisk(work) })
+	p.running.Go(func() { p.keepScrubbing(work) })
 	p.running.Go(func() { p.pump(work) })
 	p.running.Go(func() { p.tickStation(work) })
 	p.running.Go(func() { p.report(work) })
