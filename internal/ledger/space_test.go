@@ -113,7 +113,8 @@ func TestRecoveryDoesNotHoldTheLedgerInMemory(t *testing.T) {
 	runtime.MemProfileRate = 512 << 10 // Anything far larger is sure to be noted.
 	before := hugeAllocations()
 	testkit.Check(t, rep.foundAgain())
-	response := testkit.Must(rep.call(t.Context(), rep.from, databasePath))
+	response, err := rep.call(t.Context(), rep.from, databasePath)
+	testkit.Check(t, err)
 	defer response.Body.Close()
 	testkit.Must(io.Copy(io.Discard, response.Body))
 	if count := hugeAllocations() - before; count > 0 {
