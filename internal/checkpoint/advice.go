@@ -27,6 +27,9 @@ func WantsSave(receipt *pb.Receipt, id uint64) bool {
 func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uint64) *pb.Advice {
 	advice := c.advise(standing, goal, resultBytes)
 	c.economise(advice, standing)
+	if s := c.stock(goal.Stage); s.sketched && s.placed <= SafeCopies { // in a tie, it may have to recompute with nobody's help
+		advice.SafeStep = min(advice.SafeStep, s.newestVouched(standing, s.dispute).GetStep())
+	}
 	return advice
 }
 
@@ -34,6 +37,7 @@ func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uint64) *pb.Advice {
 	own := c.stock(goal.Stage)
 	advice := &pb.Advice{Goal: goal, ResultBytes: resultBytes, SafeStep: own.safeStep, Rollbacks: own.rollbacks, Archives: own.archives, Stalled: c.stalled}
+	advice.Dispute, advice.Sketched = own.dispute, own.sketched
 	advice.SaveWanted = len(own.stuckAt) > 0 && slices.Max(own.stuckAt) >= own.newest.GetSnapshot().GetStep()
 	if own.drifting && !standing.Drifted && own.fresh(nil) == nil { // the keepers may all have drifted, or failed to save
 		advice.SaveWanted = true
@@ -50,7 +54,11 @@ func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 	if begun != nil && !IsVouched(begun.Snapshot) {
 		begun = nil
 	}
-	for _, source := range slices.Compact([]*pb.Source{begun, offer, first}) {
+	agreed := own.agreed
+	if offer != nil && IsAgreed(offer.Snapshot) {
+		agreed = nil
+	}
+	for _, source := range slices.Compact([]*pb.Source{begun, offer, first, agreed}) {
 		if source != nil {
 			advice.Sources = append(advice.Sources, shortlist(source))
 		}
@@ -90,15 +98,20 @@ func (c Census) isSpare(saved *pb.Snapshot, standing *pb.Standing, goal *pb.Posi
 // of the newest whole model, to which a pipeline could roll back.
 func (c Census) isWanted(saved *pb.Snapshot) bool {
 	stock := c.stock(saved.Stage)
-	return Same(saved, stock.offer.GetSnapshot()) || Same(saved, stock.common.GetSnapshot()) ||
+	return Same(saved, stock.offer.GetSnapshot()) || stock.isLastAgreed(saved) || Same(saved, stock.common.GetSnapshot()) ||
 		(stock.drifting && Same(saved, stock.fresh(nil).GetSnapshot())) || slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) })
+}
+
+// isLastAgreed reports whether a snapshot is what a newcomer would recompute from, as later ones rest on one replica's word.
+func (s *stock) isLastAgreed(saved *pb.Snapshot) bool {
+	return Same(saved, s.agreed.GetSnapshot()) && !IsAgreed(s.newest.Snapshot)
 }
 
 // countNewer counts a peer's later snapshots of the same stage that stand, and says whether its disk has any of them as vouched for.
 func (c Census) countNewer(saved *pb.Snapshot, standing *pb.Standing) (newer int, vouched bool) {
 	for _, other := range standing.Saved {
 		if other.Stage == saved.Stage && other.Step > saved.Step && !c.stock(saved.Stage).rollbacks.Undid(other.Step) {
-			newer, vouched = newer+1, vouched || IsVouched(other)
+			newer, vouched = newer+1, vouched || (IsVouched(other) && !c.stock(saved.Stage).dispute.Voids(other))
 		}
 	}
 	return newer, vouched

@@ -30,9 +30,13 @@ type Peer struct {
 	Stage int
 	// HasOnlySeat is of that stage's open step. The peers of a later plan cannot come in before that has ended.
 	HasOnlySeat bool
-	Silent      bool
-	Archive     bool
-	Standing    *pb.Standing
+	// SeatedIn has the stages in which it is known to have had a seat, and CountedIn the last step that it was a member of.
+	SeatedIn  []int
+	CountedIn *pb.Position
+	Revoked   bool
+	Silent    bool
+	Archive   bool
+	Standing  *pb.Standing
 }
 
 // A Census says who holds what. The zero value is that of a run without state.
@@ -46,22 +50,29 @@ type Census struct {
 
 // A stock is the snapshots of one stage.
 type stock struct {
-	sources   []*pb.Source // each with all its holders, the best first
-	doubted   []*pb.Source // by any of their holders
-	offer     *pb.Source
-	newest    *pb.Source
-	safeStep  uint64 // enough disks have a snapshot that contains it, and a record that vouches for that
-	votedStep uint64 // the same, if this census's vote is as good as a record
-	decided   uint64
-	hasMoved  bool   // that step has changed the state
-	disputed  uint64 // the last step in which replicas differed and none won
-	drifting  bool   // a replica waits for a fresh snapshot
-	hasSilent bool   // a peer that is placed there
-	awaited   bool   // somebody needs results from before the safe step
-	rollbacks Rollbacks
-	common    *pb.Source // of a step that all stages have
-	parting   *pb.Source // the newest that would leave with the detained
-	detained  []uint64
+	stage       int
+	placed      int
+	sources     []*pb.Source // each with all its holders, the best first
+	ranks       map[*pb.Source]int
+	membersHave uint64       // the last step that a late member who answers has
+	agreed      *pb.Source   // the newest that rests on two replicas' word, if it is worth recomputing from
+	doubted     []*pb.Source // by any of their holders
+	offer       *pb.Source
+	newest      *pb.Source
+	safeStep    uint64 // enough disks have a snapshot that contains it, and a record that vouches for that
+	votedStep   uint64 // the same, if this census's vote is as good as a record
+	decided     uint64
+	changedAt   uint64 // the last step that changed the state, as far as is known
+	sketched    bool
+	dispute     *pb.Dispute
+	disputed    uint64 // the last step in which replicas differed and none won
+	drifting    bool   // a replica waits for a fresh snapshot
+	hasSilent   bool   // a peer that is placed there
+	awaited     bool   // somebody needs results from before the safe step
+	rollbacks   Rollbacks
+	common      *pb.Source // of a step that all stages have
+	parting     *pb.Source // the newest that would leave with the detained
+	detained    []uint64
 	reach
 }
 
@@ -88,29 +99,24 @@ func Take(peers []Peer, last []*pb.Receipt) Census {
 }
 
 func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
-	var held []holding
-	s.decided, s.rollbacks, s.reach = last.GetStep(), last.GetRollbacks(), takeReach(peers, stage, last)
-	s.disputed, s.hasMoved = last.GetDisputedStep(), last.GetAborted() == "" || last.Rollback() != nil
-	placed := 0
+	s.stage, s.decided, s.rollbacks, s.reach = stage, last.GetStep(), last.GetRollbacks(), takeReach(peers, stage, last)
+	s.changedAt, s.sketched, s.disputed = s.decided-min(s.decided, last.Aborts()), last.GetSketched(), last.GetDisputedStep()
 	for _, p := range peers {
 		if p.Stage == stage {
-			placed, s.hasSilent = placed+1, s.hasSilent || p.Silent
+			s.placed, s.hasSilent = s.placed+1, s.hasSilent || p.Silent
 			s.drifting = s.drifting || (p.Standing.Drifted && !p.Silent)
 		}
-		for _, saved := range p.Standing.Saved {
-			if !p.Silent && int(saved.Stage) == stage && saved.Step <= s.decided && !s.rollbacks.Undid(saved.Step) {
-				held = append(held, holding{saved, p})
-			}
-		}
 	}
-	copies := max(1, min(SafeCopies, placed-s.countLaggards(peers, stage, last)))
-	s.safeStep = safeStep(held, copies)                                                       // before the vote, which no disk records
-	wasAlone := last.GetAborted() == "" && len(last.GetMembers())+len(last.GetDropped()) <= 1 // an abort lists no members
-	s.vouchByVote(held, len(last.GetTie()), func(p Peer) bool { return p.Stage == stage && (placed == 1 || p.HasOnlySeat) && wasAlone })
-	s.vouchForLastReplica(held, peers, last)
+	s.dispute = s.narrow(peers, last)
+	held := s.holdings(peers)
+	copies := max(1, min(SafeCopies, s.placed-s.countLaggards(peers, stage, last)))
+	s.safeStep = safeStep(held, copies) // before the vote, which no disk records
+	s.vouchByVote(held, last)
+	s.vouchByWord(held, peers, last)
 	for _, h := range held {
 		s.add(h.Snapshot, h.holder)
 	}
+	s.rank(held)
 	s.votedStep = safeStep(held, copies)
 	s.awaited = isAnyBehind(peers, stage, s.safeStep)
 	s.choose()
@@ -186,33 +192,37 @@ func (s *stock) choose() {
 			continue
 		}
 		// An older one may need results that are gone.
-		if source.Snapshot.Step >= s.safeStep && (s.offer == nil || s.isBetterOffer(source, borneOut)) {
+		if source.Snapshot.Step >= s.safeStep && (s.offer == nil || s.isBetterOffer(source, s.offer, borneOut)) {
 			s.offer = source
 		}
-		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), compareTrust(source, s.newest)) > 0 {
+		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), s.compareTrust(source, s.newest)) > 0 {
 			s.newest = source
+		}
+		if at := source.Snapshot; s.sketched && IsAgreed(at) && at.SizeBytes < largeBytes && s.rollbacks.Results(at.Step, s.changedAt) <= SaveEvery &&
+			(s.agreed == nil || s.isBetterOffer(source, s.agreed, 0)) {
+			s.agreed = source
 		}
 	}
 }
 
 // isBetterOffer puts a doubted snapshot last, however many hold it, or the refused would load it again and again.
 // Nor do more holders make up for a long replay, in which rounding adds up, if a receipt has borne a later step out.
-func (s *stock) isBetterOffer(source *pb.Source, borneOut uint64) bool {
-	if doubted := slices.Contains(s.doubted, s.offer); doubted != slices.Contains(s.doubted, source) {
+func (s *stock) isBetterOffer(source, than *pb.Source, borneOut uint64) bool {
+	if doubted := slices.Contains(s.doubted, than); doubted != slices.Contains(s.doubted, source) {
 		return doubted
 	}
-	if isOld := s.offer.Snapshot.Step+SaveEvery < borneOut; isOld != (source.Snapshot.Step+SaveEvery < borneOut) {
+	if isOld := than.Snapshot.Step+SaveEvery < borneOut; isOld != (source.Snapshot.Step+SaveEvery < borneOut) {
 		return isOld
 	}
-	return compareTrust(source, s.offer) > 0
+	return s.compareTrust(source, than) > 0
 }
 
 // dialable ranks a peer that has an address above one that has none.
 func dialable(address string) int { return min(len(address), 1) }
 
-func compareTrust(a, b *pb.Source) int {
+func (s *stock) compareTrust(a, b *pb.Source) int {
 	return cmp.Or(
-		cmp.Compare(min(len(a.Holders), vouchers), min(len(b.Holders), vouchers)),
+		cmp.Compare(s.ranks[a], s.ranks[b]),
 		cmp.Compare(dialable(a.Holders[0].Address), dialable(b.Holders[0].Address)),
 		cmp.Compare(a.Snapshot.Step, b.Snapshot.Step),
 		cmp.Compare(closeness(a.Snapshot), closeness(b.Snapshot)),
@@ -233,8 +243,13 @@ func (s *stock) add(snapshot *pb.Snapshot, holder Peer) {
 		source = &pb.Source{Snapshot: snapshot}
 		s.sources = append(s.sources, source)
 	}
-	if IsVouched(snapshot) && !source.Snapshot.Close { // what vouches for one copy vouches for all
+	switch was := source.Snapshot; { // what vouches for one copy vouches for all
+	case !IsVouched(snapshot):
+	case !IsVouched(was):
 		source.Snapshot = snapshot
+	case (snapshot.Agreed && !was.Agreed) || (snapshot.Close && !was.Close):
+		source.Snapshot = Vouched(was, was.Agreed || snapshot.Agreed)
+		source.Snapshot.Close = was.Close || snapshot.Close
 	}
 	if isDoubted(snapshot) {
 		s.doubted = append(s.doubted, source)

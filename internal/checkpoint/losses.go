@@ -54,7 +54,7 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 			continue
 		}
 		lost := before[stage]
-		if lost == nil || lost.step != step || (lost.decided != s.decided && s.hasMoved) {
+		if lost == nil || lost.step != step || lost.decided < s.changedAt {
 			lost = &loss{step: step, since: now, read: map[uint64]bool{}, holders: map[uint64]string{}}
 		}
 		l.byStage[stage], lost.decided, lost.shown, lost.isCertain = lost, s.decided, nil, false

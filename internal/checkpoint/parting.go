@@ -1,23 +1,21 @@
 package checkpoint
 
-import (
-	"slices"
-
-	"github.com/commonweal/swarmweave/internal/pb"
-)
+import "slices"
 
 // Nothing tells a run that it has ended: its peers just leave, and the last would take the newest state with them.
 // So a peer first parts. It is out of the rounds, but its snapshots still vote and are served, until it is let go.
 
 // isNeeded reports whether a parting peer has a newer snapshot than would be left without all who part.
 // An archive's copy is enough, and so are two peers that stay, can be dialled, and are vouched for.
-func isNeeded(parting holding, held []holding) bool {
+func (s *stock) isNeeded(parting holding, held []holding) bool {
 	staying := map[uint64]bool{}
 	for _, h := range held {
 		switch {
 		case h.Step < parting.Step || h.holder.Standing.Parting:
 		case h.holder.Archive:
-			return false
+			if better := s.heldTwice(h.Snapshot); IsVouched(h.Snapshot) && (better == nil || Same(better.Snapshot, h.Snapshot)) {
+				return false
+			}
 		case h.holder.Address != "" && IsVouched(h.Snapshot):
 			staying[h.holder.ID] = true
 		}
@@ -25,25 +23,10 @@ func isNeeded(parting holding, held []holding) bool {
 	return len(staying) < vouchers
 }
 
-// vouchForLastReplica takes a parting peer's word for the last step, if that had no other member and nobody else of the
-// stage answers. Its next hand-in would have been believed too. The vote cannot do that, as the dead keep their seats for a while.
-func (s *stock) vouchForLastReplica(held []holding, peers []Peer, last *pb.Receipt) {
-	for i, h := range held {
-		if !h.holder.Standing.Parting || h.Step != s.decided || isDoubted(h.Snapshot) || s.isDisputed(h.Snapshot) || len(last.GetTie()) > 0 {
-			continue
-		}
-		id := h.holder.ID
-		if !slices.ContainsFunc(last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id != id }) &&
-			!slices.ContainsFunc(peers, func(p Peer) bool { return p.ID != id && p.Stage == int(h.Stage) && !p.Silent }) {
-			held[i].Snapshot = WithSketch(h.Snapshot, nil)
-		}
-	}
-}
-
 // detain notes the parting peers that an archive needs, and what it should take from them.
 func (s *stock) detain(held []holding) {
 	for _, h := range held {
-		if h.Step == 0 || !h.holder.Standing.Parting || !isNeeded(h, held) {
+		if h.Step == 0 || !h.holder.Standing.Parting || !s.isNeeded(h, held) {
 			continue
 		}
 		s.detained = append(s.detained, h.holder.ID)

@@ -139,10 +139,18 @@ func (s *stock) isWithinReach(source *pb.Source) bool {
 
 func (s *stock) trustedAt(step uint64) (best *pb.Source) {
 	for _, source := range s.sources {
-		fit := source.Snapshot.Step == step && IsVouched(source.Snapshot)
-		if fit && (best == nil || cmp.Or(dialable(source.Holders[0].Address)-dialable(best.Holders[0].Address), compareTrust(source, best)) > 0) {
+		fit := source.Snapshot.Step == step && IsVouched(source.Snapshot) && s.isCredible(source)
+		if fit && (best == nil || s.isBetterForArchive(source, best)) {
 			best = source
 		}
 	}
 	return best
+}
+
+// isBetterForArchive prefers the bytes that more keys hold, of those that it can get.
+func (s *stock) isBetterForArchive(source, than *pb.Source) bool {
+	if s.isWithinReach(source) != s.isWithinReach(than) {
+		return s.isWithinReach(source)
+	}
+	return s.compareTrust(source, than) > 0
 }

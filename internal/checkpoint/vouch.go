@@ -9,26 +9,37 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// A replica that has drifted is offered a snapshot that is at most this many steps old, so that it still has the results since.
-const freshSteps = 2
+// A state that was saved with a sketch is doubted until something bears it out. If only one replica's word does, it
+// can be used, as a stage of one must go on. But that word overrules nobody, and a tie takes it back: see Dispute.
+
+const (
+	// A replica that has drifted is offered a snapshot that is at most this many steps old, so that it still has the results since.
+	freshSteps = 2
+	// For this many steps, one replica's word is checked by recomputing. On a longer way, rounding would add up.
+	RecomputedSteps = 2 * SaveEvery
+)
 
 // IsVouched reports whether a snapshot may be taken for the stage's state. One that was saved with a sketch may not
-// until its holder has compared that with the next receipt's, or most of those who saved the same step agree with it.
+// until its holder has compared that with the next receipt's, or most of those who saved the same state agree with it.
 func IsVouched(s *pb.Snapshot) bool { return s.Sketch == nil }
+
+// IsAgreed reports whether a snapshot rests on more than one replica's word. The ledger names the first weights.
+func IsAgreed(s *pb.Snapshot) bool { return IsVouched(s) && (s.Agreed || s.Step == 0) }
 
 // isDoubted reports whether a snapshot's holder came to a wrong state from it, and so has given it an empty sketch.
 func isDoubted(s *pb.Snapshot) bool { return s.Sketch != nil && len(s.Sketch.Parts) == 0 }
-
-// isDisputed reports whether a snapshot may be the wrong side of a tie, or a receipt speaks against it. Not even a stage's only
-// replica may vouch for such a one.
-func (s *stock) isDisputed(snapshot *pb.Snapshot) bool {
-	return !IsVouched(snapshot) && (snapshot.Contradicted || (s.disputed > 0 && snapshot.Step <= s.disputed))
-}
 
 // WithSketch returns a copy of a snapshot that has another sketch. With none, it is vouched for.
 func WithSketch(s *pb.Snapshot, sketch *pb.Sketch) *pb.Snapshot {
 	copied := proto.CloneOf(s)
 	copied.Sketch = sketch
+	return copied
+}
+
+// Vouched returns a copy of a snapshot that has been borne out, by two replicas or by one.
+func Vouched(s *pb.Snapshot, agreed bool) *pb.Snapshot {
+	copied := WithSketch(s, nil)
+	copied.Agreed, copied.Contradicted, copied.Traced = agreed, false, false
 	return copied
 }
 
@@ -38,33 +49,189 @@ type holding struct {
 	holder Peer
 }
 
-// vouchByVote lets the snapshots of one step vouch for each other, as the last step of a run has no next receipt.
-// That takes two and most parties to any tie, or the one peer that is alone in a stage whose last step had no other.
-func (s *stock) vouchByVote(held []holding, parties int, isAlone func(Peer) bool) {
-	byStep := map[uint64][]*holding{}
-	for i := range held {
-		byStep[held[i].Step] = append(byStep[held[i].Step], &held[i])
+// holdings lists the snapshots of the stage that those who answer have. A key is counted once for each step.
+func (s *stock) holdings(peers []Peer) (held []holding) {
+	for _, p := range peers {
+		own := len(held)
+		for _, saved := range p.Standing.Saved {
+			if p.Silent || int(saved.Stage) != s.stage || saved.Step > s.decided || s.rollbacks.Undid(saved.Step) {
+				continue
+			}
+			if slices.ContainsFunc(held[own:], func(h holding) bool {
+				return Same(h.Snapshot, saved) || (h.Step == saved.Step && h.Step > 0 && !p.Archive)
+			}) {
+				continue
+			}
+			if IsVouched(saved) && s.dispute.Voids(saved) {
+				saved = WithSketch(saved, &pb.Sketch{})
+			}
+			held = append(held, holding{saved, p})
+		}
 	}
-	for _, savers := range byStep {
-		voters := slices.DeleteFunc(slices.Clone(savers), func(h *holding) bool { return drift.Check(h.Sketch) != nil })
+	return held
+}
+
+// narrow returns the dispute of a tie that stands. It need reach back no further than to a state that each party has
+// found true, or has copied. A party that has none may have come from the first weights, unless it is stuck.
+func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
+	if len(last.GetTie()) == 0 || last.Dispute == nil {
+		return last.GetDispute()
+	}
+	after := last.Dispute.BeforeStep
+	for _, party := range last.Tie {
+		i := slices.IndexFunc(peers, func(p Peer) bool { return p.ID == party.Id })
+		if i < 0 || (peers[i].Silent && !peers[i].Revoked && len(peers[i].Standing.Saved) == 0) {
+			return last.Dispute
+		}
+		if root := s.newestVouched(peers[i].Standing, nil); !peers[i].Revoked && (root != nil || !peers[i].Standing.Stuck) {
+			after = min(after, root.GetStep())
+		}
+	}
+	return &pb.Dispute{AfterStep: max(after, last.AgreedStep), BeforeStep: last.Dispute.BeforeStep}
+}
+
+// newestVouched returns the last snapshot of the stage that a peer's own disk vouches for, or nil.
+func (s *stock) newestVouched(standing *pb.Standing, dispute *pb.Dispute) (newest *pb.Snapshot) {
+	for _, saved := range standing.Saved {
+		if int(saved.Stage) == s.stage && IsVouched(saved) && !dispute.Voids(saved) && !s.rollbacks.Undid(saved.Step) && saved.Step >= newest.GetStep() {
+			newest = saved
+		}
+	}
+	return newest
+}
+
+// Dispute is that of a stage's last tie, or nil. It is only of use if the census has seen the stage's last step.
+func (c Census) Dispute(last *pb.Receipt) (_ *pb.Dispute, isCurrent bool) {
+	s := c.stock(last.GetStage())
+	return s.dispute, s.decided == last.GetStep()
+}
+
+// vouchByVote lets the snapshots of one state vouch for each other, as the last step of a run has no next receipt.
+// That takes two keys, and most parties to any tie.
+func (s *stock) vouchByVote(held []holding, last *pb.Receipt) {
+	byState := map[uint64][]*holding{}
+	for i, h := range held {
+		if state := min(h.Step, s.changedAt); !h.holder.Archive {
+			byState[state] = append(byState[state], &held[i])
+		}
+	}
+	for _, all := range byState {
+		savers := map[uint64]bool{}
+		var voters []*holding
+		for _, h := range all {
+			if savers[h.holder.ID] = true; !s.mayVote(h, last.GetTie()) {
+				continue
+			}
+			if n := len(voters) - 1; n < 0 || voters[n].holder.ID != h.holder.ID {
+				voters = append(voters, h)
+			} else if h.Step > voters[n].Step {
+				voters[n] = h
+			}
+		}
 		var votes []*pb.Sketch
 		for _, h := range voters {
 			votes = append(votes, h.Sketch)
 		}
-		needed := max(vouchers, parties/2+1)
-		if len(voters) == 1 && isAlone(voters[0].holder) && !s.isDisputed(voters[0].Snapshot) { // outlasting the other side does not win a tie
-			needed = 1
-		}
-		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= needed && 2*len(camps[0]) > len(savers) {
+		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= max(vouchers, len(last.GetTie())/2+1) && 2*len(camps[0]) > len(savers) {
 			reference := drift.Reference(votes, camps[0])
 			for _, i := range camps[0] {
 				// A joiner should not begin with another's drift. But at the end, the archive may reach no other copy.
 				if drift.Between(votes[i], reference).Close() || voters[i].holder.Standing.Parting {
-					voters[i].Snapshot = WithSketch(voters[i].Snapshot, nil)
+					voters[i].Snapshot = Vouched(voters[i].Snapshot, true)
 				}
 			}
 		}
 	}
+}
+
+// mayVote is false for a key that has had no seat in the stage, and for what may be a mere copy of one side of a tie.
+func (s *stock) mayVote(h *holding, tie drift.Tie) bool {
+	isDisputed := s.disputed > 0 && min(h.Step, s.changedAt) <= s.disputed
+	return drift.Check(h.Sketch) == nil && s.hasSeated(h.holder) && (!isDisputed || h.Traced || tie.Has(h.holder.ID) || s.hasCounted(h.holder))
+}
+
+func (s *stock) hasSeated(p Peer) bool {
+	return p.Stage == s.stage || slices.Contains(p.SeatedIn, s.stage) || s.hasCounted(p)
+}
+
+// hasCounted reports whether a peer was lately a member of a step of the stage.
+func (s *stock) hasCounted(p Peer) bool {
+	return p.CountedIn != nil && int(p.CountedIn.Stage) == s.stage && p.CountedIn.Step+RecomputedSteps >= s.changedAt
+}
+
+// vouchByWord takes one replica's word for the stage's present state, where its next hand-in would be believed too.
+func (s *stock) vouchByWord(held []holding, peers []Peer, last *pb.Receipt) {
+	for i, h := range held {
+		if h.Step >= s.changedAt && drift.Check(h.Sketch) == nil && s.isBelieved(h, peers, last) {
+			held[i].Snapshot = Vouched(h.Snapshot, false)
+		}
+	}
+}
+
+func (s *stock) isBelieved(h holding, peers []Peer, last *pb.Receipt) bool {
+	id, tie := h.holder.ID, drift.Tie(last.GetTie())
+	switch {
+	case len(tie) > 0: // outlasting the other side does not win it, and it is better for the survivor to recompute
+		return tie.Has(id) && h.holder.Standing.Stuck && !slices.ContainsFunc(tie, func(party *pb.Volunteer) bool {
+			return party.Id != id && !slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == party.Id && p.Revoked })
+		})
+	case h.Contradicted || h.Step <= s.disputed:
+		return false
+	case last.OnlySeat() == id && h.holder.Stage == s.stage && (s.placed == 1 || h.holder.HasOnlySeat):
+		return true
+	}
+	// The last to part cannot wait for the dead to lose their seats.
+	return h.holder.Standing.Parting && h.Step == s.decided && s.hasSeated(h.holder) &&
+		!slices.ContainsFunc(last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id != id }) &&
+		!slices.ContainsFunc(peers, func(p Peer) bool { return p.ID != id && p.Stage == s.stage && !p.Silent })
+}
+
+// The ranks of a source. Anybody can make the right sketch, so only a second key shows that the bytes are a trainer's.
+const (
+	ofAnyKey = iota
+	ofAMember
+	ofTwoKeys
+)
+
+// rank notes whose word there is for the bytes of each source.
+func (s *stock) rank(held []holding) {
+	s.ranks = make(map[*pb.Source]int, len(s.sources))
+	keys, archived := map[*pb.Source]int{}, map[*pb.Source]bool{}
+	for _, h := range held {
+		source := s.find(h.Snapshot)
+		if h.holder.Archive || s.hasCounted(h.holder) {
+			s.ranks[source] = max(s.ranks[source], ofAMember)
+		}
+		if h.holder.Archive {
+			archived[source] = archived[source] || h.Twice
+		} else if keys[source]++; keys[source] >= vouchers {
+			s.ranks[source] = ofTwoKeys
+		}
+		if !h.holder.Archive && s.hasCounted(h.holder) {
+			s.membersHave = max(s.membersHave, h.holder.furthest(s.stage, s.rollbacks))
+		}
+	}
+	for _, source := range s.sources {
+		at := source.Snapshot
+		twice, isClose := s.ranks[source] == ofTwoKeys || archived[source], at.Close && s.isCredible(source)
+		if at.Twice != twice || at.Close != isClose {
+			source.Snapshot = proto.CloneOf(at)
+			source.Snapshot.Twice, source.Snapshot.Close = twice, isClose
+		}
+	}
+}
+
+// isCredible is false for the bytes of one key that has not trained, while a peer that has could give that state.
+func (s *stock) isCredible(source *pb.Source) bool {
+	return s.ranks[source] > ofAnyKey || s.membersHave < source.Snapshot.Step
+}
+
+// heldTwice returns what two keys hold of the step of a snapshot for which an archive has only one key's word, or nil.
+func (s *stock) heldTwice(archived *pb.Snapshot) *pb.Source {
+	if best := s.trustedAt(archived.Step); !archived.Twice && s.ranks[best] == ofTwoKeys {
+		return best
+	}
+	return nil
 }
 
 // fresh returns what a replica that has drifted should load: the snapshot that it has begun to fetch, or else the

@@ -49,6 +49,7 @@ func (w Way) isBlocked(standing *pb.Standing) bool {
 }
 
 // Cheapest returns the way that downloads least. The peer follows it, and the conductor judges the peer by it.
+// But a state that rests on one replica's word is not copied if it can be recomputed.
 //
 // It is asked again after every step. A link that brings results faster than the stage makes them keeps to the
 // snapshot that it began. A slower one moves on to newer snapshots, and so its way never grows much longer than one.
@@ -66,7 +67,7 @@ func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
 	}
 	for _, saved := range standing.Saved {
 		offered := slices.ContainsFunc(advice.Sources, func(source *pb.Source) bool { return Same(source.Snapshot, saved) })
-		if (IsVouched(saved) || offered) && !isFalseStart(saved) {
+		if ((IsVouched(saved) && !advice.Dispute.Voids(saved)) || offered) && !isFalseStart(saved) {
 			add(Disk, &pb.Source{Snapshot: saved}, saved.Stage, saved.Step, 0)
 		}
 	}
@@ -86,6 +87,11 @@ func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
 	stuck := func(way Way) bool { return way.isBlocked(standing) }
 	if open := slices.DeleteFunc(slices.Clone(ways), stuck); len(open) > 0 {
 		ways = open
+	}
+	isCopy := func(way Way) bool { return way.Start == Holders && !IsAgreed(way.Source.Snapshot) }
+	isLong := func(way Way) bool { return rollbacks.Results(way.Step, goal.Step) > RecomputedSteps }
+	if advice.Sketched && slices.ContainsFunc(ways, func(way Way) bool { return !isCopy(way) && !isLong(way) }) {
+		ways = slices.DeleteFunc(ways, isCopy)
 	}
 	// A fetch takes a moment to get going, so it is given up only for a clear gain.
 	price := func(way Way) uint64 {

@@ -32,3 +32,41 @@ func (r *Receipt) Totals() *Receipt_Totals {
 func (r *Receipt) Testimony() *Testimony {
 	return &Testimony{Epoch: r.Epoch, Mark: &Mark{Stage: r.Stage, Step: r.Step, History: r.History}, Seal: r.Seal}
 }
+
+// ChangesState is false of a step that has aborted without rolling back. The receipt may be nil.
+func (r *Receipt) ChangesState() bool { return r.GetAborted() == "" || r.Rollback() != nil }
+
+// Aborts is how many steps in a row, up to this one, have changed no state.
+func (r *Receipt) Aborts() uint64 {
+	if r.ChangesState() {
+		return 0
+	}
+	return r.AbortsBefore + 1
+}
+
+// OnlySeat returns the peer that had the stage to itself in the last step that changed its state, or 0.
+func (r *Receipt) OnlySeat() uint64 {
+	switch {
+	case !r.ChangesState():
+		return r.OnlySeatBefore
+	case len(r.GetMembers()) == 1 && len(r.Dropped) == 0:
+		return r.Members[0].Id
+	}
+	return 0
+}
+
+// IsAgreed reports whether two replicas have borne out the state on which the step was computed.
+func (r *Receipt) IsAgreed() bool { return r.GetSketch() != nil && r.LoneVoter == 0 }
+
+// LoneWord returns the sketch of the only replica that was heard in the step, elected or not, or nil.
+func (r *Receipt) LoneWord() *Sketch {
+	if r.GetLoneVoter() != 0 {
+		return r.Sketch
+	}
+	return r.GetLoneSketch()
+}
+
+// Voids reports whether a tie has taken back the word on which a snapshot rests. Either may be nil.
+func (d *Dispute) Voids(s *Snapshot) bool {
+	return !s.GetAgreed() && d.GetAfterStep() < s.GetStep() && s.GetStep() < d.GetBeforeStep()
+}

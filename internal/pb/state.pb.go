@@ -190,6 +190,59 @@ func (x *Rollback) GetAtStep() uint64 {
 	return 0
 }
 
+// A Dispute is what a tie takes back: one replica's word for the states after one step and before another.
+type Dispute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterStep     uint64                 `protobuf:"varint,1,opt,name=after_step,json=afterStep,proto3" json:"after_step,omitempty"`
+	BeforeStep    uint64                 `protobuf:"varint,2,opt,name=before_step,json=beforeStep,proto3" json:"before_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dispute) Reset() {
+	*x = Dispute{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dispute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dispute) ProtoMessage() {}
+
+func (x *Dispute) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
+func (*Dispute) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Dispute) GetAfterStep() uint64 {
+	if x != nil {
+		return x.AfterStep
+	}
+	return 0
+}
+
+func (x *Dispute) GetBeforeStep() uint64 {
+	if x != nil {
+		return x.BeforeStep
+	}
+	return 0
+}
+
 // A Waiver gives up a stage's steps after to_step. It is void once any step after last_step has committed.
 type Waiver struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -202,7 +255,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +267,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +280,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Waiver) GetStage() uint32 {
@@ -263,7 +316,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +328,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +341,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Span) GetStage() uint32 {
@@ -328,14 +381,20 @@ type Snapshot struct {
 	// Its sketch is the stage's reference, so a replica which has drifted should load it.
 	Close bool `protobuf:"varint,61,opt,name=close,proto3" json:"close,omitempty"`
 	// A receipt contradicts it, or a snapshot from which it may have been computed. So its holder's word is not enough for it.
-	Contradicted  bool `protobuf:"varint,62,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
+	Contradicted bool `protobuf:"varint,62,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
+	// Two replicas have borne its state out. Otherwise one that is vouched for rests on one replica's word.
+	Agreed bool `protobuf:"varint,63,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	// Two keys have held these very bytes. Only the conductor and an archive are believed in that.
+	Twice bool `protobuf:"varint,64,opt,name=twice,proto3" json:"twice,omitempty"`
+	// Its holder's trainer computed it from a state that was vouched for, and still is.
+	Traced        bool `protobuf:"varint,65,opt,name=traced,proto3" json:"traced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +406,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +419,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Snapshot) GetStage() uint32 {
@@ -426,6 +485,27 @@ func (x *Snapshot) GetContradicted() bool {
 	return false
 }
 
+func (x *Snapshot) GetAgreed() bool {
+	if x != nil {
+		return x.Agreed
+	}
+	return false
+}
+
+func (x *Snapshot) GetTwice() bool {
+	if x != nil {
+		return x.Twice
+	}
+	return false
+}
+
+func (x *Snapshot) GetTraced() bool {
+	if x != nil {
+		return x.Traced
+	}
+	return false
+}
+
 // A Standing is how far a peer has come. One that has never had to do with a state reports none.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -461,7 +541,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +553,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +566,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Standing) GetTrainer() *Position {
@@ -598,7 +678,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +690,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +703,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Source) GetSnapshot() *Snapshot {
@@ -653,7 +733,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +745,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +758,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArchiveCopy) GetHolder() *Source_Holder {
@@ -728,6 +808,10 @@ type Advice struct {
 	Fresh *Source `protobuf:"bytes,60,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// The stage's replicas are tied, so only a state that comes from an agreed one may be shown.
 	Tied bool `protobuf:"varint,61,opt,name=tied,proto3" json:"tied,omitempty"`
+	// That of the stage's last tie.
+	Dispute *Dispute `protobuf:"bytes,62,opt,name=dispute,proto3" json:"dispute,omitempty"`
+	// The stage's trainers send sketches. So a state that rests on one replica's word is better recomputed than copied.
+	Sketched bool `protobuf:"varint,63,opt,name=sketched,proto3" json:"sketched,omitempty"`
 	// For a large state: how many steps may pass between a keeper's snapshots.
 	SaveEvery uint64 `protobuf:"varint,110,opt,name=save_every,json=saveEvery,proto3" json:"save_every,omitempty"`
 	// For a large state, while nobody is behind: how many results that a safe snapshot contains are worth keeping.
@@ -738,7 +822,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +834,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +847,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Advice) GetGoal() *Position {
@@ -850,6 +934,20 @@ func (x *Advice) GetTied() bool {
 	return false
 }
 
+func (x *Advice) GetDispute() *Dispute {
+	if x != nil {
+		return x.Dispute
+	}
+	return nil
+}
+
+func (x *Advice) GetSketched() bool {
+	if x != nil {
+		return x.Sketched
+	}
+	return false
+}
+
 func (x *Advice) GetSaveEvery() uint64 {
 	if x != nil {
 		return x.SaveEvery
@@ -876,7 +974,7 @@ type Source_Holder struct {
 
 func (x *Source_Holder) Reset() {
 	*x = Source_Holder{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +986,7 @@ func (x *Source_Holder) String() string {
 func (*Source_Holder) ProtoMessage() {}
 
 func (x *Source_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +999,7 @@ func (x *Source_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source_Holder.ProtoReflect.Descriptor instead.
 func (*Source_Holder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7, 0}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Source_Holder) GetId() uint64 {
@@ -939,7 +1037,12 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\"<\n" +
 	"\bRollback\x12\x17\n" +
 	"\ato_step\x18\x01 \x01(\x04R\x06toStep\x12\x17\n" +
-	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"T\n" +
+	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"I\n" +
+	"\aDispute\x12\x1d\n" +
+	"\n" +
+	"after_step\x18\x01 \x01(\x04R\tafterStep\x12\x1f\n" +
+	"\vbefore_step\x18\x02 \x01(\x04R\n" +
+	"beforeStep\"T\n" +
 	"\x06Waiver\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x17\n" +
 	"\ato_step\x18\x02 \x01(\x04R\x06toStep\x12\x1b\n" +
@@ -947,7 +1050,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\x8f\x02\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xd5\x02\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -959,7 +1062,10 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"resultBits\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x14\n" +
 	"\x05close\x18= \x01(\bR\x05close\x12\"\n" +
-	"\fcontradicted\x18> \x01(\bR\fcontradicted\"\x86\x04\n" +
+	"\fcontradicted\x18> \x01(\bR\fcontradicted\x12\x16\n" +
+	"\x06agreed\x18? \x01(\bR\x06agreed\x12\x14\n" +
+	"\x05twice\x18@ \x01(\bR\x05twice\x12\x16\n" +
+	"\x06traced\x18A \x01(\bR\x06traced\"\x86\x04\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -987,7 +1093,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
-	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xb3\x04\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\x81\x05\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
@@ -1001,7 +1107,9 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\tsafe_step\x18\x04 \x01(\x04R\bsafeStep\x12-\n" +
 	"\x05spare\x18\x05 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05spare\x12+\n" +
 	"\x05fresh\x18< \x01(\v2\x15.swarmweave.v1.SourceR\x05fresh\x12\x12\n" +
-	"\x04tied\x18= \x01(\bR\x04tied\x12\x1d\n" +
+	"\x04tied\x18= \x01(\bR\x04tied\x120\n" +
+	"\adispute\x18> \x01(\v2\x16.swarmweave.v1.DisputeR\adispute\x12\x1a\n" +
+	"\bsketched\x18? \x01(\bR\bsketched\x12\x1d\n" +
 	"\n" +
 	"save_every\x18n \x01(\x04R\tsaveEvery\x12!\n" +
 	"\fmost_results\x18o \x01(\x04R\vmostResultsB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
@@ -1018,44 +1126,46 @@ func file_swarmweave_v1_state_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_state_proto_rawDescData
 }
 
-var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Position)(nil),      // 0: swarmweave.v1.Position
 	(*Mark)(nil),          // 1: swarmweave.v1.Mark
 	(*Rollback)(nil),      // 2: swarmweave.v1.Rollback
-	(*Waiver)(nil),        // 3: swarmweave.v1.Waiver
-	(*Span)(nil),          // 4: swarmweave.v1.Span
-	(*Snapshot)(nil),      // 5: swarmweave.v1.Snapshot
-	(*Standing)(nil),      // 6: swarmweave.v1.Standing
-	(*Source)(nil),        // 7: swarmweave.v1.Source
-	(*ArchiveCopy)(nil),   // 8: swarmweave.v1.ArchiveCopy
-	(*Advice)(nil),        // 9: swarmweave.v1.Advice
-	(*Source_Holder)(nil), // 10: swarmweave.v1.Source.Holder
-	(*Sketch)(nil),        // 11: swarmweave.v1.Sketch
+	(*Dispute)(nil),       // 3: swarmweave.v1.Dispute
+	(*Waiver)(nil),        // 4: swarmweave.v1.Waiver
+	(*Span)(nil),          // 5: swarmweave.v1.Span
+	(*Snapshot)(nil),      // 6: swarmweave.v1.Snapshot
+	(*Standing)(nil),      // 7: swarmweave.v1.Standing
+	(*Source)(nil),        // 8: swarmweave.v1.Source
+	(*ArchiveCopy)(nil),   // 9: swarmweave.v1.ArchiveCopy
+	(*Advice)(nil),        // 10: swarmweave.v1.Advice
+	(*Source_Holder)(nil), // 11: swarmweave.v1.Source.Holder
+	(*Sketch)(nil),        // 12: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
-	11, // 0: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
+	12, // 0: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
 	0,  // 1: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	5,  // 2: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	5,  // 3: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	5,  // 4: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	4,  // 5: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
-	5,  // 6: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	10, // 7: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	10, // 8: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	6,  // 2: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	6,  // 3: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	6,  // 4: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	5,  // 5: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
+	6,  // 6: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	11, // 7: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	11, // 8: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
 	0,  // 9: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
 	2,  // 10: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	8,  // 11: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	5,  // 12: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
-	7,  // 13: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
-	5,  // 14: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
-	7,  // 15: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
-	10, // 16: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 11: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	6,  // 12: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
+	8,  // 13: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
+	6,  // 14: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
+	8,  // 15: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
+	3,  // 16: swarmweave.v1.Advice.dispute:type_name -> swarmweave.v1.Dispute
+	11, // 17: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
@@ -1070,7 +1180,7 @@ func file_swarmweave_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_state_proto_rawDesc), len(file_swarmweave_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

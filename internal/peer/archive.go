@@ -61,6 +61,8 @@ func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, err
 	return archivedFile{file, a}, nil
 }
 
+func (*archivist) Vouch(file member.File, as *pb.Snapshot) { file.(archivedFile).Vouch(as) }
+
 func (a *archivist) SetUndoneAside(item *archive.Item) {
 	file := item.File.(archivedFile).File
 	if item.Kind == archive.Snapshot {

@@ -24,7 +24,7 @@ const (
 var errStranded = failure(trainer.CodeLostHistory, "the run has been restored or forced, and has lost steps that this peer has seen: "+
 	"stop the trainer, restart the peer, and start the trainer on weights from before those steps, or on none")
 
-var errUndone = errors.New("its step was given up")
+var errUndone = errors.New("its step was given up, or more speaks for another state of that step")
 
 var errOldLedger = failure(trainer.CodeUnavailable, "the coordinators' ledger is older than what their peers have seen, so the run waits "+
 	"for its organiser to mend that: keep this peer's folder, and ask again later")

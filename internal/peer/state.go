@@ -143,7 +143,7 @@ func (h host) NewResult(step uint64, layout vector.Layout) (member.File, error) 
 
 func (h host) CanReach(id uint64) bool { return h.addresses[id] != "" || h.mesh.IsConnected(id) }
 
-func (host) Vouch(snapshot member.File) { snapshot.(*checkpointstore.File).ForgetSketch() }
+func (host) Vouch(file member.File, as *pb.Snapshot) { file.(*checkpointstore.File).Vouch(as) }
 
 func (h host) SetUndoneAside(snapshot member.File) {
 	h.setAside(snapshot.(*checkpointstore.File), errUndone)
@@ -216,6 +216,10 @@ func (c *call) save() error {
 	}
 	if mark.Step == 0 {
 		c.Sketch = nil // the ledger vouches for first weights
+	} else if len(c.Sketch) == 0 {
+		if err := c.checkUnsketched(mark); err != nil {
+			return err
+		}
 	}
 	file, contents, err := c.state.store.Save(input, sizeBytes, mark, sketchOf(c.Sketch))
 	if err != nil {
@@ -234,4 +238,23 @@ func (c *call) save() error {
 	c.state.Add(c.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks))
 	ring(c.reportBell)
 	return err
+}
+
+// checkUnsketched refuses a state without a sketch in a stage whose trainers send them, as nothing could refute it.
+func (c *call) checkUnsketched(at *pb.Mark) (err error) {
+	c.mu.Lock()
+	var receipt *pb.Receipt
+	if o := c.member.Outcome(at.Step); o != nil && o.Receipt.Stage == at.Stage {
+		receipt = o.Receipt
+	}
+	c.mu.Unlock()
+	if receipt == nil {
+		if receipt, err = c.readHistory(at.Stage, at.Step); err != nil && !errors.Is(err, history.ErrTooOld) {
+			return err
+		}
+	}
+	if receipt.GetSketched() || receipt.GetSketch() != nil {
+		return failure(trainer.CodeBadInput, "the state has no sketch, though its stage's trainers send them: save it with one, or use the same client as they do")
+	}
+	return nil
 }

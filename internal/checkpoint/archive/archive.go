@@ -37,6 +37,8 @@ type Host interface {
 	SetAside(*Item)
 	// SetUndoneAside does the same for a sound item that is no part of the model any more.
 	SetUndoneAside(*Item)
+	// Vouch records that more speaks for a snapshot than did when it came.
+	Vouch(file member.File, as *pb.Snapshot)
 }
 
 // An Item is a snapshot or a result in a file, whole or half fetched.
@@ -108,7 +110,7 @@ func (a *Archive) Hold(kind Kind, s *pb.Snapshot, file member.File, fingerprint 
 // Add counts on an item that would survive a loss of power.
 func (a *Archive) Add(item *Item) {
 	s := a.stage(item.Stage)
-	if s.items = append(s.items, item); item.Kind == Snapshot {
+	if s.items = append(s.items, item); item.Kind == Snapshot && !s.voids(item) {
 		s.reached = max(s.reached, item.Step)
 	}
 }
@@ -143,9 +145,11 @@ func (a *Archive) Report() *pb.ArchiveReport {
 	for index, s := range a.stages {
 		standing := &pb.Standing{Stuck: s.stuck}
 		for _, item := range s.items {
-			if item.Kind == Snapshot {
-				standing.Saved, standing.Trainer = append(standing.Saved, item.Snapshot), &pb.Position{Stage: uint32(index), Step: s.reached}
-				standing.Spans = append(standing.Spans, s.span(item))
+			if item.Kind != Snapshot {
+				continue
+			}
+			if standing.Saved = append(standing.Saved, item.Snapshot); !s.voids(item) {
+				standing.Trainer, standing.Spans = &pb.Position{Stage: uint32(index), Step: s.reached}, append(standing.Spans, s.span(item))
 			}
 		}
 		if item := s.fetching[Snapshot]; item != nil {
@@ -175,14 +179,51 @@ func (a *Archive) Heed(now time.Time, all []*pb.ArchiveAdvice) {
 			}
 			a.advancedAt = now
 		}
-		s.advice = advice
+		was := s.newest()
+		if s.advice = advice; s.newest() != was { // a tie has taken one replica's word back, or has ended
+			s.reached = s.newest().GetStep()
+		}
 	}
 	for _, s := range a.stages[:a.Stages()] {
+		a.review(s)
 		a.prune(s)
 	}
 }
 
-// prune keeps the snapshots that are in use or make the newest model, and the results since the oldest in use.
+// review notes the snapshots for which a second key or replica has spoken. It sets aside any that such a one replaces.
+func (a *Archive) review(s *stage) {
+	for _, source := range slices.Concat(s.advice.Twice, s.advice.Advice.Sources) {
+		known := source.GetSnapshot()
+		for _, item := range s.items {
+			if item.Kind == Snapshot && checkpoint.Same(item.Snapshot, known) && ((known.Twice && !item.Twice) || (known.Agreed && !item.Agreed)) {
+				noted := checkpoint.Vouched(item.Snapshot, item.Agreed || known.Agreed)
+				noted.Twice, item.Snapshot = item.Twice || known.Twice, noted
+				a.host.Vouch(item.File, noted)
+				s.reached = max(s.reached, s.newest().GetStep())
+			}
+		}
+	}
+	for _, item := range slices.Clone(s.items) {
+		if item.Kind == Snapshot && slices.ContainsFunc(s.items, func(other *Item) bool { return s.outdoes(other, item) }) {
+			a.host.SetUndoneAside(item)
+			a.remove(s, func(other *Item) bool { return other == item })
+		}
+	}
+}
+
+// outdoes reports whether more speaks for one snapshot than for other bytes of the same step.
+func (s *stage) outdoes(item, other *Item) bool {
+	return item.Kind == Snapshot && item.Step == other.Step && !checkpoint.Same(item.Snapshot, other.Snapshot) && !s.voids(item) &&
+		(s.voids(other) || (item.Twice && !other.Twice))
+}
+
+// voids reports whether a tie has taken back the word on which a snapshot rests. It stays, but nothing counts on it.
+func (s *stage) voids(item *Item) bool {
+	return item.Kind == Snapshot && s.advice.GetAdvice().GetDispute().Voids(item.Snapshot)
+}
+
+// prune keeps the snapshots that are in use, make the newest model, or are the last for which two keys or two replicas
+// have spoken. It keeps the results since the oldest in use.
 func (a *Archive) prune(s *stage) {
 	a.discard(s, func(item *Item) bool {
 		undone := s.rollbacks().Undid(item.Step)
@@ -196,16 +237,16 @@ func (a *Archive) prune(s *stage) {
 	}
 	exportStep, _ := a.exportStep()
 	newest := s.newest()
-	neededFrom := newest.GetStep()
+	neededFrom, agreed, twice := newest.GetStep(), s.newestThat((*pb.Snapshot).GetAgreed), s.newestThat((*pb.Snapshot).GetTwice)
 	a.remove(s, func(item *Item) bool {
-		if item.Kind != Snapshot || item.Snapshot == newest {
+		if item.Kind != Snapshot || item.Step >= newest.GetStep() {
 			return false
 		}
 		if !slices.ContainsFunc(s.advice.Advice.Spare, func(spare *pb.Snapshot) bool { return checkpoint.Same(spare, item.Snapshot) }) {
 			neededFrom = min(neededFrom, item.Step)
 			return false
 		}
-		return item.Step != exportStep && (a.target == nil || item.Step != a.target[0].Snapshot.Step)
+		return item.Snapshot != agreed && item.Snapshot != twice && item.Step != exportStep && (a.target == nil || item.Step != a.target[0].Snapshot.Step)
 	})
 	if len(a.stages) > 1 && exportStep > 0 && exportStep+mostResults >= newest.GetStep() {
 		neededFrom = min(neededFrom, exportStep) // a pipeline may roll back to any step since
@@ -258,16 +299,18 @@ func (s *stage) goal() uint64 { return s.advice.Advice.Goal.Step }
 func (s *stage) rollbacks() checkpoint.Rollbacks { return s.advice.Advice.Rollbacks }
 
 func (s *stage) find(kind Kind, step uint64) *Item {
-	if i := slices.IndexFunc(s.items, func(item *Item) bool { return item.Kind == kind && item.Step == step }); i >= 0 {
+	if i := slices.IndexFunc(s.items, func(item *Item) bool { return item.Kind == kind && item.Step == step && !s.voids(item) }); i >= 0 {
 		return s.items[i]
 	}
 	return nil
 }
 
-// newest is nil if the stage has no snapshot.
-func (s *stage) newest() (newest *pb.Snapshot) {
+// newest is nil if the stage has no snapshot to count on.
+func (s *stage) newest() *pb.Snapshot { return s.newestThat(checkpoint.IsVouched) }
+
+func (s *stage) newestThat(fits func(*pb.Snapshot) bool) (newest *pb.Snapshot) {
 	for _, item := range s.items {
-		if item.Kind == Snapshot && item.Step >= newest.GetStep() {
+		if item.Kind == Snapshot && item.Step >= newest.GetStep() && !s.voids(item) && fits(item.Snapshot) {
 			newest = item.Snapshot
 		}
 	}

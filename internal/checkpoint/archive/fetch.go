@@ -100,7 +100,7 @@ func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
 	s := a.stages[index]
 	if s.fetching[Snapshot] == nil {
 		source := a.chooseSnapshot(now, index)
-		if source == nil {
+		if source == nil || !s.lacks(source.Snapshot) {
 			return nil
 		}
 		if err := a.begin(s, Snapshot, source.Snapshot); err != nil {
@@ -110,7 +110,7 @@ func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
 		s.fetching[Snapshot].holders = source.Holders
 	}
 	item, patience := s.fetching[Snapshot], member.StuckAfter
-	for _, source := range s.advice.Advice.Sources {
+	for _, source := range slices.Concat(s.advice.Twice, s.advice.Advice.Sources) {
 		if checkpoint.Same(source.Snapshot, item.Snapshot) {
 			item.holders, patience = source.Holders, giveUpAfter
 		}
@@ -126,8 +126,16 @@ func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
 // keep a snapshot only while somebody fetches it. A stage takes one of its own only where no target serves it.
 func (a *Archive) chooseSnapshot(now time.Time, index uint32) *pb.Source {
 	s := a.stages[index]
+	for _, twice := range s.advice.Twice {
+		if held := s.find(Snapshot, twice.Snapshot.GetStep()); held != nil && held.Step == s.newest().GetStep() && s.lacks(twice.Snapshot) {
+			return twice
+		}
+	}
 	if parting := s.advice.Parting; parting.GetSnapshot().GetStep() > s.newest().GetStep() {
 		return parting // its holders wait for nothing else
+	}
+	if a.target != nil && s.advice.Advice.Dispute.Voids(a.target[index].Snapshot) {
+		a.target = nil
 	}
 	if step, ok := a.exportStep(); ok && a.target != nil && step >= a.target[0].Snapshot.Step {
 		a.target = nil
@@ -147,6 +155,10 @@ func (a *Archive) chooseSnapshot(now time.Time, index uint32) *pb.Source {
 		}
 	}
 	return nil
+}
+
+func (s *stage) lacks(wanted *pb.Snapshot) bool {
+	return !slices.ContainsFunc(s.items, func(item *Item) bool { return item.Kind == Snapshot && checkpoint.Same(item.Snapshot, wanted) })
 }
 
 // dueCommon returns the newest snapshots of one step, if it is time for another model.

@@ -74,6 +74,9 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 		h.fetching = nil
 		return Leg{Move: Seal, Snapshot: whole}, nil
 	}
+	if r := &h.replica; r.refusedIn > h.advice.Goal.Step && h.trainer.GetStage() == h.advice.Goal.Stage {
+		return Leg{}, nil // the advice is from before a tie, and may offer the other side's state
+	}
 	if leg, due, err := h.refresh(now, at); due {
 		return leg, err
 	}
@@ -122,7 +125,7 @@ func (h *Holder) wantsSave(at *pb.Position) bool {
 	for _, s := range h.saved {
 		if s.Stage == at.Stage && s.Step == at.Step {
 			return false
-		} else if s.Stage == at.Stage && checkpoint.IsVouched(s.shown) {
+		} else if s.Stage == at.Stage && checkpoint.IsVouched(s.shown) && !h.advice.Dispute.Voids(s.shown) {
 			vouchedAt = max(vouchedAt, s.Step)
 		}
 	}

@@ -20,6 +20,11 @@ type replica struct {
 	diverged, drifted bool
 	// traced says that the state began as an agreed one, which this peer gave the trainer.
 	traced bool
+	// source is what was known of that state then, and loads is how many this peer has given.
+	source *pb.Snapshot
+	loads  int
+	// refusedIn is the last step that refused it.
+	refusedIn uint64
 	// loadedAt is the step from which the trainer has computed the state, and checkedAt the last of which its snapshots tell nothing new.
 	loadedAt, checkedAt uint64
 	// gaveUpAt is how far the trainer had come before that. Its snapshots up to there may be of either state.
@@ -50,14 +55,43 @@ func (d detour) has(s *pb.Snapshot) bool {
 // Loaded says that the trainer is given a snapshot, or nil for the first state, in place of its own.
 func (h *Holder) Loaded(s *Snapshot) {
 	was := h.replica
-	h.replica = replica{loaded: s, opening: s, traced: true, gaveUpAt: h.trainer.GetStep()}
+	h.replica = replica{loaded: s, opening: s, traced: true, gaveUpAt: h.trainer.GetStep(), loads: was.loads + 1}
 	if s == nil {
 		return
+	}
+	h.replica.source = s.shown
+	if offered := h.offered(s); offered != nil && !checkpoint.IsAgreed(s.shown) {
+		h.replica.source = offered
 	}
 	if h.replica.loadedAt = s.Step; checkpoint.Same(s.Snapshot, was.fresh) && !was.diverged {
 		h.replica.resumeAt = h.trainer.GetStep()
 	}
 	h.replica.checkedAt = max(s.Step, h.replica.resumeAt) // its snapshots up to there are of the state that it gave up
+}
+
+// offered returns a snapshot as the conductor vouches for it, or nil.
+func (h *Holder) offered(s *Snapshot) *pb.Snapshot {
+	for _, source := range h.advice.GetSources() {
+		if checkpoint.Same(source.Snapshot, s.Snapshot) {
+			return source.Snapshot
+		}
+	}
+	return nil
+}
+
+// adoptAgreement notes the snapshots for which a second replica has spoken since they were vouched for.
+func (h *Holder) adoptAgreement() {
+	for _, s := range h.saved {
+		if checkpoint.IsVouched(s.shown) && !s.shown.Agreed && h.offered(s).GetAgreed() {
+			h.vouch(s, true, s.shown.Close)
+		}
+	}
+}
+
+func (h *Holder) vouch(s *Snapshot, agreed, isClose bool) {
+	s.shown = checkpoint.Vouched(s.shown, agreed)
+	s.shown.Close = isClose
+	h.host.Vouch(s.File, s.shown)
 }
 
 // review compares the trainer's state, and the snapshots that it saved, with the receipts that have come since.
@@ -76,18 +110,20 @@ func (h *Holder) review() {
 
 // refutes holds a snapshot against the state that its stage has elected, and reports whether it is wrong.
 func (h *Holder) refutes(s *Snapshot) bool {
-	reference := h.referenceFor(s.shown)
-	if reference == nil {
+	elected := h.referenceFor(s.shown)
+	if elected.GetSketch() == nil {
 		return false
 	}
-	at, r, gap := h.trainer, &h.replica, drift.Between(s.shown.Sketch, reference)
+	at, r, gap := h.trainer, &h.replica, drift.Between(s.shown.Sketch, elected.Sketch)
 	// One that may be of a state which it has given up says nothing once a later receipt has borne out the new one.
-	trainerMadeIt := at != nil && at.Stage == s.Stage && max(r.loadedAt, min(r.gaveUpAt, r.checkedAt)) < s.Step && s.Step <= at.Step
+	trainerMadeIt := at != nil && at.Stage == s.Stage && s.loads == r.loads && max(r.loadedAt, min(r.gaveUpAt, r.checkedAt)) < s.Step && s.Step <= at.Step
 	switch {
 	case !gap.Drifted(): // or those who load it could outvote the replicas that it has drifted from
-		s.shown = checkpoint.WithSketch(s.shown, nil)
-		s.shown.Close = gap.None()
-		h.host.Vouch(s.File)
+		h.vouch(s, elected.LoneVoter != h.member.ID(), gap.None())
+	case gap.Diverged() && isAnothersWord(elected, h.member.ID()):
+		return false
+	case gap.Diverged() && s == r.loaded:
+		r.diverged, h.detour = true, detour{s.Stage, s.Step, max(at.GetStep(), r.replaying)}
 	case trainerMadeIt && gap.Diverged():
 		// A trainer that replays steps hands nothing in, and a lone one's next hand-in would be believed.
 		r.diverged, h.detour = true, detour{s.Stage, s.Step, max(at.Step, r.replaying)}
@@ -98,8 +134,16 @@ func (h *Holder) refutes(s *Snapshot) bool {
 	return gap.Diverged()
 }
 
+// isAnothersWord reports whether a receipt's sketch was elected by one other replica, and so cannot overrule this one.
+func isAnothersWord(r *pb.Receipt, id uint64) bool { return r.LoneVoter != 0 && r.LoneVoter != id }
+
 // reviewDoubts shows what speaks against a snapshot that is not vouched for.
 func (h *Holder) reviewDoubts(s *Snapshot) {
+	r := &h.replica
+	if traced := r.traced && !r.diverged && s.loads == r.loads && s.Step > r.gaveUpAt; traced != s.shown.Traced && !checkpoint.IsVouched(s.shown) {
+		s.shown = proto.CloneOf(s.shown)
+		s.shown.Traced = traced
+	}
 	switch {
 	case checkpoint.IsVouched(s.shown):
 	case s.undoubted != nil:
@@ -118,7 +162,7 @@ func (h *Holder) reviewDoubts(s *Snapshot) {
 // isContradicted reports whether the next step's lone replica had another state than a snapshot. If nothing is known
 // of that step, it goes by the earlier snapshots, from which this one may have been computed.
 func (h *Holder) isContradicted(s *pb.Snapshot) bool {
-	if lone := h.receiptOf(s.Stage, s.Step+1).GetLoneSketch(); lone != nil && drift.Check(s.Sketch) == nil {
+	if lone := h.receiptOf(s.Stage, s.Step+1).LoneWord(); lone != nil && drift.Check(s.Sketch) == nil {
 		return drift.Between(s.Sketch, lone).Diverged()
 	}
 	return s.Contradicted || slices.ContainsFunc(h.saved, func(earlier *Snapshot) bool {
@@ -146,7 +190,10 @@ func (r *replica) doubtSource() {
 }
 
 func (r *replica) judge(receipt *pb.Receipt, id uint64) {
-	if receipt.Sketch == nil {
+	if drift.WasRefused(receipt, id) {
+		r.refusedIn = receipt.Step
+	}
+	if receipt.Sketch == nil || (isAnothersWord(receipt, id) && drift.Between(r.sketch, receipt.Sketch).Diverged()) {
 		r.diverged, r.sketch = r.diverged || drift.WasRefused(receipt, id), nil
 		return
 	}
@@ -162,8 +209,12 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 	r.checkedAt, r.sketch, r.loaded = r.sketchedAt.Step, nil, nil
 }
 
-// mayVote is false in a tie for a state that may be a mere copy of one side's. The trainer must then recompute it.
-func (h *Holder) mayVote() bool { return h.replica.traced || !h.advice.GetTied() }
+// mayVote is false for a state that may be a mere copy of one side of a tie. The trainer must then recompute it.
+func (h *Holder) mayVote() bool {
+	r := &h.replica
+	isVoid := r.source.GetStage() == h.advice.GetGoal().GetStage() && h.advice.GetDispute().Voids(r.source)
+	return !isVoid && (r.traced || !h.advice.GetTied())
+}
 
 // votesBy reports whether a snapshot may stand in for the trainer's hand-in. That of a state which the trainer brought
 // along, or has given up, may be a mere copy of one side of a tie.
@@ -178,8 +229,8 @@ func (r *replica) dissentsBy(s *pb.Snapshot, at *pb.Position) bool {
 	return ledHere && r.traced && s.Contradicted && drift.Check(s.Sketch) == nil
 }
 
-// referenceFor returns the sketch that the stage elected for a snapshot's state, if the snapshot waits for one.
-func (h *Holder) referenceFor(s *pb.Snapshot) *pb.Sketch {
+// referenceFor returns the receipt that has any sketch which the stage elected for a snapshot's state, if the snapshot waits for one.
+func (h *Holder) referenceFor(s *pb.Snapshot) *pb.Receipt {
 	if checkpoint.IsVouched(s) || drift.Check(s.Sketch) != nil {
 		return nil
 	}
@@ -187,7 +238,7 @@ func (h *Holder) referenceFor(s *pb.Snapshot) *pb.Sketch {
 		// An aborted step changes no state, unless it rolls back, so the next one's reference is as good.
 		receipt := h.receiptOf(s.Stage, step+1)
 		if receipt.GetSketch() != nil || receipt.GetAborted() == "" || receipt.Rollback() != nil {
-			return receipt.GetSketch()
+			return receipt
 		}
 	}
 }

@@ -20,8 +20,8 @@ type Host interface {
 	NewResult(step uint64, layout vector.Layout) (member.File, error)
 	// CanReach reports whether there is a connection to a peer, or an address to dial.
 	CanReach(id uint64) bool
-	// Vouch records that a snapshot's sketch has been borne out.
-	Vouch(snapshot member.File)
+	// Vouch records that a snapshot has been borne out, and by what.
+	Vouch(file member.File, as *pb.Snapshot)
 	// SetUndoneAside moves the file of a step that was given up to where it stays, even when it is then removed.
 	SetUndoneAside(snapshot member.File)
 }
@@ -32,6 +32,7 @@ type Snapshot struct {
 	File member.File
 	*member.Copy
 	shown     *pb.Snapshot // as it is reported, with what has become known of it
+	loads     int          // how many states its peer had given the trainer when it came
 	undoubted *pb.Snapshot // as it was vouched for, while it is in doubt
 }
 
@@ -92,7 +93,7 @@ func (h *Holder) Add(added *Snapshot) {
 	h.drop(func(s *Snapshot) bool {
 		return s.Stage == added.Stage && s.Step == added.Step && (checkpoint.Same(s.Snapshot, added.Snapshot) || !h.mayBeFirst(s.Snapshot))
 	})
-	h.saved = append(h.saved, added)
+	h.saved, added.loads = append(h.saved, added), h.replica.loads
 	if at := h.trainer; at != nil && at.Stage == added.Stage && at.Step == added.Step && h.replica.sketch == nil {
 		h.replica.sketch, h.replica.sketchedAt = added.Sketch, at // it is the vote of a trainer that hands nothing in
 	}
@@ -146,7 +147,7 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 	for _, s := range h.saved {
 		standing.Saved = append(standing.Saved, s.shown)
 		standing.SnapshotVotes = standing.SnapshotVotes || h.replica.votesBy(s.shown, standing.Trainer)
-		standing.Dissents = standing.Dissents || h.replica.dissentsBy(s.shown, standing.Trainer)
+		standing.Dissents = standing.Dissents || (s.loads == h.replica.loads && h.replica.dissentsBy(s.shown, standing.Trainer))
 	}
 	if s := h.fetching; s != nil {
 		standing.Fetching, standing.FetchedBytes = s.Snapshot, uint64(s.HeldBytes())
@@ -162,7 +163,7 @@ func (h *Holder) spans() (spans []*pb.Span) {
 		return r != nil && r.Rollback() == nil && (r.Aborted != "" || h.member.Find(step, r.Digest) != nil)
 	}
 	for _, s := range h.saved {
-		if s.Stage == goal.Stage && checkpoint.IsVouched(s.shown) {
+		if s.Stage == goal.Stage && checkpoint.IsVouched(s.shown) && !h.advice.Dispute.Voids(s.shown) {
 			spans = append(spans, checkpoint.Rollbacks(h.advice.Rollbacks).Span(s.Snapshot, passes))
 		}
 	}
@@ -191,7 +192,9 @@ func (h *Holder) Heed(order *pb.Order) bool {
 		return false
 	}
 	h.advice = advice
+	h.adoptAgreement()
 	h.member.KeepAfter(h.keepAfter(advice.SafeStep))
+	h.dropReplayed(advice.SafeStep)
 	h.member.KeepAtMost(advice.MostResults)
 	h.drop(func(s *Snapshot) bool {
 		isIt := func(named *pb.Snapshot) bool { return checkpoint.Same(named, s.Snapshot) }

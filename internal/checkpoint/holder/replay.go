@@ -3,6 +3,7 @@ package holder
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -26,9 +27,10 @@ const (
 type replay struct {
 	receipts  []*pb.Receipt // the last that were read from the ledger
 	results   []*member.Copy
-	next      *member.Copy // the one that the trainer waits for
-	askAround bool         // for it, as its fetch has stalled
-	heldBytes int64        // of it, when it was last asked for
+	replayed  []*member.Copy // kept, as any other results are, until a safe snapshot contains them
+	next      *member.Copy   // the one that the trainer waits for
+	askAround bool           // for it, as its fetch has stalled
+	heldBytes int64          // of it, when it was last asked for
 }
 
 func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
@@ -60,11 +62,13 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 		if slices.ContainsFunc(window, func(wanted *pb.Receipt) bool { return isResultOf(c, wanted) }) {
 			return false
 		}
-		h.member.DropCopy(c)
+		r.replayed = append(r.replayed, c)
 		return true
 	})
+	h.dropReplayed(h.advice.SafeStep)
 	next, err := h.copyOf(receipt)
 	if err != nil {
+		h.dropReplayed(math.MaxUint64) // the next try needs their room more
 		return Leg{}, fmt.Errorf("%w (%w)", ErrNoRoom, err)
 	}
 	if next != r.next {
@@ -81,6 +85,17 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 		leg.Asked = append(leg.Asked, h.fetchAhead(now, later)...)
 	}
 	return leg, nil
+}
+
+// dropReplayed removes the results that the replay has passed, up to a step, and any that are not whole.
+func (h *Holder) dropReplayed(upTo uint64) {
+	h.replay.replayed = slices.DeleteFunc(h.replay.replayed, func(c *member.Copy) bool {
+		if c.Result() != nil && c.Receipt.Step > upTo {
+			return false
+		}
+		h.member.DropCopy(c)
+		return true
+	})
 }
 
 // fetchAhead keeps the link busy with a result that the trainer will need later, and returns whom it asks.

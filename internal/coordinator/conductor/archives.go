@@ -15,8 +15,9 @@ func (c *Conductor) hearArchive(now time.Time, from Arrival) {
 }
 
 // serves reports whether a volunteer's snapshots can be had. Those of one that has left can, while it parts.
+// A key that has not introduced itself is in no list of peers, so the organiser could not revoke it.
 func (v *volunteer) serves(now time.Time) bool {
-	return v.silence(now) == nil || (v.last.GetStanding().GetParting() && !v.revoked && !v.IsSilent(now))
+	return v.hello != nil && (v.silence(now) == nil || (v.last.GetStanding().GetParting() && !v.revoked && !v.IsSilent(now)))
 }
 
 // stay is nil for a volunteer without a state, whose orders need not carry it.

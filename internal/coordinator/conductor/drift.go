@@ -131,7 +131,7 @@ func (s *stage) countVotes() {
 // One member could otherwise go on unchecked for ever, and no replay of so many steps would agree with it.
 func (s *stage) hearFollowers() {
 	b := &s.ballot
-	if len(b.sketches) == 0 || s.last.GetSketch() != nil {
+	if len(b.sketches) == 0 || s.last.IsAgreed() {
 		return
 	}
 	for _, seat := range s.seats {

@@ -36,6 +36,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		return
 	}
 	c.countedAt = now
+	c.notePasts()
 	var peers []checkpoint.Peer
 	for _, v := range c.volunteers {
 		if v.last.GetStanding() == nil {
@@ -48,6 +49,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		v.pursuit.placed = stage
 		peers = append(peers, checkpoint.Peer{
 			ID: v.id, Name: v.name, Address: v.address(), Relay: v.relay(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now), Standing: v.last.Standing,
+			SeatedIn: v.past.seatedIn, CountedIn: v.past.countedIn, Revoked: v.revoked,
 			HasOnlySeat: v.seat != nil && len(v.seat.stage.seats) == 1 && v.seat.stage.index == stage,
 		})
 	}
@@ -56,6 +58,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		last[i] = s.last
 	}
 	peers = slices.Concat(peers, c.archives.Peers(now), c.unheardReplicas())
+	peers = append(peers, c.revokedParties(peers)...)
 	c.census = checkpoint.Take(peers, last) // which sorts them, so that the orders below go out in the same sequence each time
 	c.archives.Watch(now, c.census)
 	c.losses.Watch(now, c.census, &c.archives, c.revoked, c.stages[0].deadline)
@@ -71,7 +74,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 func (c *Conductor) unheardReplicas() (peers []checkpoint.Peer) {
 	for id, stage := range c.stageByID {
 		if v := c.volunteers[id]; v == nil || v.hasUnknownState() {
-			peers = append(peers, checkpoint.Peer{ID: id, Stage: stage, Silent: true, Standing: &pb.Standing{}})
+			peers = append(peers, checkpoint.Peer{ID: id, Stage: stage, Silent: true, Revoked: c.revoked[id], Standing: &pb.Standing{}})
 		}
 	}
 	return peers
@@ -147,8 +150,12 @@ func (c *Conductor) advise(v *volunteer) *pb.Advice {
 	if goal == nil || c.census.AwaitsReplicas(goal.Stage) {
 		return nil
 	}
-	advice := c.census.Advise(v.last.Standing, goal, c.stages[goal.Stage].resultBytes())
-	advice.Tied = len(c.stages[goal.Stage].last.GetTie()) > 0 // the census may be a step old
+	s := c.stages[goal.Stage]
+	if _, isCurrent := c.census.Dispute(s.last); !isCurrent && len(s.last.GetTie()) > 0 {
+		return nil // the census may be from before the tie, and offer one side's state
+	}
+	advice := c.census.Advise(v.last.Standing, goal, s.resultBytes())
+	advice.Tied = len(s.last.GetTie()) > 0
 	return advice
 }
 

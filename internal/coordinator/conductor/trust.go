@@ -1,12 +1,74 @@
 package conductor
 
-import "github.com/commonweal/swarmweave/internal/pb"
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A past is what this conductor has seen of a volunteer's part in the stages. It says whose word for a state counts.
+type past struct {
+	seatedIn  []int
+	countedIn *pb.Position
+}
+
+func (p *past) noteSeat(stage int) {
+	if !slices.Contains(p.seatedIn, stage) {
+		p.seatedIn = append(p.seatedIn, stage)
+	}
+}
+
+// notePasts takes the stages' open steps and last receipts.
+func (c *Conductor) notePasts() {
+	for _, s := range c.stages {
+		for _, seat := range s.seats {
+			seat.past.noteSeat(s.index)
+		}
+		for _, d := range s.last.GetDropped() {
+			if v := c.volunteers[d.Id]; v != nil {
+				v.past.noteSeat(s.index)
+			}
+		}
+		at := s.position()
+		for _, m := range s.last.GetMembers() {
+			if v := c.volunteers[m.Id]; v != nil && (v.past.countedIn == nil || v.past.countedIn.Step <= at.Step) {
+				v.past.countedIn = at
+			}
+		}
+	}
+}
+
+// revokedParties lists the parties to a tie that have been revoked, and of which nothing else is known.
+func (c *Conductor) revokedParties(known []checkpoint.Peer) (peers []checkpoint.Peer) {
+	for _, s := range c.stages {
+		for _, party := range s.last.GetTie() {
+			if c.revoked[party.Id] && !slices.ContainsFunc(known, func(p checkpoint.Peer) bool { return p.ID == party.Id }) {
+				peers = append(peers, checkpoint.Peer{ID: party.Id, Stage: -1, Silent: true, Revoked: true, Standing: &pb.Standing{}})
+			}
+		}
+	}
+	return peers
+}
 
 // noteTrust has a receipt pass on what is known of the stage's replicas.
 func (s *stage) noteTrust(receipt *pb.Receipt) {
-	tie := s.tie()
-	if receipt.DisputedStep = s.last.GetDisputedStep(); len(tie) > 0 {
-		receipt.DisputedStep = s.step
+	b, last, tie := &s.ballot, s.last, s.tie()
+	receipt.AbortsBefore, receipt.OnlySeatBefore = last.Aborts(), last.OnlySeat()
+	receipt.AgreedStep, receipt.DisputedStep, receipt.Dispute = last.GetAgreedStep(), last.GetDisputedStep(), last.GetDispute()
+	receipt.Sketched = len(b.votes) > 0 || (receipt.Aborted != "" && last.GetSketched())
+	if narrowed, isCurrent := s.census.Dispute(last); isCurrent && len(last.GetTie()) > 0 {
+		receipt.Dispute = narrowed
+	}
+	switch {
+	case receipt.Sketch != nil && len(b.winner) == 1:
+		receipt.LoneVoter = b.voters[b.winner[0]].id
+	case receipt.Sketch != nil:
+		receipt.AgreedStep = s.step - 1
+	case len(tie) > 0:
+		if receipt.DisputedStep = s.step; len(last.GetTie()) == 0 {
+			receipt.Dispute = &pb.Dispute{AfterStep: receipt.AgreedStep, BeforeStep: s.step - 1}
+		}
 	}
 	if receipt.Aborted != "" {
 		receipt.Tie = tie

@@ -70,7 +70,10 @@ func (j *judge) setUndoneAside(f *file) {
 	if named == nil {
 		named = f.archived
 	}
-	if !j.rollbacks(named.Stage).Undid(f.step) {
+	isReplaced := f.snapshot != nil && slices.ContainsFunc(f.machine.files, func(o *file) bool {
+		return o != f && !o.removed && o.synced != nil && o.snapshot != nil && o.snapshot.Stage == named.Stage && o.step == f.step
+	})
+	if !j.rollbacks(named.Stage).Undid(f.step) && !isReplaced {
 		j.violate(stateKept, "%s sets a file of step %d aside, which was not given up", f.machine.name, f.step)
 	}
 	f.setAside = true

@@ -210,9 +210,12 @@ func (p *peer) NewResult(step uint64, layout vector.Layout) (member.File, error)
 	return p.NewFile(step, layout)
 }
 
-func (p *peer) Vouch(snapshot member.File) {
+func (p *peer) Vouch(snapshot member.File, as *pb.Snapshot) {
 	f := snapshot.(*file)
-	f.snapshot = checkpoint.WithSketch(f.snapshot, nil)
+	f.snapshot = checkpoint.Vouched(f.snapshot, as.Agreed)
+	if f.snapshot.Twice = as.Twice; f.archived != nil {
+		f.archived = f.snapshot
+	}
 }
 
 func (p *peer) SetUndoneAside(snapshot member.File) { p.w.judge.setUndoneAside(snapshot.(*file)) }
