@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -67,8 +68,12 @@ func (c exportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that, or lost that step (%v).\n", err)
 	}
-	for _, warning := range append(observe.TraceWarnings(model.Step, verdict.Traces), observe.ExportWarnings(model.Step, verdict.Last)...) {
+	traces, ties := observe.TraceWarnings(model.Step, verdict.Traces), observe.TieWarnings(snapshots, verdict.Last)
+	for _, warning := range slices.Concat(traces, ties, observe.ExportWarnings(model.Step, verdict.Last)) {
 		fmt.Println("Warning:", warning)
+	}
+	for _, note := range observe.OneKeyNotes(snapshots) {
+		fmt.Println("Note:", note)
 	}
 	return nil
 }

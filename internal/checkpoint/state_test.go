@@ -26,7 +26,7 @@ func holder(id uint64, saved ...*pb.Snapshot) checkpoint.Peer {
 
 func advise(standing *pb.Standing, stage uint32, peers ...checkpoint.Peer) *pb.Advice {
 	const decided = 10
-	return checkpoint.Take(peers, []*pb.Receipt{{Step: decided}, {Step: decided}}).Advise(standing, &pb.Position{Stage: stage, Step: decided}, resultBytes)
+	return checkpoint.Take(peers, []*pb.Receipt{{Step: decided, Members: []*pb.Receipt_Member{{Id: 1}}}, {Step: decided}}).Advise(standing, &pb.Position{Stage: stage, Step: decided}, resultBytes)
 }
 
 func TestOneDivergedTrainerIsNotBelieved(t *testing.T) {

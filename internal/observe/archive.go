@@ -146,3 +146,24 @@ func ExportWarnings(step uint64, last []*pb.Receipt) (warnings []string) {
 	}
 	return warnings
 }
+
+// TieWarnings names the states of a model that a tie has put in doubt, given each stage's last receipt.
+func TieWarnings(model []*pb.Snapshot, last []*pb.Receipt) (warnings []string) {
+	for stage, receipt := range last {
+		if stage < len(model) && receipt.GetDispute().Voids(model[stage]) {
+			warnings = append(warnings, fmt.Sprintf("stage %d's state rests on one replica's word, and another has since contradicted that replica. "+
+				"End the tie, as `swarmweave status` says, and export again.", stage))
+		}
+	}
+	return warnings
+}
+
+// OneKeyNotes names the states of a model whose bytes no second volunteer was seen to have.
+func OneKeyNotes(model []*pb.Snapshot) (notes []string) {
+	for _, s := range model {
+		if !s.Twice {
+			notes = append(notes, fmt.Sprintf("stage %d's state rests on one key's word: no second volunteer was seen with the same bytes.", s.Stage))
+		}
+	}
+	return notes
+}

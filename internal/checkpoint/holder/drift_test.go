@@ -35,7 +35,7 @@ func TestAStagesOnlyPeerCannotVouchForWhatALoneReplicaContradicts(t *testing.T) 
 		h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
 		save(h, 2, sketchOf(1))
 		save(h, 3, sketchOf(5))
-		last := &pb.Receipt{Step: 3, LoneSketch: sketchOf(lone)}
+		last := &pb.Receipt{Step: 3, LoneSketch: sketchOf(lone), Members: []*pb.Receipt_Member{{Id: 1}}}
 		h.Learn(last)
 		census := checkpoint.Take([]checkpoint.Peer{{ID: 1, Standing: h.Standing(now)}}, []*pb.Receipt{last})
 		if sources := census.Advise(&pb.Standing{Stuck: true}, &pb.Position{Step: 3}, 1).Sources; (len(sources) > 0) != offered {

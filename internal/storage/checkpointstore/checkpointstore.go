@@ -130,7 +130,7 @@ func (v Store) open(path string) *File {
 	file, err := os.OpenFile(path, mode, 0)
 	f := newFile(file, named(filepath.Base(path)))
 	f.store, f.path, f.unopened = v, path, err
-	f.Snapshot.Sketch = f.readSketch()
+	f.readRecords(f.Snapshot)
 	return f
 }
 
@@ -157,6 +157,9 @@ func (v Store) Create(s *pb.Snapshot) (*File, error) {
 	if s.ResultBits != 0 {
 		name += fmt.Sprintf(bitsFormat, s.ResultBits)
 	}
+	if s.Sketch != nil {
+		name += doubtedInName
+	}
 	file, err := os.CreateTemp(v.Dir, name)
 	if err != nil {
 		return nil, err
@@ -164,7 +167,7 @@ func (v Store) Create(s *pb.Snapshot) (*File, error) {
 	f := newFile(file, s)
 	f.store, f.path = v, file.Name()
 	unsealedBytes := f.size() + int64(checksumBytes*f.Layout.Chunks()) // from the start, or half a save would look damaged
-	if err := errors.Join(f.writeSketch(), v.Quota.Grow(file, unsealedBytes), f.Truncate(unsealedBytes)); err != nil {
+	if err := errors.Join(f.writeRecords(), v.Quota.Grow(file, unsealedBytes), f.Truncate(unsealedBytes)); err != nil {
 		f.Remove()
 		return nil, err
 	}
@@ -323,7 +326,7 @@ func (f *File) Reopen() (*File, error) {
 		return again, nil
 	}
 	s := named(filepath.Base(f.Name()))
-	s.Sketch = f.readSketch()
+	f.readRecords(s)
 	again, err := f.store.Create(s)
 	if err != nil {
 		return nil, err
@@ -350,7 +353,6 @@ func (f *File) SetAside(dir string) (string, error) {
 // Remove deletes the file in the background. A trainer that has it open can go on reading.
 func (f *File) Remove() {
 	if !f.aside {
-		quick.Discard(f.File)
-		f.ForgetSketch()
+		go f.remove()
 	}
 }

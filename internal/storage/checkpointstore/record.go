@@ -1,0 +1,95 @@
+package checkpointstore
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+)
+
+// What speaks for a snapshot is recorded in a folder beside the store's. One that is saved with a sketch says so in its
+// name, and is doubted unless a record vouches for it. So a record that is lost or cannot be read makes no state look sound.
+const (
+	recordsSuffix = "-sketches"
+	doubtedInName = "doubted-"
+)
+
+// A record has the name of its snapshot's file, and one of these endings. Only the sketch has any contents.
+const (
+	sketchRecord  = ""
+	vouchedRecord = ".vouched"
+	agreedRecord  = ".agreed"
+	twiceRecord   = ".twice"
+)
+
+func (f *File) recordsDir() string { return filepath.Dir(f.Name()) + recordsSuffix }
+
+func (f *File) recordPath(ending string) string {
+	return filepath.Join(f.recordsDir(), filepath.Base(f.Name())+ending)
+}
+
+func (f *File) hasRecord(ending string) bool {
+	_, err := os.Stat(f.recordPath(ending))
+	return err == nil
+}
+
+// writeRecords is for a new file.
+func (f *File) writeRecords() error {
+	if f.Snapshot.Sketch == nil {
+		f.noteAgreement(f.Snapshot)
+		return nil
+	}
+	encoded, err := proto.Marshal(f.Snapshot.Sketch)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(f.recordsDir(), 0o700); err != nil {
+		return err
+	}
+	return atomicfile.Write(f.recordPath(sketchRecord), bytes.NewReader(encoded))
+}
+
+// readRecords fills in what speaks for a snapshot. One that is doubted gets its sketch, or else an empty one.
+func (f *File) readRecords(s *pb.Snapshot) {
+	encoded, err := os.ReadFile(f.recordPath(sketchRecord))
+	neverDoubted := errors.Is(err, os.ErrNotExist) && !strings.Contains(filepath.Base(f.Name()), doubtedInName)
+	if neverDoubted || f.hasRecord(vouchedRecord) {
+		s.Agreed, s.Twice = f.hasRecord(agreedRecord), f.hasRecord(twiceRecord)
+	} else if s.Sketch = (&pb.Sketch{}); err != nil || proto.Unmarshal(encoded, s.Sketch) != nil {
+		s.Sketch = &pb.Sketch{}
+	}
+}
+
+// Vouch records that the snapshot has been borne out, and by what. If that fails, it is only in doubt again after a restart.
+func (f *File) Vouch(as *pb.Snapshot) {
+	f.noteAgreement(as)
+	_ = os.Rename(f.recordPath(sketchRecord), f.recordPath(vouchedRecord)) // which a full disk allows too
+	go func() { _ = syncNewDir(f.recordsDir()) }()
+}
+
+// noteAgreement may fail, and the snapshot then counts as resting on one word.
+func (f *File) noteAgreement(as *pb.Snapshot) {
+	for ending, holds := range map[string]bool{agreedRecord: as.Agreed, twiceRecord: as.Twice} {
+		if holds && os.MkdirAll(f.recordsDir(), 0o700) == nil {
+			_ = os.WriteFile(f.recordPath(ending), nil, 0o600)
+		}
+	}
+}
+
+// remove deletes the file, once the records of the snapshots that replace it would survive a loss of power. Its own go last.
+func (f *File) remove() {
+	f.Close()
+	hasRecords := atomicfile.SyncDir(f.recordsDir()) == nil
+	if os.Remove(f.Name()) != nil || !hasRecords || (f.hasRecord(sketchRecord) && atomicfile.SyncDir(filepath.Dir(f.Name())) != nil) {
+		return
+	}
+	for _, ending := range []string{sketchRecord, vouchedRecord, agreedRecord, twiceRecord} {
+		os.Remove(f.recordPath(ending))
+	}
+}
