@@ -17,6 +17,7 @@ type labSimCommand struct {
 	Story    []sim.Story `enum:"averaging,training,rough,dips,archive,beginning,ties,ring,idling,overlap,hangs,hitches,guests,attrition,fickle,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, uplinks that dip, an archive with volunteers that are wiped, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, early hand-ins, trainers that hang, pauses and hung disks, stages that borrow their owners, many deaths in long rounds, the same among newcomers alone, and 5 GB among 64 homes."`
 	Target   bool        `help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
 	Large    bool        `help:"Treat stages of five peers as large ones, whose peers get excerpts of schedules and receipts, and work out their own rates."`
+	Heavy    bool        `help:"Treat every state as one of 256 MiB or more, of which peers keep fewer, with fewer results."`
 	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
 }
 
@@ -30,6 +31,9 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		}
 		if c.Large {
 			c.Story[i] = c.Story[i].AsLarge()
+		}
+		if c.Heavy {
+			c.Story[i] = c.Story[i].AsHeavy()
 		}
 	}
 	var s sim.Summary

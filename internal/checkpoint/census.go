@@ -50,6 +50,7 @@ type Census struct {
 
 // A stock is the snapshots of one stage.
 type stock struct {
+	largeBytes  uint64
 	stage       int
 	placed      int
 	sources     []*pb.Source // each with all its holders, the best first
@@ -77,7 +78,10 @@ type stock struct {
 }
 
 // Take counts the snapshots of peers that can be heard. Last has each stage's last receipt, or nil.
-func Take(peers []Peer, last []*pb.Receipt) Census {
+func Take(peers []Peer, last []*pb.Receipt) Census { return TakeSparing(LargeBytes, peers, last) }
+
+// TakeSparing is Take, with the size from which a state counts as large.
+func TakeSparing(largeBytes uint64, peers []Peer, last []*pb.Receipt) Census {
 	c := Census{peers: peers, stages: make([]stock, len(last))}
 	slices.SortFunc(peers, func(a, b Peer) int {
 		return cmp.Or(cmp.Compare(dialable(b.Address), dialable(a.Address)), cmp.Compare(b.Up, a.Up), cmp.Compare(a.ID, b.ID))
@@ -91,14 +95,15 @@ func Take(peers []Peer, last []*pb.Receipt) Census {
 		}
 	}
 	for stage := range c.stages {
-		c.stages[stage] = takeStock(peers, stage, last[stage])
+		c.stages[stage] = takeStock(peers, stage, last[stage], largeBytes)
 	}
 	c.chooseCommon()
 	c.stalled = c.isStalled()
 	return c
 }
 
-func takeStock(peers []Peer, stage int, last *pb.Receipt) (s stock) {
+func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s stock) {
+	s.largeBytes = largeBytes
 	s.stage, s.decided, s.rollbacks, s.reach = stage, last.GetStep(), last.GetRollbacks(), takeReach(peers, stage, last)
 	s.changedAt, s.sketched, s.disputed = s.decided-min(s.decided, last.Aborts()), last.GetSketched(), last.GetDisputedStep()
 	for _, p := range peers {
@@ -198,7 +203,7 @@ func (s *stock) choose() {
 		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), s.compareTrust(source, s.newest)) > 0 {
 			s.newest = source
 		}
-		if at := source.Snapshot; s.sketched && IsAgreed(at) && at.SizeBytes < largeBytes && s.rollbacks.Results(at.Step, s.changedAt) <= SaveEvery &&
+		if at := source.Snapshot; s.sketched && IsAgreed(at) && at.SizeBytes < s.largeBytes && s.rollbacks.Results(at.Step, s.changedAt) <= SaveEvery &&
 			(s.agreed == nil || s.isBetterOffer(source, s.agreed, 0)) {
 			s.agreed = source
 		}

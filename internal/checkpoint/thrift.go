@@ -7,15 +7,15 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// A smaller state costs too little to be worth sparing, and its steps may come faster than a joiner can name it.
-const largeBytes = 256 << 20
+// LargeBytes is the size of a large state. A smaller one costs too little to be worth sparing, and its steps may come faster than a joiner can name it.
+const LargeBytes = 256 << 20
 
 // economise keeps a peer's disk to about three large states: the last snapshot, the one being written, and results
 // that weigh as much as a third. Replaying those never downloads more than fetching the state would.
 func (c Census) economise(advice *pb.Advice, standing *pb.Standing) {
 	s := c.stock(advice.Goal.Stage)
 	stateBytes := s.newest.GetSnapshot().GetSizeBytes()
-	if stateBytes < largeBytes {
+	if stateBytes == 0 || stateBytes < s.largeBytes {
 		return
 	}
 	results := max(stateBytes/max(advice.ResultBytes, 1), 2) - 1 // another is always on its way

@@ -106,6 +106,12 @@ func (c Census) Dispute(last *pb.Receipt) (_ *pb.Dispute, isCurrent bool) {
 	return s.dispute, s.decided == last.GetStep()
 }
 
+// Slack is by how many tolerances the parties to a tie may differ through rounding alone, once they have recomputed.
+func (c Census) Slack(stage uint32) float32 {
+	s := c.stock(stage)
+	return float32(s.rollbacks.Results(s.offer.GetSnapshot().GetStep(), s.changedAt)) / SaveEvery
+}
+
 // vouchByVote lets the snapshots of one state vouch for each other, as the last step of a run has no next receipt.
 // That takes two keys, and most parties to any tie.
 func (s *stock) vouchByVote(held []holding, last *pb.Receipt) {

@@ -6,6 +6,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
+// No tolerance is loosened to more than this, which rounding alone would never reach.
+const widestTolerance = 0.25
+
 // A Camp is the votes that agree within rounding, as indices in order. A vote is one replica's sketch, which passes Check.
 type Camp []int
 
@@ -77,4 +80,20 @@ func median(votes []*pb.Sketch, camp Camp) *pb.Sketch {
 // WasRefused reports whether a receipt, which may be nil, leaves a peer out because its state had diverged.
 func WasRefused(receipt *pb.Receipt, id uint64) bool {
 	return slices.ContainsFunc(receipt.GetDropped(), func(d *pb.Drop) bool { return d.Id == id && d.Reason == pb.Drop_REASON_DIVERGED })
+}
+
+// Loosened returns votes whose tolerances are some times as wide, for states in which rounding has had long to add up.
+func Loosened(votes []*pb.Sketch, times float32) (loosened []*pb.Sketch) {
+	if times <= 1 {
+		return votes
+	}
+	for _, vote := range votes {
+		wider := &pb.Sketch{}
+		for _, part := range vote.Parts {
+			tolerance := max(part.Tolerance, min(part.Tolerance*times, widestTolerance))
+			wider.Parts = append(wider.Parts, &pb.Sketch_Part{Name: part.Name, Tolerance: tolerance, Values: part.Values})
+		}
+		loosened = append(loosened, wider)
+	}
+	return loosened
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Abreast func(count int, do func(int))
 	// LargeStage is allreduce.LargeStage, unless a simulation sets a lower one.
 	LargeStage int
+	// LargeStateBytes is checkpoint.LargeBytes, likewise.
+	LargeStateBytes uint64
 }
 
 // A Dispatch is an order for one peer.
@@ -95,10 +97,11 @@ type Conductor struct {
 	turns
 	piping
 
-	census    checkpoint.Census
-	archives  checkpoint.Archives
-	losses    checkpoint.Losses
-	countedAt time.Time
+	largeStateBytes uint64
+	census          checkpoint.Census
+	archives        checkpoint.Archives
+	losses          checkpoint.Losses
+	countedAt       time.Time
 }
 
 // New takes over the run.
@@ -133,7 +136,7 @@ func New(now time.Time, config Config) *Conductor {
 	}
 	c.rehome()
 	c.inheritPipeline()
-	c.losses.Pipelined = c.isPipelined()
+	c.losses.Pipelined, c.largeStateBytes = c.isPipelined(), cmp.Or(config.LargeStateBytes, checkpoint.LargeBytes)
 	return c
 }
 

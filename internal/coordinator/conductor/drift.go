@@ -121,8 +121,12 @@ func (s *stage) countVotes() {
 			vote(t.volunteer, t.sketch)
 		}
 	}
-	b.camps = drift.Camps(b.votes)
-	if b.winner, b.settled = drift.Elect(b.votes, toCome); len(b.winner) == 1 && len(b.dissenters) > 0 {
+	votes := b.votes
+	if len(s.last.GetTie()) > 0 {
+		votes = drift.Loosened(votes, s.census.Slack(uint32(s.index)))
+	}
+	b.camps = drift.Camps(votes)
+	if b.winner, b.settled = drift.Elect(votes, toCome); len(b.winner) == 1 && len(b.dissenters) > 0 {
 		b.winner = nil
 	}
 }

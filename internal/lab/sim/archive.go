@@ -192,7 +192,7 @@ func (a *archivist) poll() {
 // archived sees that the archive takes only a stage's true state: its copy vouches for whatever it holds.
 func (j *judge) archived(f *file) {
 	s := f.snapshot
-	if s != nil && !j.rotted[f] && !j.isState(s.Stage, s.Step, f.data) && !j.endsUnopposed(s.Stage, s.Step, f.data) {
+	if s != nil && !j.rotted[f] && !j.isState(s.Stage, s.Step, f.data) && (s.Agreed || !j.misled[s.Stage]) {
 		j.violate(rightState, "the archive keeps weights that are not those of stage %d after step %d", s.Stage, s.Step)
 	}
 }

@@ -26,6 +26,7 @@ type file struct {
 	// setAside means that an archive has moved it out of its own reach.
 	setAside bool
 
+	fetched   bool
 	snapshot  *pb.Snapshot
 	archived  *pb.Snapshot     // what an archive calls it, be it a snapshot or a result
 	checksums map[int64]uint32 // by offset, of a snapshot that is being fetched

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -66,9 +66,7 @@ func (t *trainer) stepModel(step uint64, average []byte) {
 		w.say("FAULT", "%s skips step %d", p.name, step)
 		w.skipped = append(w.skipped, skip{at, p.id})
 		p.habits.skipsUntil, t.model.astray, average = 0, true, nil
-		if w.story == Beginning && w.judge.wasSkippedAlone(t.model.at.Stage, step) {
-			w.judge.giveUpOnState() // it will vouch for itself, and no trainer can make the first weights again
-		}
+		w.judge.noteMishap(p, step)
 	}
 	if average != nil && w.now < p.habits.faultyUntil {
 		average = t.spoil(step, average)
@@ -82,8 +80,8 @@ func (t *trainer) stepModel(step uint64, average []byte) {
 }
 
 // checkRefusals holds that a sound replica is refused only in a tie with one that went astray, and that rounding
-// never is. It reports false if a replica that went astray had nobody to outvote it, which ends the story.
-func (j *judge) checkRefusals(r *pb.Receipt) bool {
+// never is. It notes if a replica that went astray had nobody to outvote it.
+func (j *judge) checkRefusals(r *pb.Receipt) {
 	var refusedSound []string
 	bothRefused := false
 	for _, d := range r.Dropped {
@@ -105,7 +103,7 @@ func (j *judge) checkRefusals(r *pb.Receipt) bool {
 		if r.Aborted == "" || r.Sketch != nil {
 			j.wronged[r.Stage] = nil
 		}
-		return true
+		return
 	}
 	for _, id := range j.witnesses[ballotKey{stepKey{r.Stage, r.Step}, r.Epoch}] {
 		j.checkUnheeded(r, id)
@@ -113,8 +111,7 @@ func (j *judge) checkRefusals(r *pb.Receipt) bool {
 	for _, id := range j.wronged[r.Stage] {
 		j.checkUnheeded(r, id)
 	}
-	j.giveUpOnState()
-	return false
+	j.misled[r.Stage], j.wronged[r.Stage] = true, nil
 }
 
 // checkUnheeded takes a replica that has shown the true weights, in a step that went by others or in the tie before it.
@@ -209,7 +206,8 @@ func (j *judge) votedAstray(r *pb.Receipt, among func(id uint64) bool) bool {
 		}
 	}
 	return slices.ContainsFunc(j.savedAstray, func(save *astraySave) bool {
-		return among(save.by) && drift.WasRefused(r, save.by) && j.isVote(save, r)
+		return among(save.by) && j.isVote(save, r) &&
+			(drift.WasRefused(r, save.by) || (drift.Tie(r.Tie).Has(save.by) && save.at.Step+1 == r.Step)) // a new leader knows only its vote
 	})
 }
 
@@ -220,26 +218,39 @@ func (j *judge) isReloading(r *pb.Receipt, drop *pb.Drop) bool {
 		(drop.Reason == pb.Drop_REASON_CATCHING_UP && r.Step > 2 && (refusedIn(r.Step-1) || refusedIn(r.Step-2)))
 }
 
-// wasSkippedAlone reports whether a step was skipped by its stage's only peer, which then vouches for itself.
-func (j *judge) wasSkippedAlone(stage uint32, step uint64) bool {
-	r := j.w.ledger.receipt(int(stage), step)
-	return len(r.GetMembers()) == 1 && len(r.Dropped) == 0 && slices.Contains(j.w.skipped, skip{stepKey{stage, step}, r.Members[0].Id})
+// noteMishap takes an update that went wrong. A stage's only peer then vouches for itself.
+func (j *judge) noteMishap(p *peer, step uint64) {
+	stage := p.trainer.model.at.Stage
+	j.misled[stage] = j.misled[stage] || j.w.ledger.receipt(int(stage), step).OnlySeat() == p.id
 }
 
-// endsUnopposed ends a story if a snapshot is the very one that such a peer saved.
-func (j *judge) endsUnopposed(stage uint32, step uint64, data []byte) bool {
-	if !j.wasSkippedAlone(stage, step) {
-		return false
+// checkWrongLoad takes wrong weights that a lone replica has vouched for. It may load them itself. Another peer may be
+// given them only while nobody contradicts that replica, and if it cannot recompute the true ones. That ends the story.
+func (j *judge) checkWrongLoad(p *peer, was model, loaded *file) {
+	w, s := j.w, loaded.snapshot
+	last := w.ledger.receipt(int(s.Stage), w.ledger.openStep(int(s.Stage))-1)
+	if len(last.Tie) > 0 && slices.Contains(j.wronged[s.Stage], p.id) && !s.Agreed && j.hasTrueState(p, s.Stage) {
+		j.violate(rightState, "%s is given the wrong side's weights in a tie", p.name)
 	}
-	skipped := j.modelAfter(stage, step-1)
-	if skipped.rounded = data[0]; !bytes.Equal(data, skipped.dump(j.w.stateBytes)) {
-		return false
+	if !loaded.fetched {
+		p.trainer.model.astray = true
+		return
+	}
+	isNear := was.at != nil && was.at.Stage == s.Stage && !was.astray && was.rounded == 0 && was.at.Step+checkpoint.SaveEvery > last.Step
+	if isNear && !j.rollbacks(s.Stage).Undid(was.at.Step) && !p.holder.Standing(p.clock()).Stuck && !s.Agreed {
+		j.violate(rightState, "%s gives up the true weights of step %d for a lone replica's, though it could recompute", p.name, was.at.Step)
 	}
 	j.giveUpOnState()
-	return true
 }
 
-// giveUpOnState ends a story in which a replica that went astray was its stage's only witness.
+// hasTrueState reports whether a peer's disk has true weights that are vouched for.
+func (j *judge) hasTrueState(p *peer, stage uint32) bool {
+	return slices.ContainsFunc(p.files, func(f *file) bool {
+		return !f.removed && f.synced != nil && f.snapshot != nil && f.snapshot.Stage == stage && f.snapshot.Sketch == nil && j.isState(stage, f.step, f.data)
+	})
+}
+
+// giveUpOnState ends a story in which the weights of a replica that went astray have been copied.
 func (j *judge) giveUpOnState() {
 	j.w.say("world", "nobody was there to outvote a replica that skipped a step")
 	j.w.tally.Unopposed++

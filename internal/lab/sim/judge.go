@@ -67,6 +67,7 @@ type judge struct {
 	firstTasks   map[*peer]firstTask
 	witnesses    map[ballotKey][]uint64
 	savedAstray  []*astraySave
+	misled       [mostStages]bool     // a replica that went astray has been believed, as it was alone
 	wronged      [mostStages][]uint64 // the sound replicas that were refused in a tie that still stands
 
 	admissions
@@ -249,8 +250,8 @@ func (j *judge) decided(r *pb.Receipt) {
 	j.countAvoidable(r)
 	j.checkAdmission(verdict)
 	j.checkRollback(verdict)
-	if w.hasState() && !j.checkRefusals(verdict) {
-		return
+	if w.hasState() {
+		j.checkRefusals(verdict)
 	}
 	if r.Aborted != "" {
 		w.tally.Aborts++

@@ -63,7 +63,7 @@ func (j *judge) removed(f *file) {
 	id := f.machine.id
 	r := j.w.ledger.receipt(j.w.ledger.stageOf(id, f.step, 0), f.step)
 	counted := slices.ContainsFunc(r.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id && m.OnDisk })
-	if f.snapshot == nil && counted && !j.hasCopy(id, r) && f.machine.peer.member.Schedule().GetStep() <= f.step+keptSteps {
+	if f.snapshot == nil && counted && !j.w.isHeavy && !j.hasCopy(id, r) && f.machine.peer.member.Schedule().GetStep() <= f.step+keptSteps {
 		j.violate(durable, "%s removes its copy of step %d", f.machine.name, f.step)
 	}
 }
@@ -111,7 +111,7 @@ func (j *judge) checkStates(by *machine) {
 		files = append(files, c.file)
 	}
 	for stage := range j.w.ledger.receipts {
-		if !j.leadsToPresent(stage, files, func(f *file, data []byte) bool { return j.rotted[f] || bytes.Equal(f.synced, data) }) {
+		if !j.misled[stage] && !j.leadsToPresent(stage, files, func(f *file, data []byte) bool { return j.rotted[f] || bytes.Equal(f.synced, data) }) {
 			j.violate(stateKept, "%s removes the last copy of something that the state of stage %d needs", by.name, stage)
 		}
 	}

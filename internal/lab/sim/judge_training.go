@@ -94,7 +94,7 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 		if m.Weight == 0 {
 			continue
 		}
-		if w.hasState() && c.model.weights != j.modelAfter(r.Stage, r.Step-1).weights {
+		if isUnopposed := len(r.Members) == 1 && c.model.astray; w.hasState() && !isUnopposed && c.model.weights != j.modelAfter(r.Stage, r.Step-1).weights {
 			j.violate(rightState, "%s is counted in step %d of stage %d, with a gradient of stage %d after step %d", name, r.Step, r.Stage, c.model.at.Stage, c.model.at.Step)
 		}
 		if w.isPipelined() && m.Weight*float64(visits) != float64(len(c.finished)) {
@@ -152,9 +152,11 @@ func (j *judge) checkModel(name string, m model) {
 	}
 }
 
-func (j *judge) loaded(p *peer, m model, data []byte) {
+func (j *judge) loaded(p *peer, was model, f *file) {
+	m, data := p.trainer.model, f.data
 	j.w.say(p.name, "loads the state of stage %d after step %d", m.at.Stage, m.at.Step)
-	if j.w.tally.Loads++; j.endsUnopposed(m.at.Stage, m.at.Step, data) {
+	if j.w.tally.Loads++; j.misled[m.at.Stage] && m.at.Step > 0 && !j.isState(m.at.Stage, m.at.Step, data) && bytes.Equal(data, m.dump(j.w.stateBytes)) {
+		j.checkWrongLoad(p, was, f)
 		return
 	}
 	// First weights that the ledger once named may since have given way. Then no gradient of them may count.

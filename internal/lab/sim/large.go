@@ -12,12 +12,16 @@ import (
 
 const (
 	asLarge = "+large"
+	asHeavy = "+heavy"
 	// A stage of more seats then counts as large. It has one witness, or two.
 	largeStage = 4
 )
 
 // AsLarge is the same story, with a conductor that takes a stage of a few seats for a large one.
 func (s Story) AsLarge() Story { return s + asLarge }
+
+// AsHeavy is the same story, with a conductor that takes any state for a large one, and so spares the peers' disks.
+func (s Story) AsHeavy() Story { return s + asHeavy }
 
 // isExcerpt reports whether a receipt says nothing that the stored one does not, and all that that says of a peer.
 func isExcerpt(shown, stored *pb.Receipt, id uint64) bool {

@@ -65,6 +65,7 @@ type world struct {
 	story      Story
 	hasTarget  bool
 	isLarge    bool
+	isHeavy    bool
 	isFickle   bool
 	previews   bool // an inspection may take long enough for parts to leave meanwhile
 	attrition  attrition
@@ -127,7 +128,8 @@ type liar interface {
 }
 
 func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result Result) {
-	plain, isLarge := strings.CutSuffix(string(name), asLarge)
+	plain, isHeavy := strings.CutSuffix(string(name), asHeavy)
+	plain, isLarge := strings.CutSuffix(plain, asLarge)
 	plain, hasTarget := strings.CutSuffix(plain, withTarget)
 	story, isFickle := Story(plain), Story(plain) == Fickle
 	if isFickle {
@@ -136,7 +138,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134}
 	w := &world{
 		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
-		liar: liar, transcript: transcript, byID: map[uint64]*machine{},
+		liar: liar, transcript: transcript, isHeavy: isHeavy, byID: map[uint64]*machine{},
 	}
 	defer func() {
 		switch failure := recover().(type) {

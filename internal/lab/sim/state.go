@@ -94,7 +94,7 @@ func (t *trainer) catchUp() bool {
 			w.tally.Reloads++
 		}
 		t.model.start = holder.StartOf(leg.Snapshot.Snapshot)
-		w.judge.loaded(p, t.model, data)
+		w.judge.loaded(p, was, leg.Result.File.(*file))
 		w.judge.gaveUp(p)
 		p.holder.Loaded(leg.Snapshot)
 	case holder.Apply:
@@ -200,7 +200,7 @@ func (p *peer) NewSnapshot(s *pb.Snapshot) (member.File, error) {
 	made, err := p.newFile(s.Step, int64(s.SizeBytes))
 	if f, ok := made.(*file); ok {
 		p.w.say(p.name, "fetches the state of stage %d after step %d", s.Stage, s.Step)
-		f.snapshot, f.checksums = s, map[int64]uint32{}
+		f.snapshot, f.checksums, f.fetched = s, map[int64]uint32{}, true
 		p.ring()
 	}
 	return made, err

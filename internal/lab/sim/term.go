@@ -46,6 +46,9 @@ func (w *world) elect() *term {
 	if w.isLarge {
 		config.LargeStage = largeStage
 	}
+	if w.isHeavy {
+		config.LargeStateBytes = 1
+	}
 	config.RecordedAt = t.clock().Add(l.recordedAt - w.now)
 	for _, plan := range l.plans {
 		config.Plans = append(config.Plans, proto.CloneOf(plan))

@@ -23,9 +23,7 @@ func (w *world) brewTies() {
 // spoil returns another average than the step's.
 func (t *trainer) spoil(step uint64, average []byte) []byte {
 	p, w := t.peer, t.peer.w
-	if r := w.ledger.receipt(int(t.model.at.Stage), step); len(r.Members) == 1 && len(r.Dropped) == 0 && r.Members[0].Id == p.id {
-		w.judge.giveUpOnState() // a stage's only peer vouches for itself
-	}
+	w.judge.noteMishap(p, step)
 	t.model.astray = true
 	return binary.LittleEndian.AppendUint64(slices.Clip(average), p.id)
 }
@@ -47,11 +45,9 @@ func (w *world) endTie(r *pb.Receipt) {
 	isOld := w.now > w.tiedAt[r.Stage]+planWithin
 	for _, party := range r.Tie {
 		m, stage := w.byID[party.Id], w.ledger.stageOf(party.Id, r.Step, int(r.Stage))
-		// Rounding is a fault like any other once a replay adds it up to more than the tolerance.
-		isFaulty := w.now < m.habits.faultyUntil || (m.habits.roundsDifferently && w.judge.votedAstray(r, func(id uint64) bool { return id == m.id }))
 		switch {
 		case slices.Contains(w.revoked, party.Id):
-		case m.gone || m.id != party.Id || isFaulty:
+		case m.gone || m.id != party.Id || w.now < m.habits.faultyUntil:
 			w.revoke(party.Id)
 		case stage != int(r.Stage) && (isOld || len(w.ledger.placed(stage, r.Step)) == 1):
 			w.recruit()
