@@ -120,7 +120,7 @@ func (h *Holder) refutes(s *Snapshot) bool {
 	switch {
 	case !gap.Drifted(): // or those who load it could outvote the replicas that it has drifted from
 		h.vouch(s, elected.LoneVoter != h.member.ID(), gap.None())
-	case gap.Diverged() && isAnothersWord(elected, h.member.ID()):
+	case gap.Diverged() && !elected.IsAgreed(): // one replica's word overrules nobody, not even that replica once it has recomputed
 		return false
 	case gap.Diverged() && s == r.loaded:
 		r.diverged, h.detour = true, detour{s.Stage, s.Step, max(at.GetStep(), r.replaying)}
@@ -133,9 +133,6 @@ func (h *Holder) refutes(s *Snapshot) bool {
 	}
 	return gap.Diverged()
 }
-
-// isAnothersWord reports whether a receipt's sketch was elected by one other replica, and so cannot overrule this one.
-func isAnothersWord(r *pb.Receipt, id uint64) bool { return r.LoneVoter != 0 && r.LoneVoter != id }
 
 // reviewDoubts shows what speaks against a snapshot that is not vouched for.
 func (h *Holder) reviewDoubts(s *Snapshot) {
@@ -165,9 +162,15 @@ func (h *Holder) isContradicted(s *pb.Snapshot) bool {
 	if lone := h.receiptOf(s.Stage, s.Step+1).LoneWord(); lone != nil && drift.Check(s.Sketch) == nil {
 		return drift.Between(s.Sketch, lone).Diverged()
 	}
+	var vouchedAt uint64
+	for _, earlier := range h.saved {
+		if earlier.Stage == s.Stage && earlier.Step < s.Step && checkpoint.IsVouched(earlier.shown) {
+			vouchedAt = max(vouchedAt, earlier.Step)
+		}
+	}
 	return s.Contradicted || slices.ContainsFunc(h.saved, func(earlier *Snapshot) bool {
 		leadsTo := earlier.Stage == s.Stage && earlier.Step < s.Step && (s.Step <= h.replica.gaveUpAt || h.replica.gaveUpAt < earlier.Step)
-		return leadsTo && earlier.shown.Contradicted && !checkpoint.IsVouched(earlier.shown)
+		return leadsTo && earlier.Step > vouchedAt && earlier.shown.Contradicted
 	})
 }
 
@@ -193,7 +196,7 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 	if drift.WasRefused(receipt, id) {
 		r.refusedIn = receipt.Step
 	}
-	if receipt.Sketch == nil || (isAnothersWord(receipt, id) && drift.Between(r.sketch, receipt.Sketch).Diverged()) {
+	if receipt.Sketch == nil || (!receipt.IsAgreed() && drift.Between(r.sketch, receipt.Sketch).Diverged()) {
 		r.diverged, r.sketch = r.diverged || drift.WasRefused(receipt, id), nil
 		return
 	}
