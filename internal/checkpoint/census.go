@@ -121,7 +121,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	for _, h := range held {
 		s.add(h.Snapshot, h.holder)
 	}
-	s.rank(held)
+	s.rank(held, peers)
 	s.votedStep = safeStep(held, copies)
 	s.awaited = isAnyBehind(peers, stage, s.safeStep)
 	s.choose()

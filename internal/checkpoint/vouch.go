@@ -92,12 +92,17 @@ func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 
 // newestVouched returns the last snapshot of the stage that a peer's own disk vouches for, or nil.
 func (s *stock) newestVouched(standing *pb.Standing, dispute *pb.Dispute) (newest *pb.Snapshot) {
-	for _, saved := range standing.Saved {
+	for _, saved := range standing.GetSaved() {
 		if int(saved.Stage) == s.stage && IsVouched(saved) && !dispute.Voids(saved) && !s.rollbacks.Undid(saved.Step) && saved.Step >= newest.GetStep() {
 			newest = saved
 		}
 	}
 	return newest
+}
+
+// Root is the step of the last snapshot of a stage that a peer's own disk vouches for, or 0. The standing may be nil.
+func (c Census) Root(stage uint32, standing *pb.Standing) uint64 {
+	return c.stock(stage).newestVouched(standing, nil).GetStep()
 }
 
 // Dispute is that of a stage's last tie, or nil. It is only of use if the census has seen the stage's last step.
@@ -169,7 +174,7 @@ func (s *stock) hasCounted(p Peer) bool {
 func (s *stock) vouchByWord(held []holding, peers []Peer, last *pb.Receipt) {
 	for i, h := range held {
 		if h.Step >= s.changedAt && drift.Check(h.Sketch) == nil && s.isBelieved(h, peers, last) {
-			held[i].Snapshot = Vouched(h.Snapshot, false)
+			held[i].Snapshot = Vouched(h.Snapshot, len(last.GetTie()) > 0) // in a tie, the organiser has sided with it
 		}
 	}
 }
@@ -200,7 +205,7 @@ const (
 )
 
 // rank notes whose word there is for the bytes of each source.
-func (s *stock) rank(held []holding) {
+func (s *stock) rank(held []holding, peers []Peer) {
 	s.ranks = make(map[*pb.Source]int, len(s.sources))
 	keys, archived := map[*pb.Source]int{}, map[*pb.Source]bool{}
 	for _, h := range held {
@@ -210,11 +215,16 @@ func (s *stock) rank(held []holding) {
 		}
 		if h.holder.Archive {
 			archived[source] = archived[source] || h.Twice
-		} else if keys[source]++; keys[source] >= vouchers {
+		} else if !h.Copied {
+			keys[source]++
+		}
+		if keys[source] >= vouchers {
 			s.ranks[source] = ofTwoKeys
 		}
-		if !h.holder.Archive && s.hasCounted(h.holder) {
-			s.membersHave = max(s.membersHave, h.holder.furthest(s.stage, s.rollbacks))
+	}
+	for _, p := range peers {
+		if !p.Silent && s.hasCounted(p) {
+			s.membersHave = max(s.membersHave, p.furthest(s.stage, s.rollbacks))
 		}
 	}
 	for _, source := range s.sources {

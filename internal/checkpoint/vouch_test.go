@@ -1,6 +1,7 @@
 package checkpoint_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
@@ -103,5 +104,52 @@ func TestOneSideOfATieCannotVouchForItself(t *testing.T) {
 	census := checkpoint.Take([]checkpoint.Peer{holder(1, unvouched("a", 1)), holder(2, unvouched("a", 1)), holder(3), holder(4)}, []*pb.Receipt{tied})
 	if sources := census.Advise(&pb.Standing{}, &pb.Position{Step: 10}, resultBytes).Sources; len(sources) > 0 {
 		t.Errorf("it offers %v", sources)
+	}
+}
+
+func offered(last *pb.Receipt, standing *pb.Standing, peers ...checkpoint.Peer) (digests []string) {
+	for _, source := range checkpoint.Take(peers, []*pb.Receipt{last}).Advise(standing, &pb.Position{Step: last.Step}, resultBytes).Sources {
+		digests = append(digests, string(source.Snapshot.Digest))
+	}
+	return digests
+}
+
+func TestALonePeerVouchesOnlyForTheStepThatItHadToItself(t *testing.T) {
+	for name, c := range map[string]struct {
+		last    *pb.Receipt
+		offered bool
+	}{
+		"its own step":     {&pb.Receipt{Step: 10, Members: []*pb.Receipt_Member{{Id: 1}}}, true},
+		"another's step":   {&pb.Receipt{Step: 10, Members: []*pb.Receipt_Member{{Id: 2}}}, false},
+		"an earlier state": {&pb.Receipt{Step: 13, Members: []*pb.Receipt_Member{{Id: 1}}}, false},
+	} {
+		if digests := offered(c.last, &pb.Standing{}, holder(1, unvouched("a", 1))); (digests != nil) != c.offered {
+			t.Errorf("%s: it offers %v", name, digests)
+		}
+	}
+}
+
+func TestAKeyIsCountedOnceHoweverOftenItListsAState(t *testing.T) {
+	honest, forged, doubted := snapshot(0, 9, "honest"), snapshot(0, 10, "forged"), unvouched("forged", 1)
+	for _, listed := range []*pb.Snapshot{forged, doubted} {
+		digests := offered(&pb.Receipt{Step: 10}, &pb.Standing{}, holder(1, honest), holder(2, honest), holder(3, listed, listed, listed))
+		if !slices.Equal(digests, []string{"honest"}) {
+			t.Errorf("it offers %v", digests)
+		}
+	}
+}
+
+func TestAKeyWithoutASeatInTheStageHasNoVote(t *testing.T) {
+	stranger := holder(3, unvouched("a", 1))
+	stranger.Stage = -1
+	if digests := offered(&pb.Receipt{Step: 10}, &pb.Standing{}, holder(1, unvouched("a", 1)), holder(2), stranger); digests != nil {
+		t.Errorf("it offers %v", digests)
+	}
+}
+
+func TestACopyOfOneSidesSnapshotWinsNoTie(t *testing.T) {
+	tied := &pb.Receipt{Step: 12, Aborted: "tied", DisputedStep: 12, Tie: []*pb.Volunteer{{Id: 1}, {Id: 2}}}
+	if digests := offered(tied, &pb.Standing{}, holder(1, unvouched("sound", 1)), holder(2, unvouched("faulty", 2)), holder(3, unvouched("faulty", 2))); digests != nil {
+		t.Errorf("it offers %v", digests)
 	}
 }

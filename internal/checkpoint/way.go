@@ -88,7 +88,9 @@ func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
 	if open := slices.DeleteFunc(slices.Clone(ways), stuck); len(open) > 0 {
 		ways = open
 	}
-	isCopy := func(way Way) bool { return way.Start == Holders && !IsAgreed(way.Source.Snapshot) }
+	isCopy := func(way Way) bool {
+		return way.Source != nil && (way.Start == Holders || way.Source.Snapshot.Copied) && !IsAgreed(way.Source.Snapshot)
+	}
 	isLong := func(way Way) bool { return rollbacks.Results(way.Step, goal.Step) > RecomputedSteps }
 	if advice.Sketched && slices.ContainsFunc(ways, func(way Way) bool { return !isCopy(way) && !isLong(way) }) {
 		ways = slices.DeleteFunc(ways, isCopy)

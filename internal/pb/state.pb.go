@@ -190,7 +190,8 @@ func (x *Rollback) GetAtStep() uint64 {
 	return 0
 }
 
-// A Dispute is what a tie takes back: one replica's word for the states after one step and before another.
+// A Dispute is what a tie, or a vote against a replica that was alone, takes back:
+// one replica's word for the states after one step and before another.
 type Dispute struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AfterStep     uint64                 `protobuf:"varint,1,opt,name=after_step,json=afterStep,proto3" json:"after_step,omitempty"`
@@ -387,7 +388,9 @@ type Snapshot struct {
 	// Two keys have held these very bytes. Only the conductor and an archive are believed in that.
 	Twice bool `protobuf:"varint,64,opt,name=twice,proto3" json:"twice,omitempty"`
 	// Its holder's trainer computed it from a state that was vouched for, and still is.
-	Traced        bool `protobuf:"varint,65,opt,name=traced,proto3" json:"traced,omitempty"`
+	Traced bool `protobuf:"varint,65,opt,name=traced,proto3" json:"traced,omitempty"`
+	// Its holder has fetched it, and so is no witness to it.
+	Copied        bool `protobuf:"varint,66,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +505,13 @@ func (x *Snapshot) GetTwice() bool {
 func (x *Snapshot) GetTraced() bool {
 	if x != nil {
 		return x.Traced
+	}
+	return false
+}
+
+func (x *Snapshot) GetCopied() bool {
+	if x != nil {
+		return x.Copied
 	}
 	return false
 }
@@ -1050,7 +1060,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xd5\x02\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xed\x02\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1065,7 +1075,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\fcontradicted\x18> \x01(\bR\fcontradicted\x12\x16\n" +
 	"\x06agreed\x18? \x01(\bR\x06agreed\x12\x14\n" +
 	"\x05twice\x18@ \x01(\bR\x05twice\x12\x16\n" +
-	"\x06traced\x18A \x01(\bR\x06traced\"\x86\x04\n" +
+	"\x06traced\x18A \x01(\bR\x06traced\x12\x16\n" +
+	"\x06copied\x18B \x01(\bR\x06copied\"\x86\x04\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +

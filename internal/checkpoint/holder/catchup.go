@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -151,6 +153,8 @@ func (h *Holder) fetchSnapshot(now time.Time, source *pb.Source) (Leg, error) {
 		if err != nil {
 			return Leg{}, fmt.Errorf("%w (%w)", ErrNoRoom, err)
 		}
+		wanted = proto.CloneOf(wanted)
+		wanted.Copied = true
 		h.fetching = h.Hold(wanted, file, vector.NewFingerprint(h.layout(wanted.SizeBytes)), nil)
 	}
 	var holders []uint64

@@ -208,6 +208,8 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 	r.drifted = gap.Drifted() || r.sketchedAt.Step >= max(r.loadedAt, r.sameAt)+drift.ReplaceAfter
 	if r.diverged {
 		r.doubtSource()
+	} else if receipt.IsAgreed() {
+		r.source = nil // it no longer matters whose word that was
 	}
 	r.checkedAt, r.sketch, r.loaded = r.sketchedAt.Step, nil, nil
 }

@@ -183,3 +183,32 @@ func TestAWrongSnapshotOfAStateThatWasGivenUpDoesNotCostTheOneThatAReceiptBoreOu
 		t.Errorf("its standing is %v", standing)
 	}
 }
+
+func TestOneReplicasWordOverrulesNoRecomputedState(t *testing.T) {
+	for loneVoter, overruled := range map[uint64]bool{0: true, 2: false} {
+		now := time.Unix(1e9, 0)
+		h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+		h.Loaded(save(h, 3, nil))
+		h.NoteTrainer(&pb.Position{Step: 16})
+		save(h, 16, sketchOf(1))
+		h.Learn(&pb.Receipt{Step: 17, Sketch: sketchOf(2), LoneVoter: loneVoter})
+		if standing := h.Standing(now); (standing.Trainer == nil) != overruled || standing.Dissents == overruled {
+			t.Errorf("the lone voter is %d, and its standing is %v", loneVoter, standing)
+		}
+	}
+}
+
+func TestAStateIsGivenUpWithTheSnapshotThatItWasLoadedFrom(t *testing.T) {
+	for name, refute := range map[string]func(*Holder){
+		"a receipt": func(h *Holder) { h.Learn(&pb.Receipt{Step: 18, Sketch: sketchOf(2)}) },
+		"a tie":     func(h *Holder) { h.advice = &pb.Advice{Dispute: &pb.Dispute{AfterStep: 16, BeforeStep: 19}} },
+	} {
+		now := time.Unix(1e9, 0)
+		h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+		h.Loaded(save(h, 17, sketchOf(1)))
+		h.NoteTrainer(&pb.Position{Step: 17})
+		if refute(h); h.Standing(now).Trainer != nil {
+			t.Errorf("%s speaks against its source, and the state stands", name)
+		}
+	}
+}

@@ -120,3 +120,14 @@ func TestASnapshotOfAStateThatHasNoVoteWinsNoTie(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestReplicasThatHaveRecomputedManyStepsMayDifferByMoreRounding(t *testing.T) {
+	for other, ends := range map[float32]bool{1.0015: true, 1.1: false} {
+		s := newScript(t, fastLink, fastLink)
+		s.last, s.step = &pb.Receipt{Step: 60, Aborted: "tied", Tie: drift.Tie{{Id: 1}, {Id: 2}}}, 61
+		s.peers[0].sketch, s.peers[1].sketch = sketchOf(1), sketchOf(other)
+		if s.play(2*scriptedDeadline, s.holding); (len(s.outcome.GetMembers()) == 2) != ends {
+			t.Errorf("beside the weight %v, the outcome is %v", other, s.outcome)
+		}
+	}
+}

@@ -1,9 +1,11 @@
 package conductor
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -64,13 +66,24 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	case receipt.Sketch != nil && len(b.winner) == 1:
 		receipt.LoneVoter = b.voters[b.winner[0]].id
 	case receipt.Sketch != nil:
-		receipt.AgreedStep = s.step - 1
+		if receipt.AgreedStep = s.step - 1; drift.WasRefused(receipt, cmp.Or(last.GetLoneVoter(), last.OnlySeat())) {
+			receipt.Dispute = &pb.Dispute{AfterStep: max(last.AgreedStep, s.winnersRoot()), BeforeStep: s.step}
+		}
 	case len(tie) > 0:
 		if receipt.DisputedStep = s.step; len(last.GetTie()) == 0 {
-			receipt.Dispute = &pb.Dispute{AfterStep: receipt.AgreedStep, BeforeStep: s.step - 1}
+			receipt.Dispute = &pb.Dispute{AfterStep: receipt.AgreedStep, BeforeStep: s.step}
 		}
 	}
 	if receipt.Aborted != "" {
 		receipt.Tie = tie
 	}
+}
+
+// winnersRoot is the last step of which all who have outvoted a lone replica have a state that is vouched for.
+func (s *stage) winnersRoot() uint64 {
+	root := s.step
+	for _, vote := range s.ballot.winner {
+		root = min(root, s.census.Root(uint32(s.index), s.ballot.voters[vote].last.GetStanding()))
+	}
+	return root
 }

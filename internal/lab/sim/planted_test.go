@@ -174,7 +174,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"../checkpoint/drift/election.go", "if largest > second+toCome {", "if largest+second > 0 {"},
 	}},
 	{"a step's only member vouches for itself in a stage of several", []edit{
-		{"../checkpoint/census.go", " && (placed == 1 || p.HasOnlySeat) && wasAlone", " && (wasAlone || len(last.GetMembers()) == 1)"},
+		{"../checkpoint/vouch.go", "last.OnlySeat() == id && h.holder.Stage == s.stage && (s.placed == 1 || h.holder.HasOnlySeat):", "len(last.GetMembers()) == 1:"},
 	}},
 	{"a replica that was dropped has no vote", []edit{
 		{"../coordinator/conductor/drift.go", "sketch := b.sketches[seat]; sketch != nil {", "sketch := b.sketches[seat]; sketch != nil && (seat.isMember() || seat.rejected != nil) {"},

@@ -1,0 +1,61 @@
+package archive
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A shelf is a host that notes what is set aside.
+type shelf struct {
+	Host
+	aside []string
+}
+
+func (s *shelf) SetUndoneAside(item *Item) { s.aside = append(s.aside, string(item.Digest[:1])) }
+
+type shelfStorage struct{ member.Storage }
+
+func (shelfStorage) NewPartStore() member.PartStore { return nil }
+
+type noFile struct{ member.File }
+
+func (noFile) Remove() {}
+
+// kept gives an archive snapshots and then advice, and says which it keeps and which it sets aside.
+func kept(advice *pb.Advice, snapshots ...*pb.Snapshot) string {
+	host := &shelf{}
+	a := New(member.New(1, 1, shelfStorage{}), 1, host)
+	for _, s := range snapshots {
+		a.Add(a.Hold(Snapshot, s, noFile{}, vector.NewFingerprint(a.layout(s)), nil))
+	}
+	advice.Goal, advice.Spare = &pb.Position{Step: 100}, snapshots
+	a.Heed(time.Unix(1e9, 0), []*pb.ArchiveAdvice{{Advice: advice}})
+	var names []string
+	for _, item := range a.Items() {
+		names = append(names, string(item.Digest[:1]))
+	}
+	return fmt.Sprint(names, host.aside, a.stages[0].reached)
+}
+
+func named(name byte, step uint64, twice bool) *pb.Snapshot {
+	digest := vector.Digest{name}
+	return &pb.Snapshot{Step: step, Digest: digest[:], SizeBytes: vector.ValueBytes, Twice: twice}
+}
+
+func TestWhatAnArchiveKeeps(t *testing.T) {
+	for name, c := range map[string][2]string{
+		"the last that two keys held": {kept(&pb.Advice{}, named('a', 1, true), named('b', 2, true), named('c', 3, false), named('d', 4, false)), "[b d] [] 4"},
+		"two keys' bytes over one's":  {kept(&pb.Advice{}, named('a', 4, false), named('b', 4, true)), "[b] [a] 4"},
+		"what was given up":           {kept(&pb.Advice{Rollbacks: []*pb.Rollback{{ToStep: 2, AtStep: 6}}}, named('a', 1, false), named('b', 4, false)), "[a] [b] 1"},
+		"one side of a tie":           {kept(&pb.Advice{Dispute: &pb.Dispute{AfterStep: 2, BeforeStep: 6}}, named('a', 1, false), named('b', 4, false)), "[a b] [] 1"},
+	} {
+		if c[0] != c[1] {
+			t.Errorf("of %s, it keeps, sets aside and claims %s, want %s", name, c[0], c[1])
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package checkpoint_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func agreed(step uint64) *pb.Snapshot { return checkpoint.Vouched(snapshot(0, step, "agreed"), true) }
+
+func trained(p checkpoint.Peer) checkpoint.Peer {
+	p.CountedIn, p.Standing.Trainer = &pb.Position{Step: 10}, &pb.Position{Step: 10}
+	return p
+}
+
+// tiedAt11 has had one replica alone from step 4 to step 9.
+func tiedAt11() *pb.Receipt {
+	return &pb.Receipt{
+		Step: 11, Aborted: "tied", Sketched: true, AgreedStep: 3, DisputedStep: 11,
+		Tie: []*pb.Volunteer{{Id: 1}, {Id: 2}}, Dispute: &pb.Dispute{AfterStep: 3, BeforeStep: 11},
+	}
+}
+
+func startOf(last *pb.Receipt, standing *pb.Standing, peers ...checkpoint.Peer) checkpoint.Way {
+	return checkpoint.Cheapest(standing, checkpoint.Take(peers, []*pb.Receipt{last}).Advise(standing, &pb.Position{Step: last.Step}, resultBytes))
+}
+
+func TestATieIsRecomputedFromTheLastStateThatBothSidesHad(t *testing.T) {
+	lone := snapshot(0, 9, "lone")
+	revoked := holder(2, agreed(3))
+	revoked.Revoked, revoked.Silent = true, true
+	for name, c := range map[string]struct {
+		other checkpoint.Peer
+		from  uint64
+	}{
+		"has recomputed": {holder(2, agreed(3)), 3},
+		"has copied":     {holder(2, agreed(3), lone), 9},
+		"is revoked":     {revoked, 9},
+	} {
+		alone := holder(1, lone)
+		if way := startOf(tiedAt11(), alone.Standing, alone, c.other); way.Step != c.from {
+			t.Errorf("the other side %s, and it starts from step %d", name, way.Step)
+		}
+	}
+	if digests := offered(tiedAt11(), &pb.Standing{Stuck: true}, holder(1, lone), holder(2, agreed(3))); !slices.Equal(digests, []string{"agreed"}) {
+		t.Errorf("a third replica is offered %v", digests)
+	}
+}
+
+func TestOneReplicasWordIsRecomputedWhereThatCanBeDone(t *testing.T) {
+	for name, c := range map[string]struct {
+		standing *pb.Standing
+		last     uint64
+		from     uint64
+	}{
+		"a returner":        {&pb.Standing{Trainer: &pb.Position{Step: 2}}, 10, 2},
+		"a newcomer":        {&pb.Standing{}, 10, 1},
+		"one that is stuck": {&pb.Standing{Trainer: &pb.Position{Step: 2}, Stuck: true}, 10, 9},
+		"a long way":        {&pb.Standing{Trainer: &pb.Position{Step: 2}}, 50, 49},
+	} {
+		way := startOf(&pb.Receipt{Step: c.last, Sketched: true}, c.standing, holder(1, agreed(1), snapshot(0, c.last-1, "lone")))
+		if way.Step != c.from {
+			t.Errorf("%s starts from step %d", name, way.Step)
+		}
+	}
+}
+
+func TestTheSurvivorOfATieIsBelievedOnceTheOtherSideIsRevokedAndItCannotRecompute(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		survivor, other := holder(1, agreed(3), unvouched("true", 1)), checkpoint.Peer{ID: 2, Silent: true, Revoked: isRevoked, Standing: &pb.Standing{}}
+		survivor.Standing.Trainer, survivor.Standing.Stuck = &pb.Position{Step: 3}, true
+		if way := startOf(tiedAt11(), survivor.Standing, survivor, other); (way.Step == 10) != isRevoked {
+			t.Errorf("revoked is %v, and it starts from step %d", isRevoked, way.Step)
+		}
+	}
+}
+
+func TestSnapshotsVouchForEachOtherAcrossAborts(t *testing.T) {
+	later := unvouched("a", 1)
+	later.Step = 12
+	if digests := offered(&pb.Receipt{Step: 12, Aborted: "so", AbortsBefore: 1}, &pb.Standing{}, holder(1, unvouched("a", 1)), holder(2, later)); digests == nil {
+		t.Error("nothing is offered")
+	}
+	if digests := offered(&pb.Receipt{Step: 12, Aborted: "so", AbortsBefore: 1, OnlySeatBefore: 1}, &pb.Standing{}, holder(1, unvouched("a", 1))); digests == nil {
+		t.Error("an abort ends a lone peer's word")
+	}
+}
+
+func TestWhatOneKeyCanGiveTheArchive(t *testing.T) {
+	honest, forged := snapshot(0, 10, "honest"), snapshot(0, 10, "forged")
+	forged.Twice, forged.Close, forged.Agreed = true, true, true
+	advise := func(archived []*pb.Snapshot, peers ...checkpoint.Peer) *pb.ArchiveAdvice {
+		var archives checkpoint.Archives
+		report := &pb.Report{Archive: &pb.ArchiveReport{Stages: []*pb.Standing{{Saved: archived}}}}
+		return archives.Hear(time.Unix(1e9, 0), 9, report, checkpoint.Take(peers, []*pb.Receipt{{Step: 10}}), resultBytes)[0]
+	}
+	if common := advise(nil, trained(holder(1)), holder(3, forged)).Common; common != nil {
+		t.Errorf("a key that has not trained gives it %v", common)
+	}
+	if common := advise(nil, trained(holder(1)), trained(holder(3, forged))).Common; common.GetSnapshot().GetTwice() {
+		t.Error("a member's word passes for that of two keys")
+	}
+	twice := advise([]*pb.Snapshot{snapshot(0, 10, "forged")}, trained(holder(1, honest)), trained(holder(2, honest)), trained(holder(3, forged))).Twice
+	if !slices.ContainsFunc(twice, func(s *pb.Source) bool { return checkpoint.Same(s.Snapshot, honest) && s.Snapshot.Twice }) {
+		t.Errorf("to replace a member's bytes, it is offered %v", twice)
+	}
+}

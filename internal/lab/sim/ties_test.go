@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// tieAndRevoke has two replicas. The sound one is cut off for some steps, and catches up. The other then gets every update
+// wrong, and the organiser revokes it as docs/operating.md says. A new volunteer joins too. It reports whether a step commits after that.
+func tieAndRevoke(t *testing.T, missedSteps uint64) bool {
+	w := &world{dice: dice{rand.New(rand.NewPCG(1, 0))}, story: Training, climate: stormy, calmAt: time.Hour, chunkValues: 128, byID: map[uint64]*machine{}}
+	w.layout = vector.Layout{Values: 10 * w.chunkValues, ChunkValues: w.chunkValues}
+	w.stateBytes = 3 * int(w.layout.Bytes()) // as with AdamW
+	w.settings = &pb.Settings{Values: uint64(w.layout.Values), Stages: 1, GroupMin: 16, GroupMax: 64, DeadlineMs: 6000}
+	w.ledger, w.judge = ledger{world: w, recordDice: w.dice, receipts: make([][]*pb.Receipt, 1)}, newJudge(w)
+	w.judge.disturbances = []span{{0, w.calmAt}}
+	start := func() *machine {
+		m := w.newMachine()
+		m.open, m.declared, m.habits, m.weight = true, nil, habits{}, 1
+		m.boot()
+		return m
+	}
+	next := func() *pb.Receipt { // nil if ten minutes bring none
+		step, until := w.ledger.openStep(0), w.now+10*time.Minute
+		for w.ledger.openStep(0) == step && w.now < until {
+			w.advance()
+		}
+		return w.ledger.receipt(0, step)
+	}
+	rest := func(span time.Duration) {
+		for until := w.now + span; w.now < until; {
+			w.advance()
+		}
+	}
+	w.elect()
+	faulty, sound := start(), start()
+	w.after(3*time.Second, w.openRound)
+	for range 3 {
+		next()
+	}
+	if rest(400 * time.Millisecond); missedSteps > 0 {
+		w.cutUntil[sound.index][faulty.index], w.cutUntil[faulty.index][sound.index] = never, never
+		w.cutUntil[sound.index][coordinators], w.cutUntil[coordinators][sound.index] = never, never
+		for range missedSteps {
+			next()
+		}
+		w.cutUntil = network{}.cutUntil
+	}
+	for len(next().Members) < 2 {
+	}
+	faulty.habits.faultyUntil = w.calmAt
+	for tied := 0; tied < 3; {
+		if len(next().Tie) > 0 {
+			tied++
+		}
+	}
+	w.revoke(faulty.id)
+	start()
+	for range 50 {
+		switch r := next(); {
+		case r == nil:
+			t.Log("ten minutes after the revocation, no step has ended")
+			return false
+		case r.Aborted == "":
+			return true
+		}
+	}
+	return false
+}
+
+func TestRevokingTheFaultySideEndsATie(t *testing.T) {
+	for name, missedSteps := range map[string]uint64{"control: nobody was away": 0, "the sound one was cut off for six steps": 6} {
+		t.Run(name, func(t *testing.T) {
+			if !tieAndRevoke(t, missedSteps) {
+				t.Error("the run never goes on, though the sound replica has computed the true state, and has saved it")
+			}
+		})
+	}
+}

@@ -1,0 +1,44 @@
+package checkpointstore_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+func saveSketched(t *testing.T) (checkpointstore.Store, *checkpointstore.File) {
+	store, input := checkpointstore.Store{Dir: filepath.Join(t.TempDir(), "state")}, filepath.Join(t.TempDir(), "input")
+	testkit.Check(t, os.WriteFile(input, []byte("weights"), 0o600))
+	opened := testkit.Must(os.Open(input))
+	defer opened.Close()
+	file, _, err := store.Save(opened, 7, &pb.Mark{Step: 3}, &pb.Sketch{Parts: []*pb.Sketch_Part{{Values: []float32{1}}}})
+	testkit.Check(t, err)
+	return store, file
+}
+
+func TestAStateWhoseSketchIsLostOrUnreadableStaysInDoubt(t *testing.T) {
+	for _, unreadable := range []bool{false, true} {
+		store, file := saveSketched(t)
+		sketch := filepath.Join(store.Dir+"-sketches", filepath.Base(file.Name()))
+		if testkit.Check(t, os.Remove(sketch)); unreadable {
+			testkit.Check(t, os.Mkdir(sketch, 0o700))
+		}
+		if found := store.Files()[0].Snapshot; found.Sketch == nil {
+			t.Errorf("unreadable is %v, and the state passes for vouched", unreadable)
+		}
+	}
+}
+
+func TestWhatHasBorneAStateOutOutlastsARestart(t *testing.T) {
+	for _, agreed := range []bool{false, true} {
+		store, file := saveSketched(t)
+		file.Vouch(&pb.Snapshot{Agreed: agreed})
+		if found := store.Files()[0].Snapshot; found.Sketch != nil || found.Agreed != agreed {
+			t.Errorf("agreed is %v, and it finds %v", agreed, found)
+		}
+	}
+}
