@@ -100,9 +100,13 @@ func fit(stage *pb.Recipe_Stage, run *pb.Settings) error {
 func fitWeights(stage *pb.Recipe_Stage, file *pb.WeightsFile) error {
 	var differences []string
 	given := byName(file.Tensors)
-	hasBase := slices.ContainsFunc(stage.Tensors, (*pb.Tensor).GetFrozen)
+	hasBase := hasBase(stage)
 	for _, tensor := range stage.Tensors {
-		switch other := cmp.Or(given[tensor.Name], given[tensor.BaseName]); {
+		other := cmp.Or(given[tensor.Name], given[tensor.BaseName])
+		for _, name := range tensor.TiedNames {
+			other = cmp.Or(other, given[name])
+		}
+		switch {
 		case other == nil && (tensor.Frozen || !hasBase):
 			differences = append(differences, "the file has no "+describe(tensor))
 		case other != nil && !slices.Equal(tensor.Shape, other.Shape):
@@ -116,17 +120,34 @@ func fitWeights(stage *pb.Recipe_Stage, file *pb.WeightsFile) error {
 	return nil
 }
 
+// hasBase reports whether most of a stage's parameters are frozen. A mask or a fixed table makes no model an adapter.
+func hasBase(stage *pb.Recipe_Stage) bool {
+	var lead float64
+	for _, tensor := range stage.Tensors {
+		if !tensor.Frozen {
+			lead -= size(tensor)
+		} else if !tensor.Buffer {
+			lead += size(tensor)
+		}
+	}
+	return lead > 0
+}
+
+func size(tensor *pb.Tensor) float64 {
+	values := 1.0
+	for _, length := range tensor.Shape {
+		values = min(values*float64(length), 1<<64)
+	}
+	return values
+}
+
 func alignment(run *pb.Settings) int { return allreduce.LayoutOf(run, vector.ChunkValues).Alignment() }
 
 // count is the length of a stage's vector. It is a float so that no shape can overflow it.
 func count(stage *pb.Recipe_Stage, alignment int) (values float64) {
 	aligned := func() float64 { return math.Ceil(values/float64(alignment)) * float64(alignment) }
 	for _, tensor := range trained(stage) {
-		size := 1.0
-		for _, length := range tensor.Shape {
-			size = min(size*float64(length), 1<<64)
-		}
-		values = aligned() + size
+		values = aligned() + size(tensor)
 	}
 	if stage.ExtraValues > 0 {
 		values = aligned() + float64(stage.ExtraValues)
