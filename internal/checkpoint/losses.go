@@ -30,9 +30,9 @@ type Losses struct {
 }
 
 type loss struct {
-	step    uint64 // beyond which nobody can get
-	decided uint64
-	since   time.Time
+	step             uint64 // beyond which nobody can get
+	decided          uint64
+	since, claimedAt time.Time
 	// What the receipts after that step show.
 	read       map[uint64]bool
 	holders    map[uint64]string // the names of those who may have had a later step
@@ -55,11 +55,15 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 		}
 		lost := before[stage]
 		if lost == nil || lost.step != step || lost.decided < s.changedAt {
-			lost = &loss{step: step, since: now, read: map[uint64]bool{}, holders: map[uint64]string{}}
+			lost = &loss{step: step, since: now, claimedAt: now, read: map[uint64]bool{}, holders: map[uint64]string{}}
 		}
 		l.byStage[stage], lost.decided, lost.shown, lost.isCertain = lost, s.decided, nil, false
 		// A trainer that claims a later step has been asked to save it. It may be dead, or only computing.
-		if s.furthest > step && now.Sub(lost.since) < 2*deadline {
+		// Nor is its word taken while the silent, who could contradict it, have their seats.
+		if s.hasSilent {
+			lost.claimedAt = now
+		}
+		if s.furthest > step && now.Sub(lost.claimedAt) < 2*deadline {
 			continue
 		}
 		shown := &pb.ArchiveGlance_Loss{At: &pb.Position{Stage: uint32(stage), Step: step}, AllStages: l.Pipelined}

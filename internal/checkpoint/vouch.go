@@ -71,8 +71,8 @@ func (s *stock) holdings(peers []Peer) (held []holding) {
 	return held
 }
 
-// narrow returns the dispute of a tie that stands. It need reach back no further than to a state that each party has
-// found true, or has copied. A party that has none may have come from the first weights, unless it is stuck.
+// narrow returns the dispute of a tie that stands. It spares one replica's word only as far as every party's own
+// state rests on that. A party that has no snapshot may have come from the first weights, unless it is stuck.
 func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 	if len(last.GetTie()) == 0 || last.Dispute == nil {
 		return last.GetDispute()
@@ -84,7 +84,7 @@ func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 			return last.Dispute
 		}
 		if root := s.newestVouched(peers[i].Standing, nil); !peers[i].Revoked && (root != nil || !peers[i].Standing.Stuck) {
-			after = min(after, root.GetStep())
+			after = min(after, loneStep(root))
 		}
 	}
 	return &pb.Dispute{AfterStep: max(after, last.AgreedStep), BeforeStep: last.Dispute.BeforeStep}
@@ -100,9 +100,16 @@ func (s *stock) newestVouched(standing *pb.Standing, dispute *pb.Dispute) (newes
 	return newest
 }
 
-// Root is the step of the last snapshot of a stage that a peer's own disk vouches for, or 0. The standing may be nil.
+// Root is the step up to which a peer's state rests on one replica's word, or 0. The standing may be nil.
 func (c Census) Root(stage uint32, standing *pb.Standing) uint64 {
-	return c.stock(stage).newestVouched(standing, nil).GetStep()
+	return loneStep(c.stock(stage).newestVouched(standing, nil))
+}
+
+func loneStep(vouched *pb.Snapshot) uint64 {
+	if vouched.GetAgreed() {
+		return 0
+	}
+	return vouched.GetStep()
 }
 
 // Dispute is that of a stage's last tie, or nil. It is only of use if the census has seen the stage's last step.

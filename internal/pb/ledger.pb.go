@@ -887,8 +887,19 @@ type Receipt struct {
 	// The stage's last step so far in which replicas differed and no state was elected, or 0.
 	DisputedStep uint64 `protobuf:"varint,61,opt,name=disputed_step,json=disputedStep,proto3" json:"disputed_step,omitempty"`
 	// The IDs and names of the replicas that have differed, for as long as no state has been elected since.
-	Tie   []*Volunteer `protobuf:"bytes,62,rep,name=tie,proto3" json:"tie,omitempty"`
-	Scale *Scale       `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
+	Tie []*Volunteer `protobuf:"bytes,62,rep,name=tie,proto3" json:"tie,omitempty"`
+	// The replica whose vote alone has elected the sketch, or 0. Its word vouches for a state, but overrules nobody.
+	LoneVoter uint64 `protobuf:"fixed64,64,opt,name=lone_voter,json=loneVoter,proto3" json:"lone_voter,omitempty"`
+	// The last step so far whose state two replicas have borne out.
+	AgreedStep uint64 `protobuf:"varint,65,opt,name=agreed_step,json=agreedStep,proto3" json:"agreed_step,omitempty"`
+	// That of the stage's last tie.
+	Dispute *Dispute `protobuf:"bytes,66,opt,name=dispute,proto3" json:"dispute,omitempty"`
+	// The stage's trainers send sketches.
+	Sketched bool `protobuf:"varint,67,opt,name=sketched,proto3" json:"sketched,omitempty"`
+	// How many steps right before this one have changed no state, and the only seat of the one that last did, or 0.
+	AbortsBefore   uint64 `protobuf:"varint,68,opt,name=aborts_before,json=abortsBefore,proto3" json:"aborts_before,omitempty"`
+	OnlySeatBefore uint64 `protobuf:"fixed64,69,opt,name=only_seat_before,json=onlySeatBefore,proto3" json:"only_seat_before,omitempty"`
+	Scale          *Scale `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
 	// Only in a pipeline: the Euclidean norm of all stages' results together. Until the barrier, it is the stage's own.
 	Norm          float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1105,6 +1116,48 @@ func (x *Receipt) GetTie() []*Volunteer {
 		return x.Tie
 	}
 	return nil
+}
+
+func (x *Receipt) GetLoneVoter() uint64 {
+	if x != nil {
+		return x.LoneVoter
+	}
+	return 0
+}
+
+func (x *Receipt) GetAgreedStep() uint64 {
+	if x != nil {
+		return x.AgreedStep
+	}
+	return 0
+}
+
+func (x *Receipt) GetDispute() *Dispute {
+	if x != nil {
+		return x.Dispute
+	}
+	return nil
+}
+
+func (x *Receipt) GetSketched() bool {
+	if x != nil {
+		return x.Sketched
+	}
+	return false
+}
+
+func (x *Receipt) GetAbortsBefore() uint64 {
+	if x != nil {
+		return x.AbortsBefore
+	}
+	return 0
+}
+
+func (x *Receipt) GetOnlySeatBefore() uint64 {
+	if x != nil {
+		return x.OnlySeatBefore
+	}
+	return 0
 }
 
 func (x *Receipt) GetScale() *Scale {
@@ -1817,8 +1870,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xde\n" +
-	"\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xbb\f\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -1850,7 +1902,15 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vlone_sketch\x18? \x01(\v2\x15.swarmweave.v1.SketchR\n" +
 	"loneSketch\x12#\n" +
 	"\rdisputed_step\x18= \x01(\x04R\fdisputedStep\x12*\n" +
-	"\x03tie\x18> \x03(\v2\x18.swarmweave.v1.VolunteerR\x03tie\x12*\n" +
+	"\x03tie\x18> \x03(\v2\x18.swarmweave.v1.VolunteerR\x03tie\x12\x1d\n" +
+	"\n" +
+	"lone_voter\x18@ \x01(\x06R\tloneVoter\x12\x1f\n" +
+	"\vagreed_step\x18A \x01(\x04R\n" +
+	"agreedStep\x120\n" +
+	"\adispute\x18B \x01(\v2\x16.swarmweave.v1.DisputeR\adispute\x12\x1a\n" +
+	"\bsketched\x18C \x01(\bR\bsketched\x12#\n" +
+	"\raborts_before\x18D \x01(\x04R\fabortsBefore\x12(\n" +
+	"\x10only_seat_before\x18E \x01(\x06R\x0eonlySeatBefore\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x1a\xfe\x01\n" +
 	"\x06Member\x12\x0e\n" +
@@ -1938,7 +1998,8 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Waiver)(nil),         // 23: swarmweave.v1.Waiver
 	(*Rollback)(nil),       // 24: swarmweave.v1.Rollback
 	(*Sketch)(nil),         // 25: swarmweave.v1.Sketch
-	(*Mark)(nil),           // 26: swarmweave.v1.Mark
+	(*Dispute)(nil),        // 26: swarmweave.v1.Dispute
+	(*Mark)(nil),           // 27: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	21, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
@@ -1959,21 +2020,22 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	25, // 15: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
 	25, // 16: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	5,  // 17: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	10, // 18: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	20, // 19: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	26, // 20: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	13, // 21: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	13, // 22: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	13, // 23: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	26, // 24: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	13, // 25: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	16, // 26: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 27: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	26, // 18: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
+	10, // 19: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	20, // 20: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	27, // 21: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	13, // 22: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	13, // 23: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	13, // 24: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	27, // 25: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	13, // 26: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	16, // 27: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 28: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

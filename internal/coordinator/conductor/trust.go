@@ -79,7 +79,7 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	}
 }
 
-// winnersRoot is the last step of which all who have outvoted a lone replica have a state that is vouched for.
+// winnersRoot is the step up to which all who have outvoted a lone replica have taken its word.
 func (s *stage) winnersRoot() uint64 {
 	root := s.step
 	for _, vote := range s.ballot.winner {
