@@ -9,9 +9,11 @@
 **Fix.** A state that fails a read is no longer offered, and is never removed for it. The peer opens it anew and reads all of it: a sound one is offered
 again, a damaged one goes to `set-aside/damaged`, and one that cannot be read stays where it is and is tried again, each second or for a fiftieth of the time.
 The archive does the same, and so does a start, for results too. A result that has lost chunks keeps its place, and those chunks are read again each second.
+Meanwhile the peer's reports say `unread`, so no step is given up on its word.
 A folder that cannot be listed stops the start, as it would pass for an empty one. A file has its unsealed length from the start, so half a save is not taken for damage.
 
-**Tests.** `TestAStateOutlastsReadsThatFail`, `TestADamagedStateIsSetAside`, `TestAResultThatCannotBeOpenedAtTheStartIsOfferedLater`, `TestAResultIsServedAgainOnceItsReadsWork`.
+**Tests.** `TestAStateOutlastsReadsThatFail`, `TestADamagedStateIsSetAside`, `TestAResultThatCannotBeOpenedAtTheStartIsOfferedLater`, `TestAResultIsServedAgainOnceItsReadsWork`,
+`TestNoStepIsGivenUpOnTheWordOfADiskThatCannotBeRead`.
 
 **Cost.** A damaged state takes room, also of `--disk-mb`, until its volunteer deletes it. A result that is damaged while its peer is off looks like that of an attempt
 which did not commit, and is removed like one.

@@ -102,7 +102,7 @@ func (a *Archives) areCounting(now time.Time, stage int, step uint64) bool {
 // allLack reports whether the run has archives, and each has said that it cannot go on from its copy of a stage.
 func (a *Archives) allLack(now time.Time, stage int) bool {
 	for _, h := range a.heard {
-		if stages := h.Archive.Stages; h.isSilent(now) || stage >= len(stages) || !stages[stage].Stuck {
+		if stages := h.Archive.Stages; h.isSilent(now) || stage >= len(stages) || !stages[stage].Stuck || stages[stage].Unread {
 			return false
 		}
 	}

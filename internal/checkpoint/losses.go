@@ -87,7 +87,7 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 }
 
 // awaited lists the names of the peers that may have a later step. One has said that it has none if it answers, is
-// stuck at the lost step itself, and has saved nothing later.
+// stuck at the lost step itself, and has saved nothing later, nor any file that it cannot read.
 func (l *loss) awaited(census Census, stage int, revoked map[uint64]bool) (names []string) {
 	holders := maps.Clone(l.holders)
 	for _, p := range census.peers {
@@ -95,7 +95,7 @@ func (l *loss) awaited(census Census, stage int, revoked map[uint64]bool) (names
 		case p.Archive:
 		case furthest > l.step:
 			holders[p.ID] = p.Name
-		case !p.Silent && p.Standing.Stuck && p.Stage == stage && p.Standing.Trainer.GetStep() == l.step:
+		case !p.Silent && p.Standing.Stuck && !p.Standing.Unread && p.Stage == stage && p.Standing.Trainer.GetStep() == l.step:
 			delete(holders, p.ID)
 		}
 	}

@@ -39,7 +39,11 @@ func (a *archivist) storeOf(folder archivestore.Store, kind archive.Kind) checkp
 		store = folder.Results()
 	}
 	store.Doubted = func(file *checkpointstore.File) {
-		a.running.Go(func() { a.restoreFile(a.working, kind, file, true) })
+		a.unread.Add(1)
+		a.running.Go(func() {
+			defer a.unread.Add(-1)
+			a.restoreFile(a.working, kind, file, true)
+		})
 	}
 	return store
 }

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 )
 
@@ -44,18 +45,31 @@ func errInUse(dir string) error {
 // keepReading calls read. If that fails, it calls it again in the background for as long as it takes: a failed read is
 // no damage, and the file may be the last copy.
 func (p *Peer) keepReading(ctx context.Context, read func() error) {
+	p.unread.Add(1)
 	began := time.Now()
 	err := read()
 	if err == nil || ctx.Err() != nil {
+		p.unread.Add(-1)
 		return
 	}
 	p.log.Error("cannot read a file, which stays where it is and will be tried again; check the disk", "error", err)
 	p.running.Go(func() {
+		defer p.unread.Add(-1)
 		for err != nil && sleep(ctx, max(watchEvery, scrubRest*time.Since(began))) {
 			began = time.Now()
 			err = read()
 		}
 	})
+}
+
+// admitUnread has a report say that the disk may have more, lest steps be given up on this peer's word.
+func (p *Peer) admitUnread(report *pb.Report) {
+	unread := p.unread.Load() > 0 || p.state.doubted > 0 || p.member.HasSpoilt()
+	for _, standing := range append([]*pb.Standing{report.Standing}, report.Archive.GetStages()...) {
+		if standing != nil {
+			standing.Unread = unread
+		}
+	}
 }
 
 // A taker decides what becomes of a file that has been read.

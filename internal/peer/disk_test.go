@@ -122,6 +122,9 @@ func TestAResultIsServedAgainOnceItsReadsWork(t *testing.T) {
 	if p.member.Decide(&pb.Receipt{Step: 7, Tag: 1, Digest: digest[:]}); p.has(7, digest) {
 		t.Fatal("it is offered while it cannot be read")
 	}
+	if p.state.Use(); !p.newReport(time.Now()).Standing.Unread {
+		t.Error("the peer says that it has nothing more")
+	}
 	file.fails.Store(false)
 	p.running.Go(func() { p.watchDisk(t.Context()) })
 	testkit.Eventually(t, "the result on offer again", func() bool { return p.has(7, digest) })

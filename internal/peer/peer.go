@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -68,6 +69,7 @@ type Peer struct {
 	lines       *control.Lines
 	archivist   *archivist // nil for a volunteer
 	running     sync.WaitGroup
+	unread      atomic.Int32    // files that are being read, or could not be
 	working     context.Context // ends all that is running
 
 	pumpBell, reportBell, movedBell chan struct{}

@@ -14,6 +14,9 @@ type Rereading struct {
 	found  []int
 }
 
+// HasSpoilt reports whether a kept result has lost chunks.
+func (m *Member) HasSpoilt() bool { return slices.ContainsFunc(m.cache.results, (*Result).isSpoilt) }
+
 // Rereadings returns one for each kept result that is spoilt. Run it, and then End it.
 func (m *Member) Rereadings() (all []*Rereading) {
 	for _, r := range m.cache.results {
