@@ -8,7 +8,9 @@ package controls
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -21,6 +23,8 @@ type Change struct {
 	LearningRateFactor *float64           `json:"learning_rate_factor,omitempty"`
 	// Waivers let stages roll back. The next change withdraws any that has not been used.
 	Waivers []Waiver `json:"waivers,omitempty"`
+	// BackedUp has, by stage, its last step before a backup was made and its last step after.
+	BackedUp map[uint32][2]uint64 `json:"backed_up,omitempty"`
 }
 
 // A Waiver gives up a stage's steps after ToStep, of which LastStep is the last that has committed.
@@ -33,7 +37,7 @@ type Waiver struct {
 // Check says what is wrong with a change, in the words of `swarmweave set`.
 func (c Change) Check() error {
 	switch deadline, factor := c.Deadline, c.LearningRateFactor; {
-	case c.State == nil && deadline == nil && factor == nil && len(c.Waivers) == 0:
+	case c.State == nil && deadline == nil && factor == nil && len(c.Waivers)+len(c.BackedUp) == 0:
 		return errors.New("say what to set: --deadline, --learning-rate-factor, or both")
 	case deadline != nil && (deadline.Milliseconds() < 1 || deadline.Milliseconds() >= math.MaxUint32):
 		return errors.New("--deadline must be from 1ms to 49 days")
@@ -57,6 +61,12 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	}
 	for _, w := range c.Waivers {
 		next.Waivers = append(next.Waivers, &pb.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep})
+	}
+	if next.BackedUp = old.GetBackedUp(); len(c.BackedUp) > 0 {
+		next.BackedUp, next.Waivers = nil, old.GetWaivers() // a backup may be made by the clock, and withdraws nothing
+		for _, stage := range slices.Sorted(maps.Keys(c.BackedUp)) {
+			next.BackedUp = append(next.BackedUp, &pb.Span{Stage: stage, FromStep: c.BackedUp[stage][0], ToStep: c.BackedUp[stage][1]})
+		}
 	}
 	return next
 }

@@ -238,6 +238,7 @@ func (a *Archive) prune(s *stage) {
 	exportStep, _ := a.exportStep()
 	newest := s.newest()
 	neededFrom, agreed, twice := newest.GetStep(), s.newestThat((*pb.Snapshot).GetAgreed), s.newestThat((*pb.Snapshot).GetTwice)
+	isPinned := s.pinned()
 	a.remove(s, func(item *Item) bool {
 		if item.Kind != Snapshot || item.Step >= newest.GetStep() {
 			return false
@@ -246,13 +247,26 @@ func (a *Archive) prune(s *stage) {
 			neededFrom = min(neededFrom, item.Step)
 			return false
 		}
-		return item.Snapshot != agreed && item.Snapshot != twice && item.Step != exportStep && (a.target == nil || item.Step != a.target[0].Snapshot.Step)
+		isKept := item.Snapshot == agreed || item.Snapshot == twice || isPinned(item)
+		return !isKept && item.Step != exportStep && (a.target == nil || item.Step != a.target[0].Snapshot.Step)
 	})
 	if len(a.stages) > 1 && exportStep > 0 && exportStep+mostResults >= newest.GetStep() {
 		neededFrom = min(neededFrom, exportStep) // a pipeline may roll back to any step since
 	}
-	a.remove(s, func(item *Item) bool { return item.Kind == Result && item.Step <= neededFrom })
+	a.remove(s, func(item *Item) bool { return item.Kind == Result && item.Step <= neededFrom && !isPinned(item) })
 	maps.DeleteFunc(s.aborted, func(step uint64, _ bool) bool { return step <= neededFrom })
+}
+
+// pinned tells the items from which the run could go on if its last backup were restored.
+func (s *stage) pinned() func(*Item) bool {
+	backup := s.advice.BackedUp
+	var start *Item
+	for _, item := range s.items {
+		if item.Kind == Snapshot && item.Step <= backup.GetFromStep() && (start == nil || item.Step > start.Step) {
+			start = item
+		}
+	}
+	return func(item *Item) bool { return start != nil && start.Step <= item.Step && item.Step <= backup.ToStep }
 }
 
 // discard removes items on which the copy may have counted, so that how far it goes must be found out again.

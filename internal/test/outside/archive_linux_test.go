@@ -81,3 +81,35 @@ func TestAnExportWarnsOfAStepThatARestoreHasLost(t *testing.T) {
 		t.Errorf("it prints %q", printed)
 	}
 }
+
+func TestARunGoesOnFromTheArchiveAfterItsLastBackupIsRestored(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, archive := s.join("ada", 1), s.startArchive("0")
+	for range 6 { // enough for the archive to let its first states go
+		s.wantCommit(ada)
+		if s.step == 2 { // of which there is no state
+			s.awaitStatus("up to date, at step 2.")
+			s.say("backup", "--dir=run", "backup.zip")
+			continue
+		}
+		s.saveState(ada)
+		s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
+	}
+	for _, p := range []*process{ada.process, archive, s.coordinator} {
+		p.signal(syscall.SIGKILL)
+		<-p.exited
+	}
+	s.say("restore", "--dir=restored", "--address="+s.address, "backup.zip")
+	s.start((*exec.Cmd).Start, "coordinator", "--dir=restored")
+	s.startArchive("0").awaitLine(t, "set a state aside")
+	ben := s.join("ben", 2)
+	testkit.Eventually(t, "a newcomer at the backup's step", func() bool {
+		reply, _ := ben.CatchUp(s.ctx) // it may ask before the archive is back
+		if reply.State != nil {
+			ben.State, ben.History = &trainer.State{Step: reply.State.Step}, reply.History
+		} else if reply.Receipt != nil {
+			ben.State, ben.History = &trainer.State{Step: reply.Receipt.Step}, reply.Receipt.History
+		}
+		return reply.Current && ben.State.Step == 2
+	})
+}
