@@ -159,7 +159,9 @@ type ArchiveAdvice struct {
 	// The stage's newest snapshot, if those who hold it are leaving.
 	Parting *Source `protobuf:"bytes,4,opt,name=parting,proto3" json:"parting,omitempty"`
 	// What two keys hold of the steps for which the archive has only one key's bytes.
-	Twice         []*Source `protobuf:"bytes,5,rep,name=twice,proto3" json:"twice,omitempty"`
+	Twice []*Source `protobuf:"bytes,5,rep,name=twice,proto3" json:"twice,omitempty"`
+	// The last backup ends at one of these steps.
+	BackedUp      *Span `protobuf:"bytes,10,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *ArchiveAdvice) GetParting() *Source {
 func (x *ArchiveAdvice) GetTwice() []*Source {
 	if x != nil {
 		return x.Twice
+	}
+	return nil
+}
+
+func (x *ArchiveAdvice) GetBackedUp() *Span {
+	if x != nil {
+		return x.BackedUp
 	}
 	return nil
 }
@@ -481,13 +490,15 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vwrite_error\x18\x01 \x01(\tR\n" +
 	"writeError\x12#\n" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
-	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\"\xff\x01\n" +
+	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\"\xb1\x02\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
 	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\x12/\n" +
 	"\aparting\x18\x04 \x01(\v2\x15.swarmweave.v1.SourceR\aparting\x12+\n" +
-	"\x05twice\x18\x05 \x03(\v2\x15.swarmweave.v1.SourceR\x05twice\"\xfa\x04\n" +
+	"\x05twice\x18\x05 \x03(\v2\x15.swarmweave.v1.SourceR\x05twice\x120\n" +
+	"\tbacked_up\x18\n" +
+	" \x01(\v2\x13.swarmweave.v1.SpanR\bbackedUp\"\xfa\x04\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x1a\xec\x01\n" +
@@ -534,8 +545,9 @@ var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*Advice)(nil),                // 7: swarmweave.v1.Advice
 	(*Source)(nil),                // 8: swarmweave.v1.Source
 	(*Source_Holder)(nil),         // 9: swarmweave.v1.Source.Holder
-	(*Position)(nil),              // 10: swarmweave.v1.Position
-	(*Waiver)(nil),                // 11: swarmweave.v1.Waiver
+	(*Span)(nil),                  // 10: swarmweave.v1.Span
+	(*Position)(nil),              // 11: swarmweave.v1.Position
+	(*Waiver)(nil),                // 12: swarmweave.v1.Waiver
 }
 var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	6,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
@@ -545,17 +557,18 @@ var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	9,  // 4: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
 	8,  // 5: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
 	8,  // 6: swarmweave.v1.ArchiveAdvice.twice:type_name -> swarmweave.v1.Source
-	4,  // 7: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	5,  // 8: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	10, // 9: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	1,  // 10: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	10, // 11: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	11, // 12: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 7: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
+	4,  // 8: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	5,  // 9: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	11, // 10: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	1,  // 11: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	11, // 12: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	12, // 13: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }

@@ -485,7 +485,9 @@ type Controls struct {
 	// Likewise.
 	LearningRateFactor float64 `protobuf:"fixed64,4,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
 	// The organiser's word that stalled stages may roll back. Unlike the rest, it waits for no plan.
-	Waivers       []*Waiver `protobuf:"bytes,5,rep,name=waivers,proto3" json:"waivers,omitempty"`
+	Waivers []*Waiver `protobuf:"bytes,5,rep,name=waivers,proto3" json:"waivers,omitempty"`
+	// By stage: the last backup ends at one of these steps, so archives keep the way to them. It waits for no plan either.
+	BackedUp      []*Span `protobuf:"bytes,10,rep,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +553,13 @@ func (x *Controls) GetLearningRateFactor() float64 {
 func (x *Controls) GetWaivers() []*Waiver {
 	if x != nil {
 		return x.Waivers
+	}
+	return nil
+}
+
+func (x *Controls) GetBackedUp() []*Span {
+	if x != nil {
+		return x.BackedUp
 	}
 	return nil
 }
@@ -1819,14 +1828,16 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\x9e\x02\n" +
+	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\xd0\x02\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
 	"\vdeadline_ms\x18\x03 \x01(\rR\n" +
 	"deadlineMs\x120\n" +
 	"\x14learning_rate_factor\x18\x04 \x01(\x01R\x12learningRateFactor\x12/\n" +
-	"\awaivers\x18\x05 \x03(\v2\x15.swarmweave.v1.WaiverR\awaivers\"?\n" +
+	"\awaivers\x18\x05 \x03(\v2\x15.swarmweave.v1.WaiverR\awaivers\x120\n" +
+	"\tbacked_up\x18\n" +
+	" \x03(\v2\x13.swarmweave.v1.SpanR\bbackedUp\"?\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
@@ -1996,10 +2007,11 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*WeightsFile)(nil),    // 21: swarmweave.v1.WeightsFile
 	(*Pipeline)(nil),       // 22: swarmweave.v1.Pipeline
 	(*Waiver)(nil),         // 23: swarmweave.v1.Waiver
-	(*Rollback)(nil),       // 24: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 25: swarmweave.v1.Sketch
-	(*Dispute)(nil),        // 26: swarmweave.v1.Dispute
-	(*Mark)(nil),           // 27: swarmweave.v1.Mark
+	(*Span)(nil),           // 24: swarmweave.v1.Span
+	(*Rollback)(nil),       // 25: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 26: swarmweave.v1.Sketch
+	(*Dispute)(nil),        // 27: swarmweave.v1.Dispute
+	(*Mark)(nil),           // 28: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	21, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
@@ -2007,35 +2019,36 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
 	23, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	17, // 5: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	6,  // 6: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
-	1,  // 7: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	18, // 8: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	8,  // 9: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	8,  // 10: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	9,  // 11: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	18, // 12: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	19, // 13: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	24, // 14: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	25, // 15: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	25, // 16: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 17: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	26, // 18: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
-	10, // 19: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	20, // 20: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	27, // 21: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	13, // 22: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	13, // 23: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	13, // 24: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	27, // 25: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	13, // 26: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	16, // 27: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 28: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 5: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	17, // 6: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	6,  // 7: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	1,  // 8: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	18, // 9: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	8,  // 10: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	8,  // 11: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	9,  // 12: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	18, // 13: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	19, // 14: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	25, // 15: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	26, // 16: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	26, // 17: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 18: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	27, // 19: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
+	10, // 20: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	20, // 21: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	28, // 22: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	13, // 23: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	13, // 24: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	13, // 25: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	28, // 26: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	13, // 27: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	16, // 28: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 29: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

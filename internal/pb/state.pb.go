@@ -527,6 +527,8 @@ type Standing struct {
 	FetchedBytes uint64      `protobuf:"varint,4,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"`
 	// Nobody gives the result that the trainer needs next.
 	Stuck bool `protobuf:"varint,5,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// It has files that it cannot read just now, so it may have more than it says.
+	Unread bool `protobuf:"varint,30,opt,name=unread,proto3" json:"unread,omitempty"`
 	// Since the peer started.
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The step of the state that its trainer loaded when it last changed stage, or 0.
@@ -610,6 +612,13 @@ func (x *Standing) GetFetchedBytes() uint64 {
 func (x *Standing) GetStuck() bool {
 	if x != nil {
 		return x.Stuck
+	}
+	return false
+}
+
+func (x *Standing) GetUnread() bool {
+	if x != nil {
+		return x.Unread
 	}
 	return false
 }
@@ -1076,13 +1085,14 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06agreed\x18? \x01(\bR\x06agreed\x12\x14\n" +
 	"\x05twice\x18@ \x01(\bR\x05twice\x12\x16\n" +
 	"\x06traced\x18A \x01(\bR\x06traced\x12\x16\n" +
-	"\x06copied\x18B \x01(\bR\x06copied\"\x86\x04\n" +
+	"\x06copied\x18B \x01(\bR\x06copied\"\x9e\x04\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
 	"\bfetching\x18\x03 \x01(\v2\x17.swarmweave.v1.SnapshotR\bfetching\x12#\n" +
 	"\rfetched_bytes\x18\x04 \x01(\x04R\ffetchedBytes\x12\x14\n" +
-	"\x05stuck\x18\x05 \x01(\bR\x05stuck\x12\x15\n" +
+	"\x05stuck\x18\x05 \x01(\bR\x05stuck\x12\x16\n" +
+	"\x06unread\x18\x1e \x01(\bR\x06unread\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x1f\n" +
 	"\vmoved_after\x18\a \x01(\x04R\n" +
 	"movedAfter\x12\x18\n" +
