@@ -9,6 +9,8 @@ unless the peer has itself led a trainer to that very history; it keeps the last
 
 **Tests.** `TestAStateWithoutAHistoryIsRefusedWhereAStepWasDecidedTwice`, `TestAPeerThatWasAwayThroughALossAndCannotBeCheckedIsNotHeard`.
 
+**What failed.** At first a peer that restarted within a term waited for ever to be told of that term, so a nameless trainer's `save` hung. The audit's `restore` found it; `TestARestartedPeerKnowsItsTermFromItsDisk`.
+
 **Cost.** In a run that was ever restored or forced, a nameless trainer that takes its own checkpoint to another peer must name its history, or reload. Its peer syncs once more in each step.
 
 **What no fix can reach.** A peer never sees the weights of a trainer that sends no `state`, so it can check none, and cannot tell whether a rollback concerns them. That trainer is shown the aborted step and its `rollbacks`.

@@ -109,6 +109,7 @@ func (p *Peer) openDossier() {
 		return
 	}
 	p.dossier.plan, p.dossier.steps, p.dossier.lost, p.dossier.taught = kept.Plan, kept.Steps, kept.Lost, kept.Taught
+	p.dossier.term = kept.Plan // a conductor does not repeat what it is shown
 }
 
 // fileDossier keeps the disk up with the dossier.
@@ -219,7 +220,7 @@ func (c *call) checkUnnamed(mark *pb.Mark) error {
 	err := c.await(func(time.Time) (bool, error) {
 		d := &c.dossier
 		pardonedBelow, taught = d.term.GetPardonedBelow(), slices.ContainsFunc(d.taught, func(m *pb.Mark) bool { return proto.Equal(m, mark) })
-		return taught || d.term != nil, nil
+		return taught || c.epoch != 0, nil // until a conductor is heard, the term may be an earlier life's
 	})
 	if err != nil || taught || pardonedBelow == 0 {
 		return err
