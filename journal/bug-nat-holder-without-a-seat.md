@@ -3,7 +3,7 @@
 **Fixed.** HANG
 
 **How it showed.** A newcomer had the only seat of the open step, and the holder's seat was in the next. The holder dialled nobody, so the newcomer never got the state, and no step ended.
-The same befell the only copy of a stage on such a peer if it was moved to a stage without owners.
+[An older stall](95-three-states.md), in which the only copy was on such a peer that was then moved, looks like the same. It was not reproduced.
 
 **Cause.** A peer behind NAT could be reached only through an owner of the step that seated it.
 

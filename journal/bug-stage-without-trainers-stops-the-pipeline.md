@@ -11,7 +11,10 @@ unless that is catching up. After half a deadline the peer is not wired, and no 
 After a deadline, and 20 s at least, placement takes it for one without a trainer and makes a new plan. It counts again as soon as it asks for a step.
 A stage that only averages was stranded in the same way, and is helped once the foremost has also made over 20 steps.
 
-**Tests.** `TestAnIdledPeerWorksWhenTheOtherTrainersOfItsStageHang`, `TestAStageWhoseTrainersHangIsGivenAnother`,
+The story `hangs` then found that no clock started for a stage whose trainers had hung before they had a state. It does now, unless that state is known to be out of reach.
+
+**Tests.** `TestAStepEndsThoughTheTrainersOfAStageHungBeforeTheyHadAState`,
+`TestAnIdledPeerWorksWhenTheOtherTrainersOfItsStageHang`, `TestAStageWhoseTrainersHangIsGivenAnother`,
 `TestAStageThatOnlyAveragesIsGivenOthersWhenItsTrainersAreGone`, and the simulator's story `hangs`.
 
 **Cost.** Steps abort until the stage has a worker. A script that pauses for so long may have peers moved that need not have been. Reports have one more field.

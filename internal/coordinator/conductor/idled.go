@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
@@ -52,6 +53,13 @@ func (s *seat) hasTrainerAtWork() bool {
 
 // isAway reports whether the seat's trainer is gone or hung, for all that a step can tell. It may come back at any time.
 func (s *seat) isAway() bool { return s.sitsOut.lasted > s.stage.deadline/2 }
+
+// lacksOnlyATrainer reports whether a seat's trainer is away, and nothing says that the stage's state is out of reach.
+// Such a seat may never look for a way to it, as to the first weights.
+func (s *stage) lacksOnlyATrainer(seat *seat) bool {
+	isLost := func(loss *pb.ArchiveGlance_Loss) bool { return int(loss.At.Stage) == s.index }
+	return seat.isAway() && !slices.ContainsFunc(s.losses.Glance(), isLost)
+}
 
 // isIdled reports whether the plan gives the seat no microbatches, as its upload would cost the step more than they bring.
 func (s *seat) isIdled() bool {

@@ -16,19 +16,22 @@ import (
 // A troupe is a conductor of two stages with microbatches, and peers that only report.
 type troupe struct {
 	*conductor.Conductor
-	t       *testing.T
-	now     time.Time
-	config  conductor.Config
-	reports uint64
-	asking  bool
-	hung    map[uint64]bool // their trainers do not ask
+	t        *testing.T
+	now      time.Time
+	config   conductor.Config
+	reports  uint64
+	asking   bool
+	standing *pb.Standing
+	serials  map[uint64]uint64 // of the schedules that they follow
+	verdicts []*pb.Receipt
+	hung     map[uint64]bool // their trainers do not ask
 	// computeS has the peers that report, and courses the latest that each was sent.
 	computeS map[uint64]float32
 	courses  map[uint64]*pb.Course
 }
 
 func newTroupe(t *testing.T, computeS map[uint64]float32) *troupe {
-	r := &troupe{t: t, now: time.Unix(1e6, 0), computeS: computeS, courses: map[uint64]*pb.Course{}, hung: map[uint64]bool{}, config: conductor.Config{
+	r := &troupe{t: t, now: time.Unix(1e6, 0), computeS: computeS, courses: map[uint64]*pb.Course{}, hung: map[uint64]bool{}, serials: map[uint64]uint64{}, config: conductor.Config{
 		ChunkValues: vector.ChunkValues, Log: slog.New(slog.DiscardHandler),
 		Settings: &pb.Settings{Values: 1000, Stages: 2, GroupMin: 1, GroupMax: 64, DeadlineMs: 60_000, Pipeline: &pb.Pipeline{Microbatches: 1000}},
 	}}
@@ -48,13 +51,16 @@ func (r *troupe) pass(d time.Duration) {
 	for end := r.now.Add(d); r.now.Before(end); r.now = r.now.Add(conductor.TickEvery) {
 		for _, id := range slices.Sorted(maps.Keys(r.computeS)) {
 			r.reports++
-			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: "open", Shift: &pb.Shift{
+			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: "open", Standing: r.standing, Epoch: r.config.Epoch, Serial: r.serials[id], Shift: &pb.Shift{
 				Plan: r.courses[id].GetPlan(), Step: r.courses[id].GetStep(), Asked: r.asking && !r.hung[id], ComputeS: r.computeS[id],
 				Load: &pb.Load{Open: r.asking && !r.hung[id], Rate: 1, ServiceS: 1, Down: 1},
 			}}})
 		}
 		r.Tick(r.now)
-		for _, dispatch := range r.Drain().Orders {
+		out := r.Drain()
+		r.verdicts = append(r.verdicts, out.Receipts...)
+		for _, dispatch := range out.Orders {
+			r.serials[dispatch.To] = max(r.serials[dispatch.To], dispatch.Order.Schedule.GetSerial())
 			if dispatch.Order.Course != nil {
 				r.courses[dispatch.To] = dispatch.Order.Course
 			}
@@ -209,5 +215,16 @@ func TestAStageWhoseTrainersHangIsGivenAnother(t *testing.T) {
 	plan := r.propose()
 	if plan == nil || !slices.ContainsFunc(plan.Stages[1].Groups[0].Peers, func(id uint64) bool { return !r.hung[id] }) {
 		t.Errorf("%v hang, and the new plan is %v", r.hung, plan)
+	}
+}
+
+func TestAStepEndsThoughTheTrainersOfAStageHungBeforeTheyHadAState(t *testing.T) {
+	r := evenTroupe(t)
+	for id, course := range r.courses {
+		r.hung[id] = course.Stage == 1
+	}
+	r.asking, r.standing = true, &pb.Standing{}
+	if r.pass(3 * time.Minute); !slices.ContainsFunc(r.verdicts, func(v *pb.Receipt) bool { return v.Stage == 1 }) {
+		t.Errorf("the verdicts are %v", r.verdicts)
 	}
 }

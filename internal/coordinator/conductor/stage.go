@@ -276,7 +276,9 @@ func (s *stage) startForDealer(now time.Time) {
 		return
 	}
 	s.closedAt = cmp.Or(s.closedAt, now)
-	hasWay := func(seat *seat) bool { return seat.absence(now) == nil && s.hasWayToState(seat) }
+	hasWay := func(seat *seat) bool {
+		return seat.absence(now) == nil && (s.hasWayToState(seat) || s.lacksOnlyATrainer(seat))
+	}
 	if since := now.Add(-s.deadline / 2); s.closedAt.Before(since) && slices.ContainsFunc(s.seats, hasWay) {
 		s.start(now, since)
 	}
