@@ -7,7 +7,8 @@
 **Cause.** Nothing was heard of a paused step, not even its sketches.
 
 **Fix.** They count as votes, though their hand-ins wait, and [go into the ledger](bug-vote-lost-with-leader.md) as any others.
+The simulator then found a sibling (`hitches` 800722): a lone replica handed in on wrong weights, restarted, and handed in on true ones. Only the first was heard, and it was elected. Now both are votes.
 
-**Tests.** `TestASoundReplicasVoteCountsThoughItCameDuringAPause`, and the simulator's story `hitches`.
+**Tests.** `TestASoundReplicasVoteCountsThoughItCameDuringAPause`, `TestAReplicaThatContradictsItselfAfterARestartIsNotElected`, and the simulator's story `hitches`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** The round record has the step's votes, as one sketch and a list of voters for each camp. A new camp is written at once, and a successor counts the record under whatever plan.
 Every seat that it has not heard is a witness.
 
-**Tests.** `TestASoundReplicasVoteOutlivesItsLeader` and `TestAReplicaThatASuccessorHasNotHeardMayHaveVoted`.
+**Tests.** `TestASoundReplicasVoteOutlivesItsLeader` and `TestAReplicaThatASuccessorHasNotHeardMayHaveVoted`. The simulator's judge holds a receipt against every vote that an earlier leader had a second to record.
 
 **Cost.** One more write to the ledger in each step that has sketches, and a field in the record. A vote whose write was under way when its leader died is lost, like one that never arrived. The other replica's sketch is then only a lone one.

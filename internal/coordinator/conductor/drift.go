@@ -13,7 +13,7 @@ import (
 type ballot struct {
 	sketches map[*seat]*pb.Sketch
 	lives    map[*seat]uint64 // in which each was shown: all hand-ins of weight 0 have one name, even after a restart
-	// earliest is the first sketch that each peer showed. It outlasts the peer's restart, a pause, and a change of plans or leaders.
+	// earliest is the first sketch that each peer showed, and any one that differs. It outlasts the peer's restart, a pause, and a change of plans or leaders.
 	earliest []testimony
 	// dissenters are followers that have no vote on this step, but whose states differed from a lone replica's before it.
 	dissenters []*seat
@@ -44,11 +44,21 @@ func (b *ballot) note(from *seat, h *pb.HandIn) {
 	b.testify(from.volunteer, h.Sketch)
 }
 
-// testify takes a peer's first sketch as a vote, whatever becomes of the hand-in that it came with.
+// testify takes a peer's first sketch as a vote, whatever becomes of the hand-in that it came with. So it does the first
+// that differs: a replica that has restarted and recomputed its state may contradict itself.
 func (b *ballot) testify(from *volunteer, sketch *pb.Sketch) {
-	if sketch != nil && !slices.ContainsFunc(b.earliest, func(t testimony) bool { return t.id == from.id }) && drift.Check(sketch) == nil {
-		b.earliest, b.news = append(b.earliest, testimony{from, sketch}), true
+	if sketch == nil || drift.Check(sketch) != nil {
+		return
 	}
+	shown := 0
+	for _, t := range b.earliest {
+		if t.id == from.id {
+			if shown++; shown == 2 || !drift.Between(sketch, t.sketch).Diverged() {
+				return
+			}
+		}
+	}
+	b.earliest, b.news = append(b.earliest, testimony{from, sketch}), true
 }
 
 // presume takes a seat's sketch from the ledger or a snapshot, until a hand-in shows it.

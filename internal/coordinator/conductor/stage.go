@@ -233,8 +233,8 @@ func (s *stage) hear(now time.Time, seat *seat) {
 }
 
 func (s *stage) noteHandIn(now time.Time, seat *seat) {
-	if controls.Halts(s.plan) {
-		s.ballot.testify(seat.volunteer, seat.offer().GetSketch())
+	if offer := seat.offer(); controls.Halts(s.plan) || (seat.Known() && !seat.hasNamed(offer)) {
+		s.ballot.testify(seat.volunteer, offer.GetSketch()) // the hand-in cannot count, but its sketch does
 	}
 	h := seat.handIn()
 	named := allreduce.Contribution{HandIn: h.GetId(), Weight: h.GetWeight()}

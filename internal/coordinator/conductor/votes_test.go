@@ -117,3 +117,13 @@ func TestAReplicaThatWasOutvotedGetsNoMicrobatchesAtFirst(t *testing.T) {
 		t.Errorf("a sound replica is dealt %v, and the other %v", sound.Deals, outvoted.Deals)
 	}
 }
+
+func TestAReplicaThatContradictsItselfAfterARestartIsNotElected(t *testing.T) {
+	s := newScript(t, fastLink)
+	s.peers[0].sketch = sketchOf(1)
+	s.play(time.Second, waiting)
+	s.peers[0].sketch, s.peers[0].weightless = sketchOf(2), true // another hand-in, on a state that it has recomputed
+	if s.play(scriptedHardEnd, waiting); s.outcome.GetAborted() == "" || s.outcome.Sketch != nil || s.outcome.LoneSketch != nil {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}

@@ -105,7 +105,7 @@ func (j *judge) checkRefusals(r *pb.Receipt) {
 		}
 		return
 	}
-	for _, id := range j.witnesses[ballotKey{stepKey{r.Stage, r.Step}, r.Epoch}] {
+	for _, id := range slices.Concat(j.witnesses[ballotKey{stepKey{r.Stage, r.Step}, r.Epoch}], j.lasting[stepKey{r.Stage, r.Step}]) {
 		j.checkUnheeded(r, id)
 	}
 	for _, id := range j.wronged[r.Stage] {
@@ -151,6 +151,14 @@ func (j *judge) noteWitness(from *peer, report *pb.Report) {
 	isOver := slices.ContainsFunc(j.verdicts[key.stepKey], func(v verdict) bool { return v.isHeldIn(report.Epoch) })
 	if c != nil && report.HandIn.Sketch != nil && !c.model.astray && !isOver && !slices.Contains(j.witnesses[key], from.id) {
 		j.witnesses[key] = append(j.witnesses[key], from.id)
+		// Its vote must outlive a leader that has had the time to record it.
+		w, heardAt := j.w, j.w.now
+		w.after(time.Second, func() {
+			led := w.ledger.epoch == key.epoch && slices.ContainsFunc(w.terms, func(t *term) bool { return t.epoch == key.epoch })
+			if led && !slices.ContainsFunc(j.outages, func(o span) bool { return o.to > heardAt-time.Second }) {
+				j.lasting[key.stepKey] = append(j.lasting[key.stepKey], from.id)
+			}
+		})
 	}
 }
 

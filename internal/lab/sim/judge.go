@@ -66,6 +66,7 @@ type judge struct {
 	finished     map[pass]bool
 	firstTasks   map[*peer]firstTask
 	witnesses    map[ballotKey][]uint64
+	lasting      map[stepKey][]uint64 // the witnesses that hold for every later epoch
 	savedAstray  []*astraySave
 	misled       [mostStages]bool     // a replica that went astray has been believed, as it was alone
 	wronged      [mostStages][]uint64 // the sound replicas that were refused in a tie that still stands
@@ -107,7 +108,7 @@ func newJudge(w *world) judge {
 		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
-		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{},
+		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{}, lasting: map[stepKey][]uint64{},
 	}
 }
 
