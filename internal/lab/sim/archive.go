@@ -48,7 +48,7 @@ var wipeOut = fault{"the volunteers lose their disks", func(w *world, struck *ma
 func (w *world) brewArchive() {
 	w.archive = w.newMachine()
 	w.archive.open, w.archive.name = true, "archive"
-	w.after(w.upTo(2*time.Second), w.archive.boot)
+	w.after(w.archiveStartsAfter(), w.archive.boot)
 	for range 1 + w.IntN(2) {
 		w.after(w.calmAt/4+w.upTo(w.calmAt/2), func() { w.strike(wipeOut, w.upTo(5*time.Second)) })
 	}
@@ -95,6 +95,11 @@ func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, err
 // SetAside takes a file from the archive without removing it.
 func (a *archivist) SetAside(item *archive.Item) {
 	f := item.File.(*file)
+	if !f.isDamaged() && f.machine.unreadableUntil > 0 {
+		a.w.tally.Doubted++
+		a.restoreLater(f)
+		return
+	}
 	if !f.isDamaged() {
 		a.w.judge.violate(stateKept, "the archive sets a sound file of step %d aside", f.step)
 	}
@@ -105,33 +110,26 @@ func (a *archivist) SetAside(item *archive.Item) {
 
 func (a *archivist) SetUndoneAside(item *archive.Item) { a.w.judge.setUndoneAside(item.File.(*file)) }
 
-func (a *archivist) restore(files []*file) {
-	for _, f := range files {
-		if f.removed {
-			continue
-		}
-		kind := archive.Result
-		if f.snapshot != nil {
-			kind = archive.Snapshot
-		}
-		fingerprint, chunks := f.inspect()
-		item := a.copies.Hold(kind, f.archived, f, fingerprint, chunks)
-		if !f.isDamaged() {
-			a.seal(item)
-		} else {
-			if f.synced != nil {
-				a.SetAside(item)
-			}
-			a.copies.Drop(item)
-		}
+func (a *archivist) restoreItem(f *file) {
+	kind := archive.Result
+	if f.snapshot != nil {
+		kind = archive.Snapshot
 	}
-	a.restored = true
-	a.scrub()
+	fingerprint, chunks := f.inspect()
+	item := a.copies.Hold(kind, f.archived, f, fingerprint, chunks)
+	if !f.isDamaged() {
+		a.seal(item)
+		return
+	}
+	if f.synced != nil {
+		a.SetAside(item)
+	}
+	a.copies.Drop(item)
 }
 
 func (a *archivist) scrub() {
 	for _, item := range a.copies.Items() {
-		if item.File.(*file).isDamaged() {
+		if f := item.File.(*file); f.isDamaged() || f.isUnreadable() {
 			a.copies.Condemn(item)
 		}
 	}

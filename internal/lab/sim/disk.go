@@ -25,6 +25,8 @@ type file struct {
 	removed bool
 	// setAside means that an archive has moved it out of its own reach.
 	setAside bool
+	// doubted means that its peer has let it go, and will read it again.
+	doubted bool
 
 	fetched   bool
 	snapshot  *pb.Snapshot
@@ -35,6 +37,9 @@ type file struct {
 func (f *file) ReadAt(b []byte, offset int64) (int, error) {
 	if f.removed {
 		return 0, errors.New("the file is closed")
+	}
+	if f.isUnreadable() {
+		return 0, errUnreadable
 	}
 	return bytes.NewReader(f.data).ReadAt(b, offset)
 }
@@ -50,6 +55,9 @@ func (f *file) WriteAt(b []byte, offset int64) (int, error) {
 }
 
 func (f *file) Remove() {
+	if f.doubted {
+		return
+	}
 	f.removed = true
 	f.machine.w.judge.removed(f)
 }
@@ -135,29 +143,24 @@ func (f *file) rot(offset int) {
 
 // restore offers a new peer the files of earlier lives.
 func (p *peer) restore(files []*file) {
-	if p.archivist != nil {
-		p.archivist.restore(files)
-		return
-	}
 	for _, f := range files {
-		if f.removed {
-			continue
-		}
-		if f.snapshot != nil {
-			p.restoreSnapshot(f)
-			continue
-		}
-		layout := p.w.layout
-		if f.layout.Bits != 0 { // its name tells
-			layout = f.layout
-		} else if p.w.settings.StageValues != nil { // only its size tells, as on a real disk
-			layout = vector.Layout{Values: len(f.data) / vector.ValueBytes, ChunkValues: layout.ChunkValues}
-		}
-		if fingerprint, err := vector.Scan(f, layout, func(int, []byte) error { return nil }); err == nil {
-			p.member.Restore(f.step, f, layout, fingerprint)
-		}
+		p.restoreFile(f)
 	}
-	p.restored = true
+	if p.restored = true; p.archivist != nil {
+		p.archivist.scrub()
+	}
+}
+
+func (p *peer) restoreResult(f *file) {
+	layout := p.w.layout
+	if f.layout.Bits != 0 { // its name tells
+		layout = f.layout
+	} else if p.w.settings.StageValues != nil { // only its size tells, as on a real disk
+		layout = vector.Layout{Values: len(f.data) / vector.ValueBytes, ChunkValues: layout.ChunkValues}
+	}
+	if fingerprint, err := vector.Scan(f, layout, func(int, []byte) error { return nil }); err == nil {
+		p.member.Restore(f.step, f, layout, fingerprint)
+	}
 }
 
 // A partStore loses chunks while the machine's disk is bad. The real one finds that out by their checksums.

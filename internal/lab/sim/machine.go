@@ -31,14 +31,15 @@ type machine struct {
 	delay    time.Duration // to the middle of the network
 	outUntil time.Duration // the end of a hiccup
 
-	files         []*file
-	unsyncedUntil time.Duration // no sync returns before
-	fullUntil     time.Duration
-	rottingUntil  time.Duration
-	garblingUntil time.Duration // it gets digests wrong
-	habits        habits
-	computeTakes  time.Duration // for one microbatch
-	lastStep      uint64        // as its trainer noted it down
+	files           []*file
+	unsyncedUntil   time.Duration // no sync returns before
+	fullUntil       time.Duration
+	unreadableUntil time.Duration
+	rottingUntil    time.Duration
+	garblingUntil   time.Duration // it gets digests wrong
+	habits          habits
+	computeTakes    time.Duration // for one microbatch
+	lastStep        uint64        // as its trainer noted it down
 }
 
 // newMachine adds a machine. The first few can always aggregate, so that every stage can have an owner.
@@ -54,6 +55,8 @@ func (w *world) newMachine() *machine {
 	m.down.rate = m.up.rate * pick(w.dice, 1.0, 1, 5)
 	switch {
 	case m.isNeeded():
+	case w.isBehindNAT:
+		m.open = false
 	case w.story == Guests:
 		m.open = w.chance(0.1)
 	case w.chance(0.15):
@@ -80,7 +83,7 @@ func (w *world) newMachine() *machine {
 }
 
 func (m *machine) isNeeded() bool {
-	return m.index == 0 || (m.index < int(m.w.settings.Stages) && m.w.story != Guests)
+	return m.index == 0 || (m.index < int(m.w.settings.Stages) && m.w.story != Guests && !m.w.isBehindNAT)
 }
 
 func (m *machine) mayOwn() bool { return m.open && (m.declared == nil || *m.declared > 0) }

@@ -107,6 +107,7 @@ func (p *peer) tick() {
 	p.readAt = p.w.now
 	p.tendLanes()
 	p.fill(min(interval, reportIdle))
+	p.reread()
 	p.member.Tick(p.clock())
 	p.holder.Tick(p.clock())
 	p.settle()
@@ -142,6 +143,7 @@ func (p *peer) report(traffic *pb.Traffic) {
 	if p.archivist != nil {
 		report.Archive = p.archivist.summary()
 	}
+	p.admitUnread(report)
 	if digest := report.Progress.GetDigest(); len(digest) > 0 && p.w.now < p.garblingUntil && p.hasWitness() {
 		binary.LittleEndian.PutUint64(digest, p.w.Uint64())
 	}

@@ -62,11 +62,14 @@ type world struct {
 	tally      Tally
 	liar       liar // mostly nil
 
-	story      Story
-	hasTarget  bool
-	isLarge    bool
-	isHeavy    bool
-	isFickle   bool
+	story     Story
+	hasTarget bool
+	isLarge   bool
+	isHeavy   bool
+	isFickle  bool
+	// These make an archive story the one of disks.
+	hasBadDisks, isBehindNAT bool
+
 	previews   bool // an inspection may take long enough for parts to leave meanwhile
 	attrition  attrition
 	stateBytes int
@@ -135,6 +138,10 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isFickle {
 		story = Attrition
 	}
+	hasBadDisks := story == Disks
+	if hasBadDisks {
+		story = Archiving
+	}
 	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134}
 	w := &world{
 		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
@@ -153,6 +160,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 		w.say("world", "ends after %d events, with the fingerprint %016x", w.count, w.fingerprint)
 	}()
 	w.offered = map[string]uint64{}
+	w.hasBadDisks, w.isBehindNAT = hasBadDisks, hasBadDisks && seed%4 < 2
 	w.populate(seed)
 	w.brew()
 	if story != Hangs {
@@ -164,6 +172,9 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if story == Archiving {
 		w.brewArchive()
 		w.brewRot(seed)
+	}
+	if hasBadDisks {
+		w.brewDisks()
 	}
 	for !w.judge.satisfied {
 		if w.advance(); w.now > w.calmAt+w.patience() {

@@ -12,6 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A model is a trainer's weights: a hash of its stage and of all the averages that it has applied.
@@ -172,7 +173,7 @@ func (p *peer) write(m model) *holder.Snapshot {
 
 // inspect reads a snapshot as package checkpointstore does: until it is sealed, checksums say which chunks reached the disk.
 func (f *file) inspect() (fingerprint vector.Fingerprint, chunks vector.Set) {
-	layout := vector.Layout{Values: len(f.data) / vector.ValueBytes, ChunkValues: f.machine.w.chunkValues}
+	layout := vector.LayoutOfBytes(int64(len(f.data)), f.machine.w.chunkValues, quantize.Bits(f.archived.GetResultBits()))
 	fingerprint = vector.NewFingerprint(layout)
 	for chunk := range layout.Chunks() {
 		data := f.data[layout.Offset(chunk):layout.Offset(chunk+1)]

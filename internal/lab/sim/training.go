@@ -56,6 +56,8 @@ type TrainingTally struct {
 	Vetoed int
 	// SetAside counts the damaged files that an archive has found.
 	SetAside int
+	// Doubted counts the sound files that were let go for a failed read.
+	Doubted int
 	// Early counts the trainers that were done before their stages.
 	Early int
 	// Endings are of runs that went on until all their volunteers had left.
@@ -77,6 +79,7 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.Revoked += other.Revoked
 	t.Vetoed += other.Vetoed
 	t.SetAside += other.SetAside
+	t.Doubted += other.Doubted
 	t.Early += other.Early
 	t.Endings += other.Endings
 	t.Reloads += other.Reloads
