@@ -101,6 +101,15 @@ func TestArchiveSeeds(t *testing.T) {
 	}
 }
 
+func TestDiskSeeds(t *testing.T) {
+	t.Parallel()
+	for _, story := range []Story{Disks, Disks.WithTarget()} {
+		if s := runSeeds(t, story, *seeds/25); s.Doubted == 0 {
+			t.Errorf("no read of a sound file failed: %+v", s)
+		}
+	}
+}
+
 func TestAttritionSeeds(t *testing.T) {
 	t.Parallel()
 	summary := runSeeds(t, Attrition, *seeds/50) // each takes some fifty times as long
