@@ -9,7 +9,8 @@
 **Fix.** A stage keeps the receipts of its last 256 commits, and all since. To stay within the ledger's bytes, older aborts among them lose their lists of peers.
 The archive moves states and results that are too old to `set-aside/too-old`, where `export` finds them, and results of lost steps to `set-aside/steps`.
 
-**Tests.** `TestAbortsDoNotPushOutTheReceiptsOfTheLastCommits`, `TestStatesThatAreTooOldToTraceCanStillBeExported`.
+**Tests.** `TestAbortsDoNotPushOutTheReceiptsOfTheLastCommits`, `TestStatesThatAreTooOldToTraceCanStillBeExported`. The first proof waited for the ledger to prune, which it
+no longer does there, so it was run with a wait of 70 s in that place.
 
 **Cost.** Format: the record of an abort's size has a mark, and aborts that an older version stored count as commits. An old abort's receipt may no longer say who was dropped.
 The ledger is still bounded: to at least 500,000 aborts in a row divided by the stages, which with 8 stages and one abort a minute is 45 days. Beyond that the run cannot go on

@@ -13,7 +13,7 @@ Meanwhile the peer's reports say `unread`, so no step is given up on its word.
 A folder that cannot be listed stops the start, as it would pass for an empty one. A file has its unsealed length from the start, so half a save is not taken for damage.
 
 **Tests.** `TestAStateOutlastsReadsThatFail`, `TestADamagedStateIsSetAside`, `TestAResultThatCannotBeOpenedAtTheStartIsOfferedLater`, `TestAResultIsServedAgainOnceItsReadsWork`,
-`TestNoStepIsGivenUpOnTheWordOfADiskThatCannotBeRead`.
+`TestNoStepIsGivenUpOnTheWordOfADiskThatCannotBeRead`, and the simulator's story `disks`.
 
 **Cost.** A damaged state takes room, also of `--disk-mb`, until its volunteer deletes it. A result that is damaged while its peer is off looks like that of an attempt
 which did not commit, and is removed like one.

@@ -11,4 +11,5 @@ Without that file, as in an older folder or on a full disk, it still keeps the r
 
 **Test.** `TestResultsThatNoStateContainsOutliveARestart`, with the file and without.
 
-**Cost.** Format: one empty file. A restarted peer whose trainer never returns keeps its old results.
+**Cost.** Format: one empty file. A restarted peer whose trainer never returns keeps its old results. A member whose own trainer never sends a state
+still keeps only the usual number: else one key's claim of a state could fill the disks of a run that has none.

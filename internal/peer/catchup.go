@@ -52,15 +52,18 @@ func (c *call) catchUp() (trainer.Reply, error) {
 			c.noteLoad(leg)
 			return replyWith(leg), nil
 		default:
-			err = c.await(func(now time.Time) (bool, error) {
-				c.state.Standing(now) // which lets the file go, to be read again. That may be the only way.
-				return c.state.doubted == 0, nil
-			})
+			err = c.await(func(now time.Time) (bool, error) { return !c.isRereading(now), nil })
 		}
 		if err != nil {
 			return trainer.Reply{}, err
 		}
 	}
+}
+
+// isRereading reports whether a state that has failed a read is being tried once more. It may be the only way.
+func (c *call) isRereading(now time.Time) bool {
+	c.state.Standing(now) // which lets such a state go
+	return c.state.doubted > 0
 }
 
 // canLoad reports whether the file of a Load is still there, and reads back as it was written.
@@ -75,6 +78,9 @@ func (c *call) canLoad(leg holder.Leg, reading member.Reading) bool {
 // If the leg has a result, it also returns its reading.
 func (c *call) awaitLeg() (leg holder.Leg, reading member.Reading, err error) {
 	err = c.await(func(now time.Time) (done bool, err error) {
+		if c.State == nil && c.isRereading(now) {
+			return false, nil
+		}
 		c.state.NoteStart(c.start())
 		if leg, err = c.state.Next(now, position(c.State)); leg.Move == holder.Fetch {
 			c.connect(now, leg.Asked)

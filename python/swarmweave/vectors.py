@@ -94,7 +94,7 @@ class Input:
 
 
 def read(path: str, into: Named, alignment: int = 1, result_sum: str | None = None) -> None:
-    """Copies a result into the tensors, rounded to their types. It is `Unavailable` unless it then still has its sum."""
+    """Copies a result into the tensors, rounded to their types. It is `Unavailable` if its sum then differs."""
     with held(path) as lasting, Path(lasting).open("rb") as file:
         vector = np.memmap(file, "<f4", mode="c")  # torch wants an array that it could write
     for tensor, span in _spans(into, alignment):

@@ -222,7 +222,7 @@ var plantedArchiveBugs = []plantedBug{
 		{"../checkpoint/archive/fetch.go", " && checkpoint.IsVouched(s)", ""},
 	}},
 	{"the archive drops results that it needs", []edit{
-		{"../checkpoint/archive/archive.go", "item.Step <= neededFrom }", "item.Step <= neededFrom+1 }"},
+		{"../checkpoint/archive/archive.go", "item.Step <= neededFrom &&", "item.Step <= neededFrom+1 &&"},
 	}},
 	{"the archive claims steps of a file that it has lost", []edit{
 		{"../checkpoint/archive/archive.go", "a.remove(s, doomed) < before {", "a.remove(s, doomed) > before {"},

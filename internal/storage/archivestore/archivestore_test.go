@@ -108,7 +108,7 @@ func TestAnExportOnlyReads(t *testing.T) {
 	testkit.Check(t, errors.Join(os.WriteFile(copied, nil, 0o600), os.WriteFile(notes, nil, 0o600)))
 	model := testkit.Must(a.Model())
 	defer model.Close()
-	if _, err := model.Stages[0].File.Write([]byte{0}); err == nil {
+	if _, err := model.Stages[0].Write([]byte{0}); err == nil {
 		t.Error("it opens a state for writing, which a read-only disk would refuse")
 	}
 	if left := testkit.Must(os.ReadDir(filepath.Dir(notes))); len(left) != 4 {
