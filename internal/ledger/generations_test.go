@@ -58,6 +58,7 @@ func TestAFirstDiskFromBeforeARestoreReplacesNoLedger(t *testing.T) {
 	restoreRun(backUp(founder), nodes...)
 	_, _, term := lead(nodes)
 	commit(t, term, 0, 3)
+	wantSteps(t, 3, nodes...)
 	for _, n := range nodes {
 		n.kill()
 	}

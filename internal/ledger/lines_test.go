@@ -69,6 +69,7 @@ func TestALeaderGivesUpACopyThatStandsStill(t *testing.T) {
 	commit(t, term, 0, 0)
 	behind := others[0]
 	leader.server.CutPeer(behind.server.MemberID())
+	others[1].server.CutPeer(behind.server.MemberID()) // It may come to lead.
 	var writers sync.WaitGroup
 	for writer := range uint64(50) {
 		writers.Go(func() {
@@ -85,6 +86,7 @@ func TestALeaderGivesUpACopyThatStandsStill(t *testing.T) {
 	}
 	armed.Store(true)
 	leader.server.MendPeer(behind.server.MemberID())
+	others[1].server.MendPeer(behind.server.MemberID())
 	eventually(t, "the copy stand still", func() bool { return frozen.Load() != 0 })
 	testkit.Must(behind.Receipt(within(t, longWait), 0, 23))
 	// This waits for every reader of the file.

@@ -153,7 +153,7 @@ func TestAStoppedMemberMissesItsLastTransaction(t *testing.T) {
 }
 
 func (n *node) noteSnapshotAtEnd() {
-	log := testkit.Must(readLog(n.dataDir()))
+	log := n.appliedLog()
 	file := testkit.Must(wal.Open(zap.NewNop(), datadir.ToWALDir(n.dataDir()), log.Snapshot))
 	_, _, _, err := file.ReadAll()
 	testkit.Check(n.t, errors.Join(err,

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -136,6 +137,14 @@ func hugeAllocations() (count int64) {
 	return count
 }
 
+// appliedLog returns as much of a stopped node's log as its database has applied.
+func (n *node) appliedLog() raftLog {
+	log, c, err := verifyStopped(n.dataDir())
+	testkit.Check(n.t, err)
+	log.End.Index, log.End.Term, log.Entries = c.applied, c.appliedTerm, log.Entries[:c.applied-log.Snapshot.GetIndex()]
+	return log
+}
+
 // crashedFollower stops a run of three that has 6 steps. A follower's log is then written again, by write.
 func crashedFollower(t *testing.T, write func(file *wal.WAL, log raftLog)) {
 	nodes := newRun(t, 3)
@@ -147,7 +156,7 @@ func crashedFollower(t *testing.T, write func(file *wal.WAL, log raftLog)) {
 	for _, n := range nodes {
 		n.kill()
 	}
-	dir, log := datadir.ToWALDir(n.dataDir()), testkit.Must(readLog(n.dataDir()))
+	dir, log := datadir.ToWALDir(n.dataDir()), n.appliedLog()
 	old := testkit.Must(wal.OpenForRead(zap.NewNop(), dir, log.Snapshot))
 	header, _, _, err := old.ReadAll()
 	testkit.Check(t, err)
@@ -188,7 +197,7 @@ func TestSnapshotsThatWereNotedOutOfOrderAreNoDamage(t *testing.T) {
 func TestADatabaseThatIsAheadOfItsLogIsNoDamage(t *testing.T) {
 	t.Parallel()
 	crashedFollower(t, func(file *wal.WAL, log raftLog) {
-		written := log.Entries[:len(log.Entries)-2]
+		written := log.Entries[:slices.IndexFunc(log.Entries, func(e *raftpb.Entry) bool { return bytes.Contains(e.Data, []byte("digest of 4")) })]
 		testkit.Check(t, file.Save(&raftpb.HardState{Term: log.State.Term, Commit: written[len(written)-1].Index}, written))
 	})
 }
