@@ -35,6 +35,9 @@ type recorded struct {
 // The first votes of a step are news each. Later ones are when they form a camp, or else go with other news.
 const recordedVotes = 3
 
+// Only the largest camps are recorded, so that a stage in which all differ still fits a write.
+const recordedCamps = 16
+
 func (c *Conductor) recordRounds(now time.Time) {
 	hasNewCamp := func(s *stage) bool { return s.toRecord().camps > s.recorded.camps }
 	if c.recording || (now.Sub(c.recordedAt) < commit.RecordEvery && !slices.ContainsFunc(c.stages, hasNewCamp)) {
@@ -131,7 +134,7 @@ func (s *stage) membership() *pb.Membership {
 
 // messages has one sketch for each camp, so that a record does not grow by one for each vote.
 func (b *ballot) messages() (camps []*pb.Camp) {
-	for _, camp := range b.camps {
+	for _, camp := range b.camps[:min(len(b.camps), recordedCamps)] {
 		m := &pb.Camp{Sketch: b.votes[camp[0]]}
 		for _, vote := range camp {
 			m.Voters = append(m.Voters, &pb.Volunteer{Id: b.voters[vote].id, Name: b.voters[vote].name})
