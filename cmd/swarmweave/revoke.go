@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/observe/page"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -22,6 +25,7 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.warnOfLastCopy(ctx)
 	revoked, err := coordinator.Revoke(ctx, token, &pb.RevokeRequest{Peer: c.Peer, AndItsInvite: c.AndItsInvite})
 	if err != nil {
 		return err
@@ -35,4 +39,18 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "While its invite is good, its owner can join with a new key. To stop that, repeat this with --and-its-invite.")
 	}
 	return nil
+}
+
+// warnOfLastCopy says nothing if this folder's coordinator does not answer, as no revocation should wait for that.
+func (c *revokeCommand) warnOfLastCopy(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var overview observe.Overview
+	_ = askCoordinator(ctx, c.Dir, page.OverviewPath, &overview)
+	for _, last := range overview.LastHolders {
+		if c.Peer == last.Name || c.Peer == last.ID {
+			fmt.Fprintf(os.Stderr, "Warning: only %s has the last steps of stage %d, and nobody can fetch them from a revoked peer. "+
+				"If you want them, have its owner keep its folder.\n", last.Name, last.Stage)
+		}
+	}
 }

@@ -66,15 +66,25 @@ func (a *Archives) Peers(now time.Time) (peers []Peer) {
 
 // Stay says whether a peer that wants to leave should wait. It is nil while an archive may only be unheard yet.
 func (a *Archives) Stay(now time.Time, id uint64, census Census) *bool {
-	for _, h := range a.heard {
-		if !h.isSilent(now) && h.Archive.Trouble.GetWriteError() == "" {
-			return new(!census.letsGo(id))
-		}
-	}
-	if a.since.IsZero() || now.Sub(a.since) < archiveSilentAfter {
+	switch {
+	case a.CanTake(now):
+		return new(!census.letsGo(id))
+	case slices.ContainsFunc(census.stages, func(s stock) bool { return slices.Contains(s.handingOver, id) }):
+		return new(true)
+	case a.since.IsZero() || now.Sub(a.since) < archiveSilentAfter:
 		return nil
 	}
 	return new(false)
+}
+
+// CanTake reports whether any archive answers, and can write.
+func (a *Archives) CanTake(now time.Time) bool {
+	for _, h := range a.heard {
+		if !h.isSilent(now) && h.Archive.Trouble.GetWriteError() == "" {
+			return true
+		}
+	}
+	return false
 }
 
 // Watch takes a new census.
@@ -110,11 +120,11 @@ func (a *Archives) allLack(now time.Time, stage int) bool {
 }
 
 // Glance is nil in a run that has neither a state nor an archive.
-func (a *Archives) Glance(now time.Time, losses *Losses) *pb.ArchiveGlance {
+func (a *Archives) Glance(now time.Time, census Census, losses *Losses) *pb.ArchiveGlance {
 	if !a.inUse && len(a.heard) == 0 {
 		return nil
 	}
-	glance := &pb.ArchiveGlance{Losses: losses.Glance()}
+	glance := &pb.ArchiveGlance{Losses: losses.Glance(), LastHolders: census.lastHolders()}
 	for _, id := range slices.Sorted(maps.Keys(a.heard)) {
 		h := a.heard[id]
 		archive := &pb.ArchiveGlance_Archive{

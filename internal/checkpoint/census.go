@@ -74,6 +74,7 @@ type stock struct {
 	common      *pb.Source // of a step that all stages have
 	parting     *pb.Source // the newest that would leave with the detained
 	detained    []uint64
+	handingOver []uint64 // those who have a state that a newcomer is still getting
 	reach
 }
 
@@ -126,6 +127,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	s.awaited = isAnyBehind(peers, stage, s.safeStep)
 	s.choose()
 	s.detain(held)
+	s.noteHandOver(peers)
 	s.furthest = max(s.furthest, s.newest.GetSnapshot().GetStep())
 	for _, source := range s.sources {
 		if at := source.Snapshot; IsVouched(at) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // A Stall is a stage that stalls, because nobody who answers has its last steps.
@@ -17,6 +18,20 @@ type Stall struct {
 	// Counting says that the cost will soon be known. Waiver is nil if there can be no rollback now.
 	Counting bool             `json:"counting,omitempty"`
 	Waiver   *controls.Waiver `json:"waiver,omitempty"`
+}
+
+// A LastHolder is a peer that alone has a stage's last steps.
+type LastHolder struct {
+	Stage int    `json:"stage"`
+	ID    string `json:"id"`
+	Name  string `json:"name"`
+}
+
+func (r *Record) lastHolders() (all []LastHolder) {
+	for _, last := range r.glance.GetArchive().GetLastHolders() {
+		all = append(all, LastHolder{int(last.Stage), identity.FormatID(last.Id), last.Name})
+	}
+	return all
 }
 
 func (r *Record) describeLosses() (losses []Stall) {

@@ -34,6 +34,7 @@ type Overview struct {
 	Coordinators []Coordinator  `json:"coordinators"`
 	Archive      *Archive       `json:"archive,omitempty"`
 	Losses       []Stall        `json:"losses,omitempty"`
+	LastHolders  []LastHolder   `json:"last_holders,omitempty"`
 	Stages       []Stage        `json:"stages"`
 	Totals       Totals         `json:"totals"`
 	Rounds       []*Round       `json:"rounds,omitempty"`
@@ -79,7 +80,7 @@ func (r *Record) Overview(now time.Time, coordinators []string) Overview {
 	}
 	o.WaitS, o.Ratio = r.medians()
 	o.Pacing = r.pacing(o.Step - 1)
-	o.Archive, o.Losses = r.archive(now), r.describeLosses()
+	o.Archive, o.Losses, o.LastHolders = r.archive(now), r.describeLosses(), r.lastHolders()
 	o.Health = r.health(now, o)
 	o.Learning = r.learning(o.Health.Verdict)
 	return o

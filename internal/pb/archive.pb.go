@@ -240,9 +240,10 @@ func (x *ArchiveAdvice) GetBackedUp() *Span {
 
 // An ArchiveGlance shows those who watch how safe the stages' states are. A run without state has none.
 type ArchiveGlance struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Archives      []*ArchiveGlance_Archive `protobuf:"bytes,1,rep,name=archives,proto3" json:"archives,omitempty"`
-	Losses        []*ArchiveGlance_Loss    `protobuf:"bytes,2,rep,name=losses,proto3" json:"losses,omitempty"`
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Archives      []*ArchiveGlance_Archive    `protobuf:"bytes,1,rep,name=archives,proto3" json:"archives,omitempty"`
+	Losses        []*ArchiveGlance_Loss       `protobuf:"bytes,2,rep,name=losses,proto3" json:"losses,omitempty"`
+	LastHolders   []*ArchiveGlance_LastHolder `protobuf:"bytes,3,rep,name=last_holders,json=lastHolders,proto3" json:"last_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +288,13 @@ func (x *ArchiveGlance) GetArchives() []*ArchiveGlance_Archive {
 func (x *ArchiveGlance) GetLosses() []*ArchiveGlance_Loss {
 	if x != nil {
 		return x.Losses
+	}
+	return nil
+}
+
+func (x *ArchiveGlance) GetLastHolders() []*ArchiveGlance_LastHolder {
+	if x != nil {
+		return x.LastHolders
 	}
 	return nil
 }
@@ -475,6 +483,67 @@ func (x *ArchiveGlance_Loss) GetAllStages() bool {
 	return false
 }
 
+// A LastHolder is the only one, archives included, that has a stage's last steps.
+type ArchiveGlance_LastHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveGlance_LastHolder) Reset() {
+	*x = ArchiveGlance_LastHolder{}
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveGlance_LastHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveGlance_LastHolder) ProtoMessage() {}
+
+func (x *ArchiveGlance_LastHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveGlance_LastHolder.ProtoReflect.Descriptor instead.
+func (*ArchiveGlance_LastHolder) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 2}
+}
+
+func (x *ArchiveGlance_LastHolder) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *ArchiveGlance_LastHolder) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ArchiveGlance_LastHolder) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
@@ -498,10 +567,11 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\aparting\x18\x04 \x01(\v2\x15.swarmweave.v1.SourceR\aparting\x12+\n" +
 	"\x05twice\x18\x05 \x03(\v2\x15.swarmweave.v1.SourceR\x05twice\x120\n" +
 	"\tbacked_up\x18\n" +
-	" \x01(\v2\x13.swarmweave.v1.SpanR\bbackedUp\"\xfa\x04\n" +
+	" \x01(\v2\x13.swarmweave.v1.SpanR\bbackedUp\"\x8e\x06\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
-	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x1a\xec\x01\n" +
+	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
+	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x1a\xec\x01\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x16\n" +
@@ -519,7 +589,12 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\bcounting\x18\x06 \x01(\bR\bcounting\x12-\n" +
 	"\x06waiver\x18\a \x01(\v2\x15.swarmweave.v1.WaiverR\x06waiver\x12\x1d\n" +
 	"\n" +
-	"all_stages\x18\b \x01(\bR\tallStagesJ\x04\b\x02\x10\x03B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"all_stages\x18\b \x01(\bR\tallStagesJ\x04\b\x02\x10\x03\x1aF\n" +
+	"\n" +
+	"LastHolder\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04nameB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_archive_proto_rawDescOnce sync.Once
@@ -533,42 +608,44 @@ func file_swarmweave_v1_archive_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_archive_proto_rawDescData
 }
 
-var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_swarmweave_v1_archive_proto_goTypes = []any{
-	(*ArchiveReport)(nil),         // 0: swarmweave.v1.ArchiveReport
-	(*DiskTrouble)(nil),           // 1: swarmweave.v1.DiskTrouble
-	(*ArchiveAdvice)(nil),         // 2: swarmweave.v1.ArchiveAdvice
-	(*ArchiveGlance)(nil),         // 3: swarmweave.v1.ArchiveGlance
-	(*ArchiveGlance_Archive)(nil), // 4: swarmweave.v1.ArchiveGlance.Archive
-	(*ArchiveGlance_Loss)(nil),    // 5: swarmweave.v1.ArchiveGlance.Loss
-	(*Standing)(nil),              // 6: swarmweave.v1.Standing
-	(*Advice)(nil),                // 7: swarmweave.v1.Advice
-	(*Source)(nil),                // 8: swarmweave.v1.Source
-	(*Source_Holder)(nil),         // 9: swarmweave.v1.Source.Holder
-	(*Span)(nil),                  // 10: swarmweave.v1.Span
-	(*Position)(nil),              // 11: swarmweave.v1.Position
-	(*Waiver)(nil),                // 12: swarmweave.v1.Waiver
+	(*ArchiveReport)(nil),            // 0: swarmweave.v1.ArchiveReport
+	(*DiskTrouble)(nil),              // 1: swarmweave.v1.DiskTrouble
+	(*ArchiveAdvice)(nil),            // 2: swarmweave.v1.ArchiveAdvice
+	(*ArchiveGlance)(nil),            // 3: swarmweave.v1.ArchiveGlance
+	(*ArchiveGlance_Archive)(nil),    // 4: swarmweave.v1.ArchiveGlance.Archive
+	(*ArchiveGlance_Loss)(nil),       // 5: swarmweave.v1.ArchiveGlance.Loss
+	(*ArchiveGlance_LastHolder)(nil), // 6: swarmweave.v1.ArchiveGlance.LastHolder
+	(*Standing)(nil),                 // 7: swarmweave.v1.Standing
+	(*Advice)(nil),                   // 8: swarmweave.v1.Advice
+	(*Source)(nil),                   // 9: swarmweave.v1.Source
+	(*Source_Holder)(nil),            // 10: swarmweave.v1.Source.Holder
+	(*Span)(nil),                     // 11: swarmweave.v1.Span
+	(*Position)(nil),                 // 12: swarmweave.v1.Position
+	(*Waiver)(nil),                   // 13: swarmweave.v1.Waiver
 }
 var file_swarmweave_v1_archive_proto_depIdxs = []int32{
-	6,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
+	7,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
 	1,  // 1: swarmweave.v1.ArchiveReport.trouble:type_name -> swarmweave.v1.DiskTrouble
-	7,  // 2: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
-	8,  // 3: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
-	9,  // 4: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
-	8,  // 5: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
-	8,  // 6: swarmweave.v1.ArchiveAdvice.twice:type_name -> swarmweave.v1.Source
-	10, // 7: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
+	8,  // 2: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
+	9,  // 3: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
+	10, // 4: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
+	9,  // 5: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
+	9,  // 6: swarmweave.v1.ArchiveAdvice.twice:type_name -> swarmweave.v1.Source
+	11, // 7: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
 	4,  // 8: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
 	5,  // 9: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	11, // 10: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	1,  // 11: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	11, // 12: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	12, // 13: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 10: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
+	12, // 11: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	1,  // 12: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	12, // 13: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	13, // 14: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }
@@ -585,7 +662,7 @@ func file_swarmweave_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_archive_proto_rawDesc), len(file_swarmweave_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1101,6 +1101,8 @@ type Order struct {
 	ArchiveAdvice []*ArchiveAdvice `protobuf:"bytes,70,rep,name=archive_advice,json=archiveAdvice,proto3" json:"archive_advice,omitempty"`
 	// The peer should part before it leaves, as an archive may need its state. Absent while a new conductor cannot tell.
 	Stay *bool `protobuf:"varint,72,opt,name=stay,proto3,oneof" json:"stay,omitempty"`
+	// No archive can take the peer's state just now.
+	Unarchived bool `protobuf:"varint,77,opt,name=unarchived,proto3" json:"unarchived,omitempty"`
 	// For a peer that waits for its seat: the stage that it will have, and the last step decided there.
 	Waiting      *Position `protobuf:"bytes,21,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Coordinators []string  `protobuf:"bytes,7,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
@@ -1247,6 +1249,13 @@ func (x *Order) GetArchiveAdvice() []*ArchiveAdvice {
 func (x *Order) GetStay() bool {
 	if x != nil && x.Stay != nil {
 		return *x.Stay
+	}
+	return false
+}
+
+func (x *Order) GetUnarchived() bool {
+	if x != nil {
+		return x.Unarchived
 	}
 	return false
 }
@@ -2903,7 +2912,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Duty\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\bschedule\x18\x02 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12'\n" +
-	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xca\a\n" +
+	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xea\a\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12\x1c\n" +
@@ -2918,7 +2927,10 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\arelayed\x18\x06 \x01(\bR\arelayed\x12-\n" +
 	"\x06advice\x18\x14 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12C\n" +
 	"\x0earchive_advice\x18F \x03(\v2\x1c.swarmweave.v1.ArchiveAdviceR\rarchiveAdvice\x12\x17\n" +
-	"\x04stay\x18H \x01(\bH\x00R\x04stay\x88\x01\x01\x121\n" +
+	"\x04stay\x18H \x01(\bH\x00R\x04stay\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"unarchived\x18M \x01(\bR\n" +
+	"unarchived\x121\n" +
 	"\awaiting\x18\x15 \x01(\v2\x17.swarmweave.v1.PositionR\awaiting\x12\"\n" +
 	"\fcoordinators\x18\a \x03(\tR\fcoordinators\x12\x18\n" +
 	"\arevoked\x18( \x03(\x06R\arevoked\x12\x17\n" +

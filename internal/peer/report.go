@@ -170,7 +170,7 @@ func (p *Peer) part() {
 	p.state.Part(p.refusal == "" && !p.stranded)
 	defer p.state.Part(false)
 	if ring(p.reportBell); p.state.IsParting() {
-		p.log.Info("leaving as soon as the run's archive has what it needs from this peer; interrupt again to leave at once")
+		p.log.Info("leaving as soon as the run's archive, or a newcomer, has what it needs from this peer; interrupt again to leave at once")
 	}
 	for archived := p.state.ArchivedBytes(); p.state.IsParting(); {
 		if bytes := p.state.ArchivedBytes(); bytes != archived {
@@ -184,6 +184,9 @@ func (p *Peer) part() {
 		p.mu.Unlock()
 		time.Sleep(linePoll)
 		p.mu.Lock()
+	}
+	if p.state.IsUnarchived() {
+		p.log.Warn("no archive can take this peer's state, which may be the last copy. Keep this folder until the organiser has exported the model")
 	}
 }
 

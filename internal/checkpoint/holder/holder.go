@@ -56,6 +56,7 @@ type Holder struct {
 	reading    bool
 	movedAfter uint64
 	stay       bool // as the conductor last said
+	unarchived bool // likewise
 	parting    bool
 	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
 	madeIn map[uint64]uint32
@@ -185,7 +186,7 @@ func (h *Holder) Heed(order *pb.Order) bool {
 		maps.DeleteFunc(h.madeIn, func(step uint64, _ uint32) bool { return step+1 < s.Step })
 	}
 	if order.Stay != nil {
-		h.stay = *order.Stay
+		h.stay, h.unarchived = *order.Stay, order.Unarchived
 	}
 	advice := order.Advice
 	if advice.GetGoal() == nil {
@@ -212,6 +213,9 @@ func (h *Holder) Part(willing bool) { h.parting = willing }
 
 // IsParting reports whether it is willing, and has not been let go.
 func (h *Holder) IsParting() bool { return h.parting && h.stay && len(h.saved) > 0 }
+
+// IsUnarchived reports whether the peer has a state, and no archive can take it.
+func (h *Holder) IsUnarchived() bool { return h.unarchived && len(h.saved) > 0 }
 
 // Archives lists those that a peer should dial if it parts or is behind NAT, as they may be unable to dial it.
 func (h *Holder) Archives() (ids []uint64) {

@@ -73,6 +73,11 @@ func (b *ballot) hasHeard(from *seat) bool {
 	return b.sketches[from] != nil || slices.Contains(b.dissenters, from)
 }
 
+// dissentsWithOthers is true of one of several followers that differ from a lone replica. They need not recompute to be heard.
+func (b *ballot) dissentsWithOthers(from *seat) bool {
+	return len(b.dissenters) > 1 && b.sketches[from] == nil && slices.Contains(b.dissenters, from)
+}
+
 // refuseDiverged drops the members whose hand-ins were computed on another state than the stage's, and reports
 // whether the step must wait: because there were any, or for a vote that breaks a tie. It must come before each attempt to commit.
 func (s *stage) refuseDiverged(now time.Time) (wait bool) {
@@ -90,7 +95,7 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 	}
 	for _, seat := range s.seats {
 		// All parties to a tie must recompute, also those that were out of the step already.
-		isParty := b.winner == nil && seat.drop.GetReason() != pb.Drop_REASON_DIVERGED && b.hasHeard(seat) && !seat.revoked
+		isParty := b.winner == nil && seat.drop.GetReason() != pb.Drop_REASON_DIVERGED && b.hasHeard(seat) && !seat.revoked && !b.dissentsWithOthers(seat)
 		if !isParty && (!seat.isMember() || !seat.Known()) {
 			continue
 		}
@@ -196,6 +201,11 @@ func (s *stage) tie() drift.Tie {
 		return nil
 	}
 	tie := s.withRefused(s.last.GetTie())
+	for _, seat := range s.ballot.dissenters {
+		if len(tie) > 0 {
+			tie = tie.With(seat.id, seat.name)
+		}
+	}
 	if len(s.ballot.camps) > 1 {
 		for _, voter := range s.ballot.voters {
 			tie = tie.With(voter.id, voter.name)

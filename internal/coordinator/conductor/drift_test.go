@@ -131,3 +131,15 @@ func TestReplicasThatHaveRecomputedManyStepsMayDifferByMoreRounding(t *testing.T
 		}
 	}
 }
+
+func TestTwoFollowersThatDissentAreNotRefused(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.last, s.step = &pb.Receipt{Step: 20, LoneSketch: sketchOf(1)}, 21
+	s.peers[0].sketch = sketchOf(1)
+	for _, p := range s.peers[1:] {
+		p.idle, p.standing = true, &pb.Standing{Trainer: &pb.Position{Step: 16}, Dissents: true}
+	}
+	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetTie()) != 3 || !drift.WasRefused(s.outcome, 1) || drift.WasRefused(s.outcome, 2) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}

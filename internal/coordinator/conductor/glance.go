@@ -13,7 +13,7 @@ import (
 func (c *Conductor) Glance(now time.Time) *pb.Glance {
 	glance := &pb.Glance{
 		Epoch: c.epoch, AgeMs: uint64(now.Sub(c.bornAt).Milliseconds()), NewestPlan: c.newestPlan().GetVersion(),
-		VectorBytes: uint64(c.stages[0].resultsBytes(c.layout.Chunks())), Archive: c.archives.Glance(now, &c.losses),
+		VectorBytes: uint64(c.stages[0].resultsBytes(c.layout.Chunks())), Archive: c.archives.Glance(now, c.census, &c.losses),
 	}
 	for _, s := range c.stages {
 		glance.Stages = append(glance.Stages, s.glance(now))

@@ -1,0 +1,41 @@
+package checkpoint_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func TestWithNoArchiveTheLastHolderStaysForANewcomerThatIsFetching(t *testing.T) {
+	last := snapshot(0, 10, "last")
+	for name, c := range map[string]struct {
+		other *pb.Standing
+		stays bool
+	}{
+		"is fetching":   {&pb.Standing{Fetching: last}, true},
+		"has the state": {&pb.Standing{Saved: []*pb.Snapshot{last}}, false},
+		"wants nothing": {&pb.Standing{}, false},
+	} {
+		var archives checkpoint.Archives
+		now, leaver := time.Unix(1e9, 0), holder(1, last)
+		leaver.Standing.Parting = true
+		census := checkpoint.Take([]checkpoint.Peer{leaver, {ID: 2, Standing: c.other}}, []*pb.Receipt{{Step: 10}})
+		if archives.Watch(now, census); *archives.Stay(now.Add(time.Minute), 1, census) != c.stays {
+			t.Errorf("the other peer %s, and staying is %v", name, !c.stays)
+		}
+	}
+}
+
+func TestTheOrganiserIsShownWhoAloneHasTheLastSteps(t *testing.T) {
+	for other, alone := range map[uint64]bool{4: true, 10: false} {
+		var archives checkpoint.Archives
+		now := time.Unix(1e9, 0)
+		census := checkpoint.Take([]checkpoint.Peer{holder(1, snapshot(0, 10, "a")), holder(2, snapshot(0, other, "b"))}, []*pb.Receipt{{Step: 10}})
+		archives.Watch(now, census)
+		if shown := archives.Glance(now, census, &checkpoint.Losses{}).LastHolders; (len(shown) == 1 && shown[0].Id == 1) != alone {
+			t.Errorf("another has step %d, and the last holders are %v", other, shown)
+		}
+	}
+}
