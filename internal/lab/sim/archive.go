@@ -277,7 +277,7 @@ func (j *judge) checkRollback(r *pb.Receipt) {
 	isNext := func(f *file) bool { // the bytes of a very short result may also be another's
 		return !f.removed && f.synced != nil && f.archived.Stage == r.Stage && f.step == rollback.ToStep+1 && bytes.Equal(f.data, next)
 	}
-	if slices.ContainsFunc(w.archive.files, isNext) {
+	if w.archive != nil && slices.ContainsFunc(w.archive.files, isNext) {
 		j.violate(stateKept, "stage %d rolls back to step %d, though the archive has the next", r.Stage, rollback.ToStep)
 	}
 }

@@ -136,7 +136,8 @@ func (j *judge) noteAnswer(step uint64) {
 }
 
 func (j *judge) stalled() {
-	if j.w.archive == nil && j.isRuined() { // with an archive, no loss may stall a run
+	hasNoState := func(loss *pb.ArchiveGlance_Loss) bool { return loss.Waiver == nil && !loss.Counting }
+	if j.w.archive == nil && j.isRuined() && slices.ContainsFunc(j.w.losses, hasNoState) { // any other loss ends in a rollback
 		j.w.say("world", "the faults have destroyed a stage's state")
 		j.w.tally.Ruined++
 		j.satisfied = true

@@ -19,15 +19,20 @@ func (t *term) tendLosses() {
 	for _, at := range t.conductor.Unread() {
 		t.conductor.Learn(w.ledger.receipt(int(at.Stage), at.Step))
 	}
-	if w.archive != nil && t.epoch == w.ledger.epoch {
-		w.waive(t.conductor.Losses())
+	if t.epoch == w.ledger.epoch {
+		w.losses = t.conductor.Losses()
+		w.waive(w.losses)
 	}
 	t.conductor.Control(w.controls)
 }
 
 // waive does what `swarmweave rollback --yes` does. In some storms the organiser does not wait for the peers to return.
+// With no archive, it does so only if the faults have really destroyed a state.
 func (w *world) waive(losses []*pb.ArchiveGlance_Loss) {
 	if w.now < w.waivedAt+w.deadline() || (w.now < w.calmAt+w.deadline() && w.stateBytes%8 == 0) {
+		return
+	}
+	if len(losses) == 0 || (w.archive == nil && (w.now < w.calmAt+w.deadline() || !w.judge.isRuined())) {
 		return
 	}
 	var waivers []*pb.Waiver

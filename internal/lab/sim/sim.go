@@ -78,7 +78,8 @@ type world struct {
 	tiedAt     [mostStages]time.Duration
 	revoked    []uint64
 	controls   *pb.Controls
-	waivers    []*pb.Waiver // all that the organiser has given
+	waivers    []*pb.Waiver             // all that the organiser has given
+	losses     []*pb.ArchiveGlance_Loss // as the organiser is shown them
 	waivedAt   time.Duration
 	stalledAt  [mostStages]uint64 // as the organiser was told then
 	saveless   spell              // trainers skip the saves that they are asked for
