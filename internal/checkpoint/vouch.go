@@ -93,6 +93,9 @@ func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 // newestVouched returns the last snapshot of the stage that a peer's own disk vouches for, or nil.
 func (s *stock) newestVouched(standing *pb.Standing, dispute *pb.Dispute) (newest *pb.Snapshot) {
 	for _, saved := range standing.GetSaved() {
+		if saved.Copied && !saved.Traced && !IsAgreed(saved) {
+			continue // its trainer has come another way
+		}
 		if int(saved.Stage) == s.stage && IsVouched(saved) && !dispute.Voids(saved) && !s.rollbacks.Undid(saved.Step) && saved.Step >= newest.GetStep() {
 			newest = saved
 		}

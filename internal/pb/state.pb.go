@@ -387,7 +387,7 @@ type Snapshot struct {
 	Agreed bool `protobuf:"varint,63,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	// Two keys have held these very bytes. Only the conductor and an archive are believed in that.
 	Twice bool `protobuf:"varint,64,opt,name=twice,proto3" json:"twice,omitempty"`
-	// Its holder's trainer computed it from a state that was vouched for, and still is.
+	// Its holder's trainer computed it from a state that was vouched for, and still is. Or it is a copy, and was loaded.
 	Traced bool `protobuf:"varint,65,opt,name=traced,proto3" json:"traced,omitempty"`
 	// Its holder has fetched it, and so is no witness to it.
 	Copied        bool `protobuf:"varint,66,opt,name=copied,proto3" json:"copied,omitempty"`

@@ -59,6 +59,10 @@ func (h *Holder) Loaded(s *Snapshot) {
 	if s == nil {
 		return
 	}
+	if s.shown.Copied {
+		s.shown = proto.CloneOf(s.shown)
+		s.shown.Traced = true
+	}
 	h.replica.source = s.shown
 	if offered := h.offered(s); offered != nil && !checkpoint.IsAgreed(s.shown) {
 		h.replica.source = offered
