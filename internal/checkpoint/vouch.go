@@ -121,10 +121,16 @@ func (c Census) Dispute(last *pb.Receipt) (_ *pb.Dispute, isCurrent bool) {
 	return s.dispute, s.decided == last.GetStep()
 }
 
-// Slack is by how many tolerances the parties to a tie may differ through rounding alone, once they have recomputed.
+// Slack is by how many tolerances two states may differ through rounding alone, once they have been recomputed over some steps.
+func Slack(steps uint64) float32 {
+	const most = 8
+	return min(max(1, float32(steps)/SaveEvery), most)
+}
+
+// Slack is that of the parties to a tie.
 func (c Census) Slack(stage uint32) float32 {
 	s := c.stock(stage)
-	return float32(s.rollbacks.Results(s.offer.GetSnapshot().GetStep(), s.changedAt)) / SaveEvery
+	return Slack(s.rollbacks.Results(s.offer.GetSnapshot().GetStep(), s.changedAt))
 }
 
 // vouchByVote lets the snapshots of one state vouch for each other, as the last step of a run has no next receipt.

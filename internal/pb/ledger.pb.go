@@ -897,7 +897,7 @@ type Receipt struct {
 	DisputedStep uint64 `protobuf:"varint,61,opt,name=disputed_step,json=disputedStep,proto3" json:"disputed_step,omitempty"`
 	// The IDs and names of the replicas that have differed, for as long as no state has been elected since.
 	Tie []*Volunteer `protobuf:"bytes,62,rep,name=tie,proto3" json:"tie,omitempty"`
-	// The replica whose vote alone has elected the sketch, or 0. Its word vouches for a state, but overrules nobody.
+	// The replica whose vote alone is the sketch or the lone sketch, or 0. Its word overrules nobody.
 	LoneVoter uint64 `protobuf:"fixed64,64,opt,name=lone_voter,json=loneVoter,proto3" json:"lone_voter,omitempty"`
 	// The last step so far whose state two replicas have borne out.
 	AgreedStep uint64 `protobuf:"varint,65,opt,name=agreed_step,json=agreedStep,proto3" json:"agreed_step,omitempty"`

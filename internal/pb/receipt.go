@@ -60,7 +60,7 @@ func (r *Receipt) IsAgreed() bool { return r.GetSketch() != nil && r.LoneVoter =
 
 // LoneWord returns the sketch of the only replica that was heard in the step, elected or not, or nil.
 func (r *Receipt) LoneWord() *Sketch {
-	if r.GetLoneVoter() != 0 {
+	if r.GetLoneVoter() != 0 && r.Sketch != nil {
 		return r.Sketch
 	}
 	return r.GetLoneSketch()

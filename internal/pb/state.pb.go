@@ -543,6 +543,8 @@ type Standing struct {
 	SnapshotVotes bool `protobuf:"varint,73,opt,name=snapshot_votes,json=snapshotVotes,proto3" json:"snapshot_votes,omitempty"`
 	// That state is behind the stage, and has differed from a lone replica's at some earlier step.
 	Dissents bool `protobuf:"varint,74,opt,name=dissents,proto3" json:"dissents,omitempty"`
+	// That replica, if it is known.
+	DissentsFrom uint64 `protobuf:"fixed64,78,opt,name=dissents_from,json=dissentsFrom,proto3" json:"dissents_from,omitempty"`
 	// An archive always reports these, and a peer while its Advice says that the run is stalled.
 	Spans []*Span `protobuf:"bytes,75,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The run records no first weights, so every trainer can make its stage's.
@@ -670,6 +672,13 @@ func (x *Standing) GetDissents() bool {
 		return x.Dissents
 	}
 	return false
+}
+
+func (x *Standing) GetDissentsFrom() uint64 {
+	if x != nil {
+		return x.DissentsFrom
+	}
+	return 0
 }
 
 func (x *Standing) GetSpans() []*Span {
@@ -1085,7 +1094,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06agreed\x18? \x01(\bR\x06agreed\x12\x14\n" +
 	"\x05twice\x18@ \x01(\bR\x05twice\x12\x16\n" +
 	"\x06traced\x18A \x01(\bR\x06traced\x12\x16\n" +
-	"\x06copied\x18B \x01(\bR\x06copied\"\x9e\x04\n" +
+	"\x06copied\x18B \x01(\bR\x06copied\"\xc3\x04\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1100,7 +1109,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x05first\x182 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05first\x12\x18\n" +
 	"\aparting\x18H \x01(\bR\aparting\x12%\n" +
 	"\x0esnapshot_votes\x18I \x01(\bR\rsnapshotVotes\x12\x1a\n" +
-	"\bdissents\x18J \x01(\bR\bdissents\x12)\n" +
+	"\bdissents\x18J \x01(\bR\bdissents\x12#\n" +
+	"\rdissents_from\x18N \x01(\x06R\fdissentsFrom\x12)\n" +
 	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12\x1f\n" +
 	"\vmakes_first\x18L \x01(\bR\n" +
 	"makesFirst\"\xdd\x01\n" +

@@ -59,7 +59,7 @@ func (h *Holder) Loaded(s *Snapshot) {
 	if s == nil {
 		return
 	}
-	if s.shown.Copied {
+	if s.shown.GetCopied() {
 		s.shown = proto.CloneOf(s.shown)
 		s.shown.Traced = true
 	}
@@ -128,7 +128,7 @@ func (h *Holder) refutes(s *Snapshot) bool {
 		return false
 	case gap.Diverged() && s == r.loaded:
 		r.diverged, h.detour = true, detour{s.Stage, s.Step, max(at.GetStep(), r.replaying)}
-	case trainerMadeIt && gap.Diverged():
+	case trainerMadeIt && r.hasDiverged(gap, s.Step):
 		// A trainer that replays steps hands nothing in, and a lone one's next hand-in would be believed.
 		r.diverged, h.detour = true, detour{s.Stage, s.Step, max(at.Step, r.replaying)}
 		r.doubtSource()
@@ -156,7 +156,7 @@ func (h *Holder) reviewDoubts(s *Snapshot) {
 		s.shown.Contradicted = true
 	case h.isContradicted(s.shown) != s.shown.Contradicted:
 		s.shown = proto.CloneOf(s.shown)
-		s.shown.Contradicted = !s.shown.Contradicted
+		s.shown.Contradicted, s.contradictedBy = !s.shown.Contradicted, h.receiptOf(s.Stage, s.Step+1).GetLoneVoter()
 	}
 }
 
@@ -196,6 +196,12 @@ func (r *replica) doubtSource() {
 	}
 }
 
+// hasDiverged allows for the rounding that has added up since the state was the stage's own. A long replay would
+// otherwise begin again and again.
+func (r *replica) hasDiverged(gap drift.Gap, step uint64) bool {
+	return gap.Tolerances > float64(checkpoint.Slack(step-min(step, max(r.loadedAt, r.sameAt))))
+}
+
 func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 	if drift.WasRefused(receipt, id) {
 		r.refusedIn = receipt.Step
@@ -208,7 +214,7 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 	if gap.None() {
 		r.sameAt = r.sketchedAt.Step
 	}
-	r.diverged = gap.Diverged() || drift.WasRefused(receipt, id)
+	r.diverged = r.hasDiverged(gap, r.sketchedAt.Step) || drift.WasRefused(receipt, id)
 	r.drifted = gap.Drifted() || r.sketchedAt.Step >= max(r.loadedAt, r.sameAt)+drift.ReplaceAfter
 	if r.diverged {
 		r.doubtSource()

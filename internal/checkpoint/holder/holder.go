@@ -3,6 +3,7 @@
 package holder
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -31,9 +32,10 @@ type Snapshot struct {
 	*pb.Snapshot
 	File member.File
 	*member.Copy
-	shown     *pb.Snapshot // as it is reported, with what has become known of it
-	loads     int          // how many states its peer had given the trainer when it came
-	undoubted *pb.Snapshot // as it was vouched for, while it is in doubt
+	shown          *pb.Snapshot // as it is reported, with what has become known of it
+	loads          int          // how many states its peer had given the trainer when it came
+	contradictedBy uint64       // a lone replica, or 0
+	undoubted      *pb.Snapshot // as it was vouched for, while it is in doubt
 }
 
 // A Holder is not safe for concurrent use, nor for use beside its member.
@@ -148,7 +150,9 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 	for _, s := range h.saved {
 		standing.Saved = append(standing.Saved, s.shown)
 		standing.SnapshotVotes = standing.SnapshotVotes || h.replica.votesBy(s.shown, standing.Trainer)
-		standing.Dissents = standing.Dissents || (s.loads == h.replica.loads && h.replica.dissentsBy(s.shown, standing.Trainer))
+		if s.loads == h.replica.loads && h.replica.dissentsBy(s.shown, standing.Trainer) {
+			standing.Dissents, standing.DissentsFrom = true, cmp.Or(s.contradictedBy, standing.DissentsFrom)
+		}
 	}
 	if s := h.fetching; s != nil {
 		standing.Fetching, standing.FetchedBytes = s.Snapshot, uint64(s.HeldBytes())

@@ -73,9 +73,9 @@ func (b *ballot) hasHeard(from *seat) bool {
 	return b.sketches[from] != nil || slices.Contains(b.dissenters, from)
 }
 
-// dissentsWithOthers is true of one of several followers that differ from a lone replica. They need not recompute to be heard.
+// dissentsWithOthers is true of a follower that is not the only one to differ from a lone replica. It need not recompute to be heard.
 func (b *ballot) dissentsWithOthers(from *seat) bool {
-	return len(b.dissenters) > 1 && b.sketches[from] == nil && slices.Contains(b.dissenters, from)
+	return len(b.dissenters)+len(b.camps) > 2 && b.sketches[from] == nil && slices.Contains(b.dissenters, from)
 }
 
 // refuseDiverged drops the members whose hand-ins were computed on another state than the stage's, and reports
@@ -141,9 +141,17 @@ func (s *stage) countVotes() {
 		votes = drift.Loosened(votes, s.census.Slack(uint32(s.index)))
 	}
 	b.camps = drift.Camps(votes)
-	if b.winner, b.settled = drift.Elect(votes, toCome); len(b.winner) == 1 && len(b.dissenters) > 0 {
+	if b.winner, b.settled = drift.Elect(votes, toCome); len(b.winner) == 1 && s.isContradicted(b.voters[b.winner[0]]) {
 		b.winner = nil
 	}
+}
+
+// isContradicted reports whether a follower dissents from the only voter, or from a word on which that one's state may rest.
+func (s *stage) isContradicted(voter *volunteer) bool {
+	return slices.ContainsFunc(s.ballot.dissenters, func(seat *seat) bool {
+		from := seat.last.GetStanding().GetDissentsFrom()
+		return from == 0 || from == voter.id || s.census.Root(uint32(s.index), voter.last.GetStanding()) > 0
+	})
 }
 
 // hearFollowers lets replicas that hand nothing in vote by their snapshots, while nobody else bears the stage's state out.

@@ -62,10 +62,11 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	if narrowed, isCurrent := s.census.Dispute(last); isCurrent && len(last.GetTie()) > 0 {
 		receipt.Dispute = narrowed
 	}
-	switch {
-	case receipt.Sketch != nil && len(b.winner) == 1:
+	if len(b.winner) == 1 && (receipt.Sketch != nil || receipt.LoneSketch != nil) {
 		receipt.LoneVoter = b.voters[b.winner[0]].id
-	case receipt.Sketch != nil:
+	}
+	switch {
+	case receipt.IsAgreed():
 		if receipt.AgreedStep = s.step - 1; drift.WasRefused(receipt, cmp.Or(last.GetLoneVoter(), last.OnlySeat())) {
 			receipt.Dispute = &pb.Dispute{AfterStep: max(last.AgreedStep, s.winnersRoot()), BeforeStep: s.step}
 		}

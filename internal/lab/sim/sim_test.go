@@ -110,6 +110,14 @@ func TestDiskSeeds(t *testing.T) {
 	}
 }
 
+func TestSeedsWithLargeStates(t *testing.T) {
+	t.Parallel()
+	if s := runSeeds(t, Archiving.AsHeavy(), *seeds/20); s.Endings == 0 {
+		t.Errorf("no run came to its end: %+v", s.TrainingTally)
+	}
+	runSeeds(t, Ties.AsHeavy(), *seeds/10)
+}
+
 func TestAttritionSeeds(t *testing.T) {
 	t.Parallel()
 	summary := runSeeds(t, Attrition, *seeds/50) // each takes some fifty times as long
@@ -179,11 +187,11 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for story, seeds := range map[Story][]uint64{
 		Averaging: {307636, 627, 3707, 11810, 28910, 51760, 53225, 85221},
-		Archiving: {254, 434, 1234, 1508, 22103, 22582, 800598, 810751, 810994, 830340, 1202615, 832328, 2003427, 2100797, 2210088, 3100296, 7203395},
+		Archiving: {254, 434, 1234, 1508, 22103, 22582, 800598, 810751, 810994, 830340, 1202615, 832328, 2003427, 2100797, 2210088, 3100296, 7203395, 1367, 930062},
 		Attrition: {357, 544, 582, 629, 867},
 		Hangs:     {62001054, 62001798},
 		Beginning: {99, 557, 1500, 20513, 800894, 831216, 2211235},
-		Ties:      {517, 810061, 831141, 2000783, 2001882, 2201254, 2210670, 2211297, 2212034, 3001544},
+		Ties:      {517, 810061, 831141, 2000783, 2001882, 2201254, 2210670, 2211297, 2212034, 3001544, 2654, 41685822, 41855858, 48255375},
 		Training:  {1902, 2642, 5332, 7145, 7156, 22212, 58747, 67221, 22416, 41344, 48687, 23490, 42251, 60680, 21235, 43710, 54219, 94054, 10276, 69848, 75016, 38543, 95953, 111246, 113303, 2000552, 2206992, 2306143, 88300},
 	} {
 		for _, seed := range seeds {
