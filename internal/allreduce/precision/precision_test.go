@@ -8,6 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
 	"github.com/commonweal/swarmweave/internal/allreduce/precision"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
@@ -171,6 +172,16 @@ func TestALinkThatProvesFasterSendsTheRestMoreFinely(t *testing.T) {
 	s.Proven[forecast.Uplink(0)] = 40 * mbit
 	if got := s.ReviseMembers(p); got[0].At(0.5) != 1 || got[0].At(1) != 5 { // at its likely rate, half has left
 		t.Errorf("after it: got %v", got[0])
+	}
+}
+
+func TestANewcomerWithRoomToSpareSendsEverythingAgain(t *testing.T) {
+	testkit.KnownBug(t, "heavy-newcomer-adds-noise", "to spare, it keeps")
+	s, p := underWay(situationOf(180, fibre...), 1, 0.7)
+	p.Codings[0] = allreduce.Uniform(1)
+	s.Rates[forecast.Uplink(1)], p.Uploads[1].Flows[0].Turn = 5*mbit, 0
+	if got := s.ReviseMembers(p)[0]; got.MostNoise() > quantize.Bits(4).Noise() {
+		t.Errorf("with 160 s to spare, it keeps %v", got)
 	}
 }
 

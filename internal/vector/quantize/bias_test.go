@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"gonum.org/v1/gonum/stat/distuv"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const (
@@ -82,6 +84,17 @@ func TestEveryPrecisionIsUnbiased(t *testing.T) {
 		t.Run(fmt.Sprint(bits), func(t *testing.T) {
 			checkUnbiased(t, truth, func(step uint64) []float32 { return roundTrip(Coding{bits, NewRotation(step)}, truth) })
 		})
+	}
+}
+
+func TestABlockWithOneVastValueIsUnbiased(t *testing.T) {
+	testkit.KnownBug(t, "coder-is-biased-beside-a-spike", "it is biased")
+	truth := heavyTailed(rand.New(rand.NewPCG(9, 9)), biasValues)
+	for i := 0; i < len(truth); i += BlockValues {
+		truth[i] = 3000
+	}
+	if isBiased(truth, func(step uint64) []float32 { return roundTrip(Coding{1, NewRotation(step)}, truth) }) {
+		t.Error("it is biased")
 	}
 }
 
