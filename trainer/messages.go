@@ -236,6 +236,8 @@ type Task struct {
 	// Microbatch, with the step, chooses the samples: the first stage reads their data, and the last their labels.
 	Microbatch uint64 `json:"microbatch"`
 	Bytes      int    `json:"bytes"`
+	// MostBytes bounds the answer. A neighbour's input may lead to a longer one.
+	MostBytes int `json:"most_bytes,omitempty"`
 	// Forget lists earlier microbatches whose backward pass will never come. Drop them first.
 	Forget []uint64 `json:"forget,omitempty"`
 }

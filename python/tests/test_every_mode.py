@@ -163,7 +163,8 @@ def test_in_a_pipeline_nor_does_a_move(swarm_of, together):
             time.sleep(0.05)
         faults.peer = max(peers, key=lambda peer: peer.status().stage_peers)
         faults.over.wait()
-        stages_of.clear()
+        for peer in peers:
+            del stages_of[peer][:-1]
         leavers.append(min(peers, key=lambda peer: peer.status().stage_peers))
         while not any(len(set(stages_of[peer])) > 1 for peer in peers):
             time.sleep(0.05)

@@ -48,7 +48,7 @@ def test_with_overlap_a_gradient_on_loaded_weights_is_left_out(swarm_of):
 def test_with_overlap_a_gradient_on_refused_weights_is_left_out(swarm_of, together):
     swarm, *peers = swarm_of(None, "ada", "ben", "cai")
 
-    def script(peer):
+    def wrap(peer):
         inner, updates = sgd(model := new_model()), []
 
         def mishap(*_):
@@ -57,9 +57,9 @@ def test_with_overlap_a_gradient_on_refused_weights_is_left_out(swarm_of, togeth
                 model.weight.data.mul_(10)
 
         inner.register_step_post_hook(mishap)
-        return train(model, Optimizer(peer, model, inner, overlap_until=10), 10)
+        return model, Optimizer(peer, model, inner, overlap_until=10)
 
-    assert together(script, peers) == pytest.approx([0.99**10] * 3)
+    assert together(lambda trainer: train(*trainer, 10), together(wrap, peers)) == pytest.approx([0.99**10] * 3)
     assert ("cai", "diverged") in [(drop.name, drop.reason) for drop in swarm.receipts()[4].dropped]
 
 
@@ -70,6 +70,23 @@ def test_a_resume_drops_the_batches_that_were_gathered_on_other_weights(swarm_of
     take_step(model, optimizer)
     optimizer.load_state_dict({})
     assert train(model, optimizer, 1) == pytest.approx(0.99)
+
+
+def test_a_batch_on_a_half_updated_model_is_not_gathered(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    inner, due = sgd(model := new_model()), [KeyboardInterrupt]
+
+    def interrupt(*_):
+        if due:
+            model.weight.data.fill_(100)
+            raise due.pop()
+
+    inner.register_step_post_hook(interrupt)
+    optimizer = Optimizer(ada, model, inner, global_batch=1)
+    with pytest.raises(KeyboardInterrupt):
+        take_step(model, optimizer)
+    take_step(model, optimizer)
+    assert train(model, optimizer, 2) == pytest.approx(0.99**2)
 
 
 @pytest.mark.parametrize("overlap_until", [0, 4])
@@ -187,7 +204,7 @@ def test_the_state_follows_a_model_that_gets_another_layout_after_the_wrapping(s
     for each, optimizer in zip(models, [Optimizer(ada, model, wrapped), alone], strict=True):
         for _ in range(3):
             optimizer.zero_grad()
-            each.weight.sin().sum().backward()
+            each.weight.square().sum().backward()
             optimizer.step()
             model.to(memory_format=torch.channels_last)
     torch.testing.assert_close(model.weight, models[1].weight, rtol=0, atol=1e-6)

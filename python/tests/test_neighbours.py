@@ -43,20 +43,22 @@ def test_a_gradient_that_does_not_fit_adds_nothing(gradient):
 
 
 class Garbles(nn.Linear):
+    """Its microbatch 1 is too narrow for the next stage, and its 2 so long that the next stage's answer is."""
+
     def forward(self, x):
-        return super().forward(x)[:, : 3 if x[0, 0] == 1 else 4]
+        output = super().forward(x)
+        return {1: output[:, :3], 2: output.repeat(20, 1)}.get(x[0, 0].item(), output)
 
 
 def pipeline(swarm_of, together, batch, steps):
-    swarm, *_ = swarm_of(None, stages=3, microbatches=3, activation_bytes=1000, deadline="5s")
+    swarm, *_ = swarm_of(None, stages=3, microbatches=4, activation_bytes=1000)
     peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai")]
 
     def build(stage):
-        module = (nn.Linear if stage else Garbles)(4, 4)
+        module = [Garbles(4, 4), nn.Linear(4, 16), nn.Linear(16, 4)][stage]
         return Part(module, torch.optim.SGD(module.parameters()))
 
-    def train(peer):
-        stage = Stage(peer, build, batch, nn.functional.mse_loss)
+    def train(stage):
         try:
             while stage.steps < steps:
                 stage.step()
@@ -65,7 +67,7 @@ def pipeline(swarm_of, together, batch, steps):
                 each.client.closed = True
             return str(error)
 
-    return swarm, together(train, peers)
+    return swarm, together(train, together(lambda peer: Stage(peer, build, batch, nn.functional.mse_loss), peers))
 
 
 def test_an_activation_that_does_not_fit_loses_its_microbatch_in_every_stage(swarm_of, together):

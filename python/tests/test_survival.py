@@ -125,7 +125,7 @@ def test_a_volunteer_who_returns_to_a_stopped_and_empty_run_is_told_so(swarm_of)
 
 def with_local_steps(peer):
     model = nn.Linear(4, 4)
-    inner, outer = torch.optim.AdamW(model.parameters(), lr=0.01), torch.optim.SGD(model.parameters(), lr=0.7)
+    inner, outer = torch.optim.Adam(model.parameters(), lr=0.01), torch.optim.SGD(model.parameters(), lr=0.7)
     scheduler = torch.optim.lr_scheduler.OneCycleLR(inner, 0.01, total_steps=12)
     return model, DiLoCo(peer, model, inner, outer, scheduler, local_steps=3)
 
@@ -133,6 +133,7 @@ def with_local_steps(peer):
 @pytest.mark.parametrize("scale", [torch.nan, 1e30])  # the second overflows only in Adam's moments
 def test_one_bad_gradient_spoils_no_later_local_step(swarm_of, scale):
     swarm, ada = swarm_of(None, "ada", deadline="3s")
+    torch.manual_seed(0)
     model, optimizer = with_local_steps(ada)
     for update in range(9):
         take_step(model, optimizer, scale if update == 1 else 1)

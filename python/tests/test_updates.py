@@ -65,7 +65,7 @@ def test_the_callers_autocast_does_not_reach_into_an_update():
 def test_a_skipped_update_is_refused_though_it_is_smaller_than_rounding(swarm_of, together):
     swarm, *peers = swarm_of(None, "ada", "ben", "eve")
 
-    def train(peer):
+    def wrap(peer):
         model, updates = nn.Linear(4, 4).bfloat16(), []
         inner = torch.optim.SGD(model.parameters(), lr=0.003, fused=peer is peers[0])
         warm_up = torch.optim.lr_scheduler.LambdaLR(inner, lambda step: min(step, 1))  # the first changes nothing
@@ -76,13 +76,15 @@ def test_a_skipped_update_is_refused_though_it_is_smaller_than_rounding(swarm_of
                 inner.zero_grad()
 
         inner.register_step_pre_hook(mishap)
-        optimizer = Optimizer(peer, model, inner, warm_up)
+        return Optimizer(peer, model, inner, warm_up)
+
+    def train(optimizer):
         while optimizer.steps < 6:
             optimizer.zero_grad()
-            model(torch.randn(3, 4).bfloat16()).square().mean().backward()
+            optimizer.part.module(torch.randn(3, 4).bfloat16()).square().mean().backward()
             optimizer.step()
 
-    together(train, peers)
+    together(train, together(wrap, peers))
     assert [(r.step, d.name) for r in swarm.receipts() for d in r.dropped if d.reason == "diverged"] == [(4, "eve")]
 
 

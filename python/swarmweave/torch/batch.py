@@ -60,6 +60,8 @@ class Gatherer:
     def step(self, weight: float, loss: float | None) -> Receipt | None:
         """Adds the part's gradients. Returns the receipt of the last step that this applied, if it counted the peer."""
         replica, receipt, batch_s = self._replica, None, time.monotonic() - self._resumed_at
+        if replica.state is None:  # an update or a load was interrupted, so this batch is of no step's weights
+            return self._conclude(lambda: None)
         self._drop_if_outdated()
         self._add(weight, loss, batch_s)
         if replica.under_way:

@@ -73,7 +73,7 @@ class _Unfit(Exception):
 
 @contextlib.contextmanager
 def _trusting_nothing() -> Iterator[None]:
-    """Surrounds what is done with a neighbour's bytes, before any gradient is added."""
+    """Surrounds what is done with a neighbour's bytes. Nothing within may add to a gradient."""
     try:
         yield
     except Exception as error:
@@ -88,7 +88,7 @@ class Passes:
         self._device = next(module.parameters()).device
         self._kept: dict[int, _Pass] = {}
         self.weight = 0.0
-        self.fitted = False  # whether the module has taken any neighbour's activation
+        self.fitted = False  # whether the module has taken anything from a neighbour
         self.failure: BaseException | None = None  # why the first microbatch that was given up here was
 
     def do(self, event: str, task: Json, data: bytearray) -> bytes:
@@ -109,11 +109,20 @@ class Passes:
                     answer = self._backward(microbatch, given, last)
                 else:
                     answer = self._end(microbatch, given)
+            with _trusting_nothing() if data else contextlib.nullcontext():
+                output = self._encode(answer, task.get("most_bytes", math.inf))
         except _Unfit as unfit:
             self._give_up(microbatch, event, unfit.__cause__)
             ends_here = has_loss if event == "forward" else event == "backward" and self._work.stage == 0
-            answer = {} if ends_here else {LOST: torch.empty(0, dtype=torch.uint8)}
-        return activations.encode(answer, self._job.codec) if answer else b""
+            return b"" if ends_here else activations.encode({LOST: torch.empty(0, dtype=torch.uint8)}, None)
+        self.fitted |= bool(data)
+        return output
+
+    def _encode(self, answer: Tensors, most_bytes: float) -> bytes:
+        output = activations.encode(answer, self._job.codec) if answer else b""
+        if len(output) > most_bytes:
+            raise Error(f"an activation has {len(output)} bytes, but the run's --activation-bytes allows {most_bytes}")
+        return output
 
     def _give_up(self, microbatch: int, event: str, why: BaseException | None) -> None:
         """Loses one microbatch, as if the neighbour had died with it."""
@@ -131,9 +140,7 @@ class Passes:
         labels = self._labels(microbatch) if has_loss else None
         with contextlib.nullcontext() if first else _trusting_nothing():
             kept = self._kept[microbatch] = _Pass(inputs if first else _tracked(inputs))
-            answer = self._compute(kept, labels)
-        self.fitted |= not first
-        return answer
+            return self._compute(kept, labels)
 
     def _compute(self, kept: _Pass, labels: torch.Tensor | None) -> Tensors:
         if labels is not None:  # its backward pass comes next
@@ -169,7 +176,6 @@ class Passes:
         labels = self._labels(microbatch)
         with _trusting_nothing():
             loss = self._loss(_call(self._module.end, _tracked(inputs)), labels)
-        self.fitted = True
         return self._back(inputs, loss, {})
 
     def _labels(self, microbatch: int) -> torch.Tensor:

@@ -12,7 +12,7 @@ import torch
 
 from .. import vectors
 from ..client import Pass, Patience
-from ..errors import Aborted, BadInput, Dropped, Error, Stale, Stopped, Unavailable
+from ..errors import Aborted, BadInput, Dropped, Error, Gone, Stale, Stopped, Unavailable
 from ..messages import Json, Receipt
 from ..peer import Peer, in_background
 from . import recipe, usage
@@ -26,7 +26,7 @@ log = logging.getLogger("swarmweave")
 # A state that is changed before this many hand-ins in a row is changed by the training loop, and no reload will help.
 MOST_RELOADS = 3
 # What catching up mends, in whichever call it comes.
-MENDABLE = (Aborted, Dropped, Stale, Unavailable)
+MENDABLE = (Aborted, Dropped, Gone, Stale, Unavailable)
 
 
 @dataclass(frozen=True)

@@ -113,10 +113,10 @@ class Stage:
         return work
 
     def _check_fit(self, passes: Passes) -> None:
-        self._fitted |= passes.fitted or passes.weight > 0
+        self._fitted |= passes.fitted
         if passes.failure and not self._fitted:
             self._unfit_steps += 1
             if self._unfit_steps >= MOST_UNFIT_STEPS:
                 raise Error(
-                    f"no microbatch has passed this stage: mend its module ({passes.failure!r})"
+                    f"no microbatch has passed this stage: check the cut ({passes.failure!r})"
                 ) from passes.failure
