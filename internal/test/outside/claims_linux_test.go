@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -83,6 +84,30 @@ func TestFirstWeightsAreReplacedSeldom(t *testing.T) {
 	}
 	if took := time.Since(began); took < 4*time.Second {
 		t.Errorf("they were replaced twice in %v", took)
+	}
+}
+
+// Only the leader knows who holds them, and a peer may reach only another.
+func TestLostFirstWeightsAreReplacedThroughAnyCoordinator(t *testing.T) {
+	t.Parallel()
+	s := &siege{swarm: newSwarm(t, testkit.CoordinatorAddress(t), "--coordinators=3")}
+	s.pin = testkit.Must(identity.ParseInvite(s.invite)).Pin
+	addresses := []string{s.address, testkit.CoordinatorAddress(t)}
+	second := s.start((*exec.Cmd).Start, "coordinator", "--dir=second", "--address="+addresses[1], "--join="+s.say("invite", "--dir=run", "--coordinator"))
+	second.awaitLine(t, "msg=serving")
+	s.coordinator.awaitLine(t, "msg=serving")
+	s.key = s.enrol("ada")
+	ada := s.play(s.key, func(report *pb.Report, _ *pb.Schedule) { report.Standing = &pb.Standing{} })
+	ada.await(t, "ada placed", func(order *pb.Order) bool { return order.Advice != nil })
+	testkit.Must(ada.CheckRecipe(s.ctx, statefulRecipe))
+	s.ask(ada, &pb.FirstWeightsRequest{Offer: madeUp(0)})
+	for i := range byte(len(addresses)) {
+		s.address = addresses[i]
+		client := s.call(s.key.DialCoordinator())
+		testkit.Eventually(t, "them replaced through "+s.address, func() bool {
+			reply, _ := client.AgreeOnFirstWeights(s.ctx, &pb.FirstWeightsRequest{Lost: madeUp(i), Offer: madeUp(i + 1)})
+			return proto.Equal(reply.GetFirst().GetSnapshot(), madeUp(i+1)) && reply.First.Author == "ada"
+		})
 	}
 }
 

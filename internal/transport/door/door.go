@@ -69,7 +69,7 @@ func (r *Rebuilt) message(form *form, sent []byte, depth int, sealed bool) error
 		}
 		var err error
 		switch f := form.field(number); {
-		case f == nil || (kind != f.wire && !(f.isList && kind == protowire.BytesType)):
+		case f == nil || !f.comesAs(kind):
 			if sealed {
 				r.encoded = append(r.encoded, whole...)
 			}
@@ -86,6 +86,11 @@ func (r *Rebuilt) message(form *form, sent []byte, depth int, sealed bool) error
 		}
 	}
 	return nil
+}
+
+// comesAs allows for a list of numbers that is packed.
+func (f *field) comesAs(kind protowire.Type) bool {
+	return kind == f.wire || (f.isList && kind == protowire.BytesType)
 }
 
 // numbers copies one number, or a packed list of them.
