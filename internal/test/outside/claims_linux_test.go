@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -183,7 +184,7 @@ func TestAReaderOfWeightsWithoutASeatHoldsNobodyUpAndEndsWhenRevoked(t *testing.
 	for err == nil {
 		_, err = slow.Recv()
 	}
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		t.Error("the revoked key read on to the end")
 	}
 }
