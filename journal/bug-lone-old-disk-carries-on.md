@@ -14,6 +14,10 @@ Only then is a step lost, and a restarted peer moves its results to `set-aside-r
 **Tests.** `TestALoneCoordinatorOnAnOldDiskDecidesNothingUntilItHasTheRightOne`, `TestAnOldDiskThatIsForcedGoesOnAndTheLostResultsAreSetAside`,
 `TestAnOldDiskThatLacksOnlyAPlanOrARevocationIsNoticed`, `TestAPeerThatMakesUpStepsStopsNoRun`.
 
+**On real processes**, with four peers that trained, in runs that were restored and runs that were not: one coordinator went through 163 old, empty and full disks, and three through 141
+and 114 one-way and one-port cuts. No step had two outcomes. Commits resumed within 12 s, but for one cut that came while a second coordinator was still rejoining, and lasted until it ended.
+One more run stopped because its old disk had lost nothing and had rightly gone on, so that the disk which was then put back was the old one.
+
 **Cost.**
 - Availability: an old disk stops the run until the organiser acts, even if it lacks only a plan. A restarted peer offers its results only once a coordinator has answered.
 - Speed: a small synced write for each step on each peer, beside the check of the result. A trainer waits 1 s at most for it. Reports grow by some 100 bytes.
