@@ -6,7 +6,7 @@
 
 **Cause.** A silent peer kept its last weight only if this leader had heard it.
 
-**Fix.** The last receipt's members count, whoever has heard them.
+**Fix.** The last receipt's members count, whoever has heard them. A successor takes their names from it too, so that the abort says who is missing.
 
 **Test.** `TestASuccessorCommitsNoRemnantOfAStage`. The tests of lost steps had one peer of three go on alone after a restore, so it now has most of the weight.
 

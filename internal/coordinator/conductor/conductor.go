@@ -129,7 +129,7 @@ func New(now time.Time, config Config) *Conductor {
 		s.recovering = len(s.seats) > 0
 		for _, member := range s.last.GetMembers() {
 			if seat := s.seatOf[member.Id]; seat != nil {
-				seat.handedInFor = s.last.Step
+				seat.name, seat.handedInFor = member.Name, s.last.Step // a receipt may have to name it before it is heard
 			}
 		}
 		s.readRecord(now, config.Record, config.RecordedAt)

@@ -81,11 +81,11 @@ func TestASuccessorCommitsNoRemnantOfAStage(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
 	last := &pb.Receipt{Step: 1, Plan: 1}
 	for i, p := range s.peers {
-		last.Members, p.dead = append(last.Members, &pb.Receipt_Member{Id: uint64(i + 1), Weight: 1}), i > 0
+		last.Members, p.dead = append(last.Members, &pb.Receipt_Member{Id: uint64(i + 1), Name: "ada", Weight: 1}), i > 0
 	}
 	s.config.LastReceipts = []*pb.Receipt{last}
 	s.takeOver()
-	if s.play(scriptedHardEnd, s.holding); !strings.Contains(s.outcome.GetAborted(), "only 1 of 4 contributors") {
+	if s.play(scriptedHardEnd, s.holding); !strings.Contains(s.outcome.GetAborted(), "only 1 of 4 contributors") || s.outcome.Dropped[0].Name != "ada" {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }

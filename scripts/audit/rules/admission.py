@@ -31,9 +31,6 @@ def short_steps_wait(record):
         sent = [c["sent_at"] for c in record.calls if c["op"] == "average" and c["step"] == r["step"]]
         if key(r) in record.known_at and record.known_at[key(r)] - min(sent) < DEADLINE_S:
             yield f"{key(r)} was aborted before its deadline"
-        before = record.receipts.get((r["stage"], r["step"] - 1), {})
-        if not before and r["step"] > 1:
-            continue  # the record begins here, after lost steps; a second such abort would be judged
-        last = {m["name"] for m in before.get("members") or []}
+        last = {m["name"] for m in record.receipts.get((r["stage"], r["step"] - 1), {}).get("members") or []}
         if not any(d["name"] in last or record.hand_ins[d["name"], r["step"]] for d in r.get("dropped", [])):
             yield f"{key(r)} was aborted for peers that had long been gone"
