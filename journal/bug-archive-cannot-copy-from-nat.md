@@ -10,5 +10,6 @@
 those that it can dial first, and turns to the others when there are none, or after 1.5 s without a chunk.
 
 **Tests.** `TestAnArchiveIsSentToAStageThatIsWhollyBehindNAT` and `TestAnArchiveCopiesAStageThatIsWhollyBehindNAT`.
+The first proof passed in two runs of three. In the third the archive's copy was one step old, as it may be, and the stage waited for the organiser's word to roll back, which that proof never gives.
 
 **Cost.** One idle connection to the archive from each such volunteer. If the archive cannot be dialled either, it still gets nothing of that stage, and `status` says that its port is closed.
