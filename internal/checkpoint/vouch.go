@@ -127,7 +127,7 @@ func Slack(steps uint64) float32 {
 	return min(max(1, float32(steps)/SaveEvery), most)
 }
 
-// Slack is that of the parties to a tie.
+// Slack is that of replicas which have recomputed a stage's state from the snapshot on offer.
 func (c Census) Slack(stage uint32) float32 {
 	s := c.stock(stage)
 	return Slack(s.rollbacks.Results(s.offer.GetSnapshot().GetStep(), s.changedAt))

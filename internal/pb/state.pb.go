@@ -545,6 +545,8 @@ type Standing struct {
 	Dissents bool `protobuf:"varint,74,opt,name=dissents,proto3" json:"dissents,omitempty"`
 	// That replica, if it is known.
 	DissentsFrom uint64 `protobuf:"fixed64,78,opt,name=dissents_from,json=dissentsFrom,proto3" json:"dissents_from,omitempty"`
+	// How many steps its trainer has replayed since it was given a state, until it has trained one.
+	ReplayedSteps uint64 `protobuf:"varint,79,opt,name=replayed_steps,json=replayedSteps,proto3" json:"replayed_steps,omitempty"`
 	// An archive always reports these, and a peer while its Advice says that the run is stalled.
 	Spans []*Span `protobuf:"bytes,75,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The run records no first weights, so every trainer can make its stage's.
@@ -677,6 +679,13 @@ func (x *Standing) GetDissents() bool {
 func (x *Standing) GetDissentsFrom() uint64 {
 	if x != nil {
 		return x.DissentsFrom
+	}
+	return 0
+}
+
+func (x *Standing) GetReplayedSteps() uint64 {
+	if x != nil {
+		return x.ReplayedSteps
 	}
 	return 0
 }
@@ -1094,7 +1103,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06agreed\x18? \x01(\bR\x06agreed\x12\x14\n" +
 	"\x05twice\x18@ \x01(\bR\x05twice\x12\x16\n" +
 	"\x06traced\x18A \x01(\bR\x06traced\x12\x16\n" +
-	"\x06copied\x18B \x01(\bR\x06copied\"\xc3\x04\n" +
+	"\x06copied\x18B \x01(\bR\x06copied\"\xea\x04\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1110,7 +1119,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\aparting\x18H \x01(\bR\aparting\x12%\n" +
 	"\x0esnapshot_votes\x18I \x01(\bR\rsnapshotVotes\x12\x1a\n" +
 	"\bdissents\x18J \x01(\bR\bdissents\x12#\n" +
-	"\rdissents_from\x18N \x01(\x06R\fdissentsFrom\x12)\n" +
+	"\rdissents_from\x18N \x01(\x06R\fdissentsFrom\x12%\n" +
+	"\x0ereplayed_steps\x18O \x01(\x04R\rreplayedSteps\x12)\n" +
 	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12\x1f\n" +
 	"\vmakes_first\x18L \x01(\bR\n" +
 	"makesFirst\"\xdd\x01\n" +

@@ -23,6 +23,8 @@ type replica struct {
 	// source is what was known of that state then, and loads is how many this peer has given.
 	source *pb.Snapshot
 	loads  int
+	// boundAt is the first step on whose state it has handed in since, or 0.
+	boundAt uint64
 	// refusedIn is the last step that refused it.
 	refusedIn uint64
 	// loadedAt is the step from which the trainer has computed the state, and checkedAt the last of which its snapshots tell nothing new.

@@ -144,6 +144,9 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 	if h.isOutdated(h.trainer, h.trainerStart) && h.originOf(h.trainer.Stage).GetFirst() != nil {
 		standing.Trainer = nil
 	}
+	if r, at := &h.replica, standing.Trainer.GetStep(); r.traced && at <= cmp.Or(r.boundAt, at) {
+		standing.ReplayedSteps = at - min(at, r.loadedAt)
+	}
 	if h.advice.GetStalled() {
 		standing.Spans = h.spans()
 	}
@@ -260,6 +263,7 @@ func (h *Holder) Bind(at *pb.Position, sketch *pb.Sketch) bool {
 	h.NoteTrainer(at)
 	h.review()
 	h.replica.sketch, h.replica.sketchedAt = sketch, at
+	h.replica.boundAt = cmp.Or(h.replica.boundAt, at.Step)
 	step := at.Step + 1
 	if s := h.member.Schedule(); s.Step == step && (s.Stage != at.Stage || !h.mayVote()) {
 		return false

@@ -136,14 +136,25 @@ func (s *stage) countVotes() {
 			vote(t.volunteer, t.sketch)
 		}
 	}
-	votes := b.votes
-	if len(s.last.GetTie()) > 0 {
-		votes = drift.Loosened(votes, s.census.Slack(uint32(s.index)))
-	}
+	votes := drift.Loosened(b.votes, s.slack())
 	b.camps = drift.Camps(votes)
 	if b.winner, b.settled = drift.Elect(votes, toCome); len(b.winner) == 1 && s.isContradicted(b.voters[b.winner[0]]) {
 		b.winner = nil
 	}
+}
+
+// slack is by how many tolerances the votes may differ, as some voters have just recomputed their states. A voter's word
+// for how far counts only if the stage has no newer snapshot to offer.
+func (s *stage) slack() float32 {
+	var replayed uint64
+	for _, voter := range s.ballot.voters {
+		replayed = max(replayed, voter.last.GetStanding().GetReplayedSteps())
+	}
+	most := s.census.Slack(uint32(s.index))
+	if len(s.last.GetTie()) > 0 {
+		return most
+	}
+	return min(most, checkpoint.Slack(replayed))
 }
 
 // isContradicted reports whether a follower dissents from the only voter, or from a word on which that one's state may rest.

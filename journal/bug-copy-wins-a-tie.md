@@ -1,0 +1,9 @@
+# A copy of the faulty weights won a tie
+
+**Fixed.** WRONG
+
+**Cause.** Any snapshot with a sketch had a vote.
+
+**Fix.** For a disputed state only the tie's parties and late members vote, and snapshots that were computed from a state which the peer gave and no tie has voided.
+
+**Test.** `TestACopyOfOneSidesSnapshotWinsNoTie`.

@@ -1,0 +1,11 @@
+# One hung trainer of three filled the others' disks
+
+**Fixed.** HANG
+
+**Cause.** Results were kept until three placed peers had saved, though one never would.
+
+**Fix.** A peer that answers, is out of the last step, and is over three steps behind is not counted on to save.
+
+**Test.** `TestNoResultIsKeptForAHungTrainerToSave`.
+
+**Cost.** In a stage of up to three, a slow joiner gets only the results that any stage keeps for those who were away.

@@ -1,0 +1,10 @@
+# With no archive, a stage's last holder left at once and without a word
+
+**Fixed.** LOSS
+
+**Fix.** It now stays while a newcomer is getting its state, and warns whenever no archive can take that. `revoke` warns if a peer alone has the last steps.
+Its files stay in its folder in any case, and no timer gives its steps up.
+
+**Tests.** `TestWithNoArchiveTheLastHolderStaysForANewcomerThatIsFetching`, `TestTheOrganiserIsShownWhoAloneHasTheLastSteps`.
+
+**Cost.** Such a peer leaves later, by at most a minute after the last request. With nobody to hand over to, it does not wait.

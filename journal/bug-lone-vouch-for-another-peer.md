@@ -1,0 +1,7 @@
+# A returning peer's diverged state was vouched for because another peer had been alone
+
+**Fixed.** WRONG
+
+**Fix.** A peer's word counts only for the present state, and only if the step that made it had no other seat. A trainer gives up a state whose snapshot a receipt refutes.
+
+**Tests.** `TestALonePeerVouchesOnlyForTheStepThatItHadToItself`, `TestAStateIsGivenUpWithTheSnapshotThatItWasLoadedFrom`.

@@ -1,0 +1,11 @@
+# A diverged state passed for vouched once its sketch's file was missing or unreadable
+
+**Fixed.** WRONG
+
+**Cause.** The doubt was recorded, and its absence meant trust.
+
+**Fix.** A state that is saved with a sketch has `doubted-` in its name, and needs a record `.vouched`. Any failed read means doubt, and a state's records are removed after it.
+
+**Tests.** `TestAStateWhoseSketchIsLostOrUnreadableStaysInDoubt`, `TestWhatHasBorneAStateOutOutlastsARestart`.
+
+**Cost.** Format: new names and records. Older files are read as they were, and as one replica's word. Two syncs of a folder for each state, in the background.

@@ -1,0 +1,12 @@
+# A tie never ended though the true state was there
+
+**Fixed.** LOSS, HANG
+
+**How it showed.** The sound replica gave its state up to recompute, and only the revoked one had the results for that.
+
+**Fix.** Replayed results are kept as any others, and in a stage of up to three until the peer's own disk vouches for a state that contains them. A survivor that cannot
+recompute is believed once all other parties are revoked. Snapshots vouch for each other across aborts. A tie that cannot be recomputed is shown as a stall, and can be rolled back.
+
+**Tests.** `TestRevokingTheFaultySideEndsATie`, `TestTheSurvivorOfATieIsBelievedOnceTheOtherSideIsRevokedAndItCannotRecompute`, `TestSnapshotsVouchForEachOtherAcrossAborts`.
+
+**Cost.** Those results' room. They are not synced, and give way if the disk is full.

@@ -1,0 +1,9 @@
+# In a stopped run the rollback never came, and nobody saved
+
+**Fixed.** HANG
+
+**Cause.** No receipt was stored under a halted plan, and a trainer was asked to save only at the stage's last step.
+
+**Fix.** A rollback is stored in a paused or stopped run too. A trainer also saves the last step that an archive has, so the export gets that far with no rollback.
+
+**Tests.** `TestOnlyTheOrganisersWordGivesUpTheStepsOfSilentPeers`, `TestATrainerSavesTheLastStepThatAnArchiveHas`.

@@ -1,0 +1,11 @@
+# A save without a sketch passed for vouched
+
+**Fixed.** SECURITY
+
+**How it showed.** A peer that never counted saved any bytes without a sketch, and `export` gave them.
+
+**Fix.** Receipts say whether the stage has sketches, and such a save is then `bad_input`. Against a changed binary, see [one key](bug-one-key-false-state.md).
+
+**Test.** `TestASaveWithoutASketchIsRefusedInAStageThatHasThem`. The first proof does not expect the refusal; a copy that ignores it passes.
+
+**Cost.** A save without a sketch may read one receipt from the ledger.
