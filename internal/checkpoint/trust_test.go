@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func agreed(step uint64) *pb.Snapshot { return checkpoint.Vouched(snapshot(0, step, "agreed"), true) }
@@ -106,5 +107,27 @@ func TestWhatOneKeyCanGiveTheArchive(t *testing.T) {
 	twice := advise([]*pb.Snapshot{snapshot(0, 10, "forged")}, trained(holder(1, honest)), trained(holder(2, honest)), trained(holder(3, forged))).Twice
 	if !slices.ContainsFunc(twice, func(s *pb.Source) bool { return checkpoint.Same(s.Snapshot, honest) && s.Snapshot.Twice }) {
 		t.Errorf("to replace a member's bytes, it is offered %v", twice)
+	}
+}
+
+func TestAMembersStateThatCannotBeRecomputedIsUsedOnceTheOtherMembersAreRevoked(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		survivor, other := holder(1, agreed(9), unvouched("true", 1)), checkpoint.Peer{ID: 2, Silent: true, Revoked: isRevoked, Standing: &pb.Standing{}}
+		survivor.Standing.Trainer, survivor.Standing.Stuck = &pb.Position{Step: 9}, true
+		last := &pb.Receipt{Step: 10, Sketched: true, Members: []*pb.Receipt_Member{{Id: 1}, {Id: 2}}}
+		if way := startOf(last, survivor.Standing, survivor, other); (way.Step == 10) != isRevoked {
+			t.Errorf("revoked is %v, and it starts from step %d", isRevoked, way.Step)
+		}
+	}
+}
+
+func TestARunThatEndsWithOneOfTwoReplicasKilledLeavesItsLastStepInTheArchive(t *testing.T) {
+	testkit.KnownBug(t, "last-step-needs-two", "the archive is offered no state of the last step")
+	var archives checkpoint.Archives
+	survivor := trained(holder(1, agreed(9), unvouched("true", 1)))
+	survivor.Standing.Parting = true
+	census := checkpoint.Take([]checkpoint.Peer{survivor}, []*pb.Receipt{{Step: 10, Members: []*pb.Receipt_Member{{Id: 1}, {Id: 2}}}})
+	if advice := archives.Hear(time.Unix(1e9, 0), 9, &pb.Report{Archive: &pb.ArchiveReport{}}, census, resultBytes)[0]; advice.Parting.GetSnapshot().GetStep() != 10 {
+		t.Error("the archive is offered no state of the last step")
 	}
 }

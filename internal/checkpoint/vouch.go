@@ -199,11 +199,11 @@ func (s *stock) isBelieved(h holding, peers []Peer, last *pb.Receipt) bool {
 	id, tie := h.holder.ID, drift.Tie(last.GetTie())
 	switch {
 	case len(tie) > 0: // outlasting the other side does not win it, and it is better for the survivor to recompute
-		return tie.Has(id) && h.holder.Standing.Stuck && !slices.ContainsFunc(tie, func(party *pb.Volunteer) bool {
-			return party.Id != id && !slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == party.Id && p.Revoked })
-		})
+		return h.holder.Standing.Stuck && isSurvivor(id, last.Tie, peers)
 	case h.Contradicted || h.Step <= s.disputed:
 		return false
+	case h.holder.Standing.Stuck && len(last.GetMembers()) > 1 && isSurvivor(id, last.Members, peers):
+		return true
 	case last.OnlySeat() == id && h.holder.Stage == s.stage && (s.placed == 1 || h.holder.HasOnlySeat):
 		return true
 	}
@@ -211,6 +211,18 @@ func (s *stock) isBelieved(h holding, peers []Peer, last *pb.Receipt) bool {
 	return h.holder.Standing.Parting && h.Step == s.decided && s.hasSeated(h.holder) &&
 		!slices.ContainsFunc(last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id != id }) &&
 		!slices.ContainsFunc(peers, func(p Peer) bool { return p.ID != id && p.Stage == s.stage && !p.Silent })
+}
+
+// isSurvivor reports whether a peer is one of some, and the organiser has revoked all the others.
+func isSurvivor[Entry interface{ GetId() uint64 }](id uint64, among []Entry, peers []Peer) (found bool) {
+	for _, entry := range among {
+		if entry.GetId() == id {
+			found = true
+		} else if !slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == entry.GetId() && p.Revoked }) {
+			return false
+		}
+	}
+	return found
 }
 
 // The ranks of a source. Anybody can make the right sketch, so only a second key shows that the bytes are a trainer's.

@@ -58,7 +58,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		last[i] = s.last
 	}
 	peers = slices.Concat(peers, c.archives.Peers(now), c.unheardReplicas())
-	peers = append(peers, c.revokedParties(peers)...)
+	peers = append(peers, c.revokedWitnesses(peers)...)
 	c.census = checkpoint.TakeSparing(c.largeStateBytes, peers, last) // which sorts them, so that the orders below go out in the same sequence each time
 	c.archives.Watch(now, c.census)
 	c.losses.Watch(now, c.census, &c.archives, c.revoked, c.stages[0].deadline)

@@ -41,13 +41,19 @@ func (c *Conductor) notePasts() {
 	}
 }
 
-// revokedParties lists the parties to a tie that have been revoked, and of which nothing else is known.
-func (c *Conductor) revokedParties(known []checkpoint.Peer) (peers []checkpoint.Peer) {
+// revokedWitnesses lists the revoked among the last steps' members and the parties to ties, unless they are known already.
+func (c *Conductor) revokedWitnesses(known []checkpoint.Peer) (peers []checkpoint.Peer) {
+	add := func(id uint64) {
+		if c.revoked[id] && !slices.ContainsFunc(known, func(p checkpoint.Peer) bool { return p.ID == id }) {
+			peers = append(peers, checkpoint.Peer{ID: id, Stage: -1, Silent: true, Revoked: true, Standing: &pb.Standing{}})
+		}
+	}
 	for _, s := range c.stages {
 		for _, party := range s.last.GetTie() {
-			if c.revoked[party.Id] && !slices.ContainsFunc(known, func(p checkpoint.Peer) bool { return p.ID == party.Id }) {
-				peers = append(peers, checkpoint.Peer{ID: party.Id, Stage: -1, Silent: true, Revoked: true, Standing: &pb.Standing{}})
-			}
+			add(party.Id)
+		}
+		for _, m := range s.last.GetMembers() {
+			add(m.Id)
 		}
 	}
 	return peers

@@ -15,7 +15,7 @@ func TestASaveWithoutASketchIsRefusedInAStageThatHasThem(t *testing.T) {
 	ada := s.add(1)[0]
 	s.settle()
 	sketch, weights := []trainer.SketchPart{{Name: "weights", Values: []float32{1}}}, filepath.Join(s.dir, "weights")
-	ada.Client.State, ada.Client.Sketch = &trainer.State{}, sketch
+	ada.State, ada.Sketch = &trainer.State{}, sketch
 	receipt, _ := s.wantCommit([]*handIn{s.handIn(ada, 1, gradient(), 1)})
 	testkit.Check(t, os.WriteFile(weights, []byte("any bytes"), 0o600))
 

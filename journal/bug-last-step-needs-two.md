@@ -1,0 +1,11 @@
+# A run can end with its last step's state missing from the archive
+
+**Open.** PROMISE
+
+**How it shows.** One of two replicas is killed in the last step, or the last trainers are before they save. `export` then gives an earlier step, and warns.
+
+**What was mended.** The results are kept, no timer gives them up, and newcomers now [save the archive's last step](bug-stopped-run-never-rolls-back.md) in a stopped run too.
+
+**Why it is left.** The archive could take the survivor's word. But then a kill and one mishap would make the export wrong, where now it is only old.
+
+**Test.** `TestARunThatEndsWithOneOfTwoReplicasKilledLeavesItsLastStepInTheArchive`.

@@ -1,0 +1,15 @@
+# A replica that hands in alone is believed
+
+**Open.** WRONG
+
+**How it shows.** While the sound replicas are away, a faulty one's gradients count.
+
+**What was mended.** [Its word is marked, overrules nobody, and is taken back by a tie](bug-a-mishap-ties-for-ever.md). Those who return or join soon recompute the true weights, and those win.
+
+**What is left.** The averages that were committed meanwhile stay. After 32 steps (16 for a joiner), or if the results are gone, its state is copied, and then counts as agreed.
+With large states that is after two steps. A follower is still heard only by its saves.
+
+**Why.** In a stage of one nothing can check it. Waiting for a second replica would stop every such stage, and every stage of two whenever a volunteer sleeps.
+On a longer recomputation, rounding adds up to ties, as the simulator shows from 40 steps on.
+
+**Test.** `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut`.
