@@ -120,7 +120,8 @@ def decision_times(record):
         calls = [c for c in record.told if key(c["reply"]["receipt"]) == (stage, step)]
         calls += [c for m in r["members"] or [] for c in record.sent(r, m)]
         if accepted := clock_starts(calls):
-            start = max(min(accepted), record.decided_at.get((stage, step - 1), 0))
+            resumed = [halt["to"] for halt in record.entries["halt"] if halt["step"] == step]  # no clock runs in a pause
+            start = max(min(accepted), record.decided_at.get((stage, step - 1), 0), *resumed)
             yield r, time_with_a_leader(record, start, max(start, record.decided_at.get((stage, step), start)))
 
 

@@ -69,12 +69,13 @@ def another_deadline(s):
         trainer.habit = straggles
     s.await_commit(stragglers.values())
     step = order(s, "pause")
-    await_step(s, step - 1)
-    if (first := order(s, "set", f"--deadline={DEADLINE_S / 3}s")) != step:
-        s.note("stuck", f"the run is paused before step {step}, but its new deadline holds from {first}")
-    with s.during("election"):
-        s.leader().kill()
-        time.sleep(TEMPTATION_S / 2)
+    with s.during("halt", how="pause", step=step):
+        await_step(s, step - 1)
+        if (first := order(s, "set", f"--deadline={DEADLINE_S / 3}s")) != step:
+            s.note("stuck", f"the run is paused before step {step}, but its new deadline holds from {first}")
+        with s.during("election"):
+            s.leader().kill()
+            time.sleep(TEMPTATION_S / 2)
     order(s, "resume")
     for stage, trainer in stragglers.items():
         counted = [any(m["name"] == trainer.peer.name for m in s.outcome(stage, at)["members"] or []) for at in (step - 1, step)]
