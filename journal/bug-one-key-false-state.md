@@ -8,6 +8,6 @@
 anybody's; a fetched copy is no second key. The archive takes nothing from a key that has not trained while a member has the state, replaces one key's bytes by two keys',
 and keeps the last state that two keys held. `export` notes a state that rests on one key's word.
 
-**Tests.** `TestAKeyIsCountedOnceHoweverOftenItListsAState`, `TestAKeyWithoutASeatInTheStageHasNoVote`, `TestWhatOneKeyCanGiveTheArchive`, `TestWhatAnArchiveKeeps`.
+**Tests.** `TestTheStatesOfAKeyThatHasNotIntroducedItselfAreOfferedToNobody`, `TestAKeyIsCountedOnceHoweverOftenItListsAState`, `TestAKeyWithoutASeatInTheStageHasNoVote`, `TestWhatOneKeyCanGiveTheArchive`, `TestWhatAnArchiveKeeps`.
 
 **Cost.** Up to two more states of each stage in the archive. [The threat model](../docs/threat-model.md) says what one member can still do: the records say how many bore a state out, and not who.

@@ -64,6 +64,7 @@ type stock struct {
 	votedStep   uint64 // the same, if this census's vote is as good as a record
 	decided     uint64
 	changedAt   uint64 // the last step that changed the state, as far as is known
+	tied        bool
 	sketched    bool
 	dispute     *pb.Dispute
 	disputed    uint64 // the last step in which replicas differed and none won
@@ -113,7 +114,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 			s.drifting = s.drifting || (p.Standing.Drifted && !p.Silent)
 		}
 	}
-	s.dispute = s.narrow(peers, last)
+	s.tied, s.dispute = len(last.GetTie()) > 0, s.narrow(peers, last)
 	held := s.holdings(peers)
 	copies := max(1, min(SafeCopies, s.placed-s.countLaggards(peers, stage, last)))
 	s.safeStep = safeStep(held, copies) // before the vote, which no disk records

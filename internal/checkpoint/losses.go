@@ -66,7 +66,7 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 		if s.furthest > step && now.Sub(lost.claimedAt) < 2*deadline {
 			continue
 		}
-		shown := &pb.ArchiveGlance_Loss{At: &pb.Position{Stage: uint32(stage), Step: step}, AllStages: l.Pipelined}
+		shown := &pb.ArchiveGlance_Loss{At: &pb.Position{Stage: uint32(stage), Step: step}, AllStages: l.Pipelined, Tied: s.tied}
 		shown.Unvouched = slices.ContainsFunc(s.sources, func(o *pb.Source) bool { return o.Snapshot.Step > step })
 		awaited := lost.awaited(census, stage, revoked)
 		lost.shown, shown.Awaited, shown.AwaitedCount = shown, awaited[:min(len(awaited), mostAwaited)], uint32(len(awaited))

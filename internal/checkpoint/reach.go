@@ -77,7 +77,7 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 func (s *stock) stallsAt() (step uint64, stalls bool) {
 	step = max(s.archived, s.newest.GetSnapshot().GetStep())
 	if len(s.stuckAt) == 0 {
-		return 0, s.isStranded && s.newest == nil && s.decided > 0
+		return 0, s.isStranded && s.newest == nil
 	}
 	stuckAt := slices.Max(s.stuckAt)
 	return stuckAt, step <= stuckAt && stuckAt < s.decided

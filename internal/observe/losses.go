@@ -47,6 +47,9 @@ func (r *Record) describeLosses() (losses []Stall) {
 		if shown.Unvouched {
 			loss.Text += " A later state is saved, but no receipt and no second replica shows that it is the right one, so it is not used."
 		}
+		if shown.Tied {
+			loss.Text += " The stage is tied: revoking the side that is faulty or gone may end this at no cost."
+		}
 		if w := shown.Waiver; w != nil {
 			loss.Waiver = &controls.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep}
 		}

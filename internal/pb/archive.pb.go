@@ -399,7 +399,9 @@ type ArchiveGlance_Loss struct {
 	// What a rollback would give up. Absent if there is no step to go back to.
 	Waiver *Waiver `protobuf:"bytes,7,opt,name=waiver,proto3" json:"waiver,omitempty"`
 	// Every stage would, as they are a pipeline.
-	AllStages     bool `protobuf:"varint,8,opt,name=all_stages,json=allStages,proto3" json:"all_stages,omitempty"`
+	AllStages bool `protobuf:"varint,8,opt,name=all_stages,json=allStages,proto3" json:"all_stages,omitempty"`
+	// Its replicas are tied, so states that rest on one side's word are withheld.
+	Tied          bool `protobuf:"varint,9,opt,name=tied,proto3" json:"tied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +481,13 @@ func (x *ArchiveGlance_Loss) GetWaiver() *Waiver {
 func (x *ArchiveGlance_Loss) GetAllStages() bool {
 	if x != nil {
 		return x.AllStages
+	}
+	return false
+}
+
+func (x *ArchiveGlance_Loss) GetTied() bool {
+	if x != nil {
+		return x.Tied
 	}
 	return false
 }
@@ -567,7 +576,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\aparting\x18\x04 \x01(\v2\x15.swarmweave.v1.SourceR\aparting\x12+\n" +
 	"\x05twice\x18\x05 \x03(\v2\x15.swarmweave.v1.SourceR\x05twice\x120\n" +
 	"\tbacked_up\x18\n" +
-	" \x01(\v2\x13.swarmweave.v1.SpanR\bbackedUp\"\x8e\x06\n" +
+	" \x01(\v2\x13.swarmweave.v1.SpanR\bbackedUp\"\xa2\x06\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
@@ -580,7 +589,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vexport_step\x18\x05 \x01(\x04H\x00R\n" +
 	"exportStep\x88\x01\x01\x124\n" +
 	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atroubleB\x0e\n" +
-	"\f_export_step\x1a\xfc\x01\n" +
+	"\f_export_step\x1a\x90\x02\n" +
 	"\x04Loss\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12\x1c\n" +
 	"\tunvouched\x18\x03 \x01(\bR\tunvouched\x12\x18\n" +
@@ -589,7 +598,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\bcounting\x18\x06 \x01(\bR\bcounting\x12-\n" +
 	"\x06waiver\x18\a \x01(\v2\x15.swarmweave.v1.WaiverR\x06waiver\x12\x1d\n" +
 	"\n" +
-	"all_stages\x18\b \x01(\bR\tallStagesJ\x04\b\x02\x10\x03\x1aF\n" +
+	"all_stages\x18\b \x01(\bR\tallStages\x12\x12\n" +
+	"\x04tied\x18\t \x01(\bR\x04tiedJ\x04\b\x02\x10\x03\x1aF\n" +
 	"\n" +
 	"LastHolder\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x0e\n" +

@@ -23,6 +23,8 @@ type file struct {
 	// synced is what the file held when it was last synced, or nil.
 	synced  []byte
 	removed bool
+	// missedAt is when the judge first found that a fault had destroyed it.
+	missedAt time.Duration
 	// setAside means that an archive has moved it out of its own reach.
 	setAside bool
 	// doubted means that its peer has let it go, and will read it again.

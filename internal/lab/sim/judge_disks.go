@@ -2,7 +2,9 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -59,6 +61,7 @@ func (j *judge) removed(f *file) {
 	j.synced = slices.DeleteFunc(j.synced, func(c copyOnDisk) bool { return c.file == f })
 	if j.w.hasState() {
 		j.checkStates(f.machine)
+		j.checkRealStates(f)
 	}
 	id := f.machine.id
 	r := j.w.ledger.receipt(j.w.ledger.stageOf(id, f.step, 0), f.step)
@@ -113,6 +116,26 @@ func (j *judge) checkStates(by *machine) {
 	for stage := range j.w.ledger.receipts {
 		if !j.misled[stage] && !j.leadsToPresent(stage, files, func(f *file, data []byte) bool { return j.rotted[f] || bytes.Equal(f.synced, data) }) {
 			j.violate(stateKept, "%s removes the last copy of something that the state of stage %d needs", by.name, stage)
+		}
+	}
+}
+
+// checkRealStates is checkStates without the files that faults have destroyed, once there has been time to notice that.
+// A file that has rotted unread still counts.
+func (j *judge) checkRealStates(removed *file) {
+	const noticeTakes = 10 * time.Second
+	var files []*file
+	for _, c := range j.synced {
+		if isThere := !c.removed && slices.Contains(c.machine.files, c.file); isThere {
+			files = append(files, c.file)
+		} else if c.missedAt = cmp.Or(c.missedAt, j.w.now); j.w.now < c.missedAt+noticeTakes {
+			files = append(files, c.file)
+		}
+	}
+	holds := func(f *file, data []byte) bool { return j.rotted[f] || bytes.Equal(f.synced, data) }
+	for stage := range j.w.ledger.receipts {
+		if !j.misled[stage] && !j.leadsToPresent(stage, files, holds) && j.leadsToPresent(stage, append(files, removed), holds) {
+			j.violate(stateKept, "%s removes what the faults have left as the last copy of step %d of stage %d", removed.machine.name, removed.step, stage)
 		}
 	}
 }

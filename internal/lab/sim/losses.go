@@ -21,6 +21,7 @@ func (t *term) tendLosses() {
 	}
 	if t.epoch == w.ledger.epoch {
 		w.losses = t.conductor.Losses()
+		w.revokeTheGone()
 		w.waive(w.losses)
 	}
 	t.conductor.Control(w.controls)
@@ -84,10 +85,11 @@ func (j *judge) setUndoneAside(f *file) {
 	f.setAside = true
 }
 
-// hasNewerState reports whether a disk has a later state than one that was given up, from before the same rollback.
+// hasNewerState reports whether any disk keeps a later state than one that was given up, from before a rollback too.
 func (j *judge) hasNewerState(f *file) bool {
-	return slices.ContainsFunc(f.machine.files, func(o *file) bool {
+	isNewer := func(o *file) bool {
 		isKept := (!o.removed || o.setAside) && o != f && o.snapshot != nil && o.snapshot.Stage == f.snapshot.Stage
 		return isKept && o.step >= f.step && j.rollbacks(o.snapshot.Stage).Undid(o.step)
-	})
+	}
+	return slices.ContainsFunc(j.w.machines, func(m *machine) bool { return slices.ContainsFunc(m.files, isNewer) })
 }

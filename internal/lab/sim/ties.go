@@ -68,3 +68,16 @@ func (w *world) revoke(id uint64) {
 		w.after(max(0, w.calmAt-w.now), w.findOwner) // nobody may be left to abort a step
 	}
 }
+
+// revokeTheGone does what `status` says of a tie in which no step ends any more.
+func (w *world) revokeTheGone() {
+	for _, loss := range w.losses {
+		stage := int(loss.At.Stage)
+		for _, party := range w.ledger.receipt(stage, w.ledger.openStep(stage)-1).GetTie() {
+			if m := w.byID[party.Id]; w.now > w.calmAt && (m.gone || m.id != party.Id) && !slices.Contains(w.revoked, party.Id) {
+				w.revoke(party.Id)
+				w.waivedAt = w.now // it waits to see what that brings
+			}
+		}
+	}
+}
