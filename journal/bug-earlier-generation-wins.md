@@ -9,7 +9,7 @@ coordinators took its empty ledger for theirs. A disk from a run's time with one
 
 **Fix.**
 - Nobody joins a leader of an earlier generation, and `--force` is no leave to.
-- A coordinator whose ledger may have confirmed something names its generation in every call. One with an earlier
+- A coordinator whose ledger may have confirmed something names its generation to its members. One with an earlier
   generation stops, notes that in `coordinator.json`, and starts again only from a later ledger, or with `--force`.
 - A replaced ledger is kept: until the next replacement if its successor has all its receipts, plans, revocations and
   withdrawals, and else for good, in `set-aside`. So is one that is damaged.

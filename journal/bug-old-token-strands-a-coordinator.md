@@ -4,8 +4,8 @@
 
 After a restore, a coordinator whose token named only retired ones had nobody to ask, and the restored run did not know it.
 
-**Fix.** While a restored run lacks coordinators, its founder calls those that the backup names. Only one without a ledger heeds that, so trying
-a backup out disturbs no running coordinator. Members were called already.
+**Fix.** While a restored run lacks coordinators, its founder calls those that the backup names. Only one that has no ledger and finds none heeds that, so
+[trying a backup out](bug-trial-restore-harms-the-run.md) disturbs no running coordinator. Members were called already.
 
 **Test.** `TestARestoredRunFindsACoordinatorWithAnOldToken`.
 

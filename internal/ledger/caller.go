@@ -30,6 +30,8 @@ type caller struct {
 	announcing *sync.Map
 	// formed is the generation of its ledger, or zero while that has never been a run's.
 	formed *atomic.Uint64
+	// voters are those of its log, when it last looked.
+	voters *atomic.Pointer[[]string]
 }
 
 func newCaller(f *folder) (caller, error) {
@@ -39,7 +41,7 @@ func newCaller(f *folder) (caller, error) {
 	}
 	secureDials(roundTripper, func(conn net.Conn) net.Conn { return conn })
 	roundTripper.MaxIdleConnsPerHost = 2 // Spare each call a handshake.
-	return caller{f.address, &http.Client{Transport: roundTripper}, &sync.Map{}, &atomic.Uint64{}}, nil
+	return caller{f.address, &http.Client{Transport: roundTripper}, &sync.Map{}, &atomic.Uint64{}, &atomic.Pointer[[]string]{}}, nil
 }
 
 func (c caller) call(ctx context.Context, address, path string) (*http.Response, error) {
@@ -48,7 +50,7 @@ func (c caller) call(ctx context.Context, address, path string) (*http.Response,
 		return nil, err
 	}
 	request.Header.Set(fromHeader, c.from)
-	request.Header.Set(generationHeader, fmt.Sprint(c.formed.Load()))
+	request.Header.Set(generationHeader, fmt.Sprint(c.generationFor(address, path)))
 	request.Header.Set("User-Agent", wire.Spoken.String())
 	response, err := c.client.Do(request)
 	if err != nil || response.StatusCode == http.StatusOK {

@@ -81,9 +81,17 @@ func (rep *replica) summonFormer(ctx context.Context, server *etcdserver.EtcdSer
 	}
 }
 
-// serveSummons is heeded only by a coordinator that has no ledger. The caller may be no more than a trial of a backup.
 func (rep *replica) serveSummons(_ http.ResponseWriter, request *http.Request) {
-	if from := request.Header.Get(fromHeader); checkAddress(from) == nil && !rep.folder.hasLedger() {
-		rep.hearOf(from)
+	if from := request.Header.Get(fromHeader); checkAddress(from) == nil {
+		rep.summoner.Store(&from)
+	}
+}
+
+// heedSummons is the last resort of a coordinator that neither has a ledger nor finds one, since the caller may be no
+// more than a trial of a backup.
+func (rep *replica) heedSummons(reports []report) {
+	holds := func(r report) bool { return r.Member != 0 }
+	if from := rep.summoner.Load(); from != nil && !rep.folder.hasLedger() && !slices.ContainsFunc(reports, holds) {
+		rep.hearOf(*from)
 	}
 }

@@ -3,17 +3,27 @@ package ledger
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 )
 
 // A disk from before a restore cannot know of it. So a coordinator whose ledger may have confirmed something names its
-// generation in every call. One that hears of a later one than its own stops, and remembers why.
+// generation to its run's members. One that hears of a later one than its own stops, and remembers why.
 
 // An outdatedError is handled as damage is: the copy answers nobody, and opening the ledger again replaces it.
 type outdatedError string
 
 func (e outdatedError) Error() string        { return string(e) }
 func (e outdatedError) Is(target error) bool { return target == ErrDamaged }
+
+// generationFor tells no stranger to stop: this may be a trial of a backup, whose token names the live run's coordinators.
+// Only members are announced to, and nobody asks an earlier generation to admit it.
+func (c caller) generationFor(address, path string) uint64 {
+	if voters := c.voters.Load(); path == announcePath || path == admitPath || voters != nil && slices.Contains(*voters, address) {
+		return c.formed.Load()
+	}
+	return 0
+}
 
 func generationOf(request *http.Request) uint64 {
 	generation, _ := strconv.ParseUint(request.Header.Get(generationHeader), 10, 64)

@@ -216,3 +216,49 @@ func TestTheFirstDiskOfAnotherRestoreReplacesNoLedger(t *testing.T) {
 	open(nodes...)
 	wantSteps(t, 3, nodes...)
 }
+
+// A trial of a backup calls the backup's coordinators. It answers sooner than the run does, which is further away.
+func TestATrialOfABackupTakesNoCoordinatorFromTheLiveRun(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3, behindProxy(20*time.Millisecond))
+	trial := newNode(t, "")
+	testkit.Check(t, Restore(backUp(nodes[0]), trial.config.Dir, trial.config.Address, 3))
+	_, others, term := lead(nodes)
+	commit(t, term, 0, 3)
+	emptied := others[0]
+	emptied.kill()
+	emptied.config.Dir, emptied.config.JoinToken = t.TempDir(), nodes[0].config.JoinToken
+	others[1].kill() // So it has to wait.
+	trial.begin()
+	emptied.begin()
+	time.Sleep(stallLimit + 8*announceInterval)
+	if len(trial.opened) > 0 {
+		t.Fatal("the trial has taken it")
+	}
+	open(others...)
+	wantSteps(t, 3, nodes...)
+}
+
+// One of the trial's coordinators is started with the live run's token.
+func TestATrialOfABackupStopsNoRunThatHasALeader(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	trial := []*node{newNode(t, ""), newNode(t, "")}
+	testkit.Check(t, Restore(backUp(nodes[0]), trial[0].config.Dir, trial[0].config.Address, 2))
+	trial[1].config.JoinToken = testkit.Must(ReadToken(trial[0].config.Dir)).Encode()
+	open(trial...)
+	awaitVoters(trial)
+	_, _, term := lead(nodes)
+	commit(t, term, 0, 3)
+	for _, n := range trial {
+		n.kill()
+	}
+	trial[1].config.JoinToken = nodes[0].config.JoinToken
+	wantWaiting(t, trial[1])
+	for _, n := range nodes {
+		if stopping(n.server) {
+			t.Fatal(n.Address(), " has stopped")
+		}
+	}
+	wantSteps(t, 3, nodes...)
+}

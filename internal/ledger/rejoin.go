@@ -97,6 +97,9 @@ func (rep *replica) decide(ctx context.Context, force, patient bool) (string, re
 		}
 		rep.hearOf(r.addresses()...)
 	}
+	if !patient {
+		rep.heedSummons(reports)
+	}
 	if len(rep.hearOf()) > len(asked) {
 		return "", resumption{}, errors.New("there are more coordinators to ask")
 	}

@@ -54,6 +54,8 @@ type replica struct {
 
 	knownMu sync.Mutex
 	known   []string // Addresses at which there may be a coordinator.
+
+	summoner atomic.Pointer[string] // The last restored founder to call.
 }
 
 const (
@@ -183,6 +185,7 @@ func (rep *replica) stopMember() {
 		rep.stopped = report{Address: rep.folder.address}
 	}
 	rep.generation.Store(rep.stopped.End.Generation)
+	rep.voters.Store(new(rep.stopped.addresses()))
 	if len(rep.stopped.Voters) > 1 {
 		rep.formed.Store(rep.stopped.End.Generation)
 	} else {

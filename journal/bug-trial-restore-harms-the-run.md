@@ -1,0 +1,16 @@
+# Trying a backup out could take the live run down
+
+**Fixed.** LOSS
+
+Both ways came with this release's fixes.
+
+- [A restored founder calls the backup's coordinators](bug-old-token-strands-a-coordinator.md). A live one whose disk had just been replaced joined the trial, if that answered first. Its peers would have followed.
+- [A restored coordinator named its generation in every call](bug-earlier-generation-wins.md). Started with the live run's token, it stopped all three live coordinators, which then waited to copy the trial's ledger.
+
+**Fix.** A summons is heeded only after 8 s in which no coordinator with a ledger was found. A generation is named only to the run's own members, and to one that is asked to admit the caller.
+
+**Tests.** `TestATrialOfABackupTakesNoCoordinatorFromTheLiveRun`, `TestATrialOfABackupStopsNoRunThatHasALeader`.
+
+**Cost.** A coordinator with an old token joins a restored run 8 s later. An old disk at an address that the restored run does not use is stopped by its peers alone.
+
+**No fix is possible** for a peer that takes part in a trial and then returns: to the live run, that is a real restore, and it stops until it is forced. The guide says so.
