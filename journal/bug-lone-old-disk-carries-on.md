@@ -24,4 +24,4 @@ One more run stopped because its old disk had lost nothing and had rightly gone 
 - Format and protocol: `seen.bin`, the ledger's record `credence`, and `Testimony`. Older folders have neither, and are read as before. Epochs leap at `--force`.
 
 **What is left.** While every peer that saw a step is away, nothing can tell; the run stops when the first returns. A peer whose disk was full or hung testifies only until it restarts.
-Deals of samples and enrolments are not testified.
+[Deals](bug-old-disk-deals-again.md) are testified too. Enrolments are not: a certificate needs no record, but an invite regains the uses that the disk has lost.

@@ -51,6 +51,9 @@ func (c *Coordinator) sharesHistory(t *term, s *session, report *pb.Report) bool
 // showsNews reports whether a peer shows something that its stream has not shown before, and that this term does not know.
 func (c *Coordinator) showsNews(t *term, s *session, report *pb.Report) bool {
 	return slices.ContainsFunc(report.Testimonies, func(now *pb.Testimony) bool {
+		if now.Dealt > 0 && now.Dealt <= c.credence.dealt.Load() {
+			return false
+		}
 		return !isAmong(s.shown, now) && now.Term != t.name && (now.Mark == nil || !c.traced.has(now.Mark))
 	})
 }

@@ -85,9 +85,9 @@ func (c *Coordinator) Deal(ctx context.Context, request *pb.DealRequest) (*pb.De
 	default:
 		return c.dealAt(ctx, leader, request)
 	}
-	dealt, err := c.ledger.Deal(ctx, request.Count)
+	dealt, err := c.deal(ctx, request)
 	if err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
+		return nil, status.Error(codes.Unavailable, status.Convert(err).Message())
 	}
 	return dealt, nil
 }

@@ -38,9 +38,9 @@ type term struct {
 	reports   chan incomingReport
 	stored    chan []*pb.Receipt
 	// name is random, and plan is the newest that is stored.
-	name, plan    uint64
-	pardonedBelow uint64
-	testimony     *pb.Testimony
+	name, plan   uint64
+	doubtfulFrom uint64
+	testimony    *pb.Testimony
 }
 
 // An incomingReport is a report, and the stream on which it came.
@@ -94,7 +94,7 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 		reports: make(chan incomingReport, mostWaiting), stored: make(chan []*pb.Receipt, config.Settings.Stages),
 		settings: config.Settings, missing: map[uint32]missing{},
 		barrier: barrier.New(config.Settings, config.LastReceipts), name: rand.Uint64(),
-		pardonedBelow: c.credence.record.Load().GetPardonedBelow(),
+		doubtfulFrom: c.credence.record.Load().GetDoubtfulFrom(),
 	}
 	if len(config.Plans) > 0 {
 		c.notePlan(t, config.Plans[len(config.Plans)-1])
@@ -130,7 +130,7 @@ func (c *Coordinator) startTerm(t *term) {
 		t.conductor.Revoke(id)
 	}
 	c.term.Store(t)
-	bare := c.testify(&pb.Testimony{Epoch: t.ledger.Epoch, Term: t.name, PardonedBelow: t.pardonedBelow}) // no plan may replace one that a peer has yet to show
+	bare := c.testify(&pb.Testimony{Epoch: t.ledger.Epoch, Term: t.name, DoubtfulFrom: t.doubtfulFrom}) // no plan may replace one that a peer has yet to show
 	for s := range c.sessions {
 		s.send(&pb.Order{Epoch: t.ledger.Epoch, Introduce: true, Testimony: bare})
 	}

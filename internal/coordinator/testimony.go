@@ -30,6 +30,12 @@ type credence struct {
 	reading sync.Mutex // so that no older record replaces a newer
 	record  atomic.Pointer[pb.Credence]
 	plan    atomic.Uint64 // one that the ledger is known to have had
+	dealt   atomic.Uint64 // the same for the end of a deal
+}
+
+func (c *credence) noteDealt(end uint64) {
+	for known := c.dealt.Load(); known < end && !c.dealt.CompareAndSwap(known, end); known = c.dealt.Load() {
+	}
 }
 
 func (c *Coordinator) ledgerIsOld() bool { return c.credence.record.Load().GetLacks() != nil }
@@ -70,6 +76,8 @@ func whyOld(lacks *pb.Testimony) string {
 	what := fmt.Sprintf("plan %d and %d revocations", lacks.Plan, lacks.Revoked)
 	if mark := lacks.Mark; mark != nil {
 		what = fmt.Sprintf("step %d of stage %d", mark.Step, mark.Stage)
+	} else if lacks.Dealt > 0 {
+		what = fmt.Sprintf("a deal of samples up to number %d", lacks.Dealt)
 	}
 	return fmt.Sprintf("The ledger is out of date, so nothing is decided: a peer has seen %s, which it lacks. Start the coordinator "+
 		"on its newest folder. If that is gone for good, start it once with --force, which gives up all that this ledger lacks.", what)
@@ -79,7 +87,7 @@ func whyOld(lacks *pb.Testimony) string {
 func (c *Coordinator) sealOf(t *pb.Testimony) []byte {
 	const sealBytes = 16
 	sealed := []byte("\x00testimony")
-	for _, n := range []uint64{t.Epoch, t.Term, t.Plan, t.Revoked, t.PardonedBelow, uint64(t.Mark.GetStage()), t.Mark.GetStep(), t.Mark.GetHistory()} {
+	for _, n := range []uint64{t.Epoch, t.Term, t.Plan, t.Revoked, t.DoubtfulFrom, t.Dealt, uint64(t.Mark.GetStage()), t.Mark.GetStep(), t.Mark.GetHistory()} {
 		sealed = binary.BigEndian.AppendUint64(sealed, n)
 	}
 	return c.authority.Seal(sealed)[:sealBytes]
@@ -90,6 +98,20 @@ func (c *Coordinator) testify(t *pb.Testimony) *pb.Testimony {
 	return t
 }
 
+// deal gives out samples, unless the ledger lacks anything that the asker has been told.
+func (c *Coordinator) deal(ctx context.Context, request *pb.DealRequest) (*pb.Dealt, error) {
+	if err := c.answerTo(ctx, c.believe(request.Testimonies)); err != nil {
+		return nil, err
+	}
+	epoch := c.credence.record.Load().GetPardonedBelow() + 1 // a deal needs no term
+	dealt, err := c.ledger.Deal(ctx, request.Count)
+	if err != nil {
+		return nil, err
+	}
+	c.credence.noteDealt(dealt.End)
+	return &pb.Dealt{End: dealt.End, Testimony: c.testify(&pb.Testimony{Epoch: epoch, Dealt: dealt.End})}, nil
+}
+
 // sealReceipt marks a stored receipt, unless it has a mark.
 func (c *Coordinator) sealReceipt(receipt *pb.Receipt) {
 	if receipt != nil && receipt.Seal == nil {
@@ -97,9 +119,9 @@ func (c *Coordinator) sealReceipt(receipt *pb.Receipt) {
 	}
 }
 
-// atMost cuts a list to what an honest peer may have: a step of each stage, a plan and a term.
+// atMost cuts a list to what an honest peer may have: a step of each stage, a deal, a plan and a term.
 func (c *Coordinator) atMost(shown []*pb.Testimony) []*pb.Testimony {
-	return shown[:min(len(shown), int(c.ledger.Settings().Stages)+2)]
+	return shown[:min(len(shown), int(c.ledger.Settings().Stages)+3)]
 }
 
 // believe returns those of a peer's testimonies that a coordinator has sealed.
@@ -140,6 +162,11 @@ func (c *Coordinator) lacks(ctx context.Context, t *pb.Testimony) (bool, error) 
 		}
 		return false, err
 	}
+	if t.Dealt > c.credence.dealt.Load() {
+		dealt, err := c.ledger.Dealt(ctx)
+		c.credence.noteDealt(dealt)
+		return err == nil && dealt < t.Dealt, err
+	}
 	if t.Plan > c.credence.plan.Load() {
 		newest, err := c.ledger.NewestPlan(ctx)
 		if err != nil || newest < t.Plan {
@@ -164,7 +191,7 @@ func (c *Coordinator) lacks(ctx context.Context, t *pb.Testimony) (bool, error) 
 // Either this term has been deposed, or the ledger has lost that one, though nothing that it decided.
 func (c *Coordinator) outbid(ctx context.Context, t *term, sealed []*pb.Testimony) error {
 	for _, shown := range sealed {
-		if shown.Epoch > t.ledger.Epoch || (shown.Epoch == t.ledger.Epoch && shown.Mark == nil && shown.Term != t.name) {
+		if shown.Epoch > t.ledger.Epoch || (shown.Epoch == t.ledger.Epoch && shown.Term != 0 && shown.Term != t.name) {
 			if err := t.ledger.Outbid(ctx, shown.Epoch); err != nil {
 				return err
 			}
@@ -178,7 +205,7 @@ func (c *Coordinator) outbid(ctx context.Context, t *term, sealed []*pb.Testimon
 // testimonyOf is what a term has to say of itself now. The coordinator's lock must be held.
 func (c *Coordinator) testimonyOf(t *term) *pb.Testimony {
 	if revoked := uint64(len(c.revoked)); t.testimony == nil || t.testimony.Plan != t.plan || t.testimony.Revoked != revoked {
-		t.testimony = c.testify(&pb.Testimony{Epoch: t.ledger.Epoch, Term: t.name, PardonedBelow: t.pardonedBelow, Plan: t.plan, Revoked: revoked})
+		t.testimony = c.testify(&pb.Testimony{Epoch: t.ledger.Epoch, Term: t.name, DoubtfulFrom: t.doubtfulFrom, Plan: t.plan, Revoked: revoked})
 	}
 	return t.testimony
 }

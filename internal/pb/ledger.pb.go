@@ -1236,7 +1236,113 @@ func (x *Account) GetLines() []*Account_Line {
 	return nil
 }
 
-// A Testimony is a coordinator's sealed word of what the ledger held in an epoch: a step, or else a term with its
+type DealRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Testimonies   []*Testimony           `protobuf:"bytes,2,rep,name=testimonies,proto3" json:"testimonies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DealRequest) Reset() {
+	*x = DealRequest{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DealRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DealRequest) ProtoMessage() {}
+
+func (x *DealRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DealRequest.ProtoReflect.Descriptor instead.
+func (*DealRequest) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DealRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *DealRequest) GetTestimonies() []*Testimony {
+	if x != nil {
+		return x.Testimonies
+	}
+	return nil
+}
+
+// Dealt says that every place before its end has been given out. In a reply, the last ones are the caller's.
+type Dealt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	End   uint64                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
+	// Only in a reply.
+	Testimony     *Testimony `protobuf:"bytes,2,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dealt) Reset() {
+	*x = Dealt{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dealt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dealt) ProtoMessage() {}
+
+func (x *Dealt) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dealt.ProtoReflect.Descriptor instead.
+func (*Dealt) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Dealt) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Dealt) GetTestimony() *Testimony {
+	if x != nil {
+		return x.Testimony
+	}
+	return nil
+}
+
+// A Testimony is a coordinator's sealed word of what the ledger held in an epoch: a step, a deal, or else a term with its
 // newest plan and its count of revocations. A peer keeps it, and can prove with it that a ledger is old.
 type Testimony struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1248,14 +1354,16 @@ type Testimony struct {
 	Mark    *Mark  `protobuf:"bytes,5,opt,name=mark,proto3" json:"mark,omitempty"`
 	Seal    []byte `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
 	// With a term: that of the ledger's Credence.
-	PardonedBelow uint64 `protobuf:"varint,7,opt,name=pardoned_below,json=pardonedBelow,proto3" json:"pardoned_below,omitempty"`
+	DoubtfulFrom uint64 `protobuf:"varint,7,opt,name=doubtful_from,json=doubtfulFrom,proto3" json:"doubtful_from,omitempty"`
+	// The end of a deal. Its epoch is only the first since the last pardon.
+	Dealt         uint64 `protobuf:"varint,8,opt,name=dealt,proto3" json:"dealt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1375,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1388,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Testimony) GetEpoch() uint64 {
@@ -1325,9 +1433,16 @@ func (x *Testimony) GetSeal() []byte {
 	return nil
 }
 
-func (x *Testimony) GetPardonedBelow() uint64 {
+func (x *Testimony) GetDoubtfulFrom() uint64 {
 	if x != nil {
-		return x.PardonedBelow
+		return x.DoubtfulFrom
+	}
+	return 0
+}
+
+func (x *Testimony) GetDealt() uint64 {
+	if x != nil {
+		return x.Dealt
 	}
 	return 0
 }
@@ -1341,14 +1456,15 @@ type Dossier struct {
 	// Those that the organiser has given up.
 	Lost []*Testimony `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
 	// In a run that may have lost steps: the last to which it has led a trainer that names no history.
-	Taught        []*Mark `protobuf:"bytes,4,rep,name=taught,proto3" json:"taught,omitempty"`
+	Taught        []*Mark    `protobuf:"bytes,4,rep,name=taught,proto3" json:"taught,omitempty"`
+	Deal          *Testimony `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dossier) Reset() {
 	*x = Dossier{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1476,7 @@ func (x *Dossier) String() string {
 func (*Dossier) ProtoMessage() {}
 
 func (x *Dossier) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1489,7 @@ func (x *Dossier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier.ProtoReflect.Descriptor instead.
 func (*Dossier) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Dossier) GetPlan() *Testimony {
@@ -1404,20 +1520,29 @@ func (x *Dossier) GetTaught() []*Mark {
 	return nil
 }
 
+func (x *Dossier) GetDeal() *Testimony {
+	if x != nil {
+		return x.Deal
+	}
+	return nil
+}
+
 // Credence is what the ledger knows of its own age.
 type Credence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With a restore or a forced start, the organiser has given up whatever the ledger lacks of earlier epochs.
 	PardonedBelow uint64 `protobuf:"varint,1,opt,name=pardoned_below,json=pardonedBelow,proto3" json:"pardoned_below,omitempty"`
 	// A peer has shown this, and the ledger lacks it. Nothing is decided until a pardon.
-	Lacks         *Testimony `protobuf:"bytes,2,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	Lacks *Testimony `protobuf:"bytes,2,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	// A step of this epoch or a later one may have been decided twice. It is 0 if nothing was ever pardoned.
+	DoubtfulFrom  uint64 `protobuf:"varint,3,opt,name=doubtful_from,json=doubtfulFrom,proto3" json:"doubtful_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Credence) Reset() {
 	*x = Credence{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1554,7 @@ func (x *Credence) String() string {
 func (*Credence) ProtoMessage() {}
 
 func (x *Credence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1567,7 @@ func (x *Credence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credence.ProtoReflect.Descriptor instead.
 func (*Credence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Credence) GetPardonedBelow() uint64 {
@@ -1459,6 +1584,13 @@ func (x *Credence) GetLacks() *Testimony {
 	return nil
 }
 
+func (x *Credence) GetDoubtfulFrom() uint64 {
+	if x != nil {
+		return x.DoubtfulFrom
+	}
+	return 0
+}
+
 type Plan_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peers         []uint64               `protobuf:"fixed64,1,rep,packed,name=peers,proto3" json:"peers,omitempty"`
@@ -1468,7 +1600,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1612,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1644,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1656,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1699,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1711,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1802,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1814,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1866,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1878,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,23 +2082,32 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\x01R\x06weight\x12\x1e\n" +
 	"\n" +
 	"aggregated\x18\x05 \x01(\x01R\n" +
-	"aggregated\"\xc7\x01\n" +
+	"aggregated\"_\n" +
+	"\vDealRequest\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12:\n" +
+	"\vtestimonies\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\"Q\n" +
+	"\x05Dealt\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\x04R\x03end\x126\n" +
+	"\ttestimony\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\"\xdb\x01\n" +
 	"\tTestimony\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x12\n" +
 	"\x04plan\x18\x03 \x01(\x04R\x04plan\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\x04R\arevoked\x12'\n" +
 	"\x04mark\x18\x05 \x01(\v2\x13.swarmweave.v1.MarkR\x04mark\x12\x12\n" +
-	"\x04seal\x18\x06 \x01(\fR\x04seal\x12%\n" +
-	"\x0epardoned_below\x18\a \x01(\x04R\rpardonedBelow\"\xc2\x01\n" +
+	"\x04seal\x18\x06 \x01(\fR\x04seal\x12#\n" +
+	"\rdoubtful_from\x18\a \x01(\x04R\fdoubtfulFrom\x12\x14\n" +
+	"\x05dealt\x18\b \x01(\x04R\x05dealt\"\xf0\x01\n" +
 	"\aDossier\x12,\n" +
 	"\x04plan\x18\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04plan\x12.\n" +
 	"\x05steps\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\x05steps\x12,\n" +
 	"\x04lost\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\x04lost\x12+\n" +
-	"\x06taught\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x06taught\"a\n" +
+	"\x06taught\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x06taught\x12,\n" +
+	"\x04deal\x18\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04deal\"\x86\x01\n" +
 	"\bCredence\x12%\n" +
 	"\x0epardoned_below\x18\x01 \x01(\x04R\rpardonedBelow\x12.\n" +
-	"\x05lacks\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\x05lacksB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x05lacks\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\x05lacks\x12#\n" +
+	"\rdoubtful_from\x18\x03 \x01(\x04R\fdoubtfulFromB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_ledger_proto_rawDescOnce sync.Once
@@ -1981,7 +2122,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Controls_State)(0),    // 0: swarmweave.v1.Controls.State
 	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
@@ -1996,59 +2137,64 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Scale)(nil),          // 10: swarmweave.v1.Scale
 	(*Receipt)(nil),        // 11: swarmweave.v1.Receipt
 	(*Account)(nil),        // 12: swarmweave.v1.Account
-	(*Testimony)(nil),      // 13: swarmweave.v1.Testimony
-	(*Dossier)(nil),        // 14: swarmweave.v1.Dossier
-	(*Credence)(nil),       // 15: swarmweave.v1.Credence
-	(*Plan_Group)(nil),     // 16: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 17: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 18: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 19: swarmweave.v1.Receipt.Totals
-	(*Account_Line)(nil),   // 20: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 21: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 22: swarmweave.v1.Pipeline
-	(*Waiver)(nil),         // 23: swarmweave.v1.Waiver
-	(*Span)(nil),           // 24: swarmweave.v1.Span
-	(*Rollback)(nil),       // 25: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 26: swarmweave.v1.Sketch
-	(*Dispute)(nil),        // 27: swarmweave.v1.Dispute
-	(*Mark)(nil),           // 28: swarmweave.v1.Mark
+	(*DealRequest)(nil),    // 13: swarmweave.v1.DealRequest
+	(*Dealt)(nil),          // 14: swarmweave.v1.Dealt
+	(*Testimony)(nil),      // 15: swarmweave.v1.Testimony
+	(*Dossier)(nil),        // 16: swarmweave.v1.Dossier
+	(*Credence)(nil),       // 17: swarmweave.v1.Credence
+	(*Plan_Group)(nil),     // 18: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 19: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 20: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 21: swarmweave.v1.Receipt.Totals
+	(*Account_Line)(nil),   // 22: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 23: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 24: swarmweave.v1.Pipeline
+	(*Waiver)(nil),         // 25: swarmweave.v1.Waiver
+	(*Span)(nil),           // 26: swarmweave.v1.Span
+	(*Rollback)(nil),       // 27: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 28: swarmweave.v1.Sketch
+	(*Dispute)(nil),        // 29: swarmweave.v1.Dispute
+	(*Mark)(nil),           // 30: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	21, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	22, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	23, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	24, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	23, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	24, // 5: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	17, // 6: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	25, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	26, // 5: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	19, // 6: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
 	6,  // 7: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	1,  // 8: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	18, // 9: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	20, // 9: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
 	8,  // 10: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	8,  // 11: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	9,  // 12: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	18, // 13: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	19, // 14: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	25, // 15: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	26, // 16: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	26, // 17: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	20, // 13: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	21, // 14: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	27, // 15: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	28, // 16: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	28, // 17: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	5,  // 18: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	27, // 19: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
+	29, // 19: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
 	10, // 20: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	20, // 21: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	28, // 22: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	13, // 23: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	13, // 24: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	13, // 25: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	28, // 26: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	13, // 27: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	16, // 28: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 29: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 21: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	15, // 22: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	15, // 23: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	30, // 24: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	15, // 25: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	15, // 26: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	15, // 27: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	30, // 28: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	15, // 29: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	15, // 30: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	18, // 31: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 32: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -2060,15 +2206,15 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
-	file_swarmweave_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -616,95 +616,6 @@ func (x *WeightsPiece) GetData() []byte {
 	return nil
 }
 
-type DealRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DealRequest) Reset() {
-	*x = DealRequest{}
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DealRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DealRequest) ProtoMessage() {}
-
-func (x *DealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DealRequest.ProtoReflect.Descriptor instead.
-func (*DealRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *DealRequest) GetCount() uint32 {
-	if x != nil {
-		return x.Count
-	}
-	return 0
-}
-
-// Dealt says that every place before its end has been given out. In a reply, the last ones are the caller's.
-type Dealt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	End           uint64                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Dealt) Reset() {
-	*x = Dealt{}
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Dealt) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Dealt) ProtoMessage() {}
-
-func (x *Dealt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Dealt.ProtoReflect.Descriptor instead.
-func (*Dealt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Dealt) GetEnd() uint64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
-}
-
 type Recipe_Stage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stage uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
@@ -727,7 +638,7 @@ type Recipe_Stage struct {
 
 func (x *Recipe_Stage) Reset() {
 	*x = Recipe_Stage{}
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +650,7 @@ func (x *Recipe_Stage) String() string {
 func (*Recipe_Stage) ProtoMessage() {}
 
 func (x *Recipe_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,11 +774,7 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x0eWeightsRequest\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\"\"\n" +
 	"\fWeightsPiece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"#\n" +
-	"\vDealRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\"\x19\n" +
-	"\x05Dealt\x12\x10\n" +
-	"\x03end\x18\x01 \x01(\x04R\x03endB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x04data\x18\x01 \x01(\fR\x04dataB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_recipe_proto_rawDescOnce sync.Once
@@ -881,7 +788,7 @@ func file_swarmweave_v1_recipe_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_recipe_proto_rawDescData
 }
 
-var file_swarmweave_v1_recipe_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_swarmweave_v1_recipe_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_swarmweave_v1_recipe_proto_goTypes = []any{
 	(*Recipe)(nil),              // 0: swarmweave.v1.Recipe
 	(*Tensor)(nil),              // 1: swarmweave.v1.Tensor
@@ -892,22 +799,20 @@ var file_swarmweave_v1_recipe_proto_goTypes = []any{
 	(*WeightsFile)(nil),         // 6: swarmweave.v1.WeightsFile
 	(*WeightsRequest)(nil),      // 7: swarmweave.v1.WeightsRequest
 	(*WeightsPiece)(nil),        // 8: swarmweave.v1.WeightsPiece
-	(*DealRequest)(nil),         // 9: swarmweave.v1.DealRequest
-	(*Dealt)(nil),               // 10: swarmweave.v1.Dealt
-	(*Recipe_Stage)(nil),        // 11: swarmweave.v1.Recipe.Stage
-	nil,                         // 12: swarmweave.v1.Recipe.Stage.SettingsEntry
-	(*Snapshot)(nil),            // 13: swarmweave.v1.Snapshot
+	(*Recipe_Stage)(nil),        // 9: swarmweave.v1.Recipe.Stage
+	nil,                         // 10: swarmweave.v1.Recipe.Stage.SettingsEntry
+	(*Snapshot)(nil),            // 11: swarmweave.v1.Snapshot
 }
 var file_swarmweave_v1_recipe_proto_depIdxs = []int32{
-	11, // 0: swarmweave.v1.Recipe.stages:type_name -> swarmweave.v1.Recipe.Stage
-	13, // 1: swarmweave.v1.FirstWeights.snapshot:type_name -> swarmweave.v1.Snapshot
-	13, // 2: swarmweave.v1.FirstWeightsRequest.offer:type_name -> swarmweave.v1.Snapshot
-	13, // 3: swarmweave.v1.FirstWeightsRequest.lost:type_name -> swarmweave.v1.Snapshot
-	13, // 4: swarmweave.v1.FirstWeightsRequest.fix:type_name -> swarmweave.v1.Snapshot
+	9,  // 0: swarmweave.v1.Recipe.stages:type_name -> swarmweave.v1.Recipe.Stage
+	11, // 1: swarmweave.v1.FirstWeights.snapshot:type_name -> swarmweave.v1.Snapshot
+	11, // 2: swarmweave.v1.FirstWeightsRequest.offer:type_name -> swarmweave.v1.Snapshot
+	11, // 3: swarmweave.v1.FirstWeightsRequest.lost:type_name -> swarmweave.v1.Snapshot
+	11, // 4: swarmweave.v1.FirstWeightsRequest.fix:type_name -> swarmweave.v1.Snapshot
 	3,  // 5: swarmweave.v1.FirstWeightsReply.first:type_name -> swarmweave.v1.FirstWeights
 	1,  // 6: swarmweave.v1.WeightsFile.tensors:type_name -> swarmweave.v1.Tensor
 	1,  // 7: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
-	12, // 8: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
+	10, // 8: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -927,7 +832,7 @@ func file_swarmweave_v1_recipe_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_recipe_proto_rawDesc), len(file_swarmweave_v1_recipe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

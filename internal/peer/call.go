@@ -43,8 +43,7 @@ func (c *call) run() (trainer.Reply, error) {
 	case trainer.OpRecipe:
 		return c.checkRecipe()
 	case trainer.OpDeal:
-		dealt, err := askCoordinator(c, pb.CoordinatorClient.Deal, &pb.DealRequest{Count: c.Count})
-		return trainer.Reply{Dealt: dealt.GetEnd()}, err
+		return c.deal()
 	}
 	if err := c.checkTrainer(); err != nil {
 		return trainer.Reply{}, err

@@ -34,9 +34,9 @@ const (
 // A dossier has the newest of what the coordinators have sealed for this peer, in any of its lives.
 // The peer shows it, so that a coordinator can tell that its ledger is old. It is guarded by the peer's lock.
 type dossier struct {
-	term, plan *pb.Testimony
-	steps      []*pb.Testimony // one for each stage
-	lost       []*pb.Testimony // steps that the organiser has given up
+	term, plan, deal *pb.Testimony
+	steps            []*pb.Testimony // one for each stage
+	lost             []*pb.Testimony // steps that the organiser has given up
 	// retraced is closed once the steps of earlier lives have been sought in the ledger.
 	retraced chan struct{}
 	taught   []*pb.Mark // where it has lately led a trainer that names no history
@@ -66,6 +66,13 @@ func (d *dossier) note(t *pb.Testimony) {
 		d.change()
 		return
 	}
+	if t.Dealt > 0 {
+		if cmp.Or(cmp.Compare(t.Epoch, d.deal.GetEpoch()), cmp.Compare(t.Dealt, d.deal.GetDealt())) > 0 {
+			d.deal = t
+			d.change()
+		}
+		return
+	}
 	if t.Epoch > d.term.GetEpoch() {
 		d.term = t
 	}
@@ -86,6 +93,9 @@ func (d *dossier) change() {
 // show returns all the testimonies.
 func (d *dossier) show() []*pb.Testimony {
 	all := slices.Clone(d.steps)
+	if d.deal != nil {
+		all = append(all, d.deal)
+	}
 	if d.plan != nil {
 		all = append(all, d.plan)
 	}
@@ -109,6 +119,7 @@ func (p *Peer) openDossier() {
 		return
 	}
 	p.dossier.plan, p.dossier.steps, p.dossier.lost, p.dossier.taught = kept.Plan, kept.Steps, kept.Lost, kept.Taught
+	p.dossier.deal = kept.Deal
 	p.dossier.term = kept.Plan // a conductor does not repeat what it is shown
 }
 
@@ -128,7 +139,7 @@ func (p *Peer) fileDossier(ctx context.Context) {
 		}
 		p.mu.Lock()
 		filed := d.filed
-		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost, Taught: d.taught})
+		data, err := proto.Marshal(&pb.Dossier{Plan: d.plan, Steps: d.steps, Lost: d.lost, Taught: d.taught, Deal: d.deal})
 		d.filed, d.filing, d.filingAt = nil, filed, d.changedAt
 		p.mu.Unlock()
 		if filed == nil && !failing {
@@ -161,6 +172,22 @@ func (p *Peer) awaitFiled() {
 		case <-time.After(filingPatience - time.Since(since)):
 		}
 	}
+}
+
+// deal asks for samples, and shows what an old ledger would deal again.
+func (c *call) deal() (trainer.Reply, error) {
+	c.mu.Lock()
+	request := &pb.DealRequest{Count: c.Count, Testimonies: c.dossier.show()}
+	c.mu.Unlock()
+	dealt, err := askCoordinator(c, pb.CoordinatorClient.Deal, request)
+	if err != nil {
+		return trainer.Reply{}, err
+	}
+	c.mu.Lock()
+	c.dossier.note(dealt.Testimony)
+	c.mu.Unlock()
+	c.awaitFiled()
+	return trainer.Reply{Dealt: dealt.End}, nil
 }
 
 // retrace finds out which steps of earlier lives have been given up. A ledger that is merely old gives no answer.
@@ -215,21 +242,21 @@ func (p *Peer) setLostResultAside(ctx context.Context, file *resultstore.File, d
 // checkUnnamed is for a state that comes without a history, given the ledger's mark for its step. A step that was decided
 // after a restore or a forced start may have been decided twice. Then this peer must itself have led a trainer there.
 func (c *call) checkUnnamed(mark *pb.Mark) error {
-	var pardonedBelow uint64
+	var doubtfulFrom uint64
 	var taught bool
 	err := c.await(func(time.Time) (bool, error) {
 		d := &c.dossier
-		pardonedBelow, taught = d.term.GetPardonedBelow(), slices.ContainsFunc(d.taught, func(m *pb.Mark) bool { return proto.Equal(m, mark) })
+		doubtfulFrom, taught = d.term.GetDoubtfulFrom(), slices.ContainsFunc(d.taught, func(m *pb.Mark) bool { return proto.Equal(m, mark) })
 		return taught || c.epoch != 0, nil // until a conductor is heard, the term may be an earlier life's
 	})
-	if err != nil || taught || pardonedBelow == 0 {
+	if err != nil || taught || doubtfulFrom == 0 {
 		return err
 	}
 	receipt, err := c.readHistory(mark.Stage, mark.Step)
-	if err != nil || receipt.Epoch < pardonedBelow {
+	if err != nil || receipt.Epoch < doubtfulFrom {
 		return err
 	}
-	return failure(trainer.CodeLostHistory, "step %d of stage %d was decided after a restore or a forced start, and the trainer does not show that its "+
+	return failure(trainer.CodeLostHistory, "step %d of stage %d may have been decided twice, as the run was restored or forced, and the trainer does not show that its "+
 		"state comes from that step and not from a lost one. Keep a copy of the weights, then name their history, or catch up with no state", mark.Step, mark.Stage)
 }
 
@@ -248,7 +275,7 @@ func (c *call) noteTaught(reply trainer.Reply) {
 	mark.History, _ = strconv.ParseUint(text, 16, 64)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if d := &c.dossier; mark.Step > 0 && d.term.GetPardonedBelow() > 0 && !slices.ContainsFunc(d.taught, func(m *pb.Mark) bool { return proto.Equal(m, mark) }) {
+	if d := &c.dossier; mark.Step > 0 && d.term.GetDoubtfulFrom() > 0 && !slices.ContainsFunc(d.taught, func(m *pb.Mark) bool { return proto.Equal(m, mark) }) {
 		d.taught = append(d.taught[max(0, len(d.taught)+1-mostTaught):], mark)
 		d.change()
 	}

@@ -13,7 +13,7 @@ import (
 // A conductor does not repeat what a peer shows, so a peer that restarts within a term has only its disk to go by.
 func TestARestartedPeerKnowsItsTermFromItsDisk(t *testing.T) {
 	config := Config{Dir: t.TempDir()}
-	term := &pb.Testimony{Epoch: 9, Term: 1, Plan: 3, PardonedBelow: 8, Seal: []byte("term")}
+	term := &pb.Testimony{Epoch: 9, Term: 1, Plan: 3, DoubtfulFrom: 8, Seal: []byte("term")}
 	step := &pb.Testimony{Epoch: 9, Mark: &pb.Mark{Step: 5}, Seal: []byte("step")}
 	before := &Peer{config: config, log: slog.Default()}
 	before.openDossier()

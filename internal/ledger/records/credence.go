@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -14,6 +15,15 @@ const epochLeap = 1 << 20
 
 // epochAfterLoss is beyond any that the run can have had: by a leap, or a thousand for each millisecond since 1970.
 func epochAfterLoss(known, clockMs uint64) uint64 { return max(known+epochLeap, clockMs<<10) }
+
+// pardoned is the record after the organiser's word. An earlier word's doubts remain. A ledger that was shown to be old
+// may have gone on unnoticed before that, and nothing says since when.
+func pardoned(before *pb.Credence, epoch uint64) *pb.Credence {
+	if before.GetLacks() != nil {
+		return &pb.Credence{PardonedBelow: epoch, DoubtfulFrom: 1}
+	}
+	return &pb.Credence{PardonedBelow: epoch, DoubtfulFrom: cmp.Or(before.GetDoubtfulFrom(), epoch)}
+}
 
 // CredenceAtHand returns what this coordinator's copy says of the ledger's own age.
 func (b *Book) CredenceAtHand(ctx context.Context) (*pb.Credence, error) {
@@ -30,7 +40,7 @@ func (b *Book) Discredit(ctx context.Context, lacks *pb.Testimony) error {
 		if lacks.Epoch < max(kept.GetPardonedBelow(), kept.GetLacks().GetEpoch()+1) {
 			return kept
 		}
-		return &pb.Credence{PardonedBelow: kept.GetPardonedBelow(), Lacks: lacks}
+		return &pb.Credence{PardonedBelow: kept.GetPardonedBelow(), DoubtfulFrom: kept.GetDoubtfulFrom(), Lacks: lacks}
 	})
 	return err
 }
@@ -46,7 +56,7 @@ func (b *Book) Pardon(ctx context.Context, now time.Time) error {
 		return err
 	}
 	epoch := epochAfterLoss(max(numberIn(found.Value(0)), before.Lacks.GetEpoch()), uint64(max(0, now.UnixMilli())))
-	after, err := encode(&pb.Credence{PardonedBelow: epoch})
+	after, err := encode(pardoned(before, epoch))
 	if err != nil {
 		return err
 	}

@@ -59,6 +59,12 @@ func (b *Book) ChangeFirstWeights(ctx context.Context, stage uint32, change func
 	return update(ctx, b, firstWeightsKey(stage), change)
 }
 
+// Dealt returns the end of the last deal.
+func (b *Book) Dealt(ctx context.Context) (uint64, error) {
+	kept, err := update(ctx, b, dealtKey, func(kept *pb.Dealt) *pb.Dealt { return kept })
+	return kept.GetEnd(), err
+}
+
 // Deal gives out the next places in the run's stream of samples. After an error they may be lost, but are never
 // given out again.
 func (b *Book) Deal(ctx context.Context, count uint32) (*pb.Dealt, error) {

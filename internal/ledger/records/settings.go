@@ -74,8 +74,13 @@ func Refound(database Database, coordinators uint32, clockMs uint64) (generation
 	if err != nil {
 		return 0, 0, err
 	}
-	epoch := epochAfterLoss(numberIn(stored), clockMs)
-	pardon, err := encode(&pb.Credence{PardonedBelow: epoch})
+	record, _ := database.Get(credenceKey) // Most ledgers have none, and this one has been verified.
+	before, err := decode[pb.Credence](record)
+	if err != nil {
+		return 0, 0, err
+	}
+	epoch := epochAfterLoss(max(numberIn(stored), before.Lacks.GetEpoch()), clockMs)
+	pardon, err := encode(pardoned(before, epoch))
 	if err != nil {
 		return 0, 0, err
 	}

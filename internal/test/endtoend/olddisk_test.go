@@ -3,8 +3,10 @@ package endtoend_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"hash/crc32"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -225,6 +227,14 @@ func TestAPeerThatMakesUpStepsStopsNoRun(t *testing.T) {
 }
 
 func TestAStateWithoutAHistoryIsRefusedWhereAStepWasDecidedTwice(t *testing.T) {
+	wantNamelessStatesChecked(t, false)
+}
+
+func TestALaterForcedStartMakesNoDoubtfulStepCertain(t *testing.T) {
+	wantNamelessStatesChecked(t, true)
+}
+
+func wantNamelessStatesChecked(t *testing.T, forceAgain bool) {
 	s := newRun(t, oneGroup)
 	stop, backup, all := s.coordinate(s.founder), filepath.Join(s.dir, "backup.zip"), s.add(2)
 	s.settle()
@@ -235,9 +245,14 @@ func TestAStateWithoutAHistoryIsRefusedWhereAStepWasDecidedTwice(t *testing.T) {
 	stop()
 	s.founder.Dir += "-restored"
 	testkit.Check(t, ledger.Restore(backup, s.founder.Dir, s.founder.Address, 1))
-	s.coordinate(s.founder)
+	stop = s.coordinate(s.founder)
 	s.restart(all[0])
 	s.train(common, lostStep, all[:1])
+	if forceAgain {
+		stop()
+		s.founder.Force = true
+		s.coordinate(s.founder)
+	}
 
 	absent := all[1]
 	s.restart(absent)
@@ -263,4 +278,81 @@ func TestAStateWithoutAHistoryIsRefusedWhereAStepWasDecidedTwice(t *testing.T) {
 	}
 	s.restart(absent) // It remembers that.
 	testkit.Must(absent.holding(lostStep, "").CatchUp(s.ctx))
+}
+
+// The steps were decided again before the organiser's word, since no witness was there to stop the old disk.
+func TestAStateWithoutAHistoryIsRefusedWhereAnOldDiskWentOnUnnoticed(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stop, all := s.coordinate(s.founder), s.add(2)
+	s.settle()
+	common := s.train(past{{}}, forkStep, all)
+	stop()
+	old := s.copyFounder()
+	stop = s.coordinate(s.founder)
+	s.train(common, lostStep, all)
+	s.stopAll(all)
+	stop()
+
+	unaware, witness := all[0], all[1]
+	testkit.Check(t, os.Remove(filepath.Join(unaware.config.Dir, "seen.bin")))
+	stop = s.coordinate(old)
+	s.restart(unaware)
+	s.train(common, lostStep, all[:1])
+	s.start(witness)
+	s.wantStandstill(witness)
+	stop()
+	old.Force = true
+	s.coordinate(old)
+	s.restart(witness)
+	s.wantLost("catch up with no state", func() (trainer.Reply, error) { return witness.holding(lostStep, "").CatchUp(s.ctx) })
+}
+
+// deal asks for ten samples. The Go client has no such call.
+func (v *volunteer) deal(patience time.Duration) (end uint64) {
+	conn, err := net.Dial("unix", v.Socket)
+	if err != nil {
+		return 0
+	}
+	defer conn.Close()
+	var reply trainer.Reply
+	if conn.SetDeadline(time.Now().Add(patience)) == nil && json.NewEncoder(conn).Encode(trainer.Request{Op: trainer.OpDeal, Count: 10}) == nil {
+		_ = json.NewDecoder(conn).Decode(&reply) // Without an answer, nothing was dealt.
+	}
+	return reply.Dealt
+}
+
+func TestAnOldDiskDealsNoSampleAgain(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stop, all := s.coordinate(s.founder), s.add(1)
+	s.settle()
+	s.wantAverage(s.handInAll(1, all)...)
+	stop()
+	old := s.copyFounder()
+	stop = s.coordinate(s.founder)
+	var last uint64
+	wantNewSamples := func(patience time.Duration) bool {
+		end := all[0].deal(patience)
+		if end != 0 && end < last+10 {
+			t.Fatalf("the samples up to %d were dealt after those up to %d", end, last)
+		}
+		last = max(last, end)
+		return end != 0
+	}
+	testkit.Eventually(t, "a deal", func() bool { return wantNewSamples(testkit.Patience) })
+	stop()
+	s.stopAll(all)
+
+	stop = s.coordinate(old)
+	s.startAll(all)
+	testkit.Eventually(t, "the ledger called old", func() bool {
+		wantNewSamples(time.Second)
+		return s.countLines("start it once with --force") > 0
+	})
+	stop()
+	stop = s.coordinate(s.founder)
+	testkit.Eventually(t, "a deal from the right disk", func() bool { return wantNewSamples(testkit.Patience) })
+	stop()
+	old.Force = true // The organiser may give them up.
+	s.coordinate(old)
+	testkit.Eventually(t, "a deal from the forced disk", func() bool { return all[0].deal(testkit.Patience) != 0 })
 }
