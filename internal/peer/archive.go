@@ -97,6 +97,9 @@ func (a *archivist) heed(now time.Time, order *pb.Order) {
 func (a *archivist) keep(ctx context.Context) {
 	for _, kind := range []archive.Kind{archive.Snapshot, archive.Result} {
 		for _, file := range a.storeOf(a.store, kind).Files() {
+			a.mu.Lock()
+			a.copies.Mislay(kind, file.Snapshot) // until it has been read
+			a.mu.Unlock()
 			a.restoreFile(ctx, kind, file, false)
 		}
 	}

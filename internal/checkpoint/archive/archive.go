@@ -76,6 +76,7 @@ type stage struct {
 	reached uint64
 	stuck   bool            // nobody gives the next result
 	aborted map[uint64]bool // the steps that it has passed without a result
+	mislaid map[uint64]bool // the steps of snapshots that could not be read, and may come back
 }
 
 // New returns an archive that holds nothing.
@@ -85,7 +86,7 @@ func New(m *member.Member, chunkValues int, host Host) *Archive {
 
 func (a *Archive) stage(index uint32) *stage {
 	for int(index) >= len(a.stages) {
-		a.stages = append(a.stages, &stage{aborted: map[uint64]bool{}})
+		a.stages = append(a.stages, &stage{aborted: map[uint64]bool{}, mislaid: map[uint64]bool{}})
 	}
 	return a.stages[index]
 }
@@ -110,6 +111,9 @@ func (a *Archive) Hold(kind Kind, s *pb.Snapshot, file member.File, fingerprint 
 // Add counts on an item that would survive a loss of power.
 func (a *Archive) Add(item *Item) {
 	s := a.stage(item.Stage)
+	if item.Kind == Snapshot {
+		delete(s.mislaid, item.Step)
+	}
 	if s.items = append(s.items, item); item.Kind == Snapshot && !s.voids(item) {
 		s.reached = max(s.reached, item.Step)
 	}
@@ -130,7 +134,15 @@ func (a *Archive) Items() (items []*Item) {
 func (a *Archive) Condemn(damaged *Item) {
 	if s := a.stages[damaged.Stage]; slices.Contains(s.items, damaged) {
 		a.host.SetAside(damaged)
+		a.Mislay(damaged.Kind, damaged.Snapshot)
 		a.discard(s, func(item *Item) bool { return item == damaged })
+	}
+}
+
+// Mislay notes a file that cannot be read. Nothing counts on it, but what is of use only beside it stays.
+func (a *Archive) Mislay(kind Kind, unread *pb.Snapshot) {
+	if kind == Snapshot {
+		a.stage(unread.Stage).mislaid[unread.Step] = true
 	}
 }
 
@@ -235,6 +247,7 @@ func (a *Archive) prune(s *stage) {
 	if s.rollbacks().Undid(s.reached) {
 		s.reached = s.newest().GetStep()
 	}
+	maps.DeleteFunc(s.mislaid, func(step uint64, _ bool) bool { return s.rollbacks().Undid(step) })
 	exportStep, _ := a.exportStep()
 	newest := s.newest()
 	neededFrom, agreed, twice := newest.GetStep(), s.newestThat((*pb.Snapshot).GetAgreed), s.newestThat((*pb.Snapshot).GetTwice)
@@ -247,7 +260,7 @@ func (a *Archive) prune(s *stage) {
 			neededFrom = min(neededFrom, item.Step)
 			return false
 		}
-		isKept := item.Snapshot == agreed || item.Snapshot == twice || isPinned(item)
+		isKept := item.Snapshot == agreed || item.Snapshot == twice || isPinned(item) || (item.Step > exportStep && a.mayMakeModel(item.Step))
 		return !isKept && item.Step != exportStep && (a.target == nil || item.Step != a.target[0].Snapshot.Step)
 	})
 	if len(a.stages) > 1 && exportStep > 0 && exportStep+mostResults >= newest.GetStep() {
@@ -260,13 +273,25 @@ func (a *Archive) prune(s *stage) {
 // pinned tells the items from which the run could go on if its last backup were restored.
 func (s *stage) pinned() func(*Item) bool {
 	backup := s.advice.BackedUp
-	var start *Item
+	var start uint64 // an archive has no snapshot of step 0
 	for _, item := range s.items {
-		if item.Kind == Snapshot && item.Step <= backup.GetFromStep() && (start == nil || item.Step > start.Step) {
-			start = item
+		if item.Kind == Snapshot && item.Step <= backup.GetFromStep() {
+			start = max(start, item.Step)
 		}
 	}
-	return func(item *Item) bool { return start != nil && start.Step <= item.Step && item.Step <= backup.ToStep }
+	if start == 0 {
+		for step := range s.mislaid {
+			if step <= backup.GetFromStep() {
+				start = max(start, step)
+			}
+		}
+	}
+	return func(item *Item) bool { return start > 0 && start <= item.Step && item.Step <= backup.ToStep }
+}
+
+// mayMakeModel reports whether every stage would have a snapshot of a step, if those that are mislaid came back.
+func (a *Archive) mayMakeModel(step uint64) bool {
+	return !slices.ContainsFunc(a.stages[:a.Stages()], func(s *stage) bool { return s.find(Snapshot, step) == nil && !s.mislaid[step] })
 }
 
 // discard removes items on which the copy may have counted, so that how far it goes must be found out again.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,6 +57,48 @@ func TestWhatAnArchiveKeeps(t *testing.T) {
 	} {
 		if c[0] != c[1] {
 			t.Errorf("of %s, it keeps, sets aside and claims %s, want %s", name, c[0], c[1])
+		}
+	}
+}
+
+func (*shelf) SetAside(*Item) {}
+
+// A state that fails a read is let go until it has been read again. What is of use only beside it must still be there then.
+func TestAStateThatCannotBeReadTakesNothingWithIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		stages   int
+		backedUp *pb.Span
+		kind     Kind
+		step     uint64
+	}{
+		"the rest of the only whole model": {stages: 2, kind: Snapshot, step: 2},
+		"the way to the last backup":       {stages: 1, backedUp: &pb.Span{FromStep: 3, ToStep: 3}, kind: Result, step: 3},
+	} {
+		a := New(member.New(1, 1, shelfStorage{}), 1, &shelf{})
+		add := func(kind Kind, stage int, step uint64) *Item {
+			s, fingerprint := named(byte(step), step, false), vector.NewFingerprint(vector.Layout{Values: 1, ChunkValues: 1})
+			s.Stage = uint32(stage)
+			item := a.Hold(kind, s, noFile{}, fingerprint, nil)
+			a.Add(item)
+			return item
+		}
+		unread, needed := add(Snapshot, c.stages-1, 2), add(c.kind, 0, c.step)
+		add(Snapshot, 0, 90)
+		var advice []*pb.ArchiveAdvice
+		for range c.stages {
+			advice = append(advice, &pb.ArchiveAdvice{Advice: &pb.Advice{Goal: &pb.Position{Step: 100}, Spare: []*pb.Snapshot{unread.Snapshot, needed.Snapshot}}, BackedUp: c.backedUp})
+		}
+		a.Heed(time.Unix(1e9, 0), advice)
+		a.Condemn(unread)
+		if a.Heed(time.Unix(1e9, 0), advice); !slices.Contains(a.Items(), needed) {
+			t.Errorf("it has removed %s", name)
+		}
+		for stage := range c.stages {
+			add(Snapshot, stage, 96)
+			advice[stage].BackedUp, advice[stage].Advice.Spare = nil, append(advice[stage].Advice.Spare, named(90, 90, false))
+		}
+		if a.Heed(time.Unix(1e9, 0), advice); slices.Contains(a.Items(), needed) {
+			t.Errorf("it keeps %s for good", name)
 		}
 	}
 }
