@@ -81,3 +81,10 @@ func TestRevokingTheFaultySideEndsATie(t *testing.T) {
 		})
 	}
 }
+func TestATieEndsWhileAReplicaHasTheTrueState(t *testing.T) {
+	for story, seed := range map[Story]uint64{Archiving: 930062, Ties: 41175073} {
+		if r := Run(seed, nil, story); r.Violation != nil || r.Ruined > 0 {
+			t.Errorf("%s %d stalls: %v", story, seed, r.Violation)
+		}
+	}
+}
