@@ -7,5 +7,5 @@ It has also been seen on rough lines, for a helper at 0.1 Mbit/s, and for a peer
 
 **What is fixed.** [Cuts](bug-a-cut-costs-more-than-the-fewest.md), [a straggler that used up everybody's time](bug-straggler-past-deadline.md), [a hung disk](bug-hung-sync-aborts-every-step.md) and [an owner that is moving](bug-a-moved-owner-owns-nowhere.md).
 
-**What is not.** Bytes that must go again can need more time than the hard end leaves, and the hard end comes first. The other cases were not traced.
+**What is not.** Bytes that must go again can need more time than the hard end leaves, and the hard end comes first. The other cases were not traced. Eight minutes of the rough soak with seed 9 now pass; the whole 30 were not run.
 `TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost` is expected to fail.

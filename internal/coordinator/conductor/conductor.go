@@ -307,7 +307,7 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 		}
 	}
 	const startsKept = 4
-	s.last, s.recentStarts[s.step] = receipt, s.round.StartedAt()
+	s.last, s.lastSeatOf, s.recentStarts[s.step] = receipt, s.seatOf, s.round.StartedAt()
 	delete(s.recentStarts, s.step-startsKept)
 	s.open(now)
 	s.mayWait = true

@@ -176,3 +176,20 @@ func TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost(t *testing.T) {
 		t.Errorf("the sound member is dropped: %v", s.seats[sound].drop)
 	}
 }
+
+func TestAnExcerptOfAReceiptHasTheGroupOfItsOwnStep(t *testing.T) {
+	s := newScript(t, slices.Repeat([]float32{fastLink}, 6)...)
+	grouping := func(version uint64, a, b []uint64) *pb.Plan {
+		return &pb.Plan{Version: version, FirstStep: version, Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: a}, {Peers: b}}}}}
+	}
+	s.config.LargeStage, s.config.Plans = 5, []*pb.Plan{grouping(1, []uint64{1, 2, 3}, []uint64{4, 5, 6}), grouping(2, []uint64{2, 4, 6}, []uint64{1, 3, 5})}
+	s.takeOver()
+	receipt := &pb.Receipt{Step: 1, Plan: 1}
+	for _, seat := range s.seats {
+		receipt.Members = append(receipt.Members, &pb.Receipt_Member{Id: seat.id, Group: uint32(seat.group)})
+	}
+	s.Stored(s.now, receipt)
+	if got := s.receiptFor(s.seatOf[1], receipt).Members; !slices.Equal(got, receipt.Members[:3]) {
+		t.Errorf("the first peer is shown %v", got)
+	}
+}

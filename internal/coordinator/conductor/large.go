@@ -43,8 +43,14 @@ func (s *stage) scheduleFor(seat *seat) *pb.Schedule {
 	return s.excerpts.ofSchedule.For(seat.index)
 }
 
-func (s *stage) receiptFor(seat *seat, receipt *pb.Receipt) *pb.Receipt {
-	if !s.isLarge() {
+// receiptFor cuts a receipt by the groups of its own step. If those are not known, it gives the whole.
+func (s *stage) receiptFor(to *seat, receipt *pb.Receipt) *pb.Receipt {
+	seatOf := s.seatOf
+	if receipt.Plan != s.plan.GetVersion() {
+		seatOf = s.lastSeatOf
+	}
+	seat := seatOf[to.id]
+	if !s.isLarge() || seat == nil {
 		return receipt
 	}
 	if s.excerpts.ofReceipts == nil {
@@ -53,7 +59,7 @@ func (s *stage) receiptFor(seat *seat, receipt *pb.Receipt) *pb.Receipt {
 	key := groupsReceipt{seat.group, receipt}
 	if s.excerpts.ofReceipts[key] == nil {
 		s.excerpts.ofReceipts[key] = allreduce.ExcerptReceipt(receipt, seat.group, func(id uint64) bool {
-			return s.seatOf[id] != nil && s.seatOf[id].group == seat.group
+			return seatOf[id] != nil && seatOf[id].group == seat.group
 		})
 	}
 	return s.excerpts.ofReceipts[key]

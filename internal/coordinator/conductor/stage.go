@@ -22,6 +22,7 @@ type stage struct {
 	layout         vector.Layout // its own, where the conductor's is the longest stage's; with a target, the coarsest result's
 	index          int
 	last           *pb.Receipt
+	lastSeatOf     map[uint64]*seat     // of that receipt's step, if this conductor decided it
 	recentStarts   map[uint64]time.Time // by step
 	recovering     bool
 	postponed      bool                // others are paced first
