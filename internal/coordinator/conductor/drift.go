@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type ballot struct {
 	camps   []drift.Camp
 	winner  drift.Camp
 	settled bool
+	// void means that the stage does without sketches, whatever a few keys have shown.
+	void bool
 }
 
 type testimony struct {
@@ -115,13 +118,14 @@ func (s *stage) countVotes() {
 	toCome := s.count(func(seat *seat) bool {
 		return seat.isActive() && b.sketches[seat] == nil && !seat.withholdsSketch()
 	})
-	if !b.news && toCome == b.toCome {
+	void := s.isUnsketched()
+	if !b.news && toCome == b.toCome && void == b.void {
 		return
 	}
-	b.news, b.toCome, b.voters, b.votes = false, toCome, nil, nil
+	b.news, b.toCome, b.void, b.voters, b.votes = false, toCome, void, nil, nil
 	latest := map[uint64]*pb.Sketch{}
 	vote := func(voter *volunteer, sketch *pb.Sketch) {
-		if !s.revoked[voter.id] {
+		if !void && !s.revoked[voter.id] {
 			b.voters, b.votes = append(b.voters, voter), append(b.votes, sketch)
 		}
 	}
@@ -136,10 +140,48 @@ func (s *stage) countVotes() {
 			vote(t.volunteer, t.sketch)
 		}
 	}
+	b.keepOneVoteInEachCamp(s.slack())
 	votes := drift.Loosened(b.votes, s.slack())
 	b.camps = drift.Camps(votes)
 	if b.winner, b.settled = drift.Elect(votes, toCome); len(b.winner) == 1 && s.isContradicted(b.voters[b.winner[0]]) {
 		b.winner = nil
+	}
+}
+
+// isUnsketched reports whether more keys have handed in without a sketch than have shown one, in a stage whose replicas
+// have never agreed on one. A key could otherwise have all refused in a run that only averages, or tie it with itself.
+func (s *stage) isUnsketched() bool {
+	b, showing := &s.ballot, map[uint64]bool{}
+	if s.last.IsAgreed() || s.last.GetAgreedStep() > 0 || len(b.sketches)+len(b.earliest)+len(s.last.GetTie()) == 0 {
+		return false
+	}
+	for _, t := range b.earliest {
+		showing[t.id] = true
+	}
+	for seat := range b.sketches {
+		showing[seat.id] = true
+	}
+	for _, party := range s.last.GetTie() {
+		showing[party.Id] = true
+	}
+	maps.DeleteFunc(showing, func(id uint64, _ bool) bool { return s.revoked[id] })
+	return len(showing) < s.count(func(seat *seat) bool { return seat.Weight() > 0 && seat.withholdsSketch() && !showing[seat.id] })
+}
+
+// keepOneVoteInEachCamp is for a key whose sketches differ by more than the tolerance, but by less than the slack.
+func (b *ballot) keepOneVoteInEachCamp(slack float32) {
+	var again []int
+	for _, camp := range drift.Camps(drift.Loosened(b.votes, slack)) {
+		voted := map[uint64]bool{}
+		for _, vote := range camp {
+			if voted[b.voters[vote].id] {
+				again = append(again, vote)
+			}
+			voted[b.voters[vote].id] = true
+		}
+	}
+	for _, vote := range slices.Backward(slices.Sorted(slices.Values(again))) {
+		b.voters, b.votes = slices.Delete(b.voters, vote, vote+1), slices.Delete(b.votes, vote, vote+1)
 	}
 }
 
@@ -206,7 +248,7 @@ func (s *stage) withRefused(tie drift.Tie) drift.Tie {
 func (s *stage) isTied() bool {
 	b, tie := &s.ballot, s.withRefused(s.last.GetTie())
 	if len(b.winner) != 1 {
-		return len(tie) > 0 && b.winner == nil
+		return len(tie) > 0 && b.winner == nil && !b.void
 	}
 	lone := b.voters[b.winner[0]].id
 	return s.withRefused(nil).Has(lone) || slices.ContainsFunc(tie, func(party *pb.Volunteer) bool {
@@ -216,7 +258,7 @@ func (s *stage) isTied() bool {
 
 // tie is what a step that aborts passes on to the next.
 func (s *stage) tie() drift.Tie {
-	if elected, _ := s.reference(); elected != nil {
+	if elected, _ := s.reference(); elected != nil || s.ballot.void {
 		return nil
 	}
 	tie := s.withRefused(s.last.GetTie())

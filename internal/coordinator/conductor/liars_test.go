@@ -1,0 +1,57 @@
+package conductor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func TestOneKeysSketchesDoNotStopAStageThatHasNone(t *testing.T) {
+	ownTie := &pb.Receipt{Aborted: "tied", Sketched: true, Tie: drift.Tie{{Id: 1}}}
+	for name, prepare := range map[string]func(*script){
+		"sends one": func(s *script) { s.peers[0].sketch = sketchOf(1) },
+		"contradicts itself": func(s *script) {
+			s.peers[0].sketch = sketchOf(1)
+			s.ballot.testify(s.seats[0].volunteer, sketchOf(2))
+		},
+		"has tied with itself": func(s *script) { s.last = ownTie },
+		"has tied with itself, and is revoked": func(s *script) {
+			s.last = ownTie
+			s.Revoke(1)
+		},
+	} {
+		s := newScript(t, fastLink, fastLink, fastLink)
+		prepare(s)
+		s.play(time.Second, waiting)
+		s.play(2*scriptedDeadline, s.holding)
+		if r := s.outcome; len(r.GetMembers()) < 2 || r.Sketched || r.Sketch != nil || r.LoneSketch != nil {
+			t.Errorf("if a key %s, the outcome is %v", name, r)
+		}
+	}
+}
+
+func TestHandInsWithoutSketchesAreRefusedInAStageThatHasAgreedOnOne(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.last, s.step = &pb.Receipt{Step: 20, AgreedStep: 19, Sketch: sketchOf(1), Sketched: true}, 21
+	s.peers[0].sketch = sketchOf(1)
+	s.play(time.Second, waiting)
+	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetDropped()) != 2 {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+// Sketches that differ by a little more than the tolerance are votes of their own, and agree once that is widened.
+func TestOneKeyIsNoCampOfSeveral(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.last, s.step = &pb.Receipt{Step: 100}, 101
+	s.peers[0].sketch, s.peers[0].standing = sketchOf(2), &pb.Standing{Trainer: &pb.Position{Step: 100}, ReplayedSteps: 100}
+	s.peers[1].sketch, s.peers[2].sketch = sketchOf(1), sketchOf(1)
+	s.ballot.testify(s.seats[0].volunteer, sketchOf(2.003))
+	s.ballot.testify(s.seats[0].volunteer, sketchOf(1.997))
+	s.play(time.Second, waiting)
+	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 2 || !drift.WasRefused(s.outcome, 1) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}

@@ -1,0 +1,14 @@
+# One key's sketches could stop a stage, even after it was revoked
+
+**Fixed.** SECURITY, HANG
+
+**How it showed.** In a run whose trainers send no sketches, one key sent one. All the others were then refused in every step. If it sent two that differed, it tied with itself, and every later step aborted, also once it was revoked.
+In a stage with sketches, a key could show three that differ by a little more than the tolerance. Where a long replay widens that, they made a camp of three, which outvoted two sound replicas.
+
+**Cause.** The ballot counted sketches and not keys, and took any one sketch to mean that the stage uses them.
+
+**Fix.** Until two replicas have agreed on a sketch, a step's sketches and any tie are void if more keys have handed in without one. A key has one vote in each camp.
+
+**Tests.** conductor: `TestOneKeysSketchesDoNotStopAStageThatHasNone`, `TestOneKeyIsNoCampOfSeveral`. `TestHandInsWithoutSketchesAreRefusedInAStageThatHasAgreedOnOne` guards the old rule.
+
+**Cost.** In a stage that has never agreed, a majority without sketches is no longer refused. The conductor sorts the votes twice for each count.
