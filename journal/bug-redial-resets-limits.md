@@ -11,3 +11,5 @@
 **Test.** control: `TestDiallingAgainRenewsNoAllowance`.
 
 **Cost.** None.
+
+**Attacked** by somebody else: the limit on calls could [hang up on an honest peer](bug-many-questions-hang-up.md).

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/transport/backlog"
@@ -38,7 +39,7 @@ func DialFrom(source net.IP, address string, config *tls.Config) (*grpc.ClientCo
 }
 
 // dialWatched shows each new TCP connection to connected.
-func dialWatched(source net.IP, address string, config *tls.Config, connected func(conn net.Conn, took time.Duration)) (*grpc.ClientConn, error) {
+func dialWatched(source net.IP, address string, config *tls.Config, connected func(conn net.Conn, took time.Duration), more ...grpc.DialOption) (*grpc.ClientConn, error) {
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		began := time.Now()
 		conn, err := link.Dialer(source, 0).DialContext(ctx, "tcp", address)
@@ -49,7 +50,7 @@ func dialWatched(source net.IP, address string, config *tls.Config, connected fu
 		}
 		return conn, err
 	}
-	return grpc.NewClient("passthrough:///"+address,
+	return grpc.NewClient("passthrough:///"+address, append(more,
 		grpc.WithTransportCredentials(wary{credentials.NewTLS(config)}),
 		grpc.WithContextDialer(dial), grpc.WithUserAgent(wire.Spoken.String()),
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -58,7 +59,21 @@ func dialWatched(source net.IP, address string, config *tls.Config, connected fu
 		}),
 		grpc.WithReadBufferSize(readBufferBytes),
 		grpc.WithStaticStreamWindowSize(WindowBytes), grpc.WithStaticConnWindowSize(WindowBytes),
-	)
+	)...)
+}
+
+// inTurn keeps a peer's calls well below the number for which a coordinator hangs up. The others wait.
+func inTurn() grpc.DialOption {
+	open := make(chan struct{}, mostCalls/2)
+	return grpc.WithUnaryInterceptor(func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		select {
+		case open <- struct{}{}:
+			defer func() { <-open }()
+			return invoke(ctx, method, request, reply, conn, options...)
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	})
 }
 
 // wary credentials read little from a server until it has shown its key.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -129,4 +130,49 @@ func TestFewAnswersWaitForAKeyThatDoesNotRead(t *testing.T) {
 	if calls := unread(testkit.Must(d.run.NewCoordinator())); calls < 100 {
 		t.Errorf("a coordinator, which relays for many, got %d calls", calls)
 	}
+}
+
+// A slowDesk takes a moment over each receipt.
+type slowDesk struct {
+	pb.UnimplementedCoordinatorServer
+}
+
+func (slowDesk) Attend(stream pb.Coordinator_AttendServer) error {
+	for stream.Send(&pb.Order{Epoch: 1}) == nil {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return nil
+}
+
+func (slowDesk) Outcome(context.Context, *pb.OutcomeRequest) (*pb.Receipt, error) {
+	time.Sleep(200 * time.Millisecond)
+	return &pb.Receipt{}, nil
+}
+
+// A peer that starts asks about all its files at once, and an archive about all stages.
+func TestAnHonestPeerWithManyQuestionsIsNotHungUpOn(t *testing.T) {
+	run, listener := identity.NewAuthority(), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	server := control.NewServer(testkit.Must(run.NewCoordinator()))
+	pb.RegisterCoordinatorServer(server, slowDesk{})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	lines := control.NewLines(ctx, &running, nil, testkit.Must(run.NewPeer("ada")), []string{listener.Addr().String()}, func(*pb.Order) {})
+	var client pb.CoordinatorClient
+	testkit.Eventually(t, "a line", func() bool {
+		client = lines.Client()
+		return client != nil
+	})
+	var asking sync.WaitGroup
+	for range 60 {
+		asking.Go(func() {
+			if _, err := client.Outcome(t.Context(), &pb.OutcomeRequest{}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	asking.Wait()
 }

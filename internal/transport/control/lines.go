@@ -153,7 +153,7 @@ func (l *Lines) attend(ctx context.Context, line *line) error {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		line.conn, line.roundTrip = conn, took
-	})
+	}, inTurn())
 	if err != nil {
 		return err
 	}
