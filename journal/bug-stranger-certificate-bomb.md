@@ -12,6 +12,8 @@ to coordinators and to other ledgers, the dial-back and the doctor's. A stranger
 
 **Tests.** outside: `TestCertificatesTakeLittleMemoryAtAnyPort`; control: `TestADiallerTakesNoChainOfCertificates`.
 
-**Left.** Raft's own dials are rationed too, but for etcd's probes and its first dial at each start. Those go only to the organiser's coordinators, a few at a time, so only somebody on that path can answer one, for 24 MB each.
+**Left.** etcd begins its first dials before they can be rationed. They are cancelled at once, and go only to the organiser's coordinators.
 
 **Cost.** None measured.
+
+**Attacked** by somebody else: an impostor at a stopped coordinator's address had 100 certificates parsed by etcd's probes and its questions about versions. Those are now rationed too (ledger: `TestACoordinatorReadsFewOfAnImpostorsCertificates`).

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/xiang90/probing"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
@@ -26,9 +27,16 @@ func boundConnections(server *etcdserver.EtcdServer) {
 	transport.RemoveAllPeers() // They have begun to dial.
 	streams := hiddenField[http.RoundTripper](reflect.ValueOf(transport).Elem(), "streamRt")
 	posts := hiddenField[http.RoundTripper](reflect.ValueOf(transport).Elem(), "pipelineRt")
+	versions := hiddenField[http.RoundTripper](reflect.ValueOf(server).Elem(), "peerRt")
+	for _, etcds := range []http.RoundTripper{*streams, *posts} {
+		etcds.(*http.Transport).CloseIdleConnections() // which ends those dials
+	}
 	*streams = bounded(*streams, 0, func(conn net.Conn) net.Conn { return streamConn{conn} })
 	writing := func(conn net.Conn) net.Conn { return timeoutConn{conn} }
 	*posts = byRequest{bounded(*posts, rafthttp.ConnReadTimeout, writing), bounded(*posts, vouchTimeout, writing)}
+	*versions = bounded(*versions, rafthttp.ConnReadTimeout, writing)
+	*hiddenField[probing.Prober](reflect.ValueOf(transport).Elem(), "streamProber") = probing.NewProber(*streams)
+	*hiddenField[probing.Prober](reflect.ValueOf(transport).Elem(), "pipelineProber") = probing.NewProber(*posts)
 	for _, member := range server.Cluster().Members() {
 		if member.ID != server.MemberID() {
 			transport.AddPeer(member.ID, member.PeerURLs)

@@ -2,13 +2,18 @@ package ledger
 
 import (
 	"context"
+	"crypto/tls"
+	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // behindFilter passes on what others send to a node's ledger, and its answers, until a connection is stuck. From then
@@ -91,4 +96,32 @@ func TestALeaderGivesUpACopyThatStandsStill(t *testing.T) {
 	testkit.Must(behind.Receipt(within(t, longWait), 0, 23))
 	// This waits for every reader of the file.
 	testkit.Check(t, whileRunning(t.Context(), leader.server, func(context.Context) error { return leader.server.Defragment() }))
+}
+
+// Whoever is on the way to a coordinator can answer for it. A dialler that reads all the certificates says why it refuses them.
+func TestACoordinatorReadsFewOfAnImpostorsCertificates(t *testing.T) {
+	t.Parallel()
+	leader, others, _ := lead(newRun(t, 3))
+	config := testkit.Must(identity.NewAuthority().NewCoordinator()).AcceptAnyone()
+	for own := &config.Certificates[0].Certificate; len(*own) < 100; {
+		*own = append(*own, (*own)[0])
+	}
+	others[0].kill()
+	listener := testkit.Must(net.Listen("tcp", shiftPort(others[0].config.Address, 1)))
+	var answering sync.WaitGroup
+	defer answering.Wait()
+	defer listener.Close()
+	answering.Go(func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			answering.Go(func() {
+				defer conn.Close()
+				conn.SetDeadline(time.Now().Add(time.Second))
+				if err := tls.Server(conn, config).HandshakeContext(t.Context()); strings.Contains(fmt.Sprint(err), "remote error") {
+					t.Errorf("it parsed 100 certificates: %v", err)
+				}
+			})
+		}
+	})
+	time.Sleep(5 * time.Second) // etcd probes, and asks for versions, every 4 s
+	leader.kill()
 }
