@@ -16,3 +16,5 @@ Of an earlier life, only its number is kept.
 With these attacks, those with certificates and those with hellos all kept up for a minute against three coordinators, 101 steps committed with the right bytes, and none held over 373 MB.
 
 **Cost.** Two more passes over each message: in that crowd the leader used 1.75 cores, against 1.74 before (one run each, on a busy machine). A revoked peer dials once more to learn why it is out.
+
+**Attacked** by somebody else: every report of the simulator's tests was put through the door, and none was cut.

@@ -13,3 +13,5 @@ Two things pass unchanged: a schedule, whose seal is checked next, and the weigh
 **Tests.** outside: `TestPaddingReachesNobodyElse`; door: `TestWhatBreaksARuleEndsAtTheDoor`, `TestEveryFieldOfEveryRequestGetsThrough`, `FuzzRebuild`.
 
 **Cost.** A coordinator no longer relays fields that only a newer release knows.
+
+**Attacked** by somebody else: [a NaN or negative norm](bug-nan-norm-in-schedules.md) was still passed on.

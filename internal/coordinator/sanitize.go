@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"crypto/hmac"
+	"math"
 	"net/netip"
 
 	"google.golang.org/protobuf/proto"
@@ -19,6 +20,9 @@ func (c *Coordinator) sanitize(from *session, report *pb.Report) {
 	const longestAddress = 64 // An IPv6 address may name an interface, at any length.
 	if _, err := netip.ParseAddrPort(report.Address); err != nil || len(report.Address) > longestAddress {
 		report.Address = ""
+	}
+	if h := report.HandIn; h != nil && !(h.Norm >= 0 && h.Norm <= math.MaxFloat32) {
+		h.Norm = math.MaxFloat32 // for which it is dropped as absurd
 	}
 	for _, duty := range report.Duties {
 		duty.Hello, duty.Duties = nil, nil

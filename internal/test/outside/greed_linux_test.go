@@ -11,6 +11,7 @@ import (
 	"encoding/asn1"
 	"fmt"
 	"io"
+	"math"
 	"math/big"
 	"net"
 	"net/netip"
@@ -253,5 +254,29 @@ func TestPaddingReachesNobodyElse(t *testing.T) {
 		if size := proto.Size(passedOn); size == 0 || size > mostBytes {
 			t.Errorf("a %T has %d bytes", passedOn, size)
 		}
+	}
+}
+
+func TestANormOrWeightThatIsNoNumberReachesNoSchedule(t *testing.T) {
+	for name, handIn := range map[string]*pb.HandIn{
+		"a NaN norm": {Id: 7, Weight: 1, Norm: float32(math.NaN())}, "a negative norm": {Id: 7, Weight: 1, Norm: -1}, "a NaN weight": {Id: 7, Weight: math.NaN()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newQuietSiege(t)
+			var dropped atomic.Pointer[pb.Seat]
+			s.seat("ada") // it keeps the step open
+			s.play(s.enrol("mallory"), func(report *pb.Report, schedule *pb.Schedule) {
+				for _, seat := range schedule.GetSeats() {
+					if report.HasTrainer, report.HandIn = true, handIn; seat.Name == "mallory" && seat.Drop.GetReason() == pb.Drop_REASON_BAD_INPUT {
+						dropped.Store(seat)
+					}
+				}
+			})
+			testkit.Eventually(t, "it dropped", func() bool { return dropped.Load() != nil })
+			if seat := dropped.Load(); !(seat.Weight >= 0 && seat.Norm >= 0) {
+				t.Errorf("its seat is %v", seat)
+			}
+		})
 	}
 }

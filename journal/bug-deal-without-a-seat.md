@@ -1,0 +1,7 @@
+# A key without a seat may be dealt samples
+
+**Refuted.** SECURITY
+
+By reading, it stops nothing. The stream of samples is endless and each epoch is shuffled, so places that a key wastes are like those of a peer that leaves.
+The count would wrap after 2³² calls, which is months at the most that one key may make, and then only repeats samples. All who wait share one small write.
+To ask for a seat would stop no key, as each gets one by saying hello, and would hold up a data loader that starts before its peer is placed.
