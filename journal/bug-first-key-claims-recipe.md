@@ -14,3 +14,5 @@ Every coordinator watches the recipe. If the vectors' length changes, the leader
 **Left.** Three keys, or a key that commits a step before anybody revokes it, still cost a new run, though no honest work.
 
 **Cost.** New fields in the ledger; a recipe that an older release stored stays. The second and third trainer of a stage each write the recipe once more.
+
+**Attacked** by somebody else: read for ways round the backers, with none found. A key that commits a step alone keeps its claim, as any first key did before.

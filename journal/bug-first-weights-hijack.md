@@ -12,6 +12,8 @@ A peer is told that weights are fixed only once it is a backer itself, or they c
 
 **Tests.** outside: `TestFirstWeightsAreNotReplacedOnAKeysWord`, `TestRevokingAKeyUndoesItsFirstWeights`; claims: `TestFirstWeightsGiveWayOnlyIfNobodyLeftReliesOnThem`.
 
-**Left.** Nobody can check that first weights were made from the organiser's file, so a seated key that offers first and serves its own is believed. Three keys fix them for good.
+**Left.** Three keys fix them for good.
 
 **Cost.** New fields in the ledger and in the reply; weights that an older release fixed stay fixed. Replacing lost first weights takes 2 s longer. Each request reads the stage's last receipt, and an offer or a fix also a plan or two.
+
+**Attacked** by somebody else: a seat that offered first was believed even with `init --weights`, which is [now checked](bug-first-weights-are-not-the-organisers.md).

@@ -79,6 +79,9 @@ func (c *initCommand) create(settings *pb.Settings) error {
 	if settings.Weights, err = weights.Describe(io.Discard); err != nil {
 		return err
 	}
+	if err := weights.AddDigests(settings.Weights); err != nil {
+		return err
+	}
 	if err := ledger.Init(c.Dir, c.Address, settings); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/coordinator/claims"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
@@ -53,6 +54,9 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	if request.Checks {
+		reply.Expected = firstweights.Expected(recipe.Of(kept, request.Stage), run.Weights)
 	}
 	return reply, nil
 }

@@ -88,7 +88,9 @@ type Tensor struct {
 	// A buffer is frozen, but is no part of a base model that adapters are trained on.
 	Buffer bool `protobuf:"varint,6,opt,name=buffer,proto3" json:"buffer,omitempty"`
 	// The other names of a tied weight. A file has it under only one.
-	TiedNames     []string `protobuf:"bytes,7,rep,name=tied_names,json=tiedNames,proto3" json:"tied_names,omitempty"`
+	TiedNames []string `protobuf:"bytes,7,rep,name=tied_names,json=tiedNames,proto3" json:"tied_names,omitempty"`
+	// Only of the organiser's first weights: see package firstweights.
+	Digests       []byte `protobuf:"bytes,8,opt,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,13 @@ func (x *Tensor) GetBuffer() bool {
 func (x *Tensor) GetTiedNames() []string {
 	if x != nil {
 		return x.TiedNames
+	}
+	return nil
+}
+
+func (x *Tensor) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -331,7 +340,9 @@ type FirstWeightsRequest struct {
 	Offer *Snapshot `protobuf:"bytes,2,opt,name=offer,proto3" json:"offer,omitempty"`
 	Lost  *Snapshot `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The snapshot on which the caller is about to compute.
-	Fix           *Snapshot `protobuf:"bytes,4,opt,name=fix,proto3" json:"fix,omitempty"`
+	Fix *Snapshot `protobuf:"bytes,4,opt,name=fix,proto3" json:"fix,omitempty"`
+	// The caller is about to check them.
+	Checks        bool `protobuf:"varint,5,opt,name=checks,proto3" json:"checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +405,13 @@ func (x *FirstWeightsRequest) GetFix() *Snapshot {
 	return nil
 }
 
+func (x *FirstWeightsRequest) GetChecks() bool {
+	if x != nil {
+		return x.Checks
+	}
+	return false
+}
+
 type FirstWeightsReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the stage has none yet.
@@ -404,7 +422,9 @@ type FirstWeightsReply struct {
 	FromOrganiser bool   `protobuf:"varint,3,opt,name=from_organiser,json=fromOrganiser,proto3" json:"from_organiser,omitempty"`
 	DeadlineMs    uint32 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// Another peer has fixed them. They are not yet fixed for the caller, but it need not wait before it fixes them too.
-	InUse         bool `protobuf:"varint,5,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	InUse bool `protobuf:"varint,5,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	// For a caller that checks: the tensors that they must have from the organiser's file.
+	Expected      []*Tensor `protobuf:"bytes,6,rep,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +492,13 @@ func (x *FirstWeightsReply) GetInUse() bool {
 		return x.InUse
 	}
 	return false
+}
+
+func (x *FirstWeightsReply) GetExpected() []*Tensor {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
 }
 
 // A WeightsFile describes the safetensors file that the organiser gave for the first weights.
@@ -733,7 +760,7 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x04ring\x18Z \x01(\bR\x04ring\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcc\x01\n" +
 	"\x06Tensor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shape\x18\x02 \x03(\x04R\x05shape\x12\x12\n" +
@@ -742,7 +769,8 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\tbase_name\x18\x05 \x01(\tR\bbaseName\x12\x16\n" +
 	"\x06buffer\x18\x06 \x01(\bR\x06buffer\x12\x1d\n" +
 	"\n" +
-	"tied_names\x18\a \x03(\tR\ttiedNames\"z\n" +
+	"tied_names\x18\a \x03(\tR\ttiedNames\x12\x18\n" +
+	"\adigests\x18\b \x01(\fR\adigests\"z\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +
@@ -753,12 +781,13 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x14\n" +
 	"\x05fixed\x18\x03 \x01(\bR\x05fixed\x12\x1b\n" +
 	"\tauthor_id\x18\x04 \x01(\x06R\bauthorId\x12\x18\n" +
-	"\abackers\x18\x05 \x03(\x06R\abackers\"\xb2\x01\n" +
+	"\abackers\x18\x05 \x03(\x06R\abackers\"\xca\x01\n" +
 	"\x13FirstWeightsRequest\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12-\n" +
 	"\x05offer\x18\x02 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05offer\x12+\n" +
 	"\x04lost\x18\x03 \x01(\v2\x17.swarmweave.v1.SnapshotR\x04lost\x12)\n" +
-	"\x03fix\x18\x04 \x01(\v2\x17.swarmweave.v1.SnapshotR\x03fix\"\xc5\x01\n" +
+	"\x03fix\x18\x04 \x01(\v2\x17.swarmweave.v1.SnapshotR\x03fix\x12\x16\n" +
+	"\x06checks\x18\x05 \x01(\bR\x06checks\"\xf8\x01\n" +
 	"\x11FirstWeightsReply\x121\n" +
 	"\x05first\x18\x01 \x01(\v2\x1b.swarmweave.v1.FirstWeightsR\x05first\x12\x1e\n" +
 	"\n" +
@@ -767,7 +796,8 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x0efrom_organiser\x18\x03 \x01(\bR\rfromOrganiser\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\rR\n" +
 	"deadlineMs\x12\x15\n" +
-	"\x06in_use\x18\x05 \x01(\bR\x05inUse\"V\n" +
+	"\x06in_use\x18\x05 \x01(\bR\x05inUse\x121\n" +
+	"\bexpected\x18\x06 \x03(\v2\x15.swarmweave.v1.TensorR\bexpected\"V\n" +
 	"\vWeightsFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\"&\n" +
@@ -810,14 +840,15 @@ var file_swarmweave_v1_recipe_proto_depIdxs = []int32{
 	11, // 3: swarmweave.v1.FirstWeightsRequest.lost:type_name -> swarmweave.v1.Snapshot
 	11, // 4: swarmweave.v1.FirstWeightsRequest.fix:type_name -> swarmweave.v1.Snapshot
 	3,  // 5: swarmweave.v1.FirstWeightsReply.first:type_name -> swarmweave.v1.FirstWeights
-	1,  // 6: swarmweave.v1.WeightsFile.tensors:type_name -> swarmweave.v1.Tensor
-	1,  // 7: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
-	10, // 8: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	1,  // 6: swarmweave.v1.FirstWeightsReply.expected:type_name -> swarmweave.v1.Tensor
+	1,  // 7: swarmweave.v1.WeightsFile.tensors:type_name -> swarmweave.v1.Tensor
+	1,  // 8: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
+	10, // 9: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_recipe_proto_init() }

@@ -25,14 +25,14 @@ const (
 type call struct {
 	*Peer
 	trainer.Request
-	ctx        context.Context
-	emit       func(trainer.Reply)
-	began      time.Time
-	askedAt    time.Time // when it last asked about first weights
-	firstInUse bool      // by the answer to that
-	notice     string    // what it has told the trainer, if anything
-	sum        uint64    // of the result that it has delivered
-	given      string    // the name of its input, once that has been read
+	ctx     context.Context
+	emit    func(trainer.Reply)
+	began   time.Time
+	askedAt time.Time             // when it last asked about first weights
+	first   *pb.FirstWeightsReply // the answer to that
+	notice  string                // what it has told the trainer, if anything
+	sum     uint64                // of the result that it has delivered
+	given   string                // the name of its input, once that has been read
 }
 
 // run serves any request in which the trainer has no tasks to do.

@@ -49,8 +49,11 @@ func (c *call) catchUp() (trainer.Reply, error) {
 				return reply, nil
 			}
 		case leg.Result == nil || c.canLoad(leg, reading):
-			c.noteLoad(leg)
-			return replyWith(leg), nil
+			var may bool
+			if may, err = c.mayLoad(leg); may {
+				c.noteLoad(leg)
+				return replyWith(leg), nil
+			}
 		default:
 			err = c.await(func(now time.Time) (bool, error) { return !c.isRereading(now), nil })
 		}

@@ -1,19 +1,23 @@
 package peer
 
 import (
+	"errors"
 	"math"
 	"os"
 	"strconv"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
 // askAboutFirst puts a request about a stage's first weights to the ledger, and tells the holder the answer.
 func (c *call) askAboutFirst(request *pb.FirstWeightsRequest) error {
-	if request.Offer == nil && request.Fix == nil {
+	if request.Offer == nil && request.Fix == nil && !request.Checks {
 		sleep(c.ctx, retryAfter-time.Since(c.askedAt)) // a request that only reads is repeated while the peer waits
 	}
 	c.askedAt = time.Now()
@@ -24,9 +28,54 @@ func (c *call) askAboutFirst(request *pb.FirstWeightsRequest) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.state.LearnFirst(request, reply)
-	c.firstInUse = reply.InUse
+	c.first, c.state.fromOrganiser = reply, reply.FromOrganiser && !reply.Unrecorded
 	ring(c.reportBell)
 	return nil
+}
+
+// mayLoad checks first weights against the organiser's file, as any seat may have made them. It is false if they have
+// been replaced. Once they are found false, so is every later state of their stage.
+func (c *call) mayLoad(leg holder.Leg) (bool, error) {
+	if leg.Move != holder.Load {
+		return true, nil
+	}
+	s := leg.Snapshot
+	c.mu.Lock()
+	forged, checks := c.state.forged[s.Stage], c.state.fromOrganiser && s.Step == 0
+	c.mu.Unlock()
+	if forged.snapshot == nil && !checks {
+		return true, nil
+	}
+	if err := c.askAboutFirst(&pb.FirstWeightsRequest{Stage: s.Stage, Checks: true}); err != nil {
+		return false, err
+	}
+	first := c.first.First
+	if !checkpoint.Same(forged.snapshot, first.GetSnapshot()) {
+		if s.Step > 0 {
+			return true, nil
+		}
+		forged = forgery{s.Snapshot, firstweights.Verify(s.File, int64(s.SizeBytes), c.first.Expected)}
+		if forged.why == nil {
+			return true, nil
+		}
+		if !checkpoint.Same(s.Snapshot, first.GetSnapshot()) {
+			return false, c.awaitNews()
+		}
+		if !errors.Is(forged.why, firstweights.ErrFalse) || !s.File.(*checkpointstore.File).Inspect().Sound {
+			return false, failure(trainer.CodeUnavailable, "cannot read the first weights: check the disk of %s, and ask again", c.config.Dir)
+		}
+		c.mu.Lock()
+		c.state.forged[s.Stage] = forged
+		c.mu.Unlock()
+	}
+	return false, failure(trainer.CodeUnavailable, "%s has made the first weights of stage %d, and %v. Ask the organiser to `swarmweave revoke` "+
+		"that peer, and ask again. If a step has committed, it takes a new run", first.Author, s.Stage, forged.why)
+}
+
+// A forgery is first weights that are not the organiser's.
+type forgery struct {
+	snapshot *pb.Snapshot
+	why      error
 }
 
 // initialise has the trainer make a stage's state of step 0. The reply has no state if the way must be sought again.
@@ -60,7 +109,7 @@ func (c *call) offerFirst(made *pb.Snapshot) (taken bool, err error) {
 func (c *call) clearState() error {
 	for c.State != nil {
 		waited := time.Since(c.began)
-		if c.firstInUse {
+		if c.first.GetInUse() {
 			waited = math.MaxInt64 // another trainer has done the waiting
 		}
 		c.mu.Lock()

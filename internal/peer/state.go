@@ -28,6 +28,9 @@ type holdings struct {
 	checked bool
 	doubted int         // files that have just failed a read, and are being read again
 	marked  atomic.Bool // the store says on disk that the run has a state
+
+	fromOrganiser bool               // the first weights are to be made from the organiser's file
+	forged        map[uint32]forgery // by stage
 }
 
 // openSnapshots returns the snapshots of an earlier life.
@@ -36,6 +39,7 @@ func (p *Peer) openSnapshots() []*checkpointstore.File {
 	p.state = holdings{
 		Holder: holder.New(time.Now(), p.member, vector.ChunkValues, host{p}),
 		store:  checkpointstore.Store{Dir: dir, Quota: p.results.Quota, Doubted: p.doubtSnapshot}, traced: make(chan struct{}),
+		forged: map[uint32]forgery{},
 	}
 	files := p.state.store.Files()
 	p.state.checked = len(files) == 0

@@ -159,7 +159,7 @@ func (w *Weights) Cut(stage *pb.Recipe_Stage) *Weights {
 	cut := &Weights{state: map[string]json.RawMessage{}}
 	for _, tensor := range stage.GetTensors() {
 		frozen[tensor.Name] = tensor.Frozen
-		names := append([]string{tensor.Name, tensor.BaseName}, tensor.TiedNames...)
+		names := namesOf(tensor)
 		if known := slices.IndexFunc(names, func(name string) bool { return w.index(name) >= 0 }); known > 0 {
 			renamed := w.tensors[w.index(names[known])]
 			renamed.Name = tensor.Name
@@ -175,6 +175,11 @@ func (w *Weights) Cut(stage *pb.Recipe_Stage) *Weights {
 		}
 	}
 	return cut
+}
+
+// namesOf are those under which the file may have a tensor, the best first.
+func namesOf(tensor *pb.Tensor) []string {
+	return append([]string{tensor.Name, tensor.BaseName}, tensor.TiedNames...)
 }
 
 // weightOf names the weight that a tensor is, or is the optimizer's state of.

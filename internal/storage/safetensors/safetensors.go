@@ -41,6 +41,15 @@ type entry struct {
 	Offsets [2]int64 `json:"data_offsets"`
 }
 
+// parse takes the keys to the letter, as the format's own library does. Or one file could show each of us other bytes.
+func (e *entry) parse(text []byte) error {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(text, &fields); err != nil {
+		return err
+	}
+	return errors.Join(json.Unmarshal(fields["dtype"], &e.Type), json.Unmarshal(fields["shape"], &e.Shape), json.Unmarshal(fields["data_offsets"], &e.Offsets))
+}
+
 // Read parses a header, and returns the tensors by name. They are good for as long as the source is.
 func Read(source io.ReaderAt, sizeBytes int64) (file File, err error) {
 	var length uint64
@@ -57,7 +66,7 @@ func Read(source io.ReaderAt, sizeBytes int64) (file File, err error) {
 		var e entry
 		if name == metadataKey {
 			err = json.Unmarshal(text, &file.Metadata)
-		} else if err = json.Unmarshal(text, &e); err == nil {
+		} else if err = e.parse(text); err == nil {
 			from, to := e.Offsets[0], e.Offsets[1]
 			if from < 0 || to < from || to > sizeBytes-start {
 				return File{}, fmt.Errorf("the tensor %q lies outside the file", name)

@@ -1,0 +1,172 @@
+package firstweights
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/safetensors"
+)
+
+// One peer makes a stage's first state from the organiser's file, and the others fetch that. So the ledger has a digest
+// of each tensor, by which they check it. A model may have another type than the file, so there is one for each type.
+
+const digestBytes = 12
+
+type floatType struct {
+	inRecipe, inFile string
+	valueBytes       int
+	decode           func([]byte) float32
+	encode           func([]byte, float32) []byte
+}
+
+var little = binary.LittleEndian
+
+// floatTypes are in the order of a tensor's digests.
+var floatTypes = []floatType{
+	{
+		"torch.float32", "F32", 4, func(b []byte) float32 { return math.Float32frombits(little.Uint32(b)) },
+		func(b []byte, v float32) []byte { return little.AppendUint32(b, math.Float32bits(v)) },
+	},
+	{
+		"torch.bfloat16", "BF16", 2, func(b []byte) float32 { return math.Float32frombits(uint32(little.Uint16(b)) << 16) },
+		func(b []byte, v float32) []byte {
+			return little.AppendUint16(b, uint16(dropBits(math.Float32bits(v), 16)))
+		},
+	},
+	{
+		"torch.float16", "F16", 2, func(b []byte) float32 { return fromHalf(little.Uint16(b)) },
+		func(b []byte, v float32) []byte { return little.AppendUint16(b, toHalf(v)) },
+	},
+}
+
+// dropBits rounds to the nearest, and a half to even.
+func dropBits(bits, count uint32) uint32 { return (bits + 1<<(count-1) - 1 + bits>>count&1) >> count }
+
+func toHalf(v float32) uint16 {
+	const infinite, rebias = 0x7c00, (127 - 15) << 23
+	sign, size := uint16(math.Float32bits(v)>>16)&0x8000, math.Abs(float64(v))
+	if size < 0x1p-14 {
+		return sign | uint16(math.RoundToEven(size*0x1p24))
+	}
+	return sign | uint16(min(dropBits(math.Float32bits(float32(size))-rebias, 13), infinite))
+}
+
+func fromHalf(half uint16) float32 {
+	size := math.Float32frombits(uint32(half&0x7fff)<<13) * 0x1p112
+	if size >= 0x1p16 { // it is infinite or NaN
+		size = math.Float32frombits(math.Float32bits(size) | 0x7f800000)
+	}
+	return math.Float32frombits(math.Float32bits(size) | uint32(half&0x8000)<<16)
+}
+
+func newDigest(inFile string) hash.Hash {
+	digest := sha256.New()
+	digest.Write([]byte(inFile + "\x00"))
+	return digest
+}
+
+// digestsOf is empty for a tensor of another type, and for one with a value that not all processors convert alike.
+func digestsOf(t safetensors.Tensor) (digests []byte, _ error) {
+	own := slices.IndexFunc(floatTypes, func(f floatType) bool { return f.inFile == t.Type })
+	if own < 0 {
+		return nil, nil
+	}
+	var hashes []hash.Hash
+	for _, f := range floatTypes {
+		hashes = append(hashes, newDigest(f.inFile))
+	}
+	from, piece := floatTypes[own], make([]byte, min(t.Data.Size(), 64<<10))
+	var values []float32
+	var converted []byte
+	for offset := int64(0); offset < t.Data.Size(); offset += int64(len(piece)) {
+		piece = piece[:min(int64(len(piece)), t.Data.Size()-offset)]
+		if _, err := io.ReadFull(io.NewSectionReader(t.Data, offset, int64(len(piece))), piece); err != nil {
+			return nil, err
+		}
+		values = values[:0]
+		for at := 0; at+from.valueBytes <= len(piece); at += from.valueBytes {
+			v := from.decode(piece[at:])
+			if size := math.Abs(float64(v)); !(size >= 0x1p-126 || size == 0) { // NaN, or too small to be normal
+				return nil, nil
+			}
+			values = append(values, v)
+		}
+		for i, f := range floatTypes {
+			converted = converted[:0]
+			for _, v := range values {
+				converted = f.encode(converted, v)
+			}
+			hashes[i].Write(converted)
+		}
+	}
+	for _, h := range hashes {
+		digests = append(digests, h.Sum(nil)[:digestBytes]...)
+	}
+	return digests, nil
+}
+
+// AddDigests completes what Describe has returned.
+func (w *Weights) AddDigests(described *pb.WeightsFile) (err error) {
+	for _, tensor := range described.Tensors {
+		if tensor.Digests, err = digestsOf(w.tensors[w.index(tensor.Name)]); err != nil {
+			return fmt.Errorf("cannot read the first weights: %w", err)
+		}
+	}
+	return nil
+}
+
+// Expected lists the tensors that a stage's first state must have from the organiser's file, each with one digest.
+func Expected(stage *pb.Recipe_Stage, file *pb.WeightsFile) (expected []*pb.Tensor) {
+	given := map[string]*pb.Tensor{}
+	for _, tensor := range file.GetTensors() {
+		given[tensor.Name] = tensor
+	}
+	for _, tensor := range stage.GetTensors() {
+		names := namesOf(tensor)
+		known := slices.IndexFunc(names, func(name string) bool { return given[name] != nil })
+		kind := slices.IndexFunc(floatTypes, func(f floatType) bool { return f.inRecipe == tensor.Type })
+		if known >= 0 && kind >= 0 && len(given[names[known]].Digests) >= (kind+1)*digestBytes {
+			expected = append(expected, &pb.Tensor{Name: tensor.Name, Digests: given[names[known]].Digests[kind*digestBytes:][:digestBytes]})
+		}
+	}
+	return expected
+}
+
+// ErrFalse means that a state is not made from the organiser's file.
+var ErrFalse = errors.New("they are not the organiser's")
+
+// Verify returns ErrFalse unless a state has what is expected, or else an error of reading it.
+func Verify(state io.ReaderAt, sizeBytes int64, expected []*pb.Tensor) error {
+	if len(expected) == 0 {
+		return nil
+	}
+	file, err := safetensors.Read(state, sizeBytes)
+	if err != nil {
+		return fmt.Errorf("%w: they are no safetensors file", ErrFalse)
+	}
+	held := map[string]safetensors.Tensor{}
+	for _, t := range file.Tensors {
+		held[t.Name] = t
+	}
+	for _, wanted := range expected {
+		t, has := held[wanted.Name]
+		digest := newDigest(t.Type)
+		if has {
+			if _, err := io.Copy(digest, t.Data); err != nil {
+				return err
+			}
+		}
+		if !bytes.Equal(digest.Sum(nil)[:digestBytes], wanted.Digests) {
+			return fmt.Errorf("%w: %.120q differs", ErrFalse, wanted.Name)
+		}
+	}
+	return nil
+}
