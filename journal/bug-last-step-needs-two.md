@@ -2,7 +2,7 @@
 
 **Open.** PROMISE
 
-**How it shows.** One of two replicas is killed in the last step, or the last trainers are before they save. `export` then gives an earlier step, and warns.
+**How it shows.** One of two replicas is killed in the last step, or the last trainers are before they save, or a stage has no peers at the end (`lab sim --story archive --seed 20065`). `export` then gives an earlier step, and warns.
 
 **What was mended.** The results are kept, no timer gives them up, and newcomers now [save the archive's last step](bug-stopped-run-never-rolls-back.md) in a stopped run too.
 
