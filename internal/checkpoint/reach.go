@@ -55,7 +55,7 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 			} else if isStuck {
 				r.stuckAt = append(r.stuckAt, at.Step)
 			}
-		} else if isStuck && p.Stage == stage {
+		} else if isStuck && p.headsFor() == stage {
 			r.isStranded = true
 		}
 		for _, span := range p.Standing.Spans {
@@ -104,6 +104,14 @@ func (c Census) commonStep(stages []stock, limit uint64) (step uint64, found boo
 		}
 	}
 	return step, found || makesFirst
+}
+
+// headsFor is the stage whose state a peer needs. A plan that cannot begin before that stage's step ends may name another.
+func (p Peer) headsFor() int {
+	if first := p.Standing.First; first != nil {
+		return int(first.Stage)
+	}
+	return p.Stage
 }
 
 func (p Peer) holder() *pb.Source_Holder {
