@@ -20,3 +20,7 @@ coordinators took its empty ledger for theirs. A disk from a run's time with one
 **Cost.** A second ledger on the disk, and one more for each that is set aside. A rejoin verifies two more copies, at
 0.6 s for 300 MB. One header, and two optional fields in `coordinator.json`. A restored coordinator waits while old ones lead.
 A lone disk that nobody calls still cannot know: that is for its peers to show.
+
+**Attacked** by somebody else: with trials of a backup beside the live run, which [did harm](bug-trial-restore-harms-the-run.md), and with six runs and their backups that the last release had written, which all went on.
+Also, a receipt that had been abridged during a restart made the replaced ledger look different, so that it was kept for good and could fill the disk. Receipts before one that both
+ledgers have now count as the same (`TestALedgerCoversOneWhoseAbortsItHasAbridged`).

@@ -10,3 +10,5 @@ The disk lacked only some restarts, so it claimed an epoch that the peers had le
 moves the ledger's epoch well beyond it and claims again. The write is fenced by its own epoch, so a deposed leader changes nothing.
 
 **Test.** `TestAnOldDiskThatHasLostOnlyTermsIsFollowed`. **Cost.** One more takeover, and the epoch leaps by a million.
+
+**Attacked** by somebody else: the test slept through each term, and so could pass without testing anything. It now waits until the peer has filed the term.

@@ -25,6 +25,10 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var status coordinator.Status
+	if askCoordinator(ctx, c.Dir, "/status", &status) == nil && status.OutOfDate != "" {
+		return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup. %s", c.File, status.OutOfDate)
+	}
 	if err := cmp.Or(unasked, c.pin(ctx, before)); err != nil {
 		fmt.Fprintf(os.Stderr, "No archive was told to keep the weights of this backup's last step (%v): keep a copy of them yourself.\n", err)
 	}

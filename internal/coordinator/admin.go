@@ -25,6 +25,8 @@ type Status struct {
 	Voters  int    `json:"voters"`
 	// Peers counts those that report to this coordinator, so it is 0 unless it leads.
 	Peers int `json:"peers"`
+	// OutOfDate says what the ledger lacks, if a peer has shown it to be old.
+	OutOfDate string `json:"out_of_date,omitempty"`
 }
 
 func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server, error) {
@@ -34,17 +36,28 @@ func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server,
 	}
 	routes := http.NewServeMux()
 	routes.Handle("GET /status", asJSON(c.status))
-	routes.HandleFunc("GET /receipts", func(w http.ResponseWriter, r *http.Request) {
+	routes.HandleFunc("GET /receipts", c.unlessOld(func(w http.ResponseWriter, r *http.Request) {
 		last, _ := strconv.ParseUint(r.FormValue("last"), 10, 64) // without it, all
 		asJSON(func(ctx context.Context) ([]*trainer.Receipt, error) { return c.receipts(ctx, last) })(w, r)
-	})
-	routes.Handle("GET /plans", asJSON(c.plans))
-	routes.Handle("GET /contributions", asJSON(c.contributions))
+	}))
+	routes.Handle("GET /plans", c.unlessOld(asJSON(c.plans)))
+	routes.Handle("GET /contributions", c.unlessOld(asJSON(c.contributions)))
 	routes.HandleFunc("POST "+ControlsPath, c.serveControls)
 	page.Mount(routes, watched)
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: ledgerTimeout}
 	go func() { _ = server.Serve(listener) }() // it ends only by Close
 	return server, nil
+}
+
+// unlessOld lists nothing from a ledger that is known to lack something.
+func (c *Coordinator) unlessOld(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if why := c.outOfDate(); why != "" {
+			http.Error(w, why, http.StatusServiceUnavailable)
+			return
+		}
+		serve(w, r)
+	}
 }
 
 func asJSON[T any](read func(context.Context) (T, error)) http.HandlerFunc {
@@ -60,7 +73,7 @@ func asJSON[T any](read func(context.Context) (T, error)) http.HandlerFunc {
 }
 
 func (c *Coordinator) status(context.Context) (Status, error) {
-	status := Status{Address: c.ledger.Address(), Voters: c.ledger.Voters()}
+	status := Status{Address: c.ledger.Address(), Voters: c.ledger.Voters(), OutOfDate: c.outOfDate()}
 	status.Leading = c.awaitsRecipe()
 	c.mu.Lock()
 	defer c.mu.Unlock()

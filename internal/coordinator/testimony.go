@@ -72,6 +72,14 @@ func (c *Coordinator) followCredence(ctx context.Context) {
 	}
 }
 
+// outOfDate is what to tell the organiser of an old ledger, or empty.
+func (c *Coordinator) outOfDate() string {
+	if lacks := c.credence.record.Load().GetLacks(); lacks != nil {
+		return whyOld(lacks)
+	}
+	return ""
+}
+
 func whyOld(lacks *pb.Testimony) string {
 	what := fmt.Sprintf("plan %d and %d revocations", lacks.Plan, lacks.Revoked)
 	if mark := lacks.Mark; mark != nil {

@@ -193,8 +193,8 @@ func (w *watcher) Overview() (overview observe.Overview) {
 	if overview.InTouch && w.ledger.Settings().Values == 0 {
 		overview.Health = observe.AwaitingRecipe()
 	}
-	if lacks := w.credence.record.Load().GetLacks(); lacks != nil {
-		overview.Health = observe.Health{Verdict: observe.Stalled, Concerns: []string{whyOld(lacks)}}
+	if why := w.outOfDate(); why != "" {
+		overview.Health = observe.Health{Verdict: observe.Stalled, Concerns: []string{why}}
 	}
 	return overview
 }

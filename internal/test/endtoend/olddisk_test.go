@@ -52,6 +52,16 @@ func (s *swarm) wantStandstill(v *volunteer) {
 	s.wantAdvice(err, "waits", "keep this peer's folder")
 }
 
+// termFiled returns what a peer has on disk of its conductor's term, or nil.
+func (v *volunteer) termFiled() *pb.Testimony {
+	var kept pb.Dossier
+	data, _ := os.ReadFile(filepath.Join(v.config.Dir, "seen.bin"))
+	if len(data) < crc32.Size || proto.Unmarshal(data[crc32.Size:], &kept) != nil {
+		return nil
+	}
+	return kept.Plan
+}
+
 func (s *swarm) stopAll(volunteers []*volunteer) {
 	for _, v := range volunteers {
 		v.stop()
@@ -150,11 +160,7 @@ func TestAnOldDiskThatLacksOnlyAPlanOrARevocationIsNoticed(t *testing.T) {
 				_, err := coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: "00000000000000ff"})
 				return err == nil
 			})
-			testkit.Eventually(s, "the peer's note of it", func() bool {
-				var kept pb.Dossier
-				data, _ := os.ReadFile(filepath.Join(witness.config.Dir, "seen.bin"))
-				return len(data) > crc32.Size && proto.Unmarshal(data[crc32.Size:], &kept) == nil && kept.Plan.GetRevoked() == 1
-			})
+			testkit.Eventually(s, "the peer's note of it", func() bool { return witness.termFiled().GetRevoked() == 1 })
 		},
 	} {
 		t.Run(lacks, func(t *testing.T) {
@@ -186,8 +192,9 @@ func TestAnOldDiskThatHasLostOnlyTermsIsFollowed(t *testing.T) {
 			stop()
 			old := s.copyFounder()
 			for range restarts {
+				before := all[0].termFiled().GetEpoch()
 				stop = s.coordinate(s.founder)
-				time.Sleep(3 * time.Second) // for the peer to follow it, which nothing shows
+				testkit.Eventually(t, "the new term followed", func() bool { return all[0].termFiled().GetEpoch() > before })
 				stop()
 			}
 			s.coordinate(old)

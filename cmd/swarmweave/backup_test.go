@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+func TestALedgerThatIsKnownToBeOldIsNotPassedOffAsCurrent(t *testing.T) {
+	dir := testkit.Must(os.MkdirTemp("", "old-")) // t.TempDir may be too long for a socket
+	defer os.RemoveAll(dir)
+	config := ledger.Config{Dir: dir, Address: testkit.CoordinatorAddress(t), Log: slog.New(slog.DiscardHandler)}
+	testkit.Check(t, ledger.Init(dir, config.Address, &pb.Settings{Values: 10, Stages: 1, GroupMin: 1, GroupMax: 4, DeadlineMs: 1000}))
+	l := testkit.Must(ledger.Open(t.Context(), config))
+	testkit.Check(t, l.Discredit(t.Context(), &pb.Testimony{Epoch: 1, Mark: &pb.Mark{Step: 11}}))
+	l.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- coordinator.Run(ctx, config) }()
+	defer func() {
+		stop()
+		testkit.Check(t, <-ended)
+	}()
+	testkit.Eventually(t, "the coordinator up", func() bool { return askCoordinator(ctx, dir, "/status", new(any)) == nil })
+
+	wantTold := func(what string, err error) {
+		if err == nil || !strings.Contains(err.Error(), "step 11") {
+			t.Errorf("%s does not say what the ledger lacks: %v", what, err)
+		}
+	}
+	for _, path := range []string{"/receipts", "/plans", "/contributions"} {
+		wantTold(path, askCoordinator(ctx, dir, path, new(any)))
+	}
+	backup := &backupCommand{File: filepath.Join(dir, "backup.zip"), Dir: dir}
+	wantTold("backup", backup.Run(ctx))
+	testkit.Must(os.Stat(backup.File)) // It may still be the best that there is.
+}
