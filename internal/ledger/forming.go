@@ -87,11 +87,10 @@ func (rep *replica) serveSummons(_ http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// heedSummons is the last resort of a coordinator that neither has a ledger nor finds one, since the caller may be no
-// more than a trial of a backup.
-func (rep *replica) heedSummons(reports []report) {
-	holds := func(r report) bool { return r.Member != 0 }
-	if from := rep.summoner.Load(); from != nil && !rep.folder.hasLedger() && !slices.ContainsFunc(reports, holds) {
+// heedSummons is the last resort of a coordinator that neither has a ledger nor has found one, since the caller may be
+// no more than a trial of a backup.
+func (rep *replica) heedSummons() {
+	if from := rep.summoner.Load(); from != nil && !rep.foundLedger && !rep.folder.hasLedger() {
 		rep.hearOf(*from)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -82,6 +83,9 @@ func (rep *replica) start(ctx context.Context, force, patient bool) (*etcdserver
 func (rep *replica) decide(ctx context.Context, force, patient bool) (string, resumption, error) {
 	asked := rep.hearOf(rep.stopped.addresses()...)
 	leader, reports := rep.survey(ctx, asked)
+	if leader != nil || slices.ContainsFunc(reports, func(r report) bool { return r.Member != 0 }) {
+		rep.foundLedger = true
+	}
 	if leader != nil {
 		if rep.stopped.outgrew(*leader) {
 			return "", resumption{}, fmt.Errorf("%s leads on a disk that is older than this one: if this lasts, stop it, or restart it "+
@@ -98,7 +102,7 @@ func (rep *replica) decide(ctx context.Context, force, patient bool) (string, re
 		rep.hearOf(r.addresses()...)
 	}
 	if !patient {
-		rep.heedSummons(reports)
+		rep.heedSummons()
 	}
 	if len(rep.hearOf()) > len(asked) {
 		return "", resumption{}, errors.New("there are more coordinators to ask")

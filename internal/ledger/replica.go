@@ -55,7 +55,8 @@ type replica struct {
 	knownMu sync.Mutex
 	known   []string // Addresses at which there may be a coordinator.
 
-	summoner atomic.Pointer[string] // The last restored founder to call.
+	summoner    atomic.Pointer[string] // The last restored founder to call.
+	foundLedger bool                   // Another has answered that it holds one. Only rejoin uses it.
 }
 
 const (
