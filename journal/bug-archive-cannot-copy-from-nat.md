@@ -13,3 +13,5 @@ those that it can dial first, and turns to the others when there are none, or af
 The first proof passed in two runs of three. In the third the archive's copy was one step old, as it may be, and the stage waited for the organiser's word to roll back, which that proof never gives.
 
 **Cost.** One idle connection to the archive from each such volunteer. If the archive cannot be dialled either, it still gets nothing of that stage, and `status` says that its port is closed.
+
+**Attacked** by somebody else: with the archive also cut off for the last 2 s, and the organiser's word given when `status` asks for it, the proof held in three runs of three, and gave up only 3 or 4 steps.

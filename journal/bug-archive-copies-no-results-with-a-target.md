@@ -11,3 +11,5 @@
 **Test.** `TestAnArchiveCopiesQuantizedResultsAndServesThemAfterARestart`.
 
 **Cost.** Format: such a file's name has `Nbit-` before its last number. Older names are read as before.
+
+**Attacked** by somebody else: the fix was read for kills, full disks and older folders, and its first proof passes.

@@ -10,3 +10,6 @@ The running stage cannot go on from them, as the receipts between are gone. That
 **Test.** `TestStatesThatAreTooOldToTraceCanStillBeExported`.
 
 **Cost.** Those files stay until somebody deletes them.
+
+**Attacked** by somebody else: after a restore, files in `too-old` that were the only way to the backup's step stayed unused, and `export` took those of lost steps for the newest model.
+The archive now traces them again at each start, and takes them back or sets them aside as lost (`TestARestoreDecidesWhatBecomesOfFilesThatWereTooOld`). That costs two reads of the ledger for each stage and kind.

@@ -12,3 +12,5 @@ chunks open no pages. After a restart, only those chunks of a half-fetched file 
 **Tests.** `TestACopyTakesNoMemoryForWhatIsOnlyClaimed` and `TestAHalfFetchedFileIsReadOnlyWhereItWasWritten`.
 
 **Cost.** None seen. Digests are the same.
+
+**Attacked** by somebody else: the fix was read for kills, full disks and older folders, and its first proof passes.

@@ -11,3 +11,5 @@
 **Test.** `TestAStateThatIsDeletedUnderItsPeerIsWrittenAnew`.
 
 **Cost.** Deleting a running peer's states frees no room unless the disk is too full for the copy. The log says so.
+
+**Attacked** by somebody else: the fix was read for kills, full disks and older folders, and its first proof passes.

@@ -11,3 +11,5 @@
 **Test.** `TestAnExportWarnsOfAStepThatARestoreHasLost`.
 
 **Cost.** One more read of the ledger for each stage.
+
+**Attacked** by somebody else: the fix was read for kills, full disks and older folders, and its first proof passes.

@@ -11,3 +11,5 @@
 **Tests.** `TestAnExportOnlyReads`, `TestAnExportNamesANewerStateThatItCannotRead`.
 
 **Cost.** None.
+
+**Attacked** by somebody else: the fix was read for kills, full disks and older folders, and its first proof passes.

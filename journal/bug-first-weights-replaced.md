@@ -12,3 +12,5 @@ either. A fetch of weights that have given way is dropped.
 **Test.** `TestALateFetchDoesNotReplaceTheFirstWeights`.
 
 **Cost.** A peer may keep a second state of step 0 for a few steps.
+
+**Attacked** by somebody else: the fix was read for kills, full disks and older folders, and its first proof passes.

@@ -12,3 +12,5 @@ organiser's only copy, and an archive overwrote any `stages.txt`. The download n
 **Tests.** `TestFilesThatThePeerDidNotMakeAreLeftAlone`, `TestAnExportOnlyReads`.
 
 **Cost.** None. A file in `results` that is named just like the peer's own, as `step-100-2024` or `scratch-1` is, still passes for one.
+
+**Attacked** by somebody else: every call that removes, renames or overwrites a file was read, which found [init-overwrites-weights](bug-init-overwrites-weights.md).

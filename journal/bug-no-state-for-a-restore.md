@@ -12,3 +12,6 @@
 
 **Cost.** One state and up to 32 results more of each stage in the archive, and one new plan for each backup. Protocol: a field in the controls and in the archive's advice.
 Only the last backup is served, and only one of a coordinator that runs: `backup` says if no archive could be told. A run without an archive still needs the organiser's own copy.
+
+**Attacked** by somebody else: a backup is from before its own entry in the controls, so once it was restored the archive deleted its state, and it could not be restored again.
+`restore` now writes that entry, and the test restores twice.

@@ -15,5 +15,7 @@ A folder that cannot be listed stops the start, as it would pass for an empty on
 **Tests.** `TestAStateOutlastsReadsThatFail`, `TestADamagedStateIsSetAside`, `TestAResultThatCannotBeOpenedAtTheStartIsOfferedLater`, `TestAResultIsServedAgainOnceItsReadsWork`,
 `TestNoStepIsGivenUpOnTheWordOfADiskThatCannotBeRead`, and the simulator's story `disks`.
 
-**Cost.** A damaged state takes room, also of `--disk-mb`, until its volunteer deletes it. A result that is damaged while its peer is off looks like that of an attempt
-which did not commit, and is removed like one.
+**Cost.** A damaged state takes room, also of `--disk-mb`, until its volunteer deletes it.
+
+**Attacked** by somebody else: the first proof passes, and each removal was followed through a failed read. That found [misread-result-is-removed](bug-misread-result-is-removed.md),
+[unread-state-takes-others](bug-unread-state-takes-others.md) and [set-aside-fills-the-limit](bug-set-aside-fills-the-limit.md).

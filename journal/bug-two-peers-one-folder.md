@@ -10,4 +10,7 @@
 
 **Test.** `TestASecondPeerStaysOutOfAFolderWhoseSocketDoesNotAnswer`.
 
-**Cost.** A folder on a file system without locks is refused. Of two `Peer.start` at the same moment, the loser may still return, attached to the winner's peer.
+**Cost.** A folder on a file system without locks is refused. The local API's status has one more field, `pid`.
+
+**Attacked** by somebody else: of two `Peer.start` at once, the loser returned, attached to the winner's peer. It now waits for its own process to answer, and so fails with that one's error
+(`test_a_start_that_loses_the_race_for_its_folder_does_not_take_the_winners_peer`).

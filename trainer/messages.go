@@ -134,6 +134,8 @@ func (e *Error) Error() string { return e.Message }
 type Status struct {
 	ID   string `json:"id"`
 	Name string `json:"name"`
+	// PID tells whoever has started a peer whether it is that one which answers.
+	PID int `json:"pid"`
 	// Joined is true once a plan has placed the peer, and Ready once its links are measured too.
 	Joined bool   `json:"joined"`
 	Ready  bool   `json:"ready"`

@@ -2,10 +2,13 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/ledger"
@@ -82,11 +85,18 @@ func (c *initCommand) create(settings *pb.Settings) error {
 	if err := weights.AddDigests(settings.Weights); err != nil {
 		return err
 	}
+	there, err := firstweights.Load(c.Dir, settings.Weights, io.Discard)
+	if err == nil {
+		there.Close() // it may be the organiser's own, with more in it than a copy would have
+		return ledger.Init(c.Dir, c.Address, settings)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s has other weights, or cannot be read: move it, or choose another --dir", filepath.Join(c.Dir, firstweights.FileName))
+	}
 	if err := ledger.Init(c.Dir, c.Address, settings); err != nil {
 		return err
 	}
 	if err := weights.Save(c.Dir); err != nil {
-		return fmt.Errorf("cannot copy the first weights (%w): free some space, delete %s, and create the run again", err, c.Dir)
+		return fmt.Errorf("cannot copy the first weights (%w): free some space, and create the run again with another --dir", err)
 	}
 	return nil
 }

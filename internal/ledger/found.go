@@ -100,8 +100,11 @@ type unserved struct{ keys mvcc.TxnWrite }
 
 func (u unserved) Get(key string) ([]byte, error) {
 	found, err := u.keys.Range(context.Background(), []byte(key), nil, mvcc.RangeOptions{})
-	if err != nil || len(found.KVs) == 0 {
-		return nil, errors.Join(errors.New("the database holds no run"), err)
+	if err != nil {
+		return nil, err
+	}
+	if len(found.KVs) == 0 {
+		return nil, records.ErrNoRecord
 	}
 	return integrity.Unseal(found.KVs[0])
 }

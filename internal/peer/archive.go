@@ -1,10 +1,12 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
@@ -96,6 +98,7 @@ func (a *archivist) heed(now time.Time, order *pb.Order) {
 // keep copies every stage until ctx ends.
 func (a *archivist) keep(ctx context.Context) {
 	for _, kind := range []archive.Kind{archive.Snapshot, archive.Result} {
+		a.recallTooOld(ctx, kind)
 		for _, file := range a.storeOf(a.store, kind).Files() {
 			a.mu.Lock()
 			a.copies.Mislay(kind, file.Snapshot) // until it has been read
@@ -145,10 +148,39 @@ func (a *archivist) restoreSound(ctx context.Context, kind archive.Kind, file *c
 	case !isOffHistory(err): // the archive is stopping
 	case errors.Is(err, history.ErrTooOld):
 		a.setAsideIn(a.storeOf(a.store.TooOld(), kind).Dir, file, err)
-	case kind == archive.Snapshot:
-		a.setAside(file, err)
 	default:
-		a.setAsideIn(filepath.Join(a.store.Dir, asideFolder, "steps"), file, err)
+		a.setLostAside(kind, file, err)
+	}
+}
+
+func (a *archivist) setLostAside(kind archive.Kind, file *checkpointstore.File, why error) {
+	if kind == archive.Snapshot {
+		a.setAside(file, why)
+	} else {
+		a.setAsideIn(filepath.Join(a.store.Dir, asideFolder, "steps"), file, why)
+	}
+}
+
+// recallTooOld traces those files again, as a restored ledger reaches further back. They may be the only way to its
+// last step, or be of steps that it has lost, which an export would then take for the newest.
+func (a *archivist) recallTooOld(ctx context.Context, kind archive.Kind) {
+	files := a.storeOf(a.store.TooOld(), kind).Files()
+	slices.SortFunc(files, func(a, b *checkpointstore.File) int { return cmp.Compare(b.Snapshot.Step, a.Snapshot.Step) })
+	stillTooOld := map[uint32]bool{} // by stage, from the newest that is
+	for _, file := range files {
+		if file.Close(); stillTooOld[file.Snapshot.Stage] {
+			continue
+		}
+		switch err := a.trace(ctx, file.Snapshot); {
+		case errors.Is(err, history.ErrLost):
+			a.setLostAside(kind, file, err)
+		case err != nil:
+			stillTooOld[file.Snapshot.Stage] = true
+		default:
+			if path, err := file.SetAside(a.storeOf(a.store, kind).Dir); err != nil {
+				a.log.Warn("could not take back a file that the run can use again; check the disk", "path", path, "error", err)
+			}
+		}
 	}
 }
 

@@ -102,8 +102,11 @@ func (p *Peer) has(step uint64, digest vector.Digest) bool {
 // A failingFile has only zeros.
 type failingFile struct {
 	member.File
-	fails atomic.Bool
+	fails   atomic.Bool
+	removed bool
 }
+
+func (f *failingFile) Remove() { f.removed = true }
 
 func (f *failingFile) ReadAt(b []byte, _ int64) (int, error) {
 	if f.fails.Load() {
@@ -128,4 +131,17 @@ func TestAResultIsServedAgainOnceItsReadsWork(t *testing.T) {
 	file.fails.Store(false)
 	p.running.Go(func() { p.watchDisk(t.Context()) })
 	testkit.Eventually(t, "the result on offer again", func() bool { return p.has(7, digest) })
+}
+
+// Nothing in its name tells it from a sound result of that step, and another life may read it right.
+func TestAResultThatReadsWrongAtTheStartStaysWhileNoStateContainsIt(t *testing.T) {
+	p, file, layout := isolatedPeer(t), &failingFile{}, vector.Layout{Values: 1, ChunkValues: 1}
+	p.state.Use()
+	p.member.Restore(7, file, layout, testkit.Must(vector.Scan(file, layout, func(int, []byte) error { return nil })))
+	if p.member.Decide(&pb.Receipt{Step: 7, Tag: 1, Digest: make([]byte, len(vector.Digest{}))}); file.removed {
+		t.Error("it is removed")
+	}
+	if p.member.Outcome(7).Result() != nil {
+		t.Error("it passes for the step's result")
+	}
 }

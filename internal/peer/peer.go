@@ -23,6 +23,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/partstore"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/transport/control"
@@ -162,6 +163,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	if err := errors.Join(p.state.store.Check(), p.archivist.checkFolder()); err != nil {
 		return fmt.Errorf("cannot tell what this peer has saved (check its disk): %w", err)
 	}
+	atomicfile.Sweep(p.weightsPath())
 	p.openDossier()
 	earlierSteps := slices.Clone(p.dossier.steps)
 

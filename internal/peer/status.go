@@ -2,6 +2,7 @@ package peer
 
 import (
 	"math"
+	"os"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -15,6 +16,7 @@ func (p *Peer) status() *trainer.Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	status := &trainer.Status{ID: identity.FormatID(p.credentials.ID), Name: p.credentials.Name, Reachable: p.address != ""}
+	status.PID = os.Getpid()
 	status.CountedSteps, status.CountedWeight = p.countedSteps, p.countedWeight
 	status.Connected = time.Since(p.lines.LastOrderAt()) < outOfTouchAfter
 	if p.stranded {

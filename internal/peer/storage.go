@@ -44,7 +44,7 @@ func asFile(file *resultstore.File, err error) (member.File, error) {
 // limitDisk gives old results a quarter of the volunteer's limit. The rest is for the round, and the stage's state.
 func (p *Peer) limitDisk() {
 	if limit := p.config.DiskBytes; limit > 0 {
-		p.results.Quota = &quota.Quota{Dir: p.config.Dir, LimitBytes: limit}
+		p.results.Quota = &quota.Quota{Dir: p.config.Dir, LimitBytes: limit, Aside: asideFolder + "*", Log: p.log}
 		p.member.KeepWithin(limit / 4)
 	}
 }

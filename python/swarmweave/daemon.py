@@ -69,6 +69,12 @@ class Daemon:
         forks.close_in_children(self.process.stdin)
         self.stop = weakref.finalize(self, _stop, self.process, answers, os.getpid())
 
+    def owns(self, pid: int | None) -> bool:
+        """Whether a process is this one, or its child: another may have got the folder first."""
+        with contextlib.suppress(OSError):
+            return pid is None or os.getsid(pid) == self.process.pid
+        return False
+
     def kill(self) -> None:
         """Ends it with no goodbye, as a crash would."""
         self.process.kill()

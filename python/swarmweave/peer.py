@@ -84,12 +84,16 @@ class Peer:
             raise Error(f"a peer already runs in {dir}: use Peer.attach, or give this one another dir")
         Path(dir).mkdir(mode=0o700, parents=True, exist_ok=True)
         secrets, folder = {"SWARMWEAVE_INVITE": invite}, Path(dir).absolute()
-        daemon = Daemon("peer", folder / "peer.log", secrets, lambda: _answers(folder, GOODBYE_S), dir=dir, **flags)
+
+        def lingers() -> bool:
+            return bool(_answers(folder, GOODBYE_S))
+
+        daemon = Daemon("peer", folder / "peer.log", secrets, lingers, dir=dir, **flags)
         peer = cls(dir, timeout_s, daemon)
         with contextlib.ExitStack() as unless_started:
             unless_started.callback(peer.close)
             deadline = time.monotonic() + min(timeout_s, START_TIMEOUT_S)
-            while not _answers(dir):
+            while not ((reply := _answers(dir)) and daemon.owns(reply["status"].get("pid"))):
                 if daemon.process.poll() is not None or time.monotonic() > deadline:
                     raise PeerGone(daemon.last_words() or f"the peer has not got into the run. {daemon.tail()}")
                 time.sleep(POLL_S)
@@ -288,10 +292,9 @@ def _hash(hand_in: Json) -> bytes:
         return hashlib.file_digest(file, "sha256").digest()
 
 
-def _answers(dir: str | Path, within_s: float = 1) -> bool:
+def _answers(dir: str | Path, within_s: float = 1) -> Json | None:
     """A peer's socket is there from its start, but is silent until the peer is enrolled."""
     try:
-        Client(Path(dir) / SOCKET, within_s).call("status")
+        return Client(Path(dir) / SOCKET, within_s).call("status")
     except PeerGone:
-        return False
-    return True
+        return None

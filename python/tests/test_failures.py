@@ -77,3 +77,12 @@ def test_ctrl_c_or_a_kill_ends_a_waiting_trainer_and_its_peer(swarm_of, how):
 def heed_ctrl_c():
     """A shell has the jobs that it runs in the background ignore it."""
     signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+
+def test_a_start_that_loses_the_race_for_its_folder_does_not_take_the_winners_peer(swarm_of, monkeypatch):
+    swarm, ada = swarm_of(3, "ada")
+    answers, early = swarmweave.peer._answers, [False]  # the winner is not there yet at the first look
+    monkeypatch.setattr(swarmweave.peer, "_answers", lambda *asked: early.pop() if early else answers(*asked))
+    with pytest.raises(swarmweave.Error, match="a peer already runs"):
+        Peer.start(swarm.invite, ada.dir, port=0)
+    assert ada.status().name == "ada"

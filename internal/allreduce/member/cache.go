@@ -96,9 +96,9 @@ func (m *Member) Decide(receipt *pb.Receipt) {
 			outcome.result = r
 		}
 	}
-	// Of two good copies, nothing says which was synced in an earlier life, so both stay.
+	// One from an earlier life waits to be pruned: it may be the copy that was synced, and have been damaged or misread.
 	a.remove(func(r *Result) bool {
-		return r.step == receipt.Step && r != outcome.result && !bytes.Equal(r.digest[:], receipt.Digest)
+		return r.step == receipt.Step && r != outcome.result && !r.restored && !bytes.Equal(r.digest[:], receipt.Digest)
 	})
 }
 

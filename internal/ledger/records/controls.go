@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"errors"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -20,4 +21,33 @@ func (b *Book) ControlsAtHand(ctx context.Context) (*pb.Controls, error) {
 		return nil, err
 	}
 	return decode[pb.Controls](found.Value(0))
+}
+
+// pinBackup has archives keep the way to the last steps of a backup that is restored. Its own controls name an earlier backup's.
+func pinBackup(database Database, stages uint32) error {
+	var spans []*pb.Span
+	for stage := range stages {
+		next, err := database.Get(earliestKey(stage))
+		if err != nil {
+			return err
+		}
+		if step := numberIn(next); step > 0 {
+			spans = append(spans, &pb.Span{Stage: stage, FromStep: step - 1, ToStep: step - 1})
+		}
+	}
+	if spans == nil {
+		return nil
+	}
+	stored, err := database.Get(controlsKey)
+	if err != nil && !errors.Is(err, ErrNoRecord) { // a run has none until they are changed
+		return err
+	}
+	controls, err := decode[pb.Controls](stored)
+	if err != nil {
+		return err
+	}
+	controls.Version, controls.BackedUp = controls.Version+1, spans
+	encoded, err := encode(controls)
+	database.Put(controlsKey, encoded)
+	return err
 }

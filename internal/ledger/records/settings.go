@@ -41,6 +41,9 @@ func ReadSettings(get func(key string) ([]byte, error)) (*pb.Settings, error) {
 	return decode[pb.Settings](encoded)
 }
 
+// ErrNoRecord is what a Database says of a key that it lacks.
+var ErrNoRecord = errors.New("the database holds no run")
+
 // A Database is a ledger that no coordinator runs yet.
 type Database interface {
 	Get(key string) ([]byte, error)
@@ -88,6 +91,9 @@ func Refound(database Database, coordinators uint32, clockMs uint64) (generation
 	database.Put(credenceKey, pardon)
 	settings, err := ReadSettings(database.Get)
 	if err != nil {
+		return 0, 0, err
+	}
+	if err := pinBackup(database, settings.Stages); err != nil {
 		return 0, 0, err
 	}
 	settings.Coordinators = coordinators

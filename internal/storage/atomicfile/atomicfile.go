@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 )
 
@@ -23,6 +24,18 @@ func Write(path string, data io.Reader) error {
 		_ = os.Remove(file.Name())
 	}
 	return err
+}
+
+// Sweep removes what a kill has left of writes to path. None may be under way.
+func Sweep(path string) {
+	dir := filepath.Dir(path)
+	unfinished := regexp.MustCompile(`^\.` + regexp.QuoteMeta(filepath.Base(path)) + `\.\d+$`)
+	entries, _ := os.ReadDir(dir) // they only take room
+	for _, entry := range entries {
+		if unfinished.MatchString(entry.Name()) {
+			_ = os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
 }
 
 // Rename moves a file or folder, and returns once the move would survive a loss of power.

@@ -7,9 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
+	"time"
 )
+
+const warnEvery = time.Minute
 
 // ErrExceeded means that the disk may have room, but the volunteer does not allow it.
 var ErrExceeded = errors.New("over the limit of --disk-mb")
@@ -18,7 +23,13 @@ var ErrExceeded = errors.New("over the limit of --disk-mb")
 type Quota struct {
 	Dir        string
 	LimitBytes int64
-	mu         sync.Mutex
+	// Aside is a pattern for the folders in Dir that only a person empties.
+	Aside string
+	// Log, unless it is nil, is told now and then of what does not fit.
+	Log *slog.Logger
+
+	mu       sync.Mutex
+	warnedAt time.Time
 }
 
 // Grow gives a file in the folder a larger size, if that fits.
@@ -33,9 +44,27 @@ func (q *Quota) Grow(file *os.File, sizeBytes int64) error {
 		return err
 	}
 	if wanted := Used(q.Dir) - info.Size() + sizeBytes; wanted > q.LimitBytes {
-		return fmt.Errorf("%.1f MB is %w", float64(wanted)/1e6, ErrExceeded)
+		return q.refuse(wanted)
 	}
 	return file.Truncate(sizeBytes)
+}
+
+func (q *Quota) refuse(wantedBytes int64) error {
+	err := fmt.Errorf("%.1f MB is %w", float64(wantedBytes)/1e6, ErrExceeded)
+	var asideBytes int64
+	folders, _ := fs.Glob(os.DirFS(q.Dir), q.Aside)
+	for _, folder := range folders {
+		asideBytes += Used(filepath.Join(q.Dir, folder))
+	}
+	if asideBytes > 0 {
+		err = fmt.Errorf("%w, and %.1f MB of that is set aside in %s: move that elsewhere, or delete it if the run has gone on without it",
+			err, float64(asideBytes)/1e6, filepath.Join(q.Dir, q.Aside))
+	}
+	if q.Log != nil && time.Since(q.warnedAt) > warnEvery {
+		q.warnedAt = time.Now()
+		q.Log.Warn("a file does not fit in this peer's folder", "error", err)
+	}
+	return err
 }
 
 // Used adds up the sizes of the files under dir. Those that vanish meanwhile count for nothing.

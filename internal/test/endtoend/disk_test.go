@@ -120,3 +120,17 @@ func TestADamagedStateIsSetAside(t *testing.T) {
 		})
 	}
 }
+
+func TestADownloadThatAKillCutShortIsRemoved(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	ada := s.add(1)[0]
+	s.settle()
+	for _, name := range []string{".swarmweave-first-weights.safetensors.123", ".swarmweave-first-weights.safetensors.swp"} {
+		testkit.Check(t, os.WriteFile(filepath.Join(ada.config.Dir, name), nil, 0o600))
+	}
+	s.restart(ada)
+	s.settle()
+	if left := ada.files(".swarmweave-*"); len(left) != 1 || filepath.Ext(left[0]) != ".swp" {
+		t.Errorf("it has left %v", left)
+	}
+}

@@ -69,10 +69,7 @@ func TestAnExportWarnsOfAStepThatARestoreHasLost(t *testing.T) {
 	if printed := s.say("export", "--dir=archive", "before"); strings.Contains(printed, "Warning") {
 		t.Errorf("before the restore it prints %q", printed)
 	}
-	for _, p := range []*process{ada.process, archive, s.coordinator} {
-		p.signal(syscall.SIGKILL)
-		<-p.exited
-	}
+	killAll(ada.process, archive, s.coordinator)
 	s.say("restore", "--dir=restored", "--address="+s.address, "backup.zip")
 	s.start((*exec.Cmd).Start, "coordinator", "--dir=restored")
 	s.step = 0
@@ -82,12 +79,12 @@ func TestAnExportWarnsOfAStepThatARestoreHasLost(t *testing.T) {
 	}
 }
 
-func TestARunGoesOnFromTheArchiveAfterItsLastBackupIsRestored(t *testing.T) {
-	s := newSwarm(t, testkit.CoordinatorAddress(t))
+// outgrowBackup makes a backup at step 2, of which there is no state, and kills the run at step 6.
+func (s *swarm) outgrowBackup() {
 	ada, archive := s.join("ada", 1), s.startArchive("0")
 	for range 6 { // enough for the archive to let its first states go
 		s.wantCommit(ada)
-		if s.step == 2 { // of which there is no state
+		if s.step == 2 {
 			s.awaitStatus("up to date, at step 2.")
 			s.say("backup", "--dir=run", "backup.zip")
 			continue
@@ -95,21 +92,67 @@ func TestARunGoesOnFromTheArchiveAfterItsLastBackupIsRestored(t *testing.T) {
 		s.saveState(ada)
 		s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
 	}
-	for _, p := range []*process{ada.process, archive, s.coordinator} {
+	killAll(ada.process, archive, s.coordinator)
+}
+
+func killAll(all ...*process) {
+	for _, p := range all {
 		p.signal(syscall.SIGKILL)
 		<-p.exited
 	}
-	s.say("restore", "--dir=restored", "--address="+s.address, "backup.zip")
-	s.start((*exec.Cmd).Start, "coordinator", "--dir=restored")
-	s.startArchive("0").awaitLine(t, "set a state aside")
-	ben := s.join("ben", 2)
-	testkit.Eventually(t, "a newcomer at the backup's step", func() bool {
-		reply, _ := ben.CatchUp(s.ctx) // it may ask before the archive is back
+}
+
+// wantToGoOnFromBackup restores the run, and has a newcomer reach step 2.
+func (s *swarm) wantToGoOnFromBackup(name string) (newcomer *volunteer, archive *process) {
+	testkit.Check(s, os.RemoveAll(filepath.Join(s.dir, "run")))
+	s.say("restore", "--dir=run", "--address="+s.address, "backup.zip")
+	s.coordinator, s.step = s.start((*exec.Cmd).Start, "coordinator", "--dir=run"), 2
+	archive = s.startArchive("0")
+	archive.awaitLine(s.T, "set a state aside")
+	v := s.join(name, 2)
+	testkit.Eventually(s, "a newcomer at the backup's step", func() bool {
+		reply, _ := v.CatchUp(s.ctx) // it may ask before the archive is back
 		if reply.State != nil {
-			ben.State, ben.History = &trainer.State{Step: reply.State.Step}, reply.History
+			v.State, v.History = &trainer.State{Step: reply.State.Step}, reply.History
 		} else if reply.Receipt != nil {
-			ben.State, ben.History = &trainer.State{Step: reply.Receipt.Step}, reply.Receipt.History
+			v.State, v.History = &trainer.State{Step: reply.Receipt.Step}, reply.Receipt.History
 		}
-		return reply.Current && ben.State.Step == 2
+		return reply.Current && v.State.Step == 2
 	})
+	return v, archive
+}
+
+func TestARunGoesOnFromTheArchiveAfterItsLastBackupIsRestored(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.outgrowBackup()
+	ben, archive := s.wantToGoOnFromBackup("ben")
+
+	// It is still the last backup, though the restored ledger is from before it was made.
+	ben.State, ben.History = nil, ""
+	for range 5 {
+		s.wantCommit(ben)
+		testkit.Check(t, trainer.Client{Socket: ben.Socket, State: &trainer.State{Step: s.step}, History: s.historyAt(ben)}.Save(s.ctx, filepath.Join(s.dir, "state")))
+		s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
+	}
+	killAll(ben.process, archive, s.coordinator)
+	s.wantToGoOnFromBackup("cai")
+}
+
+func (s *swarm) historyAt(v *volunteer) string {
+	return testkit.Must(v.Result(s.ctx, s.step)).Receipt.History
+}
+
+// The files are where an archive puts them that starts thousands of steps later.
+func TestARestoreDecidesWhatBecomesOfFilesThatWereTooOld(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.outgrowBackup()
+	tooOld := filepath.Join(s.dir, "archive", "set-aside", "too-old")
+	testkit.Check(t, os.MkdirAll(tooOld, 0o700))
+	for _, folder := range []string{"checkpoints", "steps"} {
+		testkit.Check(t, os.Rename(filepath.Join(s.dir, "archive", folder), filepath.Join(tooOld, folder)))
+	}
+	s.wantToGoOnFromBackup("ben")
+	if printed := s.say("export", "--dir=archive", "model"); !strings.Contains(printed, "after step 1 ") {
+		t.Errorf("a lost step hides the run's own model: %s", printed)
+	}
 }

@@ -1,0 +1,13 @@
+# Files that were set aside stopped a volunteer without a word
+
+**Fixed.** HANG
+
+**How it showed.** States that were set aside filled `--disk-mb`. The peer was dropped from every round, and its log said nothing. So could the remains of a download of first weights that a kill had cut short.
+
+**Cause.** Nobody was told of a file that does not fit, and nothing removed those remains.
+
+**Fix.** The log says each minute what does not fit, how much is set aside, where, and what to do. So do the errors of `save` and `catch_up`. The peer goes on once there is room. It removes an unfinished download at its start.
+
+**Tests.** `TestAVolunteerIsToldThatWhatIsSetAsideFillsItsLimit`, `TestADownloadThatAKillCutShortIsRemoved`.
+
+**Cost.** It still takes a person to make room, as such a file may be the last copy.
