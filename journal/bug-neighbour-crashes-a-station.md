@@ -13,3 +13,5 @@ It could pile up gradients and tickets without limit, by never taking them. And 
 **Tests.** Those of `internal/pipeline/station/neighbour_test.go`.
 
 **Cost.** A parcel is copied once more as it arrives.
+
+**Attacked** by somebody else: the last sibling now has `TestAChunkTakesNoMemoryForTheParcelThatItClaimsToBeOf`, which fails on the old code. [Lies to the dealer](bug-one-report-ends-every-step.md) still worked.

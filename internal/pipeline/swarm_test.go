@@ -48,6 +48,7 @@ type peer struct {
 	natted, excused    bool
 	leadS              float64
 	trainerAt          time.Time // it has no trainer before this
+	lie                func(*pb.Shift)
 
 	station     *station.Station
 	dead        bool
@@ -153,6 +154,9 @@ func (s *swarm) seatTrainer(p *peer) {
 func (s *swarm) describe(p *peer) dealer.Peer {
 	seen := dealer.Peer{ID: p.id, Life: p.life, Site: p.site, Link: min(p.up, p.down), Shift: p.station.Report(s.now)}
 	seen.LeadS, seen.Excused = p.leadS, p.excused
+	if p.lie != nil && seen.Shift.GetLoad() != nil {
+		p.lie(seen.Shift)
+	}
 	if !p.natted {
 		seen.Address = "open"
 	}

@@ -14,8 +14,16 @@ func (s *seat) wasReleased() bool {
 	return shift.GetEarly() && shift.Plan == s.stage.plan.GetVersion() && shift.Step == s.stage.step
 }
 
-// isEarly reports whether, for all that such a peer knows, the others still compute.
-func (s *seat) isEarly() bool { return s.wasReleased() && !s.last.Shift.Closed }
+// isEarly reports whether the others still compute, as the dealer knows or for all that such a peer knows.
+func (s *seat) isEarly() bool {
+	return s.stage.awaitsDealer() || (s.wasReleased() && !s.last.Shift.Closed)
+}
+
+// awaitsDealer reports whether no dealer can have ended the stage's microbatches, whatever a peer says.
+func (s *stage) awaitsDealer() bool {
+	d := s.dealer
+	return s.isPipelined() && s.step != s.inheritedStep && (d == nil || d.Step != s.step || !d.IsClosed(s.index))
+}
 
 // isEarly reports whether only such peers have handed in.
 func (s *stage) isEarly() bool { return s.started() && !s.round.IsTimed() }

@@ -152,7 +152,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"../pipeline/station/assembly.go", " && n.fates[ticket] == 0 && !n.isVoid(ticket))", ")"},
 	}},
 	{"a stage closes before its microbatches are done", []edit{
-		{"../pipeline/dealer/dealer.go", "if settled >= d.Pipeline.Microbatches {", "if settled+1 >= d.Pipeline.Microbatches {"},
+		{"../pipeline/dealer/dealer.go", "if settled >= d.Pipeline.Microbatches && !holds && !coming {", "if settled+1 >= d.Pipeline.Microbatches {"},
 	}},
 	{"a moved peer's hand-in counts in its new stage", []edit{
 		{"../checkpoint/holder/holder.go", "\t\t\th.member.Withdraw(s.Step)\n", ""},

@@ -53,10 +53,14 @@ func (d *Dealer) takeStock(first []Peer) (candidates []pipeline.Candidate, under
 	for i, p := range first {
 		load := d.shift(p).GetLoad()
 		candidates[i] = pipeline.Candidate{Load: load, Unseen: d.unconfirmed(p)}
-		taken += uint64(load.GetTaken())
-		if p.Present {
-			underWay += int(load.GetHeld()) + candidates[i].Unseen
-			d.finished += int(load.GetTaken()) - int(load.GetHeld()) - int(d.shift(p).GetLost())
+		took := load.GetTaken()
+		if d.Epoch == 0 {
+			took = min(took, d.hands[p.ID].dealt)
+		}
+		held := min(load.GetHeld(), took)
+		if taken += uint64(took); p.Present {
+			underWay += int(held) + candidates[i].Unseen
+			d.finished += int(took) - int(held) - int(d.shift(p).GetLost())
 		}
 	}
 	d.next = min(uint64(d.Pipeline.Microbatches), max(d.next, taken))
@@ -92,6 +96,7 @@ func (d *Dealer) choose(first []Peer, candidates []pipeline.Candidate, course *p
 // A hand is what one life of a peer in the first stage was dealt, and has not confirmed.
 type hand struct {
 	life  uint64
+	dealt uint32 // confirmed or not
 	deals []*pb.Course_Deal
 }
 
@@ -115,5 +120,5 @@ func (h *hand) add(number uint64) {
 	if last := len(h.deals) - 1; last >= 0 && h.deals[last].To == number {
 		deal.From, h.deals = h.deals[last].From, h.deals[:last]
 	}
-	h.deals = append(h.deals, deal)
+	h.deals, h.dealt = append(h.deals, deal), h.dealt+1
 }

@@ -103,8 +103,11 @@ func (d *Dealer) Account(now time.Time) (took time.Duration, dealt, lost int) {
 // Close ends the step's microbatches in a stage and all later ones. The earlier ones finish what they can.
 func (d *Dealer) Close(stage int) { d.open = min(d.open, stage) }
 
+// IsClosed reports whether the step's microbatches are over in a stage.
+func (d *Dealer) IsClosed(stage int) bool { return stage >= d.open }
+
 // HasEnded reports whether a trainer has asked for the step's microbatches, and they are over in a stage.
-func (d *Dealer) HasEnded(stage int) bool { return d.asked && stage >= d.open }
+func (d *Dealer) HasEnded(stage int) bool { return d.asked && d.IsClosed(stage) }
 
 // shift returns the peer's account of this step, or nil.
 func (d *Dealer) shift(p Peer) *pb.Shift {
@@ -147,7 +150,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	return slices.Compact(news)
 }
 
-// hear notes each peer's stage, closes the stages that a peer has closed, and reports whether any trainer has
+// hear notes each peer's stage, closes the stages that another dealer has closed, and reports whether any trainer has
 // asked for the step.
 func (d *Dealer) hear(stages [][]Peer) (asked bool) {
 	d.stages = len(stages)
@@ -156,7 +159,7 @@ func (d *Dealer) hear(stages [][]Peer) (asked bool) {
 		for _, p := range peers {
 			d.stageOf[p.ID] = stage
 			asked = asked || d.shift(p).GetAsked()
-			if d.shift(p).GetClosed() {
+			if d.Epoch != 0 && d.shift(p).GetClosed() {
 				d.Close(stage)
 			}
 		}
@@ -181,14 +184,19 @@ func (d *Dealer) closeSettled(stages [][]Peer) {
 	if d.Epoch != 0 || d.wiring.needsLaterStages {
 		return // nobody knows how many there are, or a stage that is done may have to relay
 	}
+	// One peer's count may be false, so nobody else may have a microbatch that is in the stage, or on its way there.
+	coming := d.next < uint64(d.Pipeline.Microbatches) || slices.ContainsFunc(stages[0], func(p Peer) bool { return d.unconfirmed(p) > 0 })
 	for stage, peers := range stages[:d.open] {
-		settled := uint32(0)
+		var settled uint32
+		var holds, queues bool
 		for _, p := range peers {
-			settled += d.shift(p).GetSettled()
+			shift := d.shift(p)
+			settled, holds, queues = settled+shift.GetSettled(), holds || shift.GetLoad().GetHeld() > 0, queues || shift.GetLoad().GetQueued() > 0
 		}
-		if settled >= d.Pipeline.Microbatches {
+		if settled >= d.Pipeline.Microbatches && !holds && !coming {
 			d.Close(stage)
 		}
+		coming = coming || queues
 	}
 }
 
@@ -206,7 +214,7 @@ func (d *Dealer) Course(id uint64) *pb.Course {
 		return nil
 	}
 	course := d.course()
-	course.Stage, course.Closed = uint32(stage), stage >= d.open
+	course.Stage, course.Closed = uint32(stage), d.IsClosed(stage)
 	course.Before, course.After = d.wiring.neighbours(id)
 	course.Idled, course.Released = d.wiring.known[id].Idled, d.released[id]
 	course.Excused = d.wiring.known[id].Excused

@@ -2,6 +2,7 @@ package station_test
 
 import (
 	"math"
+	"runtime"
 	"testing"
 	"time"
 
@@ -99,5 +100,24 @@ func TestANeighbourCannotPileUpGradientsThatItNeverTakes(t *testing.T) {
 	}
 	if held := v.Report(v.now).Load.Held; held == 0 || held > 100 {
 		t.Errorf("it holds %d microbatches in a step of 8", held)
+	}
+}
+
+func TestAChunkTakesNoMemoryForTheParcelThatItClaimsToBeOf(t *testing.T) {
+	const claimedBytes = 64 << 20
+	v := newVictim(0)
+	v.send()
+	write, _ := v.Next(v.now.Add(time.Second), func(uint64) bool { return true })
+	chunk := write.Frames[0].Payload
+
+	v = newVictim(1)
+	v.Course().Pipeline.ActivationBytes = claimedBytes
+	v.read(&pb.Note{})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	v.receive(wire.Frame{Kind: wire.Activation, Attempt: 1, Name: victimLife ^ liarLife, Group: claimedBytes, Payload: chunk})
+	runtime.ReadMemStats(&after)
+	if took := after.TotalAlloc - before.TotalAlloc; took < uint64(len(chunk)) || took > claimedBytes/16 {
+		t.Errorf("a chunk of %d bytes took %d", len(chunk), took)
 	}
 }
