@@ -18,3 +18,5 @@ The story `hangs` then found that no clock started for a stage whose trainers ha
 `TestAStageThatOnlyAveragesIsGivenOthersWhenItsTrainersAreGone`, and the simulator's story `hangs`.
 
 **Cost.** Steps abort until the stage has a worker. A script that pauses for so long may have peers moved that need not have been. Reports have one more field.
+
+**Attacked** by somebody else: paused whole stages, in placement alone and on real processes. [Paused peers were moved](bug-paused-holder-is-moved.md).

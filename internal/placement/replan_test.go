@@ -185,3 +185,17 @@ func TestAJoinerTakesThePlaceOfAPeerThatHasFallenSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestALaggingStageWithUnderHalfOfTheMeanIsGivenNewcomers(t *testing.T) {
+	for lagging, wantMore := range map[int]bool{4: true, 8: false} {
+		swarm, ids := alike(24, 100, 100), make([]uint64, 22)
+		for i := range ids {
+			ids[i] = uint64(i)
+		}
+		swarm.Steps = []uint64{50, 10}
+		next := must(Replan(Plan{Stages: [][][]uint64{{ids[lagging:]}, {ids[:lagging]}}}, swarm, averaging(2), 1))
+		if more := len(slices.Concat(next.Stages[1]...)) > lagging; more != wantMore {
+			t.Errorf("with %d peers in the lagging stage, the plan becomes %v", lagging, next)
+		}
+	}
+}

@@ -23,6 +23,7 @@ type Peer struct {
 	Contributes bool    // it has a trainer
 	JustMoved   bool    // or its stage needs its vote: little but a flaw is worth moving it
 	Silent      bool    // it keeps its place for now, but is probably gone
+	Paused      bool    // its trainer does nothing for now, but may still have the weights and come back
 	Behind      bool    // it lacks more than one result, and cannot work until it has caught up
 	Untried     bool    // its link is only a guess
 	Site        int     // peers of one site are near each other, and may fail together
@@ -41,7 +42,7 @@ type Swarm struct {
 	Ports map[int]Port
 	RTT   func(a, b int) time.Duration
 	Path  func(from, to int) float64 // the cap on one peer's flow to another, in bytes a second; 0: none
-	// Holders has, by ID, the stage whose state a peer has on disk. If it is nil, all that serve hold their own.
+	// Holders has, by ID, the stage whose state a peer has on disk. If it is nil, all that serve or pause hold their own.
 	Holders map[uint64]int
 	// Steps has the step that each stage has reached. If it is nil, they are all at the same.
 	Steps []uint64

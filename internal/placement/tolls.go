@@ -43,7 +43,7 @@ type tolled struct {
 type tolledLoad struct {
 	load
 	arrivals int
-	again    int     // of them, those that have just moved, or are silent
+	again    int     // of them, those that have just moved, are silent or pause
 	fetchS   float64 // lost to the stage, once
 	// shortfall is the part of leastKept that it lacks meanwhile.
 	shortfall float64
@@ -73,16 +73,17 @@ func (m *model) strength(p *peer, stage int) float64 {
 }
 
 // holding says by peer whether its stage depends on its copy of the state. One that is behind needs results from those
-// that are not, and the stage would stand still without them. So it counts only if all are behind.
+// that are not, and the stage would stand still without them. So it counts only if all are behind. Likewise one that pauses.
 func (m *model) holding(home []int) []bool {
+	isCurrent := func(i int) bool { return !m.peers[i].Behind && !m.peers[i].Paused }
 	holds, hasCurrent := make([]bool, len(home)), map[int]bool{}
 	for i, stage := range home {
-		if holds[i] = m.holds(&m.peers[i], stage); holds[i] && !m.peers[i].Behind {
+		if holds[i] = m.holds(&m.peers[i], stage); holds[i] && isCurrent(i) {
 			hasCurrent[stage] = true
 		}
 	}
 	for i, stage := range home {
-		holds[i] = holds[i] && (!m.peers[i].Behind || !hasCurrent[stage])
+		holds[i] = holds[i] && (isCurrent(i) || !hasCurrent[stage])
 	}
 	return holds
 }
@@ -90,7 +91,7 @@ func (m *model) holding(home []int) []bool {
 // holds reports whether a peer of a stage has a copy of its state.
 func (m *model) holds(p *peer, stage int) bool {
 	if m.swarm.Holders == nil {
-		return p.serves && !p.Silent
+		return (p.serves || p.Paused) && !p.Silent
 	}
 	held, ok := m.swarm.Holders[p.ID]
 	return ok && held == stage
@@ -110,7 +111,7 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 			kept += t.m.strength(p, position)
 		case t.home[i] != position && t.home[i] != joiner:
 			l.arrivals++
-			l.again += count(p.JustMoved || p.Silent)
+			l.again += count(p.JustMoved || p.Silent || p.Paused)
 			l.fetchS += t.m.fetchS(p, &l.load, len(peers))
 		}
 	}

@@ -24,6 +24,9 @@ type troupe struct {
 	standing *pb.Standing
 	serials  map[uint64]uint64 // of the schedules that they follow
 	verdicts []*pb.Receipt
+	natted   map[uint64]bool
+	trained  bool
+	offers   map[uint64]*pb.HandIn
 	hung     map[uint64]bool // their trainers do not ask
 	// computeS has the peers that report, and courses the latest that each was sent.
 	computeS map[uint64]float32
@@ -51,7 +54,7 @@ func (r *troupe) pass(d time.Duration) {
 	for end := r.now.Add(d); r.now.Before(end); r.now = r.now.Add(conductor.TickEvery) {
 		for _, id := range slices.Sorted(maps.Keys(r.computeS)) {
 			r.reports++
-			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: "open", Standing: r.standing, Epoch: r.config.Epoch, Serial: r.serials[id], Shift: &pb.Shift{
+			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: r.addressOf(id), HasTrainer: r.trained, Standing: r.standing, Epoch: r.config.Epoch, Serial: r.serials[id], Step: r.courses[id].GetStep(), HandIn: r.offers[id], Shift: &pb.Shift{
 				Plan: r.courses[id].GetPlan(), Step: r.courses[id].GetStep(), Asked: r.asking && !r.hung[id], ComputeS: r.computeS[id],
 				Load: &pb.Load{Open: r.asking && !r.hung[id], Rate: 1, ServiceS: 1, Down: 1},
 			}}})
@@ -66,6 +69,13 @@ func (r *troupe) pass(d time.Duration) {
 			}
 		}
 	}
+}
+
+func (r *troupe) addressOf(id uint64) string {
+	if r.natted[id] {
+		return ""
+	}
+	return "open"
 }
 
 func (r *troupe) propose() *pb.Plan {
@@ -226,5 +236,29 @@ func TestAStepEndsThoughTheTrainersOfAStageHungBeforeTheyHadAState(t *testing.T)
 	r.asking, r.standing = true, &pb.Standing{}
 	if r.pass(3 * time.Minute); !slices.ContainsFunc(r.verdicts, func(v *pb.Receipt) bool { return v.Stage == 1 }) {
 		t.Errorf("the verdicts are %v", r.verdicts)
+	}
+}
+
+func TestAHandInThatComesTooSoonEndsNoMicrobatches(t *testing.T) {
+	r := evenTroupe(t)
+	r.asking, r.offers = true, map[uint64]*pb.HandIn{1: {Id: 7, Weight: 1}}
+	if r.pass(5 * time.Second); r.courses[1].Closed {
+		t.Error("one hand-in has closed its stage")
+	}
+	if r.pass(3 * time.Minute); len(r.verdicts) != 2 {
+		t.Errorf("the verdicts are %v", r.verdicts)
+	}
+}
+
+func TestAPauseDoesNotCostAStageTheOnlyTrainerThatHasItsWeights(t *testing.T) {
+	for _, standing := range []*pb.Standing{nil, {}} {
+		r := newTroupe(t, map[uint64]float32{1: 1, 2: 1})
+		stage := r.courses[1].Stage
+		r.hung[1], r.natted = true, map[uint64]bool{2: true} // so the other stage could do with it as an owner
+		r.asking, r.trained, r.standing = true, true, standing
+		r.pass(65 * time.Second)
+		if plan := r.propose(); plan != nil && plan.StagesByPeer()[1] != int(stage) {
+			t.Errorf("nothing is saved, and peer 1 leaves stage %d under %v", stage, plan)
+		}
 	}
 }

@@ -62,7 +62,9 @@ func (s *stage) skipToPlan(now time.Time) {
 				}
 			}
 		}
-		isFar := working == 0 || placement.IsFarBehind(s.step, next.FirstStep)
+		// Trainers without a state have nothing to pass on, and would have to go through the skipped steps one by one.
+		hasState := slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetStanding() != nil })
+		isFar := working == 0 || (hasState && placement.IsFarBehind(s.step, next.FirstStep))
 		if coming > 0 && isFar && placement.IsShort(working, len(s.stageByID), len(s.stages)) {
 			s.skipsTo[s.index] = next.FirstStep
 		}

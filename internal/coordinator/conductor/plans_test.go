@@ -166,6 +166,9 @@ func (p *parade) pass(t *testing.T, span time.Duration) {
 
 func TestALaggingStageGetsNewcomersBeforeItsLastPeerLeaves(t *testing.T) {
 	p := newParade([]uint64{100, 10}, []uint64{1, 2, 3}, []uint64{4, 5, 6})
+	for _, id := range []uint64{4, 5, 6} {
+		p.reports[id].Standing = &pb.Standing{Trainer: &pb.Position{Stage: 1, Step: 10}}
+	}
 	p.join(7, 8)
 	if p.pass(t, 15*time.Second); p.steps[1] != 10 {
 		t.Fatalf("a stage with three peers has skipped to step %d", p.steps[1])
@@ -200,5 +203,18 @@ func TestAStageThatOnlyAveragesIsGivenOthersWhenItsTrainersAreGone(t *testing.T)
 	p.handsIn = func(id uint64) bool { return id <= 4 }
 	if p.pass(t, 6*time.Minute); p.steps[1] <= 10 || !slices.ContainsFunc(p.Glance(p.now).Stages[1].Seats, func(s *pb.Glance_Seat) bool { return p.handsIn(s.Id) }) {
 		t.Errorf("the stages have decided the steps %v, and the plan is %v", p.steps, p.plan)
+	}
+}
+
+// Without a state, a trainer must go through every step that its stage has skipped, and would never get back in.
+func TestALaggingStageWithoutAStateSkipsNothingWhileItHasTrainers(t *testing.T) {
+	p := newParade([]uint64{300, 10}, []uint64{1, 2, 3}, []uint64{4, 5})
+	p.join(7, 8)
+	if p.pass(t, 15*time.Second); p.steps[1] != 10 {
+		t.Fatalf("it has skipped to step %d", p.steps[1])
+	}
+	p.reports[4].Leaving, p.reports[5].Leaving = true, true
+	if p.pass(t, 45*time.Second); p.steps[1] < 300 {
+		t.Errorf("its newcomers still wait for it at step %d", p.steps[1])
 	}
 }
