@@ -12,3 +12,5 @@ It no longer names a stage that only waits for another's round, or that aborted 
 **Tests.** `TestTheDealerNamesTheStageThatHangs` and `TestAStalledPipelineNamesTheStageAtFault`.
 
 **Cost.** None.
+
+**Attacked** by somebody else: the dealer's test fails when it names no stage.

@@ -12,3 +12,5 @@
 **Test.** `TestAHolderBehindNATWithoutASeatDialsItsSeekerOrThatOnesRelay`.
 
 **Cost.** Orders have one more field.
+
+**Attacked** by somebody else: on real processes, a peer behind NAT was moved, and its old stage then lost all other disks. That stage went on from it after 7 s. `TestAPeerWithoutASeatDialsWhomItsOrdersName` tests the peer's side.

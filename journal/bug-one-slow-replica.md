@@ -14,3 +14,5 @@ The same case now took 36 s. `sim archive 48540056 --target`, on the build that 
 
 **Cost.** Two more meanings of a fetch's frames. A fetcher that garbles costs the others one more fetch. Steps still abort while the others catch up, three in that run:
 to let the idled replica work meanwhile [was worse](97-the-seventh-audit.md#one-slow-replica-and-four-that-return).
+
+**Attacked** by somebody else: a helper that has nine tenths and then dies, is slow or is never reached costs no more than none: `TestAHelperThatDiesOrIsSlowIsNoWorseThanNone`.
