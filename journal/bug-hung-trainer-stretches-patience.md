@@ -12,3 +12,5 @@ The falling rate still turns work away from the peer.
 **Tests.** `TestAHangBuysNoTime` and `TestNoClaimOfSlownessHoldsAStepForMoreThanTenDeadlines`.
 
 **Cost.** A task that takes over a deadline and some seven times its whole way through the pipeline loses its microbatches. A shift has two more fields.
+
+**Attacked** by somebody else: the limit [cut slow steps short that were still moving](bug-slow-step-is-cut-short.md).

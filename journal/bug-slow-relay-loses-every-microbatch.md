@@ -12,3 +12,5 @@ The relay has a queue for each pair and serves them in turn, so all go on hearin
 **Test.** `TestASlowRelayCostsTimeButNoMicrobatches`.
 
 **Cost.** One pair gets a window in each round trip and no more, and sends more notes. A course has one more field.
+
+**Attacked** by somebody else: 2,500 random swarms with slow relays and no faults. [A few still lose microbatches](bug-slow-step-is-cut-short.md).

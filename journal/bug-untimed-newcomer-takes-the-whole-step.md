@@ -11,3 +11,5 @@
 **Test.** `TestAPeerOfUnknownSpeedIsNotDealtTheWholeStep`.
 
 **Cost.** Such a peer may wait for one report or note, a quarter of a second, before it gets more.
+
+**Attacked** by somebody else: in a third of [2,500 random swarms](bug-slow-step-is-cut-short.md), no peer had been timed.

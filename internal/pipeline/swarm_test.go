@@ -47,6 +47,7 @@ type peer struct {
 	up, down, computeS float64
 	natted, excused    bool
 	leadS              float64
+	overratedBy        float64   // its link is believed to be this many times its rate faster
 	trainerAt          time.Time // it has no trainer before this
 	lie                func(*pb.Shift)
 
@@ -152,7 +153,7 @@ func (s *swarm) seatTrainer(p *peer) {
 }
 
 func (s *swarm) describe(p *peer) dealer.Peer {
-	seen := dealer.Peer{ID: p.id, Life: p.life, Site: p.site, Link: min(p.up, p.down), Shift: p.station.Report(s.now)}
+	seen := dealer.Peer{ID: p.id, Life: p.life, Site: p.site, Link: (1 + p.overratedBy) * min(p.up, p.down), Shift: p.station.Report(s.now)}
 	seen.LeadS, seen.Excused = p.leadS, p.excused
 	if p.lie != nil && seen.Shift.GetLoad() != nil {
 		p.lie(seen.Shift)

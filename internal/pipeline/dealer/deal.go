@@ -36,7 +36,7 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 		d.movedAt, d.underWay = now, underWay
 	}
 	d.blame(now, nodes)
-	if overdue := now.Sub(d.movedAt).Seconds() > d.patienceS(nodes); overdue || (!d.hasMore() && underWay == 0) {
+	if d.isOverdue(now, nodes) || (!d.hasMore() && underWay == 0) {
 		d.Close(0)
 	}
 	return news

@@ -68,9 +68,12 @@ type Dealer struct {
 	begunAt  time.Time
 	tickedAt time.Time
 	movedAt  time.Time // the last deal, or when those under way last halved
-	asked    bool
-	begun    bool
-	heldUpBy int // a stage, or -1
+	// returnedAt is when a microbatch last came back, which made it so many.
+	returnedAt time.Time
+	returned   int
+	asked      bool
+	begun      bool
+	heldUpBy   int // a stage, or -1
 	// open counts the first stages, whose microbatches are not over, and announced those that think so.
 	open, announced int
 }

@@ -11,7 +11,7 @@ const (
 	// Stragglers are given up if nothing is dealt, and not half of them come back, in this many times what they should
 	// take, but a deadline at least.
 	patience = 3
-	// Whatever any peer says of itself, that is at most this many deadlines, unless most peers are so slow.
+	// Whatever any peer says of itself, one must come back within this many deadlines, unless most peers are so slow.
 	mostDeadlines = 10
 )
 
@@ -22,11 +22,21 @@ type backlog struct {
 	workS float64
 }
 
+// isOverdue gives slow peers the time that they claim, but only while microbatches keep coming back.
+func (d *Dealer) isOverdue(now time.Time, nodes [][]node) bool {
+	if d.finished > d.returned {
+		d.returned, d.returnedAt = d.finished, now
+	}
+	claimedS, mostS := d.patienceS(nodes)
+	stillS := now.Sub(d.movedAt).Seconds()
+	return stillS > claimedS || min(stillS, now.Sub(d.returnedAt).Seconds()) > mostS
+}
+
 // patienceS notes each peer's backlog, and returns how long the step may stand still. Only tasks that have ended count.
 //
 // A gradient goes back the way its microbatch came, so the others cannot help a peer that holds more than its
 // share. What is under way takes as long as the longest backlog, however fast the stages are.
-func (d *Dealer) patienceS(nodes [][]node) float64 {
+func (d *Dealer) patienceS(nodes [][]node) (claimedS, mostS float64) {
 	timed := only(nodes, node.works)
 	var longestS float64
 	var servicesS []float64
@@ -41,14 +51,14 @@ func (d *Dealer) patienceS(nodes [][]node) float64 {
 		}
 	}
 	if len(servicesS) == 0 {
-		return d.Deadline.Seconds()
+		return d.Deadline.Seconds(), d.Deadline.Seconds()
 	}
 	slices.Sort(servicesS)
 	_, throughS := capacity(timed)
 	commonS := float64(d.stages) * (servicesS[(len(servicesS)-1)/2] + roundTripS)
 	relayingS := float64(d.underWay) * d.wiring.relayingS(d.Pipeline.ActivationBytes)
-	mostS := max(mostDeadlines*d.Deadline.Seconds(), patience*window*commonS)
-	return min(mostS, max(d.Deadline.Seconds(), patience*(max(window*throughS, longestS)+relayingS)))
+	mostS = max(mostDeadlines*d.Deadline.Seconds(), patience*window*commonS)
+	return max(d.Deadline.Seconds(), patience*(max(window*throughS, longestS)+relayingS)), mostS
 }
 
 // blame finds the stage for which the step has stood still for a deadline, if any. Those before it have nowhere to send.

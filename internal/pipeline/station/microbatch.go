@@ -134,12 +134,15 @@ func (s *Station) withdraw(n *neighbour, gone bool) {
 
 // shed hands back the microbatches that would do better elsewhere.
 func (s *Station) shed(now time.Time, load *pb.Load) {
-	stranded := s.early || now.Sub(s.openAt) > quietAfter
+	stranded, patience := s.early || now.Sub(s.openAt) > quietAfter, silentAfter
+	if slices.ContainsFunc(s.neighbours, (*neighbour).isRelayed) {
+		patience = cutOffAfter // notes may be long in crossing a full relay
+	}
 	for _, m := range slices.Clone(s.held) {
 		switch {
 		case m.phase > unrouted || m == s.desk.current:
 		case !m.canGoBack():
-			if now.Sub(s.openAt) > silentAfter {
+			if now.Sub(s.openAt) > patience {
 				s.lose(m)
 			}
 		case stranded || (m.phase == forward && slowdown*float64(load.Rate) < m.takenAt && !s.course.Pipeline.EqualMicrobatches):
