@@ -12,6 +12,6 @@ when its neighbour's notes took 4 s to cross a full relay. And the dealer's pati
 **What is left.** 6 of 2,500 steps still lose some. In three, links were overrated fivefold. In three, with a deadline of 10 s, the limit ended the step. Five others outlasted the harness's ten minutes.
 To wait for as long as anything moves would let one straggler or liar hold every step, and that bug was worse.
 
-**Tests.** `TestASlowStepIsNotCutShortWhileItsMicrobatchesComeBack` and `TestAMicrobatchWaitsForANeighbourBehindAFullRelay`. `TestAnOverratedRelayCostsNoMicrobatches` is expected to fail.
+**Tests.** `TestASlowStepIsNotCutShortWhileItsMicrobatchesComeBack` and `TestAMicrobatchWaitsForANeighbourBehindAFullRelay`. `TestACountThatGrowsForEverDoesNotHoldAnInheritedStep` guards the new clock. `TestAnOverratedRelayCostsNoMicrobatches` is expected to fail.
 
 **Cost.** A peer that says that it is very slow gets up to ten deadlines for each microbatch that comes back.

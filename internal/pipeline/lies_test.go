@@ -30,6 +30,17 @@ func TestNoPeersWordEndsTheOthersMicrobatches(t *testing.T) {
 	}
 }
 
+func TestACountThatGrowsForEverDoesNotHoldAnInheritedStep(t *testing.T) {
+	s := even(t, &pb.Pipeline{Microbatches: 4, ActivationBytes: 1000}, 1, peer{up: 1e7, down: 1e7, computeS: 0.1})
+	s.replaceDealer(7)
+	taken := uint32(0)
+	s.stages[0][0].lie = func(shift *pb.Shift) {
+		taken++
+		shift.RecentComputeS, shift.Load.Taken, shift.Load.Held, shift.Closed = 1e6, taken, 1, false
+	}
+	s.run()
+}
+
 func TestAPeerThatClaimsGreatSpeedCannotSwallowTheStep(t *testing.T) {
 	testkit.KnownBug(t, "liar-swallows-microbatches", "the others finished")
 	s := uneven(t)

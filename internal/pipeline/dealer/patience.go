@@ -24,8 +24,8 @@ type backlog struct {
 
 // isOverdue gives slow peers the time that they claim, but only while microbatches keep coming back.
 func (d *Dealer) isOverdue(now time.Time, nodes [][]node) bool {
-	if d.finished > d.returned {
-		d.returned, d.returnedAt = d.finished, now
+	if returned := min(d.finished, int(d.next)); returned > d.returned {
+		d.returned, d.returnedAt = returned, now
 	}
 	claimedS, mostS := d.patienceS(nodes)
 	stillS := now.Sub(d.movedAt).Seconds()
