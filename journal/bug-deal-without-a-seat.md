@@ -3,5 +3,5 @@
 **Refuted.** SECURITY
 
 By reading, it stops nothing. The stream of samples is endless and each epoch is shuffled, so places that a key wastes are like those of a peer that leaves.
-The count would wrap after 2³² calls, which is months at the most that one key may make, and then only repeats samples. All who wait share one small write.
+The count would wrap only after 2³² calls, which is five months at the most that one key may make of three coordinators. All who wait share one small write.
 To ask for a seat would stop no key, as each gets one by saying hello, and would hold up a data loader that starts before its peer is placed.

@@ -11,3 +11,5 @@
 **Tests.** peer: `TestAllStagesShareTheMemoryForPartsAndForEarlyFrames`; partstore: `TestAClosedStoreGivesItsMemoryBack`.
 
 **Cost.** A guest of many stages spills to disk sooner.
+
+**Attacked** by somebody else: its proof was run again beside the other fixes, and passes.

@@ -11,3 +11,5 @@
 **Test.** estimator: `TestAPeersPathsAreBoundedOverAllItsLives`.
 
 **Cost.** None.
+
+**Attacked** by somebody else: its proof was run again beside the other fixes, and passes.

@@ -11,3 +11,5 @@
 **Tests.** outside: `TestFramesForOthersTakeLittleOfAPeersMemory`; member: `TestOneSenderCannotCrowdOthersOutOfARelay`.
 
 **Cost.** A relay with over 32 MB waiting from one holder drops chunks, which are asked for again after 1.5 s. One fetch keeps about 2 MB on its way from each holder.
+
+**Attacked** by somebody else: its proof was run again beside the other fixes, and passes.

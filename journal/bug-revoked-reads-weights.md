@@ -11,3 +11,5 @@
 **Tests.** outside: `TestAReaderOfWeightsWithoutASeatHoldsNobodyUpAndEndsWhenRevoked`; coordinator: `TestASlowReaderIsJoinedByOneOther`.
 
 **Cost.** A coordinator may send a large file to two seats of a stage at once, and to one other key, so the first can take twice as long if that link is the limit.
+
+**Attacked** by somebody else: its proof was run again beside the other fixes, and passes.

@@ -11,3 +11,5 @@
 **Test.** outside: `TestAKeyHasOneNameThatMeansNobodyElse`.
 
 **Cost.** One more read of the ledger for each enrolment. A peer whose `--name` is 16 hex digits must choose another.
+
+**Attacked** by somebody else: its proof was run again beside the other fixes, and passes.

@@ -183,6 +183,9 @@ func (b *ballot) keepOneVoteInEachCamp(slack float32) {
 	for _, vote := range slices.Backward(slices.Sorted(slices.Values(again))) {
 		b.voters, b.votes = slices.Delete(b.voters, vote, vote+1), slices.Delete(b.votes, vote, vote+1)
 	}
+	if len(again) > 0 { // the camps may be others without them
+		b.keepOneVoteInEachCamp(slack)
+	}
 }
 
 // slack is by how many tolerances the votes may differ, as some voters have just recomputed their states. A voter's word

@@ -39,8 +39,9 @@ var rules = map[protoreflect.FullName]rule{
 	"Standing.spans":             {most: 256},
 	"Estimate.paths":             {most: 256},
 	"OutcomeRequest.seen":        {most: mostStages},
-	"Report.testimonies":         {most: mostStages + 2},
-	"OutcomeRequest.testimonies": {most: mostStages + 2},
+	"Report.testimonies":         {most: mostStages + 3},
+	"OutcomeRequest.testimonies": {most: mostStages + 3},
+	"DealRequest.testimonies":    {most: mostStages + 3},
 	"Recipe.stages":              {most: mostStages},
 
 	"Report.LandmarksUsEntry.key": {longest: 300},
