@@ -10,4 +10,5 @@ loaded again as with `Optimizer`, and the local steps begin anew.
 **Tests.** `test_with_local_steps_loaded_weights_do_not_reach_the_run`, `test_with_local_steps_a_loop_that_keeps_changing_the_weights_is_told_so`.
 
 **Cost.** Two fingerprints of the weights in each local step. A loop that clamps weights between local steps must now do so in a hook.
-The inner optimizer keeps its moments through a reload, unless they are not finite: most reloads only mend rounding.
+
+**Attacked** by somebody else: weights that go wrong within an outer step left [their momentum behind](bug-inner-moments-outlive-refused-weights.md).

@@ -10,3 +10,5 @@ An object that appears later, or in an optimizer that cannot be copied, is still
 **Tests.** `test_an_optimizer_whose_step_makes_a_state_that_cannot_be_saved_is_declined`.
 
 **Cost.** Such a class's `step` is called twice more, on the copy.
+
+**Attacked** by somebody else: it also declined an inner optimizer of `DiLoCo`, whose state is never saved. Mended: `test_an_inner_optimizer_may_keep_anything_since_it_is_never_saved`.

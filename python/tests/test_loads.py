@@ -1,6 +1,7 @@
 """A load is exact, and whatever was computed, summed, cached or scheduled on the old weights goes with them."""
 
 import copy
+import threading
 
 import accelerate
 import pytest
@@ -270,3 +271,38 @@ def test_a_trainer_goes_on_in_an_iterable_dataset_after_a_resume(swarm_of, tmp_p
         swarmweave.transformers.Trainer(Reader(seen), args, peer=ada, **options).train(resume)
     assert len(seen) >= 8
     assert seen == [index % 12 for index in range(len(seen))]
+
+
+@pytest.mark.parametrize(("overlap_until", "off_by"), [(0, 1), (10**9, 1), (0, 1e6)])
+def test_momentum_from_local_steps_on_refused_weights_does_not_reach_the_run(swarm_of, together, overlap_until, off_by):
+    """On the run's weights the first row has no gradient, so in one process it stays zero."""
+    _, *peers = swarm_of(None, "ada", "ben", "eve")
+    back = threading.Event()
+
+    def wrap(peer):
+        model, updates = nn.Linear(4, 4, bias=False), []
+        model.weight.detach()[0] = 0
+        inner = torch.optim.SGD(model.parameters(), lr=0.01, momentum=0.99)
+        outer = torch.optim.SGD(model.parameters(), lr=0.7)
+
+        def mishap(*_):
+            updates.append(True)
+            if peer is peers[2] and len(updates) == 2:
+                model.weight.detach()[0] += off_by
+
+        outer.register_step_post_hook(mishap)
+        return model, DiLoCo(peer, model, inner, outer, local_steps=3, overlap_until=overlap_until)
+
+    def train(peer, trainer):
+        model, optimizer = trainer
+        while not back.is_set() and optimizer.steps < 200:
+            optimizer.zero_grad()
+            model(torch.randn(3, 4)).square().mean().backward()
+            if (receipt := optimizer.step()) and receipt.step > 4 and peer is peers[2]:
+                back.set()
+        optimizer.load_state_dict({})
+        peer.close()  # or the others would wait for it
+        return model.weight[0].tolist()
+
+    assert together(train, peers, together(wrap, peers)) == [[0] * 4] * 3
+    assert back.is_set()

@@ -68,11 +68,16 @@ def counted(swarm):
 def test_gathered_gradients_count_once_and_are_at_most_one_step_old(swarm_of, together, global_batch, overlap_until):
     swarm, *peers = swarm_of(None, "ada", "ben", deadline="4s")
     samples, batches, shown = itertools.count(), collections.defaultdict(list), collections.defaultdict(list)
+    loaded = set()
 
     def train(peer, seed, pause):
         model, name = new_model(seed), peer.dir.name
-        optimizer = Optimizer(peer, model, adam(model), global_batch=global_batch, overlap_until=overlap_until)
+        (inner := adam(model)).register_load_state_dict_post_hook(lambda _: loaded.add(name))
+        optimizer = Optimizer(peer, model, inner, global_batch=global_batch, overlap_until=overlap_until)
         while optimizer.steps < LAST:
+            if name in loaded:  # one who is late may be given a state in place of a result, and that ends a gathering
+                loaded.remove(name)
+                batches[name, optimizer.next_step].clear()
             batches[name, optimizer.next_step].append((sample := next(samples), optimizer.steps))
             with optimizer.run_weights():
                 shown[optimizer.steps].append(copy.deepcopy(model))
@@ -175,7 +180,7 @@ def diloco_optimizers(model):
 @pytest.mark.parametrize("overlap_until", [0, LAST])
 def test_local_steps_match_a_plain_diloco_through_a_late_join_and_a_mishap(swarm_of, together, overlap_until):
     swarm, *peers = swarm_of(None, "ada", "ben")
-    samples, phases = itertools.count(), collections.defaultdict(list)
+    samples, phases, renewed = itertools.count(), collections.defaultdict(list), set()
 
     def train(peer, seed, pause):
         model, name = new_model(seed), peer.dir.name
@@ -183,6 +188,8 @@ def test_local_steps_match_a_plain_diloco_through_a_late_join_and_a_mishap(swarm
         optimizer, spoilt = DiLoCo(peer, model, inner, outer, scheduler, local_steps=3, overlap_until=overlap_until), 0
         while optimizer.steps < LAST:
             phases[name, optimizer.next_step].append((sample := next(samples), optimizer.steps))
+            if name == "cai" and not inner.state:  # if he came too late for a step, he may have been given a state
+                renewed.add(sample)
             if name == "ben" and optimizer.steps >= 10 and not spoilt:
                 spoilt = outer.state[model[0].bias]["momentum_buffer"].add_(1).numel()
             optimizer.zero_grad()
@@ -207,6 +214,8 @@ def test_local_steps_match_a_plain_diloco_through_a_late_join_and_a_mishap(swarm
                     inner.param_groups[0]["lr"], scheduler.last_epoch = inner.defaults["lr"] * 0.1, 0
                     while scheduler.last_epoch < 3 * (receipt.step - 1):
                         scheduler.step()
+                if sample in renewed:
+                    inner.state.clear()
                 inner.zero_grad()
                 loss_of(model, sample).backward()
                 inner.step()

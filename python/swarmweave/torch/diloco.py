@@ -59,14 +59,14 @@ class DiLoCo(Wrapper):
             raise Error(
                 f"only the inner optimizer has {own[0]}, so it would never be averaged: give the outer one it too"
             )
-        described = recipe.describe(self._local, 0)["settings"]
+        described = recipe.describe(self._local, 0, saved=False)["settings"]
         settings = {f"inner.{name}": text for name, text in described.items() if not name.startswith("config")}
         settings["local_steps"] = local_steps
         self._outer = Optimizer(peer, model, outer, overlap_until=overlap_until, settings=settings)
         self._weights = list(self._outer.part.parameters().values())
         # With overlap a peer goes on from its own change, which learns better than an outer step on that.
         self._outer.part.guesser = torch.optim.SGD(self._weights, lr=1)
-        self._new_inner_state = copy.deepcopy(inner.state_dict()["state"])
+        self._new_inner_state, self._doubts = copy.deepcopy(inner.state_dict()["state"]), self._outer.doubts
         if scheduler:
             groups = [{key: value for key, value in group.items() if key != "params"} for group in inner.param_groups]
             _beginnings.setdefault(scheduler, copy.deepcopy((scheduler.state_dict(), groups)))
@@ -138,11 +138,14 @@ class DiLoCo(Wrapper):
         self._schedule()
 
     def _renew_if_spoilt(self) -> None:
-        """No load mends the inner optimizer, so one that has overflowed would spoil every later step."""
+        """No load mends the inner optimizer, so moments that overflowed or are of wrong weights would stay."""
         inner = self._local.optimizer
         state = [value for value in tree_leaves(list(inner.state.values())) if isinstance(value, torch.Tensor)]
-        if not math.isfinite(arithmetic.norm(tensor for tensor in state if tensor.is_floating_point())):
-            log.warning("the inner optimizer's state is not finite, so it starts anew")
+        doubted, self._doubts = self._outer.doubts > self._doubts, self._outer.doubts
+        if doubted or not math.isfinite(arithmetic.norm(tensor for tensor in state if tensor.is_floating_point())):
+            log.warning(
+                "the inner optimizer's state is %s, so it starts anew", "of other weights" if doubted else "not finite"
+            )
             checkpoint.place_state(inner, inner.state_dict() | {"state": copy.deepcopy(self._new_inner_state)})
 
     def _schedule(self) -> None:

@@ -69,6 +69,11 @@ class Optimizer(Wrapper):
     def updates(self) -> int:
         return self.steps
 
+    @property
+    def doubts(self) -> int:
+        """Rises when weights are replaced that may have been wrong while gradients were computed on them."""
+        return self._replica.doubts
+
     @contextlib.contextmanager
     def run_weights(self) -> Iterator[None]:
         """With overlap, gives the model the run's weights for a while, as for an evaluation. Do not step meanwhile."""

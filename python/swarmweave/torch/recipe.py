@@ -48,10 +48,12 @@ def dials(part: Part) -> Dials:
     return Dials(list(part.parameters()), settings)
 
 
-def describe(part: Part, stage: int) -> Json:
-    """The recipe of a part."""
+def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
+    """The recipe of a part. One whose state is never `saved` may keep anything in it."""
     if part.optimizer not in _first_settings:
         _check_usable(part)
+        if saved:
+            rehearsal.check_state(part)
         _first_settings[part.optimizer] = dict(_settings(part))
     trained, tied = part.parameters(), part.tied_names()
     tensors = [
@@ -95,7 +97,6 @@ def _check_usable(part: Part) -> None:
             raise Error(f"{name} is complex, but an average is real: keep it real, and use torch.view_as_complex on it")
         if id(parameter) in sparse:
             raise Error(f"{name} has sparse gradients, but an average is dense: give its layer sparse=False")
-    rehearsal.check_state(part)
 
 
 def _settings(part: Part) -> Iterator[tuple[str, str]]:

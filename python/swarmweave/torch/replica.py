@@ -19,7 +19,7 @@ from . import recipe, usage
 from .lookahead import Lookahead
 from .part import Part
 from .saver import Saver
-from .seal import Seal
+from .seal import FROZEN, Seal
 
 log = logging.getLogger("swarmweave")
 
@@ -53,6 +53,7 @@ class Replica:
         self.state: State | None = None
         # Counts the loads. What was computed before one is of other weights, even if they are of the same step.
         self.loads = 0
+        self.doubts = 0  # counts the loads that replace weights which may have been wrong while they were in use
         self.under_way: futures.Future[Json] | None = None  # between `begin` and `finish`
         self.lookahead: Lookahead | None = None  # likewise
         self._learning_rate_factor = 1.0  # of the last step
@@ -60,6 +61,7 @@ class Replica:
         self._settled: recipe.Dials | None = None  # as the last load or update left them
         self._patience = Patience(peer.client)
         self._reloads = 0
+        self._left_out = False  # of the last step. A load for mere rounding follows one that counted.
 
     def current(self) -> State:
         """Returns the state, after catching up if there is none."""
@@ -126,10 +128,11 @@ class Replica:
         try:
             self.verify()
             if self.state:
-                self._reloads = 0
+                self._reloads, self._left_out = 0, False
                 return self._apply(average())
         except MENDABLE as error:
             self.tolerate(error)
+        self._left_out = True
         self.catch_up()
         return None
 
@@ -149,6 +152,7 @@ class Replica:
     def _give_up_if(self, changed: str | None) -> None:
         if changed:
             self.state, self._reloads = None, self._reloads + 1
+            self.doubts += changed == FROZEN
             if self._reloads >= MOST_RELOADS:
                 raise Error(
                     f"{changed} keeps changing outside the optimizer's step, which the other replicas cannot follow: "
@@ -184,6 +188,7 @@ class Replica:
 
     def _load(self, reply: Json) -> None:
         state = State(reply["state"]["stage"], reply["state"]["step"], reply.get("history", ""))
+        self.doubts, self._left_out = self.doubts + bool(self.state and self._left_out), False
         self.state, self.loads, path = None, self.loads + 1, reply["state"].get("path")
         with vectors.held(path) if path else contextlib.nullcontext() as path:  # at once, as the rest may take long
             self.peer.finish_save()  # it may still be reading the part
