@@ -10,3 +10,5 @@ whole tensors that an optimizer or a hook asks for, as Adafactor and `clip_grad_
 **Tests.** `test_replicas_clip_alike_however_their_devices_sum_a_norm`.
 
 **Cost.** The norm takes a float64 copy of 4M values at a time, and one wait for the device. On a CPU, each call into torch within an update passes through a Python function.
+
+**Attacked** by somebody else: with [a hook that needs the norm's gradient](bug-exact-norm-has-no-gradient.md), and with [TF32](bug-coarse-products-reach-an-update.md). Both broke it, and are mended.

@@ -29,12 +29,35 @@ def norm(tensors: Iterable[torch.Tensor]) -> float:
 def updating(weights: list[torch.Tensor]) -> Iterator[None]:
     """Surrounds an optimizer's step. The caller's autocast neither reaches into it, nor keeps the old weights."""
     with contextlib.ExitStack() as stack:
+        stack.enter_context(whole_products())
         stack.callback(torch.clear_autocast_cache)
         for device_type in filter(torch.amp.is_autocast_available, {weight.device.type for weight in weights}):
             if torch.is_autocast_enabled(device_type):
                 stack.enter_context(torch.autocast(device_type, enabled=False))
         if any(weight.is_cpu and weight.numel() > LONG for weight in weights):
             stack.enter_context(_ExactNorms())
+        yield
+
+
+@contextlib.contextmanager
+def whole_products() -> Iterator[None]:
+    """Suspends a script's leave to multiply float32 matrices in TF32 or bfloat16, which only some devices take up.
+
+    torch has an older switch for that, and newer ones for each backend. It raises if they are read while they disagree.
+    """
+    backends = [getattr(backend, "matmul", None) for backend in (torch.backends.cuda, torch.backends.mkldnn)]
+    newer = [(backend, was) for backend in backends if (was := getattr(backend, "fp32_precision", None))]
+    older = "highest"
+    with contextlib.suppress(RuntimeError):
+        older = torch.get_float32_matmul_precision()
+    with contextlib.ExitStack() as afterwards:
+        for backend, was in newer:
+            if older != "highest" or was not in ("none", "ieee"):
+                afterwards.callback(setattr, backend, "fp32_precision", was)
+                setattr(backend, "fp32_precision", "ieee")  # noqa: B010
+        if older != "highest":
+            afterwards.callback(torch.set_float32_matmul_precision, older)
+            torch.set_float32_matmul_precision("highest")
         yield
 
 
@@ -46,6 +69,8 @@ class _ExactNorms(TorchFunctionMode):
         if func is torch._foreach_norm and _is_plain(args, kwargs):
             return [_norm_of(tensor) if _is_long(tensor) else func([tensor], 2)[0] for tensor in args[0]]
         if func in NORMS and _is_plain(args, kwargs) and _is_long(args[0]):
+            return _norm_of(args[0])
+        if func is torch.linalg.norm and len(args) == 1 and not kwargs and _is_long(args[0]):  # its 2 is another norm
             return _norm_of(args[0])
         return func(*args, **kwargs)
 
@@ -62,6 +87,8 @@ def _is_long(tensor: torch.Tensor) -> bool:
 
 
 def _norm_of(tensor: torch.Tensor) -> torch.Tensor:
+    if tensor.requires_grad and torch.is_grad_enabled():  # a hook may go back through it, as for a penalty
+        return tensor.double().norm().float()  # type: ignore[no-any-return]
     return tensor.new_tensor(norm([tensor]))
 
 

@@ -13,6 +13,7 @@ from torch._utils import _flatten_dense_tensors
 from torch.utils._pytree import tree_leaves
 
 from ..messages import Json
+from .arithmetic import whole_products
 from .checkpoint import raw_bytes
 from .part import Part
 
@@ -81,7 +82,8 @@ def project(tensors: Iterable[torch.Tensor]) -> np.ndarray:
     """A linear map that reads each value once: it adds up all rows with random factors, and then the columns."""
     columns = np.zeros(COLUMNS)
     blocks = (block for joined in join_small(tensors) for block in joined.split(BLOCK))
-    sums = [_add_rows(block, index) for index, block in enumerate(blocks)]
+    with whole_products():
+        sums = [_add_rows(block, index) for index, block in enumerate(blocks)]
     for block_sum in sums:  # only now, so that a GPU is not waited for after each block
         columns += np.frombuffer(raw_bytes(block_sum), np.float32)
     mixing = _random("columns", VALUES * COLUMNS).reshape(VALUES, COLUMNS)
