@@ -11,3 +11,5 @@ What a module itself allocates for an input within `--activation-bytes` is not b
 **Tests.** `test_neighbours.py`.
 
 **Cost.** A task has one more field, `most_bytes`. A mistake in a later stage's module now shows as warnings for two steps before it is an error.
+
+**Attacked** by somebody else: an honest trainer that [runs out of memory](bug-full-stage-loses-every-microbatch.md) was no longer told. That is mended.

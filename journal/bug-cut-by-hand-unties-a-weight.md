@@ -4,9 +4,12 @@
 
 Without `Part(model=...)` nothing saw that two stages each trained a copy of one weight.
 
-**The fix.** `Stage` notes the modules that `build` puts together, and checks each such model as if it had been passed. The run's first trainer also refuses a tensor
-that is in two of its stages. A model that `build` copies or unpickles still needs `model=`.
+**The fix.** The run's first trainer notes the modules that `build` puts together, and refuses a weight of two layers that ends up in two stages. It also refuses a tensor
+that is itself in two of them. A model that `build` copies or unpickles still needs `model=`.
 
 **Tests.** `test_a_cut_by_hand_that_unties_a_weight_is_refused_without_the_whole_model_too`.
 
 **Cost.** Importing `swarmweave.torch` registers one hook on the making of modules. A whole model stays in memory until `build` returns.
+
+**Attacked** by somebody else: a cut that deletes the other stages' layers from the model was still untied unseen, and one that uses a tied model without its head was refused.
+Both are mended, by comparing the stages: `test_a_cut_is_refused_just_if_two_stages_would_train_one_weight`.

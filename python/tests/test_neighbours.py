@@ -50,7 +50,7 @@ class Garbles(nn.Linear):
         return {1: output[:, :3], 2: output.repeat(20, 1)}.get(x[0, 0].item(), output)
 
 
-def pipeline(swarm_of, together, batch, steps):
+def pipeline(swarm_of, together, batch, steps, loss=nn.functional.mse_loss):
     swarm, *_ = swarm_of(None, stages=3, microbatches=4, activation_bytes=1000)
     peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai")]
 
@@ -67,7 +67,7 @@ def pipeline(swarm_of, together, batch, steps):
                 each.client.closed = True
             return str(error)
 
-    return swarm, together(train, together(lambda peer: Stage(peer, build, batch, nn.functional.mse_loss), peers))
+    return swarm, together(train, together(lambda peer: Stage(peer, build, batch, loss), peers))
 
 
 def test_an_activation_that_does_not_fit_loses_its_microbatch_in_every_stage(swarm_of, together):
@@ -81,3 +81,12 @@ def test_an_activation_that_does_not_fit_loses_its_microbatch_in_every_stage(swa
 def test_a_module_that_takes_no_activation_at_all_is_an_error(swarm_of, together):
     _, errors = pipeline(swarm_of, together, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), 100)
     assert sum("no microbatch has passed this stage" in error for error in errors) == 1
+
+
+def test_a_trainer_that_has_no_memory_left_after_its_first_step_is_told_so(swarm_of, together):
+    def loss(output, labels):  # as when the optimizer's state has taken what there was
+        torch.empty(0 if labels[0, 0] == 1 else 1 << 60, dtype=torch.uint8)
+        return nn.functional.mse_loss(output, labels)
+
+    _, errors = pipeline(swarm_of, together, lambda step, _: (torch.zeros(2, 4), torch.ones(2, 4) * step), 8, loss)
+    assert sum("for want of memory" in str(error) for error in errors) == 1

@@ -1,5 +1,7 @@
 """An update is the same on every honest machine. What cannot be is declined before it is the run's recipe."""
 
+import contextlib
+
 import numpy as np
 import pytest
 import torch
@@ -60,6 +62,57 @@ def test_the_callers_autocast_does_not_reach_into_an_update():
         return part.digest()
 
     assert digest(True) == digest(False)
+
+
+def test_a_hook_can_go_back_through_a_long_norm():
+    def weight(step):
+        torch.manual_seed(0)
+        part = Part(model := nn.Linear(256, 256), torch.optim.SGD(model.parameters(), lr=1))
+
+        @torch.enable_grad()
+        def penalise(*_):
+            sum(parameter.norm() for parameter in model.parameters()).backward()
+
+        part.optimizer.register_step_pre_hook(penalise)
+        step(part)
+        return model.weight
+
+    torch.testing.assert_close(weight(Part.update), weight(lambda part: part.optimizer.step()))
+
+
+class Products(TorchFunctionMode):
+    """Notes how coarsely a GPU and a CPU would have been allowed to compute each product of matrices."""
+
+    def __init__(self):
+        self.allowed = set()
+
+    def __torch_function__(self, func, types, args=(), kwargs=None):
+        if func.__name__ in ("matmul", "mv"):
+            self.allowed |= {(func.__name__, precision) for precision in precisions()}
+        return func(*args, **(kwargs or {}))
+
+
+def precisions():
+    return [backend.matmul.fp32_precision for backend in (torch.backends.cuda, torch.backends.mkldnn)]
+
+
+@pytest.mark.parametrize("switch", ["older", "newer"])
+def test_a_scripts_coarse_products_reach_neither_an_update_nor_a_sketch(switch):
+    part = Part(model := nn.Linear(64, 64), torch.optim.Adafactor(model.parameters()))
+    model(torch.randn(3, 64)).square().sum().backward()
+    try:
+        if switch == "older":
+            torch.set_float32_matmul_precision("medium")
+        else:
+            torch.backends.cuda.matmul.fp32_precision, torch.backends.mkldnn.matmul.fp32_precision = "tf32", "bf16"
+        with Products() as products:
+            part.update()
+            assert Seal(part).sketch
+        assert products.allowed == {("matmul", "ieee"), ("mv", "ieee")}
+        assert precisions() == ["tf32", "bf16"]
+        assert switch == "newer" or torch.get_float32_matmul_precision() == "medium"
+    finally:
+        torch.set_float32_matmul_precision("highest")
 
 
 def test_a_skipped_update_is_refused_though_it_is_smaller_than_rounding(swarm_of, together):
@@ -136,6 +189,16 @@ def test_an_optimizer_whose_step_makes_a_state_that_cannot_be_saved_is_declined(
     assert not optimizer.state
 
 
+def test_an_inner_optimizer_may_keep_anything_since_it_is_never_saved(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    model = nn.Linear(4, 4)
+    inner, outer = Remembers(model.parameters(), object), torch.optim.SGD(model.parameters())
+    optimizer = DiLoCo(ada, model, inner, outer, local_steps=2)
+    while optimizer.steps < 2:
+        model(torch.randn(3, 4)).sum().backward()
+        optimizer.step()
+
+
 def tied_model():
     model = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4))
     model[1].weight = model[0].weight
@@ -153,3 +216,25 @@ def test_a_cut_by_hand_that_unties_a_weight_is_refused_without_the_whole_model_t
     with pytest.raises(swarmweave.Error, match="are one weight"):
         Stage(ada := swarm.add_peer("ada", timeout_s=30), build, None, None)
     assert ada.check_recipe().missing == [0, 1]
+
+
+def cut_by_deleting(stage):
+    """As the guide to torch's own pipelines does."""
+    model = tied_model()
+    model[1 - stage] = nn.Identity()
+    return model
+
+
+def cut_without_the_head(stage):
+    return tied_model()[0] if stage == 0 else nn.Linear(4, 4)
+
+
+@pytest.mark.parametrize(("cut", "refused"), [(cut_by_deleting, True), (cut_without_the_head, False)])
+def test_a_cut_is_refused_just_if_two_stages_would_train_one_weight(swarm_of, cut, refused):
+    swarm, *_ = swarm_of(None, stages=2, microbatches=2, activation_bytes=activation_bytes(torch.empty(2, 4)))
+
+    def build(stage):
+        return Part(module := cut(stage), torch.optim.SGD(module.parameters()))
+
+    with pytest.raises(swarmweave.Error, match="are one weight") if refused else contextlib.nullcontext():
+        Stage(swarm.add_peer("ada", timeout_s=120), build, None, None)

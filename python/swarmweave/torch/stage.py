@@ -1,6 +1,7 @@
 """Pipeline-parallel training."""
 
 import itertools
+import re
 from collections.abc import Callable
 from typing import Any, Never
 
@@ -21,7 +22,7 @@ DECLINED = {
     "overlap_until": "a step's microbatches begin once all stages have applied the last: give the run a --target",
     "local_steps": "a microbatch takes any peer of each stage, so their weights must agree: raise --microbatches",
 }
-# A module that has taken no activation at all in so many steps is itself at fault, and not its neighbours.
+# A module that takes no activation at all in so many steps, or runs out of memory in each, is itself at fault.
 MOST_UNFIT_STEPS = 3
 
 
@@ -58,16 +59,18 @@ class Stage:
             raise TypeError(f"Stage has no option {option}")
 
         def build_part(stage: int) -> Part:
-            with ties.watching() as refuse_ties:
-                refuse_ties((part := build(stage)).module)
+            part = build(stage)
             part.max_grad_norm = max_grad_norm
             return part
 
         def describe(stage: int, owners: ties.Owners) -> Json:
-            owners.add(stage, (part := build_part(stage)).parameters())
+            with ties.watching() as places:
+                part = build_part(stage)
+            owners.add(stage, part.module, part.parameters(), places)
             return recipe.describe(part, stage)
 
-        self._fitted, self._unfit_steps = False, 0
+        self._fitted: set[int] = set()  # the stages whose module has taken an activation here
+        self._unfit_steps = self._full_steps = 0
         self._job = Job(batch, loss, held_out, codec, most_graphs)
         if missing := peer.check_recipe().missing:  # the first trainer gives the whole recipe, one part at a time
             peer.check_recipe(*map(describe, missing, itertools.repeat(ties.Owners())))
@@ -105,18 +108,30 @@ class Stage:
             replica.tolerate(error)
             replica.catch_up()
             return work
-        self._check_fit(passes)
+        self._check_fit(passes, state.stage)
         for parameter in self.part.parameters().values():
             if parameter.grad is not None:
                 parameter.grad.div_(passes.weight or 1)
         work.receipt = replica.step(passes.weight, mean_loss(work.losses))
         return work
 
-    def _check_fit(self, passes: Passes) -> None:
-        self._fitted |= passes.fitted
-        if passes.failure and not self._fitted:
+    def _check_fit(self, passes: Passes, stage: int) -> None:
+        self._full_steps = self._full_steps + 1 if _is_out_of_memory(passes.failure) else 0
+        if self._full_steps >= MOST_UNFIT_STEPS:
+            raise Error(
+                "this trainer keeps losing microbatches for want of memory: lower most_graphs, or give it more"
+            ) from passes.failure
+        if passes.fitted:
+            self._fitted, self._unfit_steps = self._fitted | {stage}, 0
+        elif passes.failure and stage not in self._fitted:
             self._unfit_steps += 1
             if self._unfit_steps >= MOST_UNFIT_STEPS:
                 raise Error(
                     f"no microbatch has passed this stage: check the cut ({passes.failure!r})"
                 ) from passes.failure
+
+
+def _is_out_of_memory(error: BaseException | None) -> bool:
+    """Only CUDA's allocator has an error of its own."""
+    said = isinstance(error, RuntimeError) and re.search("can't allocate memory|out of memory", str(error))
+    return bool(said) or isinstance(error, MemoryError | torch.cuda.OutOfMemoryError)

@@ -1,8 +1,9 @@
 """Refuses a cut that unties a weight. Two stages would each have a copy of it, and train them apart."""
 
 import contextlib
+import itertools
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import torch
 from torch.utils.weak import WeakIdKeyDictionary
@@ -11,11 +12,14 @@ from ..errors import Error
 
 ADVICE = "give the first stage both, with swarmweave.torch.Ends, or use swarmweave.torch.causal_lm.cut"
 
+# Where each module was first put: its parent, and its name there. That is known even once a cut has taken it out.
+Places = dict[torch.nn.Module, tuple[torch.nn.Module, str]]
+
 _watched = threading.local()
 
 
-def refuse(stage: torch.nn.Module, model: torch.nn.Module, *, only_trained: bool = False) -> None:
-    own = {id(parameter) for parameter in stage.parameters() if parameter.requires_grad or not only_trained}
+def refuse(stage: torch.nn.Module, model: torch.nn.Module) -> None:
+    own = {id(parameter) for parameter in stage.parameters()}
     owners = {id(module._parameters) for module in stage.modules()}
     holders: dict[int, list[tuple[str, torch.nn.Module]]] = {}
     for prefix, module in model.named_modules():
@@ -28,38 +32,57 @@ def refuse(stage: torch.nn.Module, model: torch.nn.Module, *, only_trained: bool
 
 
 @contextlib.contextmanager
-def watching() -> Iterator[Callable[[torch.nn.Module], None]]:
-    """Gives a function that does as `refuse` with every model that this thread has put together meanwhile."""
-    parents: dict[torch.nn.Module, None] = {}
-
-    def check(stage: torch.nn.Module) -> None:
-        children = {child for parent in parents for child in parent.children()}
-        for model in [parent for parent in parents if parent not in children]:
-            refuse(stage, model, only_trained=True)
-
-    _watched.parents = parents
+def watching() -> Iterator[Places]:
+    """Notes the modules that this thread puts together."""
+    _watched.places = places = Places()
     try:
-        yield check
+        yield places
     finally:
-        del _watched.parents
-        parents.clear()  # or the other stages' weights would stay in memory
+        del _watched.places
 
 
 class Owners:
-    """Finds a weight that is in two of the stages that one trainer builds, as when all are cut from one model."""
+    """Finds a weight that is in two of the stages that one trainer builds, from one model or each from a new one."""
 
     def __init__(self) -> None:
         self._first = WeakIdKeyDictionary()
+        self._tied: dict[tuple[str, ...], int] = {}  # the stage that has the weight with these two names
 
-    def add(self, stage: int, trained: dict[str, torch.Tensor]) -> None:
+    def add(self, stage: int, module: torch.nn.Module, trained: dict[str, torch.Tensor], places: Places) -> None:
         for name, weight in trained.items():
             if (first := self._first.setdefault(weight, (name, stage)))[1] != stage:
                 raise Error(f"{first[0]} of stage {first[1]} and {name} of stage {stage} are one weight: {ADVICE}")
+        for pair in _cut_ties(module, trained, places):
+            if self._tied.setdefault(pair, stage) != stage:
+                raise Error(f"{' and '.join(pair)} are one weight, but not in one stage: {ADVICE}")
+        places.clear()  # or the other stages' weights would stay in memory
 
 
-def _note(parent: torch.nn.Module, *_: object) -> None:
-    if hasattr(_watched, "parents"):
-        _watched.parents[parent] = None
+def _cut_ties(stage: torch.nn.Module, trained: dict[str, torch.Tensor], places: Places) -> Iterator[tuple[str, ...]]:
+    """Names the weights that the stage shares with a layer outside it. That is harmless if no other stage has one."""
+    inside = {id(module._parameters) for module in stage.modules()}
+    holders: dict[int, dict[str, bool]] = {id(weight): {} for weight in trained.values()}
+    for module in {*places, *(parent for parent, _ in places.values())}:
+        for name, weight in module._parameters.items():
+            if id(weight) in holders:
+                holders[id(weight)][_path(module, name, places)] = id(module._parameters) in inside
+    for names in holders.values():
+        if not all(names.values()):
+            yield from itertools.combinations(sorted(names), 2)
+
+
+def _path(module: torch.nn.Module, name: str, places: Places) -> str:
+    seen = set()
+    while module in places and module not in seen:
+        seen.add(module)
+        module, place = places[module]
+        name = f"{place}.{name}"
+    return name
+
+
+def _note(parent: torch.nn.Module, name: str, child: torch.nn.Module | None) -> None:
+    if child is not None and hasattr(_watched, "places"):
+        _watched.places.setdefault(child, (parent, name))
 
 
 # It stays, since torch's table of hooks must not change while another thread builds a module.
