@@ -12,6 +12,6 @@ Without that file, as in an older folder or on a full disk, it still keeps the r
 **Test.** `TestResultsThatNoStateContainsOutliveARestart`, with the file and without.
 
 **Cost.** Format: one empty file. A restarted peer whose trainer never returns keeps its old results. A member whose own trainer never sends a state
-still keeps only the usual number: else one key's claim of a state could fill the disks of a run that has none.
+still keeps only the usual number: else one key's claim of a state could fill the disks of a run that has none. That part is [open](bug-missed-commit-is-lost.md).
 
 **Attacked** by somebody else: the proofs pass. Two runs of `394f3b0`, a pipeline and one with a target, were killed, and went on from the same folders with this version: no rollback, nothing set aside, and the same export.

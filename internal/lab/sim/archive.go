@@ -95,7 +95,7 @@ func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, err
 // SetAside takes a file from the archive without removing it.
 func (a *archivist) SetAside(item *archive.Item) {
 	f := item.File.(*file)
-	if !f.isDamaged() && f.machine.unreadableUntil > 0 {
+	if !f.isDamaged() && f.failedRead {
 		a.w.tally.Doubted++
 		a.restoreLater(f)
 		return
@@ -129,7 +129,7 @@ func (a *archivist) restoreItem(f *file) {
 
 func (a *archivist) scrub() {
 	for _, item := range a.copies.Items() {
-		if f := item.File.(*file); f.isDamaged() || f.isUnreadable() {
+		if f := item.File.(*file); f.isDamaged() || f.failsRead() {
 			a.copies.Condemn(item)
 		}
 	}

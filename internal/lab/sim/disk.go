@@ -29,6 +29,8 @@ type file struct {
 	setAside bool
 	// doubted means that its peer has let it go, and will read it again.
 	doubted bool
+	// failedRead means that a read of it has failed since its peer last took it up.
+	failedRead bool
 
 	fetched   bool
 	snapshot  *pb.Snapshot
@@ -40,7 +42,7 @@ func (f *file) ReadAt(b []byte, offset int64) (int, error) {
 	if f.removed {
 		return 0, errors.New("the file is closed")
 	}
-	if f.isUnreadable() {
+	if f.failsRead() {
 		return 0, errUnreadable
 	}
 	return bytes.NewReader(f.data).ReadAt(b, offset)

@@ -47,7 +47,12 @@ func (w *world) archiveStartsAfter() time.Duration {
 	return w.upTo(2 * time.Second)
 }
 
-func (f *file) isUnreadable() bool { return f.machine.w.now < f.machine.unreadableUntil }
+// failsRead is an attempt to read the file.
+func (f *file) failsRead() bool {
+	fails := f.machine.w.now < f.machine.unreadableUntil
+	f.failedRead = f.failedRead || fails
+	return fails
+}
 
 // Doubt has a sound state, or any sound file of an archive, taken up again once it can be read.
 func (f *file) Doubt() {
@@ -69,9 +74,9 @@ func (p *peer) restoreLater(f *file) {
 
 // restoreFile takes up a file, now or once it can be read.
 func (p *peer) restoreFile(f *file) {
-	switch f.doubted = false; {
+	switch f.doubted, f.failedRead = false, false; {
 	case f.removed:
-	case f.isUnreadable():
+	case f.failsRead():
 		p.restoreLater(f)
 	case p.archivist != nil:
 		p.archivist.restoreItem(f)
