@@ -70,3 +70,20 @@ def test_the_organisers_weights_pass_their_check_in_a_model_of_another_type(swar
     _, ada = swarm_of(None, "ada", weights=tmp_path)
     Optimizer(ada, model, torch.optim.SGD([model.weight, model.bias]))
     assert all(torch.equal(model.get_parameter(name), table.to(dtype)) for name, table in tables.items())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-first-optimizer-state-is-believed.md")
+def test_a_run_begins_with_no_optimizer_state_that_the_organiser_did_not_give(swarm_of, tmp_path):
+    safetensors.torch.save_model(Tied(), tmp_path / "model.safetensors")
+    _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
+    load = Part.load
+
+    def load_and_forge(part, path):
+        load(part, path)
+        part.optimizer.state[part.module.block.bias]["momentum_buffer"] = torch.full([4], 1e6)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Part, "load", load_and_forge)
+        Optimizer(mallory, model := Tied(), torch.optim.SGD(model.parameters(), momentum=0.9))
+    Optimizer(ada, model := Tied(), sgd := torch.optim.SGD(model.parameters(), momentum=0.9))
+    assert not sgd.state
