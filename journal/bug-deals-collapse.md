@@ -13,3 +13,5 @@ No place is reserved ahead, so only those of a call that fails are lost.
 **Test.** `TestEveryTrainerOfACrowdIsDealtSamplesOfItsOwnThroughALeadersDeath`.
 
 **Cost.** A call may wait for the batch before its own: four round trips at most, in place of two.
+
+**Attacked** by somebody else: by reading, for a batch whose write is lost, overtaken or left by its callers: no number is given twice. But [an old disk](bug-old-disk-deals-again.md) did that.

@@ -15,3 +15,5 @@ unless the peer has itself led a trainer to that very history; it keeps the last
 
 **What no fix can reach.** A peer never sees the weights of a trainer that sends no `state`, so it can check none, and cannot tell whether a rollback concerns them. That trainer is shown the aborted step and its `rollbacks`.
 And a peer that has not yet reached the new ledger cannot tell a restore from a cut. What it answers until then was confirmed.
+
+**Attacked** by somebody else: with a second forced start, and with an old disk that went on before it was noticed. [Both got through](bug-doubts-are-forgotten.md).

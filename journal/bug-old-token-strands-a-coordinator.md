@@ -10,3 +10,5 @@ After a restore, a coordinator whose token named only retired ones had nobody to
 **Test.** `TestARestoredRunFindsACoordinatorWithAnOldToken`.
 
 **Cost.** One optional field in `coordinator.json`. A coordinator at a new address still needs a token that names one that is there: neither knows of the other.
+
+**Attacked** by somebody else: a trial of a backup [did take](bug-trial-restore-harms-the-run.md) a live coordinator whose disk was empty.

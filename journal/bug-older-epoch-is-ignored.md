@@ -11,4 +11,4 @@ moves the ledger's epoch well beyond it and claims again. The write is fenced by
 
 **Test.** `TestAnOldDiskThatHasLostOnlyTermsIsFollowed`. **Cost.** One more takeover, and the epoch leaps by a million.
 
-**Attacked** by somebody else: the test slept through each term, and so could pass without testing anything. It now waits until the peer has filed the term.
+**Attacked** by somebody else: the test slept through each term, and so could pass without testing anything. It now waits until the peer has filed the term, and demands a later epoch. Both cases fail without the fix.

@@ -10,3 +10,5 @@ aborts its way to the newest plan, and so has receipts.
 **Test.** `TestAStageThatHasYetToBeginKeepsItsPlan`.
 
 **Cost.** Plans pile up until the stage begins, as they already do for one that lags.
+
+**Attacked** by somebody else: the end-to-end tests of pipelines passed with one plan kept, pruned every 0.4 s.

@@ -14,3 +14,5 @@ after 5 s without progress or an answer. On Linux, either end also drops a conne
 
 **Cost.** etcd offers no way to pass a dialler, so three private fields are reached by reflection. If a later etcd renames them,
 every test of the ledger panics at once. Closing connections from the accepting side alone would not do: the dialler never hears of it.
+
+**Attacked** by somebody else: etcd's copy of a small ledger went to a follower over 1 to 4 Mbit/s, behind queues of 0.1 to 3 s. It took 15 to 68 s, as long as without the fix. Loss and a long round trip were not tried.

@@ -171,7 +171,7 @@ func (c *Coordinator) lacks(ctx context.Context, t *pb.Testimony) (bool, error) 
 		return false, err
 	}
 	if t.Dealt > c.credence.dealt.Load() {
-		dealt, err := c.ledger.Dealt(ctx)
+		dealt, err := c.ledger.Dealt(ctx, t.Dealt)
 		c.credence.noteDealt(dealt)
 		return err == nil && dealt < t.Dealt, err
 	}

@@ -1455,7 +1455,7 @@ type Dossier struct {
 	Steps []*Testimony `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Those that the organiser has given up.
 	Lost []*Testimony `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
-	// In a run that may have lost steps: the last to which it has led a trainer that names no history.
+	// The last steps to which it has led a trainer that names no history.
 	Taught        []*Mark    `protobuf:"bytes,4,rep,name=taught,proto3" json:"taught,omitempty"`
 	Deal          *Testimony `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -246,7 +246,7 @@ func (c *call) checkUnnamed(mark *pb.Mark) error {
 	var taught bool
 	err := c.await(func(time.Time) (bool, error) {
 		d := &c.dossier
-		doubtfulFrom, taught = d.term.GetDoubtfulFrom(), slices.ContainsFunc(d.taught, func(m *pb.Mark) bool { return proto.Equal(m, mark) })
+		doubtfulFrom, taught = d.term.GetDoubtfulFrom(), d.hasTaught(mark)
 		return taught || c.epoch != 0, nil // until a conductor is heard, the term may be an earlier life's
 	})
 	if err != nil || taught || doubtfulFrom == 0 {
@@ -275,8 +275,17 @@ func (c *call) noteTaught(reply trainer.Reply) {
 	mark.History, _ = strconv.ParseUint(text, 16, 64)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if d := &c.dossier; mark.Step > 0 && d.term.GetDoubtfulFrom() > 0 && !slices.ContainsFunc(d.taught, func(m *pb.Mark) bool { return proto.Equal(m, mark) }) {
-		d.taught = append(d.taught[max(0, len(d.taught)+1-mostTaught):], mark)
+	d := &c.dossier
+	if mark.Step == 0 || d.hasTaught(mark) {
+		return
+	}
+	d.taught = slices.DeleteFunc(d.taught, func(m *pb.Mark) bool { return m.Stage == mark.Stage && m.Step == mark.Step })
+	d.taught = append(d.taught[max(0, len(d.taught)+1-mostTaught):], mark)
+	if d.term.GetDoubtfulFrom() > 0 { // until then it is not worth a write of its own
 		d.change()
 	}
+}
+
+func (d *dossier) hasTaught(mark *pb.Mark) bool {
+	return slices.ContainsFunc(d.taught, func(m *pb.Mark) bool { return proto.Equal(m, mark) })
 }

@@ -59,10 +59,20 @@ func (b *Book) ChangeFirstWeights(ctx context.Context, stage uint32, change func
 	return update(ctx, b, firstWeightsKey(stage), change)
 }
 
-// Dealt returns the end of the last deal.
-func (b *Book) Dealt(ctx context.Context) (uint64, error) {
-	kept, err := update(ctx, b, dealtKey, func(kept *pb.Dealt) *pb.Dealt { return kept })
-	return kept.GetEnd(), err
+// Dealt returns the end of the last deal, or of an earlier one that reaches as far as wanted. If this coordinator's copy
+// has such a one, it asks no other.
+func (b *Book) Dealt(ctx context.Context, wanted uint64) (end uint64, _ error) {
+	for _, get := range []clientv3.Op{clientv3.OpGet(dealtKey, clientv3.WithSerializable()), clientv3.OpGet(dealtKey)} {
+		found, err := b.store.Read(ctx, get)
+		if err != nil {
+			return 0, err
+		}
+		dealt, err := decode[pb.Dealt](found.Value(0))
+		if end = dealt.GetEnd(); err != nil || end >= wanted {
+			return end, err
+		}
+	}
+	return end, nil
 }
 
 // Deal gives out the next places in the run's stream of samples. After an error they may be lost, but are never

@@ -197,8 +197,11 @@ func TestAnOldDiskThatHasLostOnlyTermsIsFollowed(t *testing.T) {
 				testkit.Eventually(t, "the new term followed", func() bool { return all[0].termFiled().GetEpoch() > before })
 				stop()
 			}
+			followed := all[0].termFiled().GetEpoch()
 			s.coordinate(old)
-			s.wantAverage(s.handInAll(2, all)...)
+			if receipt, _ := s.wantAverage(s.handInAll(2, all)...); receipt.Epoch <= followed {
+				t.Errorf("epoch %d came after epoch %d", receipt.Epoch, followed)
+			}
 		})
 	}
 }
@@ -312,6 +315,26 @@ func TestAStateWithoutAHistoryIsRefusedWhereAnOldDiskWentOnUnnoticed(t *testing.
 	s.coordinate(old)
 	s.restart(witness)
 	s.wantLost("catch up with no state", func() (trainer.Reply, error) { return witness.holding(lostStep, "").CatchUp(s.ctx) })
+}
+
+// Every step is in doubt then, but the peer knows where it has led its trainer.
+func TestATrainerWithoutAHistoryGoesOnIfAnOldDiskHasLostNoStep(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stop, all := s.coordinate(s.founder), s.add(1)
+	s.settle()
+	s.train(past{{}}, forkStep, all)
+	stop()
+	old := s.copyFounder()
+	stop = s.coordinate(s.founder)
+	testkit.Eventually(t, "a deal", func() bool { return all[0].deal(testkit.Patience) != 0 })
+	stop()
+	stop = s.coordinate(old)
+	testkit.Eventually(t, "the ledger called old", func() bool { return s.countLines("start it once with --force") > 0 })
+	stop()
+	old.Force = true
+	s.coordinate(old)
+	testkit.Eventually(t, "the doubt heard of", func() bool { return all[0].termFiled().GetDoubtfulFrom() > 0 })
+	testkit.Must(all[0].holding(forkStep, "").CatchUp(s.ctx))
 }
 
 // deal asks for ten samples. The Go client has no such call.
