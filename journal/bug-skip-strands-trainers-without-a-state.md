@@ -11,4 +11,5 @@ Such a trainer goes on one step at a time, with a gradient for each. It would ha
 
 **Test.** `TestALaggingStageWithoutAStateSkipsNothingWhileItHasTrainers`. The peers in `TestALaggingStageGetsNewcomersBeforeItsLastPeerLeaves` now report the state that it is about.
 
-**Cost.** Such a stage's newcomers wait until it has reached their plan.
+**Cost.** Such a stage's newcomers wait until it has reached their plan. If all its trainers pause for long, it still goes on without them, as a pause cannot be told from a death.
+They are then like any trainer without a state that [stays away](bug-missed-commit-is-lost.md), which is open.
