@@ -26,4 +26,4 @@ One more run stopped because its old disk had lost nothing and had rightly gone 
 **What is left.** While every peer that saw a step is away, nothing can tell; the run stops when the first returns. A peer whose disk was full or hung testifies only until it restarts.
 [Deals](bug-old-disk-deals-again.md) are testified too. Enrolments are not: a certificate needs no record, but an invite regains the uses that the disk has lost.
 
-**Attacked** by somebody else: the end-to-end tests ran with two receipts and one plan kept, pruned every 0.4 s, and no sound ledger was called old. The tests of plans, revocations and liars fail without their checks. An old disk did [deal again](bug-old-disk-deals-again.md), and was [still listed](bug-old-ledger-still-lists.md).
+**Attacked** by somebody else: the end-to-end tests ran with two receipts and one plan kept, pruned every 0.4 s, and no sound ledger was called old. With three stages, of which one had lost a step, the run stopped, and only that result was set aside. The tests of plans, revocations and liars fail without their checks. An old disk did [deal again](bug-old-disk-deals-again.md), and was [still listed](bug-old-ledger-still-lists.md).
