@@ -1,7 +1,7 @@
 """A load is exact, and whatever was computed, summed, cached or scheduled on the old weights goes with them."""
 
 import copy
-import threading
+import time
 
 import accelerate
 import pytest
@@ -277,7 +277,7 @@ def test_a_trainer_goes_on_in_an_iterable_dataset_after_a_resume(swarm_of, tmp_p
 def test_momentum_from_local_steps_on_refused_weights_does_not_reach_the_run(swarm_of, together, overlap_until, off_by):
     """On the run's weights the first row has no gradient, so in one process it stays zero."""
     _, *peers = swarm_of(None, "ada", "ben", "eve")
-    back = threading.Event()
+    ends, deadline = [], time.monotonic() + 300  # the run ends soon after eve has counted again
 
     def wrap(peer):
         model, updates = nn.Linear(4, 4, bias=False), []
@@ -295,14 +295,13 @@ def test_momentum_from_local_steps_on_refused_weights_does_not_reach_the_run(swa
 
     def train(peer, trainer):
         model, optimizer = trainer
-        while not back.is_set() and optimizer.steps < 200:
+        while not ends or optimizer.steps < ends[0]:
+            assert time.monotonic() < deadline
             optimizer.zero_grad()
             model(torch.randn(3, 4)).square().mean().backward()
             if (receipt := optimizer.step()) and receipt.step > 4 and peer is peers[2]:
-                back.set()
-        optimizer.load_state_dict({})
-        peer.close()  # or the others would wait for it
+                ends.append(receipt.step + 3)
+        optimizer.load_state_dict({})  # which ends a round that is under way
         return model.weight[0].tolist()
 
     assert together(train, peers, together(wrap, peers)) == [[0] * 4] * 3
-    assert back.is_set()

@@ -43,21 +43,16 @@ def updating(weights: list[torch.Tensor]) -> Iterator[None]:
 def whole_products() -> Iterator[None]:
     """Suspends a script's leave to multiply float32 matrices in TF32 or bfloat16, which only some devices take up.
 
-    torch has an older switch for that, and newer ones for each backend. It raises if they are read while they disagree.
+    torch has newer switches for each backend, and an older one for all, which may be unreadable until those are off.
     """
-    backends = [getattr(backend, "matmul", None) for backend in (torch.backends.cuda, torch.backends.mkldnn)]
-    newer = [(backend, was) for backend in backends if (was := getattr(backend, "fp32_precision", None))]
-    older = "highest"
-    with contextlib.suppress(RuntimeError):
-        older = torch.get_float32_matmul_precision()
     with contextlib.ExitStack() as afterwards:
-        for backend, was in newer:
-            if older != "highest" or was not in ("none", "ieee"):
-                afterwards.callback(setattr, backend, "fp32_precision", was)
-                setattr(backend, "fp32_precision", "ieee")  # noqa: B010
-        if older != "highest":
-            afterwards.callback(torch.set_float32_matmul_precision, older)
-            torch.set_float32_matmul_precision("highest")
+        for backend in (torch.backends.cuda, torch.backends.mkldnn):
+            switches: Any = getattr(backend, "matmul", None)
+            if newer := getattr(switches, "fp32_precision", None):
+                afterwards.callback(setattr, switches, "fp32_precision", newer)
+                switches.fp32_precision = "ieee"
+        afterwards.callback(torch.set_float32_matmul_precision, torch.get_float32_matmul_precision())
+        torch.set_float32_matmul_precision("highest")
         yield
 
 
