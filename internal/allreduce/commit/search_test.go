@@ -143,6 +143,7 @@ type search struct {
 	seen   keySet
 	tally
 	failure atomic.Pointer[node] // below the last level
+	broken  sync.Map             // every promise that breaks at that depth: which is found first is a race
 }
 
 type tally struct{ transitions, commits, aborts int }
@@ -162,7 +163,7 @@ func explore(scope *scope) *search {
 		for range runtime.GOMAXPROCS(0) {
 			workers.Go(func() {
 				w := s.newWalker()
-				for from := int(taken.Add(batch) - batch); from < len(level) && s.failure.Load() == nil; from = int(taken.Add(batch) - batch) {
+				for from := int(taken.Add(batch) - batch); from < len(level); from = int(taken.Add(batch) - batch) {
 					for i := from; i < min(from+batch, len(level)); i++ {
 						w.expand(uint32(i))
 					}
@@ -240,6 +241,7 @@ func (w *walker) record(to *world, n node, before uint64) (changed bool) {
 	switch w.own.transitions++; {
 	case to.broken != "":
 		w.failure.CompareAndSwap(nil, &node{n.parent, n.move})
+		w.broken.Store(to.broken, true)
 	case to.decided && to.aborted:
 		w.own.aborts++
 	case to.decided:
@@ -268,6 +270,11 @@ func (s *search) trace() string {
 			w.say("the leader ticks")
 		}
 		lines += fmt.Sprintf("\n%2d. %s", i+1, strings.Join(*w.story, "; "))
+	}
+	for other := range s.broken.Range {
+		if other != w.broken {
+			lines += fmt.Sprintf("\nAs soon, another broken promise: %s", other)
+		}
 	}
 	return fmt.Sprintf("broken promise: %s. At first %v.%s", w.broken, s.root.planned, lines)
 }
