@@ -153,6 +153,24 @@ func TestAStageInWhichNobodyHandsInEndsOnceItsMicrobatchesAreOver(t *testing.T) 
 	}
 }
 
+func TestTrainersThatAreSlowToHandInAfterTheirMicrobatchesHaveTheWholeDeadline(t *testing.T) {
+	for _, missedOne := range []bool{false, true} {
+		s := newPipelineScript(t, 2)
+		for i, p := range s.peers {
+			p.idle, p.shift = true, &pb.Shift{Plan: 1, Step: 1, Asked: true, Closed: true}
+			s.seats[i].absent = missedOne
+		}
+		s.play(scriptedDeadline*3/4, waiting)
+		for _, p := range s.peers {
+			p.idle, p.handedInAt = false, s.now
+		}
+		s.play(scriptedDeadline/2, trickling(1, scriptedChunks))
+		if s.play(time.Second, s.holding); len(s.outcome.GetMembers()) != 2 || s.took > scriptedDeadline {
+			t.Errorf("they missed the step before: %v, and the outcome is %v", missedOne, s.outcome)
+		}
+	}
+}
+
 func TestALoneMembersWrongDigestIsNotCommitted(t *testing.T) {
 	testkit.KnownBug(t, "lone-member-wrong-digest", "commits a garbled digest")
 	s := newScript(t, fastLink)

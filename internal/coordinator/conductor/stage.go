@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -64,7 +63,7 @@ type attempt struct {
 	excerpts    excerpts
 	announcedAt time.Time
 
-	closedAt      time.Time // when its microbatches were over
+	closedAt      time.Time // since when its microbatches have been over, and some peer has had a way to its state
 	firstHandInAt time.Time // when it was heard of
 	firstHeldAt   time.Time // since when some member has held the whole result
 	retriedAt     time.Time
@@ -270,18 +269,20 @@ func (s *stage) startForOutsiders(now time.Time) {
 	}
 }
 
-// startForDealer has the clock run from the end of the stage's microbatches if no hand-in follows, since the other
-// stages wait for this one. They wait without a clock only while nobody has a way to its state.
+// startForDealer has the clock run from the end of the stage's microbatches if no hand-in follows within the deadline,
+// since the other stages wait for this one. One that does starts the clock as usual, so that it has all its time to upload.
+// The others wait without a clock only while nobody has a way to this stage's state.
 func (s *stage) startForDealer(now time.Time) {
 	if s.round.IsTimed() || s.dealer == nil || s.dealer.Step != s.step || s.dealer.Plan != s.plan.Version || !s.dealer.HasEnded(s.index) {
 		return
 	}
-	s.closedAt = cmp.Or(s.closedAt, now)
 	hasWay := func(seat *seat) bool {
 		return seat.absence(now) == nil && (s.hasWayToState(seat) || s.lacksOnlyATrainer(seat))
 	}
-	if since := now.Add(-s.deadline / 2); s.closedAt.Before(since) && slices.ContainsFunc(s.seats, hasWay) {
-		s.start(now, since)
+	if s.closedAt.IsZero() || !slices.ContainsFunc(s.seats, hasWay) {
+		s.closedAt = now
+	} else if now.Sub(s.closedAt) > s.deadline {
+		s.start(now, s.closedAt)
 	}
 }
 

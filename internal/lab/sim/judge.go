@@ -104,7 +104,7 @@ func newJudge(w *world) judge {
 	return judge{
 		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, updated: map[update]model{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
-		admissions: admissions{closedAt: map[stepKey]time.Duration{}, offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
+		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},

@@ -62,7 +62,6 @@ type offer struct {
 type admissions struct {
 	offers    map[[2]uint64][]offer      // by peer and step
 	schedules map[[2]uint64]*pb.Schedule // the newest, by epoch and stage
-	closedAt  map[stepKey]time.Duration
 	mostTotal [mostStages]float64
 	swamped   [mostStages]bool // an absurd majority has set the stage's scale
 }
@@ -160,9 +159,6 @@ func (j *judge) checkQuorum(r *pb.Receipt) {
 func (j *judge) checkShortfall(r *pb.Receipt) {
 	last := j.w.ledger.receipt(int(r.Stage), r.Step-1)
 	members, missing, firstAt := 0, 0, j.w.now
-	if closedAt, closed := j.closedAt[stepKey{r.Stage, r.Step}]; closed {
-		firstAt = closedAt
-	}
 	var weight, missingWeight float64 // at least, and at most
 	for _, id := range j.w.ledger.placed(int(r.Stage), r.Step) {
 		offers := j.offersOf(id, r)
@@ -198,12 +194,4 @@ func weightsOf(offers []offer) (least, most float64) {
 		most = max(most, o.Weight)
 	}
 	return least, most
-}
-
-// noteCourse keeps the time at which a dealer first ended a stage's microbatches, from which its deadline may run.
-func (j *judge) noteCourse(course *pb.Course) {
-	key := stepKey{course.GetStage(), course.GetStep()}
-	if _, noted := j.closedAt[key]; course.GetClosed() && !noted {
-		j.closedAt[key] = j.w.now
-	}
 }

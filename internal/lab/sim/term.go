@@ -98,7 +98,6 @@ func (t *term) drain() {
 			w.judge.announced(t, s)
 			w.noteActivation(s)
 		}
-		w.judge.noteCourse(dispatch.Order.Course)
 		t.sendOrder(w.running(dispatch.To), dispatch.Order)
 	}
 	for _, stage := range out.Withdrawn {
