@@ -8,10 +8,12 @@
 
 **Fix.**
 - In every run, members look for values that are not finite in the result, and owners then find whose part brought them. That member is dropped. If nobody's did, the step aborts.
-- With a bound, one member does not commit alone while another replica is there that has handed in within the last 8 steps, and is only late, slow, cut off or short of disk.
+- With a bound, one member does not commit alone while another replica is there that has handed in within the last 8 steps, and is only late or cut off.
 - A peer that was not a confirmed member measures a result before its trainer gets it, and refuses one that is not finite or over the bound.
 
 **Tests.** `TestAPartOfNaNsIsLeftOutWithoutAnyBound`, `TestNoTrainerIsGivenTheNaNsOfALiarThatIsTheOnlyMember`, `TestAnAverageThatIsNotFiniteIsNeverCommitted` and `TestNoBoundRestsOnOneMembersWordWhileAnotherIsAtWork`.
 
 **Cost.** One more pass over each mean and result, and one more read of a fetched result. With a bound, a stage of two aborts for as long as one of them misses the deadline, and for 8 steps if its trainer hangs.
-Liars that are all of a step's members can still have its receipt stored, as nobody else has seen the bytes: one without a bound, two with one. No trainer gets that result, so the stage stops there.
+That liars who are all of a step's members can still have its receipt stored is [an open bug](bug-a-lone-liar-stores-nans.md).
+
+**Attacked** by somebody else: with honest second members that can never take part, which [stopped the stage](bug-a-bound-stops-a-stage-of-two.md).

@@ -11,3 +11,5 @@
 **Test.** `TestASuccessorCommitsNoRemnantOfAStage`. The tests of lost steps had one peer of three go on alone after a restore, so it now has most of the weight.
 
 **Cost.** A run that is started again with under half of a stage loses one step there, and one deadline.
+
+**Attacked** by somebody else, by reading: an abort lists no members, so the rule costs one step and cannot recur. The tests of lost steps relied on a commit that the protocol forbids, and their checks are unchanged.

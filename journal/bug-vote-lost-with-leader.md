@@ -12,3 +12,5 @@ Every seat that it has not heard is a witness.
 **Tests.** `TestASoundReplicasVoteOutlivesItsLeader` and `TestAReplicaThatASuccessorHasNotHeardMayHaveVoted`. The simulator's judge holds a receipt against every vote that an earlier leader had a second to record.
 
 **Cost.** One more write to the ledger in each step that has sketches, and a field in the record. A vote whose write was under way when its leader died is lost, like one that never arrived. The other replica's sketch is then only a lone one.
+
+**Attacked** by somebody else, by reading: nobody is told that a vote has counted, and a successor cannot tell one whose write was lost from one that was never sent. What is left is [a lone replica's word](bug-lone-replica-is-believed.md).

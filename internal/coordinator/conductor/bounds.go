@@ -75,16 +75,17 @@ func (s *stage) isResultWithinBounds(now time.Time) bool {
 const mostLateSteps = 8
 
 // whyUnwitnessed keeps a run with a bound from committing on one member's word, while another replica is at work that would
-// have to apply the result. A liar need only be quick to be left alone.
+// have to apply the result. A liar need only be quick to be left alone. One whose own link or disk keeps it out of step after
+// step is no such witness, or it would stop an honest run for good.
 func (s *stage) whyUnwitnessed(now time.Time) error {
 	if s.settings.Bounds.GetNorm() == 0 || s.count((*seat).isMember) != 1 {
 		return nil
 	}
 	for _, seat := range s.seats {
 		switch seat.drop.GetReason() {
-		case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_CUT_OFF, pb.Drop_REASON_DISK_FULL:
+		case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_CUT_OFF:
 			lately := max(seat.handedInFor, seat.missedStep)
-			if seat.silence(now) == nil && (seat.Known() || (lately > 0 && lately+mostLateSteps >= s.step)) {
+			if seat.silence(now) == nil && !seat.quarantined && (seat.Known() || (lately > 0 && lately+mostLateSteps >= s.step)) {
 				return fmt.Errorf("in a run with a bound on norms a second member must measure the average, and %s could not: %s", seat.name, seat.drop.Detail)
 			}
 		default:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // boundedStage is a stage of four members, whose norms may be 10 at most, with a whole result that none has objected to yet.
@@ -107,5 +108,37 @@ func TestNoBoundRestsOnOneMembersWordWhileAnotherIsAtWork(t *testing.T) {
 		if s.outcome == nil || (s.outcome.Aborted == "") != hasHung {
 			t.Errorf("the other's trainer has hung for long: %v, and the outcome is %v", hasHung, s.outcome)
 		}
+	}
+}
+
+func TestARunWithABoundGoesOnWithoutASecondMemberThatCannotTakePart(t *testing.T) {
+	for name, link := range map[string]float32{"uplink": slowLink / 10, "disk": fastLink} {
+		s := newScript(t, fastLink, link)
+		s.config.Settings.Bounds, s.config.LastReceipts = &pb.Bounds{Norm: 10}, []*pb.Receipt{afterBoth()}
+		s.takeOver()
+		s.peers[1].address = ""
+		progress := func(seat int) *pb.Progress {
+			if name == "uplink" && s.seats[1].isMember() {
+				return trickling(1, scriptedChunks)(seat)
+			}
+			p := s.measuring(1, 1)(seat)
+			p.OnDisk, p.DiskFailed = seat == 0, seat == 1
+			return p
+		}
+		if s.play(scriptedHardEnd, progress); len(s.outcome.GetMembers()) != 1 {
+			t.Errorf("its %s fails it, and the outcome is %v", name, s.outcome)
+		}
+	}
+}
+
+// The liar says that its result is finite. The other replica is at work, but late.
+func TestALoneLiarsAverageIsNotCommittedWithoutABound(t *testing.T) {
+	testkit.KnownBug(t, "a-lone-liar-stores-nans", "nobody else has measured")
+	s := newScript(t, fastLink, fastLink)
+	s.config.LastReceipts = []*pb.Receipt{afterBoth()}
+	s.takeOver()
+	s.peers[1].idle = true
+	if s.play(scriptedHardEnd, s.measuring(1, 1)); len(s.outcome.GetMembers()) == 1 {
+		t.Error("the step commits an average that nobody else has measured")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // cutOffEarly is a pipeline's stage whose round has just begun, without a peer that was cut off during the microbatches.
@@ -103,5 +104,32 @@ func TestACutBetweenTwoPairsCostsOnlyOnePair(t *testing.T) {
 		if s.play(scriptedHardEnd, s.holding); len(s.outcome.GetMembers()) < 2 {
 			t.Errorf("with seed %d, the outcome is %v", seed, s.outcome)
 		}
+	}
+}
+
+// A cut shows only once bytes have waited on it, so each new layout finds the next.
+func TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline(t *testing.T) {
+	testkit.KnownBug(t, "pairs-cut-past-deadline", "still waits for everybody")
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink/10, fastLink/10, fastLink/10)
+	for _, p := range s.peers {
+		p.traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds())}
+	}
+	wanting := func(seat int) *pb.Progress {
+		p := waiting(seat)
+		for other := range 4 {
+			if seat < 4 && other/2 != seat/2 && s.seats[other].isMember() && s.owns(s.seats[seat]) {
+				p.Flows = append(p.Flows, &pb.Progress_Flow{Seat: uint32(other), PartsMissing: 1})
+			}
+		}
+		return p
+	}
+	for pair, after := range []time.Duration{scriptedDeadline - 2*time.Second, 3 * time.Second} {
+		s.play(after, wanting)
+		from := s.peers[pair].traffic
+		from.Neighbours = append(from.Neighbours, &pb.Traffic_Neighbour{Id: s.seats[2+pair].id, Unheard: true})
+	}
+	s.play(2*time.Second, wanting)
+	if s.outcome == nil && s.count((*seat).isMember) == len(s.seats) {
+		t.Errorf("after %v the round still waits for everybody", s.elapsed(s.now))
 	}
 }

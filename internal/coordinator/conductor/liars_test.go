@@ -1,11 +1,13 @@
 package conductor
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestOneKeysSketchesDoNotStopAStageThatHasNone(t *testing.T) {
@@ -53,5 +55,37 @@ func TestOneKeyIsNoCampOfSeveral(t *testing.T) {
 	s.play(time.Second, waiting)
 	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 2 || !drift.WasRefused(s.outcome, 1) {
 		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+// An owner sends other bytes to each of just under half of the members that are left, again and again.
+func TestAnOwnerCannotWhittleAStageDownWithDisputes(t *testing.T) {
+	const size = 12
+	s := newScript(t, slices.Repeat([]float32{fastLink}, size)...)
+	s.play(time.Second, waiting)
+	s.play(scriptedHardEnd, func(i int) *pb.Progress {
+		p, members := s.holding(i), s.count((*seat).isMember)
+		if members > 4 && i < size-members/2-1 {
+			p.Digest[i]++
+		}
+		return p
+	})
+	if s.outcome == nil || (s.outcome.Aborted == "" && len(s.outcome.Members) < size/2) {
+		t.Errorf("%d members are left, and the step ends with %q", len(s.outcome.GetMembers()), s.outcome.GetAborted())
+	}
+}
+
+func TestAMemberThatAnOwnerSendsOtherBytesKeepsItsPlace(t *testing.T) {
+	testkit.KnownBug(t, "an-owner-frames-a-disputer", "the victim is dropped")
+	const victim = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(time.Second, waiting)
+	s.play(scriptedHardEnd, s.disputing(victim, func(p *pb.Progress) {
+		if s.owns(s.seats[0]) {
+			p.Digest[0]++
+		}
+	}))
+	if s.outcome.GetAborted() == "" && !s.hasMember(victim) {
+		t.Errorf("the victim is dropped: %v", s.seats[victim].drop)
 	}
 }

@@ -81,12 +81,14 @@ func (s *stage) canReceive(now time.Time, owner *seat) bool {
 // A conflict may be nobody's fault, and a bit may flip once. A peer is put out for this many disputes.
 const mostDisputes = 3
 
-// blameDisputes puts out the peers that keep contradicting the others. Of two, nothing tells which is wrong.
+// blameDisputes puts out the peers that keep contradicting the others. Of two, nothing tells which is wrong. And if half
+// of the stage does, the fault is rather with an owner that they share, which must not get to choose a few to commit with.
 func (s *stage) blameDisputes(now time.Time) {
+	disputers := s.count(func(seat *seat) bool { return seat.Disputes() >= mostDisputes })
+	others := s.count(func(seat *seat) bool { return seat.Disputes() < mostDisputes && seat.isActive() })
 	for _, odd := range s.peers {
-		isOther := func(other *seat) bool { return other != odd && other.isActive() }
 		switch {
-		case odd.Disputes() < mostDisputes || !odd.works() || !s.round.IsRetrying() || s.count(isOther) < 2:
+		case odd.Disputes() < mostDisputes || !odd.works() || !s.round.IsRetrying() || others <= max(1, disputers):
 		case odd.guest:
 			s.relieve(odd)
 		default:
