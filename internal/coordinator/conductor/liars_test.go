@@ -89,3 +89,25 @@ func TestAMemberThatAnOwnerSendsOtherBytesKeepsItsPlace(t *testing.T) {
 		t.Errorf("the victim is dropped: %v", s.seats[victim].drop)
 	}
 }
+
+func TestAReplicaThatWasGivenNoMicrobatchesSpoilsNoStep(t *testing.T) {
+	for _, excused := range []bool{true, false} {
+		s := newPipelineScript(t, 3)
+		s.peers[0].sketch, s.peers[1].sketch, s.peers[2].sketch = sketchOf(1), sketchOf(1), sketchOf(2)
+		s.seats[2].probation = probationSteps
+		for i, p := range s.peers {
+			p.idle, p.shift = true, &pb.Shift{Idle: !excused && i < 2} // then nobody else could do them
+		}
+		next := &scriptedPeer{address: "open:7400", hello: &pb.Hello{}}
+		s.play(2*time.Second, func(seat int) *pb.Progress {
+			s.Hear(s.now, Arrival{ID: 1000, Report: next.report(s.now, nil)})
+			return waiting(seat)
+		})
+		for _, p := range s.peers {
+			p.idle, p.shift = false, nil
+		}
+		if s.play(scriptedDeadline, s.holding); s.outcome == nil || (s.outcome.Aborted == "") != excused || !drift.WasRefused(s.outcome, 3) {
+			t.Errorf("if being excused is %v, the outcome is %v", excused, s.outcome)
+		}
+	}
+}

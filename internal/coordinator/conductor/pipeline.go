@@ -96,6 +96,15 @@ func (c *Conductor) describe(now time.Time, v *volunteer) dealer.Peer {
 
 // excuseStrays keeps microbatches from the replicas that are on probation, unless nobody else could do them.
 func (s *stage) excuseStrays(peers []dealer.Peer) {
+	defer func() {
+		for i, seat := range s.seats {
+			if seat.probation > 0 && peers[i].Excused {
+				seat.excusedIn = s.step
+			} else {
+				seat.engagedIn = s.step
+			}
+		}
+	}()
 	for i, seat := range s.seats {
 		if seat.probation == 0 && seat.isMember() && peers[i].Present && peers[i].TakesMicrobatches() {
 			for i, seat := range s.seats {

@@ -102,8 +102,12 @@ func (s *seat) contributes() bool {
 	return !s.weightless
 }
 
-// didMicrobatches reports whether the peer has taken any of this step's, finished or not.
+// didMicrobatches reports whether the peer has taken any of this step's, finished or not. The word of one that was
+// on probation throughout does not count, or it could spoil every step.
 func (s *seat) didMicrobatches() bool {
+	if s.excusedIn == s.stage.step && s.engagedIn != s.stage.step {
+		return false
+	}
 	shift := s.last.GetShift()
 	return s.Weight() > 0 || (shift.GetStep() == s.stage.step && shift.GetLoad().GetTaken() > 0)
 }

@@ -69,6 +69,8 @@ type volunteer struct {
 	disputed    int           // how often it has disputed results, since a step last committed without that
 	slowToSync  bool          // its disk has held a round up, and has kept no result since
 	probation   int           // see probationSteps
+	excusedIn   uint64        // the last step in which that kept microbatches from it
+	engagedIn   uint64        // the last in which it could have had some
 	revoked     bool
 	quarantined bool // its link cannot meet the deadline
 }

@@ -1,0 +1,15 @@
+# One key could abort every step of a pipeline with a false sketch
+
+**Fixed.** SECURITY, HANG
+
+**How it showed.** A replica that was on probation, and so had no microbatches, handed in a weight above 0 with a false sketch. The step aborted in every stage, and so would each one after it.
+
+**Cause.** Whether a diverged replica had done microbatches was taken on its own word.
+
+**Fix.** One that the dealer has excused for the whole step is only dropped. If it could have had microbatches at any time, its word still counts.
+
+**Tests.** conductor: `TestAReplicaThatWasGivenNoMicrobatchesSpoilsNoStep`.
+
+**Left.** A key that sits out its probation can spoil one step in three, and each receipt names it.
+
+**Cost.** None.
