@@ -86,7 +86,8 @@ func (s *stage) whyUnwitnessed(now time.Time) error {
 		case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_CUT_OFF:
 			lately := max(seat.handedInFor, seat.missedStep)
 			if seat.silence(now) == nil && !seat.quarantined && (seat.Known() || (lately > 0 && lately+mostLateSteps >= s.step)) {
-				return fmt.Errorf("in a run with a bound on norms a second member must measure the average, and %s could not: %s", seat.name, seat.drop.Detail)
+				return fmt.Errorf("in a run with a bound on norms a second member must measure the average, and %s could not: %s. "+
+					"If that recurs, set a longer deadline, or stop that peer", seat.name, seat.drop.Detail)
 			}
 		default:
 		}

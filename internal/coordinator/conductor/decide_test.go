@@ -211,3 +211,25 @@ func TestAnExcerptOfAReceiptHasTheGroupOfItsOwnStep(t *testing.T) {
 		t.Errorf("the first peer is shown %v", got)
 	}
 }
+
+// withoutTheOwnersTrainer plays a step in which the only peer that can be dialled hands nothing in.
+func withoutTheOwnersTrainer(t *testing.T) *pb.Receipt {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.peers[0].idle, s.peers[1].address, s.peers[2].address = true, "", ""
+	s.play(scriptedDeadline, waiting)
+	s.play(scriptedHardEnd, s.holding)
+	return s.outcome
+}
+
+func TestAnAbortSaysThatTheOnlyOwnerLacksATrainer(t *testing.T) {
+	if why := withoutTheOwnersTrainer(t).GetAborted(); !strings.Contains(why, "start its trainer") {
+		t.Errorf("the step ends with %q", why)
+	}
+}
+
+func TestAPeerWithoutATrainerStillOwnsForItsStage(t *testing.T) {
+	testkit.KnownBug(t, "the-only-owner-has-no-trainer", "no peer can aggregate")
+	if why := withoutTheOwnersTrainer(t).GetAborted(); why != "" {
+		t.Errorf("the step ends with %q", why)
+	}
+}
