@@ -83,7 +83,8 @@ func (p *Peer) restoreSnapshot(file *checkpointstore.File, contents checkpointst
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	isRival := func(s *pb.Snapshot) bool {
-		return s.Stage == file.Snapshot.Stage && s.Step == file.Snapshot.Step && s.Step > 0
+		return s.Stage == file.Snapshot.Stage && s.Step == file.Snapshot.Step && s.Step > 0 &&
+			(checkpoint.IsVouched(s) || !checkpoint.IsAgreed(file.Snapshot))
 	}
 	if p.state.checked && slices.ContainsFunc(p.state.Standing(time.Now()).GetSaved(), isRival) {
 		file.Remove() // it was replaced while it could not be read

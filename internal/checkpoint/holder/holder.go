@@ -91,12 +91,26 @@ func (h *Holder) Hold(s *pb.Snapshot, file member.File, fingerprint vector.Finge
 }
 
 // Add offers a snapshot that would survive a loss of power. It replaces any other of the same position, unless
-// that may be the stage's first weights.
+// that may be the stage's first weights, or is known to be good while this one is not.
 func (h *Holder) Add(added *Snapshot) {
-	h.drop(func(s *Snapshot) bool {
-		return s.Stage == added.Stage && s.Step == added.Step && (checkpoint.Same(s.Snapshot, added.Snapshot) || !h.mayBeFirst(s.Snapshot))
-	})
-	h.saved, added.loads = append(h.saved, added), h.replica.loads
+	isRival := func(s *Snapshot) bool { return s.Stage == added.Stage && s.Step == added.Step }
+	outranks := func(s *Snapshot) bool {
+		return isRival(s) && checkpoint.IsVouched(s.shown) && !checkpoint.IsVouched(added.shown) && !h.advice.GetDispute().Voids(s.shown)
+	}
+	stands := func(s *Snapshot) bool {
+		return outranks(s) && s.Result() != nil && (s.shown.Agreed || checkpoint.Same(s.Snapshot, added.Snapshot))
+	}
+	if slices.ContainsFunc(h.saved, stands) {
+		h.member.DropCopy(added.Copy)
+	} else {
+		h.drop(func(had *Snapshot) bool {
+			if outranks(had) && had.Result() != nil { // one replica's word overrules nobody, but may be all that there is
+				h.host.SetUndoneAside(had.File)
+			}
+			return isRival(had) && (checkpoint.Same(had.Snapshot, added.Snapshot) || !h.mayBeFirst(had.Snapshot))
+		})
+		h.saved, added.loads = append(h.saved, added), h.replica.loads
+	}
 	if at := h.trainer; at != nil && at.Stage == added.Stage && at.Step == added.Step && h.replica.sketch == nil {
 		h.replica.sketch, h.replica.sketchedAt = added.Sketch, at // it is the vote of a trainer that hands nothing in
 	}

@@ -1,0 +1,50 @@
+package holder
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A shelf is a host that counts what is set aside.
+type shelf struct {
+	unanswered
+	aside int
+}
+
+func (s *shelf) SetUndoneAside(member.File) { s.aside++ }
+
+func TestASecondSaveOfAStepDeletesNoStateThatIsVouchedFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		first *pb.Snapshot
+		again byte
+		want  string
+	}{
+		"that two replicas had":            {&pb.Snapshot{Agreed: true}, 2, "true 0"},
+		"that one had, and saves again":    {&pb.Snapshot{}, 1, "true 0"},
+		"that one had, and now has other":  {&pb.Snapshot{}, 2, "false 1"},
+		"for which nothing has spoken yet": {&pb.Snapshot{Sketch: sketchOf(1)}, 2, "false 0"},
+	} {
+		now, host := time.Unix(1e9, 0), &shelf{}
+		h := New(now, member.New(1, 1, host), 1, host)
+		add := func(s *pb.Snapshot, value byte) {
+			fingerprint, chunks := vector.NewFingerprint(h.layout(vector.ValueBytes)), vector.Set{}
+			fingerprint.Add(0, []byte{value, 0, 0, 0})
+			chunks.Add(0)
+			digest := fingerprint.Digest()
+			s.Step, s.SizeBytes, s.Digest = 16, vector.ValueBytes, digest[:]
+			h.Add(h.Hold(s, noFile{}, fingerprint, chunks))
+		}
+		add(c.first, 1)
+		add(&pb.Snapshot{Sketch: sketchOf(float32(c.again))}, c.again)
+		saved := h.Standing(now).Saved
+		if got := fmt.Sprint(checkpoint.IsVouched(saved[0]), host.aside); got != c.want || len(saved) != 1 {
+			t.Errorf("after a state %s, it has %d; vouched for and set aside: %s, want %s", name, len(saved), got, c.want)
+		}
+	}
+}
