@@ -190,7 +190,10 @@ func (a *archivist) poll() {
 // archived sees that the archive takes only a stage's true state: its copy vouches for whatever it holds.
 func (j *judge) archived(f *file) {
 	s := f.snapshot
-	if s != nil && !j.rotted[f] && !j.isState(s.Stage, s.Step, f.data) && (s.Agreed || !j.misled[s.Stage]) {
+	if s == nil || j.rotted[f] || j.isState(s.Stage, s.Step, f.data) {
+		return
+	}
+	if j.adopted[s.Stage] = true; s.Agreed || !j.misled[s.Stage] {
 		j.violate(rightState, "the archive keeps weights that are not those of stage %d after step %d", s.Stage, s.Step)
 	}
 }
@@ -259,11 +262,12 @@ func (j *judge) checkRollback(r *pb.Receipt) {
 	if !waived {
 		j.checkUnasked(r, before)
 	}
-	if w.isPipelined() && rollback.ToStep < w.stalledAt[r.Stage] {
-		rollback = &pb.Rollback{ToStep: w.stalledAt[r.Stage]} // another stage could not make that step's state
-	}
 	if w.now < w.calmAt+w.deadline() {
 		return // anybody may be out of reach
+	}
+	if stalledAt := w.stalledAt[r.Stage]; w.isPipelined() && rollback.ToStep < stalledAt {
+		j.checkFurtherBack(rollback.ToStep, stalledAt, before)
+		rollback = &pb.Rollback{ToStep: stalledAt}
 	}
 	for _, m := range w.machines {
 		if m.peer == nil || m.peer.trainer.model.astray {

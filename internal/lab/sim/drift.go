@@ -111,7 +111,7 @@ func (j *judge) checkRefusals(r *pb.Receipt) {
 	for _, id := range j.wronged[r.Stage] {
 		j.checkUnheeded(r, id)
 	}
-	j.misled[r.Stage], j.wronged[r.Stage] = true, nil
+	j.misled[r.Stage], j.adopted[r.Stage], j.wronged[r.Stage] = true, true, nil
 }
 
 // checkUnheeded takes a replica that has shown the true weights, in a step that went by others or in the tie before it.
@@ -214,8 +214,7 @@ func (j *judge) votedAstray(r *pb.Receipt, among func(id uint64) bool) bool {
 		}
 	}
 	return slices.ContainsFunc(j.savedAstray, func(save *astraySave) bool {
-		return among(save.by) && j.isVote(save, r) &&
-			(drift.WasRefused(r, save.by) || (drift.Tie(r.Tie).Has(save.by) && save.at.Step+1 == r.Step)) // a new leader knows only its vote
+		return among(save.by) && drift.WasRefused(r, save.by) && j.isVote(save, r)
 	})
 }
 
@@ -240,7 +239,7 @@ func (j *judge) checkWrongLoad(p *peer, was model, loaded *file) {
 	if len(last.Tie) > 0 && slices.Contains(j.wronged[s.Stage], p.id) && !s.Agreed && j.hasTrueState(p, s.Stage) {
 		j.violate(rightState, "%s is given the wrong side's weights in a tie", p.name)
 	}
-	if !loaded.fetched {
+	if j.adopted[s.Stage] = true; !loaded.fetched {
 		p.trainer.model.astray = true
 		return
 	}

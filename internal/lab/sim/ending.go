@@ -65,9 +65,6 @@ func (p *peer) leave() {
 func (j *judge) checkLastStep(stages []uint32) {
 	j.w.tally.Endings++
 	for _, stage := range stages {
-		if j.endsInDispute(stage) {
-			continue
-		}
 		last := j.w.round
 		for _, rollback := range j.w.ledger.receipt(int(stage), j.w.ledger.openStep(int(stage))-1).GetRollbacks() {
 			if rollback.ToStep < j.w.round {
@@ -80,17 +77,4 @@ func (j *judge) checkLastStep(stages []uint32) {
 			j.violate(stateKept, "the run has ended with step %d, and the archive lacks that state of stage %d", last, stage)
 		}
 	}
-}
-
-// endsInDispute reports whether a lone replica with wrong weights, and another with the true ones, have both saved the last step.
-func (j *judge) endsInDispute(stage uint32) bool {
-	saved := map[bool]bool{}
-	for _, m := range j.w.machines {
-		for _, f := range m.files {
-			if !f.removed && f.snapshot != nil && f.snapshot.Stage == stage && f.step == j.w.round {
-				saved[j.isState(stage, f.step, f.data)] = true
-			}
-		}
-	}
-	return j.misled[stage] && len(saved) == 2
 }

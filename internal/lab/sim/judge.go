@@ -69,6 +69,7 @@ type judge struct {
 	lasting      map[stepKey][]uint64 // the witnesses that hold for every later epoch
 	savedAstray  []*astraySave
 	misled       [mostStages]bool     // a replica that went astray has been believed, as it was alone
+	adopted      [mostStages]bool     // its weights have since been elected, loaded or archived
 	wronged      [mostStages][]uint64 // the sound replicas that were refused in a tie that still stands
 
 	admissions

@@ -84,6 +84,10 @@ func (j *judge) isWithinReach(p *peer, r *pb.Receipt) bool {
 // leadsToPresent reports whether the files that pass for sound have a stage's state: a snapshot, or first weights
 // that anyone can make, and every result since.
 func (j *judge) leadsToPresent(stage int, files []*file, holds func(f *file, data []byte) bool) bool {
+	return j.leadsTo(stage, j.w.ledger.openStep(stage)-1, files, holds)
+}
+
+func (j *judge) leadsTo(stage int, goal uint64, files []*file, holds func(f *file, data []byte) bool) bool {
 	hasResult := func(step uint64, data []byte) bool {
 		return slices.ContainsFunc(files, func(f *file) bool { return f.step == step && f.snapshot == nil && holds(f, data) })
 	}
@@ -96,7 +100,7 @@ func (j *judge) leadsToPresent(stage int, files []*file, holds func(f *file, dat
 			return holds(f, m.dump(j.w.stateBytes))
 		})
 	}
-	for step := j.w.ledger.openStep(stage) - 1; step > 0; step = j.stepBefore(uint32(stage), step) {
+	for step := goal; step > 0; step = j.stepBefore(uint32(stage), step) {
 		if hasState(j.modelAfter(uint32(stage), step)) {
 			return true
 		}
@@ -114,7 +118,7 @@ func (j *judge) checkStates(by *machine) {
 		files = append(files, c.file)
 	}
 	for stage := range j.w.ledger.receipts {
-		if !j.misled[stage] && !j.leadsToPresent(stage, files, func(f *file, data []byte) bool { return j.rotted[f] || bytes.Equal(f.synced, data) }) {
+		if !j.adopted[stage] && !j.leadsToPresent(stage, files, func(f *file, data []byte) bool { return j.rotted[f] || bytes.Equal(f.synced, data) }) {
 			j.violate(stateKept, "%s removes the last copy of something that the state of stage %d needs", by.name, stage)
 		}
 	}
@@ -134,7 +138,7 @@ func (j *judge) checkRealStates(removed *file) {
 	}
 	holds := func(f *file, data []byte) bool { return j.rotted[f] || bytes.Equal(f.synced, data) }
 	for stage := range j.w.ledger.receipts {
-		if !j.misled[stage] && !j.leadsToPresent(stage, files, holds) && j.leadsToPresent(stage, append(files, removed), holds) {
+		if !j.adopted[stage] && !j.leadsToPresent(stage, files, holds) && j.leadsToPresent(stage, append(files, removed), holds) {
 			j.violate(stateKept, "%s removes what the faults have left as the last copy of step %d of stage %d", removed.machine.name, removed.step, stage)
 		}
 	}

@@ -93,3 +93,25 @@ func (j *judge) hasNewerState(f *file) bool {
 	}
 	return slices.ContainsFunc(j.w.machines, func(m *machine) bool { return slices.ContainsFunc(m.files, isNewer) })
 }
+
+// checkFurtherBack holds that a pipeline goes back past a step only if the running peers together cannot make some stage's state of it.
+func (j *judge) checkFurtherBack(to, stalledAt uint64, before checkpoint.Rollbacks) {
+	var files []*file
+	for _, m := range j.w.machines {
+		if m.peer != nil && m.open {
+			files = append(files, m.files...)
+		}
+	}
+	holds := func(f *file, data []byte) bool {
+		return !f.removed && !f.setAside && f.synced != nil && f.snapshot.GetSketch() == nil && bytes.Equal(f.data, data)
+	}
+	for step := to + 1; step <= stalledAt; step++ {
+		reached := !before.Undid(step)
+		for stage := range j.w.ledger.receipts {
+			reached = reached && j.leadsTo(stage, step, files, holds)
+		}
+		if reached {
+			j.violate(stateKept, "the pipeline rolls back to step %d, though every stage can reach step %d", to, step)
+		}
+	}
+}
