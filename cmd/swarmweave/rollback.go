@@ -77,7 +77,8 @@ func (c rollbackCommand) awaitRollbacks(ctx context.Context, waivers []controls.
 	for ; len(waivers) > 0; time.Sleep(askAgainAfter) {
 		var last []trainer.Receipt
 		if err := askCoordinator(ctx, c.Dir, "/receipts?last=1", &last); err != nil {
-			return fmt.Errorf("no rollback was seen; a peer with the steps may have come back, so see `swarmweave status` (%w)", err)
+			return fmt.Errorf("no rollback was seen; a peer with the steps may have come back, or the leader changed, "+
+				"so see `swarmweave status`, and repeat this if the stage still stalls (%w)", err)
 		}
 		for _, receipt := range last {
 			waivers = slices.DeleteFunc(waivers, func(w controls.Waiver) bool {

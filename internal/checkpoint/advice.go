@@ -91,7 +91,7 @@ func (c Census) isSpare(saved *pb.Snapshot, standing *pb.Standing, goal *pb.Posi
 		return false
 	}
 	newer, vouched := c.countNewer(saved, standing)
-	return (newer >= keptSnapshots && (vouched || !IsVouched(saved))) || (saved.Stage != goal.Stage && saved.Step < c.stock(saved.Stage).safeStep)
+	return (newer >= keptSnapshots && (vouched || !IsVouched(saved))) || (saved.Stage != goal.Stage && saved.Step < c.stock(saved.Stage).twiceStep)
 }
 
 // isWanted reports whether a snapshot is offered to joiners or to a replica that has drifted, is being fetched, or is part

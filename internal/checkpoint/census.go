@@ -61,7 +61,8 @@ type stock struct {
 	offer       *pb.Source
 	newest      *pb.Source
 	safeStep    uint64 // enough disks have a snapshot that contains it, and a record that vouches for that
-	votedStep   uint64 // the same, if this census's vote is as good as a record
+	twiceStep   uint64 // the same on two disks at least, as one key may lie
+	votedStep   uint64 // the safe step, if this census's vote is as good as a record
 	decided     uint64
 	changedAt   uint64 // the last step that changed the state, as far as is known
 	tied        bool
@@ -117,32 +118,32 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	s.tied, s.dispute = len(last.GetTie()) > 0, s.narrow(peers, last)
 	held := s.holdings(peers)
 	copies := max(1, min(SafeCopies, s.placed-s.countLaggards(peers, stage, last)))
-	s.safeStep = safeStep(held, copies) // before the vote, which no disk records
+	s.safeStep, s.twiceStep = s.safeOn(held, copies), s.safeOn(held, max(vouchers, copies)) // before the vote, which no disk records
 	s.vouchByVote(held, last)
 	s.vouchByWord(held, peers, last)
 	for _, h := range held {
 		s.add(h.Snapshot, h.holder)
 	}
 	s.rank(held, peers)
-	s.votedStep = safeStep(held, copies)
+	s.votedStep = s.safeOn(held, copies)
 	s.awaited = isAnyBehind(peers, stage, s.safeStep)
 	s.choose()
 	s.detain(held)
 	s.noteHandOver(peers)
 	s.furthest = max(s.furthest, s.newest.GetSnapshot().GetStep())
 	for _, source := range s.sources {
-		if at := source.Snapshot; IsVouched(at) {
+		if at := source.Snapshot; s.leadsOn(at) {
 			s.spans = append(s.spans, &pb.Span{Stage: at.Stage, FromStep: at.Step, ToStep: at.Step})
 		}
 	}
 	return s
 }
 
-// safeStep returns the last step that is in a vouched snapshot on enough disks.
-func safeStep(held []holding, copies int) uint64 {
+// safeOn returns the last step that is in a vouched snapshot on enough disks. A key without a seat in the stage has no say.
+func (s *stock) safeOn(held []holding, copies int) uint64 {
 	newestOf := map[uint64]uint64{} // by holder
 	for _, h := range held {
-		if IsVouched(h.Snapshot) {
+		if IsVouched(h.Snapshot) && (h.holder.Archive || s.hasSeated(h.holder)) {
 			newestOf[h.holder.ID] = max(newestOf[h.holder.ID], h.Step)
 		}
 	}
@@ -207,7 +208,7 @@ func (s *stock) choose() {
 			s.newest = source
 		}
 		if at := source.Snapshot; s.sketched && IsAgreed(at) && at.SizeBytes < s.largeBytes && s.rollbacks.Results(at.Step, s.changedAt) <= SaveEvery &&
-			(s.agreed == nil || s.isBetterOffer(source, s.agreed, 0)) {
+			(at.Step == 0 || s.isCredible(source)) && (s.agreed == nil || s.isBetterOffer(source, s.agreed, 0)) {
 			s.agreed = source
 		}
 	}

@@ -27,6 +27,39 @@ type Losses struct {
 	// Pipelined stages roll back together.
 	Pipelined bool
 	byStage   map[int]*loss
+	watched   []watch // by stage
+}
+
+// A watch is what one conductor has seen of a stage. Only of the steps that it saw decided does it know every holder:
+// no receipt names an archive, or a peer that came after it.
+type watch struct {
+	fromStep uint64
+	away     map[uint64]absentee // which outlasts the conductor's own memory of a volunteer
+}
+
+type absentee struct {
+	name string
+	step uint64
+}
+
+// note remembers how far the silent had come, for as long as the archives have less.
+func (w *watch) note(peers []Peer, s *stock) {
+	for _, p := range peers {
+		if !p.Silent {
+			delete(w.away, p.ID)
+			continue
+		}
+		step := p.furthest(s.stage, s.rollbacks)
+		if at := p.Standing.Fetching; at != nil && int(at.Stage) == s.stage {
+			step = max(step, at.Step)
+		}
+		if step > w.away[p.ID].step {
+			w.away[p.ID] = absentee{p.Name, step}
+		}
+	}
+	maps.DeleteFunc(w.away, func(_ uint64, a absentee) bool {
+		return a.step+RecomputedSteps < s.archived || s.rollbacks.Undid(a.step)
+	})
 }
 
 type loss struct {
@@ -49,6 +82,11 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 	l.byStage = map[int]*loss{}
 	for stage := range census.stages {
 		s := &census.stages[stage]
+		if stage == len(l.watched) {
+			l.watched = append(l.watched, watch{s.decided, map[uint64]absentee{}})
+		}
+		watched := &l.watched[stage]
+		watched.note(census.peers, s)
 		step, stalls := s.stallsAt()
 		if !stalls {
 			continue
@@ -68,7 +106,7 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 		}
 		shown := &pb.ArchiveGlance_Loss{At: &pb.Position{Stage: uint32(stage), Step: step}, AllStages: l.Pipelined, Tied: s.tied}
 		shown.Unvouched = slices.ContainsFunc(s.sources, func(o *pb.Source) bool { return o.Snapshot.Step > step })
-		awaited := lost.awaited(census, stage, revoked)
+		awaited := lost.awaited(census, stage, watched.away, revoked)
 		lost.shown, shown.Awaited, shown.AwaitedCount = shown, awaited[:min(len(awaited), mostAwaited)], uint32(len(awaited))
 
 		shown.Counting = now.Sub(lost.since) < countingTakes || len(lost.unread()) > 0 || archives.areCounting(now, stage, step+1)
@@ -80,16 +118,25 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 			}
 		}
 		if to, found := census.commonStep(together, step); found && !shown.Counting {
-			shown.Waiver = &pb.Waiver{Stage: uint32(stage), ToStep: to, LastStep: max(lost.lastCommit, step+1)}
-			lost.isCertain = to == step && to > 0 && len(awaited) == 0 && !lost.incomplete && archives.allLack(now, stage)
+			shown.Waiver = &pb.Waiver{Stage: uint32(stage), ToStep: to, LastStep: max(lost.lastCommit, step+1), StalledAtMs: uint64(lost.since.UnixMilli())}
+			if lost.incomplete && lost.lastCommit == 0 { // only aborts are kept
+				shown.Waiver.LastStep = max(s.changedAt, step+1)
+			}
+			knowsAll := watched.fromStep <= step && !lost.incomplete
+			lost.isCertain = to == step && to > 0 && knowsAll && len(awaited) == 0 && !shown.Unvouched && archives.allLack(now, stage)
 		}
 	}
 }
 
 // awaited lists the names of the peers that may have a later step. One has said that it has none if it answers, is
 // stuck at the lost step itself, and has saved nothing later, nor any file that it cannot read.
-func (l *loss) awaited(census Census, stage int, revoked map[uint64]bool) (names []string) {
+func (l *loss) awaited(census Census, stage int, away map[uint64]absentee, revoked map[uint64]bool) (names []string) {
 	holders := maps.Clone(l.holders)
+	for id, a := range away {
+		if a.step > l.step {
+			holders[id] = a.name
+		}
+	}
 	for _, p := range census.peers {
 		switch furthest := p.furthest(stage, census.stages[stage].rollbacks); {
 		case p.Archive:

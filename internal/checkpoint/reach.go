@@ -19,6 +19,8 @@ type reach struct {
 	// archived is the last step that an archive has. isStranded says that a trainer has no state, and finds none.
 	archived   uint64
 	isStranded bool
+	// first is what a stuck peer has read in the ledger of the first weights, or nil.
+	first *pb.Snapshot
 	// spans are the steps whose states somebody can make.
 	spans []*pb.Span
 	// archives are those that answer.
@@ -48,6 +50,9 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 			}
 		}
 		isStuck := p.Standing.Stuck && !p.Standing.Parting && !p.Archive
+		if first := p.Standing.First; isStuck && first != nil && int(first.Stage) == stage {
+			r.first = first
+		}
 		if at := p.Standing.Trainer; at != nil && stands(at.Stage, at.Step) {
 			r.spans = append(r.spans, &pb.Span{Stage: at.Stage, FromStep: at.Step, ToStep: at.Step})
 			if r.furthest = max(r.furthest, at.Step); p.Archive {
@@ -77,10 +82,15 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 func (s *stock) stallsAt() (step uint64, stalls bool) {
 	step = max(s.archived, s.newest.GetSnapshot().GetStep())
 	if len(s.stuckAt) == 0 {
-		return 0, s.isStranded && s.newest == nil
+		return 0, s.isStranded && !slices.ContainsFunc(s.sources, func(o *pb.Source) bool { return s.leadsOn(o.Snapshot) })
 	}
 	stuckAt := slices.Max(s.stuckAt)
 	return stuckAt, step <= stuckAt && stuckAt < s.decided
+}
+
+// leadsOn reports whether a snapshot may be begun with. One of step 0 may be of weights that have given way to others.
+func (s *stock) leadsOn(from *pb.Snapshot) bool {
+	return IsVouched(from) && (from.Step > 0 || s.first == nil || Same(from, s.first))
 }
 
 // isStalled reports whether any stage stalls.

@@ -40,6 +40,7 @@ func TestOneDivergedTrainerIsNotBelieved(t *testing.T) {
 
 func TestResultsAreKeptUntilThreeDisksHaveASnapshotOfThem(t *testing.T) {
 	peers := []checkpoint.Peer{holder(1, snapshot(0, 10, "c")), holder(2, snapshot(0, 9, "b")), holder(3, snapshot(0, 4, "a")), holder(4, snapshot(1, 10, "z"))}
+	peers[3].SeatedIn = []int{1}
 	if safe := advise(&pb.Standing{}, 0, peers...).SafeStep; safe != 4 {
 		t.Errorf("step %d is called safe, want 4", safe)
 	}

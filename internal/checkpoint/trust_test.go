@@ -131,3 +131,26 @@ func TestARunThatEndsWithOneOfTwoReplicasKilledLeavesItsLastStepInTheArchive(t *
 		t.Error("the archive is offered no state of the last step")
 	}
 }
+
+func TestAKeyThatHasNotTrainedIsNotBelievedThatTwoReplicasAgreed(t *testing.T) {
+	forged := checkpoint.Vouched(snapshot(0, 9, "forged"), true)
+	way := startOf(&pb.Receipt{Step: 10, Sketched: true}, &pb.Standing{}, trained(holder(1, snapshot(0, 9, "lone"))), holder(3, forged))
+	if got := string(way.Source.Snapshot.Digest); got != "lone" {
+		t.Errorf("a newcomer loads the state %q", got)
+	}
+}
+
+func TestOneKeysClaimDeletesNothingThatAnotherHas(t *testing.T) {
+	for stage := range 2 {
+		moved, liar := holder(1, snapshot(0, 9, "last")), holder(3, snapshot(0, 10, "forged"))
+		moved.Stage, moved.SeatedIn, liar.Stage = 1, []int{0}, stage
+		if spare := advise(moved.Standing, 1, moved, liar).Spare; spare != nil {
+			t.Errorf("for a key of stage %d, a peer that has moved is told to delete %v", stage, spare)
+		}
+	}
+	lone, liar := holder(1, snapshot(0, 4, "last")), holder(3, snapshot(0, 10, "forged"))
+	liar.Stage = -1
+	if safe := checkpoint.Take([]checkpoint.Peer{lone, liar}, []*pb.Receipt{{Step: 10}}).Advise(lone.Standing, &pb.Position{Step: 10}, resultBytes).SafeStep; safe != 4 {
+		t.Errorf("a stage's only peer may delete its results up to step %d", safe)
+	}
+}

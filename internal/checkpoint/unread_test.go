@@ -16,6 +16,7 @@ func TestNoStepIsGivenUpOnTheWordOfADiskThatCannotBeRead(t *testing.T) {
 		var archives checkpoint.Archives
 		var losses checkpoint.Losses
 		now, last := time.Unix(1e9, 0), &pb.Receipt{Step: 8, Members: []*pb.Receipt_Member{{Id: 1}}}
+		losses.Watch(now, checkpoint.Take(nil, []*pb.Receipt{{Step: 7}}), &archives, nil, time.Second) // it sees step 8 decided
 		for number := range uint64(3) {
 			now = now.Add(time.Minute)
 			report := &pb.Report{Number: number + 1, Archive: &pb.ArchiveReport{Stages: []*pb.Standing{stuck(failing == "the archive's")}}}

@@ -32,6 +32,8 @@ type Waiver struct {
 	Stage    uint32 `json:"stage"`
 	ToStep   uint64 `json:"to_step"`
 	LastStep uint64 `json:"last_step"`
+	// StalledAtMs names the stall. The word lapses with it.
+	StalledAtMs uint64 `json:"stalled_at_ms"`
 }
 
 // Check says what is wrong with a change, in the words of `swarmweave set`.
@@ -60,7 +62,7 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 		next.LearningRateFactor = *c.LearningRateFactor
 	}
 	for _, w := range c.Waivers {
-		next.Waivers = append(next.Waivers, &pb.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep})
+		next.Waivers = append(next.Waivers, &pb.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep, StalledAtMs: w.StalledAtMs})
 	}
 	if next.BackedUp = old.GetBackedUp(); len(c.BackedUp) > 0 {
 		next.BackedUp, next.Waivers = nil, old.GetWaivers() // a backup may be made by the clock, and withdraws nothing

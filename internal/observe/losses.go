@@ -51,7 +51,7 @@ func (r *Record) describeLosses() (losses []Stall) {
 			loss.Text += " The stage is tied: revoking the side that is faulty or gone may end this at no cost."
 		}
 		if w := shown.Waiver; w != nil {
-			loss.Waiver = &controls.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep}
+			loss.Waiver = &controls.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep, StalledAtMs: w.StalledAtMs}
 		}
 		losses = append(losses, loss)
 	}

@@ -244,12 +244,14 @@ func (x *Dispute) GetBeforeStep() uint64 {
 	return 0
 }
 
-// A Waiver gives up a stage's steps after to_step. It is void once any step after last_step has committed.
+// A Waiver gives up a stage's steps after to_step, up to last_step.
 type Waiver struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	ToStep        uint64                 `protobuf:"varint,2,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
-	LastStep      uint64                 `protobuf:"varint,3,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Stage    uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	ToStep   uint64                 `protobuf:"varint,2,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
+	LastStep uint64                 `protobuf:"varint,3,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	// When the conductor found the stall. It names the one for which the word is given, and for no later one.
+	StalledAtMs   uint64 `protobuf:"varint,4,opt,name=stalled_at_ms,json=stalledAtMs,proto3" json:"stalled_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *Waiver) GetToStep() uint64 {
 func (x *Waiver) GetLastStep() uint64 {
 	if x != nil {
 		return x.LastStep
+	}
+	return 0
+}
+
+func (x *Waiver) GetStalledAtMs() uint64 {
+	if x != nil {
+		return x.StalledAtMs
 	}
 	return 0
 }
@@ -1079,11 +1088,12 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"after_step\x18\x01 \x01(\x04R\tafterStep\x12\x1f\n" +
 	"\vbefore_step\x18\x02 \x01(\x04R\n" +
-	"beforeStep\"T\n" +
+	"beforeStep\"x\n" +
 	"\x06Waiver\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x17\n" +
 	"\ato_step\x18\x02 \x01(\x04R\x06toStep\x12\x1b\n" +
-	"\tlast_step\x18\x03 \x01(\x04R\blastStep\"R\n" +
+	"\tlast_step\x18\x03 \x01(\x04R\blastStep\x12\"\n" +
+	"\rstalled_at_ms\x18\x04 \x01(\x04R\vstalledAtMs\"R\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +

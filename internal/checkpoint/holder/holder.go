@@ -185,7 +185,7 @@ func (h *Holder) spans() (spans []*pb.Span) {
 		return r != nil && r.Rollback() == nil && (r.Aborted != "" || h.member.Find(step, r.Digest) != nil)
 	}
 	for _, s := range h.saved {
-		if s.Stage == goal.Stage && checkpoint.IsVouched(s.shown) && !h.advice.Dispute.Voids(s.shown) {
+		if s.Stage == goal.Stage && checkpoint.IsVouched(s.shown) && !h.advice.Dispute.Voids(s.shown) && !h.hasGivenWay(s.Snapshot) {
 			spans = append(spans, checkpoint.Rollbacks(h.advice.Rollbacks).Span(s.Snapshot, passes))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -44,7 +45,10 @@ func newOutage(state pb.Controls_State, stages uint32) *outage {
 		config.Settings.Pipeline = &pb.Pipeline{Microbatches: 1}
 	}
 	now := time.Unix(1e9, 0)
-	return &outage{Conductor: New(now, config), now: now, reports: map[uint64]*pb.Report{
+	c := New(now, config)
+	inOfficeSince := slices.Repeat([]*pb.Receipt{{Step: archivedStep}}, int(stages))
+	c.losses.Watch(now, checkpoint.Take(nil, inOfficeSince), &c.archives, nil, time.Second)
+	return &outage{Conductor: c, now: now, reports: map[uint64]*pb.Report{
 		newcomer:   {Standing: stuckAt(0, archivedStep)},
 		theArchive: {Archive: &pb.ArchiveReport{Stages: []*pb.Standing{stuckAt(0, archivedStep)}}},
 	}}
@@ -71,8 +75,13 @@ func (o *outage) wait() (rollbacks []string) {
 	return rollbacks
 }
 
+// waive gives the organiser's word for some steps, in the stall that it is shown.
 func (o *outage) waive(to, last uint64) {
-	o.Control(&pb.Controls{Version: o.controls.Version + 1, State: o.controls.State, Waivers: []*pb.Waiver{{ToStep: to, LastStep: last}}})
+	word := &pb.Waiver{ToStep: to, LastStep: last}
+	if o.wait(); len(o.Losses()) > 0 {
+		word.StalledAtMs = o.Losses()[0].Waiver.GetStalledAtMs()
+	}
+	o.Control(&pb.Controls{Version: o.controls.Version + 1, State: o.controls.State, Waivers: []*pb.Waiver{word}})
 }
 
 func TestOnlyTheOrganisersWordGivesUpTheStepsOfSilentPeers(t *testing.T) {
@@ -161,5 +170,53 @@ func TestAPipelineGoesBackToAStepThatEveryStageCanReach(t *testing.T) {
 	}
 	if o.waive(5, lostStep); !slices.Equal(o.wait(), []string{"5 at 11"}) || len(o.stored) != 2 {
 		t.Errorf("the receipts are %v", o.stored)
+	}
+}
+
+func TestNoStageRollsBackByItselfWhileSomebodyMayBeAwayWithTheSteps(t *testing.T) {
+	for name, change := range map[string]func(*outage){
+		"a second archive, or a newcomer, that only an earlier conductor heard": func(o *outage) { o.losses = checkpoint.Losses{} },
+		"a peer that is in no receipt, and has been forgotten": func(o *outage) {
+			o.reports[5] = &pb.Report{Standing: &pb.Standing{Saved: []*pb.Snapshot{{Step: lostStep}}}}
+			o.wait()
+			delete(o.reports, 5)
+			o.wait()
+			delete(o.volunteers, 5)
+		},
+		"a peer that went silent as it fetched the state": func(o *outage) {
+			o.reports[5] = &pb.Report{Standing: &pb.Standing{Fetching: &pb.Snapshot{Step: lostStep}}}
+			o.wait()
+			delete(o.reports, 5)
+			o.wait()
+		},
+	} {
+		o := newOutage(pb.Controls_STATE_STOPPED, 1)
+		change(o)
+		if o.Revoke(oldKeeper); o.wait() != nil {
+			t.Errorf("it gives up the steps of %s", name)
+		}
+	}
+}
+
+func TestTheOrganisersWordLapsesWithTheStallThatItWasGivenFor(t *testing.T) {
+	o := newOutage(pb.Controls_STATE_STOPPED, 1)
+	o.wait()
+	word := o.Losses()[0].Waiver
+	o.reports[oldKeeper] = &pb.Report{Standing: &pb.Standing{Saved: []*pb.Snapshot{{Step: lostStep}}}}
+	o.wait()
+	o.Control(&pb.Controls{Version: 2, State: o.controls.State, Waivers: []*pb.Waiver{word}})
+	o.wait()
+	if delete(o.reports, oldKeeper); o.wait() != nil {
+		t.Error("the keeper came back in time, and its next absence gives the steps up")
+	}
+}
+
+func TestOtherFirstWeightsNeitherHideALossNorAreRolledBackTo(t *testing.T) {
+	first, other := &pb.Snapshot{Digest: []byte("first")}, &pb.Snapshot{Digest: []byte("other")}
+	o := newOutage(pb.Controls_STATE_RUNNING, 1)
+	delete(o.reports, theArchive)
+	o.reports[newcomer].Standing = &pb.Standing{Stuck: true, First: first, Saved: []*pb.Snapshot{other}}
+	if o.wait(); len(o.Losses()) != 1 || o.Losses()[0].Waiver != nil {
+		t.Errorf("the organiser is shown %v", o.Losses())
 	}
 }
