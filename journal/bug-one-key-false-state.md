@@ -10,4 +10,6 @@ and keeps the last state that two keys held. `export` notes a state that rests o
 
 **Tests.** `TestTheStatesOfAKeyThatHasNotIntroducedItselfAreOfferedToNobody`, `TestAKeyIsCountedOnceHoweverOftenItListsAState`, `TestAKeyWithoutASeatInTheStageHasNoVote`, `TestWhatOneKeyCanGiveTheArchive`, `TestWhatAnArchiveKeeps`.
 
-**Cost.** Up to two more states of each stage in the archive. [The threat model](../docs/threat-model.md) says what one member can still do: the records say how many bore a state out, and not who.
+**Cost.** Up to two more states of each stage in the archive. [The threat model](../docs/threat-model.md) says what one member can still do.
+
+**Attacked** by somebody else: a key's claims [deleted others' states](bug-one-keys-claim-deletes-states.md), [a restart made a copy a second key](bug-restart-makes-a-copy-a-witness.md), and [a revoked key's state stayed](bug-revoked-keys-state-stays.md).

@@ -63,6 +63,9 @@ func (c exportCommand) Run(ctx context.Context) error {
 	var snapshots []*pb.Snapshot
 	for _, file := range model.Stages {
 		snapshots = append(snapshots, file.Snapshot)
+		if warning := observe.RevokedWarning(file.Snapshot, file.Name()); warning != "" {
+			fmt.Println("Warning:", warning)
+		}
 	}
 	verdict, err := peer.Judge(ctx, c.Dir, snapshots)
 	if err != nil {

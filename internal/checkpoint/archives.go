@@ -44,7 +44,7 @@ func (a *Archives) Hear(now time.Time, id uint64, report *pb.Report, census Cens
 		advice := census.advise(standing, &pb.Position{Stage: uint32(stage), Step: s.decided}, resultBytes)
 		all = append(all, &pb.ArchiveAdvice{Advice: advice, Common: s.common, Peers: s.peers, Parting: s.parting})
 		for _, saved := range standing.Saved {
-			if twice := s.heldTwice(saved); twice != nil {
+			if twice := s.betterThan(saved); twice != nil {
 				all[stage].Twice = append(all[stage].Twice, shortlist(twice))
 			}
 		}

@@ -143,7 +143,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 func (s *stock) safeOn(held []holding, copies int) uint64 {
 	newestOf := map[uint64]uint64{} // by holder
 	for _, h := range held {
-		if IsVouched(h.Snapshot) && (h.holder.Archive || s.hasSeated(h.holder)) {
+		if IsVouched(h.Snapshot) && !IsDisowned(h.Snapshot) && (h.holder.Archive || s.hasSeated(h.holder)) {
 			newestOf[h.holder.ID] = max(newestOf[h.holder.ID], h.Step)
 		}
 	}

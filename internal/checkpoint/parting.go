@@ -17,7 +17,7 @@ func (s *stock) isNeeded(parting holding, held []holding) bool {
 		switch {
 		case h.Step < parting.Step || h.holder.Standing.Parting:
 		case h.holder.Archive:
-			if better := s.heldTwice(h.Snapshot); IsVouched(h.Snapshot) && (better == nil || Same(better.Snapshot, h.Snapshot)) {
+			if better := s.betterThan(h.Snapshot); IsVouched(h.Snapshot) && (better == nil || Same(better.Snapshot, h.Snapshot)) {
 				return false
 			}
 		case h.holder.Address != "" && IsVouched(h.Snapshot):

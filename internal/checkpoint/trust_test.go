@@ -154,3 +154,32 @@ func TestOneKeysClaimDeletesNothingThatAnotherHas(t *testing.T) {
 		t.Errorf("a stage's only peer may delete its results up to step %d", safe)
 	}
 }
+
+func TestARevokedKeysStateInTheArchiveIsTheLastResort(t *testing.T) {
+	forged, last := snapshot(0, 10, "forged"), []*pb.Receipt{{Step: 10}}
+	forged.GivenBy, forged.Disowned = 3, true
+	archive := func(saved ...*pb.Snapshot) checkpoint.Peer {
+		return checkpoint.Peer{ID: 9, Address: "somewhere", Stage: -1, Archive: true, Standing: &pb.Standing{Saved: saved}}
+	}
+	for want, held := range map[string]checkpoint.Peer{"older": archive(snapshot(0, 4, "older"), forged), "forged": archive(forged)} {
+		if digests := offered(last[0], &pb.Standing{}, held); !slices.Equal(digests, []string{want}) {
+			t.Errorf("a newcomer is offered %v, want %s", digests, want)
+		}
+	}
+	var archives checkpoint.Archives
+	census := checkpoint.Take([]checkpoint.Peer{archive(forged), trained(holder(1, snapshot(0, 10, "honest")))}, last)
+	report := &pb.Report{Archive: &pb.ArchiveReport{Stages: []*pb.Standing{archive(forged).Standing}}}
+	if better := archives.Hear(time.Unix(1e9, 0), 9, report, census, resultBytes)[0].Twice; len(better) != 1 || better[0].Snapshot.GivenBy != 1 {
+		t.Errorf("to replace it, the archive is offered %v", better)
+	}
+}
+
+func TestOneMembersBytesAreNotCopiedWhileOtherMembersHaveOthers(t *testing.T) {
+	testkit.KnownBug(t, "lying-member-feeds-joiners", "a newcomer is offered the forged state")
+	liar := trained(holder(3, snapshot(0, 10, "forged")))
+	liar.Up = 1
+	digests := offered(&pb.Receipt{Step: 10}, &pb.Standing{}, trained(holder(1, snapshot(0, 10, "one"))), trained(holder(2, snapshot(0, 10, "another"))), liar)
+	if slices.Contains(digests, "forged") {
+		t.Error("a newcomer is offered the forged state")
+	}
+}

@@ -26,6 +26,10 @@ func IsVouched(s *pb.Snapshot) bool { return s.Sketch == nil }
 // IsAgreed reports whether a snapshot rests on more than one replica's word. The ledger names the first weights.
 func IsAgreed(s *pb.Snapshot) bool { return IsVouched(s) && (s.Agreed || s.Step == 0) }
 
+// IsDisowned reports whether an archive has only a revoked key's word for a snapshot's bytes. That key may just have
+// gone for good, so they are kept, and used where there is nothing else.
+func IsDisowned(s *pb.Snapshot) bool { return s.GetDisowned() && !s.Twice }
+
 // isDoubted reports whether a snapshot's holder came to a wrong state from it, and so has given it an empty sketch.
 func isDoubted(s *pb.Snapshot) bool { return s.Sketch != nil && len(s.Sketch.Parts) == 0 }
 
@@ -227,7 +231,8 @@ func isSurvivor[Entry interface{ GetId() uint64 }](id uint64, among []Entry, pee
 
 // The ranks of a source. Anybody can make the right sketch, so only a second key shows that the bytes are a trainer's.
 const (
-	ofAnyKey = iota
+	ofARevokedKey = iota - 1
+	ofAnyKey
 	ofAMember
 	ofTwoKeys
 )
@@ -235,19 +240,19 @@ const (
 // rank notes whose word there is for the bytes of each source.
 func (s *stock) rank(held []holding, peers []Peer) {
 	s.ranks = make(map[*pb.Source]int, len(s.sources))
-	keys, archived := map[*pb.Source]int{}, map[*pb.Source]bool{}
+	savers, archived, disowned := map[*pb.Source][]uint64{}, map[*pb.Source]*pb.Snapshot{}, map[*pb.Source]bool{}
 	for _, h := range held {
 		source := s.find(h.Snapshot)
 		if h.holder.Archive || s.hasCounted(h.holder) {
-			s.ranks[source] = max(s.ranks[source], ofAMember)
+			s.ranks[source] = ofAMember
 		}
-		if h.holder.Archive {
-			archived[source] = archived[source] || h.Twice
-		} else if !h.Copied {
-			keys[source]++
-		}
-		if keys[source] >= vouchers {
-			s.ranks[source] = ofTwoKeys
+		switch {
+		case h.holder.Archive:
+			if disowned[source] = disowned[source] || IsDisowned(h.Snapshot); !archived[source].GetTwice() {
+				archived[source] = h.Snapshot
+			}
+		case !h.Copied && s.hasSeated(h.holder):
+			savers[source] = append(savers[source], h.holder.ID)
 		}
 	}
 	for _, p := range peers {
@@ -256,12 +261,22 @@ func (s *stock) rank(held []holding, peers []Peer) {
 		}
 	}
 	for _, source := range s.sources {
-		at := source.Snapshot
-		twice, isClose := s.ranks[source] == ofTwoKeys || archived[source], at.Close && s.isCredible(source)
-		if at.Twice != twice || at.Close != isClose {
-			source.Snapshot = proto.CloneOf(at)
-			source.Snapshot.Twice, source.Snapshot.Close = twice, isClose
+		at, giver := source.Snapshot, source.Holders[0].Id
+		switch {
+		case len(savers[source]) > 0:
+			giver = savers[source][0]
+		case archived[source] != nil:
+			giver = archived[source].GivenBy
 		}
+		if len(savers[source]) >= vouchers {
+			s.ranks[source] = ofTwoKeys
+		} else if disowned[source] && len(savers[source]) == 0 {
+			s.ranks[source] = ofARevokedKey
+		}
+		source.Snapshot = proto.CloneOf(at)
+		at = source.Snapshot
+		at.Twice, at.Close = s.ranks[source] == ofTwoKeys || archived[source].GetTwice(), at.Close && s.isCredible(source)
+		at.GivenBy, at.Disowned, at.Copied = giver, false, false
 	}
 }
 
@@ -270,9 +285,11 @@ func (s *stock) isCredible(source *pb.Source) bool {
 	return s.ranks[source] > ofAnyKey || s.membersHave < source.Snapshot.Step
 }
 
-// heldTwice returns what two keys hold of the step of a snapshot for which an archive has only one key's word, or nil.
-func (s *stock) heldTwice(archived *pb.Snapshot) *pb.Source {
-	if best := s.trustedAt(archived.Step); !archived.Twice && s.ranks[best] == ofTwoKeys {
+// betterThan returns what two keys hold of the step of a snapshot for which an archive has only one key's word, or what
+// any other holds if that key is revoked. It may be nil.
+func (s *stock) betterThan(archived *pb.Snapshot) *pb.Source {
+	best := s.trustedAt(archived.Step)
+	if (!archived.Twice && s.ranks[best] == ofTwoKeys) || (IsDisowned(archived) && !Same(best.GetSnapshot(), archived)) {
 		return best
 	}
 	return nil

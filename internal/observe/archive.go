@@ -10,6 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // An Archive says how much of the run would outlast all its volunteers. Of several archives it describes the best.
@@ -156,6 +157,15 @@ func TieWarnings(model []*pb.Snapshot, last []*pb.Receipt) (warnings []string) {
 		}
 	}
 	return warnings
+}
+
+// RevokedWarning is for a state that an archive has from a key which has since been revoked, and is otherwise empty.
+func RevokedWarning(s *pb.Snapshot, path string) string {
+	if !checkpoint.IsDisowned(s) {
+		return ""
+	}
+	return fmt.Sprintf("stage %d's state rests on the word of %s, which has been revoked. If that key may have lied, let the other volunteers "+
+		"save a state and export again, or move %s away to export the one before.", s.Stage, identity.FormatID(s.GivenBy), path)
 }
 
 // OneKeyNotes names the states of a model whose bytes no second volunteer was seen to have.

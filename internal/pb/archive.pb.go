@@ -158,8 +158,10 @@ type ArchiveAdvice struct {
 	Peers []*Source_Holder `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The stage's newest snapshot, if those who hold it are leaving.
 	Parting *Source `protobuf:"bytes,4,opt,name=parting,proto3" json:"parting,omitempty"`
-	// What two keys hold of the steps for which the archive has only one key's bytes.
+	// What two keys hold of the steps for which the archive has only one key's bytes, or what any holds if that one is revoked.
 	Twice []*Source `protobuf:"bytes,5,rep,name=twice,proto3" json:"twice,omitempty"`
+	// The revoked among the keys from which it has snapshots.
+	Revoked []uint64 `protobuf:"fixed64,6,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	// The last backup ends at one of these steps.
 	BackedUp      *Span `protobuf:"bytes,10,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -227,6 +229,13 @@ func (x *ArchiveAdvice) GetParting() *Source {
 func (x *ArchiveAdvice) GetTwice() []*Source {
 	if x != nil {
 		return x.Twice
+	}
+	return nil
+}
+
+func (x *ArchiveAdvice) GetRevoked() []uint64 {
+	if x != nil {
+		return x.Revoked
 	}
 	return nil
 }
@@ -568,13 +577,14 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vwrite_error\x18\x01 \x01(\tR\n" +
 	"writeError\x12#\n" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
-	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\"\xb1\x02\n" +
+	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\"\xcb\x02\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
 	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\x12/\n" +
 	"\aparting\x18\x04 \x01(\v2\x15.swarmweave.v1.SourceR\aparting\x12+\n" +
-	"\x05twice\x18\x05 \x03(\v2\x15.swarmweave.v1.SourceR\x05twice\x120\n" +
+	"\x05twice\x18\x05 \x03(\v2\x15.swarmweave.v1.SourceR\x05twice\x12\x18\n" +
+	"\arevoked\x18\x06 \x03(\x06R\arevoked\x120\n" +
 	"\tbacked_up\x18\n" +
 	" \x01(\v2\x13.swarmweave.v1.SpanR\bbackedUp\"\xa2\x06\n" +
 	"\rArchiveGlance\x12@\n" +

@@ -399,7 +399,10 @@ type Snapshot struct {
 	// Its holder's trainer computed it from a state that was vouched for, and still is. Or it is a copy, and was loaded.
 	Traced bool `protobuf:"varint,65,opt,name=traced,proto3" json:"traced,omitempty"`
 	// Its holder has fetched it, and so is no witness to it.
-	Copied        bool `protobuf:"varint,66,opt,name=copied,proto3" json:"copied,omitempty"`
+	Copied bool `protobuf:"varint,66,opt,name=copied,proto3" json:"copied,omitempty"`
+	// The key from which an archive has these bytes, and whether that has since been revoked. Only the conductor and an archive are believed in these.
+	GivenBy       uint64 `protobuf:"fixed64,67,opt,name=given_by,json=givenBy,proto3" json:"given_by,omitempty"`
+	Disowned      bool   `protobuf:"varint,68,opt,name=disowned,proto3" json:"disowned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +524,20 @@ func (x *Snapshot) GetTraced() bool {
 func (x *Snapshot) GetCopied() bool {
 	if x != nil {
 		return x.Copied
+	}
+	return false
+}
+
+func (x *Snapshot) GetGivenBy() uint64 {
+	if x != nil {
+		return x.GivenBy
+	}
+	return 0
+}
+
+func (x *Snapshot) GetDisowned() bool {
+	if x != nil {
+		return x.Disowned
 	}
 	return false
 }
@@ -1097,7 +1114,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xed\x02\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xa4\x03\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1113,7 +1130,9 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06agreed\x18? \x01(\bR\x06agreed\x12\x14\n" +
 	"\x05twice\x18@ \x01(\bR\x05twice\x12\x16\n" +
 	"\x06traced\x18A \x01(\bR\x06traced\x12\x16\n" +
-	"\x06copied\x18B \x01(\bR\x06copied\"\xea\x04\n" +
+	"\x06copied\x18B \x01(\bR\x06copied\x12\x19\n" +
+	"\bgiven_by\x18C \x01(\x06R\agivenBy\x12\x1a\n" +
+	"\bdisowned\x18D \x01(\bR\bdisowned\"\xea\x04\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +

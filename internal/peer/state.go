@@ -15,6 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -156,6 +157,9 @@ func (h host) SetUndoneAside(snapshot member.File) {
 
 // heed takes what an order says of the state. It must come before the order's schedule is followed.
 func (p *Peer) heed(order *pb.Order) {
+	if rollbacks := checkpoint.Rollbacks(order.Advice.GetRollbacks()); len(rollbacks) > 0 {
+		p.results.Spare(resultstore.Undone{Has: rollbacks.Undid, Dir: filepath.Join(p.config.Dir, asideFolder+"-results")})
+	}
 	if !p.state.Heed(order) {
 		return
 	}

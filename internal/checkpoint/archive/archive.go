@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -37,7 +39,7 @@ type Host interface {
 	SetAside(*Item)
 	// SetUndoneAside does the same for a sound item that is no part of the model any more.
 	SetUndoneAside(*Item)
-	// Vouch records that more speaks for a snapshot than did when it came.
+	// Vouch records what has become known of a snapshot since it came.
 	Vouch(file member.File, as *pb.Snapshot)
 }
 
@@ -202,8 +204,16 @@ func (a *Archive) Heed(now time.Time, all []*pb.ArchiveAdvice) {
 	}
 }
 
-// review notes the snapshots for which a second key or replica has spoken. It sets aside any that such a one replaces.
+// review notes the snapshots for which a second key or replica has spoken, and those whose key has been revoked.
+// It sets aside any that a better one replaces.
 func (a *Archive) review(s *stage) {
+	for _, item := range s.items {
+		if item.Kind == Snapshot && !item.Disowned && slices.Contains(s.advice.Revoked, item.GivenBy) {
+			item.Snapshot = proto.CloneOf(item.Snapshot)
+			item.Disowned = true
+			a.host.Vouch(item.File, item.Snapshot)
+		}
+	}
 	for _, source := range slices.Concat(s.advice.Twice, s.advice.Advice.Sources) {
 		known := source.GetSnapshot()
 		for _, item := range s.items {
@@ -226,7 +236,7 @@ func (a *Archive) review(s *stage) {
 // outdoes reports whether more speaks for one snapshot than for other bytes of the same step.
 func (s *stage) outdoes(item, other *Item) bool {
 	return item.Kind == Snapshot && item.Step == other.Step && !checkpoint.Same(item.Snapshot, other.Snapshot) && !s.voids(item) &&
-		(s.voids(other) || (item.Twice && !other.Twice))
+		(s.voids(other) || (item.Twice && !other.Twice) || (checkpoint.IsDisowned(other.Snapshot) && !checkpoint.IsDisowned(item.Snapshot)))
 }
 
 // voids reports whether a tie has taken back the word on which a snapshot rests. It stays, but nothing counts on it.
@@ -235,7 +245,7 @@ func (s *stage) voids(item *Item) bool {
 }
 
 // prune keeps the snapshots that are in use, make the newest model, or are the last for which two keys or two replicas
-// have spoken. It keeps the results since the oldest in use.
+// have spoken, or the last from another key than the newest is. It keeps the results since the oldest in use.
 func (a *Archive) prune(s *stage) {
 	a.discard(s, func(item *Item) bool {
 		undone := s.rollbacks().Undid(item.Step)
@@ -251,7 +261,7 @@ func (a *Archive) prune(s *stage) {
 	exportStep, _ := a.exportStep()
 	newest := s.newest()
 	neededFrom, agreed, twice := newest.GetStep(), s.newestThat((*pb.Snapshot).GetAgreed), s.newestThat((*pb.Snapshot).GetTwice)
-	isPinned := s.pinned()
+	isPinned, another := s.pinned(), s.newestThat(func(o *pb.Snapshot) bool { return o.Twice || (o.GivenBy != newest.GetGivenBy() && !o.Disowned) })
 	a.remove(s, func(item *Item) bool {
 		if item.Kind != Snapshot || item.Step >= newest.GetStep() {
 			return false
@@ -260,7 +270,7 @@ func (a *Archive) prune(s *stage) {
 			neededFrom = min(neededFrom, item.Step)
 			return false
 		}
-		isKept := item.Snapshot == agreed || item.Snapshot == twice || isPinned(item) || (item.Step > exportStep && a.mayMakeModel(item.Step))
+		isKept := item.Snapshot == agreed || item.Snapshot == twice || item.Snapshot == another || isPinned(item) || (item.Step > exportStep && a.mayMakeModel(item.Step))
 		return !isKept && item.Step != exportStep && (a.target == nil || item.Step != a.target[0].Snapshot.Step)
 	})
 	if len(a.stages) > 1 && exportStep > 0 && exportStep+mostResults >= newest.GetStep() {

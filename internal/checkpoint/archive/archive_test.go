@@ -102,3 +102,30 @@ func TestAStateThatCannotBeReadTakesNothingWithIt(t *testing.T) {
 		}
 	}
 }
+
+func (*shelf) Vouch(member.File, *pb.Snapshot) {}
+
+func TestWhatAnArchiveDoesWithOneKeysStates(t *testing.T) {
+	const honest, liar = 1, 2
+	from := func(key uint64, name byte, step uint64) *pb.Snapshot {
+		s := named(name, step, false)
+		s.GivenBy, s.Agreed = key, true
+		return s
+	}
+	if got := kept(&pb.Advice{}, from(honest, 'a', 1), from(honest, 'b', 2), from(liar, 'c', 3), from(liar, 'd', 4)); got != "[b d] [] 4" {
+		t.Errorf("after one key's states, it keeps, sets aside and claims %s", got)
+	}
+
+	host, now := &shelf{}, time.Unix(1e9, 0)
+	a := New(member.New(1, 1, shelfStorage{}), 1, host)
+	add := func(s *pb.Snapshot) { a.Add(a.Hold(Snapshot, s, noFile{}, vector.NewFingerprint(a.layout(s)), nil)) }
+	advice := []*pb.ArchiveAdvice{{Advice: &pb.Advice{Goal: &pb.Position{Step: 5}}, Common: &pb.Source{Snapshot: from(honest, 'e', 5)}, Revoked: []uint64{liar}}}
+	add(from(liar, 'd', 4))
+	if a.Heed(now, advice); len(a.Items()) != 1 || a.chooseSnapshot(now, 0) == nil {
+		t.Error("it has dropped a revoked key's state though it has no other, or is content with it")
+	}
+	add(from(honest, 'f', 4))
+	if a.Heed(now, advice); len(a.Items()) != 1 || !slices.Equal(host.aside, []string{"d"}) {
+		t.Errorf("with another key's state of that step, it sets %v aside", host.aside)
+	}
+}

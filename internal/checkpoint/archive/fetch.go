@@ -171,7 +171,9 @@ func (a *Archive) dueCommon(now time.Time) (common []*pb.Source) {
 		common = append(common, source)
 	}
 	step, rests := common[0].Snapshot.Step, now.Sub(a.advancedAt) > 2*a.stepTook+restsAfter
-	if have, ok := a.exportStep(); ok && (step <= have || (step < have+checkpoint.SaveEvery && !rests)) {
+	have, ok := a.exportStep()
+	isDisowned := func(s *stage) bool { return checkpoint.IsDisowned(s.find(Snapshot, have).Snapshot) }
+	if ok && (step <= have || (step < have+checkpoint.SaveEvery && !rests && !slices.ContainsFunc(a.stages[:a.Stages()], isDisowned))) {
 		return nil
 	}
 	return common

@@ -154,7 +154,7 @@ func (h *Holder) fetchSnapshot(now time.Time, source *pb.Source) (Leg, error) {
 			return Leg{}, fmt.Errorf("%w (%w)", ErrNoRoom, err)
 		}
 		wanted = proto.CloneOf(wanted)
-		wanted.Copied, wanted.Traced = true, false
+		wanted.Copied, wanted.Traced, wanted.GivenBy = true, false, 0
 		h.fetching = h.Hold(wanted, file, vector.NewFingerprint(h.layout(wanted.SizeBytes)), nil)
 	}
 	var holders []uint64

@@ -16,6 +16,13 @@ func (c *Conductor) hearArchive(now time.Time, from Arrival) {
 			order.ArchiveAdvice[span.Stage].BackedUp = span
 		}
 	}
+	for stage, standing := range from.Report.Archive.Stages[:min(len(from.Report.Archive.Stages), len(order.ArchiveAdvice))] {
+		for _, saved := range standing.Saved {
+			if c.revoked[saved.GivenBy] {
+				order.ArchiveAdvice[stage].Revoked = append(order.ArchiveAdvice[stage].Revoked, saved.GivenBy)
+			}
+		}
+	}
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{from.ID, order}) })
 }
 

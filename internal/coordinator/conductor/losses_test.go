@@ -220,3 +220,21 @@ func TestOtherFirstWeightsNeitherHideALossNorAreRolledBackTo(t *testing.T) {
 		t.Errorf("the organiser is shown %v", o.Losses())
 	}
 }
+
+func TestAnArchiveIsToldWhoseStatesAreOfARevokedKey(t *testing.T) {
+	o := newOutage(pb.Controls_STATE_RUNNING, 1)
+	o.wait()
+	o.Revoke(oldKeeper)
+	saved := []*pb.Snapshot{{Step: 6, GivenBy: newcomer}, {Step: 7, GivenBy: oldKeeper}}
+	o.Drain()
+	o.Hear(o.now, Arrival{ID: theArchive, Report: &pb.Report{Archive: &pb.ArchiveReport{Stages: []*pb.Standing{{Saved: saved}}}}})
+	var told []uint64
+	for _, sent := range o.Drain().Orders {
+		for _, advice := range sent.Order.ArchiveAdvice {
+			told = append(told, advice.Revoked...)
+		}
+	}
+	if !slices.Equal(told, []uint64{oldKeeper}) {
+		t.Errorf("it is told of %v", told)
+	}
+}

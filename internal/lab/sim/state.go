@@ -214,7 +214,7 @@ func (p *peer) NewResult(step uint64, layout vector.Layout) (member.File, error)
 func (p *peer) Vouch(snapshot member.File, as *pb.Snapshot) {
 	f := snapshot.(*file)
 	f.snapshot = checkpoint.Vouched(f.snapshot, as.Agreed)
-	if f.snapshot.Twice = as.Twice; f.archived != nil {
+	if f.snapshot.Twice, f.snapshot.Disowned = as.Twice, as.Disowned; f.archived != nil {
 		f.archived = f.snapshot
 	}
 }

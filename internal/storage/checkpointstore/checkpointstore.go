@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -28,6 +29,8 @@ import (
 const (
 	nameFormat    = "stage-%d-step-%d-bytes-%d-%x-history-%x-"
 	bitsFormat    = "%dbit-" // follows it in the name of an archive's quantized result
+	giverFormat   = "from-%x-"
+	copiedInName  = "copied-"
 	markSuffix    = ".in-use"
 	checksumBytes = 4
 	// A snapshot has 1 TB at most.
@@ -78,7 +81,7 @@ func isValid(s *pb.Snapshot) bool {
 
 // ownName fits the names that a store makes, and no others: the folder may also have a person's files.
 // A name without a history is still a snapshot's, and only the ledger can say what it is worth.
-var ownName = regexp.MustCompile(`^stage-\d+-step-\d+-bytes-\d+-[0-9a-f]{64}-(history-[0-9a-f]+-)?(\d+bit-)?(doubted-)?\d+$`)
+var ownName = regexp.MustCompile(`^stage-\d+-step-\d+-bytes-\d+-[0-9a-f]{64}-(history-[0-9a-f]+-)?(\d+bit-)?(?:from-([0-9a-f]{1,16})-)?(copied-)?(doubted-)?\d+$`)
 
 // named returns the snapshot that a file should be, or nil if it is not the store's.
 func named(name string) *pb.Snapshot {
@@ -86,9 +89,12 @@ func named(name string) *pb.Snapshot {
 	if _, err := fmt.Sscanf(name, nameFormat+bitsFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest, &s.History, &s.ResultBits); err != nil {
 		s.ResultBits = 0
 	}
-	if !ownName.MatchString(name) || !isValid(s) {
+	parts := ownName.FindStringSubmatch(name)
+	if parts == nil || !isValid(s) {
 		return nil
 	}
+	s.GivenBy, _ = strconv.ParseUint(parts[3], 16, 64)
+	s.Copied = parts[4] != ""
 	return s
 }
 
@@ -156,6 +162,12 @@ func (v Store) Create(s *pb.Snapshot) (*File, error) {
 	name := fmt.Sprintf(nameFormat, s.Stage, s.Step, s.SizeBytes, s.Digest, s.History)
 	if s.ResultBits != 0 {
 		name += fmt.Sprintf(bitsFormat, s.ResultBits)
+	}
+	if s.GivenBy != 0 {
+		name += fmt.Sprintf(giverFormat, s.GivenBy)
+	}
+	if s.Copied {
+		name += copiedInName
 	}
 	if s.Sketch != nil {
 		name += doubtedInName

@@ -26,6 +26,7 @@ const (
 	vouchedRecord = ".vouched"
 	agreedRecord  = ".agreed"
 	twiceRecord   = ".twice"
+	revokedRecord = ".revoked"
 )
 
 func (f *File) recordsDir() string { return filepath.Dir(f.Name()) + recordsSuffix }
@@ -60,7 +61,7 @@ func (f *File) readRecords(s *pb.Snapshot) {
 	encoded, err := os.ReadFile(f.recordPath(sketchRecord))
 	neverDoubted := errors.Is(err, os.ErrNotExist) && !strings.Contains(filepath.Base(f.Name()), doubtedInName)
 	if neverDoubted || f.hasRecord(vouchedRecord) {
-		s.Agreed, s.Twice = f.hasRecord(agreedRecord), f.hasRecord(twiceRecord)
+		s.Agreed, s.Twice, s.Disowned = f.hasRecord(agreedRecord), f.hasRecord(twiceRecord), f.hasRecord(revokedRecord)
 	} else if s.Sketch = (&pb.Sketch{}); err != nil || proto.Unmarshal(encoded, s.Sketch) != nil {
 		s.Sketch = &pb.Sketch{}
 	}
@@ -75,7 +76,7 @@ func (f *File) Vouch(as *pb.Snapshot) {
 
 // noteAgreement may fail, and the snapshot then counts as resting on one word.
 func (f *File) noteAgreement(as *pb.Snapshot) {
-	for ending, holds := range map[string]bool{agreedRecord: as.Agreed, twiceRecord: as.Twice} {
+	for ending, holds := range map[string]bool{agreedRecord: as.Agreed, twiceRecord: as.Twice, revokedRecord: as.Disowned} {
 		if holds && os.MkdirAll(f.recordsDir(), 0o700) == nil {
 			_ = os.WriteFile(f.recordPath(ending), nil, 0o600)
 		}
@@ -89,7 +90,7 @@ func (f *File) remove() {
 	if os.Remove(f.Name()) != nil || !hasRecords || (f.hasRecord(sketchRecord) && atomicfile.SyncDir(filepath.Dir(f.Name())) != nil) {
 		return
 	}
-	for _, ending := range []string{sketchRecord, vouchedRecord, agreedRecord, twiceRecord} {
+	for _, ending := range []string{sketchRecord, vouchedRecord, agreedRecord, twiceRecord, revokedRecord} {
 		os.Remove(f.recordPath(ending))
 	}
 }

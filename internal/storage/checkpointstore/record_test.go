@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -39,6 +41,18 @@ func TestWhatHasBorneAStateOutOutlastsARestart(t *testing.T) {
 		file.Vouch(&pb.Snapshot{Agreed: agreed})
 		if found := store.Files()[0].Snapshot; found.Sketch != nil || found.Agreed != agreed {
 			t.Errorf("agreed is %v, and it finds %v", agreed, found)
+		}
+	}
+}
+
+// A copy that passed for its holder's own would be a second key's word for the same bytes.
+func TestWhereAStateCameFromOutlastsARestart(t *testing.T) {
+	for _, want := range []*pb.Snapshot{{}, {Copied: true}, {GivenBy: 0xab12}, {GivenBy: 7, Disowned: true}} {
+		store := checkpointstore.Store{Dir: filepath.Join(t.TempDir(), "state")}
+		want.SizeBytes, want.Digest = 4, make([]byte, 32)
+		testkit.Must(store.Create(want)).Close()
+		if found := store.Files(); len(found) != 1 || !proto.Equal(found[0].Snapshot, want) {
+			t.Errorf("of %v, it finds %v", want, store.List())
 		}
 	}
 }

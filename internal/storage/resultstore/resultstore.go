@@ -39,7 +39,17 @@ type Store struct {
 	spareDir string // in memory, for when the disk is full
 	newest   *File
 	flushing atomic.Bool
+	undone   atomic.Pointer[Undone]
 }
+
+// Undone says which steps have been given up, and where their results go in place of being removed.
+type Undone struct {
+	Has func(step uint64) bool
+	Dir string
+}
+
+// Spare has every result of those steps that was ever synced set aside by its Remove.
+func (s *Store) Spare(undone Undone) { s.undone.Store(&undone) }
 
 // A File is one result.
 type File struct {
@@ -48,6 +58,8 @@ type File struct {
 	bits  quantize.Bits
 	spare bool
 	path  string // of one from an earlier life
+	store *Store // nil for scratch
+	kept  atomic.Bool
 }
 
 // Open returns the store in dir, and the files that it holds. It removes an earlier life's scratch files.
@@ -64,8 +76,9 @@ func Open(dir string) (*Store, []*File, error) {
 		return nil, nil, err
 	}
 	var files []*File
+	store := &Store{dir: dir}
 	for _, entry := range entries {
-		f := &File{path: filepath.Join(dir, entry.Name())}
+		f := &File{path: filepath.Join(dir, entry.Name()), store: store}
 		if litterName.MatchString(entry.Name()) {
 			os.Remove(f.path)
 		} else if resultName.MatchString(entry.Name()) {
@@ -76,7 +89,7 @@ func Open(dir string) (*Store, []*File, error) {
 			files = append(files, f)
 		}
 	}
-	return &Store{dir: dir}, files, atomicfile.SyncDir(filepath.Dir(dir))
+	return store, files, atomicfile.SyncDir(filepath.Dir(dir))
 }
 
 // Dir is the store's folder.
@@ -92,7 +105,7 @@ func (s *Store) New(step uint64, bits quantize.Bits, sizeBytes int64) (*File, er
 	}
 	f, err := s.createAnywhere(name, sizeBytes)
 	if err == nil {
-		f.Step, s.newest = step, f
+		f.Step, f.store, s.newest = step, s, f
 	}
 	return f, err
 }
@@ -195,8 +208,19 @@ func (f *File) Keep() error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
+	f.kept.Store(true)
 	return atomicfile.SyncDir(filepath.Dir(f.Name()))
 }
 
 // Remove deletes the result in the background. A trainer that has it open can go on reading.
-func (f *File) Remove() { quick.Discard(f.File.File) }
+func (f *File) Remove() {
+	if f.kept.Load() || f.path != "" {
+		if undone := f.store.undone.Load(); undone != nil && undone.Has(f.Step) {
+			f.Close()
+			_ = os.MkdirAll(undone.Dir, 0o700)
+			_ = os.Rename(f.Name(), filepath.Join(undone.Dir, filepath.Base(f.Name()))) // or else it stays where it is
+			return
+		}
+	}
+	quick.Discard(f.File.File)
+}

@@ -94,3 +94,22 @@ func TestOnAFullDiskAResultCanBeReadButNotKept(t *testing.T) {
 		t.Error("the result stays in memory after the store has closed")
 	}
 }
+
+func TestAKeptResultOfAStepThatWasGivenUpIsSetAside(t *testing.T) {
+	dir := t.TempDir()
+	before, _ := open(t, dir)
+	testkit.Check(t, testkit.Must(before.New(8, 0, 4)).Keep())
+	s, files := open(t, dir)
+	aside := filepath.Join(dir, "aside")
+	s.Spare(resultstore.Undone{Has: func(step uint64) bool { return step > 7 }, Dir: aside})
+	for _, step := range []uint64{7, 9} {
+		files = append(files, testkit.Must(s.New(step, 0, 4)))
+		testkit.Check(t, files[len(files)-1].Keep())
+	}
+	for _, f := range append(files, testkit.Must(s.New(10, 0, 4))) {
+		f.Remove()
+	}
+	if found, _ := os.ReadDir(aside); len(found) != 2 || !strings.HasPrefix(found[0].Name(), "step-8-") || !strings.HasPrefix(found[1].Name(), "step-9-") {
+		t.Errorf("it has set %v aside", found)
+	}
+}
