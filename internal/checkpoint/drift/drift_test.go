@@ -73,6 +73,7 @@ func TestElections(t *testing.T) {
 		"it is outvoted":                  {votesOf(2, 1, 1.001), 0, drift.Camp{1, 2}, true},
 		"the rest cannot change it":       {votesOf(2, 1, 1, 1), 1, drift.Camp{1, 2, 3}, true},
 		"a plurality is enough":           {votesOf(2, 3, 4, 1, 1), 0, drift.Camp{3, 4}, true},
+		"one at the edge splits no camp":  {votesOf(1.0105, 1.001, 1.001, 1, 1, 1), 0, drift.Camp{1, 2, 3, 4, 5}, true},
 		"a tie has no winner":             {votesOf(2, 1), 0, nil, true},
 		"nor has one of two pairs":        {votesOf(2, 1, 2, 1), 0, nil, true},
 	} {

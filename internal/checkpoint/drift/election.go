@@ -13,15 +13,38 @@ const widestTolerance = 0.25
 type Camp []int
 
 // Camps sorts votes into those that agree, the largest camp first.
+//
+// A camp is measured from the vote that founds it. One at the edge of the others' tolerance would split them, so the
+// next few camps are given the first turn too.
 func Camps(votes []*pb.Sketch) (camps []Camp) {
-	for i, vote := range votes {
-		agrees := func(camp Camp) bool { return !Between(votes[camp[0]], vote).Diverged() }
-		if at := slices.IndexFunc(camps, agrees); at >= 0 {
-			camps[at] = append(camps[at], i)
-		} else {
-			camps = append(camps, Camp{i})
+	const mostTried = 4
+	inOrder := campsAround(votes, 0)
+	camps = inOrder
+	for _, camp := range inOrder[:min(len(inOrder), mostTried)] {
+		if camp[0] > 0 {
+			if others := campsAround(votes, camp[0]); len(others[0]) > len(camps[0]) {
+				camps = others
+			}
 		}
 	}
+	return camps
+}
+
+// campsAround lets one vote found the first camp.
+func campsAround(votes []*pb.Sketch, first int) (camps []Camp) {
+	if len(votes) == 0 {
+		return nil
+	}
+	camps = []Camp{{first}}
+	for i, vote := range votes {
+		agrees := func(camp Camp) bool { return !Between(votes[camp[0]], vote).Diverged() }
+		if at := slices.IndexFunc(camps, agrees); at < 0 {
+			camps = append(camps, Camp{i})
+		} else if i != first {
+			camps[at] = append(camps[at], i)
+		}
+	}
+	slices.Sort(camps[0])
 	slices.SortStableFunc(camps, func(a, b Camp) int { return len(b) - len(a) })
 	return camps
 }
