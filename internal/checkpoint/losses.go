@@ -66,7 +66,9 @@ type loss struct {
 	step             uint64 // beyond which nobody can get
 	decided          uint64
 	since, claimedAt time.Time
-	// What the receipts after that step show.
+	// What the receipts after that step show. A pipeline may have to go further back, and so reads some earlier ones too.
+	readAfter  uint64
+	aborted    map[uint64]bool
 	read       map[uint64]bool
 	holders    map[uint64]string // the names of those who may have had a later step
 	lastCommit uint64
@@ -93,7 +95,10 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 		}
 		lost := before[stage]
 		if lost == nil || lost.step != step || lost.decided < s.changedAt {
-			lost = &loss{step: step, since: now, claimedAt: now, read: map[uint64]bool{}, holders: map[uint64]string{}}
+			lost = &loss{step: step, since: now, claimedAt: now, readAfter: step, read: map[uint64]bool{}, aborted: map[uint64]bool{}, holders: map[uint64]string{}}
+			if l.Pipelined {
+				lost.readAfter -= min(step, RecomputedSteps)
+			}
 		}
 		l.byStage[stage], lost.decided, lost.shown, lost.isCertain = lost, s.decided, nil, false
 		// A trainer that claims a later step has been asked to save it. It may be dead, or only computing.
@@ -117,7 +122,7 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 				shown.Counting = shown.Counting || archives.areCounting(now, other, step)
 			}
 		}
-		if to, found := census.commonStep(together, step); found && !shown.Counting {
+		if to, found := census.commonStep(together, step, lost.aborted); found && !shown.Counting {
 			shown.Waiver = &pb.Waiver{Stage: uint32(stage), ToStep: to, LastStep: max(lost.lastCommit, step+1), StalledAtMs: uint64(lost.since.UnixMilli())}
 			if lost.incomplete && lost.lastCommit == 0 { // only aborts are kept
 				shown.Waiver.LastStep = max(s.changedAt, step+1)
@@ -156,7 +161,7 @@ func (l *loss) awaited(census Census, stage int, away map[uint64]absentee, revok
 }
 
 func (l *loss) unread() (steps []uint64) {
-	for step := l.decided; step > l.step && len(steps) < mostUnread && !l.incomplete; step-- {
+	for step := l.decided; step > l.readAfter && len(steps) < mostUnread; step-- {
 		if !l.read[step] {
 			steps = append(steps, step)
 		}
@@ -179,10 +184,14 @@ func (l *Losses) Unread() (all []*pb.Position) {
 // Learn takes a receipt that was unread. Any seat that was there may have had that step's state, member or not.
 func (l *Losses) Learn(r *pb.Receipt, rollbacks Rollbacks) {
 	lost := l.byStage[int(r.Stage)]
-	if lost == nil || r.Step <= lost.step {
+	if lost == nil {
 		return
 	}
-	if lost.read[r.Step] = true; rollbacks.Undid(r.Step) {
+	if lost.read[r.Step] = true; r.Step <= lost.step {
+		lost.aborted[r.Step] = r.Aborted != "" && r.Rollback() == nil
+		return
+	}
+	if rollbacks.Undid(r.Step) {
 		return
 	}
 	if r.Aborted == "" {
@@ -200,8 +209,8 @@ func (l *Losses) Learn(r *pb.Receipt, rollbacks Rollbacks) {
 
 // Miss says that the ledger no longer has a receipt that was unread, nor any before it.
 func (l *Losses) Miss(at *pb.Position) {
-	if lost := l.byStage[int(at.Stage)]; lost != nil && at.Step > lost.step {
-		lost.incomplete = true
+	if lost := l.byStage[int(at.Stage)]; lost != nil {
+		lost.readAfter, lost.incomplete = max(lost.readAfter, at.Step), lost.incomplete || at.Step > lost.step
 	}
 }
 

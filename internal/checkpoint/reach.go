@@ -7,8 +7,12 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// An archive is told of this many peers in each stage.
-const mostPeers = 32
+const (
+	// An archive is told of this many peers in each stage.
+	mostPeers = 32
+	// MostResultsTold is how many of a stage's results a disk lists while any stage stalls.
+	MostResultsTold = 128
+)
 
 // A reach is how far those who can be heard have come in one stage.
 type reach struct {
@@ -23,6 +27,8 @@ type reach struct {
 	first *pb.Snapshot
 	// spans are the steps whose states somebody can make.
 	spans []*pb.Span
+	// results are the steps whose results somebody has. They lead on from a state on any disk.
+	results map[uint64]bool
 	// archives are those that answer.
 	archives []*pb.ArchiveCopy
 	// peers have the newest snapshots. They are the keepers, so they have the newest results too.
@@ -34,6 +40,7 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 		return int(inStage) == stage && step <= last.GetStep() && !Rollbacks(last.GetRollbacks()).Undid(step)
 	}
 	savedAt := map[uint64]uint64{}
+	r.results = map[uint64]bool{}
 	for _, p := range peers {
 		if p.Silent {
 			continue
@@ -68,6 +75,11 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 				r.spans = append(r.spans, span)
 			}
 		}
+		for _, at := range p.Standing.Results {
+			if stands(at.Stage, at.Step) {
+				r.results[at.Step] = true
+			}
+		}
 		if !p.Archive && (p.Stage == stage || savedAt[p.ID] > 0) {
 			r.peers = append(r.peers, p.holder())
 		}
@@ -99,27 +111,51 @@ func (c Census) isStalled() bool {
 }
 
 // commonStep returns the newest step, up to a limit, whose state each of some stages can make from what answers.
-func (c Census) commonStep(stages []stock, limit uint64) (step uint64, found bool) {
+// It is told of steps that have aborted in all of them.
+func (c Census) commonStep(stages []stock, limit uint64, aborted map[uint64]bool) (step uint64, found bool) {
 	makesFirst := slices.ContainsFunc(c.peers, func(p Peer) bool { return p.Standing.MakesFirst })
-	fits := func(step uint64) bool {
-		return step <= limit && !slices.ContainsFunc(stages, func(s stock) bool {
-			return s.rollbacks.Undid(step) || !slices.ContainsFunc(s.spans, func(span *pb.Span) bool { return span.FromStep <= step && step <= span.ToStep })
-		})
+	spans := make([][]*pb.Span, len(stages))
+	for i := range stages {
+		spans[i] = stages[i].pooledSpans(makesFirst, aborted)
 	}
-	for _, s := range stages {
-		for _, span := range s.spans {
-			if end := min(span.ToStep, limit); (!found || end > step) && fits(end) {
-				step, found = end, true
+	fits := func(step uint64) bool {
+		for i, s := range stages {
+			if s.rollbacks.Undid(step) || !slices.ContainsFunc(spans[i], func(span *pb.Span) bool { return span.FromStep <= step && step <= span.ToStep }) {
+				return false
 			}
 		}
+		return true
 	}
-	return step, found || makesFirst
+	for _, span := range slices.Concat(spans...) {
+		if end := min(span.ToStep, limit); (!found || end > step) && fits(end) {
+			step, found = end, true
+		}
+	}
+	return step, found
+}
+
+// pooledSpans takes each span as far as the results of all disks lead.
+func (s *stock) pooledSpans(makesFirst bool, aborted map[uint64]bool) (pooled []*pb.Span) {
+	spans, ends := s.spans, map[uint64]uint64{}
+	if makesFirst {
+		spans = append(slices.Clip(spans), &pb.Span{})
+	}
+	for _, span := range spans {
+		if _, known := ends[span.ToStep]; !known && !s.rollbacks.Undid(span.ToStep) {
+			ends[span.ToStep] = s.rollbacks.Span(&pb.Snapshot{Step: span.ToStep}, func(step uint64) bool { return s.results[step] || aborted[step] }).ToStep
+		}
+		pooled = append(pooled, &pb.Span{FromStep: span.FromStep, ToStep: max(span.ToStep, ends[span.ToStep])})
+	}
+	return pooled
 }
 
 // headsFor is the stage whose state a peer needs. A plan that cannot begin before that stage's step ends may name another.
 func (p Peer) headsFor() int {
 	if first := p.Standing.First; first != nil {
 		return int(first.Stage)
+	}
+	if at := p.Standing.Trainer; at != nil {
+		return int(at.Stage)
 	}
 	return p.Stage
 }

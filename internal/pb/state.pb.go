@@ -575,6 +575,8 @@ type Standing struct {
 	ReplayedSteps uint64 `protobuf:"varint,79,opt,name=replayed_steps,json=replayedSteps,proto3" json:"replayed_steps,omitempty"`
 	// An archive always reports these, and a peer while its Advice says that the run is stalled.
 	Spans []*Span `protobuf:"bytes,75,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The results that it has, at the same times. Those that it has not checked against a receipt may be other ones.
+	Results []*Position `protobuf:"bytes,69,rep,name=results,proto3" json:"results,omitempty"`
 	// The run records no first weights, so every trainer can make its stage's.
 	MakesFirst    bool `protobuf:"varint,76,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -719,6 +721,13 @@ func (x *Standing) GetReplayedSteps() uint64 {
 func (x *Standing) GetSpans() []*Span {
 	if x != nil {
 		return x.Spans
+	}
+	return nil
+}
+
+func (x *Standing) GetResults() []*Position {
+	if x != nil {
+		return x.Results
 	}
 	return nil
 }
@@ -1132,7 +1141,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06traced\x18A \x01(\bR\x06traced\x12\x16\n" +
 	"\x06copied\x18B \x01(\bR\x06copied\x12\x19\n" +
 	"\bgiven_by\x18C \x01(\x06R\agivenBy\x12\x1a\n" +
-	"\bdisowned\x18D \x01(\bR\bdisowned\"\xea\x04\n" +
+	"\bdisowned\x18D \x01(\bR\bdisowned\"\x9d\x05\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1150,7 +1159,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\bdissents\x18J \x01(\bR\bdissents\x12#\n" +
 	"\rdissents_from\x18N \x01(\x06R\fdissentsFrom\x12%\n" +
 	"\x0ereplayed_steps\x18O \x01(\x04R\rreplayedSteps\x12)\n" +
-	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12\x1f\n" +
+	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x121\n" +
+	"\aresults\x18E \x03(\v2\x17.swarmweave.v1.PositionR\aresults\x12\x1f\n" +
 	"\vmakes_first\x18L \x01(\bR\n" +
 	"makesFirst\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
@@ -1219,23 +1229,24 @@ var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	6,  // 3: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
 	6,  // 4: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
 	5,  // 5: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
-	6,  // 6: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	11, // 7: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	11, // 8: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 9: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 10: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	9,  // 11: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	6,  // 12: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
-	8,  // 13: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
-	6,  // 14: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
-	8,  // 15: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
-	3,  // 16: swarmweave.v1.Advice.dispute:type_name -> swarmweave.v1.Dispute
-	11, // 17: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	0,  // 6: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Position
+	6,  // 7: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	11, // 8: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	11, // 9: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 10: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 11: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	9,  // 12: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	6,  // 13: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
+	8,  // 14: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
+	6,  // 15: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
+	8,  // 16: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
+	3,  // 17: swarmweave.v1.Advice.dispute:type_name -> swarmweave.v1.Dispute
+	11, // 18: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }

@@ -110,6 +110,16 @@ func (m *Member) Find(step uint64, digest []byte) *Result {
 	return m.cache.find(func(r *Result) bool { return r.step == step && r.whole() && bytes.Equal(r.digest[:], digest) })
 }
 
+// HeldSteps lists the steps of which it has a whole result.
+func (m *Member) HeldSteps() (steps []uint64) {
+	for _, r := range m.cache.results {
+		if r.whole() {
+			steps = append(steps, r.step)
+		}
+	}
+	return steps
+}
+
 // Has is Find for the name that a vector has on the wire.
 func (m *Member) Has(step, name uint64) bool {
 	return m.cache.find(func(r *Result) bool { return r.step == step && r.whole() && r.digest.Short() == name }) != nil

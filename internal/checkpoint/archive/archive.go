@@ -160,6 +160,9 @@ func (a *Archive) Report() *pb.ArchiveReport {
 		standing := &pb.Standing{Stuck: s.stuck}
 		for _, item := range s.items {
 			if item.Kind != Snapshot {
+				if s.advice.GetAdvice().GetStalled() && len(standing.Results) < checkpoint.MostResultsTold {
+					standing.Results = append(standing.Results, &pb.Position{Stage: item.Stage, Step: item.Step})
+				}
 				continue
 			}
 			if standing.Saved = append(standing.Saved, item.Snapshot); !s.voids(item) {

@@ -162,7 +162,7 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 		standing.ReplayedSteps = at - min(at, r.loadedAt)
 	}
 	if h.advice.GetStalled() {
-		standing.Spans = h.spans()
+		standing.Spans, standing.Results = h.spans(), h.results()
 	}
 	for _, s := range h.saved {
 		standing.Saved = append(standing.Saved, s.shown)
@@ -190,6 +190,29 @@ func (h *Holder) spans() (spans []*pb.Span) {
 		}
 	}
 	return spans
+}
+
+// results lists the latest that may be of its stage. After a restart it has no receipts to tell by.
+func (h *Holder) results() (held []*pb.Position) {
+	steps := h.member.HeldSteps()
+	for _, c := range slices.Concat(h.replay.results, h.replay.replayed) {
+		if c.Result() != nil {
+			steps = append(steps, c.Receipt.Step)
+		}
+	}
+	slices.Sort(steps)
+	for _, step := range slices.Backward(slices.Compact(steps)) {
+		at := &pb.Position{Stage: h.advice.Goal.Stage, Step: step}
+		if o := h.member.Outcome(step); o != nil {
+			if at.Stage = o.Receipt.Stage; h.member.Find(step, o.Receipt.Digest) == nil {
+				continue
+			}
+		}
+		if held = append(held, at); len(held) == checkpoint.MostResultsTold {
+			break
+		}
+	}
+	return held
 }
 
 // NoteReading says whether the peer is still reading the results of an earlier life. Until it has, it cannot say that it lacks one.

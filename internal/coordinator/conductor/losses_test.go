@@ -22,6 +22,7 @@ type outage struct {
 	now     time.Time
 	reports map[uint64]*pb.Report
 	stored  []*pb.Receipt
+	aborted uint64 // a step in the ledger, or 0
 }
 
 func stuckAt(stage uint32, step uint64, saved ...*pb.Snapshot) *pb.Standing {
@@ -63,7 +64,11 @@ func (o *outage) wait() (rollbacks []string) {
 		}
 		o.Tick(o.now)
 		for _, at := range o.Unread() {
-			o.Learn(keptReceipt(at.Stage, at.Step))
+			receipt := keptReceipt(at.Stage, at.Step)
+			if at.Step == o.aborted {
+				receipt.Aborted, receipt.Members = "so", nil
+			}
+			o.Learn(receipt)
 		}
 		o.stored = append(o.stored, o.Drain().Receipts...)
 	}
@@ -236,5 +241,26 @@ func TestAnArchiveIsToldWhoseStatesAreOfARevokedKey(t *testing.T) {
 	}
 	if !slices.Equal(told, []uint64{oldKeeper}) {
 		t.Errorf("it is told of %v", told)
+	}
+}
+
+func TestAPipelineGoesNoFurtherBackThanAllDisksTogetherMust(t *testing.T) {
+	o := newOutage(pb.Controls_STATE_STOPPED, 2)
+	o.aborted = 5
+	delete(o.reports, theArchive)
+	o.reports[newcomer].Standing.Spans = []*pb.Span{{FromStep: 2, ToStep: archivedStep}}
+	o.reports[newcomer+1] = &pb.Report{Standing: &pb.Standing{Saved: []*pb.Snapshot{{Stage: 1, Step: 3}}, Results: []*pb.Position{{Stage: 1, Step: 4}}}}
+	o.reports[newcomer+2] = &pb.Report{Standing: &pb.Standing{Results: []*pb.Position{{Stage: 1, Step: 6}}}}
+	if o.wait(); o.Losses()[0].Waiver.GetToStep() != 6 {
+		t.Errorf("the organiser is shown %v", o.Losses())
+	}
+}
+
+func TestAPeerThatIsStuckInOneStageStallsNoOther(t *testing.T) {
+	o := newOutage(pb.Controls_STATE_RUNNING, 2)
+	delete(o.reports, theArchive)
+	o.reports[newcomer].Standing = stuckAt(1, archivedStep) // the next plan has it in stage 0
+	if o.wait(); len(o.Losses()) != 1 || o.Losses()[0].At.Stage != 1 {
+		t.Errorf("the organiser is shown %v", o.Losses())
 	}
 }

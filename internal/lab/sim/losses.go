@@ -105,8 +105,10 @@ func (j *judge) checkFurtherBack(to, stalledAt uint64, before checkpoint.Rollbac
 	holds := func(f *file, data []byte) bool {
 		return !f.removed && !f.setAside && f.synced != nil && f.snapshot.GetSketch() == nil && bytes.Equal(f.data, data)
 	}
+	isLoss := false // to give up only aborts is none
 	for step := to + 1; step <= stalledAt; step++ {
-		reached := !before.Undid(step)
+		isLoss = isLoss || (!before.Undid(step) && j.averages[stepKey{0, step}] != nil)
+		reached := isLoss && !before.Undid(step)
 		for stage := range j.w.ledger.receipts {
 			reached = reached && j.leadsTo(stage, step, files, holds)
 		}

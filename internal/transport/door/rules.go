@@ -37,6 +37,7 @@ var rules = map[protoreflect.FullName]rule{
 	"Report.landmarks_us":        {most: 64},
 	"Standing.saved":             {most: 64},
 	"Standing.spans":             {most: 256},
+	"Standing.results":           {most: 256},
 	"Estimate.paths":             {most: 256},
 	"OutcomeRequest.seen":        {most: mostStages},
 	"Report.testimonies":         {most: mostStages + 3},
