@@ -10,3 +10,5 @@ failed call the client keeps a hash of its values, and knows them when they are 
 **Tests.** `test_counted_says_whether_these_values_are_in_the_average`.
 
 **Cost.** One more field in the local API. A new process that repeats its predecessor's very values may be told `False`.
+
+**Attacked** by somebody else: a hand-in of weight 0 beside another, and the next step's. Both are `counted`.

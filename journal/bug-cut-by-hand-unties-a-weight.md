@@ -12,4 +12,5 @@ that is itself in two of them. A model that `build` copies or unpickles still ne
 **Cost.** Importing `swarmweave.torch` registers one hook on the making of modules. A whole model stays in memory until `build` returns.
 
 **Attacked** by somebody else: a cut that deletes the other stages' layers from the model was still untied unseen, and one that uses a tied model without its head was refused.
-Both are mended, by comparing the stages: `test_a_cut_is_refused_just_if_two_stages_would_train_one_weight`.
+A layer that two stages both use passed even with `model=`. All are mended, by comparing the stages: `test_a_cut_is_refused_just_if_two_stages_would_train_one_weight`,
+`test_two_stages_may_not_take_the_same_layer_of_a_model`.

@@ -11,3 +11,5 @@ is taken back to its first state, and stepped to the run's place.
 `test_local_steps_match_a_plain_diloco_through_a_late_join_and_a_mishap` had the same fault, and now takes its schedule back too.
 
 **Cost.** A norm in each local step. A repeated step replays the schedule, as a joiner does.
+
+**Attacked** by somebody else: a NaN in one replica's weights within an update, in every mode and with overlap. It counted again, and all ended with one model.

@@ -9,3 +9,5 @@ Each call had its own handling of an outage, and the check of the recipe and the
 **Tests.** `test_an_outage_costs_only_time_in_any_call`.
 
 **Cost.** None.
+
+**Attacked** by somebody else: Ctrl-C while the only coordinator is dead, with and without overlap. The script ended within about 2 s.

@@ -12,3 +12,5 @@ Any other mishap under the tolerance still cannot be told from rounding.
 **Tests.** `test_a_skipped_update_is_refused_though_it_is_smaller_than_rounding`, `test_the_seal_sees_values_that_change_places_or_signs`.
 
 **Cost.** A fingerprint reads its tensors twice. States and sketches are the same as before while the count is 0.
+
+**Attacked** by somebody else: only by reading. A `GradScaler` skips the wrapper's step and never the kernel's, so it cannot move the count. A skip within a fused kernel is part of [an open bug](bug-small-mishap-passes-for-rounding.md).

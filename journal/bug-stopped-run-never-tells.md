@@ -10,3 +10,5 @@ so does `Stopped.behind`.
 **Tests.** `test_a_volunteer_who_returns_to_a_stopped_and_empty_run_is_told_so`.
 
 **Cost.** In a stopped run, a trainer does not wait for a holder that is away. Start it again when that is back.
+
+**Attacked** by somebody else: a stop in every mode, with overlap and amid local steps. Every trainer had the last step's model, and none was told that it was behind.

@@ -229,7 +229,13 @@ def cut_without_the_head(stage):
     return tied_model()[0] if stage == 0 else nn.Linear(4, 4)
 
 
-@pytest.mark.parametrize(("cut", "refused"), [(cut_by_deleting, True), (cut_without_the_head, False)])
+def cut_with_a_layer_in_two_places(stage):
+    return nn.Sequential(twice := nn.Linear(4, 4), nn.Linear(4, 4), nn.Linear(4, 4), twice)[2 * stage : 2 * stage + 2]
+
+
+@pytest.mark.parametrize(
+    ("cut", "refused"), [(cut_by_deleting, True), (cut_with_a_layer_in_two_places, True), (cut_without_the_head, False)]
+)
 def test_a_cut_is_refused_just_if_two_stages_would_train_one_weight(swarm_of, cut, refused):
     swarm, *_ = swarm_of(None, stages=2, microbatches=2, activation_bytes=activation_bytes(torch.empty(2, 4)))
 
@@ -237,4 +243,16 @@ def test_a_cut_is_refused_just_if_two_stages_would_train_one_weight(swarm_of, cu
         return Part(module := cut(stage), torch.optim.SGD(module.parameters()))
 
     with pytest.raises(swarmweave.Error, match="are one weight") if refused else contextlib.nullcontext():
+        Stage(swarm.add_peer("ada", timeout_s=120), build, None, None)
+
+
+def test_two_stages_may_not_take_the_same_layer_of_a_model(swarm_of):
+    swarm, *_ = swarm_of(None, stages=2, microbatches=2, activation_bytes=activation_bytes(torch.empty(2, 4)))
+
+    def build(stage):
+        model = nn.Sequential(*(nn.Linear(4, 4) for _ in range(3)))
+        module = nn.Sequential(model[0], model[1 + stage])
+        return Part(module, torch.optim.SGD(module.parameters()), model=model)
+
+    with pytest.raises(swarmweave.Error, match=r"of stage 0 and that of stage 1 are one weight"):
         Stage(swarm.add_peer("ada", timeout_s=120), build, None, None)

@@ -38,6 +38,7 @@ class Part:
         if model is not None:
             ties.refuse(self.module, model)
         in_model = {} if model is None else {id(tensor): name for name, tensor in _tensors(model)}
+        self.model_names = set() if model is self.module else set(in_model.values())  # those of a larger model
         self._names = {name: in_model.get(id(tensor), name) for name, tensor in _tensors(self.module)}
         named = (self.module if model is None else model).named_parameters(remove_duplicate=False)
         own = {id(parameter) for parameter in self.module.parameters()}

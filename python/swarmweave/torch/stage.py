@@ -67,6 +67,7 @@ class Stage:
             with ties.watching() as places:
                 part = build_part(stage)
             owners.add(stage, part.module, part.parameters(), places)
+            owners.add_names(stage, part.model_names & part.parameters().keys())
             return recipe.describe(part, stage)
 
         self._fitted: set[int] = set()  # the stages whose module has taken an activation here

@@ -1,9 +1,10 @@
 """Refuses a cut that unties a weight. Two stages would each have a copy of it, and train them apart."""
 
+import collections
 import contextlib
 import itertools
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import torch
 from torch.utils.weak import WeakIdKeyDictionary
@@ -47,12 +48,18 @@ class Owners:
     def __init__(self) -> None:
         self._first = WeakIdKeyDictionary()
         self._tied: dict[tuple[str, ...], int] = {}  # the stage that has the weight with these two names
+        self._named: dict[str, int] = {}  # the stage that has the weight with this name in the whole model
+
+    def add_names(self, stage: int, names: Iterable[str]) -> None:
+        for name in names:
+            if (first := self._named.setdefault(name, stage)) != stage:
+                raise Error(f"{name} of stage {first} and that of stage {stage} are one weight: {ADVICE}")
 
     def add(self, stage: int, module: torch.nn.Module, trained: dict[str, torch.Tensor], places: Places) -> None:
         for name, weight in trained.items():
             if (first := self._first.setdefault(weight, (name, stage)))[1] != stage:
                 raise Error(f"{first[0]} of stage {first[1]} and {name} of stage {stage} are one weight: {ADVICE}")
-        for pair in _cut_ties(module, trained, places):
+        for pair in itertools.chain(_cut_ties(module, trained, places), _cut_repeats(module, trained, places)):
             if self._tied.setdefault(pair, stage) != stage:
                 raise Error(f"{' and '.join(pair)} are one weight, but not in one stage: {ADVICE}")
         places.clear()  # or the other stages' weights would stay in memory
@@ -69,6 +76,23 @@ def _cut_ties(stage: torch.nn.Module, trained: dict[str, torch.Tensor], places: 
     for names in holders.values():
         if not all(names.values()):
             yield from itertools.combinations(sorted(names), 2)
+
+
+def _cut_repeats(stage: torch.nn.Module, trained: dict[str, torch.Tensor], places: Places) -> Iterator[tuple[str, ...]]:
+    """Likewise names the weights of a layer that a model has in more places than the stage has."""
+    own = _names(stage)
+    for model in {parent for parent, _ in places.values()} - places.keys():
+        names = _names(model)
+        for weight in map(id, trained.values()):
+            if len(names[weight]) > len(own[weight]):
+                yield from itertools.combinations(sorted(names[weight]), 2)
+
+
+def _names(module: torch.nn.Module) -> dict[int, list[str]]:
+    names = collections.defaultdict(list)
+    for name, weight in module.named_parameters(remove_duplicate=False):
+        names[id(weight)].append(name)
+    return names
 
 
 def _path(module: torch.nn.Module, name: str, places: Places) -> str:
