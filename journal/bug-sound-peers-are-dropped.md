@@ -9,3 +9,6 @@ It has also been seen on rough lines, for a helper at 0.1 Mbit/s, and for a peer
 
 **What is not.** Bytes that must go again can need more time than the hard end leaves, and the hard end comes first. The other cases were not traced. Eight minutes of the rough soak with seed 9 now pass; the whole 30 were not run.
 `TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost` is expected to fail.
+
+**Attacked** by somebody else: two more simulated cases are open, both with `--target --heavy`. In `archive` 5415 a trainer calls 0.1 s before a deadline, but its hand-in counts from the end of its inspection,
+so the next step does not wait for it either. In `disks` 3101137 one peer owns every slice of two stages, and the other member of its stage of two is dropped for its download.
