@@ -12,3 +12,6 @@ It has also been seen on rough lines, for a helper at 0.1 Mbit/s, and for a peer
 
 **Attacked** by somebody else: two more simulated cases are open, both with `--target --heavy`. In `archive` 5415 a trainer calls 0.1 s before a deadline, but its hand-in counts from the end of its inspection,
 so the next step does not wait for it either. In `disks` 3101137 one peer owns every slice of two stages, and the other member of its stage of two is dropped for its download.
+
+`lab sim --story disks --target --heavy --seed 3101137` shows it too: one peer that can be dialled owns both stages of nine peers, and downloads take up to twice the deadline.
+Seed 3101117 of that story also fails, as faults leave one peer for a pipeline of two stages, and the judge still wants progress. Neither run gives a wrong answer.
