@@ -11,6 +11,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
+// A replica that has had the very state of its stage for this many steps rounds as the others do.
+const exactSteps = 16
+
 // A replica is what the receipts have shown of the trainer's state.
 type replica struct {
 	// The last sketch that was shown and the state that it is of, until the step's receipt is here.
@@ -33,6 +36,9 @@ type replica struct {
 	gaveUpAt uint64
 	// sameAt is the last step at which the state was the reference itself.
 	sameAt uint64
+	// sameFor counts the commits in a row at which it was. Slipped says that it has then differed, which is no rounding.
+	sameFor int
+	slipped bool
 	// replaying is the last step whose result it was given to replay. It may not have said yet that it has.
 	replaying uint64
 	// loaded is the snapshot that the state came from, until a receipt has borne it out.
@@ -124,6 +130,7 @@ func (h *Holder) refutes(s *Snapshot) bool {
 	// One that may be of a state which it has given up says nothing once a later receipt has borne out the new one.
 	trainerMadeIt := at != nil && at.Stage == s.Stage && s.loads == r.loads && max(r.loadedAt, min(r.gaveUpAt, r.checkedAt)) < s.Step && s.Step <= at.Step
 	switch {
+	case r.slipped && trainerMadeIt && !gap.None() && !gap.Diverged(): // it stays in doubt
 	case !gap.Drifted(): // or those who load it could outvote the replicas that it has drifted from
 		h.vouch(s, elected.LoneVoter != h.member.ID(), gap.None())
 	case gap.Diverged() && !elected.IsAgreed(): // one replica's word overrules nobody, not even that replica once it has recomputed
@@ -213,11 +220,17 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 		return
 	}
 	gap := drift.Between(r.sketch, receipt.Sketch)
-	if gap.None() {
-		r.sameAt = r.sketchedAt.Step
+	switch {
+	case !gap.None():
+		r.sameFor, r.slipped = 0, r.slipped || (r.sameFor >= exactSteps && receipt.IsAgreed())
+	case receipt.IsAgreed() && receipt.Aborted == "":
+		r.sameFor++
+		fallthrough
+	default:
+		r.sameAt, r.slipped = r.sketchedAt.Step, false
 	}
 	r.diverged = r.hasDiverged(gap, r.sketchedAt.Step) || drift.WasRefused(receipt, id)
-	r.drifted = gap.Drifted() || r.sketchedAt.Step >= max(r.loadedAt, r.sameAt)+drift.ReplaceAfter
+	r.drifted = gap.Drifted() || r.slipped || r.sketchedAt.Step >= max(r.loadedAt, r.sameAt)+drift.ReplaceAfter
 	if r.diverged {
 		r.doubtSource()
 	} else if receipt.IsAgreed() {

@@ -212,3 +212,24 @@ func TestAStateIsGivenUpWithTheSnapshotThatItWasLoadedFrom(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaThatWasExactlyTheStagesReloadsAtItsFirstDifference(t *testing.T) {
+	for exactFor, reloads := range map[uint64]bool{1: false, exactSteps: true} {
+		now := time.Unix(1e9, 0)
+		h := New(now, member.New(1, 1, unanswered{}), 1, &shelf{})
+		for step := range exactFor + 1 {
+			h.replica.sketch, h.replica.sketchedAt = sketchOf(1), &pb.Position{Step: step}
+			if h.NoteTrainer(h.replica.sketchedAt); step == exactFor {
+				h.replica.sketch = sketchOf(1.00001)
+				save(h, step, h.replica.sketch)
+			}
+			h.Learn(&pb.Receipt{Step: step + 1, Sketch: sketchOf(1)})
+			h.Standing(now)
+		}
+		if s := h.Standing(now); s.Drifted != reloads || checkpoint.IsVouched(s.Saved[0]) == reloads {
+			t.Errorf("after %d steps without a difference, its standing is %v", exactFor, s)
+		}
+	}
+}
+
+func (*shelf) Vouch(member.File, *pb.Snapshot) {}

@@ -209,7 +209,7 @@ var plantedArchiveBugs = []plantedBug{
 		{"../checkpoint/losses.go", "if !waived && !lost.isCertain {", "if true {"},
 	}},
 	{"a stage rolls back while somebody has its state", []edit{
-		{"../checkpoint/losses.go", "to == step && to > 0 && knowsAll && len(awaited) == 0 &&", ""},
+		{"../checkpoint/losses.go", "to == step && to > 0 && knowsAll && len(awaited) == 0 &&", "(knowsAll || true) &&"},
 	}},
 	{"a state that was given up is deleted", []edit{
 		{"../checkpoint/holder/holder.go", "h.host.SetUndoneAside(s.File)", ""},
