@@ -14,3 +14,5 @@ The simulator now plays on after a lone wrong replica. It showed four faults in 
 
 **Cost.** A returner downloads up to 32 results, and a joiner 16, where one state did. A faulty joiner of a stage of one now costs an aborted step. A tie whose
 results are gone waits for the organiser. Receipts have six more fields.
+
+**Attacked** by somebody else: with fresh `ties` seeds under the judge's earlier rule for refusals, which found [a party that was not told](bug-inherited-party-is-not-told.md).

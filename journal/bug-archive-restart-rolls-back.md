@@ -8,3 +8,5 @@
 It sets undone files aside.
 
 **Tests.** `TestNoTimerGivesUpTheStepsOfSilentHolders`, `TestNoRollbackIsOfferedWhileAnArchiveReadsItsDiskOrToAStateThatNobodyHas`, `TestWhatAnArchiveKeeps`.
+
+**Attacked** by somebody else: a new leader [did not know of an archive that was down](bug-unasked-rollback-forgets-holders.md).

@@ -7,3 +7,5 @@
 **Fix.** For a disputed state only the tie's parties and late members vote, and snapshots that were computed from a state which the peer gave and no tie has voided.
 
 **Test.** `TestACopyOfOneSidesSnapshotWinsNoTie`.
+
+**Attacked** by somebody else: [a restart forgot that a state is a copy](bug-restart-makes-a-copy-a-witness.md).

@@ -11,3 +11,5 @@
 **Test.** `TestAVoteAloneCostsNoDiskItsLastVouchedStateNorTheResultsSince`.
 
 **Cost.** The older state and the results since stay until the next receipt, and so through a rest.
+
+**Attacked** by somebody else: with fresh `--heavy` seeds, and [one key's claims](bug-one-keys-claim-deletes-states.md).

@@ -12,4 +12,7 @@ With large states that is after two steps. A follower is still heard only by its
 **Why.** In a stage of one nothing can check it. Waiting for a second replica would stop every such stage, and every stage of two whenever a volunteer sleeps.
 On a longer recomputation, rounding adds up to ties, as the simulator shows from 40 steps on.
 
+**Tried.** Electing no lone vote while another peer is placed in the stage. In 200 `ties` stories it left no wrong replica unopposed, where 3 were, but 38 of them refused a sound one and aborted its step.
+And it lasts only until the next plan drops the absent.
+
 **Test.** `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut`.

@@ -9,3 +9,5 @@
 **Tests.** `TestAStateWhoseSketchIsLostOrUnreadableStaysInDoubt`, `TestWhatHasBorneAStateOutOutlastsARestart`.
 
 **Cost.** Format: new names and records. Older files are read as they were, and as one replica's word. Two syncs of a folder for each state, in the background.
+
+**Attacked** by somebody else: a ledger, an archive and two peers' folders of the last release went on under this one, alone, in twos and with newcomers, and no step aborted.

@@ -7,3 +7,5 @@
 **Cause and fix.** As [for a cut](bug-away-holders-lose-steps.md). Besides, a peer that is still reading its results does not report that it is stuck.
 
 **Tests.** `TestNoTimerGivesUpTheStepsOfSilentHolders`, `TestAPeerThatIsStillReadingItsDiskDoesNotSayThatItLacksAStep`.
+
+**Attacked** by somebody else: as [for holders that are away](bug-away-holders-lose-steps.md).

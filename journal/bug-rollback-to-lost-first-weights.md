@@ -8,3 +8,5 @@
 A stuck trainer's error no longer advises starting an archive.
 
 **Tests.** `TestATrainerWithOtherFirstWeightsHasNoState`, `TestAStuckTrainerIsToldToAskTheOrganiser`, `TestNoRollbackIsOfferedWhileAnArchiveReadsItsDiskOrToAStateThatNobodyHas`.
+
+**Attacked** by somebody else: [weights that had given way still passed for the first](bug-other-first-weights-hide-a-loss.md) on a disk.

@@ -76,6 +76,11 @@ func (b *ballot) hasHeard(from *seat) bool {
 	return b.sketches[from] != nil || slices.Contains(b.dissenters, from)
 }
 
+// isParty reports whether a seat has a part in a tie, be it by a vote that only an earlier conductor has heard.
+func (b *ballot) isParty(seat *seat) bool {
+	return b.winner == nil && (b.hasHeard(seat) || slices.ContainsFunc(b.earliest, func(t testimony) bool { return t.id == seat.id }))
+}
+
 // dissentsWithOthers is true of a follower that is not the only one to differ from a lone replica. It need not recompute to be heard.
 func (b *ballot) dissentsWithOthers(from *seat) bool {
 	return len(b.dissenters)+len(b.camps) > 2 && b.sketches[from] == nil && slices.Contains(b.dissenters, from)
@@ -98,7 +103,7 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 	}
 	for _, seat := range s.seats {
 		// All parties to a tie must recompute, also those that were out of the step already.
-		isParty := b.winner == nil && seat.drop.GetReason() != pb.Drop_REASON_DIVERGED && b.hasHeard(seat) && !seat.revoked && !b.dissentsWithOthers(seat)
+		isParty := b.isParty(seat) && seat.drop.GetReason() != pb.Drop_REASON_DIVERGED && !seat.revoked && !b.dissentsWithOthers(seat)
 		if !isParty && (!seat.isMember() || !seat.Known()) {
 			continue
 		}
@@ -296,7 +301,7 @@ func (b *ballot) verdict(seat *seat) *pb.Drop {
 	switch {
 	case seat.revoked: // and so it had no vote
 		return seat.silence(seat.ReportedAt)
-	case b.winner == nil && b.hasHeard(seat):
+	case b.isParty(seat):
 		return seat.dropped(pb.Drop_REASON_DIVERGED, "the stage's replicas differ and no state has a majority, so each recomputes its own from a checkpoint")
 	case sketch == nil && seat.Weight() == 0:
 		return nil

@@ -88,3 +88,9 @@ func TestATieEndsWhileAReplicaHasTheTrueState(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartyToATieMustRecomputeThoughOnlyAnEarlierLeaderHeardIt(t *testing.T) {
+	if v := Run(71, nil, Ties).Violation; v != nil {
+		t.Error(v)
+	}
+}
