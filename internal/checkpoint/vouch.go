@@ -91,7 +91,7 @@ func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 			after = min(after, loneStep(root))
 		}
 	}
-	return &pb.Dispute{AfterStep: max(after, last.AgreedStep), BeforeStep: last.Dispute.BeforeStep}
+	return last.NextDispute(max(after, last.AgreedStep), last.Dispute.BeforeStep)
 }
 
 // newestVouched returns the last snapshot of the stage that a peer's own disk vouches for, or nil.

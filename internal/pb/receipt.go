@@ -1,6 +1,9 @@
 package pb
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // Rollback returns the rollback that this very step made, or nil.
 func (r *Receipt) Rollback() *Rollback {
@@ -68,5 +71,18 @@ func (r *Receipt) LoneWord() *Sketch {
 
 // Voids reports whether a tie has taken back the word on which a snapshot rests. Either may be nil.
 func (d *Dispute) Voids(s *Snapshot) bool {
-	return !s.GetAgreed() && d.GetAfterStep() < s.GetStep() && s.GetStep() < d.GetBeforeStep()
+	step := s.GetStep()
+	isEarlier := func(span *Span) bool { return span.FromStep <= step && step <= span.ToStep }
+	return !s.GetAgreed() && ((d.GetAfterStep() < step && step < d.GetBeforeStep()) || slices.ContainsFunc(d.GetEarlier(), isEarlier))
+}
+
+// NextDispute returns a dispute that keeps what this receipt's has taken back, unless that is of a tie which still stands.
+func (r *Receipt) NextDispute(afterStep, beforeStep uint64) *Dispute {
+	const mostEarlier = 8 // so many ties take as long as an archive goes between two states
+	d := r.GetDispute()
+	earlier := d.GetEarlier()
+	if len(r.GetTie()) == 0 && d.GetAfterStep()+1 < d.GetBeforeStep() {
+		earlier = slices.Concat(earlier[max(0, len(earlier)+1-mostEarlier):], []*Span{{FromStep: d.AfterStep + 1, ToStep: d.BeforeStep - 1}})
+	}
+	return &Dispute{AfterStep: afterStep, BeforeStep: beforeStep, Earlier: earlier}
 }

@@ -193,9 +193,11 @@ func (x *Rollback) GetAtStep() uint64 {
 // A Dispute is what a tie, or a vote against a replica that was alone, takes back:
 // one replica's word for the states after one step and before another.
 type Dispute struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AfterStep     uint64                 `protobuf:"varint,1,opt,name=after_step,json=afterStep,proto3" json:"after_step,omitempty"`
-	BeforeStep    uint64                 `protobuf:"varint,2,opt,name=before_step,json=beforeStep,proto3" json:"before_step,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	AfterStep  uint64                 `protobuf:"varint,1,opt,name=after_step,json=afterStep,proto3" json:"after_step,omitempty"`
+	BeforeStep uint64                 `protobuf:"varint,2,opt,name=before_step,json=beforeStep,proto3" json:"before_step,omitempty"`
+	// The steps of the last few disputes before it. A disk may still have a state of those.
+	Earlier       []*Span `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *Dispute) GetBeforeStep() uint64 {
 		return x.BeforeStep
 	}
 	return 0
+}
+
+func (x *Dispute) GetEarlier() []*Span {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // A Waiver gives up a stage's steps after to_step, up to last_step.
@@ -1109,12 +1118,13 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\"<\n" +
 	"\bRollback\x12\x17\n" +
 	"\ato_step\x18\x01 \x01(\x04R\x06toStep\x12\x17\n" +
-	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"I\n" +
+	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"x\n" +
 	"\aDispute\x12\x1d\n" +
 	"\n" +
 	"after_step\x18\x01 \x01(\x04R\tafterStep\x12\x1f\n" +
 	"\vbefore_step\x18\x02 \x01(\x04R\n" +
-	"beforeStep\"x\n" +
+	"beforeStep\x12-\n" +
+	"\aearlier\x18\x03 \x03(\v2\x13.swarmweave.v1.SpanR\aearlier\"x\n" +
 	"\x06Waiver\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x17\n" +
 	"\ato_step\x18\x02 \x01(\x04R\x06toStep\x12\x1b\n" +
@@ -1223,30 +1233,31 @@ var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Sketch)(nil),        // 12: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
-	12, // 0: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
-	0,  // 1: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	6,  // 2: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	6,  // 3: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	6,  // 4: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	5,  // 5: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
-	0,  // 6: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Position
-	6,  // 7: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	11, // 8: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	11, // 9: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 10: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 11: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	9,  // 12: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	6,  // 13: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
-	8,  // 14: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
-	6,  // 15: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
-	8,  // 16: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
-	3,  // 17: swarmweave.v1.Advice.dispute:type_name -> swarmweave.v1.Dispute
-	11, // 18: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 0: swarmweave.v1.Dispute.earlier:type_name -> swarmweave.v1.Span
+	12, // 1: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
+	0,  // 2: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
+	6,  // 3: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	6,  // 4: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	6,  // 5: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	5,  // 6: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
+	0,  // 7: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Position
+	6,  // 8: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	11, // 9: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	11, // 10: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 11: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 12: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	9,  // 13: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	6,  // 14: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
+	8,  // 15: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
+	6,  // 16: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
+	8,  // 17: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
+	3,  // 18: swarmweave.v1.Advice.dispute:type_name -> swarmweave.v1.Dispute
+	11, // 19: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }

@@ -74,11 +74,11 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	switch {
 	case receipt.IsAgreed():
 		if receipt.AgreedStep = s.step - 1; drift.WasRefused(receipt, cmp.Or(last.GetLoneVoter(), last.OnlySeat())) {
-			receipt.Dispute = &pb.Dispute{AfterStep: max(last.AgreedStep, s.winnersRoot()), BeforeStep: s.step}
+			receipt.Dispute = last.NextDispute(max(last.AgreedStep, s.winnersRoot()), s.step)
 		}
 	case len(tie) > 0:
 		if receipt.DisputedStep = s.step; len(last.GetTie()) == 0 {
-			receipt.Dispute = &pb.Dispute{AfterStep: receipt.AgreedStep, BeforeStep: s.step}
+			receipt.Dispute = last.NextDispute(receipt.AgreedStep, s.step)
 		}
 	}
 	if receipt.Aborted != "" {

@@ -54,3 +54,14 @@ func TestAMishapWithinTheToleranceIsRefused(t *testing.T) {
 		t.Error("its gradient counts")
 	}
 }
+
+// The archive may not have taken another state since the first.
+func TestASecondTieGivesNoWordBackThatTheFirstHasTaken(t *testing.T) {
+	s := newScript(t, fastLink, fastLink)
+	s.last, s.step = &pb.Receipt{Step: 20, Sketch: sketchOf(1), AgreedStep: 19, Dispute: &pb.Dispute{AfterStep: 12, BeforeStep: 18}}, 21
+	s.peers[0].sketch, s.peers[1].sketch = sketchOf(2), sketchOf(1)
+	s.play(2*scriptedDeadline, s.holding)
+	if d := s.outcome.GetDispute(); !d.Voids(&pb.Snapshot{Step: 16}) || !d.Voids(&pb.Snapshot{Step: 20}) || d.Voids(&pb.Snapshot{Step: 18}) {
+		t.Errorf("the dispute is %v", d)
+	}
+}
