@@ -109,6 +109,18 @@ func (a *Archives) areCounting(now time.Time, stage int, step uint64) bool {
 	return false
 }
 
+// haveResult reports whether an archive that answers has a step's result. If its copy has a gap before that, a trainer
+// asks the dead first, and so seems stuck for a while.
+func (a *Archives) haveResult(now time.Time, stage int, step uint64) bool {
+	for _, h := range a.heard {
+		if stages := h.Archive.Stages; !h.isSilent(now) && stage < len(stages) &&
+			slices.ContainsFunc(stages[stage].Results, func(at *pb.Position) bool { return at.Step == step }) {
+			return true
+		}
+	}
+	return false
+}
+
 // allLack reports whether the run has archives, and each has said that it cannot go on from its copy of a stage.
 func (a *Archives) allLack(now time.Time, stage int) bool {
 	for _, h := range a.heard {

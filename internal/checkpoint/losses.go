@@ -114,7 +114,8 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 		awaited := lost.awaited(census, stage, watched.away, revoked)
 		lost.shown, shown.Awaited, shown.AwaitedCount = shown, awaited[:min(len(awaited), mostAwaited)], uint32(len(awaited))
 
-		shown.Counting = now.Sub(lost.since) < countingTakes || len(lost.unread()) > 0 || archives.areCounting(now, stage, step+1)
+		shown.Counting = now.Sub(lost.since) < countingTakes || len(lost.unread()) > 0 || archives.areCounting(now, stage, step+1) ||
+			archives.haveResult(now, stage, step+1)
 		together := census.stages[stage : stage+1]
 		if l.Pipelined {
 			together = census.stages

@@ -143,6 +143,9 @@ func TestNoRollbackIsOfferedWhileAnArchiveReadsItsDiskOrToAStateThatNobodyHas(t 
 		"counting": func(o *outage) {
 			o.reports[theArchive].Archive.Stages[0] = &pb.Standing{Trainer: &pb.Position{Step: 4}}
 		},
+		"it has the next result, though no state": func(o *outage) {
+			o.reports[theArchive].Archive.Stages[0] = &pb.Standing{Results: []*pb.Position{{Step: archivedStep + 1}}}
+		},
 		"no state": func(o *outage) {
 			o.reports[newcomer].Standing, o.reports[theArchive].Archive.Stages[0] = &pb.Standing{Stuck: true}, &pb.Standing{}
 		},
