@@ -267,3 +267,14 @@ func TestAPeerThatIsStuckInOneStageStallsNoOther(t *testing.T) {
 		t.Errorf("the organiser is shown %v", o.Losses())
 	}
 }
+
+func TestAStageWithOnlyAnUnvouchedStateSaysSoAndWaitsForTheWord(t *testing.T) {
+	o := newOutage(pb.Controls_STATE_RUNNING, 1)
+	o.reports[oldKeeper] = &pb.Report{Standing: &pb.Standing{Saved: []*pb.Snapshot{{Step: lostStep, Sketch: sketchOf(1), Contradicted: true}}}}
+	if o.wait() != nil || len(o.Losses()) != 1 || o.Losses()[0].At.Step != archivedStep || !o.Losses()[0].Unvouched {
+		t.Fatalf("the organiser is shown %v, and the receipts are %v", o.Losses(), o.stored)
+	}
+	if o.waive(archivedStep, lostStep); !slices.Equal(o.wait(), []string{"7 at 11"}) {
+		t.Errorf("after the organiser's word, the receipts are %v", o.stored)
+	}
+}
