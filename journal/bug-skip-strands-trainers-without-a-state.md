@@ -7,9 +7,10 @@ Such a trainer goes on one step at a time, with a gradient for each. It would ha
 
 **Cause.** The skip is for passing a state on, and assumed that trainers catch up through `catch_up`.
 
-**Fix.** A stage without a state skips only when none of its trainers works.
+**Fix.** A stage without a state does not skip while it has trainers.
 
 **Test.** `TestALaggingStageWithoutAStateSkipsNothingWhileItHasTrainers`. The peers in `TestALaggingStageGetsNewcomersBeforeItsLastPeerLeaves` now report the state that it is about.
 
-**Cost.** Such a stage's newcomers wait until it has reached their plan. If all its trainers pause for long, it still goes on without them, as a pause cannot be told from a death.
-They are then like any trainer without a state that [stays away](bug-missed-commit-is-lost.md), which is open.
+**Cost.** Such a stage's newcomers wait until it has reached their plan.
+
+**Attacked** by somebody else: it still skipped [when its trainers paused](bug-paused-trainers-without-a-state-are-left-behind.md), or when one key claimed a state.

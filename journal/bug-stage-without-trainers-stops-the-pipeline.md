@@ -9,7 +9,7 @@
 **Fix.** The clock also runs from the end of the stage's microbatches. And the conductor times how long steps have been going on without each peer's trainer,
 unless that is catching up. After half a deadline the peer is not wired, and no longer keeps an idled one from working.
 After a deadline, and 20 s at least, placement takes it for one without a trainer and makes a new plan. It counts again as soon as it asks for a step.
-A stage that only averages was stranded in the same way, and is helped once the foremost has also made over 20 steps.
+A stage that only averages was stranded in the same way, and is helped once the foremost has also made over 20 steps, [unless its trainers name no state](bug-paused-trainers-without-a-state-are-left-behind.md).
 
 The story `hangs` then found that no clock started for a stage whose trainers had hung before they had a state. It does now, unless that state is known to be out of reach.
 

@@ -17,6 +17,7 @@ const offWorkAfter = 20 * time.Second
 type sittingOut struct {
 	lasted  time.Duration
 	since   uint64 // the foremost stage's step
+	step    uint64 // its own stage's
 	stage   *stage
 	offWork bool
 }
@@ -38,12 +39,19 @@ func (c *Conductor) watchTrainers(now time.Time) {
 				continue
 			}
 			if out.lasted += elapsed; seat.hasTrainerAtWork() || (out.stage != s && !out.offWork) {
-				out.lasted, out.since = 0, foremost
+				out.lasted, out.since, out.step = 0, foremost, s.step
 			}
-			offWork := out.lasted > max(s.deadline, offWorkAfter) && (c.isPipelined() || (len(c.stages) > 1 && s.last != nil && placement.IsFarBehind(out.since, foremost)))
+			isLeftBehind := len(c.stages) > 1 && s.last != nil && placement.IsFarBehind(out.since, foremost) && !seat.mayHaveTheOnlyWeights()
+			offWork := out.lasted > max(s.deadline, offWorkAfter) && (c.isPipelined() || isLeftBehind)
 			out.stage, out.offWork, c.workersChanged = s, offWork, c.workersChanged || offWork != out.offWork
 		}
 	}
+}
+
+// mayHaveTheOnlyWeights reports whether the stage has not gone on without a trainer that names no state. Nobody else
+// could be given that one's weights, and it could not follow if the stage went far ahead.
+func (s *seat) mayHaveTheOnlyWeights() bool {
+	return (s.last.GetHasTrainer() || s.handedInFor > 0) && s.last.GetStanding() == nil && s.stage.step <= s.sitsOut.step+1
 }
 
 func (s *seat) hasTrainerAtWork() bool {

@@ -63,7 +63,8 @@ func (s *stage) skipToPlan(now time.Time) {
 			}
 		}
 		// Trainers without a state have nothing to pass on, and would have to go through the skipped steps one by one.
-		hasState := slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetStanding() != nil })
+		hasState := slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetStanding() != nil }) &&
+			!slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.absence(now) == nil && seat.mayHaveTheOnlyWeights() })
 		isFar := working == 0 || (hasState && placement.IsFarBehind(s.step, next.FirstStep))
 		if coming > 0 && isFar && placement.IsShort(working, len(s.stageByID), len(s.stages)) {
 			s.skipsTo[s.index] = next.FirstStep

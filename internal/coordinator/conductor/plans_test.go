@@ -197,6 +197,9 @@ func TestARefusedHolderKeepsItsStageFromNewcomersForOneDeadlineOnly(t *testing.T
 
 func TestAStageThatOnlyAveragesIsGivenOthersWhenItsTrainersAreGone(t *testing.T) {
 	p := newParade([]uint64{10, 10}, []uint64{1, 2, 3, 4}, []uint64{5, 6, 7})
+	for _, id := range []uint64{5, 6, 7} {
+		p.reports[id].Standing = &pb.Standing{Trainer: &pb.Position{Stage: 1, Step: 10}}
+	}
 	if p.pass(t, time.Minute); p.plan.Version != 1 {
 		t.Fatalf("while all may be computing, there is the plan %v", p.plan)
 	}
@@ -216,5 +219,29 @@ func TestALaggingStageWithoutAStateSkipsNothingWhileItHasTrainers(t *testing.T) 
 	p.reports[4].Leaving, p.reports[5].Leaving = true, true
 	if p.pass(t, 45*time.Second); p.steps[1] < 300 {
 		t.Errorf("its newcomers still wait for it at step %d", p.steps[1])
+	}
+}
+
+// Such trainers have the only copy of their weights, and need every later result. They may pause, or only be slow.
+func TestAStageWithoutAStateWaitsForItsTrainersWhileTheirPeersAreThere(t *testing.T) {
+	p := newParade([]uint64{10, 10}, []uint64{1, 2, 3, 4}, []uint64{5, 6, 7})
+	p.handsIn = func(id uint64) bool { return id <= 4 }
+	if p.pass(t, 6*time.Minute); p.steps[0] < 40 || p.steps[1] != 10 {
+		t.Fatalf("the stages have decided the steps %v", p.steps)
+	}
+	for _, id := range []uint64{5, 6, 7} {
+		p.reports[id].Leaving = true
+	}
+	if p.pass(t, time.Minute); p.steps[1] < 40 {
+		t.Errorf("with its peers gone, the stage still waits after step %d", p.steps[1])
+	}
+}
+
+func TestOneKeysStateMakesNoStageSkipWhoseOtherTrainersHaveNone(t *testing.T) {
+	p := newParade([]uint64{300, 10}, []uint64{1, 2, 3}, []uint64{4, 5})
+	p.reports[5].Standing = &pb.Standing{}
+	p.join(7, 8)
+	if p.pass(t, 15*time.Second); p.steps[1] != 10 {
+		t.Errorf("it has skipped to step %d", p.steps[1])
 	}
 }
