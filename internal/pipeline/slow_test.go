@@ -49,6 +49,13 @@ func TestASlowStepIsNotCutShortWhileItsMicrobatchesComeBack(t *testing.T) {
 	runWithoutFaults(t, 865)
 }
 
+// All that these swarms send goes through one relay of 2.5 Mbit/s, so the first microbatch needs over ten deadlines to come back.
+func TestASlowStepIsNotCutShortWhileItsMicrobatchesGoOn(t *testing.T) {
+	for _, seed := range []uint64{1402, 1660, 1758} {
+		runWithoutFaults(t, seed)
+	}
+}
+
 func TestAMicrobatchWaitsForANeighbourBehindAFullRelay(t *testing.T) { runWithoutFaults(t, 323) }
 
 func TestAnOverratedRelayCostsNoMicrobatches(t *testing.T) {

@@ -68,12 +68,12 @@ type Dealer struct {
 	begunAt  time.Time
 	tickedAt time.Time
 	movedAt  time.Time // the last deal, or when those under way last halved
-	// returnedAt is when a microbatch last came back, which made it so many.
-	returnedAt time.Time
-	returned   int
-	asked      bool
-	begun      bool
-	heldUpBy   int // a stage, or -1
+	// crossedAt is when a microbatch last crossed a boundary, which made it so many crossings.
+	crossedAt time.Time
+	crossed   uint64
+	asked     bool
+	begun     bool
+	heldUpBy  int // a stage, or -1
 	// open counts the first stages, whose microbatches are not over, and announced those that think so.
 	open, announced int
 }

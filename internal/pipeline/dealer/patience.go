@@ -11,7 +11,7 @@ const (
 	// Stragglers are given up if nothing is dealt, and not half of them come back, in this many times what they should
 	// take, but a deadline at least.
 	patience = 3
-	// Whatever any peer says of itself, one must come back within this many deadlines, unless most peers are so slow.
+	// Whatever any peer says of itself, one must cross a boundary within this many deadlines, unless most peers are so slow.
 	mostDeadlines = 10
 )
 
@@ -22,14 +22,27 @@ type backlog struct {
 	workS float64
 }
 
-// isOverdue gives slow peers the time that they claim, but only while microbatches keep coming back.
+// isOverdue gives slow peers the time that they claim, but only while microbatches keep moving.
 func (d *Dealer) isOverdue(now time.Time, nodes [][]node) bool {
-	if returned := min(d.finished, int(d.next)); returned > d.returned {
-		d.returned, d.returnedAt = returned, now
+	if crossed := d.crossings(nodes); crossed > d.crossed {
+		d.crossed, d.crossedAt = crossed, now
 	}
 	claimedS, mostS := d.patienceS(nodes)
 	stillS := now.Sub(d.movedAt).Seconds()
-	return stillS > claimedS || min(stillS, now.Sub(d.returnedAt).Seconds()) > mostS
+	return stillS > claimedS || min(stillS, now.Sub(d.crossedAt).Seconds()) > mostS
+}
+
+// crossings counts the microbatches that have entered each stage, and left it again. No claim counts for more than were dealt.
+func (d *Dealer) crossings(nodes [][]node) uint64 {
+	crossed := min(uint64(max(0, d.finished)), d.next)
+	for _, stage := range nodes[1:] {
+		var taken, settled uint64
+		for _, n := range stage {
+			taken, settled = taken+uint64(n.load.GetTaken()), settled+uint64(d.shift(n.Peer).GetSettled())
+		}
+		crossed += min(taken, d.next) + min(settled, d.next)
+	}
+	return crossed
 }
 
 // patienceS notes each peer's backlog, and returns how long the step may stand still. Only tasks that have ended count.
