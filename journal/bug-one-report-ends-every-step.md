@@ -13,3 +13,5 @@ A hand-in before the dealer's close starts the round, but not its clock.
 **Tests.** `TestNoPeersWordEndsTheOthersMicrobatches` and `TestAHandInThatComesTooSoonEndsNoMicrobatches`.
 
 **Cost.** None that was seen. A liar can still waste that inherited step, and [what it draws to itself](bug-liar-swallows-microbatches.md).
+
+**Attacked** by somebody else: read for changes of plan and leader and for false counts, and run through fresh seeds under [a judge that limits each stage's time](bug-judges-excuse-the-wait-for-other-stages.md).

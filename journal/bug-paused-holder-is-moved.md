@@ -13,3 +13,5 @@ In the same swarms, no paused peer is moved.
 **Test.** `TestAPauseDoesNotCostAStageTheOnlyTrainerThatHasItsWeights`.
 
 **Cost.** A peer whose trainer has gone for good is seldom moved to serve as an owner.
+
+**Attacked** by somebody else: read for changes of plan and leader and for false counts, and run through fresh seeds under [a judge that limits each stage's time](bug-judges-excuse-the-wait-for-other-stages.md).

@@ -18,6 +18,14 @@ def delay(entries, step):
             call["replied_at"] += 99
 
 
+def hand_in_late(entries, receipt):
+    """One stage is waited for until it hands in. Its round is then in time, and so is every receipt."""
+    delay(entries, receipt["step"])
+    for call in entries["call"]:
+        if "accepted_at" in call and call["step"] == receipt["step"] and call["state"]["stage"] == receipt["stage"]:
+            call["accepted_at"] += 99
+
+
 def backward(entries, call):
     return next(t for t in entries["task"] if t["call"] == call["passes"] and t["event"] == "backward")
 
@@ -36,6 +44,7 @@ LIES = {
     rounds.slices_cover: lambda e, call, r: r["slices"][0].update(to=r["slices"][0]["to"] + 1),
     rounds.within_deadline: lambda e, call, r: delay(e, r["step"]),
     rounds.hard_end: lambda e, call, r: delay(e, r["step"]),
+    rounds.no_extra_time: lambda e, call, r: (delay(e, r["step"]), e.update(no_extra_time=[{"after": 0, "last": r["step"]}])),
     rounds.fewest_dropped: lambda e, call, r: e.update(may_drop=[ALWAYS | {"peers": ["x"], "suspects": [], "most": 1}]),
     rounds.nobody_else_is_dropped: lambda e, call, r: (e.update(only_costs=[ALWAYS | {"suspects": []}]), r.update(members=[])),
     rounds.one_plan: lambda e, call, r: r.update(plan=r["plan"] + 1),
@@ -63,6 +72,7 @@ OF_STATES = {
     training.true_export: lambda e, call, r: e.update(export=[{"steps": [1], "digests": ["00"]}]),
 }
 OF_MICROBATCHES = {
+    rounds.no_stage_holds_the_others_up: lambda e, call, r: hand_in_late(e, r),
     training.all_or_none: lambda e, call, r: r.update(aborted="by itself"),
     training.stored_together: lambda e, call, r: e["listing"].append({"name": "", "asked_at": float("inf"), "steps": []}),
     training.true_norm: lambda e, call, r: r.update(norm=r["norm"] * 1.001),

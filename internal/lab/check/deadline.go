@@ -21,6 +21,8 @@ const (
 	electionS = 10
 	// tellingS is for the decision to reach a peer that it leaves out.
 	tellingS = 10
+	// drainDeadlines is for the earlier stages of a pipeline to finish their microbatches, once a later one has.
+	drainDeadlines = 10
 )
 
 func (r *round) checkDeadline() {
@@ -39,6 +41,7 @@ func (r *round) checkDeadline() {
 	if rule, what := r.overrun(r.ownS()); rule != "" {
 		r.violate(rule, "%s", what)
 	}
+	r.checkWaitForOthers()
 	r.checkDroppedAreTold()
 }
 
@@ -47,7 +50,7 @@ func (r *round) deadlineS(during span) float64 {
 }
 
 // ownS is the most of its wait for which the round itself must answer. A pipeline's stages hear their outcomes together,
-// so one round that is in time explains the wait of all, but not the time that a receipt says its own round took.
+// so one round that is in time explains the wait of all, as far as checkWaitForOthers allows. A receipt's word can only convict.
 func (r *round) ownS() float64 {
 	isInTime := func(other *round) bool { rule, _ := other.overrun(never); return rule == "" }
 	switch {
@@ -58,6 +61,41 @@ func (r *round) ownS() float64 {
 	default:
 		return r.receipt.ElapsedS
 	}
+}
+
+// checkWaitForOthers limits a pipeline's step, whether or not the other stages hand in. The first stage's microbatches end
+// last, and within a deadline every round's clock runs. A new leader has to end them again.
+func (r *round) checkWaitForOthers() {
+	if r.Work.Microbatches == 0 {
+		return
+	}
+	drainedS := min(r.computedS(), r.clockStartS()) + drainDeadlines*r.Work.DeadlineS
+	wait := span{min(r.round(r.step, 0).computedS(), drainedS), min(r.decidedS, r.endS)}
+	for _, t := range r.terms {
+		if wait.holds(t.fromS) {
+			wait.fromS = t.fromS
+		}
+	}
+	tookS, allowedS := 0.0, hearingS+r.Work.DeadlineS+r.Work.HardEndS()
+	for _, piece := range pieces(wait, spansOf(r.faults)) {
+		if r.everyStageIsThere(piece) {
+			tookS += r.ledS(piece)
+		}
+	}
+	if tookS > allowedS && r.someoneListened(span{r.clockStartS(), wait.toS}) {
+		r.violate(MissedHardEnd, "the step was still undecided %.1f s after its microbatches; the limit for all its stages is %.1f s", tookS, allowedS)
+	}
+}
+
+// everyStageIsThere reports whether each stage has a peer. A step may wait without end for one that has none.
+func (r *round) everyStageIsThere(during span) bool {
+	there := map[int]bool{}
+	for _, seat := range r.seatsRunning(r.step) {
+		if !r.away(seat.name, during) {
+			there[seat.stage] = true
+		}
+	}
+	return len(there) == r.Work.Stages
 }
 
 // overrun says which rule the time of the round's decision breaks, if any. It counts mostS at most.

@@ -89,22 +89,37 @@ func TestAStepThatOnlyOneStageAbortsIsFound(t *testing.T) {
 	}
 }
 
-func TestALateStageExplainsAnothersWaitButNotItsOwnOverrun(t *testing.T) {
-	for _, overran := range []bool{false, true} {
+// The first stage hands in some time after the last one, whose round is over at once by its receipt.
+func TestALateStageExplainsAnothersWaitOnlySoFar(t *testing.T) {
+	for name, c := range map[string]struct {
+		computes, idles float64 // in deadlines: before its microbatches are over, and after
+		silent, overran bool
+		broken          bool
+	}{
+		"it computes on":                 {computes: 4},
+		"the other's receipt owns up":    {computes: 4, overran: true, broken: true},
+		"it computes without end":        {computes: 14, broken: true},
+		"it hands in a little late":      {computes: 4, idles: 0.5},
+		"it is waited for until it does": {idles: 4, broken: true},
+		"it never hands in":              {idles: 4, silent: true, broken: true},
+	} {
 		r := newPipeline(t)
-		last, lateS := uint64(r.Work.Rounds), 2*r.Work.HardEndS()
+		last, lateS := uint64(r.Work.Rounds), (c.computes+c.idles)*r.Work.DeadlineS
 		for i, p := range r.Peers() {
 			r.event(history.Reply, p.Name, last).AtS += lateS
-			if i%2 == 1 {
-				r.event(history.HandIn, p.Name, last).AtS += lateS
+			if i%2 == 0 {
+				r.event(history.Worked, p.Name, last).AtS += c.computes * r.Work.DeadlineS
+				if r.event(history.HandIn, p.Name, last).AtS += lateS; c.silent {
+					r.remove(history.HandIn, p.Name, last)
+				}
 			}
 		}
-		if overran {
-			r.event(history.Reply, "uni-0", last).Receipt.ElapsedS = lateS
+		if c.overran {
+			r.event(history.Reply, "uni-1", last).Receipt.ElapsedS = lateS
 		}
 		got := r.judge(t).Violations
-		if slices.ContainsFunc(got, func(v check.Violation) bool { return v.Rule == check.MissedHardEnd }) != overran {
-			t.Errorf("the first stage overran: %v; got %v", overran, got)
+		if slices.ContainsFunc(got, func(v check.Violation) bool { return v.Rule == check.MissedHardEnd }) != c.broken {
+			t.Errorf("%s: got %v", name, got)
 		}
 	}
 }

@@ -61,8 +61,7 @@ func (j *judge) checkHangs(report *pb.Report) {
 	if j.askedStep != shift.Step {
 		j.askedStep, j.askedAt = shift.Step, w.now
 	}
-	const microbatchesTake = 30 * time.Second
-	if took, allowed := w.now-j.askedAt, microbatchesTake+w.deadline()*3/2+5*time.Second; took > allowed {
+	if took, allowed := w.now-j.askedAt, microbatchesTake+w.hardEnd(); took > allowed {
 		j.violate(hardEnds, "step %d is undecided %v after a trainer asked for it", shift.Step, took)
 	}
 }

@@ -51,6 +51,7 @@ func (v *Violation) String() string {
 type judge struct {
 	askedStep uint64 // the last that a trainer has asked for
 	askedAt   time.Duration
+	stepClock *stepClock
 
 	w            *world
 	handIns      map[handInKey]handIn

@@ -11,6 +11,9 @@ import (
 
 // The hard end: every round commits or aborts within 1.5 deadlines + 5 s of its first hand-in, whatever the faults.
 // Only time without a leader does not count, nor that in which a pipeline's round is over and waits for the other stages'.
+// checkStep limits that wait.
+
+func (w *world) hardEnd() time.Duration { return w.deadline()*3/2 + 5*time.Second }
 
 // A conductor that hears no peer for this long leads nobody. It may be dead, paused, or the one that is cut off.
 const deafAfter = 2 * reportIdle
@@ -57,7 +60,7 @@ func (j *judge) noteHandIn(clock *roundClock, from *peer, report *pb.Report) {
 // checkHardEnd does not restart the clock for a new conductor. But that one can know no more than it has heard, so
 // the hand-ins of peers that have died meanwhile do not count against it.
 func (j *judge) checkHardEnd(key stepKey, clock *roundClock) {
-	open, hardEnd := span{max(clock.firstHeardAt, clock.oldestAt), j.w.now}, j.w.deadline()*3/2+5*time.Second
+	open, hardEnd := span{max(clock.firstHeardAt, clock.oldestAt), j.w.now}, j.w.hardEnd()
 	if open.to-open.from <= hardEnd {
 		return
 	}

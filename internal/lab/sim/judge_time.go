@@ -41,6 +41,7 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 	}
 	j.noteLeader()
 	j.checkHangs(report)
+	j.checkStep(t, report)
 	if report.Plan != 0 {
 		j.endUnreached(t, report.Stage)
 	}

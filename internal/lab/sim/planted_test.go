@@ -335,6 +335,19 @@ func TestPlantedOverlapBugs(t *testing.T) {
 	plantAll(t, plantedOverlapBugs, Overlap, "^TestOverlapSeeds$")
 }
 
+var plantedHangBugs = []plantedBug{
+	{"a stage in which nobody hands in keeps the others waiting", []edit{
+		{"../coordinator/conductor/stage.go", "now.Sub(s.closedAt) > s.deadline {", "now.Sub(s.closedAt) > 4*s.deadline {"},
+	}},
+	{"the dealer waits for a hung trainer", []edit{
+		{"../pipeline/dealer/patience.go", "return stillS > claimedS ||", "return stillS > 10*claimedS ||"},
+	}},
+}
+
+func TestPlantedHangBugs(t *testing.T) {
+	plantAll(t, plantedHangBugs, Hangs, "^TestHangSeeds$")
+}
+
 func TestPlantedBeginningBugs(t *testing.T) {
 	plantAll(t, plantedBeginningBugs, Beginning, "^TestBeginningSeeds$")
 }

@@ -98,6 +98,7 @@ func (t *term) drain() {
 			w.judge.announced(t, s)
 			w.noteActivation(s)
 		}
+		w.judge.noteClose(t, dispatch.Order.Course)
 		t.sendOrder(w.running(dispatch.To), dispatch.Order)
 	}
 	for _, stage := range out.Withdrawn {

@@ -1,6 +1,7 @@
 """What docs/local-api.md promises of a run's recipe and first weights."""
 
 from record import key
+from rules.rounds import longest_times
 from settings import DEADLINE_S
 
 
@@ -21,8 +22,9 @@ def one_beginning(record):
 def refused_costs_nothing(record):
     """A trainer with another recipe is not counted, is given nothing, saves nothing, and is not waited for."""
     for span in record.entries["refused"]:
+        took_s = longest_times(record)
         for r in record.within(span):
-            if r.get("aborted") or r["elapsed_s"] >= DEADLINE_S or {m["name"] for m in r["members"]} & set(span["names"]):
+            if r.get("aborted") or took_s[key(r)] >= DEADLINE_S or {m["name"] for m in r["members"]} & set(span["names"]):
                 yield f"{key(r)} counts or waits for a trainer with another recipe"
     for call in record.calls:
         if call.get("refused") and "reply" in call and call["reply"].get("error", {}).get("code") != "wrong_recipe":

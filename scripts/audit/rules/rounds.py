@@ -8,6 +8,8 @@ from settings import DEADLINE_S, HARD_END_S
 
 # Past the deadline: the time for news to travel, and for each retry to move its bytes.
 NEWS_S, RETRY_S = 2, 2
+# For the earlier stages of a pipeline to finish their microbatches, once a later one has.
+DRAIN_S = 10 * DEADLINE_S
 
 
 def one_outcome(record):
@@ -83,8 +85,8 @@ def slices_cover(record):
 
 
 def overruns(record, timed, allowed_s):
-    """A pipeline's stages hear their outcomes together, so one round that is in time explains the wait of all.
-    It does not explain the time that a receipt says its own round took."""
+    """A pipeline's stages hear their outcomes together, so one round that is in time explains the wait of all,
+    as far as no_stage_holds_the_others_up allows. A receipt's word can only convict."""
     late = [(r, took_s) for r, took_s in timed if took_s > allowed_s(r)]
     stages = collections.Counter(r["step"] for r, _ in late)
     explained = {step for step, count in stages.items() if record.settings.microbatches and count < record.settings.stages}
@@ -141,6 +143,41 @@ def time_with_a_leader(record, start, end):
 def hard_end(record):
     for r, took_s in overruns(record, decision_times(record), lambda _: HARD_END_S):
         yield f"{key(r)} was decided after {took_s:.1f} s with a leader; its hard end is at {HARD_END_S:.0f} s"
+
+
+def longest_times(record):
+    """Gives each outcome's time as it was seen from outside, or as its receipt says if that is more."""
+    seen = {key(r): took_s for r, took_s in decision_times(record)}
+    return {k: max(seen.get(k, 0), r["elapsed_s"]) for k, r in record.receipts.items()}
+
+
+def no_extra_time(record):
+    for steps in record.entries["no_extra_time"]:
+        for (stage, step), took_s in longest_times(record).items():
+            if steps["after"] < step <= steps["last"] and took_s > DEADLINE_S:
+                yield f"{stage, step} took {took_s:.1f} s, though its trial allows no time for retries"
+
+
+def waits_for_stages(record):
+    """Yields each step of a pipeline, and its time with a leader from the end of its microbatches, which is last in stage 0."""
+    ends = collections.defaultdict(list)
+    for call in record.calls:
+        if (tally := call.get("reply", {}).get("tally")) and call["state"] and not tally.get("early"):
+            ends[call["step"]].append(call["replied_at"] + (DRAIN_S if call["state"]["stage"] else 0))
+    for step, ended in ends.items():
+        if heard := [at for (_, decided), at in record.decided_at.items() if decided == step]:
+            resumed = [halt["to"] for halt in record.entries["halt"] if halt["step"] == step]
+            start = max(min(ended), record.decided_at.get((0, step - 1), 0), *resumed)
+            yield step, time_with_a_leader(record, start, max(start, min(heard)))
+
+
+def no_stage_holds_the_others_up(record):
+    """Within a deadline of that end every round's clock runs, whether or not its trainers hand in.
+    Only a step that ends in a rollback has waited for a state that nobody had."""
+    rollbacks = {rollback["at_step"] for r in record.receipts.values() for rollback in r.get("rollbacks", [])}
+    for step, took_s in waits_for_stages(record):
+        if took_s > NEWS_S + DEADLINE_S + HARD_END_S and step not in rollbacks:
+            yield f"step {step} was decided {took_s:.1f} s after its microbatches"
 
 
 def fewest_dropped(record):
