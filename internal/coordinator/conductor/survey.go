@@ -173,13 +173,23 @@ func (s *Survey) summon(stage int, tie drift.Tie) {
 // addPipeline tells the planner what the microbatches cost. Speeds are relative to the mean of those timed.
 func (s *Survey) addPipeline(settings *pb.Pipeline, present []*volunteer, begun bool) {
 	var sumS, timed float64
+	// An idle trainer speaks for one step, which cannot end while a stage has nobody. So it counts if just that is lacking.
+	var atWork, busy int
+	for _, v := range present {
+		if !v.sitsOut.offWork {
+			if atWork++; !v.last.GetShift().GetIdle() {
+				busy++
+			}
+		}
+	}
+	needsIdlers := busy < s.work.Stages && atWork >= s.work.Stages
 	for i, v := range present {
 		peer := &s.swarm.Peers[i]
 		if peer.MemoryBytes = float64(v.hello.GetStageMemoryBytes()); settings.GetMicrobatches() == 0 {
 			continue
 		}
 		// A weight of 0 may only mean that the last step had no microbatch for it.
-		peer.Contributes = !v.last.GetShift().GetIdle() && !v.sitsOut.offWork
+		peer.Contributes = (needsIdlers || !v.last.GetShift().GetIdle()) && !v.sitsOut.offWork
 		if peer.Compute > 0 {
 			sumS, timed = sumS+1/peer.Compute, timed+1
 		}

@@ -101,6 +101,14 @@ func TestArchiveSeeds(t *testing.T) {
 	}
 }
 
+// Two peers for two stages were both put in the first, while one's trainer sat out a step. That step never ended.
+func TestAStageWithoutPeersIsGivenOneWhoseTrainerSitsOutAStep(t *testing.T) {
+	t.Parallel()
+	if v := Run(3200242, nil, Archiving).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
 func TestDiskSeeds(t *testing.T) {
 	t.Parallel()
 	for _, story := range []Story{Disks, Disks.WithTarget()} {
