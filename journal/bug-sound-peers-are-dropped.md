@@ -15,3 +15,5 @@ so the next step does not wait for it either. In `disks` 3101137 one peer owns e
 
 `lab sim --story disks --target --heavy --seed 3101137` shows it too: one peer that can be dialled owns both stages of nine peers, and downloads take up to twice the deadline.
 Seed 3101117 of that story also fails, as faults leave one peer for a pipeline of two stages, and the judge still wants progress. Neither run gives a wrong answer.
+
+In `archive` 3202990 with `--target --heavy`, a newcomer to a stage of one sits out more steps than the judge allows, as it recomputes that replica's state over a slow line and does not copy it.

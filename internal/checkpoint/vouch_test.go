@@ -153,3 +153,14 @@ func TestACopyOfOneSidesSnapshotWinsNoTie(t *testing.T) {
 		t.Errorf("it offers %v", digests)
 	}
 }
+
+func TestAStateRecomputedFromAnAgreedOneVotesInATieAfterARestart(t *testing.T) {
+	tied := &pb.Receipt{Step: 12, Aborted: "tied", DisputedStep: 12, Tie: []*pb.Volunteer{{Id: 1}, {Id: 2}}}
+	for votes, roots := range map[bool][]*pb.Snapshot{true: {agreed(3)}, false: {agreed(3), snapshot(0, 9, "lone")}} {
+		third := holder(3, append(roots, unvouched("sound", 1))...)
+		digests := offered(tied, &pb.Standing{Trainer: &pb.Position{Step: 9}, Stuck: true}, holder(1, unvouched("sound", 1)), holder(2, unvouched("faulty", 2)), third)
+		if slices.Contains(digests, "sound") != votes {
+			t.Errorf("beside %d states that are vouched for, it offers %v", len(roots), digests)
+		}
+	}
+}
