@@ -6,7 +6,7 @@
 
 **Cause.** A round's clock began at its first hand-in, so a stage that handed in late, or never, was in time. That excused all the others, whose own time was then their receipts' word.
 
-**Fix.** Each judge now times a step by itself, from the end of its microbatches, and allows a deadline and a hard end. The microbatches have a limit too: 30 s in the simulator,
+**Fix.** Each judge now times a step by itself, from the end of its microbatches, and allows a deadline and a hard end. The microbatches have a limit too: 30 s in the simulator (ten times that if a fault makes a trainer ten times slower),
 and elsewhere ten deadlines after a later stage's have ended. A receipt's time can only convict. Excused are the time without a leader, and a stage without a peer (in the simulator, without one that has a state; in the audit, a step that rolls back).
 In the simulator and the lab these limits begin anew with each leader, as it must end the microbatches again. A round's own hard end does not.
 

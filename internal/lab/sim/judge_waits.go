@@ -10,7 +10,7 @@ import (
 
 // A pipeline's round waits for the other stages. That has a limit, as each of them has one, whether or not its trainers hand in.
 
-// No story's microbatches take longer under one conductor, with all its patience.
+// No story's microbatches take longer under one conductor, with all its patience, unless a trainer is made sluggish.
 const microbatchesTake = 30 * time.Second
 
 // A stepClock starts when the conductor in office hears that a trainer asks for microbatches.
@@ -62,6 +62,9 @@ func (j *judge) checkStep(t *term, report *pb.Report) {
 	what, from, allowed := "its microbatches ended", c.closedAt[key.stage], w.deadline()+w.hardEnd()
 	if from == 0 {
 		what, from, allowed = "a trainer asked for microbatches, which still go on", c.askedAt, microbatchesTake
+		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.habits.sluggishUntil > c.askedAt }) {
+			allowed *= sluggishBy
+		}
 	}
 	if w.now-from <= allowed {
 		return

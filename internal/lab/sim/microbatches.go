@@ -59,6 +59,8 @@ func (t *trainer) pipe() (over, void bool) {
 	return false, void
 }
 
+const sluggishBy = 10
+
 // compute does one pass.
 func (t *trainer) compute(task station.Task) {
 	p, c := t.peer, t.call
@@ -72,7 +74,7 @@ func (t *trainer) compute(task station.Task) {
 	output := p.w.judge.tasked(p, at, task)
 	takes := p.computeTakes / 2
 	if p.w.now < p.habits.sluggishUntil {
-		takes *= 10
+		takes *= sluggishBy
 	}
 	t.think(takes, func() {
 		if task.Pass == station.Loss {
