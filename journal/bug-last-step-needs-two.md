@@ -8,7 +8,7 @@
 
 **Why it is left.** The archive could take the survivor's word. But then a kill and one mishap would make the export wrong, where now it is only old.
 
-**Attacked** by somebody else: it also shows when a replica that was alone has gone wrong, and a newcomer recomputes the last step just as the run ends (`--seed 414`).
+**Attacked** by somebody else: it also shows when a replica that was alone has gone wrong, and a newcomer recomputes the last step just as the run ends (`--seed 414`, and 3303843 with `--target`).
 The two states are one word against another, and no trainer is left to ask, so the archive can only guess or take neither. The judge had excused that, and no longer does.
 
 **Test.** `TestARunThatEndsWithOneOfTwoReplicasKilledLeavesItsLastStepInTheArchive`.
