@@ -1,0 +1,223 @@
+# The bugs
+
+One file for each bug that was found in `394f3b0`, or in the fixes since: how it showed, its cause, its fix, its test and its cost.
+[What the fixes cost](100-what-the-fixes-cost.md) sums the costs up.
+
+## Open
+
+- [A liar that is a step's only member can have an average of NaN committed](bug-a-lone-liar-stores-nans.md)
+- [A hostile owner can have honest members dropped as disputers](bug-an-owner-frames-a-disputer.md)
+- [The coder is slightly biased beside a spike](bug-coder-is-biased-beside-a-spike.md)
+- [With `init --weights`, all but the weights of the first state rests on one seat's word](bug-first-optimizer-state-is-believed.md)
+- [A heavy newcomer's first bits stay in the average](bug-heavy-newcomer-adds-noise.md)
+- [A run can end with its last step's state missing from the archive](bug-last-step-needs-two.md)
+- [A member that claims great speed can swallow a step's microbatches](bug-liar-swallows-microbatches.md)
+- [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
+- [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
+- [One lying member can give joiners and the export other weights](bug-lying-member-feeds-joiners.md)
+- [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
+- [Cuts that are found pair by pair hold a round past its deadline](bug-pairs-cut-past-deadline.md)
+- [A very slow step loses microbatches, though nothing has failed](bug-slow-step-is-cut-short.md)
+- [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
+- [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
+- [Every step aborts if the only peers that can aggregate have lost their trainers](bug-the-only-owner-has-no-trainer.md)
+- [A step can be committed to one disk](bug-three-disks-can-be-one.md)
+
+## Fixed: lost data
+
+- [Aborts pushed out the receipts that led from the archive's state](bug-aborts-outlive-receipts.md)
+- [The archive copied nothing of a stage behind NAT](bug-archive-cannot-copy-from-nat.md)
+- [With a target, the archive copied no result](bug-archive-copies-no-results-with-a-target.md)
+- [An archive that was off for long had nothing to export](bug-archive-off-for-long.md)
+- [A restarted archive had the stage rolled back past steps that it held](bug-archive-restart-rolls-back.md)
+- [A cut alone gave up steps that were committed and saved](bug-away-holders-lose-steps.md)
+- [A verdict that waited for the other stages committed on no disk, or with a revoked peer](bug-barrier-holds-a-stale-verdict.md)
+- [A disk from before a restore replaced the restored ledgers](bug-earlier-generation-wins.md)
+- [The first weights were in no backup](bug-first-weights-in-no-backup.md)
+- [A late fetch deleted the only copy of the first weights](bug-first-weights-replaced.md)
+- [`peer`, `archive` and `export` deleted the user's own files](bug-foreign-files-deleted.md)
+- [A restore's generation came from the clock alone](bug-generation-from-the-clock.md)
+- [`init` overwrote the organiser's weights](bug-init-overwrites-weights.md)
+- [A stage that lagged was given no newcomers, and lost its weights with its last peer](bug-lagging-stage-is-starved-and-loses-its-weights.md)
+- [With a large state, the last disk that had it was useless](bug-large-state-needs-two-disks.md)
+- [With no archive, a stage's last holder left at once and without a word](bug-last-holder-leaves.md)
+- [A lone coordinator on an old disk decided committed steps again](bug-lone-old-disk-carries-on.md)
+- [A database could lose its last transactions unnoticed](bug-lost-last-transaction.md)
+- [A result that read wrong at the start was removed](bug-misread-result-is-removed.md)
+- [After a restore no state was old enough to go on from](bug-no-state-for-a-restore.md)
+- [A lone coordinator on an old disk answered, after all its peers had restarted](bug-old-disk-answers.md)
+- [One key that never trained replaced the archive's model](bug-one-key-false-state.md)
+- [One key's claim had others delete their states, or load its own](bug-one-keys-claim-deletes-states.md)
+- [A script that paused was moved to another stage, with the only weights of its own](bug-paused-holder-is-moved.md)
+- [Holders that were paused, or still reading their disks, lost committed steps](bug-paused-holders-lose-steps.md)
+- [A stage without a state went on without its paused trainers, which had the only weights](bug-paused-trainers-without-a-state-are-left-behind.md)
+- [A pipeline gave up steps that its disks could make, and a sound stage was offered for a rollback](bug-pipeline-goes-too-far-back.md)
+- [A pipeline rolled back to a step that another stage could not reach, and then further](bug-pipeline-rolls-back-twice.md)
+- [At etcd's quota, every copy counted as damaged](bug-quota-ruins-every-copy.md)
+- [A read that failed for a moment deleted sound states and results](bug-read-error-deletes-states.md)
+- [A restart before the first save deleted results](bug-restart-before-first-save.md)
+- [A restart deleted results that no state contained](bug-restart-prunes-unsaved-results.md)
+- [`restore` deleted a ledger that had been moved to `ledger.old`](bug-restore-deletes-ledger-old.md)
+- [A tie never ended though the true state was there](bug-revoking-ends-the-run.md)
+- [A stage rolled back to first weights that nobody had](bug-rollback-to-lost-first-weights.md)
+- [A second save of a step deleted the state that was vouched for](bug-second-save-deletes-a-vouched-state.md)
+- [A lagging stage skipped so far that trainers without a state could not follow](bug-skip-strands-trainers-without-a-state.md)
+- [On a full disk, the organiser was told to empty the only folder](bug-told-to-empty-the-folder.md)
+- [Trying a backup out could take the live run down](bug-trial-restore-harms-the-run.md)
+- [A true state that only one peer had was never used, and was rolled back past](bug-true-state-of-one-peer.md)
+- [A stage rolled back by itself, though somebody who was away had the steps](bug-unasked-rollback-forgets-holders.md)
+- [A volunteer deleted the results of steps that were given up](bug-undone-results-are-pruned.md)
+- [A failed read at the archive deleted the files beside it](bug-unread-state-takes-others.md)
+- [A state that had rotted went on counting among the three disks](bug-volunteers-never-scrub.md)
+- [The organiser's word for a rollback was used in a later stall](bug-waiver-outlives-its-stall.md)
+
+## Fixed: wrong answers
+
+- [A tie was recomputed from one side's own state](bug-a-mishap-ties-for-ever.md)
+- [Under autocast, a stage computed with random weights after a load](bug-autocast-keeps-weights-from-before-load.md)
+- [The imaginary part of a complex parameter was never trained](bug-complex-parameters.md)
+- [A copy of the faulty weights won a tie](bug-copy-wins-a-tie.md)
+- [`Average.counted` was true for values that are not in the average](bug-counted-is-untrue.md)
+- [A cut by hand untied a weight unseen](bug-cut-by-hand-unties-a-weight.md)
+- [With local steps, weights that a script loaded were averaged into the run](bug-diloco-takes-loaded-weights.md)
+- [The other stages applied a diverged replica's microbatches](bug-diverged-microbatches-count.md)
+- [Lost weights without a history were taken on trust after all](bug-doubts-are-forgotten.md)
+- [A hook's penalty on a large weight was silently lost](bug-exact-norm-has-no-gradient.md)
+- [`export` gave a lost step's model as the run's](bug-export-of-lost-history.md)
+- [Any buffer switched off the check that the first weights are complete](bug-first-weights-half-taken.md)
+- [With local steps, the momentum of refused weights reached the run](bug-inner-moments-outlive-refused-weights.md)
+- [A returning peer's diverged state was vouched for because another peer had been alone](bug-lone-vouch-for-another-peer.md)
+- [After a restore or a forced start, a trainer that named no history went on with lost weights](bug-lost-weights-go-on.md)
+- [A diverged state passed for vouched once its sketch's file was missing or unreadable](bug-missing-sketch-vouches.md)
+- [A lone coordinator on an old disk dealt the same samples again](bug-old-disk-deals-again.md)
+- [A ledger that was known to be old was still listed, and backed up, as if it were current](bug-old-ledger-still-lists.md)
+- [With an older torch, a loaded NAdam or ASGD state was rounded](bug-older-torch-rounds-loaded-state.md)
+- [With overlap, a gradient on refused weights still counted](bug-overlap-counts-foreign-gradient.md)
+- [A restart made a fetched state a second key's word](bug-restart-makes-a-copy-a-witness.md)
+- [After a load, a fused optimizer paired its state with the wrong weights](bug-restart-scrambles-fused-state.md)
+- [A result that was damaged after the reply was applied](bug-result-damaged-while-read.md)
+- [After a resume, `Trainer` read an iterable dataset from its start again](bug-resume-repeats-iterable-data.md)
+- [A revoked key's state stayed the archive's best, and one key could displace all others](bug-revoked-keys-state-stays.md)
+- [A second tie made a state good again that the first had taken back](bug-second-tie-restores-a-wrong-state.md)
+- [A skipped update looked like rounding, and the seal missed values that change places](bug-skipped-update-looks-like-rounding.md)
+- [A tiny first hand-in put its sound partner out for good](bug-tiny-first-hand-in.md)
+- [A sound replica's vote was ignored during a pause](bug-vote-ignored-in-a-pause.md)
+- [A sound replica's vote was lost with its leader](bug-vote-lost-with-leader.md)
+
+## Fixed: security
+
+- [A small activation made a trainer allocate any amount of memory](bug-activation-bomb.md)
+- [One key that kept leaving and coming back made a plan each time](bug-comings-make-plans.md)
+- [One key, even a revoked one, took gigabytes of a coordinator's memory](bug-decode-bomb.md)
+- [One key could abort every step of a pipeline with a false sketch](bug-false-sketch-aborts-every-step.md)
+- [The first key could claim a stage's recipe for good](bug-first-key-claims-recipe.md)
+- [With `init --weights`, the first seat could start a run from any weights](bug-first-weights-are-not-the-organisers.md)
+- [Any key could replace a stage's first weights, and fix them for good](bug-first-weights-hijack.md)
+- [An average of NaN could be committed and given to trainers](bug-max-norm-lone-member.md)
+- [A norm that was NaN or negative reached the schedules](bug-nan-norm-in-schedules.md)
+- [One member could make the coordinators store 1 MB with each call](bug-offers-fill-the-ledger.md)
+- [One key's sketches could stop a stage, even after it was revoked](bug-one-sketch-stops-a-stage.md)
+- [One key's vote could split the sound replicas into two camps](bug-one-vote-splits-a-camp.md)
+- [A restore forgot revocations, and revived withdrawn invites](bug-restore-forgets-bans.md)
+- [After a restore, a running peer could miss a revocation](bug-revocation-missed-after-restore.md)
+- [A revoked key went on reading the organiser's weights, and kept its stage from beginning](bug-revoked-reads-weights.md)
+- [A key could take a second name, and have another volunteer revoked in its place](bug-second-name.md)
+- [A stranger's certificates took gigabytes of a coordinator or a peer](bug-stranger-certificate-bomb.md)
+- [One key could fill a coordinator's memory with answers that it never read](bug-unread-answers.md)
+- [A save without a sketch passed for vouched](bug-unsketched-save-poisons-archive.md)
+
+## Fixed: crashes
+
+- [`init` took a `--values` that cannot work, and an absurd `--cores` crashed a peer](bug-absurd-sizes.md)
+- [With accelerate on a GPU, the optimizer's state stayed on the CPU](bug-accelerate-leaves-state-on-cpu.md)
+- [A state's claimed size took gigabytes of memory](bug-claimed-size.md)
+- [With local steps, one NaN or one repeated step spoilt a peer for good](bug-diloco-never-recovers.md)
+- [One report crashed the coordinator of a large stage](bug-large-stage-nil-receipt.md)
+- [One frame from a member crashed its neighbours in a pipeline](bug-neighbour-crashes-a-station.md)
+- [`Unavailable` escaped when a trainer checked its recipe](bug-outage-crashes-trainer.md)
+- [A follower that was paused during etcd's copy made the leader's file grow](bug-paused-follower-fills-the-leader.md)
+- [Recovery needed four times the ledger in memory](bug-recovery-needs-4x-memory.md)
+- [Any key could fill a peer's memory with frames to be relayed](bug-relay-flood.md)
+- [A trainer that slept for a few steps died of `FileNotFoundError`](bug-sleeping-trainer-crashes.md)
+- [The trainer lost its peer's socket in a deep folder, or after a `chdir`](bug-socket-path.md)
+- [A stage that was cast after the cut crashed in its first pass](bug-stage-cast-after-cut.md)
+
+## Fixed: hangs
+
+- [With a bound, one slow link or full disk stopped a stage of two](bug-a-bound-stops-a-stage-of-two.md)
+- [A trainer that asked again promptly never got its result](bug-ask-again-never-dials.md)
+- [With clipping, sound replicas were refused or tied](bug-clipping-splits-cpu-from-gpu.md)
+- [TF32 reached into updates and sketches](bug-coarse-products-reach-an-update.md)
+- [A database that was ahead of its log passed for damage](bug-database-ahead-of-its-log.md)
+- [A dead trainer's step kept a stalled stage from rolling back](bug-dead-trainer-blocks-rollback.md)
+- [With a few hundred trainers, nobody was dealt samples](bug-deals-collapse.md)
+- [A peer gave the path of a state that had been deleted](bug-deleted-state-is-named.md)
+- [A pipeline waited for ever for a stage without peers, though it had a peer for it](bug-empty-stage-beside-an-idle-trainer.md)
+- [A trainer that was out of memory stayed, and lost every microbatch](bug-full-stage-loses-every-microbatch.md)
+- [A guest could keep a round with a bound on norms open for ever](bug-guest-norms-hang.md)
+- [One key's hellos stalled the conductor](bug-hello-paths-stall.md)
+- [One disk that hung aborted every step of a small stage](bug-hung-sync-aborts-every-step.md)
+- [One hung trainer of three filled the others' disks](bug-hung-trainer-fills-disks.md)
+- [A pipeline waited for ever on hung trainers, and said that it was healthy](bug-hung-trainer-stalls-pipeline.md)
+- [A trainer that hung in a task held the pipeline for an hour, or for ever](bug-hung-trainer-stretches-patience.md)
+- [Placement left a stage empty because it had idled the spare peers](bug-idling-leaves-a-stage-empty.md)
+- [After a change of leader, one party to a tie was not told to recompute](bug-inherited-party-is-not-told.md)
+- [Trainers that were slow to hand in after their microbatches lost their deadline](bug-late-hand-ins-lose-their-deadline.md)
+- [A leader whose records differed put both sound followers in quarantine](bug-leader-outvotes-sound-copies.md)
+- [A round had no clock until a member handed in](bug-left-out-hand-in-waits.md)
+- [A coordinator hung up on an honest peer with many questions](bug-many-questions-hang-up.md)
+- [If no coordinator had the first weights, `catch_up` hung for ever](bug-missing-weights-hang-silently.md)
+- [A pipeline hung when its only holder of a state returned behind NAT](bug-nat-holder-without-a-seat.md)
+- [An old token stranded a coordinator with an empty disk](bug-old-token-strands-a-coordinator.md)
+- [After an old disk that lost no step, running peers ignored the conductor for ever](bug-older-epoch-is-ignored.md)
+- [One peer that disputed results aborted every round](bug-one-peer-disputes-every-result.md)
+- [One member's report ended every step's microbatches before they began](bug-one-report-ends-every-step.md)
+- [First weights that had given way hid a stage's loss](bug-other-first-weights-hide-a-loss.md)
+- [A padded message cut joiners and the archive off, and eight ended every term](bug-padded-messages.md)
+- [A pause of a pipeline's peer left it and its trainer waiting for each other](bug-paused-peer-deadlocks-stage.md)
+- [Pruning deleted the plan of a stage that had not begun](bug-pruned-plan-strands-a-stage.md)
+- [A peer that was refused kept its stage from getting others](bug-refused-peer-holds-its-stage.md)
+- [A tie stood although two disks had the true state](bug-restart-takes-a-true-vote.md)
+- [Two honest replicas tied for good by rounding](bug-rounding-ties-for-good.md)
+- [Files that were set aside stopped a volunteer without a word](bug-set-aside-fills-the-limit.md)
+- [After a long cut, the coordinators waited for TCP](bug-slow-to-heal.md)
+- [A follower's two snapshots, noted out of order, passed for damage](bug-snapshots-out-of-order.md)
+- [A stage whose trainers were gone stopped the pipeline for ever](bug-stage-without-trainers-stops-the-pipeline.md)
+- [In a stopped run the rollback never came, and nobody saved](bug-stopped-run-never-rolls-back.md)
+- [A trainer that was behind when the run stopped was never told](bug-stopped-run-never-tells.md)
+- [A leader whose first port was cut kept the lead, and stopped the run](bug-unreachable-leader-keeps-the-lead.md)
+
+## Fixed: other promises
+
+- [A cut dropped a sound peer as well as those that were cut off](bug-a-cut-costs-more-than-the-fewest.md)
+- [A stage aborted for want of an owner that was moving into it](bug-a-moved-owner-owns-nowhere.md)
+- [A receipt's excerpt was cut by the next plan's groups](bug-excerpt-by-the-next-plan.md)
+- [A peer that was excused went on getting microbatches](bug-excused-peer-keeps-getting-microbatches.md)
+- [`export` found no model on a read-only disk](bug-export-read-only.md)
+- [A killed trainer's forked workers kept its peer in the run](bug-forked-workers-keep-peer.md)
+- [Each stage that a peer served got the whole budget for chunks](bug-guest-memory-budget.md)
+- [An overtaken order let the last peers go before the archive had the last step](bug-late-order-lets-a-peer-go.md)
+- [A wave of newcomers had most of a pipeline idled](bug-most-peers-are-idled.md)
+- [A new leader committed a remnant of a stage](bug-new-leader-commits-a-remnant.md)
+- [Peers that returned to one slow replica each fetched everything from it](bug-one-slow-replica.md)
+- [A key got a fresh allowance each time that it dialled](bug-redial-resets-limits.md)
+- [Behind a slow relay nearly every microbatch was lost](bug-slow-relay-loses-every-microbatch.md)
+- [Two fuzz targets failed on stale assertions, and one knew too little of the protocol](bug-stale-fuzzers.md)
+- [An optimizer whose step made an unsavable state failed after the recipe was fixed](bug-state-that-cannot-be-saved.md)
+- [One straggler held a round well past its deadline](bug-straggler-past-deadline.md)
+- [Peers that started at once shared a folder](bug-two-peers-one-folder.md)
+- [A peer of unknown speed was dealt a whole step](bug-untimed-newcomer-takes-the-whole-step.md)
+
+## Fixed: tests and scripts
+
+- [The benchmarks' script failed in a fresh clone](bug-benchmarks-need-a-tag.md)
+- [No judge limited a round's wait for the other stages](bug-judges-excuse-the-wait-for-other-stages.md)
+- [A late dissent had two sound replicas refused at once](bug-late-dissent-refuses-the-sound.md)
+- [The simulator's tests starved the real swarms beside them](bug-test-script-starves.md)
+
+## Refuted, or with no possible fix
+
+- [A coordinator that decides nothing, or whose disk hangs, was suspected of stopping the run unseen](bug-coordinator-stalls-unseen.md)
+- [A key without a seat may be dealt samples](bug-deal-without-a-seat.md)
+- [Some 18,000 seats were thought to fill one write to the ledger](bug-seats-fill-a-write.md)
+- [Two bad disks of three, and waiting for all after an outage](bug-two-bad-disks.md)
