@@ -95,7 +95,7 @@ func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, err
 // SetAside takes a file from the archive without removing it.
 func (a *archivist) SetAside(item *archive.Item) {
 	f := item.File.(*file)
-	if !f.isDamaged() && f.failedRead {
+	if !f.isDamaged() && f.failedRead.Load() {
 		a.w.tally.Doubted++
 		a.restoreLater(f)
 		return

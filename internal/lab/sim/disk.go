@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
@@ -29,8 +30,8 @@ type file struct {
 	setAside bool
 	// doubted means that its peer has let it go, and will read it again.
 	doubted bool
-	// failedRead means that a read of it has failed since its peer last took it up.
-	failedRead bool
+	// failedRead means that a read of it has failed since its peer last took it up. An audit reads on several cores.
+	failedRead atomic.Bool
 
 	fetched   bool
 	snapshot  *pb.Snapshot

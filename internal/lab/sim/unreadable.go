@@ -50,7 +50,9 @@ func (w *world) archiveStartsAfter() time.Duration {
 // failsRead is an attempt to read the file.
 func (f *file) failsRead() bool {
 	fails := f.machine.w.now < f.machine.unreadableUntil
-	f.failedRead = f.failedRead || fails
+	if fails {
+		f.failedRead.Store(true)
+	}
 	return fails
 }
 
@@ -74,7 +76,8 @@ func (p *peer) restoreLater(f *file) {
 
 // restoreFile takes up a file, now or once it can be read.
 func (p *peer) restoreFile(f *file) {
-	switch f.doubted, f.failedRead = false, false; {
+	f.failedRead.Store(false)
+	switch f.doubted = false; {
 	case f.removed:
 	case f.failsRead():
 		p.restoreLater(f)
