@@ -10,4 +10,4 @@
 
 **Test.** `TestARunWithABoundGoesOnWithoutASecondMemberThatCannotTakePart`.
 
-**Cost.** Beside only such peers, a liar is [as good as alone](bug-a-lone-liar-stores-nans.md). A stage of two still aborts while one trainer hands in after the deadline, or the two are cut apart: a liar could stage both.
+**Cost.** Beside only such peers, a liar is [as good as alone](bug-a-lone-liar-stores-nans.md). That a stage of two still aborts while one trainer is always late, or the two are cut apart, is [an open bug](bug-a-late-trainer-stops-a-bounded-pair.md).

@@ -10,6 +10,8 @@
 
 **Tests.** conductor: `TestAReplicaThatWasGivenNoMicrobatchesSpoilsNoStep`.
 
-**Left.** A key that sits out its probation can spoil one step in three, and each receipt names it.
+**Left.** That a key which sits out its probation can spoil one step in three is [an open bug](bug-probation-is-sat-out.md).
 
 **Cost.** None.
+
+**Attacked** by somebody else, by reading: a peer that the dealer excuses takes no microbatches, and one tick without that excuse makes its word count. A new leader knows of no probation, and so aborts.

@@ -15,3 +15,5 @@ A hand-in just after that had half a deadline. If nobody was expected, the step 
 **What failed.** At first the judge was changed to let a deadline run from the end of the microbatches. That hid the bug, and is undone.
 
 **Cost.** A stage that nobody is expected in holds the pipeline for a deadline, not half of one. Trainers that take more than a whole deadline to hand in need a longer one.
+
+**Attacked** by somebody else, by reading: the clock cannot start while nobody has a way to the state, and the judge is as it was before.

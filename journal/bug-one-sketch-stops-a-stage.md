@@ -12,3 +12,6 @@ In a stage with sketches, a key could show three that differ by a little more th
 **Tests.** conductor: `TestOneKeysSketchesDoNotStopAStageThatHasNone`, `TestOneKeyIsNoCampOfSeveral`. `TestHandInsWithoutSketchesAreRefusedInAStageThatHasAgreedOnOne` guards the old rule.
 
 **Cost.** In a stage that has never agreed, a majority without sketches is no longer refused. The conductor sorts the votes twice for each count.
+
+**Attacked** by somebody else, by reading: no sketch is void in a stage whose trainers all send one. A peer puts it in every report of the hand-in, and refuses one that is malformed, and the wrappers clip values that are not finite.
+Where clients are mixed against the rule, a majority without sketches does switch the checks off, even for replicas that differ. An agreement in step 1 alone is remembered for only one step, as `agreed_step` is then 0.

@@ -142,3 +142,23 @@ func TestALoneLiarsAverageIsNotCommittedWithoutABound(t *testing.T) {
 		t.Error("the step commits an average that nobody else has measured")
 	}
 }
+
+func TestAStageOfTwoGoesOnThoughOneTrainerIsAlwaysLate(t *testing.T) {
+	testkit.KnownBug(t, "a-late-trainer-stops-a-bounded-pair", "a second member must measure")
+	for _, bounds := range []*pb.Bounds{nil, {Norm: 10}} {
+		s := newScript(t, fastLink, fastLink)
+		s.config.Settings.Bounds, s.config.LastReceipts = bounds, []*pb.Receipt{afterBoth()}
+		s.takeOver()
+		s.peers[1].idle = true
+		for range 3 * mostLateSteps {
+			if s.play(scriptedHardEnd, s.measuring(1, 1)); s.outcome.GetAborted() == "" {
+				break
+			}
+			s.Stored(s.now, s.outcome)
+			s.peers[0].handedInAt, s.peers[1].miss, s.outcome = time.Time{}, &pb.Miss{Step: s.outcome.Step}, nil
+		}
+		if s.outcome == nil {
+			t.Fatalf("with the bounds %v, step %d ended with %q", bounds, s.last.Step, s.last.Aborted)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package conductor
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -131,5 +132,29 @@ func TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline(t *testing.T) {
 	s.play(2*time.Second, wanting)
 	if s.outcome == nil && s.count((*seat).isMember) == len(s.seats) {
 		t.Errorf("after %v the round still waits for everybody", s.elapsed(s.now))
+	}
+}
+
+// The second owner's downlink falls when it has had all its parts, so that shows only once it is given some of the first's slices.
+func TestThrottlesThatOverlapHoldNoRoundPastItsDeadline(t *testing.T) {
+	testkit.KnownBug(t, "pairs-cut-past-deadline", "with 2 throttled")
+	for throttled := 1; throttled <= 2; throttled++ {
+		s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink/10, fastLink/10, fastLink/10)
+		s.play(scriptedDeadline+3*time.Second, func(seat int) *pb.Progress {
+			fallen := slices.IndexFunc(s.seats[:throttled], s.owns)
+			if fallen < 0 {
+				return s.holding(seat)
+			}
+			p := waiting(seat)
+			for other := range s.seats {
+				if seat == fallen && other != seat && s.seats[other].isMember() {
+					p.Flows = append(p.Flows, &pb.Progress_Flow{Seat: uint32(other), PartsMissing: 1})
+				}
+			}
+			return p
+		})
+		if s.outcome == nil {
+			t.Fatalf("with %d throttled, the round is open after %v", throttled, s.elapsed(s.now))
+		}
 	}
 }

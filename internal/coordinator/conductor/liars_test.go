@@ -111,3 +111,29 @@ func TestAReplicaThatWasGivenNoMicrobatchesSpoilsNoStep(t *testing.T) {
 		}
 	}
 }
+
+// The key shows the right sketch for as long as it is on probation, and a false one whenever it may work again.
+func TestAKeyThatSitsOutItsProbationSpoilsFewSteps(t *testing.T) {
+	testkit.KnownBug(t, "probation-is-sat-out", "steps are spoilt")
+	const steps, liar = 30, 2
+	s, spoilt := newPipelineScript(t, 3), 0
+	for range steps {
+		for _, p := range s.peers {
+			p.sketch, p.handedInAt = sketchOf(1), time.Time{}
+		}
+		if s.seats[liar].probation == 0 {
+			s.peers[liar].sketch = sketchOf(2)
+		}
+		if s.play(scriptedHardEnd, s.holding); s.outcome == nil || (s.outcome.Aborted != "" && !drift.WasRefused(s.outcome, liar+1)) {
+			t.Fatalf("the outcome is %v", s.outcome)
+		}
+		if s.outcome.Aborted != "" {
+			spoilt++
+		}
+		s.Stored(s.now, s.outcome, &pb.Receipt{Stage: 1, Step: s.step, Plan: 1, Aborted: s.outcome.Aborted})
+		s.outcome = nil
+	}
+	if spoilt > steps/5 {
+		t.Errorf("%d of %d steps are spoilt", spoilt, steps)
+	}
+}
