@@ -225,11 +225,11 @@ func (s *puppetShow) beat() {
 		s.barrier.Withdraw(stage)
 	}
 	for _, verdict := range out.Receipts {
+		if last := s.config.LastReceipts[verdict.Stage].GetStep(); verdict.Step != last+1 {
+			s.Fatalf("decided step %d after step %d", verdict.Step, last)
+		}
 		receipts := s.barrier.Pass(verdict)
 		for _, receipt := range receipts {
-			if last := s.config.LastReceipts[receipt.Stage].GetStep(); receipt.Step != last+1 {
-				s.Fatalf("decided step %d after step %d", receipt.Step, last)
-			}
 			s.config.LastReceipts[receipt.Stage] = receipt
 		}
 		if receipts != nil {
