@@ -140,7 +140,7 @@ func TestThrottlesThatOverlapHoldNoRoundPastItsDeadline(t *testing.T) {
 	testkit.KnownBug(t, "pairs-cut-past-deadline", "with 2 throttled")
 	for throttled := 1; throttled <= 2; throttled++ {
 		s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink/10, fastLink/10, fastLink/10)
-		s.play(scriptedDeadline+3*time.Second, func(seat int) *pb.Progress {
+		s.play(scriptedDeadline+2*time.Second, func(seat int) *pb.Progress {
 			fallen := slices.IndexFunc(s.seats[:throttled], s.owns)
 			if fallen < 0 {
 				return s.holding(seat)
