@@ -11,3 +11,5 @@ Throttles that overlap do the same: the slices of one slow owner move to another
 Neither was built.
 
 **Tests.** `TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline` and `TestThrottlesThatOverlapHoldNoRoundPastItsDeadline` are expected to fail.
+
+`lab sim --story archive --target --seed 3303011` also overruns: an owner is relieved only at the deadline of 6 s, slices move twice, and the round is still open after 12 s. Why that owner was slow was not traced.

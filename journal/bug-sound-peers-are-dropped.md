@@ -17,3 +17,5 @@ so the next step does not wait for it either. In `disks` 3101137 one peer owns e
 Seed 3101117 of that story also fails, as faults leave one peer for a pipeline of two stages, and the judge still wants progress. Neither run gives a wrong answer.
 
 In `archive` 3202990 with `--target --heavy`, a newcomer to a stage of one sits out more steps than the judge allows, as it recomputes that replica's state over a slow line and does not copy it.
+
+Two more seeds drop a sound peer, and were not traced: `archive` 3302718 with `--target --heavy` for want of a hand-in, and `dips` 8302007 with `--target --large` for its upload.
