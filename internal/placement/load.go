@@ -10,6 +10,8 @@ const (
 	// A stage that cannot work is worse than any number of stages that are merely unsafe.
 	unsafeFlaw = 1
 	brokenFlaw = 1 << 10
+	// One that has workers, and lacks only an owner that it can use, is a move closer to working.
+	ownerlessFlaw = brokenFlaw * 3 / 4
 )
 
 // A load is what the cost model needs to know of one stage.
@@ -34,7 +36,7 @@ type load struct {
 func (m *model) tally(position int, peers []int) load {
 	l := load{boundaries: m.work.boundariesAt(position)}
 	var sites siteCount
-	var owners int
+	var owners, ownersOffWork int
 	microbatches := float64(m.work.Microbatches)
 	for _, i := range peers {
 		p := &m.peers[i]
@@ -55,7 +57,7 @@ func (m *model) tally(position int, peers []int) load {
 		if p.serves {
 			sites.add(p.Site)
 		}
-		owners += count(p.owns)
+		owners, ownersOffWork = owners+count(p.owns), ownersOffWork+count(p.owns && p.OffWork)
 	}
 	if l.rate > 0 {
 		l.computeS *= m.work.ComputeS / l.rate
@@ -67,5 +69,6 @@ func (m *model) tally(position int, peers []int) load {
 	oneSite := m.severalSites && sites.upToTwo < 2
 	fewOwners := len(peers) > owners*m.work.GroupMax
 	l.flaws = brokenFlaw*count(l.servers == 0) + unsafeFlaw*(count(l.servers < 2)+count(oneSite)+count(fewOwners))
+	l.flaws += ownerlessFlaw * count(l.servers > 0 && m.allOwners > 0 && ownersOffWork == m.allOwners)
 	return l
 }

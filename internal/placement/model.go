@@ -17,8 +17,9 @@ const assumedRate = 1.25e6
 type model struct {
 	swarm        Swarm
 	work         Work
-	peers        []peer         // by ID
-	severalSites bool           // among the peers that serve
+	peers        []peer // by ID
+	severalSites bool   // among the peers that serve
+	allOwners    int
 	whole        forecast.Round // with every peer, whatever its stage
 	pool         *forecast.Pool
 }
@@ -48,7 +49,7 @@ func newModel(swarm Swarm, work Work) (*model, error) {
 	}
 	for i, known := range swarm.Peers {
 		m.peers[i] = m.newPeer(i, behind[known.Port])
-		if m.peers[i].serves {
+		if m.allOwners += count(m.peers[i].owns); m.peers[i].serves {
 			sites.add(known.Site)
 		}
 	}

@@ -199,3 +199,19 @@ func TestALaggingStageWithUnderHalfOfTheMeanIsGivenNewcomers(t *testing.T) {
 		}
 	}
 }
+
+// A peer whose trainer does nothing owns only as a guest, so a stage that has all the owners, and none at work, commits nothing.
+func TestNoStageKeepsAllTheOwnersWhileTheyAreOffWork(t *testing.T) {
+	swarm := Swarm{Holders: map[uint64]int{3: 1, 4: 1, 5: 0, 6: 0}}
+	for id := range uint64(6) {
+		isOwner := id >= 4
+		swarm.Peers = append(swarm.Peers, Peer{
+			ID: id + 1, Site: int(id % 2), Up: 1e7, Down: 1e7, Reachable: true, Aggregates: isOwner, Contributes: !isOwner, OffWork: isOwner, Paused: isOwner,
+		})
+	}
+	before := Plan{Stages: [][][]uint64{{{1, 2, 5, 6}}, {{3, 4}}}}
+	plan, err := Replan(before, swarm, Work{Stages: 2, GroupMin: 2, GroupMax: 64, VectorBytes: 1e6}, 1)
+	if stageOf := plan.StageOf(); err != nil || stageOf[5] == stageOf[6] {
+		t.Errorf("the plan is %v (%v)", plan.Stages, err)
+	}
+}

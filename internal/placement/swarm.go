@@ -23,6 +23,7 @@ type Peer struct {
 	Contributes bool    // it has a trainer
 	JustMoved   bool    // or its stage needs its vote: little but a flaw is worth moving it
 	Silent      bool    // it keeps its place for now, but is probably gone
+	OffWork     bool    // its trainer does nothing, or it has none, so it can own only as another stage's guest
 	Paused      bool    // its trainer does nothing for now, but may still have the weights and come back
 	Behind      bool    // it lacks more than one result, and cannot work until it has caught up
 	Untried     bool    // its link is only a guess

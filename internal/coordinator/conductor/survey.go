@@ -131,7 +131,7 @@ func (s *Survey) add(now time.Time, v *volunteer, form figures, links *estimator
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
 		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Hazard: hazard,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless && !v.sitsOut.offWork,
-		Paused: v.sitsOut.offWork && (v.last.GetHasTrainer() || v.last.GetStanding() != nil),
+		OffWork: v.sitsOut.offWork, Paused: v.sitsOut.offWork && (v.last.GetHasTrainer() || v.last.GetStanding() != nil),
 		Silent: v.silence(now) != nil, Behind: v.pursuit.behind, JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()),
 	})
 	if up, down, _ := links.Shared(v.id); up.Limited || down.Limited {
