@@ -8,6 +8,8 @@
 
 **Fix.** The file's name has `copied-`.
 
-**Test.** `TestWhereAStateCameFromOutlastsARestart`.
+**Tests.** `TestWhereAStateCameFromOutlastsARestart`, `TestAFetchedStatesFileIsMadeAsACopy`.
 
 **Cost.** Format. A state that an older version has fetched still passes for its holder's own, until it is replaced.
+
+**Attacked** by somebody else: at first no fetched file had that name, as it was made before the state was marked as a copy. It is now made after.

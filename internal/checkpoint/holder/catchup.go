@@ -149,12 +149,12 @@ func (h *Holder) abandonFetch() {
 func (h *Holder) fetchSnapshot(now time.Time, source *pb.Source) (Leg, error) {
 	if wanted := source.Snapshot; h.fetching == nil || !checkpoint.Same(h.fetching.Snapshot, wanted) {
 		h.abandonFetch()
+		wanted = proto.CloneOf(wanted)
+		wanted.Copied, wanted.Traced, wanted.GivenBy = true, false, 0
 		file, err := h.host.NewSnapshot(wanted)
 		if err != nil {
 			return Leg{}, fmt.Errorf("%w (%w)", ErrNoRoom, err)
 		}
-		wanted = proto.CloneOf(wanted)
-		wanted.Copied, wanted.Traced, wanted.GivenBy = true, false, 0
 		h.fetching = h.Hold(wanted, file, vector.NewFingerprint(h.layout(wanted.SizeBytes)), nil)
 	}
 	var holders []uint64

@@ -48,3 +48,24 @@ func TestASecondSaveOfAStepDeletesNoStateThatIsVouchedFor(t *testing.T) {
 		}
 	}
 }
+
+// A register is a host that notes what its last file was made for, which is all that a later life knows of it.
+type register struct {
+	unanswered
+	named *pb.Snapshot
+}
+
+func (r *register) NewSnapshot(s *pb.Snapshot) (member.File, error) {
+	r.named = checkpoint.WithSketch(s, s.Sketch)
+	return noFile{}, nil
+}
+
+func TestAFetchedStatesFileIsMadeAsACopy(t *testing.T) {
+	now, host := time.Unix(1e9, 0), &register{}
+	h := New(now, member.New(1, 1, host), 1, host)
+	offered := &pb.Snapshot{Step: 16, SizeBytes: vector.ValueBytes, Digest: make([]byte, len(vector.Digest{}))}
+	_, err := h.fetchSnapshot(now, &pb.Source{Snapshot: offered, Holders: []*pb.Source_Holder{{Id: 2}}})
+	if err != nil || !host.named.GetCopied() {
+		t.Errorf("its file is made for %v (%v)", host.named, err)
+	}
+}
