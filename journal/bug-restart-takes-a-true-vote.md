@@ -11,3 +11,5 @@
 **Test.** `TestAStateRecomputedFromAnAgreedOneVotesInATieAfterARestart`.
 
 **Cost.** A trainer that brings one side's weights along by hand, to a peer with such a disk, now has a vote.
+
+**Attacked** by somebody else: a disk that was still being read had a vote before it had listed its copy of the wrong side. It now has none until it is read (`TestADiskThatIsStillBeingReadWinsNoTie`).

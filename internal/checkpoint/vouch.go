@@ -193,7 +193,7 @@ func (s *stock) hasAgreedRoot(h *holding) (found bool) {
 			return false
 		}
 	}
-	return found
+	return found && !h.holder.Standing.Unread // or else it may have more than it lists
 }
 
 func (s *stock) hasSeated(p Peer) bool {

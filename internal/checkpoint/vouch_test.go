@@ -164,3 +164,14 @@ func TestAStateRecomputedFromAnAgreedOneVotesInATieAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+// After a restart a disk lists its states one by one, and the copy from which its trainer came may be the last.
+func TestADiskThatIsStillBeingReadWinsNoTie(t *testing.T) {
+	tied := &pb.Receipt{Step: 12, Aborted: "tied", DisputedStep: 12, Tie: []*pb.Volunteer{{Id: 1}, {Id: 2}}}
+	third := holder(3, agreed(3), unvouched("faulty", 2))
+	third.Standing.Unread = true
+	digests := offered(tied, &pb.Standing{Trainer: &pb.Position{Step: 9}, Stuck: true}, holder(1, unvouched("sound", 1)), holder(2, unvouched("faulty", 2)), third)
+	if slices.Contains(digests, "faulty") {
+		t.Errorf("it offers %v", digests)
+	}
+}

@@ -64,7 +64,7 @@ func (p *Peer) keepReading(ctx context.Context, read func() error) {
 
 // admitUnread has a report say that the disk may have more, lest steps be given up on this peer's word.
 func (p *Peer) admitUnread(report *pb.Report) {
-	unread := p.unread.Load() > 0 || p.state.doubted > 0 || p.member.HasSpoilt()
+	unread := !p.state.checked || p.unread.Load() > 0 || p.state.doubted > 0 || p.member.HasSpoilt()
 	for _, standing := range append([]*pb.Standing{report.Standing}, report.Archive.GetStages()...) {
 		if standing != nil {
 			standing.Unread = unread

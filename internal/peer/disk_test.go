@@ -145,3 +145,12 @@ func TestAResultThatReadsWrongAtTheStartStaysWhileNoStateContainsIt(t *testing.T
 		t.Error("it passes for the step's result")
 	}
 }
+
+func TestAPeerThatIsStillCheckingItsStatesSaysThatItMayHaveMore(t *testing.T) {
+	p, _ := peerWithAState(t)
+	files := p.openSnapshots()
+	defer files[0].Close()
+	if !p.newReport(time.Now()).Standing.GetUnread() {
+		t.Error("it reports an empty disk")
+	}
+}
