@@ -183,3 +183,14 @@ func TestOneMembersBytesAreNotCopiedWhileOtherMembersHaveOthers(t *testing.T) {
 		t.Error("a newcomer is offered the forged state")
 	}
 }
+
+func TestATieSparesNoWordIfBothSidesHaveTakenTheirOwn(t *testing.T) {
+	copied := snapshot(0, 5, "earlier")
+	copied.Copied, copied.Traced = true, true
+	for root, spared := range map[*pb.Snapshot]uint64{snapshot(0, 5, "earlier"): 3, copied: 5} {
+		census := checkpoint.Take([]checkpoint.Peer{holder(1, root), holder(2, snapshot(0, 9, "later"))}, []*pb.Receipt{tiedAt11()})
+		if dispute, _ := census.Dispute(tiedAt11()); dispute.AfterStep != spared {
+			t.Errorf("a copy is %v, and the dispute is %v", root.Copied, dispute)
+		}
+	}
+}

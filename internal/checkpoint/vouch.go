@@ -77,18 +77,26 @@ func (s *stock) holdings(peers []Peer) (held []holding) {
 
 // narrow returns the dispute of a tie that stands. It spares one replica's word only as far as every party's own
 // state rests on that. A party that has no snapshot may have come from the first weights, unless it is stuck.
+// If two have each taken their own word, nothing shows that the later went on from the earlier, so neither is spared.
 func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 	if len(last.GetTie()) == 0 || last.Dispute == nil {
 		return last.GetDispute()
 	}
 	after := last.Dispute.BeforeStep
+	var own *pb.Snapshot
 	for _, party := range last.Tie {
 		i := slices.IndexFunc(peers, func(p Peer) bool { return p.ID == party.Id })
 		if i < 0 || (peers[i].Silent && !peers[i].Revoked && len(peers[i].Standing.Saved) == 0) {
 			return last.Dispute
 		}
 		if root := s.newestVouched(peers[i].Standing, nil); !peers[i].Revoked && (root != nil || !peers[i].Standing.Stuck) {
-			after = min(after, loneStep(root))
+			if after = min(after, loneStep(root)); loneStep(root) == 0 || root.Copied {
+				continue
+			}
+			if own != nil && own.Step != root.Step {
+				after = 0
+			}
+			own = root
 		}
 	}
 	return last.NextDispute(max(after, last.AgreedStep), last.Dispute.BeforeStep)
