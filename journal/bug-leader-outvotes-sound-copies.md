@@ -14,6 +14,4 @@ The leader's manifest was believed. If its records differed, yet passed every ch
 
 **Cost.** Each follower verifies its copy once more a minute. etcd's copy waits up to 8 s for a paused voter's word.
 
-**Left.** A member that is further behind than the best log reaches, or has another identity by now, must take that database, and nobody can
-vouch while nobody leads. That copy is checked against the last manifest, which is now a majority's. So it can differ only by what went wrong in its last minute.
-It takes one damaged disk and one that is behind, and then the two that have those records stand one against one.
+**Left open.** A member that is further behind than the best log reaches, or has an empty disk, [takes that database without a vote](bug-unvouched-copy-after-an-outage.md).

@@ -78,6 +78,34 @@ func TestTheBestLogDoesNotBringItsDatabase(t *testing.T) {
 	testkit.Must(others[0].Receipt(t.Context(), 0, 3))
 }
 
+// After an outage, the one that differs has the best log, and the third has an empty disk. Two would then outvote the sound one.
+func TestAnEmptyDiskTakesNoDatabaseThatAnotherCoordinatorContradicts(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "unvouched-copy-after-an-outage", "has copied a record that only one had")
+	nodes := newRun(t, 3)
+	leader, others, term := lead(nodes)
+	commit(t, term, 0, 3)
+	leader.diverge()
+	commit(t, term, 3, 4)
+	wantSteps(t, 4, nodes...)
+	for _, n := range nodes {
+		n.kill()
+	}
+
+	best, emptied := leader.openReplica(), others[0]
+	others[1].openReplica()
+	emptied.config.Dir = t.TempDir()
+	rep := emptied.openReplica()
+	eventually(t, "a copy, or a refusal", func() bool {
+		err := rep.copyBest(t.Context(), resumption{member: best.stopped.Voters[rep.from], best: best.stopped})
+		return err == nil || errors.Is(err, errContradicted)
+	})
+	copied, _ := checksumsIn(emptied.dataDir()) // After a refusal there is none.
+	if _, has := copied["revoked/0000000000000007"]; has {
+		t.Error("it has copied a record that only one had")
+	}
+}
+
 func restoredAlone(n *node) (dir string) {
 	dir = n.t.TempDir()
 	testkit.Check(n.t, Restore(backUp(n), dir, n.config.Address, 1))

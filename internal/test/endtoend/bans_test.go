@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -24,11 +26,11 @@ func TestBansOutliveARestore(t *testing.T) {
 	testkit.Check(t, os.MkdirAll(banned.Dir, 0o700))
 	testkit.Must(peer.Enrol(s.ctx, banned))
 	testkit.Must(coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: "banned", AndItsInvite: true}))
-	for began := time.Now(); time.Since(began) < testkit.Patience/2; time.Sleep(50 * time.Millisecond) {
-		if _, err := os.Stat(filepath.Join(witness.config.Dir, "bans.bin")); err == nil {
-			break
-		}
-	}
+	testkit.Eventually(t, "both bans on the peer's disk", func() bool { // They are two writes, and it may look between them.
+		var kept pb.Bans
+		data, _ := os.ReadFile(filepath.Join(witness.config.Dir, "bans.bin"))
+		return proto.Unmarshal(data, &kept) == nil && len(kept.Revoked) == 1 && len(kept.Withdrawn) == 1
+	})
 	stop()
 	witness.stop()
 
