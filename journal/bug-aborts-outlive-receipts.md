@@ -15,3 +15,5 @@ no longer does there, so it was run with a wait of 70 s in that place.
 **Cost.** Format: the record of an abort's size has a mark, and aborts that an older version stored count as commits. An old abort's receipt may no longer say who was dropped.
 The ledger is still bounded: to at least 500,000 aborts in a row divided by the stages, which with 8 stages and one abort a minute is 45 days. Beyond that the run cannot go on
 from the old state, but no file is deleted, and a new run can start from the export.
+
+**Attacked** by somebody else: read the abridging against the accounts, the peers' testimonies and a change of leader, and found nothing. The proof was not run again.

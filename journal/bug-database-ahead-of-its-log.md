@@ -11,3 +11,5 @@ it must hold the log's last transaction and a later one. A lone coordinator alwa
 
 **Cost.** One more verification before a member resumes. If no transaction shows that it is ahead, the copy still counts
 as damaged: it is set aside, and replaced by another coordinator's.
+
+**Attacked** by somebody else: a follower's database was put ahead of a log without any transaction, and all three were stopped. It counted as damaged, and the run came back by itself with every receipt. By reading, others can copy such a member's log only once it has resumed.

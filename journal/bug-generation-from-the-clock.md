@@ -12,3 +12,5 @@ was made. It says to move the unwanted one away.
 
 **Cost.** Whoever restores one backup twice must move the first restore's folders away, as the guide says anyway. If the second was made by
 an earlier clock, a disk of the first that comes back stops the run until it is taken away and the others are forced. No ledger is deleted.
+
+**Attacked** by somebody else: by reading only. With the clocks wrong as above, the advice to force is a trap while the first restore's disk still runs: the run goes back to that disk, and the others' ledgers are set aside.

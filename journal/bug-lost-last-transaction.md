@@ -10,3 +10,5 @@ If the log had no applied transaction since its snapshot, nothing showed that a 
 **Test.** `TestAStoppedMemberMissesItsLastTransaction`.
 
 **Cost.** One more verification for each copy, and one small file.
+
+**Attacked** by somebody else: read for a sound copy that would be called short, after a refused copy, a restore or a database ahead of its log, and found none.

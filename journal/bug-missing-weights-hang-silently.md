@@ -8,3 +8,5 @@ another peer was reading, dropped the first error, and waited.
 **Fix.** A read that fails, at the file or on the way, gives the turn back. Each address is asked once. The coordinator logs which file it lacks, and `restore` says to copy it.
 
 **Test.** `TestATrainerIsToldThatNoCoordinatorHasTheFirstWeights`. It cost nothing.
+
+**Attacked** by somebody else: the proof passes again. Read it with several peers, and with a file that only some coordinators have, and found nothing.

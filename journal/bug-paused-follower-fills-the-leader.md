@@ -10,3 +10,5 @@ fix with [the slow healing of cuts](bug-slow-to-heal.md).
 **Test.** `TestALeaderGivesUpACopyThatStandsStill`.
 
 **Cost.** A follower whose disk stalls for 5 s gets the copy again from its beginning.
+
+**Attacked** by somebody else: the proof passes again. Read how its time limits meet the wait for a voter's word, and found nothing.

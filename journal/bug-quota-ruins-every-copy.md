@@ -10,3 +10,5 @@ backed up, and is disarmed as it opens. While an alarm is in the database or the
 **Test.** `TestALedgerThatWasOnceFullIsNotDamaged`.
 
 **Cost.** Only pruning and the disk bound the file.
+
+**Attacked** by somebody else: the proof passes again. Read the alarm's way through the checks, backups and a start, and found nothing.

@@ -12,3 +12,5 @@ With a full ledger of 640 volunteers, the peak fell from 1,027 to 166 MB after a
 **Test.** `TestRecoveryDoesNotHoldTheLedgerInMemory`.
 
 **Cost.** After an outage, a copy may have to begin again once.
+
+**Attacked** by somebody else: the proof passes again. Read what a start or a replacement does to a copy under way, and found nothing.

@@ -9,3 +9,5 @@ own leftovers. The old ledger was also removed after a rename that had failed.
 [the rule for replaced ledgers](bug-earlier-generation-wins.md). A folder that an earlier build left between its two renames is still mended.
 
 **Tests.** `TestALedgerThatWasMovedOutOfTheWayIsNotDeleted`, `TestAnEarlierBuildsCrashWhileReplacingItsLedgerIsUndone`. It cost nothing.
+
+**Attacked** by somebody else: the proof passes again. Read each rename for a crash just after it, and found nothing.

@@ -7,3 +7,5 @@
 **Fix.** It keeps the union of all lists. **Test.** `TestARevocationAfterARestoreReachesARunningPeer`.
 
 **Cost.** A running peer goes on barring a key whose revocation a restore has lost, until it restarts.
+
+**Attacked** by somebody else: the proof passes again.

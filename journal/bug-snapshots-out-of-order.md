@@ -8,3 +8,5 @@ seemed to have a gap after a crash. That used up the one bad disk that the ledge
 **Fix.** The newest snapshot counts. It is noted again before the member resumes, because etcd starts from the last.
 
 **Test.** `TestSnapshotsThatWereNotedOutOfOrderAreNoDamage` writes such a log by hand. The race itself was not staged. It cost nothing.
+
+**Attacked** by somebody else: read for a crash between the two notes of a resumption, and found nothing.

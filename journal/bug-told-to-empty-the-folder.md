@@ -9,3 +9,5 @@ emptying the folder with the only ledger and the only key.
 is removed. A damaged `coordinator.json` is to be moved, not deleted. The guide's restore now begins by backing up and keeping what is left.
 
 **Tests.** `TestAFullDiskIsNotCalledDamage`, `TestADamagedKeyIsNotToBeDeleted`. It cost nothing.
+
+**Attacked** by somebody else: the proof passes again, and reading the mending found nothing.

@@ -11,3 +11,5 @@ A follower also dials the leader afresh after 4 s of silence, rather than wait f
 **Tests.** `TestALeaderThatOnlyTheLedgerReachesPassesTheLeadOn`, which needs network namespaces, and `TestWhenALeaderThatIsNotReachedResigns`.
 
 **Cost.** A cut of the first port between two coordinators now costs a failover, even if the peers would have done without.
+
+**Attacked** by somebody else: read for a sound leader that would resign, with slow links or a follower that is starting, and found none.

@@ -13,4 +13,4 @@ If the one that differs has the best log, the second copies its database. The tw
 **What is not.** One against one, nothing shows which is right, so the only safe course is to stop and ask the organiser. For that, stopped members must compare
 their records at a revision that both have, which takes a new call between coordinators. That was not built.
 
-**Test.** `TestAnEmptyDiskTakesNoDatabaseThatAnotherCoordinatorContradicts` is expected to fail.
+**Test.** `TestAnEmptyDiskTakesNoDatabaseThatAnotherCoordinatorContradicts` is expected to fail. With whole starts instead of one copy by hand, two coordinators served the wrong record in three tries of three.
