@@ -4,7 +4,7 @@
 
 - **A conductor that keeps turning and decides nothing** passes the watchdog, but not `status`: that says `stalled` once a round has lasted twice its deadline (`watch_test.go`). Nothing replaces such a conductor by itself.
 - **A hung disk.** On real processes, every `fsync` of one coordinator was held for 35 s. With three, steps went on with no gap of 2 s, whether it led or followed. A lone one stood still, and went on 3 s after its disk did.
-  A follower whose disk hangs is still shown as standing by.
+  A follower whose disk hangs is still shown as standing by, [which is open](bug-a-hung-follower-stands-by.md).
 - **A slow read** can still stop raft for a second inside etcd, [as before](06-the-ledger.md). It costs an election at most.
 - **10,000 volunteers on a machine that was 92% busy** [once fell behind for good](37-failover.md). The cause is still unknown.
 

@@ -14,3 +14,5 @@ organiser's only copy, and an archive overwrote any `stages.txt`. The download n
 **Cost.** None. A file in `results` that is named just like the peer's own, as `step-100-2024` or `scratch-1` is, still passes for one.
 
 **Attacked** by somebody else: every call that removes, renames or overwrites a file was read, which found [init-overwrites-weights](bug-init-overwrites-weights.md).
+A peer also overwrote any `coordinators.txt`. Its own list is now `swarmweave-coordinators.txt`, and the old name is only read, until there is a new one
+(`TestAPersonsOwnListOfCoordinatorsIsLeftAlone`, `TestTheCoordinatorsThatAnEarlierBuildNotedAreKnown`).

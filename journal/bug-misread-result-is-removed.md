@@ -10,4 +10,7 @@
 
 **Test.** `TestAResultThatReadsWrongAtTheStartStaysWhileNoStateContainsIt`.
 
-**Cost.** The half-made result that a kill leaves also stays that long. A file whose length fits no vector is still removed at the start.
+**Cost.** The half-made result that a kill leaves also stays that long.
+
+**Attacked** by somebody else, by reading: a result whose length fits no vector, as when it is cut short, was still removed at the start. Unless it is empty,
+it now goes to `set-aside/damaged`, where it counts towards `--disk-mb` until a person deletes it (`TestAResultThatIsCutShortIsSetAside`).

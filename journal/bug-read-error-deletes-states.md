@@ -19,3 +19,6 @@ A folder that cannot be listed stops the start, as it would pass for an empty on
 
 **Attacked** by somebody else: the first proof passes, and each removal was followed through a failed read. That found [misread-result-is-removed](bug-misread-result-is-removed.md),
 [unread-state-takes-others](bug-unread-state-takes-others.md) and [set-aside-fills-the-limit](bug-set-aside-fills-the-limit.md).
+
+**Attacked** again: a sound state that was vouched for was still removed if other bytes of its step were saved while it could not be read.
+It is now set aside (`TestAStateThatIsReplacedWhileItCannotBeReadIsSetAside`).

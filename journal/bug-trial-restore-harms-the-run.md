@@ -13,4 +13,4 @@ Both ways came with this release's fixes.
 
 **Cost.** A coordinator with an old token joins a restored run 8 s later. An old disk at an address that the restored run does not use is stopped by its peers alone.
 
-**No fix is possible** for a peer that takes part in a trial and then returns: to the live run, that is a real restore, and it stops until it is forced. The guide says so.
+**Open** are the cases in which [a trial passes for a restore](bug-a-trial-passes-for-a-restore.md).

@@ -262,3 +262,23 @@ func TestATrialOfABackupStopsNoRunThatHasALeader(t *testing.T) {
 	}
 	wantSteps(t, 3, nodes...)
 }
+
+// To a coordinator with an empty disk, a live run that is out of reach looks like one that is lost.
+func TestATrialOfABackupTakesNoCoordinatorWhileTheLiveRunIsDown(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "a-trial-passes-for-a-restore", "the trial has taken it")
+	nodes := newRun(t, 3)
+	trial, emptied := newNode(t, ""), nodes[1]
+	testkit.Check(t, Restore(backUp(nodes[0]), trial.config.Dir, trial.config.Address, 3))
+	for _, n := range nodes {
+		n.kill()
+	}
+	emptied.config.Dir, emptied.config.JoinToken = t.TempDir(), nodes[0].config.JoinToken
+	ctx := within(t, longWait-callTimeout)
+	trial.begin()
+	for emptied.begin(); pause(ctx, tick) == nil; {
+		if len(emptied.opened) > 0 {
+			t.Fatal("the trial has taken it")
+		}
+	}
+}

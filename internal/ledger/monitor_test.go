@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
@@ -97,4 +98,21 @@ func TestAMonitorHangsUpALineThatGoesQuiet(t *testing.T) {
 	ctx := within(t, longWait)
 	mute.with(func(*detector, time.Duration) { listener.listen(ctx, n.Address()) })
 	testkit.Check(t, ctx.Err())
+}
+
+// A write to the database holds this lock for as long as its disk hangs.
+func TestAFollowerWhoseDiskHangsIsNotTakenForSound(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "a-hung-follower-stands-by", "it passes for sound")
+	leader, others, term := lead(newRun(t, 3))
+	database := others[0].server.Backend().BatchTx()
+	database.LockOutsideApply()
+	defer database.Unlock()
+	_ = term.StorePlan(within(t, callTimeout), &pb.Plan{Version: 1}) // It only gives the follower something to write.
+	time.Sleep(2 * callTimeout)
+	for ctx := within(t, longWait/2); pause(ctx, tick) == nil; {
+		if leader.HearsAll() {
+			t.Fatal("it can store nothing, and it passes for sound")
+		}
+	}
 }

@@ -154,3 +154,44 @@ func TestAPeerThatIsStillCheckingItsStatesSaysThatItMayHaveMore(t *testing.T) {
 		t.Error("it reports an empty disk")
 	}
 }
+
+func TestAResultThatIsCutShortIsSetAside(t *testing.T) {
+	p := isolatedPeer(t)
+	dir := filepath.Join(p.config.Dir, "results")
+	testkit.Check(t, os.Mkdir(dir, 0o700))
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, "step-7-1"), []byte("cut short"), 0o600))
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, "step-8-1"), nil, 0o600))
+	_, files, err := resultstore.Open(dir)
+	testkit.Check(t, err)
+	for _, file := range files {
+		testkit.Check(t, p.restoreResult(t.Context(), file))
+	}
+	aside := testkit.Must(filepath.Glob(filepath.Join(p.config.Dir, asideFolder, "damaged", "*")))
+	if len(aside) != 1 || string(testkit.Must(os.ReadFile(aside[0]))) != "cut short" {
+		t.Errorf("it has set aside %v", aside)
+	}
+}
+
+func TestAStateThatIsReplacedWhileItCannotBeReadIsSetAside(t *testing.T) {
+	p, path := peerWithAState(t)
+	unread, input := p.state.store.Files()[0], testkit.Must(os.Create(filepath.Join(t.TempDir(), "input")))
+	defer input.Close()
+	testkit.Must(input.WriteAt([]byte("other"), 0))
+	second, contents, err := p.state.store.Save(input, int64(len("other")), &pb.Mark{Step: 1}, nil)
+	testkit.Check(t, err)
+	p.restoreSnapshot(second, contents)
+	p.examine(t.Context(), unread, false, p.restoreSnapshot)
+	if data, err := os.ReadFile(filepath.Join(p.config.Dir, asideFolder, filepath.Base(path))); string(data) != "the only copy" {
+		t.Errorf("it has set aside %q (%v)", data, err)
+	}
+}
+
+func TestTheCoordinatorsThatAnEarlierBuildNotedAreKnown(t *testing.T) {
+	p := &Peer{config: Config{Dir: t.TempDir()}}
+	for _, c := range [][3]string{{"coordinators.txt", "no address\nold:7300", "old:7300"}, {coordinatorsFile, "new:7300", "new:7300"}} {
+		testkit.Check(t, os.WriteFile(filepath.Join(p.config.Dir, c[0]), []byte(c[1]), 0o600))
+		if known := p.knownCoordinators(); len(known) != 1 || known[0] != c[2] {
+			t.Errorf("with %s it knows %v", c[0], known)
+		}
+	}
+}

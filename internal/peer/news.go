@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,8 +12,12 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/control"
 )
 
-// coordinatorsFile lets a restarted peer find the run when the coordinators of its invite are down, or replaced.
-const coordinatorsFile = "coordinators.txt"
+const (
+	// coordinatorsFile lets a restarted peer find the run when the coordinators of its invite are down, or replaced.
+	coordinatorsFile = "swarmweave-coordinators.txt"
+	// formerCoordinatorsFile is what earlier builds called it. It is only read, as a person's own file may have that name.
+	formerCoordinatorsFile = "coordinators.txt"
+)
 
 func (p *Peer) knownCoordinators() []string {
 	known := slices.Clone(p.config.Invite.Coordinators)
@@ -25,13 +30,24 @@ func (p *Peer) knownCoordinators() []string {
 }
 
 func savedCoordinators(dir string) []string {
-	saved, _ := os.ReadFile(filepath.Join(dir, coordinatorsFile)) // the invite is enough to start with
-	return strings.Fields(string(saved))
+	if saved := addressesIn(filepath.Join(dir, coordinatorsFile)); len(saved) > 0 {
+		return saved
+	}
+	return addressesIn(filepath.Join(dir, formerCoordinatorsFile))
+}
+
+func addressesIn(path string) []string {
+	saved, _ := os.ReadFile(path) // the invite is enough to start with
+	return slices.DeleteFunc(strings.Fields(string(saved)), func(word string) bool {
+		_, port, _ := net.SplitHostPort(word)
+		return port == ""
+	})
 }
 
 // heedNews acts on what the coordinators say besides their orders.
 func (p *Peer) heedNews(ctx context.Context) {
-	for known := (control.News{Coordinators: savedCoordinators(p.config.Dir)}); ; {
+	path := filepath.Join(p.config.Dir, coordinatorsFile)
+	for known := (control.News{Coordinators: addressesIn(path)}); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -55,7 +71,7 @@ func (p *Peer) heedNews(ctx context.Context) {
 		}
 		if len(news.Coordinators) > 0 && !slices.Equal(news.Coordinators, known.Coordinators) {
 			list := strings.NewReader(strings.Join(news.Coordinators, "\n"))
-			if err := atomicfile.Write(filepath.Join(p.config.Dir, coordinatorsFile), list); err != nil {
+			if err := atomicfile.Write(path, list); err != nil {
 				p.log.Warn("cannot note the coordinators, so a restart will need one of the invite's; free some space", "error", err)
 			}
 		}

@@ -87,8 +87,13 @@ func (p *Peer) restoreSnapshot(file *checkpointstore.File, contents checkpointst
 		return s.Stage == file.Snapshot.Stage && s.Step == file.Snapshot.Step && s.Step > 0 &&
 			(checkpoint.IsVouched(s) || !checkpoint.IsAgreed(file.Snapshot))
 	}
-	if p.state.checked && slices.ContainsFunc(p.state.Standing(time.Now()).GetSaved(), isRival) {
-		file.Remove() // it was replaced while it could not be read
+	isSame := func(s *pb.Snapshot) bool { return checkpoint.Same(s, file.Snapshot) }
+	if saved := p.state.Standing(time.Now()).GetSaved(); p.state.checked && slices.ContainsFunc(saved, isRival) {
+		if whole && checkpoint.IsVouched(file.Snapshot) && !slices.ContainsFunc(saved, isSame) {
+			p.setAside(file, errors.New("other bytes of its step were saved while it could not be read"))
+		} else {
+			file.Remove()
+		}
 	} else if s := p.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks); whole {
 		p.state.Add(s)
 	} else if p.state.Resume(s) {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/partstore"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
@@ -84,7 +86,7 @@ func (p *Peer) restoreResult(ctx context.Context, file *resultstore.File) error 
 	layout, fingerprint, err := file.Inspect(ctx)
 	switch {
 	case errors.Is(err, resultstore.ErrNoResult):
-		file.Remove()
+		p.setMisshapenAside(file)
 	case errors.Is(err, os.ErrNotExist):
 	case err != nil:
 		return err
@@ -95,4 +97,16 @@ func (p *Peer) restoreResult(ctx context.Context, file *resultstore.File) error 
 		p.announce()
 	}
 	return nil
+}
+
+// setMisshapenAside removes only an empty file. A result has its full size from the start, so any other has been damaged.
+func (p *Peer) setMisshapenAside(file *resultstore.File) {
+	if info, err := file.Stat(); err == nil && info.Size() == 0 {
+		file.Remove()
+		return
+	}
+	aside := filepath.Join(p.config.Dir, asideFolder, "damaged")
+	path := filepath.Join(aside, filepath.Base(file.Name()))
+	err := errors.Join(file.Close(), os.MkdirAll(aside, 0o700), atomicfile.Rename(file.Name(), path))
+	p.log.Error("set a damaged result aside; check the disk. Delete it once the run has gone on without it", "path", path, "error", err)
 }

@@ -177,7 +177,7 @@ func (s *Store) Flush() {
 }
 
 // ErrNoResult is for a file whose size fits no result, as when a crash left it empty.
-var ErrNoResult = errors.New("it was never a whole result")
+var ErrNoResult = errors.New("its size fits no result")
 
 // Inspect reads a file from an earlier life, in the chunks in which it was made. It stops if ctx ends. Any error
 // but ErrNoResult says nothing of the file's bytes, and it may be called again.

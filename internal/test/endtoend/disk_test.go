@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/peer"
@@ -132,5 +133,21 @@ func TestADownloadThatAKillCutShortIsRemoved(t *testing.T) {
 	s.settle()
 	if left := ada.files(".swarmweave-*"); len(left) != 1 || filepath.Ext(left[0]) != ".swp" {
 		t.Errorf("it has left %v", left)
+	}
+}
+
+func TestAPersonsOwnListOfCoordinatorsIsLeftAlone(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	const notes = "Ask Ada about the second one."
+	ada := s.add(1, func(config *peer.Config) {
+		testkit.Check(t, os.Mkdir(config.Dir, 0o700))
+		testkit.Check(t, os.WriteFile(filepath.Join(config.Dir, "coordinators.txt"), []byte(notes), 0o600))
+	})[0]
+	read := func(path string) string { return string(testkit.Must(os.ReadFile(path))) }
+	testkit.Eventually(t, "the coordinator noted", func() bool {
+		return slices.ContainsFunc(ada.files("*coordinators.txt"), func(path string) bool { return read(path) == s.founder.Address })
+	})
+	if has := read(filepath.Join(ada.config.Dir, "coordinators.txt")); has != notes {
+		t.Errorf("it now has %q", has)
 	}
 }

@@ -386,3 +386,25 @@ func TestAnOldDiskDealsNoSampleAgain(t *testing.T) {
 	s.coordinate(old)
 	testkit.Eventually(t, "a deal from the forced disk", func() bool { return all[0].deal(testkit.Patience) != 0 })
 }
+
+func TestAPeerThatHasSeenATrialOfABackupStopsNoLiveRun(t *testing.T) {
+	testkit.KnownBug(t, "a-trial-passes-for-a-restore", "the live run has stopped")
+	s := newRun(t, oneGroup)
+	stop, all := s.coordinate(s.founder), s.add(1)
+	s.settle()
+	s.wantAverage(s.handInAll(1, all)...)
+	stop()
+	trial, backup := s.founder, filepath.Join(s.dir, "backup.zip")
+	trial.Dir += "-trial"
+	testkit.Must(ledger.Backup(s.ctx, s.founder.Dir, backup))
+	testkit.Check(t, ledger.Restore(backup, trial.Dir, trial.Address, 1))
+	stop = s.coordinate(trial)
+	s.wantAverage(s.handInAll(2, all)...)
+	stop()
+	s.coordinate(s.founder)
+	for began := time.Now(); time.Since(began) < testkit.Patience/2; time.Sleep(50 * time.Millisecond) {
+		if s.countLines("start it once with --force") > 0 {
+			t.Fatal("the live run has stopped")
+		}
+	}
+}

@@ -156,3 +156,32 @@ func TestARestoreDecidesWhatBecomesOfFilesThatWereTooOld(t *testing.T) {
 		t.Errorf("a lost step hides the run's own model: %s", printed)
 	}
 }
+
+// The first weights are a pipe, so copying them takes as long as the test likes.
+func TestTheArchiveKeepsTheStateOfABackupThatIsSlow(t *testing.T) {
+	testkit.KnownBug(t, "a-slow-backup-misses-its-state", "the archive has let its state go")
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada := s.join("ada", 1)
+	s.startArchive("0")
+	advance := func() {
+		s.wantCommit(ada)
+		s.saveState(ada)
+		s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
+	}
+	advance()
+	path := filepath.Join(s.dir, "run", "first-weights.safetensors")
+	testkit.Check(t, syscall.Mkfifo(path, 0o600))
+	s.start((*exec.Cmd).Start, "backup", "--dir=run", "backup.zip")
+	testkit.Eventually(t, "the ledger copied", func() bool {
+		weights, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0) // it fails until there is a reader
+		if err == nil {
+			t.Cleanup(func() { weights.Close() })
+		}
+		return err == nil
+	})
+	for range 30 {
+		if advance(); testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "checkpoints", "stage-0-step-1-*"))) == nil {
+			t.Fatal("the backup is of step 1, and the archive has let its state go")
+		}
+	}
+}
