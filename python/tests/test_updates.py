@@ -10,6 +10,7 @@ from torch.overrides import TorchFunctionMode
 
 import swarmweave
 from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, activation_bytes
+from swarmweave.torch.arithmetic import whole_products
 from swarmweave.torch.seal import Seal, fingerprint
 
 
@@ -111,6 +112,18 @@ def test_a_scripts_coarse_products_reach_neither_an_update_nor_a_sketch(switch):
         assert products.allowed == {("matmul", "ieee"), ("mv", "ieee")}
         assert precisions() == ["tf32", "bf16"]
         assert switch == "newer" or torch.get_float32_matmul_precision() == "medium"
+    finally:
+        torch.set_float32_matmul_precision("highest")
+
+
+def test_updates_that_overlap_in_one_process_have_whole_products_until_the_last_ends():
+    torch.set_float32_matmul_precision("medium")
+    try:
+        with contextlib.ExitStack() as later:  # as in another trainer's thread
+            with whole_products():
+                later.enter_context(whole_products())
+            assert precisions() == ["ieee", "ieee"]
+        assert precisions() == ["tf32", "bf16"]
     finally:
         torch.set_float32_matmul_precision("highest")
 

@@ -1,6 +1,7 @@
 """Makes an update the same on every honest machine, up to rounding."""
 
 import contextlib
+import threading
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -12,6 +13,9 @@ from .. import devices
 # Some releases of torch add a norm's squares one after another on a CPU. Beyond so many, that is more than rounding.
 LONG = 1 << 14
 NORMS = (torch.norm, torch.Tensor.norm, torch.linalg.vector_norm)
+
+_users: set[object] = set()  # of `whole_products`
+_switching, _switch_back = threading.Lock(), contextlib.ExitStack()
 
 
 @torch.no_grad()
@@ -43,17 +47,31 @@ def updating(weights: list[torch.Tensor]) -> Iterator[None]:
 def whole_products() -> Iterator[None]:
     """Suspends a script's leave to multiply float32 matrices in TF32 or bfloat16, which only some devices take up.
 
-    torch has newer switches for each backend, and an older one for all, which may be unreadable until those are off.
+    The switches are the process's, which may have several trainers. So the last to leave puts them back.
     """
-    with contextlib.ExitStack() as afterwards:
-        for backend in (torch.backends.cuda, torch.backends.mkldnn):
-            switches: Any = getattr(backend, "matmul", None)
-            if newer := getattr(switches, "fp32_precision", None):
-                afterwards.callback(setattr, switches, "fp32_precision", newer)
-                switches.fp32_precision = "ieee"
-        afterwards.callback(torch.set_float32_matmul_precision, torch.get_float32_matmul_precision())
-        torch.set_float32_matmul_precision("highest")
+    user = object()
+    try:
+        with _switching:
+            _users.add(user)
+            if len(_users) == 1:
+                _switch_off(_switch_back)
         yield
+    finally:
+        with _switching:
+            _users.discard(user)
+            if not _users:
+                _switch_back.close()
+
+
+def _switch_off(afterwards: contextlib.ExitStack) -> None:
+    """torch has newer switches for each backend, and an older one, which may be unreadable until those are off."""
+    for backend in (torch.backends.cuda, torch.backends.mkldnn):
+        switches: Any = getattr(backend, "matmul", None)
+        if newer := getattr(switches, "fp32_precision", None):
+            afterwards.callback(setattr, switches, "fp32_precision", newer)
+            switches.fp32_precision = "ieee"
+    afterwards.callback(torch.set_float32_matmul_precision, torch.get_float32_matmul_precision())
+    torch.set_float32_matmul_precision("highest")
 
 
 class _ExactNorms(TorchFunctionMode):
