@@ -14,3 +14,5 @@ If they differ, it names their author, and gives no state of that stage until th
 **Left.** Not checked: tensors of other types or with a NaN or a subnormal value, and runs that an older release created. The rest of the first state is [an open bug](bug-first-optimizer-state-is-believed.md).
 
 **Cost.** 38 more bytes for each tensor in the ledger, and new fields in a request and its reply. `init` reads the file once more, and converts it. Loading first weights takes a call and a pass over them.
+
+**Attacked** by somebody else: on a CPU, with honest models: six pairs of types, `channels_last`, batch and spectral norm, odd buffers, local steps, and a sharded Llama in a pipeline, tied or with LoRA. None was refused.

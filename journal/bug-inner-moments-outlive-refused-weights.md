@@ -12,3 +12,5 @@ A load for rounding follows a step that counted, and keeps the moments. So does 
 `test_local_steps_match_a_plain_diloco_through_a_late_join_and_a_mishap` now lets the joiner, and nobody else, start anew in that way.
 
 **Cost.** A sound peer that is so late that it is given a state loses its moments too: nobody has compared its weights.
+
+**Attacked** by somebody else: only by reading: a late hand-in, a reload before the hand-in, and other first weights. Nothing was found.
