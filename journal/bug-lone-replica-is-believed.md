@@ -14,6 +14,7 @@ On a longer recomputation, rounding adds up to ties, as the simulator shows from
 
 So is the survivor of a tie, if it cannot recompute and the organiser has revoked the sound side for being gone (`lab sim --story ties --seed 3300201 --target`, and 3302416 without).
 And so is the last of a stage to leave, whose state the archive takes on its word (`--story archive --seed 3302948 --heavy`).
+In `--story archive --seed 3500003 --heavy` a lone replica hands in on true weights as it loses power, and again on wrong ones, which count. Why its first vote is not held against it was not traced.
 
 **Tried.** Electing no lone vote while another peer is placed in the stage. In 200 `ties` stories it left no wrong replica unopposed, where 3 were, but 38 of them refused a sound one and aborted its step.
 And it lasts only until the next plan drops the absent.
