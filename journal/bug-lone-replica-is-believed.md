@@ -20,3 +20,5 @@ In `--story archive --seed 3500003 --heavy` a lone replica hands in on true weig
 And it lasts only until the next plan drops the absent.
 
 **Test.** `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut`.
+
+The simulator excuses only that replica's own saves, until its weights have been elected, loaded or archived.

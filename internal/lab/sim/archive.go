@@ -193,9 +193,10 @@ func (j *judge) archived(f *file) {
 	if s == nil || j.rotted[f] || j.isState(s.Stage, s.Step, f.data) {
 		return
 	}
-	if j.adopted[s.Stage] = true; s.Agreed || !j.misled[s.Stage] {
+	if s.Agreed || !j.isBelieved(s.Stage, f.data) {
 		j.violate(rightState, "the archive keeps weights that are not those of stage %d after step %d", s.Stage, s.Step)
 	}
+	j.adopted[s.Stage] = true
 }
 
 // removedFromArchive sees that a state is deleted only for a newer one, even if it is damaged.

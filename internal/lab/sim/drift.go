@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -111,7 +112,7 @@ func (j *judge) checkRefusals(r *pb.Receipt) {
 	for _, id := range j.wronged[r.Stage] {
 		j.checkUnheeded(r, id)
 	}
-	j.misled[r.Stage], j.adopted[r.Stage], j.wronged[r.Stage] = true, true, nil
+	j.adopted[r.Stage], j.wronged[r.Stage] = true, nil
 }
 
 // checkUnheeded takes a replica that has shown the true weights, in a step that went by others or in the tie before it.
@@ -171,6 +172,9 @@ type astraySave struct {
 
 // saved notes a snapshot, which may be its peer's vote in the next step, or come late.
 func (j *judge) saved(p *peer, m model) {
+	if m.alone {
+		j.loneWords = append(j.loneWords, m.dump(j.w.stateBytes))
+	}
 	if m.astray {
 		j.savedAstray = append(j.savedAstray, &astraySave{by: p.id, at: m.at})
 		if !p.trainer.model.astray { // it has reloaded since it began to save
@@ -227,8 +231,13 @@ func (j *judge) isReloading(r *pb.Receipt, drop *pb.Drop) bool {
 
 // noteMishap takes an update that went wrong. A stage's only peer then vouches for itself.
 func (j *judge) noteMishap(p *peer, step uint64) {
-	stage := p.trainer.model.at.Stage
-	j.misled[stage] = j.misled[stage] || j.w.ledger.receipt(int(stage), step).OnlySeat() == p.id
+	m := &p.trainer.model
+	m.alone = m.alone || j.w.ledger.receipt(int(m.at.Stage), step).OnlySeat() == p.id
+}
+
+// isBelieved reports whether wrong weights may pass for a stage's. The first to do so must be that very peer's.
+func (j *judge) isBelieved(stage uint32, data []byte) bool {
+	return j.adopted[stage] || slices.ContainsFunc(j.loneWords, func(word []byte) bool { return bytes.Equal(word, data) })
 }
 
 // checkWrongLoad takes wrong weights that a lone replica has vouched for. It may load them itself. Another peer may be

@@ -69,8 +69,8 @@ type judge struct {
 	witnesses    map[ballotKey][]uint64
 	lasting      map[stepKey][]uint64 // the witnesses that hold for every later epoch
 	savedAstray  []*astraySave
-	misled       [mostStages]bool     // a replica that went astray has been believed, as it was alone
-	adopted      [mostStages]bool     // its weights have since been elected, loaded or archived
+	loneWords    [][]byte             // what a replica has saved since it went astray with nobody else in its stage
+	adopted      [mostStages]bool     // a lone replica's wrong weights have been elected, loaded or archived
 	wronged      [mostStages][]uint64 // the sound replicas that were refused in a tie that still stands
 
 	admissions

@@ -155,7 +155,7 @@ func (j *judge) checkModel(name string, m model) {
 func (j *judge) loaded(p *peer, was model, f *file) {
 	m, data := p.trainer.model, f.data
 	j.w.say(p.name, "loads the state of stage %d after step %d", m.at.Stage, m.at.Step)
-	if j.w.tally.Loads++; j.misled[m.at.Stage] && m.at.Step > 0 && !j.isState(m.at.Stage, m.at.Step, data) && bytes.Equal(data, m.dump(j.w.stateBytes)) {
+	if j.w.tally.Loads++; j.isBelieved(m.at.Stage, data) && m.at.Step > 0 && !j.isState(m.at.Stage, m.at.Step, data) && bytes.Equal(data, m.dump(j.w.stateBytes)) {
 		j.checkWrongLoad(p, was, f)
 		return
 	}

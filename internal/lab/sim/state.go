@@ -21,6 +21,7 @@ type model struct {
 	weights uint64       // the lowest byte is 0, and holds rounded in a dump
 	rounded uint8        // the steps that were rounded differently
 	astray  bool         // a step was skipped
+	alone   bool         // with nobody else in the stage
 	start   uint64       // names the first weights, at step 0
 }
 
