@@ -10,6 +10,6 @@
 
 **Test.** `TestAStateRecomputedFromAnAgreedOneVotesInATieAfterARestart`.
 
-**Cost.** A trainer that brings one side's weights along by hand, to a peer with such a disk, now has a vote.
+**Cost.** A trainer that brings one side's weights along by hand, to a peer with such a disk, [now has a vote](bug-brought-weights-win-a-tie.md).
 
 **Attacked** by somebody else: a disk that was still being read had a vote before it had listed its copy of the wrong side. It now has none until it is read (`TestADiskThatIsStillBeingReadWinsNoTie`).

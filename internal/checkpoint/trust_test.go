@@ -194,3 +194,12 @@ func TestATieSparesNoWordIfBothSidesHaveTakenTheirOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestWeightsBroughtToAPeerThatHasAnAgreedStateWinNoTie(t *testing.T) {
+	testkit.KnownBug(t, "brought-weights-win-a-tie", "the faulty state is offered")
+	third, stuck := holder(3, agreed(3), unvouched("faulty", 2)), &pb.Standing{Trainer: &pb.Position{Step: 9}, Stuck: true}
+	digests := offered(tiedAt11(), stuck, holder(1, unvouched("sound", 1)), holder(2, unvouched("faulty", 2)), third)
+	if slices.Contains(digests, "faulty") {
+		t.Error("the faulty state is offered")
+	}
+}
