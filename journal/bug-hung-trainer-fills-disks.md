@@ -9,3 +9,5 @@
 **Test.** `TestNoResultIsKeptForAHungTrainerToSave`.
 
 **Cost.** In a stage of up to three, a slow joiner gets only the results that any stage keeps for those who were away.
+
+**Attacked** by somebody else, by reading only: two laggards of three, and slow joiners that pass for hung. Nothing was found beyond the cost above.

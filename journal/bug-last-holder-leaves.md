@@ -8,3 +8,5 @@ Its files stay in its folder in any case, and no timer gives its steps up.
 **Tests.** `TestWithNoArchiveTheLastHolderStaysForANewcomerThatIsFetching`, `TestTheOrganiserIsShownWhoAloneHasTheLastSteps`.
 
 **Cost.** Such a peer leaves later, by at most a minute after the last request. With nobody to hand over to, it does not wait.
+
+**Attacked** by somebody else, by reading only: an heir that hangs or restarts, and holders that part together. Nothing was found.

@@ -12,3 +12,5 @@ Two siblings went with it: an overtaken order made its slow line the way to the 
 **Tests.** `TestAnOldOrderLetsNoPartingPeerGo`, `TestAnOvertakenOrderIsNotObeyed`.
 
 **Cost.** Protocol: `Order.number`. An overtaken order counts as lost, so a receipt in it comes with a reminder or from the ledger.
+
+**Attacked** by somebody else, by reading only: numbers across epochs, and orders without one. Nothing was found.

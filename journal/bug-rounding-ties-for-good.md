@@ -9,3 +9,5 @@
 **Test.** `TestReplicasThatHaveRecomputedManyStepsMayDifferByMoreRounding`. The simulator's organiser no longer revokes a replica for its rounding.
 
 **Cost.** In such a step, a fault that small passes for rounding. While nobody saves, every other step may still abort.
+
+**Attacked** by somebody else, by reading, and with stories of ties on new seeds. In a tie with no state on offer, the tolerance is as wide as for a replay from step 0.

@@ -7,3 +7,5 @@
 **Fix.** A rollback is stored in a paused or stopped run too. A trainer also saves the last step that an archive has, so the export gets that far with no rollback.
 
 **Tests.** `TestOnlyTheOrganisersWordGivesUpTheStepsOfSilentPeers`, `TestATrainerSavesTheLastStepThatAnArchiveHas`.
+
+**Attacked** by somebody else, by reading only: the organiser's word across stalls and leaders, and saves in a tie. Nothing was found.

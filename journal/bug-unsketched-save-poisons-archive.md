@@ -9,3 +9,5 @@
 **Test.** `TestASaveWithoutASketchIsRefusedInAStageThatHasThem`. The first proof does not expect the refusal; a copy that ignores it passes.
 
 **Cost.** A save without a sketch may read one receipt from the ledger.
+
+**Attacked** by somebody else, by reading only. A step that aborts before any trainer has sent a sketch does not say that the stage has them, so a save of it is held only to the rules for one key's word.
