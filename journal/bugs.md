@@ -15,6 +15,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
 - [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
 - [One lying member can give joiners and the export other weights](bug-lying-member-feeds-joiners.md)
+- [Weights that a trainer brings along can win a tie](bug-brought-weights-win-a-tie.md)
 - [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
 - [Cuts that are found pair by pair hold a round past its deadline](bug-pairs-cut-past-deadline.md)
 - [A very slow step loses microbatches, though nothing has failed](bug-slow-step-is-cut-short.md)
