@@ -200,7 +200,7 @@ func (j *judge) isVote(save *astraySave, r *pb.Receipt) bool {
 		heard := j.witnesses[ballotKey{stepKey{r.Stage, step}, since.Epoch}]
 		settlesNothing := step > save.at.Step+1 && len(since.Members) < 2 && len(heard) < 2 &&
 			!drift.WasRefused(since, save.by) && len(since.Tie) == 0 && since.Rollback() == nil
-		if (since.LoneWord() == nil && !settlesNothing) || (save.givenUpIn != 0 && save.givenUpIn < r.Step) {
+		if (since.LoneSketch == nil && !settlesNothing) || (save.givenUpIn != 0 && save.givenUpIn < r.Step) {
 			return false
 		}
 	}
