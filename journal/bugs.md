@@ -5,8 +5,13 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
+- [A follower whose disk hangs is shown as standing by](bug-a-hung-follower-stands-by.md)
+- [With a bound, a stage of two aborts every step while one trainer is always late](bug-a-late-trainer-stops-a-bounded-pair.md)
 - [A liar that is a step's only member can have an average of NaN committed](bug-a-lone-liar-stores-nans.md)
+- [The archive can let a backup's state go while the backup is being written](bug-a-slow-backup-misses-its-state.md)
+- [A trial of a backup that can reach the live run passes for a real restore](bug-a-trial-passes-for-a-restore.md)
 - [A hostile owner can have honest members dropped as disputers](bug-an-owner-frames-a-disputer.md)
+- [Weights that a trainer brings along can win a tie](bug-brought-weights-win-a-tie.md)
 - [The coder is slightly biased beside a spike](bug-coder-is-biased-beside-a-spike.md)
 - [With `init --weights`, all but the weights of the first state rests on one seat's word](bug-first-optimizer-state-is-believed.md)
 - [A heavy newcomer's first bits stay in the average](bug-heavy-newcomer-adds-noise.md)
@@ -15,14 +20,16 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
 - [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
 - [One lying member can give joiners and the export other weights](bug-lying-member-feeds-joiners.md)
-- [Weights that a trainer brings along can win a tie](bug-brought-weights-win-a-tie.md)
 - [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
-- [Cuts that are found pair by pair hold a round past its deadline](bug-pairs-cut-past-deadline.md)
+- [Cuts or throttles that are found one by one hold a round past its deadline](bug-pairs-cut-past-deadline.md)
+- [A key that sits out its probation can spoil one step in three of a pipeline](bug-probation-is-sat-out.md)
+- [A tie can stand although two disks have the true state](bug-restart-takes-a-true-vote.md)
 - [A very slow step loses microbatches, though nothing has failed](bug-slow-step-is-cut-short.md)
 - [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
 - [Every step aborts if the only peers that can aggregate have lost their trainers](bug-the-only-owner-has-no-trainer.md)
 - [A step can be committed to one disk](bug-three-disks-can-be-one.md)
+- [After an outage, a ledger that differs can be copied without a vote](bug-unvouched-copy-after-an-outage.md)
 
 ## Fixed: lost data
 
@@ -102,6 +109,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A second tie made a state good again that the first had taken back](bug-second-tie-restores-a-wrong-state.md)
 - [A skipped update looked like rounding, and the seal missed values that change places](bug-skipped-update-looks-like-rounding.md)
 - [A tiny first hand-in put its sound partner out for good](bug-tiny-first-hand-in.md)
+- [In a tie, the sound replica was given the faulty one's state](bug-two-lone-words-in-a-tie.md)
 - [A sound replica's vote was ignored during a pause](bug-vote-ignored-in-a-pause.md)
 - [A sound replica's vote was lost with its leader](bug-vote-lost-with-leader.md)
 
@@ -174,11 +182,11 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [One peer that disputed results aborted every round](bug-one-peer-disputes-every-result.md)
 - [One member's report ended every step's microbatches before they began](bug-one-report-ends-every-step.md)
 - [First weights that had given way hid a stage's loss](bug-other-first-weights-hide-a-loss.md)
+- [Every step aborted while all the owners were in one stage, and none had a trainer](bug-owners-off-work-share-a-stage.md)
 - [A padded message cut joiners and the archive off, and eight ended every term](bug-padded-messages.md)
 - [A pause of a pipeline's peer left it and its trainer waiting for each other](bug-paused-peer-deadlocks-stage.md)
 - [Pruning deleted the plan of a stage that had not begun](bug-pruned-plan-strands-a-stage.md)
 - [A peer that was refused kept its stage from getting others](bug-refused-peer-holds-its-stage.md)
-- [A tie stood although two disks had the true state](bug-restart-takes-a-true-vote.md)
 - [Two honest replicas tied for good by rounding](bug-rounding-ties-for-good.md)
 - [Files that were set aside stopped a volunteer without a word](bug-set-aside-fills-the-limit.md)
 - [After a long cut, the coordinators waited for TCP](bug-slow-to-heal.md)

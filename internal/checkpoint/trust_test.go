@@ -196,8 +196,19 @@ func TestATieSparesNoWordIfBothSidesHaveTakenTheirOwn(t *testing.T) {
 }
 
 func TestWeightsBroughtToAPeerThatHasAnAgreedStateWinNoTie(t *testing.T) {
+	wantNoVoteForTheFaulty(t, holder(3, agreed(3), unvouched("faulty", 2)))
+}
+
+func TestWeightsBroughtToAPeerThatWasLatelyAMemberWinNoTie(t *testing.T) {
 	testkit.KnownBug(t, "brought-weights-win-a-tie", "the faulty state is offered")
-	third, stuck := holder(3, agreed(3), unvouched("faulty", 2)), &pb.Standing{Trainer: &pb.Position{Step: 9}, Stuck: true}
+	third := holder(3, unvouched("faulty", 2))
+	third.CountedIn = &pb.Position{Step: 3}
+	wantNoVoteForTheFaulty(t, third)
+}
+
+func wantNoVoteForTheFaulty(t *testing.T, third checkpoint.Peer) {
+	t.Helper()
+	stuck := &pb.Standing{Trainer: &pb.Position{Step: 9}, Stuck: true}
 	digests := offered(tiedAt11(), stuck, holder(1, unvouched("sound", 1)), holder(2, unvouched("faulty", 2)), third)
 	if slices.Contains(digests, "faulty") {
 		t.Error("the faulty state is offered")

@@ -186,22 +186,7 @@ func (s *stock) vouchByVote(held []holding, last *pb.Receipt) {
 // mayVote is false for a key that has had no seat in the stage, and for what may be a mere copy of one side of a tie.
 func (s *stock) mayVote(h *holding, tie drift.Tie) bool {
 	isDisputed := s.disputed > 0 && min(h.Step, s.changedAt) <= s.disputed
-	return drift.Check(h.Sketch) == nil && s.hasSeated(h.holder) && (!isDisputed || h.Traced || tie.Has(h.holder.ID) || s.hasCounted(h.holder) || s.hasAgreedRoot(h))
-}
-
-// hasAgreedRoot reports whether a disk has an earlier state that two replicas bore out, and none on one replica's word
-// from which its trainer could have come instead. That outlasts a restart, which forgets what is traced.
-func (s *stock) hasAgreedRoot(h *holding) (found bool) {
-	for _, saved := range h.holder.Standing.Saved {
-		switch {
-		case int(saved.Stage) != s.stage:
-		case IsAgreed(saved):
-			found = found || saved.Step < h.Step
-		case IsVouched(saved) || saved.Copied:
-			return false
-		}
-	}
-	return found && !h.holder.Standing.Unread // or else it may have more than it lists
+	return drift.Check(h.Sketch) == nil && s.hasSeated(h.holder) && (!isDisputed || h.Traced || tie.Has(h.holder.ID) || s.hasCounted(h.holder))
 }
 
 func (s *stock) hasSeated(p Peer) bool {
