@@ -2,7 +2,7 @@
 
 **Open.** HANG
 
-**How it showed.** `lab sim --story ties --seed 3300437`. The faulty replica was revoked, and took the only copy of a result with it. Two others had saved the true state, and then lost power. Neither was offered.
+**How it showed.** `lab sim --story ties --seed 3300437`. The faulty replica was revoked, and took the only copy of a result with it. Two others had saved the true state, and then lost power. Neither was offered, and the story ends with the stage still standing and no rollback.
 
 **Cause.** A state votes in a tie only if it is traced to one that is vouched for, and a restart forgets that.
 
