@@ -260,8 +260,11 @@ class Swarm:
         self.await_commit(self.trainers)
 
     def stop(self):
+        """Peers are paused before the ledger's last reading, which thus has every receipt that a trainer is shown."""
         for trainer in self.trainers:
             trainer.stopped = True
+            if trainer.peer.process and not trainer.peer.crashed():
+                trainer.peer.pause()
         for reader in self.readers:
             with contextlib.suppress(Stuck):  # settle has reported it
                 wait_for("the ledger", reader.read, 10 if reader.coordinator.process else 0)

@@ -11,13 +11,10 @@ LISTS = ("members", "dropped", "slices", "first_slices")
 def unfold(entries):
     """Sets each call's excerpt aside, and gives it the ledger's receipt, so that the other rules judge the whole."""
     stored = {key(r): r for r in entries["stored"]}
-    last_read_at = max((listing["asked_at"] for listing in entries.get("listing", [])), default=math.inf)
-    for call in list(entries["call"]):
+    for call in entries["call"]:
         shown = call.get("reply", {}).get("receipt", {})
         if shown.get("excerpt") and key(shown) in stored:
             call["excerpt"], call["reply"]["receipt"] = shown, copy.deepcopy(stored[key(shown)])
-        elif shown.get("excerpt") and call["replied_at"] > last_read_at:
-            entries["call"].remove(call)  # it came as the swarm was being ended, so the record lacks the whole
 
 
 def true_totals(record):
