@@ -1,0 +1,40 @@
+package conductor_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// Stage 0's own peers are gone. One plan gives it a peer that has 126 steps to go in stage 1, and the next a newcomer.
+func TestAnEmptyStageDoesNotWaitForAPeerOfAStageThatIsFarBehind(t *testing.T) {
+	testkit.KnownBug(t, "empty-stage-waits-for-a-laggard", "the newcomer still waits")
+	const mover, newcomer, seatedAt = 3, 7, 257
+	plan := func(version, firstStep uint64, ahead, behind []uint64) *pb.Plan {
+		stages := []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: ahead}}}, {Groups: []*pb.Plan_Group{{Peers: behind}}}}
+		return &pb.Plan{Version: version, FirstStep: firstStep, Stages: stages}
+	}
+	p := newParade([]uint64{253, 125}, []uint64{newcomer}, []uint64{mover, 4, 5, 6})
+	for _, id := range []uint64{mover, 4, 5, 6} {
+		saved := &pb.Snapshot{Stage: 1, Step: 120, Digest: make([]byte, len(vector.Digest{})), SizeBytes: 4000}
+		p.reports[id].Standing = &pb.Standing{Trainer: &pb.Position{Stage: 1, Step: 125}, Saved: []*pb.Snapshot{saved}}
+	}
+	p.Conductor = conductor.New(p.now, conductor.Config{
+		Settings:    &pb.Settings{Values: 1000, Stages: 2, GroupMin: 16, GroupMax: 64, DeadlineMs: 5000},
+		ChunkValues: vector.ChunkValues, Epoch: 1, Log: slog.New(slog.DiscardHandler),
+		Plans: []*pb.Plan{
+			plan(1, 1, []uint64{1, 2}, []uint64{mover, 4, 5, 6}),
+			plan(2, 252, []uint64{1, 2, mover}, []uint64{4, 5, 6}),
+			plan(3, seatedAt, []uint64{mover, newcomer}, []uint64{4, 5, 6}),
+		},
+		LastReceipts: []*pb.Receipt{{Step: 253, Plan: 2}, {Stage: 1, Step: 125, Plan: 1}},
+	})
+	if p.pass(t, time.Minute); p.steps[0]+1 < seatedAt {
+		t.Errorf("the newcomer still waits: the stages have decided the steps %v", p.steps)
+	}
+}
