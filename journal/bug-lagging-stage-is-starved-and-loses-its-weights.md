@@ -15,5 +15,6 @@ That one replaces a test which demanded that a lagging stage of two be left so. 
 
 **Cost.** The stage makes no updates in the steps that it skips, so it has had fewer than its step's number says. Each has a receipt that says why.
 This gives up the promise that no plan moves a peer between stages that are over 20 steps apart. In one storm a stage aborted 83 steps in a row.
+A stage without states skips nothing, so a peer that is moved to it waits. That took 82 s in the audit's `guests-apart`, which allows 60 and failed.
 
 **Attacked** by somebody else: the skip [stranded trainers without a state](bug-skip-strands-trainers-without-a-state.md). The replaced test fails when the rule is loosened or tightened, but none had the half of the mean: `TestALaggingStageWithUnderHalfOfTheMeanIsGivenNewcomers` does.

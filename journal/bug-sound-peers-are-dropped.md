@@ -5,6 +5,8 @@
 **How it shows.** When owners are lost one after another late in a round, members that must send again run into the last call, and are dropped or the step aborts.
 It has also been seen on rough lines, for a helper at 0.1 Mbit/s, and for a peer that two plans move there and back. It costs time only: the average is right for its receipt.
 
+Machines that are starved of processor time also drop sound peers, and [have heard an outcome 5.5 s after the hard end](../docs/audit.md#what-failed).
+
 **What is fixed.** [Cuts](bug-a-cut-costs-more-than-the-fewest.md), [a straggler that used up everybody's time](bug-straggler-past-deadline.md), [a hung disk](bug-hung-sync-aborts-every-step.md) and [an owner that is moving](bug-a-moved-owner-owns-nowhere.md).
 
 **What is not.** Bytes that must go again can need more time than the hard end leaves, and the hard end comes first. The other cases were not traced. Eight minutes of the rough soak with seed 9 now pass; the whole 30 were not run.

@@ -13,6 +13,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A hostile owner can have honest members dropped as disputers](bug-an-owner-frames-a-disputer.md)
 - [Weights that a trainer brings along can win a tie](bug-brought-weights-win-a-tie.md)
 - [The coder is slightly biased beside a spike](bug-coder-is-biased-beside-a-spike.md)
+- [A stage that has lost its peers waits for a peer of a stage that is far behind](bug-empty-stage-waits-for-a-laggard.md)
 - [With `init --weights`, all but the weights of the first state rests on one seat's word](bug-first-optimizer-state-is-believed.md)
 - [A heavy newcomer's first bits stay in the average](bug-heavy-newcomer-adds-noise.md)
 - [A run can end with its last step's state missing from the archive](bug-last-step-needs-two.md)
