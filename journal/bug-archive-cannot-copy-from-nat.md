@@ -15,3 +15,5 @@ The first proof passed in two runs of three. In the third the archive's copy was
 **Cost.** One idle connection to the archive from each such volunteer. If the archive cannot be dialled either, it still gets nothing of that stage, and `status` says that its port is closed.
 
 **Attacked** by somebody else: with the archive also cut off for the last 2 s, and the organiser's word given when `status` asks for it, the proof held in three runs of three, and gave up only 3 or 4 steps.
+
+The first proof was run once more on `11dfdf8`, and failed in the same way as before: the archive had step 49 of 50, and the stage waited for the organiser's word.

@@ -14,4 +14,4 @@ step 1, in a storm whose stages ended at 336, 395 and 480. The archive had each 
 **Attacked** by somebody else: it also shows when a replica that was alone has gone wrong, and a newcomer recomputes the last step just as the run ends (`--seed 414`, and 3303843 with `--target`).
 The two states are one word against another, and no trainer is left to ask, so the archive can only guess or take neither. The judge had excused that, and no longer does.
 
-**Test.** `TestARunThatEndsWithOneOfTwoReplicasKilledLeavesItsLastStepInTheArchive`.
+**Test.** `TestARunThatEndsWithOneOfTwoReplicasKilledLeavesItsLastStepInTheArchive`, and for stages that end at different steps `TestAnExportOfStagesThatEndedApartHasWhatTheyLearnt`.

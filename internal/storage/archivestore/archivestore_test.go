@@ -136,3 +136,15 @@ func TestStatesThatAreTooOldToTraceCanStillBeExported(t *testing.T) {
 	a.save(1, 16, "head")
 	testkit.Must(a.export(t.TempDir()))
 }
+
+func TestAnExportOfStagesThatEndedApartHasWhatTheyLearnt(t *testing.T) {
+	testkit.KnownBug(t, "last-step-needs-two", "the export is of the first step")
+	a := newArchive(t)
+	a.save(0, 1, "embed")
+	a.save(1, 1, "head")
+	a.save(0, 336, "embed")
+	a.save(1, 395, "head")
+	if got := testkit.Must(a.export(t.TempDir())); strings.HasPrefix(got, "embed=0@1 ") {
+		t.Errorf("the export is of the first step:\n%s", got)
+	}
+}
