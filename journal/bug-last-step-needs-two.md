@@ -5,7 +5,7 @@
 **How it shows.** One of two replicas is killed in the last step, or the last trainers are before they save, or a stage has no peers at the end (`lab sim --story archive --seed 20065`). `export` then gives an earlier step, and warns.
 
 Without microbatches, stages that have drifted apart may also end at different steps. `export` then gives the last step that the archive has for all, which can be far older:
-step 1, in a storm whose stages ended at 336, 395 and 480. The archive had each of those states. No fix was tried for that, and no test shows it.
+step 1, in a storm whose stages ended at 336, 395 and 480. The archive had each of those states. No fix was tried for that.
 
 **What was mended.** The results are kept, no timer gives them up, and newcomers now [save the archive's last step](bug-stopped-run-never-rolls-back.md) in a stopped run too.
 
