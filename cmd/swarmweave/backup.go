@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
@@ -20,17 +22,25 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	before, unasked := c.lastSteps(ctx)
-	current, err := ledger.Backup(ctx, c.Dir, c.File)
+	before, limit, unpinned := c.reserve(ctx)
+	var after steps
+	unasked := errors.New("the coordinator is not running")
+	current, err := ledger.BackupTelling(ctx, c.Dir, c.File, func() { after, unasked = c.lastSteps(ctx) })
 	if err != nil {
+		if len(limit) > 0 {
+			_ = c.change(ctx, controls.Change{BackingUp: map[uint32][2]uint64{0: {}}}) // or else the next backup frees that room
+		}
 		return err
 	}
 	var status coordinator.Status
 	if askCoordinator(ctx, c.Dir, "/status", &status) == nil && status.OutOfDate != "" {
 		return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup. %s", c.File, status.OutOfDate)
 	}
-	if err := cmp.Or(unasked, c.pin(ctx, before)); err != nil {
-		fmt.Fprintf(os.Stderr, "No archive was told to keep the weights of this backup's last step (%v): keep a copy of them yourself.\n", err)
+	if unpinned = cmp.Or(unpinned, unasked); unpinned == nil {
+		unpinned = c.pin(ctx, before, after, limit)
+	}
+	if unpinned != nil {
+		fmt.Fprintf(os.Stderr, "No archive was told to keep the weights of this backup's last step (%v): keep a copy of them yourself.\n", unpinned)
 	}
 	if !current {
 		fmt.Fprintln(os.Stderr, "The coordinator did not answer, so this is what its disk holds. Another's may hold more.")
@@ -39,29 +49,69 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *backupCommand) lastSteps(ctx context.Context) (map[uint32]uint64, error) {
+func (c *backupCommand) lastSteps(ctx context.Context) (steps, error) {
 	var last []trainer.Receipt
 	err := askCoordinator(ctx, c.Dir, "/receipts?last=1", &last)
-	steps := map[uint32]uint64{}
+	at := steps{}
 	for _, receipt := range last {
-		steps[uint32(receipt.Stage)] = receipt.Step
+		at[uint32(receipt.Stage)] = receipt.Step
 	}
-	return steps, err
+	return at, err
 }
 
-// pin has the archives keep the way to the backup's last steps. It is given the steps from before the backup was made.
-func (c *backupCommand) pin(ctx context.Context, before map[uint32]uint64) error {
+// steps has a number for each stage.
+type steps = map[uint32]uint64
+
+// between returns each stage's span, as a change of the controls has it.
+func between(from, to steps) map[uint32][2]uint64 {
+	spans := map[uint32][2]uint64{}
+	for stage, step := range from {
+		spans[stage] = [2]uint64{step, to[stage]}
+	}
+	return spans
+}
+
+// reserve has the archives keep the way to the run's next steps, beside the last backup's. It returns where the run is
+// once they know, and how far that reaches. There is an end to it, so a backup that is killed fills no disk.
+func (c *backupCommand) reserve(ctx context.Context) (at, limit steps, err error) {
+	const tries, slack = 3, 4
+	ahead := uint64(2 * checkpoint.SaveEvery)
+	at, err = c.lastSteps(ctx)
+	for try := 0; try < tries && err == nil && len(at) > 0; try++ {
+		from, gone := at, uint64(0)
+		limit = steps{}
+		for stage, step := range from {
+			limit[stage] = step + ahead
+		}
+		if err = c.change(ctx, controls.Change{BackingUp: between(from, limit)}); err == nil {
+			at, err = c.lastSteps(ctx)
+		}
+		for stage, step := range from {
+			gone = max(gone, max(at[stage], step)-step)
+		}
+		if slack*gone <= ahead {
+			break
+		}
+		ahead = 2 * slack * gone // the run is fast
+	}
+	return at, limit, err
+}
+
+// pin has the archives keep the way to the backup's last steps, in place of the backup's before.
+func (c *backupCommand) pin(ctx context.Context, before, after, limit steps) error {
 	if len(before) == 0 {
 		return nil
 	}
-	after, err := c.lastSteps(ctx)
-	if err != nil {
-		return err
+	err := c.change(ctx, controls.Change{BackedUp: between(before, after)})
+	for stage, step := range limit {
+		if err == nil && after[stage] > step {
+			return errors.New("the run went on too fast; pause it, and back it up again")
+		}
 	}
-	change := controls.Change{BackedUp: map[uint32][2]uint64{}}
-	for stage, step := range before {
-		change.BackedUp[stage] = [2]uint64{step, after[stage]}
-	}
+	return err
+}
+
+func (c *backupCommand) change(ctx context.Context, change controls.Change) error {
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
 	return local.PostJSON(ctx, filepath.Join(c.Dir, coordinator.SocketName), coordinator.ControlsPath, change, new(uint64))

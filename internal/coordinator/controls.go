@@ -43,6 +43,9 @@ func (c *Coordinator) changeControls(ctx context.Context, change controls.Change
 		return 0, err
 	}
 	c.log.Info("the organiser changed the controls", "controls", stored)
+	if len(change.BackedUp) > 0 { // the archives keep those steps already
+		return 0, nil
+	}
 	for ; ctx.Err() == nil && before.Version > 0; time.Sleep(surveyEvery) {
 		plans, _ := c.ledger.Plans(ctx, before.Version+1) // the next try may do better
 		for _, plan := range plans {

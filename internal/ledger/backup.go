@@ -30,6 +30,11 @@ const (
 // Backup saves the run to a new file at path. If the coordinator in dir is running, current is true, and the backup
 // holds everything confirmed so far. If it is stopped, the backup holds what its disk does.
 func Backup(ctx context.Context, dir, path string) (current bool, err error) {
+	return BackupTelling(ctx, dir, path, func() {})
+}
+
+// BackupTelling is Backup. It calls taken once a running coordinator has fixed what the backup holds, which is before the slow part.
+func BackupTelling(ctx context.Context, dir, path string, taken func()) (current bool, err error) {
 	f, err := readFolder(dir)
 	if err != nil {
 		return false, err
@@ -51,6 +56,7 @@ func Backup(ctx context.Context, dir, path string) (current bool, err error) {
 			"start the other coordinators, or stop this one to back up what its disk holds", err)
 	}
 	defer response.Body.Close()
+	taken()
 	return true, f.writeBackup(path, bufio.NewReader(response.Body))
 }
 

@@ -28,10 +28,13 @@ type ArchiveReport struct {
 	// By stage. The trainer's position is that to which the archive's snapshot and results would bring one.
 	Stages []*Standing `protobuf:"bytes,1,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The newest step of which it has every stage's snapshot.
-	ExportStep    *uint64      `protobuf:"varint,2,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
-	Trouble       *DiskTrouble `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExportStep *uint64      `protobuf:"varint,2,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
+	Trouble    *DiskTrouble `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// The deposits that are on its disk, with all that leads to them, and the stages whose deposits it cannot get.
+	Deposits        []*Snapshot `protobuf:"bytes,140,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	FailingDeposits []uint32    `protobuf:"varint,141,rep,packed,name=failing_deposits,json=failingDeposits,proto3" json:"failing_deposits,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveReport) Reset() {
@@ -81,6 +84,20 @@ func (x *ArchiveReport) GetExportStep() uint64 {
 func (x *ArchiveReport) GetTrouble() *DiskTrouble {
 	if x != nil {
 		return x.Trouble
+	}
+	return nil
+}
+
+func (x *ArchiveReport) GetDeposits() []*Snapshot {
+	if x != nil {
+		return x.Deposits
+	}
+	return nil
+}
+
+func (x *ArchiveReport) GetFailingDeposits() []uint32 {
+	if x != nil {
+		return x.FailingDeposits
 	}
 	return nil
 }
@@ -163,7 +180,17 @@ type ArchiveAdvice struct {
 	// The revoked among the keys from which it has snapshots.
 	Revoked []uint64 `protobuf:"fixed64,6,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	// The last backup ends at one of these steps.
-	BackedUp      *Span `protobuf:"bytes,10,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	BackedUp *Span `protobuf:"bytes,10,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	// So will one that is being made.
+	BackingUp *Span `protobuf:"bytes,140,opt,name=backing_up,json=backingUp,proto3" json:"backing_up,omitempty"`
+	// The result of the step after the goal, and who holds it. Its commit waits for an archive. It has no history yet.
+	Deposit *Source `protobuf:"bytes,141,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	// The stage's newest snapshots: one that is vouched for, and later ones that are not. The run may end with them.
+	Last []*Source `protobuf:"bytes,142,rep,name=last,proto3" json:"last,omitempty"`
+	// Peers that part wait for the archive.
+	Awaited bool `protobuf:"varint,144,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// The stages are a pipeline, so only their states of one step make a model.
+	Pipelined     bool `protobuf:"varint,143,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +272,41 @@ func (x *ArchiveAdvice) GetBackedUp() *Span {
 		return x.BackedUp
 	}
 	return nil
+}
+
+func (x *ArchiveAdvice) GetBackingUp() *Span {
+	if x != nil {
+		return x.BackingUp
+	}
+	return nil
+}
+
+func (x *ArchiveAdvice) GetDeposit() *Source {
+	if x != nil {
+		return x.Deposit
+	}
+	return nil
+}
+
+func (x *ArchiveAdvice) GetLast() []*Source {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *ArchiveAdvice) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
+func (x *ArchiveAdvice) GetPipelined() bool {
+	if x != nil {
+		return x.Pipelined
+	}
+	return false
 }
 
 // An ArchiveGlance shows those who watch how safe the stages' states are. A run without state has none.
@@ -566,18 +628,20 @@ var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xac\x01\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\x8e\x02\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
 	"exportStep\x88\x01\x01\x124\n" +
-	"\atrouble\x18\x03 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atroubleB\x0e\n" +
+	"\atrouble\x18\x03 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x124\n" +
+	"\bdeposits\x18\x8c\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\bdeposits\x12*\n" +
+	"\x10failing_deposits\x18\x8d\x01 \x03(\rR\x0ffailingDepositsB\x0e\n" +
 	"\f_export_step\"v\n" +
 	"\vDiskTrouble\x12\x1f\n" +
 	"\vwrite_error\x18\x01 \x01(\tR\n" +
 	"writeError\x12#\n" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
-	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\"\xcb\x02\n" +
+	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\"\x98\x04\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
@@ -586,7 +650,13 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x05twice\x18\x05 \x03(\v2\x15.swarmweave.v1.SourceR\x05twice\x12\x18\n" +
 	"\arevoked\x18\x06 \x03(\x06R\arevoked\x120\n" +
 	"\tbacked_up\x18\n" +
-	" \x01(\v2\x13.swarmweave.v1.SpanR\bbackedUp\"\xa2\x06\n" +
+	" \x01(\v2\x13.swarmweave.v1.SpanR\bbackedUp\x123\n" +
+	"\n" +
+	"backing_up\x18\x8c\x01 \x01(\v2\x13.swarmweave.v1.SpanR\tbackingUp\x120\n" +
+	"\adeposit\x18\x8d\x01 \x01(\v2\x15.swarmweave.v1.SourceR\adeposit\x12*\n" +
+	"\x04last\x18\x8e\x01 \x03(\v2\x15.swarmweave.v1.SourceR\x04last\x12\x19\n" +
+	"\aawaited\x18\x90\x01 \x01(\bR\aawaited\x12\x1d\n" +
+	"\tpipelined\x18\x8f\x01 \x01(\bR\tpipelined\"\xa2\x06\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
@@ -638,34 +708,39 @@ var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*ArchiveGlance_Loss)(nil),       // 5: swarmweave.v1.ArchiveGlance.Loss
 	(*ArchiveGlance_LastHolder)(nil), // 6: swarmweave.v1.ArchiveGlance.LastHolder
 	(*Standing)(nil),                 // 7: swarmweave.v1.Standing
-	(*Advice)(nil),                   // 8: swarmweave.v1.Advice
-	(*Source)(nil),                   // 9: swarmweave.v1.Source
-	(*Source_Holder)(nil),            // 10: swarmweave.v1.Source.Holder
-	(*Span)(nil),                     // 11: swarmweave.v1.Span
-	(*Position)(nil),                 // 12: swarmweave.v1.Position
-	(*Waiver)(nil),                   // 13: swarmweave.v1.Waiver
+	(*Snapshot)(nil),                 // 8: swarmweave.v1.Snapshot
+	(*Advice)(nil),                   // 9: swarmweave.v1.Advice
+	(*Source)(nil),                   // 10: swarmweave.v1.Source
+	(*Source_Holder)(nil),            // 11: swarmweave.v1.Source.Holder
+	(*Span)(nil),                     // 12: swarmweave.v1.Span
+	(*Position)(nil),                 // 13: swarmweave.v1.Position
+	(*Waiver)(nil),                   // 14: swarmweave.v1.Waiver
 }
 var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	7,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
 	1,  // 1: swarmweave.v1.ArchiveReport.trouble:type_name -> swarmweave.v1.DiskTrouble
-	8,  // 2: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
-	9,  // 3: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
-	10, // 4: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
-	9,  // 5: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
-	9,  // 6: swarmweave.v1.ArchiveAdvice.twice:type_name -> swarmweave.v1.Source
-	11, // 7: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
-	4,  // 8: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	5,  // 9: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	6,  // 10: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
-	12, // 11: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	1,  // 12: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	12, // 13: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	13, // 14: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 2: swarmweave.v1.ArchiveReport.deposits:type_name -> swarmweave.v1.Snapshot
+	9,  // 3: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
+	10, // 4: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
+	11, // 5: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
+	10, // 6: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
+	10, // 7: swarmweave.v1.ArchiveAdvice.twice:type_name -> swarmweave.v1.Source
+	12, // 8: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
+	12, // 9: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
+	10, // 10: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
+	10, // 11: swarmweave.v1.ArchiveAdvice.last:type_name -> swarmweave.v1.Source
+	4,  // 12: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	5,  // 13: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	6,  // 14: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
+	13, // 15: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	1,  // 16: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	13, // 17: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	14, // 18: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }

@@ -487,7 +487,9 @@ type Controls struct {
 	// The organiser's word that stalled stages may roll back. Unlike the rest, it waits for no plan.
 	Waivers []*Waiver `protobuf:"bytes,5,rep,name=waivers,proto3" json:"waivers,omitempty"`
 	// By stage: the last backup ends at one of these steps, so archives keep the way to them. It waits for no plan either.
-	BackedUp      []*Span `protobuf:"bytes,10,rep,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	BackedUp []*Span `protobuf:"bytes,10,rep,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	// The same for a backup that is being made. The last one keeps its place until that is whole.
+	BackingUp     []*Span `protobuf:"bytes,140,rep,name=backing_up,json=backingUp,proto3" json:"backing_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +562,13 @@ func (x *Controls) GetWaivers() []*Waiver {
 func (x *Controls) GetBackedUp() []*Span {
 	if x != nil {
 		return x.BackedUp
+	}
+	return nil
+}
+
+func (x *Controls) GetBackingUp() []*Span {
+	if x != nil {
+		return x.BackingUp
 	}
 	return nil
 }
@@ -1960,7 +1969,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\xd0\x02\n" +
+	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\x85\x03\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
@@ -1969,7 +1978,9 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x14learning_rate_factor\x18\x04 \x01(\x01R\x12learningRateFactor\x12/\n" +
 	"\awaivers\x18\x05 \x03(\v2\x15.swarmweave.v1.WaiverR\awaivers\x120\n" +
 	"\tbacked_up\x18\n" +
-	" \x03(\v2\x13.swarmweave.v1.SpanR\bbackedUp\"?\n" +
+	" \x03(\v2\x13.swarmweave.v1.SpanR\bbackedUp\x123\n" +
+	"\n" +
+	"backing_up\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\tbackingUp\"?\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
@@ -2163,38 +2174,39 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
 	25, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
 	26, // 5: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	19, // 6: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	6,  // 7: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
-	1,  // 8: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	20, // 9: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	8,  // 10: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	8,  // 11: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	9,  // 12: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	20, // 13: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	21, // 14: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	27, // 15: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	28, // 16: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	28, // 17: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 18: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	29, // 19: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
-	10, // 20: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	22, // 21: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	15, // 22: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	15, // 23: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	30, // 24: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	15, // 25: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	15, // 26: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	15, // 27: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	30, // 28: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	15, // 29: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	15, // 30: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	18, // 31: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 32: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	26, // 6: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	19, // 7: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	6,  // 8: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	1,  // 9: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	20, // 10: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	8,  // 11: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	8,  // 12: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	9,  // 13: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	20, // 14: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	21, // 15: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	27, // 16: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	28, // 17: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	28, // 18: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 19: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	29, // 20: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
+	10, // 21: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	22, // 22: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	15, // 23: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	15, // 24: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	30, // 25: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	15, // 26: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	15, // 27: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	15, // 28: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	30, // 29: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	15, // 30: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	15, // 31: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	18, // 32: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 33: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

@@ -46,7 +46,7 @@ func pinBackup(database Database, stages uint32) error {
 	if err != nil {
 		return err
 	}
-	controls.Version, controls.BackedUp = controls.Version+1, spans
+	controls.Version, controls.BackedUp, controls.BackingUp = controls.Version+1, spans, nil
 	encoded, err := encode(controls)
 	database.Put(controlsKey, encoded)
 	return err
