@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer"
@@ -45,10 +47,20 @@ func (c archiveCommand) Run(ctx context.Context, log *slog.Logger) error {
 type exportCommand struct {
 	To string `arg:"" type:"path" help:"The folder in which to create model.safetensors and optimizer.safetensors."`
 	archiveFlags
+	Latest bool     `help:"Take each stage's newest state, though their steps differ. Not for a pipeline."`
+	Trust  []string `placeholder:"ID" help:"Take this volunteer's word for a last state that no second replica has borne out."`
 }
 
 func (c exportCommand) Run(ctx context.Context) error {
-	model, err := archivestore.Store{Dir: c.Dir}.Model()
+	choice := archivestore.Choice{Latest: c.Latest}
+	for _, text := range c.Trust {
+		id, err := strconv.ParseUint(text, 16, 64)
+		if err != nil {
+			return fmt.Errorf("%q is no volunteer's ID: give --trust what an export without it names", text)
+		}
+		choice.Trust = append(choice.Trust, id)
+	}
+	model, err := archivestore.Store{Dir: c.Dir}.Choose(choice)
 	if err != nil {
 		return err
 	}
@@ -56,10 +68,7 @@ func (c exportCommand) Run(ctx context.Context) error {
 	if err := model.Export(c.To); err != nil {
 		return err
 	}
-	fmt.Printf("Exported the model and its optimizer's state after step %d to %s.\n", model.Step, c.To)
-	if model.Damage != "" {
-		fmt.Printf("Warning: %s.\n", model.Damage)
-	}
+	c.describe(model)
 	var snapshots []*pb.Snapshot
 	for _, file := range model.Stages {
 		snapshots = append(snapshots, file.Snapshot)
@@ -72,11 +81,44 @@ func (c exportCommand) Run(ctx context.Context) error {
 		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that, or lost that step (%v).\n", err)
 	}
 	traces, ties := observe.TraceWarnings(model.Step, verdict.Traces), observe.TieWarnings(snapshots, verdict.Last)
-	for _, warning := range slices.Concat(traces, ties, observe.ExportWarnings(model.Step, verdict.Last)) {
+	behind := observe.ExportWarnings(model.Step, verdict.Last)
+	if model.IsApart() {
+		behind = nil
+		for stage := range verdict.Last {
+			behind = append(behind, observe.ExportWarnings(snapshots[stage].Step, verdict.Last[stage:stage+1])...)
+		}
+	}
+	for _, warning := range slices.Concat(traces, ties, behind) {
 		fmt.Println("Warning:", warning)
 	}
 	for _, note := range observe.OneKeyNotes(snapshots) {
 		fmt.Println("Note:", note)
 	}
 	return nil
+}
+
+// describe says what was exported, and what else the folder has.
+func (c exportCommand) describe(model archivestore.Model) {
+	if model.IsApart() {
+		fmt.Printf("Exported each stage's newest state to %s. They are not of one step.\n", c.To)
+	} else {
+		fmt.Printf("Exported the model and its optimizer's state after step %d to %s.\n", model.Step, c.To)
+	}
+	for stage, file := range model.Stages {
+		if model.IsApart() {
+			fmt.Printf("Stage %d's is of step %d.\n", stage, file.Snapshot.Step)
+		}
+		if !checkpoint.IsVouched(file.Snapshot) {
+			fmt.Printf("Warning: stage %d's state has only the word of %s, which you have trusted.\n", stage, identity.FormatID(file.Snapshot.GivenBy))
+		}
+	}
+	if model.Damage != "" {
+		fmt.Printf("Warning: %s.\n", model.Damage)
+	}
+	if model.HasLater {
+		fmt.Println("Note: the archive has later states of some stages. To export each stage's newest, add --latest.")
+	}
+	for _, untrusted := range model.Untrusted {
+		fmt.Printf("Warning: %s.\n", archivestore.DescribeUntrusted(untrusted))
+	}
 }

@@ -11,13 +11,17 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 )
 
-// stagesFile lets the folder be exported with no coordinator left to ask.
-const stagesFile = "stages.txt"
+// These let the folder be exported with no coordinator left to ask. The second is there only if the stages are a pipeline.
+const (
+	stagesFile   = "stages.txt"
+	pipelineFile = "stages.pipelined"
+)
 
 // A Store may be read while its archive runs.
 type Store struct{ Dir string }
@@ -30,6 +34,16 @@ func (s Store) Snapshots() checkpointstore.Store {
 // Results has the committed averages.
 func (s Store) Results() checkpointstore.Store {
 	return checkpointstore.Store{Dir: filepath.Join(s.Dir, "steps")}
+}
+
+// Deposits has averages whose steps had yet to commit.
+func (s Store) Deposits() checkpointstore.Store {
+	return checkpointstore.Store{Dir: filepath.Join(s.Dir, "deposits")}
+}
+
+// Unvouched has the last states of stages that ended before anything bore them out.
+func (s Store) Unvouched() checkpointstore.Store {
+	return checkpointstore.Store{Dir: filepath.Join(s.Dir, "unvouched")}
 }
 
 // Damaged is laid out as the archive's folder is, and has the files that were found damaged. Only a person removes them.
@@ -49,6 +63,19 @@ func (s Store) SetStages(stages int) error {
 	return atomicfile.Write(filepath.Join(s.Dir, stagesFile), strings.NewReader(strconv.Itoa(stages)))
 }
 
+// SetPipelined records that only states of one step make a model.
+func (s Store) SetPipelined() error {
+	if s.isPipelined() {
+		return nil
+	}
+	return atomicfile.Write(filepath.Join(s.Dir, pipelineFile), strings.NewReader(""))
+}
+
+func (s Store) isPipelined() bool {
+	_, err := os.Stat(filepath.Join(s.Dir, pipelineFile))
+	return !errors.Is(err, os.ErrNotExist)
+}
+
 // Stages fails if the folder is no archive's.
 func (s Store) Stages() (int, error) {
 	text, err := os.ReadFile(filepath.Join(s.Dir, stagesFile))
@@ -59,22 +86,46 @@ func (s Store) Stages() (int, error) {
 	return stages, nil
 }
 
-// A Model is every stage's snapshot of one step. Its files stay readable until it is closed, whatever the archive removes.
+// A Model is a snapshot of every stage. Its files stay readable until it is closed, whatever the archive removes.
 type Model struct {
+	// Step is that of all, unless they are apart. It is then the earliest.
 	Step   uint64
 	Stages []*checkpointstore.File
 	// Damage says which newer state was passed over as damaged or unreadable, if any was.
 	Damage string
+	// HasLater says that Choice.Latest would give some stage a later state.
+	HasLater bool
+	// Untrusted are the states for which Choice.Trust would be needed, unless the model has later ones.
+	Untrusted []*pb.Snapshot
+}
+
+// IsApart reports whether the snapshots are of several steps.
+func (m Model) IsApart() bool {
+	return slices.ContainsFunc(m.Stages, func(f *checkpointstore.File) bool { return f.Snapshot.Step != m.Step })
+}
+
+// A Choice is the organiser's word on what to export.
+type Choice struct {
+	// Latest takes each stage's newest state, whatever its step.
+	Latest bool
+	// Trust has the keys whose word is enough for a state that nothing has borne out.
+	Trust []uint64
 }
 
 // Model returns the newest whose snapshots all have their digests. It only reads.
-func (s Store) Model() (Model, error) {
+func (s Store) Model() (Model, error) { return s.Choose(Choice{}) }
+
+// Choose is Model, with the organiser's word.
+func (s Store) Choose(choice Choice) (Model, error) {
 	stages, err := s.Stages()
 	if err != nil {
 		return Model{}, err
 	}
+	if choice.Latest && s.isPipelined() {
+		return Model{}, errors.New("this run's stages are a pipeline, so only states of one step make a model: leave --latest out")
+	}
 	var files []*checkpointstore.File
-	for _, store := range []checkpointstore.Store{s.Snapshots(), s.TooOld().Snapshots()} {
+	for _, store := range []checkpointstore.Store{s.Unvouched(), s.TooOld().Unvouched(), s.Snapshots(), s.TooOld().Snapshots()} {
 		if err := store.Check(); err != nil {
 			return Model{}, fmt.Errorf("cannot read the archive's states (check its disk, and the folder's permissions): %w", err)
 		}
@@ -82,7 +133,21 @@ func (s Store) Model() (Model, error) {
 		files = append(files, store.Files()...)
 	}
 	slices.SortStableFunc(files, func(a, b *checkpointstore.File) int { return cmp.Compare(b.Snapshot.Step, a.Snapshot.Step) })
-	model, flaws := newestModel(files, stages)
+	trusted, untrusted := choice.sift(files)
+	model, flaws := newestModel(trusted, stages)
+	if !s.isPipelined() {
+		// Stages that drift apart soon have no step in common, so the last that they had may be from the very start.
+		const mostLost = 2 * checkpoint.SaveEvery
+		latest, own := latestModel(trusted, stages, model)
+		if model.HasLater = latest.IsApart(); model.HasLater && (choice.Latest || latest.Step > model.Step+mostLost) {
+			model, flaws = latest, own
+		}
+	}
+	for _, other := range untrusted {
+		if int(other.Stage) < stages && (model.Stages == nil || other.Step >= model.Stages[other.Stage].Snapshot.Step) {
+			model.Untrusted = append(model.Untrusted, other)
+		}
+	}
 	for _, file := range files {
 		if !slices.Contains(model.Stages, file) {
 			file.Close()
@@ -93,15 +158,66 @@ func (s Store) Model() (Model, error) {
 	}
 	newest := model.Step
 	for _, f := range flaws {
-		if f.Step > newest {
+		if f.Step > newest && (int(f.Stage) >= len(model.Stages) || f.Step > model.Stages[f.Stage].Snapshot.Step) {
 			newest, model.Damage = f.Step, s.describe(f)
 		}
 	}
 	if model.Stages == nil {
+		if model.HasLater {
+			model.Damage = "--latest takes each stage's newest"
+		} else if len(model.Untrusted) > 0 && model.Damage == "" {
+			model.Damage = DescribeUntrusted(model.Untrusted[0])
+		}
 		return Model{}, errors.New("the archive has no step of which it holds every stage's state, whole and undamaged: " +
 			cmp.Or(model.Damage, "keep it running beside the run, until `swarmweave status` names a step to export"))
 	}
 	return model, nil
+}
+
+// sift parts the files that may be exported from the others. A trusted state goes before any other of its step.
+func (c Choice) sift(files []*checkpointstore.File) (trusted []*checkpointstore.File, untrusted []*pb.Snapshot) {
+	for _, file := range files {
+		s := file.Snapshot
+		isRival := func(f *checkpointstore.File) bool {
+			return !checkpoint.IsVouched(f.Snapshot) && f.Snapshot.Stage == s.Stage && f.Snapshot.Step == s.Step
+		}
+		if !checkpoint.IsVouched(s) && !slices.Contains(c.Trust, s.GivenBy) {
+			untrusted = append(untrusted, s)
+		} else if !slices.ContainsFunc(trusted, isRival) {
+			trusted = append(trusted, file)
+		}
+	}
+	return trusted, untrusted
+}
+
+// DescribeUntrusted says how to export a state that nothing has borne out.
+func DescribeUntrusted(s *pb.Snapshot) string {
+	return fmt.Sprintf("the archive has a state of stage %d after step %d that no second replica has borne out, so it may be wrong. "+
+		"To export it on that volunteer's word, add --trust %016x", s.Stage, s.Step, s.GivenBy)
+}
+
+// latestModel reads files, the newest first, until it has one of every stage. Those of the known model are sound.
+func latestModel(files []*checkpointstore.File, stages int, known Model) (model Model, flaws []flaw) {
+	model.Stages = make([]*checkpointstore.File, stages)
+	for _, file := range files {
+		s := file.Snapshot
+		if int(s.Stage) >= stages || model.Stages[s.Stage] != nil {
+			continue
+		}
+		contents := checkpointstore.Contents{Sound: true}
+		if !slices.Contains(known.Stages, file) {
+			contents = file.Inspect()
+		}
+		if contents.Sound {
+			model.Stages[s.Stage], model.Step = file, s.Step
+		} else if (contents.Sealed || contents.Err != nil) && !errors.Is(contents.Err, os.ErrNotExist) {
+			flaws = append(flaws, flaw{s, contents.Err})
+		}
+	}
+	if slices.Contains(model.Stages, nil) {
+		return Model{}, flaws
+	}
+	return model, flaws
 }
 
 // A flaw is a state that is damaged, or that could not be read.

@@ -18,10 +18,11 @@ import (
 type archive struct {
 	*testing.T
 	archivestore.Store
+	choice archivestore.Choice
 }
 
 func newArchive(t *testing.T) archive {
-	a := archive{t, archivestore.Store{Dir: t.TempDir()}}
+	a := archive{T: t, Store: archivestore.Store{Dir: t.TempDir()}}
 	testkit.Check(t, a.SetStages(2))
 	return a
 }
@@ -48,7 +49,7 @@ func (a archive) save(stage uint32, step uint64, names ...string) string {
 
 // export describes the two files.
 func (a archive) export(dir string) (described string, err error) {
-	model, err := a.Model()
+	model, err := a.Choose(a.choice)
 	if err != nil {
 		return "", err
 	}
@@ -131,14 +132,13 @@ func TestAnExportNamesANewerStateThatItCannotRead(t *testing.T) {
 
 func TestStatesThatAreTooOldToTraceCanStillBeExported(t *testing.T) {
 	a := newArchive(t)
-	old := archive{t, archivestore.Store{Dir: filepath.Join(a.Dir, "set-aside", "too-old")}}
+	old := archive{T: t, Store: archivestore.Store{Dir: filepath.Join(a.Dir, "set-aside", "too-old")}}
 	old.save(0, 16, "embed")
 	a.save(1, 16, "head")
 	testkit.Must(a.export(t.TempDir()))
 }
 
 func TestAnExportOfStagesThatEndedApartHasWhatTheyLearnt(t *testing.T) {
-	testkit.KnownBug(t, "last-step-needs-two", "the export is of the first step")
 	a := newArchive(t)
 	a.save(0, 1, "embed")
 	a.save(1, 1, "head")
@@ -146,5 +146,30 @@ func TestAnExportOfStagesThatEndedApartHasWhatTheyLearnt(t *testing.T) {
 	a.save(1, 395, "head")
 	if got := testkit.Must(a.export(t.TempDir())); strings.HasPrefix(got, "embed=0@1 ") {
 		t.Errorf("the export is of the first step:\n%s", got)
+	} else if !strings.HasPrefix(got, "embed=0@336 head=1@395 map[format:pt stage-0/after-step:336 stage-1/after-step:395 step:336]") {
+		t.Errorf("the export is\n%s", got)
+	}
+	testkit.Check(t, a.SetPipelined())
+	if got := testkit.Must(a.export(t.TempDir())); !strings.HasPrefix(got, "embed=0@1 head=1@1 ") {
+		t.Errorf("a pipeline's export is\n%s", got)
+	}
+	a.choice.Latest = true
+	a.wantError(t.TempDir(), "are a pipeline")
+}
+
+func TestStagesThatEndedALittleApartAreExportedSoOnRequest(t *testing.T) {
+	a := newArchive(t)
+	a.save(0, 20, "embed")
+	a.save(1, 23, "head")
+	a.wantError(t.TempDir(), "--latest")
+	a.save(0, 16, "embed")
+	a.save(1, 16, "head")
+	model := testkit.Must(a.Model())
+	if model.Close(); model.Step != 16 || model.IsApart() || !model.HasLater {
+		t.Errorf("it exports %+v", model)
+	}
+	a.choice.Latest = true
+	if got := testkit.Must(a.export(t.TempDir())); !strings.HasPrefix(got, "embed=0@20 head=1@23 ") {
+		t.Errorf("the export is\n%s", got)
 	}
 }

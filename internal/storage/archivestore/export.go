@@ -57,7 +57,11 @@ func (m Model) join() (weights, training safetensors.File, err error) {
 		state, err := safetensors.Read(snapshot.File, int64(snapshot.Snapshot.SizeBytes))
 		if err != nil {
 			return weights, training, fmt.Errorf("the state of stage %d is no safetensors file (%w): "+
-				"read the files of step %d in %s with the run's own trainer", stage, err, m.Step, filepath.Dir(snapshot.Name()))
+				"read the files of step %d in %s with the run's own trainer", stage, err, snapshot.Snapshot.Step, filepath.Dir(snapshot.Name()))
+		}
+		if m.IsApart() {
+			own := strconv.FormatUint(snapshot.Snapshot.Step, 10)
+			weights.Metadata[ofStage(stage, "after-step")], training.Metadata[ofStage(stage, "after-step")] = own, own
 		}
 		for key, value := range state.Metadata {
 			if key != "format" {

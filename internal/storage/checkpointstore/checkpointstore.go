@@ -159,6 +159,22 @@ func (v Store) Create(s *pb.Snapshot) (*File, error) {
 	if err := os.MkdirAll(v.Dir, 0o700); err != nil {
 		return nil, err
 	}
+	file, err := os.CreateTemp(v.Dir, nameOf(s))
+	if err != nil {
+		return nil, err
+	}
+	f := newFile(file, s)
+	f.store, f.path = v, file.Name()
+	unsealedBytes := f.size() + int64(checksumBytes*f.Layout.Chunks()) // from the start, or half a save would look damaged
+	if err := errors.Join(f.writeRecords(), v.Quota.Grow(file, unsealedBytes), f.Truncate(unsealedBytes)); err != nil {
+		f.Remove()
+		return nil, err
+	}
+	return f, nil
+}
+
+// nameOf is all of a file's name but the number at its end.
+func nameOf(s *pb.Snapshot) string {
 	name := fmt.Sprintf(nameFormat, s.Stage, s.Step, s.SizeBytes, s.Digest, s.History)
 	if s.ResultBits != 0 {
 		name += fmt.Sprintf(bitsFormat, s.ResultBits)
@@ -172,18 +188,18 @@ func (v Store) Create(s *pb.Snapshot) (*File, error) {
 	if s.Sketch != nil {
 		name += doubtedInName
 	}
-	file, err := os.CreateTemp(v.Dir, name)
-	if err != nil {
-		return nil, err
+	return name
+}
+
+// Adopt moves a sealed file here, under another name for the same bytes. After a loss of power it may have either.
+// Nothing else may use the file meanwhile.
+func (v Store) Adopt(f *File, as *pb.Snapshot) error {
+	path := filepath.Join(v.Dir, nameOf(as)+f.path[strings.LastIndex(f.path, "-")+1:])
+	if err := errors.Join(os.MkdirAll(v.Dir, 0o700), os.Rename(f.path, path)); err != nil {
+		return err
 	}
-	f := newFile(file, s)
-	f.store, f.path = v, file.Name()
-	unsealedBytes := f.size() + int64(checksumBytes*f.Layout.Chunks()) // from the start, or half a save would look damaged
-	if err := errors.Join(f.writeRecords(), v.Quota.Grow(file, unsealedBytes), f.Truncate(unsealedBytes)); err != nil {
-		f.Remove()
-		return nil, err
-	}
-	return f, nil
+	f.store, f.path, f.Snapshot = v, path, as
+	return nil
 }
 
 // Save copies a trainer's file, and returns once the copy would survive a loss of power.
