@@ -14,7 +14,7 @@ type labSimCommand struct {
 	Seed     uint64      `default:"1" help:"The first seed."`
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
-	Story    []sim.Story `enum:"averaging,training,rough,dips,archive,disks,beginning,ties,ring,idling,overlap,hangs,hitches,guests,attrition,fickle,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, uplinks that dip, an archive with volunteers that are wiped, the same with failed reads, restarts and NAT, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, early hand-ins, trainers that hang, pauses and hung disks, stages that borrow their owners, many deaths in long rounds, the same among newcomers alone, and 5 GB among 64 homes."`
+	Story    []sim.Story `enum:"averaging,training,rough,dips,archive,disks,lies,beginning,ties,ring,idling,overlap,hangs,hitches,guests,attrition,fickle,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, rough lines, uplinks that dip, an archive with volunteers that are wiped, the same with failed reads, restarts and NAT, the same with a key that lies about states, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, early hand-ins, trainers that hang, pauses and hung disks, stages that borrow their owners, many deaths in long rounds, the same among newcomers alone, and 5 GB among 64 homes."`
 	Target   bool        `help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
 	Large    bool        `help:"Treat stages of five peers as large ones, whose peers get excerpts of schedules and receipts, and work out their own rates."`
 	Heavy    bool        `help:"Treat every state as one of 256 MiB or more, of which peers keep fewer, with fewer results."`
@@ -52,7 +52,7 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	fmt.Printf("%d microbatches, %d loads of a state, %d steps replayed, %d moves, %d pauses across a plan, %d plans that lost their conductor, %d states destroyed by faults\n",
 		s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Ruined)
 	fmt.Printf("%d hand-ins refused as diverged, %d reloads for rounding, %d skipped steps that nobody was there to outvote\n", s.Refusals, s.Reloads, s.Unopposed)
-	fmt.Printf("%d steps aborted by a tie, %d peers revoked to end one\n", s.Tied, s.Revoked)
+	fmt.Printf("%d steps aborted by a tie, %d peers revoked to end one, %d trainers that had only a forger's word\n", s.Tied, s.Revoked, s.Misled)
 	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage, %d for another stage's sake, %d rollbacks\n",
 		s.Absurd, s.Shortfalls, s.Vetoed, s.Rollbacks)
 	if s.StormSteps > 0 {

@@ -45,10 +45,13 @@ var wipeOut = fault{"the volunteers lose their disks", func(w *world, struck *ma
 }}
 
 // brewArchive adds the archive, which the storm's faults may strike like any machine, and plans the wipe-outs.
-func (w *world) brewArchive() {
+func (w *world) brewArchive(withWipeOuts bool) {
 	w.archive = w.newMachine()
 	w.archive.open, w.archive.name = true, "archive"
 	w.after(w.archiveStartsAfter(), w.archive.boot)
+	if !withWipeOuts {
+		return
+	}
 	for range 1 + w.IntN(2) {
 		w.after(w.calmAt/4+w.upTo(w.calmAt/2), func() { w.strike(wipeOut, w.upTo(5*time.Second)) })
 	}
@@ -193,19 +196,24 @@ func (j *judge) archived(f *file) {
 	if s == nil || j.rotted[f] || j.isState(s.Stage, s.Step, f.data) {
 		return
 	}
+	if j.w.isForged(f.data) {
+		j.archivedForgery(f)
+		return
+	}
 	if s.Agreed || !j.isBelieved(s.Stage, f.data) {
 		j.violate(rightState, "the archive keeps weights that are not those of stage %d after step %d", s.Stage, s.Step)
 	}
 	j.adopted[s.Stage] = true
 }
 
-// removedFromArchive sees that a state is deleted only for a newer one, even if it is damaged.
+// removedFromArchive sees that a state is deleted only for a newer one, even if it is damaged, and a true one for no forgery.
 func (j *judge) removedFromArchive(f *file) {
 	if f.snapshot == nil || f.synced == nil || f.setAside {
 		return
 	}
 	isNewer := func(o *file) bool {
-		return o != f && !o.removed && o.synced != nil && o.snapshot != nil && o.snapshot.Stage == f.snapshot.Stage && o.step >= f.step
+		return o != f && !o.removed && o.synced != nil && o.snapshot != nil && o.snapshot.Stage == f.snapshot.Stage && o.step >= f.step &&
+			(!j.w.isForged(o.synced) || j.w.isForged(f.synced))
 	}
 	if !slices.ContainsFunc(f.machine.files, isNewer) {
 		j.violate(stateKept, "the archive deletes its newest state of stage %d, which is of step %d", f.snapshot.Stage, f.step)

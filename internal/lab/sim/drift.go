@@ -39,7 +39,7 @@ func (m model) sketch() *pb.Sketch {
 
 // brewDrift gives some stories a machine that rounds differently, and some storms trainers that skip a step.
 // It has dice of its own, so that it leaves the seed's other faults as they are.
-func (w *world) brewDrift(seed uint64) {
+func (w *world) brewDrift(seed uint64, withSkips bool) {
 	own := rand.New(rand.NewPCG(seed, 1))
 	if !w.hasState() {
 		return
@@ -47,7 +47,7 @@ func (w *world) brewDrift(seed uint64) {
 	if own.IntN(2) == 0 {
 		w.machines[own.IntN(len(w.machines))].habits.roundsDifferently = true
 	}
-	if w.climate != stormy || w.story == Ties {
+	if w.climate != stormy || w.story == Ties || !withSkips {
 		return
 	}
 	for range own.IntN(4) {

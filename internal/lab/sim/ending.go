@@ -18,7 +18,9 @@ func (w *world) end() {
 		}
 	}
 	for _, m := range w.machines {
-		if m != w.archive && m.peer != nil {
+		if m.peer != nil && m.habits.hungUntil == never {
+			m.peer.leave()
+		} else if m != w.archive && m.peer != nil {
 			m.peer.leaveWhenDone()
 		}
 	}
@@ -76,5 +78,6 @@ func (j *judge) checkLastStep(stages []uint32) {
 		}) {
 			j.violate(stateKept, "the run has ended with step %d, and the archive lacks that state of stage %d", last, stage)
 		}
+		j.checkLastBytes(stage, last)
 	}
 }

@@ -155,6 +155,10 @@ func (j *judge) checkModel(name string, m model) {
 func (j *judge) loaded(p *peer, was model, f *file) {
 	m, data := p.trainer.model, f.data
 	j.w.say(p.name, "loads the state of stage %d after step %d", m.at.Stage, m.at.Step)
+	if j.w.isForged(data) {
+		j.loadedForgery(p, f)
+		return
+	}
 	if j.w.tally.Loads++; j.isBelieved(m.at.Stage, data) && m.at.Step > 0 && !j.isState(m.at.Stage, m.at.Step, data) && bytes.Equal(data, m.dump(j.w.stateBytes)) {
 		j.checkWrongLoad(p, was, f)
 		return

@@ -60,7 +60,8 @@ type world struct {
 	network
 	transcript io.Writer // nil if nobody reads it
 	tally      Tally
-	liar       liar // mostly nil
+	liar       liar    // mostly nil
+	forger     *forger // likewise
 
 	story     Story
 	hasTarget bool
@@ -125,7 +126,7 @@ func tell(seed uint64, name Story, transcript io.Writer) Result {
 	return tellWith(nil, seed, name, transcript)
 }
 
-// A liar changes what peers send, for a fuzzer. The judge sees what they meant to send.
+// A liar changes what peers send, for a fuzzer or a forger. The judge sees what they meant to send.
 type liar interface {
 	report(from *peer, report *pb.Report) *pb.Report
 	frame(from *peer, f wire.Frame) wire.Frame
@@ -139,8 +140,8 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isFickle {
 		story = Attrition
 	}
-	hasBadDisks := story == Disks
-	if hasBadDisks {
+	hasBadDisks, hasForger := story == Disks, story == Lies
+	if hasBadDisks || hasForger {
 		story = Archiving
 	}
 	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134}
@@ -165,14 +166,17 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	w.populate(seed)
 	w.brew()
 	if story != Hangs {
-		w.brewDrift(seed)
+		w.brewDrift(seed, !hasForger)
 	}
 	if story == Ties {
 		w.brewTies()
 	}
 	if story == Archiving {
-		w.brewArchive()
+		w.brewArchive(!hasForger || seed%4 < 2)
 		w.brewRot(seed)
+	}
+	if hasForger {
+		w.brewLies(seed)
 	}
 	if hasBadDisks {
 		w.brewDisks()
@@ -182,7 +186,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 			w.judge.stalled()
 		}
 	}
-	if story == Archiving && w.tally.Unopposed == 0 && w.now > w.saveless.until {
+	if story == Archiving && w.tally.Unopposed+w.tally.Misled == 0 && w.now > w.saveless.until {
 		w.end()
 	}
 	return result

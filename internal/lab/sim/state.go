@@ -157,7 +157,7 @@ func (p *peer) save(m model) {
 
 // write puts a state on disk, or returns nil.
 func (p *peer) write(m model) *holder.Snapshot {
-	f := &file{machine: p.machine, step: m.at.Step, data: m.dump(p.w.stateBytes), madeAt: p.w.now}
+	f := &file{machine: p.machine, step: m.at.Step, data: p.dump(m), madeAt: p.w.now}
 	fingerprint, chunks := f.inspect()
 	digest := fingerprint.Digest()
 	f.snapshot = &pb.Snapshot{Stage: m.at.Stage, Step: m.at.Step, SizeBytes: uint64(len(f.data)), Digest: digest[:]}
@@ -203,6 +203,7 @@ func (p *peer) NewSnapshot(s *pb.Snapshot) (member.File, error) {
 	if f, ok := made.(*file); ok {
 		p.w.say(p.name, "fetches the state of stage %d after step %d", s.Stage, s.Step)
 		f.snapshot, f.checksums, f.fetched = s, map[int64]uint32{}, true
+		p.w.judge.fetches(f)
 		p.ring()
 	}
 	return made, err

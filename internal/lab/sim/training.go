@@ -50,6 +50,8 @@ type TrainingTally struct {
 	Refusals, Reloads, Unopposed int
 	// Tied counts the steps that a tie aborted, and Revoked the peers that the organiser put out to end one.
 	Tied, Revoked int
+	// Misled counts the stories that ended because a trainer had only a forger's state to load.
+	Misled int
 	// Rollbacks give up steps that were lost before an archive had them.
 	Rollbacks int
 	// Vetoed counts the rounds that could have committed, had not another stage of their pipeline aborted.
@@ -76,6 +78,7 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.Refusals += other.Refusals
 	t.Rollbacks += other.Rollbacks
 	t.Tied += other.Tied
+	t.Misled += other.Misled
 	t.Revoked += other.Revoked
 	t.Vetoed += other.Vetoed
 	t.SetAside += other.SetAside
