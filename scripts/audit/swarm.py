@@ -132,18 +132,23 @@ class Swarm:
         self.machines.remove(trainer.peer)
 
     @contextlib.contextmanager
-    def new_history(self, known_step, known_plans):
+    def new_history(self, known_step, known_plans, copied_at):
         """The body restores a backup. The record then goes on from what that had, which must include the known."""
         old, self.record = self.record, collections.defaultdict(list)
         self.histories.append(self.record)
+        restored_at = time.time()
         yield
         restored = wait_for("the restored ledger", lambda: self.coordinators[0].get("/receipts"))
         last = max(known_step, *(r["step"] for r in restored))
         self.record["plan"] += known_plans
         for kind in ("settings", "zero_throughput", "barred", "election", "led"):
             self.record[kind] += old[kind]
-        for kind in ("call", "stored", "state"):
+        for kind in ("call", "stored", "state", "inherited"):
             self.record[kind] += [entry for entry in old[kind] if entry["step"] <= last]
+        # The copy has the clock of a round that was open, which goes on once a leader hears the stage.
+        begun = [c["sent_at"] for c in old["call"] if c["op"] == "average" and c["step"] == last + 1 and c["sent_at"] < copied_at]
+        if begun:
+            self.note("inherited", {"step": last + 1, "started_at": restored_at - (copied_at - min(begun))})
         for reader in self.readers:
             reader.seen.clear()
 

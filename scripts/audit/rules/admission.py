@@ -3,6 +3,8 @@
 from record import key
 from settings import DEADLINE_S
 
+ROUNDED_S = 0.01  # of a receipt's time
+
 
 def handed_in(record, name, step):
     """Returns a trainer's accepted hand-ins that have any weight."""
@@ -24,12 +26,15 @@ def enough_weight(record):
 
 
 def short_steps_wait(record):
-    """Such a step aborts only at its deadline, and never for peers that were gone before the last step."""
+    """Such a step aborts only at its deadline, and never for peers that were gone before the last step.
+    A restored ledger may have had the round open for a time. A receipt's word can only convict."""
     for r in record.receipts.values():
         if "of the stage's weight" not in r.get("aborted", ""):
             continue
         sent = [c["sent_at"] for c in record.calls if c["op"] == "average" and c["step"] == r["step"]]
-        if key(r) in record.known_at and record.known_at[key(r)] - min(sent) < DEADLINE_S:
+        sent += [clock["started_at"] for clock in record.entries["inherited"] if clock["step"] == r["step"]]
+        seen_s = record.known_at[key(r)] - min(sent) if key(r) in record.known_at else DEADLINE_S
+        if min(seen_s, r["elapsed_s"] + ROUNDED_S) < DEADLINE_S:
             yield f"{key(r)} was aborted before its deadline"
         last = {m["name"] for m in record.receipts.get((r["stage"], r["step"] - 1), {}).get("members") or []}
         if not any(d["name"] in last or record.hand_ins[d["name"], r["step"]] for d in r.get("dropped", [])):

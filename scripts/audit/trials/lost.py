@@ -93,13 +93,14 @@ def losing_steps(s, loss):
     """Loses the body's steps, and goes on as docs/operating.md says. It then sets `last_step` in what it yields."""
     known_step, known_plans = s.trainers[0].status()["step"] - 1, list(s.record["plan"])
     go_back, kept = loss(s), types.SimpleNamespace()
+    copied_at = time.time()
     yield kept
     with s.during("election"):
         for coordinator in s.coordinators:
             coordinator.kill()
             coordinator.swap_disk()
         time.sleep(2)
-        with s.new_history(known_step, known_plans):
+        with s.new_history(known_step, known_plans, copied_at):
             go_back()
             s.await_voters()
             receipts = wait_for("the restored ledger", lambda: s.coordinators[1].get("/receipts"))
