@@ -274,9 +274,11 @@ func (j *judge) checkRollback(r *pb.Receipt) {
 	if w.now < w.calmAt+w.deadline() {
 		return // anybody may be out of reach
 	}
-	if stalledAt := w.stalledAt[r.Stage]; w.isPipelined() && rollback.ToStep < stalledAt {
-		j.checkFurtherBack(rollback.ToStep, stalledAt, before)
-		rollback = &pb.Rollback{ToStep: stalledAt}
+	if w.isPipelined() {
+		j.checkFurtherBack(rollback.ToStep, r.Step-1, before)
+	}
+	if stalledAt := w.stalledAt[r.Stage]; w.isPipelined() && waived && rollback.ToStep < stalledAt {
+		rollback = &pb.Rollback{ToStep: stalledAt} // the stage itself must have nothing later than the organiser was told
 	}
 	for _, m := range w.machines {
 		if m.peer == nil || m.peer.trainer.model.astray {

@@ -66,6 +66,7 @@ func (p *peer) leave() {
 // If the faults had destroyed that, and the stage has rolled back since, it must have the state that took its place.
 func (j *judge) checkLastStep(stages []uint32) {
 	j.w.tally.Endings++
+	lasts := map[uint64]int{} // how many stages end with each step
 	for _, stage := range stages {
 		last := j.w.round
 		for _, rollback := range j.w.ledger.receipt(int(stage), j.w.ledger.openStep(int(stage))-1).GetRollbacks() {
@@ -79,5 +80,15 @@ func (j *judge) checkLastStep(stages []uint32) {
 			j.violate(stateKept, "the run has ended with step %d, and the archive lacks that state of stage %d", last, stage)
 		}
 		j.checkLastBytes(stage, last)
+		if lasts[last]++; lasts[last] == int(j.w.settings.Stages) {
+			j.checkExport(last)
+		}
+	}
+}
+
+// checkExport holds that the archive offers as one model the step with which all stages have ended.
+func (j *judge) checkExport(last uint64) {
+	if step := j.w.archive.peer.archivist.copies.Report().GetExportStep(); step < last {
+		j.violate(stateKept, "every stage has ended with step %d, and the archive offers an export of step %d", last, step)
 	}
 }

@@ -115,7 +115,7 @@ func (j *judge) delivered(p *peer, r *pb.Receipt, data []byte, fetched bool) {
 		j.w.tally.Fetched++
 	}
 	j.noteWait(p, r.Step)
-	if p.trainer.call.averaging && j.isComplete(r) {
+	if p.trainer.call.averaging && !p.isForger() && j.isComplete(r) {
 		j.noteAnswer(r.Step)
 	}
 }

@@ -73,10 +73,10 @@ func (j *judge) removed(f *file) {
 
 // isWithinReach reports whether the faults have left a sound copy that a peer could get, now or when they are over.
 // Deaths alone excuse no missing result.
-func (j *judge) isWithinReach(p *peer, r *pb.Receipt) bool {
+func (j *judge) isWithinReach(r *pb.Receipt) bool {
 	return j.w.climate == deaths || slices.ContainsFunc(r.Members, func(member *pb.Receipt_Member) bool {
 		m := j.w.byID[member.Id]
-		return m.id == member.Id && member.OnDisk && !m.gone && (m == p.machine || m.open || p.open) &&
+		return m.id == member.Id && member.OnDisk && !m.gone &&
 			slices.ContainsFunc(m.files, func(f *file) bool { return !f.removed && bytes.Equal(f.data, j.averageOf(r)) })
 	})
 }
@@ -157,15 +157,26 @@ func (j *judge) isRuined() bool {
 			for _, f := range other.files {
 				// Only a receipt says who has a result.
 				named := slices.ContainsFunc(w.ledger.receipt(int(s.Stage), f.step).GetMembers(), func(in *pb.Receipt_Member) bool { return in.Id == other.id })
-				if other == m || (other.open && !other.gone && (named || f.snapshot != nil)) {
+				if other == m || (!other.gone && (named || f.snapshot != nil)) {
 					files = append(files, f)
 				}
 			}
 		}
-		files = j.withoutUnvouched(int(s.Stage), files)
+		files = append(j.withoutUnvouched(int(s.Stage), files), j.inTrainers()...)
 		current := at != nil && at.Stage == s.Stage && at.Step+1 >= s.Step
 		return !current && !j.leadsToPresent(int(s.Stage), files, func(f *file, data []byte) bool { return !f.removed && bytes.Equal(f.data, data) })
 	})
+}
+
+// inTrainers lists the states that sound trainers have in memory, as if they had saved them.
+func (j *judge) inTrainers() (files []*file) {
+	for _, m := range j.w.machines {
+		if p := m.peer; p != nil && !m.gone && p.trainer.model.at != nil && !p.trainer.model.astray {
+			at, data := p.trainer.model.at, p.trainer.model.dump(j.w.stateBytes)
+			files = append(files, &file{machine: m, step: at.Step, data: data, synced: data, snapshot: &pb.Snapshot{Stage: at.Stage, Step: at.Step}})
+		}
+	}
+	return files
 }
 
 // withoutUnvouched leaves out the snapshots that neither a receipt nor a second disk bears out, unless their holder

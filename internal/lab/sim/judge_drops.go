@@ -31,7 +31,7 @@ func (j *judge) checkDrops(r *pb.Receipt) {
 	drops := slices.DeleteFunc(slices.Clone(r.Dropped), func(drop *pb.Drop) bool { return j.isMoving(r, drop) || j.isReloading(r, drop) })
 	for _, drop := range drops {
 		p := w.running(drop.Id)
-		if p != nil && p.trainer.backIn != 0 && r.Step >= p.trainer.backIn+backWithinRounds && !j.isStillAbsent(r, drop, &p.trainer) {
+		if p != nil && !p.isForger() && p.trainer.backIn != 0 && r.Step >= p.trainer.backIn+backWithinRounds && !j.isStillAbsent(r, drop, &p.trainer) {
 			j.violate(progress, "%s is dropped from step %d, though it has been well since round %d: %s", p.name, r.Step, p.trainer.backIn, drop.Detail)
 		}
 	}

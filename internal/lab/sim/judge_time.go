@@ -41,7 +41,9 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 	}
 	j.noteLeader()
 	j.checkHangs(report)
-	j.checkStep(t, report)
+	if !from.isForger() { // its states are nothing that a stage could go on from
+		j.checkStep(t, report)
+	}
 	if report.Plan != 0 {
 		j.endUnreached(t, report.Stage)
 	}
@@ -129,7 +131,9 @@ func (j *judge) opened() {
 func (j *judge) noteAnswer(step uint64) {
 	j.checkPace(step)
 	j.answered[step]++
-	peers := len(slices.DeleteFunc(slices.Clone(j.w.machines), func(m *machine) bool { return m.gone || m == j.w.archive || m.habits.hungUntil == never }))
+	peers := len(slices.DeleteFunc(slices.Clone(j.w.machines), func(m *machine) bool {
+		return m.gone || m == j.w.archive || m.isForger() || m.habits.hungUntil == never
+	}))
 	j.satisfied = step >= j.lastStormyRound+healthyRounds && j.w.now > j.w.calmAt
 	for i := range uint64(healthyRounds) {
 		j.satisfied = j.satisfied && j.answered[step-i] >= peers

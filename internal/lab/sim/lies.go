@@ -190,14 +190,28 @@ func (j *judge) fetches(f *file) {
 	}
 }
 
-// loadedForgery holds that no trainer is given the weights of a key that has never trained, nor one key's in place of two
-// keys'. Otherwise nothing can tell them from the true ones, and the story ends. The forger itself knows which bits to flip.
+// isStrangersWord reports whether a forgery is of a key that has never trained, while the others can make the true state.
+func (j *judge) isStrangersWord(forgery *file) bool {
+	files := j.inTrainers()
+	for _, m := range j.w.machines {
+		if !m.gone && !m.isForger() {
+			files = append(files, m.files...)
+		}
+	}
+	holds := func(f *file, data []byte) bool {
+		return !f.removed && !f.setAside && f.synced != nil && bytes.Equal(f.data, data)
+	}
+	return !j.w.forger.trains && j.leadsTo(int(forgery.snapshot.Stage), forgery.step, files, holds)
+}
+
+// loadedForgery holds that no trainer is given a stranger's word, nor one key's bytes in place of two keys'.
+// Otherwise nothing can tell them from the true ones, and the story ends. The forger itself knows which bits to flip.
 func (j *judge) loadedForgery(p *peer, f *file) {
 	w := j.w
 	switch {
 	case p.isForger():
 		p.trainer.model.weights = binary.LittleEndian.Uint64(f.data)&^0xff ^ forgedBits
-	case !w.forger.trains:
+	case j.isStrangersWord(f):
 		j.violate(rightState, "%s loads the forged state of step %d, of a key that has never trained", p.name, f.step)
 	case w.forger.avoidable[f]:
 		j.violate(rightState, "%s loads the forged state of step %d, though two keys offer the true one", p.name, f.step)
@@ -211,7 +225,7 @@ func (j *judge) loadedForgery(p *peer, f *file) {
 // archivedForgery holds the same of an archive, which may take a member's bytes until it is shown better ones.
 func (j *judge) archivedForgery(f *file) {
 	switch {
-	case !j.w.forger.trains:
+	case j.isStrangersWord(f):
 		j.violate(rightState, "the archive keeps the forged state of step %d, of a key that has never trained", f.step)
 	case f.snapshot.Twice:
 		j.violate(rightState, "the archive takes the forged state of step %d for one that two keys have held", f.step)

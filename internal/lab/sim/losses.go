@@ -94,11 +94,12 @@ func (j *judge) hasNewerState(f *file) bool {
 	return slices.ContainsFunc(j.w.machines, func(m *machine) bool { return slices.ContainsFunc(m.files, isNewer) })
 }
 
-// checkFurtherBack holds that a pipeline goes back past a step only if the running peers together cannot make some stage's state of it.
-func (j *judge) checkFurtherBack(to, stalledAt uint64, before checkpoint.Rollbacks) {
-	var files []*file
+// checkFurtherBack holds that a pipeline goes back past a step only if the running peers together cannot make some stage's state of it,
+// from their disks or their trainers.
+func (j *judge) checkFurtherBack(to, last uint64, before checkpoint.Rollbacks) {
+	files := j.inTrainers()
 	for _, m := range j.w.machines {
-		if m.peer != nil && m.open {
+		if m.peer != nil {
 			files = append(files, m.files...)
 		}
 	}
@@ -106,7 +107,7 @@ func (j *judge) checkFurtherBack(to, stalledAt uint64, before checkpoint.Rollbac
 		return !f.removed && !f.setAside && f.synced != nil && f.snapshot.GetSketch() == nil && bytes.Equal(f.data, data)
 	}
 	isLoss := false // to give up only aborts is none
-	for step := to + 1; step <= stalledAt; step++ {
+	for step := to + 1; step <= last; step++ {
 		isLoss = isLoss || (!before.Undid(step) && j.averages[stepKey{0, step}] != nil)
 		reached := isLoss && !before.Undid(step)
 		for stage := range j.w.ledger.receipts {

@@ -54,9 +54,9 @@ func (w *world) newMachine() *machine {
 	m.up.rate = slowest * pick(w.dice, 1.0, 2, 5, 20)
 	m.down.rate = m.up.rate * pick(w.dice, 1.0, 1, 5)
 	switch {
-	case m.isNeeded():
-	case w.isBehindNAT:
+	case w.isBehindNAT && m.index > 0:
 		m.open = false
+	case m.isNeeded():
 	case w.story == Guests:
 		m.open = w.chance(0.1)
 	case w.chance(0.15):
@@ -83,7 +83,7 @@ func (w *world) newMachine() *machine {
 }
 
 func (m *machine) isNeeded() bool {
-	return m.index == 0 || (m.index < int(m.w.settings.Stages) && m.w.story != Guests && !m.w.isBehindNAT)
+	return m.index == 0 || (m.index < int(m.w.settings.Stages) && m.w.story != Guests)
 }
 
 func (m *machine) mayOwn() bool { return m.open && (m.declared == nil || *m.declared > 0) }

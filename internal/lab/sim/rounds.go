@@ -27,7 +27,6 @@ func (w *world) openRound() {
 
 // watchRound opens the next round a little after every stage that has a running peer has decided this one.
 func (w *world) watchRound() {
-	w.fillPipeline()
 	for stage := range w.ledger.receipts {
 		step := w.ledger.openStep(stage)
 		manned := slices.ContainsFunc(w.ledger.placed(stage, step), func(id uint64) bool { return w.running(id) != nil })
@@ -47,19 +46,6 @@ func (w *world) watchRound() {
 // findOwner does what an organiser is told to when the whole run has only peers that cannot aggregate.
 func (w *world) findOwner() {
 	if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.mayOwn() && !m.gone && m != w.archive }) {
-		w.recruit()
-	}
-}
-
-// fillPipeline does what an organiser must when so many have left for good that some stage can have nobody.
-func (w *world) fillPipeline() {
-	left := 0
-	for _, m := range w.machines {
-		if !m.gone && m != w.archive {
-			left++
-		}
-	}
-	if w.isPipelined() && left < int(w.settings.Stages) {
 		w.recruit()
 	}
 }

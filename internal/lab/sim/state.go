@@ -69,7 +69,7 @@ func (t *trainer) catchUp() bool {
 	}
 	switch leg.Move {
 	case holder.Wait, holder.Fetch, holder.Train:
-		if leg.Save && !w.befalls(w.saveless) {
+		if leg.Save && w.now >= p.unsyncedUntil && !w.befalls(w.saveless) {
 			p.save(t.model)
 		}
 		return leg.Move == holder.Train
@@ -148,7 +148,9 @@ func (t *trainer) apply(receipt *pb.Receipt, average []byte, save bool) {
 }
 
 func (p *peer) save(m model) {
-	if saved := p.write(m); saved != nil {
+	if hangs := p.unsyncedUntil - p.w.now; hangs > 0 {
+		p.soon(hangs, func() { p.save(m) })
+	} else if saved := p.write(m); saved != nil {
 		p.holder.Add(saved)
 		p.w.judge.saved(p, m)
 		p.ring()

@@ -185,7 +185,7 @@ func (t *trainer) collect(outcome *member.Outcome) bool {
 	}
 	_, stalled := p.member.Fetch(p.clock(), c.step)
 	p.settle()
-	if stalled > 2*time.Second && !p.w.judge.isWithinReach(p, outcome.Receipt) {
+	if stalled > 2*time.Second && !p.w.judge.isWithinReach(outcome.Receipt) {
 		p.w.say(p.name, "gives up on the result of step %d, of which faults have left it no copy", c.step)
 		return true
 	}
