@@ -54,7 +54,7 @@ const (
 	EventAccepted = "accepted"
 	// EventHolding says that the peer holds a whole result and waits for the commit.
 	EventHolding = "holding"
-	// EventNotice comes with a Notice, while a call to catch up goes on.
+	// EventNotice comes with a Notice, while a call goes on.
 	EventNotice = "notice"
 )
 

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"slices"
@@ -153,8 +154,14 @@ func (c *call) gone(why string) error {
 // deliver returns the path of a result as float32 values, or "" if the result must be fetched again.
 func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
 	if me := c.memberOf(receipt); me == nil || me.Unconfirmed { // or else the commit has waited for what this peer measured
-		if sound, err := c.measure(receipt, result, reading); !sound || err != nil {
+		bounds, err := c.awaitBounds()
+		if err != nil {
 			return "", err
+		}
+		if damaged, squares := measure(receipt, reading); !c.passes(result, damaged) {
+			return "", nil
+		} else if checkNorm(receipt, bounds, squares) != nil {
+			return c.deliverZeros(receipt, squares)
 		}
 	}
 	// A snapshot may have the same bytes as a result, but its file comes and goes by other rules, and may be longer.
@@ -170,29 +177,45 @@ func (c *call) deliver(receipt *pb.Receipt, result *member.Result, reading membe
 	return file.Name(), nil
 }
 
-// measure refuses a result that no honest member would have let commit, and reports whether it reads back as it was written.
-func (c *call) measure(receipt *pb.Receipt, result *member.Result, reading member.Reading) (sound bool, err error) {
-	defer quick.Hurry()()
-	layout := allreduce.LayoutOf(receipt, vector.ChunkValues)
-	damaged, squares := reading.Measure(layout, allreduce.ResultCoder(receipt))
-	if !c.passes(result, damaged) {
-		return false, nil
-	}
+// checkNorm says why no honest member would have let a result commit, or is nil. It goes by the result's bytes and the
+// run's settings alone, so every peer finds the same.
+func checkNorm(receipt *pb.Receipt, bounds *pb.Bounds, squares float64) error {
 	noise := 0.0
 	if receipt.ResultBits != 0 { // an excerpt does not show how coarsely every member sent
 		noise = quantize.Bits(1).Noise() + 2*quantize.Bits(receipt.ResultBits).Noise()
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	var bounds *pb.Bounds
-	if s := c.member.Schedule(); s != nil {
-		bounds = s.Bounds
+	return allreduce.CheckNorm(bounds, noise, squares)
+}
+
+func measure(receipt *pb.Receipt, reading member.Reading) (damaged []int, squares float64) {
+	defer quick.Hurry()()
+	return reading.Measure(allreduce.LayoutOf(receipt, vector.ChunkValues), allreduce.ResultCoder(receipt))
+}
+
+func (c *call) awaitBounds() (bounds *pb.Bounds, err error) {
+	err = c.await(func(time.Time) (bool, error) {
+		s := c.member.Schedule()
+		if s != nil {
+			bounds = s.Bounds
+		}
+		return s != nil, nil
+	})
+	return bounds, err
+}
+
+// deliverZeros gets the stage past a result that no trainer may have. Its members could as well have handed in zeros.
+func (c *call) deliverZeros(receipt *pb.Receipt, squares float64) (string, error) {
+	layout := allreduce.LayoutOf(receipt, vector.ChunkValues)
+	file, err := c.results.NewScratch(layout.Plain().Bytes())
+	if err != nil {
+		return "", c.cannotDecode(receipt, err)
 	}
-	if allreduce.CheckNorm(bounds, noise, squares) != nil {
-		return true, failure(trainer.CodeUnavailable, "the average of step %d has the norm %.4g, so its members were broken or hostile, and no trainer is given it: "+
-			"the organiser should revoke them, and take the stage back to an earlier step", receipt.Step, math.Sqrt(squares))
-	}
-	return true, nil
+	notice := fmt.Sprintf("the average of step %d has the norm %.4g, so every trainer is given zeros in its place. "+
+		"Its members were broken or hostile: the organiser should revoke them", receipt.Step, math.Sqrt(squares))
+	c.log.Warn(notice)
+	c.emit(trainer.Reply{Event: trainer.EventNotice, Notice: notice})
+	c.sum = 0
+	return c.keepDecoded(file, receipt.Step, layout), nil
 }
 
 // isDeleted is true of a file that the volunteer has removed. The peer has it open still, but a trainer needs a name.

@@ -3,8 +3,10 @@ package outside_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -38,52 +40,88 @@ func (l *resultServer) Receive(from uint64, f wire.Frame) {
 func (*resultServer) Lost(uint64) {}
 func (*resultServer) Writable()   {}
 
+// claimAlone has a key hand in for a step, and say that it holds a result of some value whenever it is the only member.
+func (s *siege) claimAlone(value float32, step uint64) (*identity.Credentials, *atomic.Pointer[pb.Schedule]) {
+	ctx, stop := context.WithCancel(s.ctx)
+	var running sync.WaitGroup
+	s.Cleanup(func() { stop(); running.Wait() })
+	key, listener := s.enrol("mallory"), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	server := &resultServer{chunk: filled(value, vector.ChunkValues)}
+	server.mesh = link.New(ctx, key, server)
+	running.Go(func() { server.mesh.Serve(listener) })
+	layout := vector.Layout{Values: values, ChunkValues: vector.ChunkValues}
+	digest := testkit.Must(vector.Scan(bytes.NewReader(filled(value, values)), layout, func(int, []byte) error { return nil })).Digest()
+	schedule := new(atomic.Pointer[pb.Schedule])
+	lines := control.NewLines(ctx, &running, nil, key, []string{s.address}, func(order *pb.Order) {
+		if order.Schedule != nil {
+			schedule.Store(order.Schedule)
+		}
+	})
+	running.Go(func() {
+		for n := uint64(1); ctx.Err() == nil; n++ {
+			m, hers := schedule.Load(), allreduce.Contribution{HandIn: 7, Weight: 4}
+			group, stage := allreduce.NewTag(m.GetPlan(), m.GetStep(), m.GetAttempt()), allreduce.NewTag(m.GetPlan(), m.GetStep(), m.GetAttempt())
+			group.Member(key.ID, hers)
+			stage.Group(group.Sum())
+			report := &pb.Report{
+				Life: 1, Number: n, Hello: &pb.Hello{}, HasTrainer: true, Address: listener.Addr().String(),
+				Epoch: m.GetEpoch(), Serial: m.GetSerial(), Plan: m.GetPlan(), Step: m.GetStep(),
+				HandIn: &pb.HandIn{Id: hers.HandIn, Weight: hers.Weight, Norm: 500}, Progress: &pb.Progress{ResultsMissing: chunks},
+			}
+			if !slices.ContainsFunc(m.GetSeats(), func(seat *pb.Seat) bool { return seat.Id != key.ID && seat.Drop == nil }) {
+				report.Progress = &pb.Progress{Tag: stage.Sum(), Digest: digest[:], OnDisk: true}
+			}
+			if m.GetStep() > step {
+				report.HandIn, report.Progress = nil, &pb.Progress{ResultsMissing: chunks}
+			}
+			lines.Send(report)
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	return key, schedule
+}
+
+// No second machine can see her result before it commits, since the stage has none yet.
+func TestAStageGetsPastTheResultOfALiarThatWasAloneInIt(t *testing.T) {
+	for bound, value := range map[string]float32{"--max-norm=0": float32(math.NaN()), "--max-norm=2000": 1e30} {
+		t.Run(bound, func(t *testing.T) {
+			t.Parallel()
+			s := newQuietSiege(t, bound)
+			s.claimAlone(value, 1)
+			visitor := s.call(s.enrol("visitor").DialCoordinator())
+			testkit.Eventually(t, "her step", func() bool {
+				receipt, _ := visitor.Outcome(s.ctx, &pb.OutcomeRequest{Step: 1})
+				return len(receipt.GetDigest()) > 0
+			})
+			s.step, s.ada, s.ben = 1, s.join("ada", 1), s.join("ben", 2)
+			for _, v := range []*volunteer{s.ada, s.ben} {
+				client, notice := v.Client, ""
+				client.OnEvent = func(event trainer.Reply) { notice += event.Notice }
+				reply, err := client.Result(s.ctx, 1)
+				testkit.Check(t, err)
+				if got := testkit.Must(os.ReadFile(reply.Result)); !bytes.Equal(got, filled(0, values)) || !reply.Holds(got) || !strings.Contains(notice, "revoke") {
+					t.Errorf("%s is given other than zeros, or is told %q", v.name, notice)
+				}
+			}
+			s.say("revoke", "--dir=run", "mallory")
+			s.admit(s.ada, s.ben)
+			s.wantCommit(s.ada, s.ben)
+		})
+	}
+}
+
 // Mallory hands in as soon as a step opens, with the largest weight that the run allows, and names a result of NaNs.
 // The three honest trainers are still computing when the deadline passes.
 func TestNoTrainerIsGivenTheNaNsOfALiarThatIsTheOnlyMember(t *testing.T) {
 	for bound, want := range map[string]string{"--max-norm=2000": "was aborted", "--max-norm=0": "has the norm NaN"} {
 		t.Run(bound, func(t *testing.T) {
 			t.Parallel()
-			value := float32(math.NaN())
 			s := &siege{swarm: newSwarm(t, testkit.CoordinatorAddress(t), "--max-weight=4", bound, "--deadline=3s")}
 			s.ada, s.ben, s.pin = s.join("ada", 1), s.join("ben", 2), testkit.Must(identity.ParseInvite(s.invite)).Pin
 			cyd := s.join("cyd", 3)
 			s.admit(s.ada, s.ben, cyd)
 
-			ctx, stop := context.WithCancel(s.ctx)
-			var running sync.WaitGroup
-			defer running.Wait()
-			defer stop()
-			key, listener := s.enrol("mallory"), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-			server := &resultServer{chunk: filled(value, vector.ChunkValues)}
-			server.mesh = link.New(ctx, key, server)
-			running.Go(func() { server.mesh.Serve(listener) })
-			layout := vector.Layout{Values: values, ChunkValues: vector.ChunkValues}
-			digest := testkit.Must(vector.Scan(bytes.NewReader(filled(value, values)), layout, func(int, []byte) error { return nil })).Digest()
-			var schedule atomic.Pointer[pb.Schedule]
-			lines := control.NewLines(ctx, &running, nil, key, []string{s.address}, func(order *pb.Order) {
-				if order.Schedule != nil {
-					schedule.Store(order.Schedule)
-				}
-			})
-			running.Go(func() {
-				for n := uint64(1); ctx.Err() == nil; n++ {
-					m, hers := schedule.Load(), allreduce.Contribution{HandIn: 7, Weight: 4}
-					group, stage := allreduce.NewTag(m.GetPlan(), m.GetStep(), m.GetAttempt()), allreduce.NewTag(m.GetPlan(), m.GetStep(), m.GetAttempt())
-					group.Member(key.ID, hers)
-					stage.Group(group.Sum())
-					report := &pb.Report{
-						Life: 1, Number: n, Hello: &pb.Hello{}, HasTrainer: true, Address: listener.Addr().String(),
-						Epoch: m.GetEpoch(), Serial: m.GetSerial(), Plan: m.GetPlan(), Step: m.GetStep(),
-						HandIn: &pb.HandIn{Id: hers.HandIn, Weight: hers.Weight, Norm: 500}, Progress: &pb.Progress{ResultsMissing: chunks},
-					}
-					if !slices.ContainsFunc(m.GetSeats(), func(seat *pb.Seat) bool { return seat.Id != key.ID && seat.Drop == nil }) {
-						report.Progress = &pb.Progress{Tag: stage.Sum(), Digest: digest[:], OnDisk: true}
-					}
-					lines.Send(report)
-					time.Sleep(100 * time.Millisecond)
-				}
-			})
+			key, schedule := s.claimAlone(float32(math.NaN()), s.step+1)
 
 			// The parts that she sends to the owners are sound, so that she is not late.
 			testkit.Eventually(t, "her seat", func() bool { return schedule.Load() != nil })
@@ -93,8 +131,11 @@ func TestNoTrainerIsGivenTheNaNsOfALiarThatIsTheOnlyMember(t *testing.T) {
 			}
 
 			// This is what a trainer that was dropped is told to do.
-			if _, err := s.ada.Result(s.ctx, s.step+1); err == nil || !strings.Contains(err.Error(), want) {
-				t.Errorf("an honest trainer is told %v", err)
+			client, told := s.ada.Client, ""
+			client.OnEvent = func(event trainer.Reply) { told += event.Notice }
+			reply, err := client.Result(s.ctx, s.step+1)
+			if told += fmt.Sprint(err); !strings.Contains(told, want) || (err == nil && !bytes.Equal(testkit.Must(os.ReadFile(reply.Result)), filled(0, values))) {
+				t.Errorf("an honest trainer is told %s", told)
 			}
 		})
 	}
