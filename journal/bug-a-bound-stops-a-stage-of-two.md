@@ -10,4 +10,4 @@
 
 **Test.** `TestARunWithABoundGoesOnWithoutASecondMemberThatCannotTakePart`.
 
-**Cost.** Beside only such peers, a liar is [as good as alone](bug-a-lone-liar-stores-nans.md). That a stage of two still aborts while one trainer is always late, or the two are cut apart, is [an open bug](bug-a-late-trainer-stops-a-bounded-pair.md).
+**Cost.** Beside only such peers, a liar is [as good as alone](bug-a-lone-liar-stores-nans.md). That a stage of two still aborted while one trainer was always late, or the two were cut apart, was [another bug](bug-a-late-trainer-stops-a-bounded-pair.md).

@@ -1,12 +1,17 @@
 # With a bound, a stage of two aborts every step while one trainer is always late
 
-**Open.** HANG
+**Fixed.** HANG
 
 **How it shows.** In a run with `--max-norm`, one of a stage's two trainers hands in after the deadline each time. Every step aborts, and says what to do. Without a bound, the other goes on alone. By reading, two peers that are cut apart fare the same.
 
 **Cause.** [One member may not commit alone](bug-max-norm-lone-member.md) while another replica is at work. Each late hand-in shows anew that it is.
 
-**Why it is open.** A liar can make an honest trainer late by handing in at once. To give up on the late one after some steps would let that liar [commit a result that no trainer may have](bug-a-lone-liar-stores-nans.md), which stops the stage for good.
-The late peer would have to measure the result without being a member, which the protocol lacks.
+**Fix.** The late trainer's peer [attends](../docs/protocol.md#attendants): it is sent the result and measures it, so the other can commit alone.
+If the result does not reach it, or the two are cut apart, one step aborts and the next ones go on.
 
-**Test.** `TestAStageOfTwoGoesOnThoughOneTrainerIsAlwaysLate` is expected to fail.
+**What failed.** Giving up on the late one after some steps, with nobody to measure: a liar can make an honest trainer late by handing in at once.
+
+**Cost.** A new field, `Seat.attends`, which earlier builds misread. A lone member now uploads its result before the commit, where a late peer is there to take it.
+With a bound, a liar that keeps its result from that peer is stopped for one step only: see [what is left](bug-a-lone-liar-stores-nans.md).
+
+**Tests.** `TestAStageOfTwoGoesOnThoughOneTrainerIsAlwaysLate`, and `TestNoBoundRestsOnOneMembersWordWhileAnotherIsAtWork` for a result that does not arrive.

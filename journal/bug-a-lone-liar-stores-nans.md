@@ -8,6 +8,8 @@ With `--max-norm` it takes two keys, or one beside peers whose links or disks ke
 **Cause.** Only members and guests see a result before its receipt is stored.
 
 **What failed.** Demanding a second member in every run, as with a bound. An honest stage of two then aborts whenever one of them is late, where the late one should be dropped.
-And it gains little, as a liar without a bound can as well name 1e38. A fix needs peers that are no members to fetch and measure a result before it is committed, which the protocol has no means for.
+And it gains little, as a liar without a bound can as well name 1e38.
 
-**Test.** `TestALoneLiarsAverageIsNotCommittedWithoutABound` is expected to fail.
+**What is fixed.** A late peer now [attends](../docs/protocol.md#attendants), and measures the result before the commit: `TestALoneLiarsAverageIsNotCommittedWithoutABound`.
+
+**What is not.** The liar can keep the result from that peer, which looks like a bad path between two honest ones.

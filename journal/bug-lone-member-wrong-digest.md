@@ -8,5 +8,7 @@
 
 **What is fixed.** A guest that has reduced the whole vector has the result too, and its digest must now agree: `TestALoneMembersDigestIsHeldAgainstItsGuests`.
 
-**What is not.** Without such a guest there is no second word. The hand-in's name cannot stand in for it, as a mean turns -0 into 0, and with a target the name is random.
+So must that of a dropped seat's peer, which now [attends](../docs/protocol.md#attendants) a lone member's round: `TestALoneLiarsAverageIsNotCommittedWithoutABound`.
+
+**What is not.** Without either there is no second word. The hand-in's name cannot stand in for it, as a mean turns -0 into 0, and with a target the name is random.
 And the same memory can spoil the gradient before it is handed in, which no check could tell from a sound one. `TestALoneMembersWrongDigestIsNotCommitted` is expected to fail.

@@ -1,12 +1,14 @@
 # Every step aborts if the only peers that can aggregate have lost their trainers
 
-**Open.** HANG
+**Fixed.** HANG
 
 **How it shows.** In the simulator (`hangs` 5310), the run's only two owners lost their trainers for good. The other peers of their stage trained on, and each step aborted with "no peer can aggregate".
 
 **Cause.** Only a member or a guest may own. A peer that does not hand in is no member, and it cannot be a guest in the stage where it has a seat.
 
-**What is fixed.** The abort told the organiser to open a port. It now names the peer whose trainer must be started: `TestAnAbortSaysThatTheOnlyOwnerLacksATrainer`.
+**Fix.** If nobody else can own, such a peer [attends](../docs/protocol.md#attendants), and keeps or gets the slices. So does one whose trainer's input is refused, has diverged, or is catching up for a second step.
+At first the abort only named the peer whose trainer had to be started.
 
-**What is not.** Seats that are dropped and yet own would change the schedule's meaning for peers, the planner and the commit core. That was not built.
-`TestAPeerWithoutATrainerStillOwnsForItsStage` is expected to fail.
+**Cost.** A new field, `Seat.attends`, which earlier builds misread. A receipt's slice can have an owner that it lists as dropped. To revoke a seat that is already dropped now costs the round a retry.
+
+**Tests.** `TestAPeerWithoutATrainerStillOwnsForItsStage`, `TestWhatARevokedPeerHasReducedWithoutBeingAMemberIsReducedAgain`, and with real bytes `TestThePeerOfAFailedTrainerAggregatesIfNoOtherCan`.

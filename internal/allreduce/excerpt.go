@@ -27,7 +27,7 @@ type reader struct{ group, owner int }
 func NewExcerpts(whole *Schedule) *Excerpts {
 	e := &Excerpts{whole: whole, owned: bySeat(whole.Owners), mirrors: bySeat(whole.Mirrors), made: map[reader]*pb.Schedule{}}
 	for i, seat := range whole.Seats {
-		if seat.Guest || IsDistrusted(seat) {
+		if seat.Guest || seat.Attends || IsDistrusted(seat) {
 			e.everybodys.Add(i)
 		}
 	}

@@ -33,6 +33,8 @@ type Schedule struct {
 	Moved vector.Set
 	// Members lists each group's member seats, in the order in which they are summed. An excerpt has only some groups'.
 	Members [][]int
+	// Receivers has those, and the seats that attend in a group which has some.
+	Receivers [][]int
 	// Owners lists each group's slices in order. A group has none if nobody can aggregate.
 	Owners [][]Slice
 	// Mirrors lists each group's mirrored chunks in order, with the mirror as their Owner.
@@ -119,6 +121,12 @@ func (s *Schedule) readSeats() (err error) {
 		}
 	}
 	s.summarize()
+	s.Receivers = slices.Clone(s.Members)
+	for i, seat := range s.Seats {
+		if seat.Attends && !s.IsMember(i) && len(s.Members[seat.Group]) > 0 {
+			s.Receivers[seat.Group] = append(slices.Clip(s.Receivers[seat.Group]), i)
+		}
+	}
 	s.linked = len(without(s.whole.Members, func(count uint32) bool { return count == 0 })) > 1
 	return nil
 }
@@ -185,10 +193,10 @@ func (s *Schedule) Seat(id uint64) (seat int, ok bool) {
 }
 
 // IsMember reports whether the seat is in this attempt.
-func (s *Schedule) IsMember(seat int) bool { return s.Works(seat) && !s.Seats[seat].Guest }
+func (s *Schedule) IsMember(seat int) bool { return s.Seats[seat].Drop == nil && !s.Seats[seat].Guest }
 
-// Works reports whether the seat is a member, or a guest that may own.
-func (s *Schedule) Works(seat int) bool { return s.Seats[seat].Drop == nil }
+// Works reports whether the seat is a member, a guest that may own, or attends.
+func (s *Schedule) Works(seat int) bool { return s.Seats[seat].Drop == nil || s.Seats[seat].Attends }
 
 // Placed counts the seats that the plan has filled. The guests' follow them.
 func (s *Schedule) Placed() int {

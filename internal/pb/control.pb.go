@@ -431,7 +431,9 @@ type Seat struct {
 	// That of the hand-in.
 	Norm float32 `protobuf:"fixed32,80,opt,name=norm,proto3" json:"norm,omitempty"`
 	// With a target: how finely it sends. It may change until the membership is fixed.
-	Coding        []*Range `protobuf:"bytes,9,rep,name=coding,proto3" json:"coding,omitempty"`
+	Coding []*Range `protobuf:"bytes,9,rep,name=coding,proto3" json:"coding,omitempty"`
+	// A seat that is dropped may attend: it sends no parts, but gets its group's result, and may own and mirror.
+	Attends       bool `protobuf:"varint,10,opt,name=attends,proto3" json:"attends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +536,13 @@ func (x *Seat) GetCoding() []*Range {
 		return x.Coding
 	}
 	return nil
+}
+
+func (x *Seat) GetAttends() bool {
+	if x != nil {
+		return x.Attends
+	}
+	return false
 }
 
 // A Schedule says who is in a step's current attempt, and who owns what.
@@ -2810,7 +2819,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\vtestimonies\x18\x82\x01 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\"I\n" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12$\n" +
-	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\x8c\x02\n" +
+	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xa6\x02\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2821,7 +2830,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x14\n" +
 	"\x05guest\x18\b \x01(\bR\x05guest\x12\x12\n" +
 	"\x04norm\x18P \x01(\x02R\x04norm\x12,\n" +
-	"\x06coding\x18\t \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\"\x9f\a\n" +
+	"\x06coding\x18\t \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x18\n" +
+	"\aattends\x18\n" +
+	" \x01(\bR\aattends\"\x9f\a\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +

@@ -89,7 +89,9 @@ func (r *Round) agree() Decision {
 	return decision
 }
 
-func (p *peer) hasSay() bool { return (p.state != Dropped || p.served) && p.presence != Gone }
+func (p *peer) hasSay() bool {
+	return (p.state != Dropped || p.served || p.terms.Attends) && p.presence != Gone
+}
 
 // compareDigests holds a dispute against those whom most holders contradict. The first time that two differ, they just
 // try again. After that it is worth waiting for a third.

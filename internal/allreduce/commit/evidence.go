@@ -74,10 +74,10 @@ func (r *Round) Reject(i int, handIn allreduce.Contribution) bool {
 }
 
 // Revoke takes the organiser's word against a peer. Neither its contribution counts, nor what it has reduced.
-// A guest may have done that under an earlier leader, or in an earlier attempt whose result the members have resumed.
+// One that is no member may have done that under an earlier leader, or in an earlier attempt whose result the members have resumed.
 func (r *Round) Revoke(i int) {
 	p := &r.peers[i]
-	if p.state != Dropped || (i >= r.seats && !p.revoked) {
+	if p.state != Dropped || !p.revoked {
 		r.drop(i)
 	}
 	p.revoked = true

@@ -36,7 +36,7 @@ var plantedBugs = []struct{ name, file, sound, buggy, breaks string }{
 	{"a rejected hand-in may be admitted", "proposals.go", " || p.rejected", "", "no right to count"},
 	{"the close shelters an invalid hand-in", "evidence.go", "p.state != Dropped {", "p.state != Dropped && !r.fixed {", "in spite of a finding|the membership closes"},
 	{"a finding about a later hand-in drops the first", "evidence.go", "handIn != p.Contribution", "!p.Known()", "not in the round"},
-	{"what a revoked guest has reduced is kept", "evidence.go", " || (i >= r.seats && !p.revoked)", "", "a retry does not go"},
+	{"what a revoked guest has reduced is kept", "evidence.go", " || !p.revoked", "", "a retry does not go"},
 	{"a guest's disk counts", "decide.go", "p.state != Dropped && p.presence != Gone && p.report", "p.presence != Gone && p.report", "on only"},
 	{"an owner's own parts are safe without a mirror", "uploads.go", "u.exposed.Add(piece.Owner)", "", "a single failure"},
 	{"a mirror is taken to have what it lacks", "uploads.go", "u.exposed.AddAll(mirror.report.LacksCopies)", "", "a single failure"},

@@ -15,6 +15,8 @@ type Terms struct {
 	Lagging bool
 	// Unsynced says that its disk is.
 	Unsynced bool
+	// Attends says that it is sent the result though it is no member, so its digest must agree too.
+	Attends bool
 }
 
 // Propose replaces a peer's terms.

@@ -31,13 +31,13 @@ func (s *step) routeMirrors() {
 			if stream.given = append(stream.given, piece.Slice); len(stream.given) == 1 {
 				s.mirrorStreams = append(s.mirrorStreams, stream)
 			}
-			if piece.Group == s.GroupOf(s.me) {
+			if piece.Group == s.GroupOf(s.me) && s.IsMember(s.me) {
 				stream.ownCopies.AddRange(piece.From, piece.To)
 			}
 		case piece.Mirror == s.me:
 			stream := s.stream(piece.Owner)
 			stream.taken = append(stream.taken, piece.Slice)
-			if s.mirrorDuty[piece.Group].AddRange(piece.From, piece.To); piece.Group == s.GroupOf(piece.Owner) {
+			if s.mirrorDuty[piece.Group].AddRange(piece.From, piece.To); piece.Group == s.GroupOf(piece.Owner) && s.IsMember(piece.Owner) {
 				stream.theirCopies.AddRange(piece.From, piece.To)
 			}
 		}
@@ -193,7 +193,7 @@ func (s *step) copiesMissing(stream *stream) int {
 	if s.mirroredFirst.Has(stream.seat) {
 		wanted = s.mirrorDuty[s.GroupOf(stream.seat)]
 	}
-	if held.Known() && held.Weight == 0 {
+	if !s.IsMember(stream.seat) || (held.Known() && held.Weight == 0) {
 		return 0
 	}
 	return wanted.CountWithout(held.chunks, s.finished())

@@ -17,7 +17,7 @@ func (s *step) progress() *pb.Progress {
 		if r.whole() {
 			p.Digest, p.OnDisk, p.DiskFailed = slices.Clone(r.digest[:]), r.OnDisk, r.syncFailed
 		}
-		if r.whole() || (s.Seats[s.me].Guest && !slices.ContainsFunc(s.dutyOrder, func(t task) bool { return !r.have.Has(t.chunk) })) {
+		if r.whole() || (!s.IsMember(s.me) && !slices.ContainsFunc(s.dutyOrder, func(t task) bool { return !r.have.Has(t.chunk) })) {
 			p.Norms = s.norms()
 		}
 	}
@@ -45,7 +45,7 @@ func (s *step) progress() *pb.Progress {
 // partsMissing counts the chunks that this owner cannot finish for want of a member's part.
 func (s *step) partsMissing(seat int) int {
 	group, held := s.GroupOf(seat), s.parts[seat]
-	if held.Known() && held.Weight == 0 {
+	if !s.IsMember(seat) || (held.Known() && held.Weight == 0) {
 		return 0
 	}
 	return s.duty[group].CountWithout(held.chunks, s.means[group].chunks, s.finished())
@@ -53,7 +53,7 @@ func (s *step) partsMissing(seat int) int {
 
 // unsent counts the chunks that the neighbour is still owed, ready or not.
 func (s *step) unsent(stream *stream) (parts, results int) {
-	if own := s.parts[s.me]; !own.Known() || own.Weight > 0 {
+	if own := s.parts[s.me]; s.IsMember(s.me) && (!own.Known() || own.Weight > 0) {
 		parts = stream.theirs.CountWithout(stream.parts, stream.results) + stream.ownCopies.CountWithout(stream.parts, stream.results)
 	}
 	for group, duty := range s.duty {

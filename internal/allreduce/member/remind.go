@@ -99,9 +99,9 @@ func (s *step) remind(now time.Time) {
 	}
 }
 
-// hasBegun reports whether this peer should be hearing from its neighbours. A guest has no hand-in of its own to go by.
+// hasBegun reports whether this peer should be hearing from its neighbours. One that is no member has no hand-in to go by.
 func (s *step) hasBegun() bool {
-	if s.Seats[s.me].Guest {
+	if !s.IsMember(s.me) {
 		return s.member.pace.GetBusy()
 	}
 	return s.member.handIns[s.Step] != nil

@@ -70,7 +70,7 @@ func (s *step) routeAll() {
 		}
 	}
 	for group, duty := range s.duty {
-		for _, seat := range s.Members[group] {
+		for _, seat := range s.Receivers[group] {
 			if len(duty) > 0 && seat != s.me {
 				s.stream(seat) // it will be owed results
 			}
@@ -96,7 +96,7 @@ func (s *step) route(stream *stream) {
 		return
 	}
 	for _, slice := range s.Owners[s.GroupOf(s.me)] {
-		due := slice.Owner == stream.seat || (slice.Owner == s.me && stream.ownCopies != nil)
+		due := s.IsMember(s.me) && (slice.Owner == stream.seat || (slice.Owner == s.me && stream.ownCopies != nil))
 		for chunk := slice.From; (s.input != nil || s.isPreviewing()) && due && chunk < slice.To; chunk++ {
 			if slice.Owner == stream.seat || stream.ownCopies.Has(chunk) {
 				stream.partQueue = append(stream.partQueue, chunk)
@@ -148,7 +148,7 @@ func (s *step) offerToCoOwners(t task) {
 }
 
 func (s *step) offerToGroup(t task) {
-	for _, seat := range s.Members[t.group] {
+	for _, seat := range s.Receivers[t.group] {
 		if seat != s.me {
 			stream := s.stream(seat)
 			stream.replyQueue = append(stream.replyQueue, t)

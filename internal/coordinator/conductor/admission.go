@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -37,7 +36,7 @@ func (s *stage) reject(now time.Time, seat *seat, why string) {
 // If they are not by the deadline, it aborts the step.
 func (s *stage) hasQuorum(now time.Time) bool {
 	overdue := s.elapsed(now) > s.deadline
-	err := cmp.Or(s.admission().Shortfall(overdue), s.whyUnwitnessed(now))
+	err := s.admission().Shortfall(overdue)
 	if s.isTied() {
 		err = errors.New(s.tie().String())
 	}

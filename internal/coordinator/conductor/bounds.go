@@ -29,7 +29,7 @@ func (s *stage) isWithinBounds(now time.Time) bool {
 	for _, seat := range s.peers {
 		if seat.works() && len(seat.progress.GetNorms().GetPartSquares()) == len(s.peers) {
 			reporters = append(reporters, seat)
-		} else if mayWait && seat.guest && s.canReceive(now, seat) && s.owns(seat) && seat.progress.GetResultsMissing() < uint32(s.layout.Chunks()) {
+		} else if mayWait && !seat.isMember() && s.canReceive(now, seat) && s.owns(seat) && seat.progress.GetResultsMissing() < uint32(s.layout.Chunks()) {
 			return false // its report of what it has measured is on its way
 		}
 	}
@@ -57,7 +57,7 @@ func (s *stage) isResultWithinBounds(now time.Time) bool {
 	case len(objectors) == 0:
 		return true
 	case len(objectors) == 1 && content >= 2: // they have the same bytes
-		if objectors[0].guest {
+		if !objectors[0].isMember() {
 			return true
 		}
 		s.reject(now, objectors[0], "it alone found the average too large: check its memory and version")
@@ -69,30 +69,6 @@ func (s *stage) isResultWithinBounds(now time.Time) bool {
 			"one of them is broken or hostile, so consider `swarmweave revoke`", objectors[0].name, s.ownersOf(int(objectors[0].progress.Norms.LargestChunk))))
 	}
 	return false
-}
-
-// A peer whose trainer has not handed in for so many steps is no longer taken for one that is merely late.
-const mostLateSteps = 8
-
-// whyUnwitnessed keeps a run with a bound from committing on one member's word, while another replica is at work that would
-// have to apply the result. A liar need only be quick to be left alone. One whose own link or disk keeps it out of step after
-// step is no such witness, or it would stop an honest run for good.
-func (s *stage) whyUnwitnessed(now time.Time) error {
-	if s.settings.Bounds.GetNorm() == 0 || s.count((*seat).isMember) != 1 {
-		return nil
-	}
-	for _, seat := range s.seats {
-		switch seat.drop.GetReason() {
-		case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_CUT_OFF:
-			lately := max(seat.handedInFor, seat.missedStep)
-			if seat.silence(now) == nil && !seat.quarantined && (seat.Known() || (lately > 0 && lately+mostLateSteps >= s.step)) {
-				return fmt.Errorf("in a run with a bound on norms a second member must measure the average, and %s could not: %s. "+
-					"If that recurs, set a longer deadline, or stop that peer", seat.name, seat.drop.Detail)
-			}
-		default:
-		}
-	}
-	return nil
 }
 
 // enforceBound adds up what the owners saw of one member's vector, and reports whether anyone was dropped for it.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // boundedStage is a stage of four members, whose norms may be 10 at most, with a whole result that none has objected to yet.
@@ -92,22 +91,30 @@ func TestAMemberThatAloneFindsTheAverageTooLargeIsDropped(t *testing.T) {
 	}
 }
 
+// latePair is a stage of two, whose second trainer hands nothing in.
+func latePair(t *testing.T, bounds *pb.Bounds) *script {
+	s := newScript(t, fastLink, fastLink)
+	s.config.Settings.Bounds, s.config.LastReceipts = bounds, []*pb.Receipt{afterBoth()}
+	s.takeOver()
+	s.peers[1].idle = true
+	return s
+}
+
+// The result never reaches the other peer. That costs a step, but does not stop the stage.
 func TestNoBoundRestsOnOneMembersWordWhileAnotherIsAtWork(t *testing.T) {
-	for _, hasHung := range []bool{false, true} {
-		s := newScript(t, fastLink, fastLink)
-		s.config.Settings.Bounds, s.config.LastReceipts = &pb.Bounds{Norm: 10}, []*pb.Receipt{afterBoth()}
-		s.takeOver()
-		s.peers[1].idle = true
-		for range 9 {
-			if s.play(scriptedHardEnd, s.measuring(1, 1)); !hasHung || s.outcome.GetAborted() == "" {
-				break
+	s := latePair(t, &pb.Bounds{Norm: 10})
+	for step, isServed := range []bool{false, false, false, true, false} {
+		s.play(scriptedHardEnd, func(seat int) *pb.Progress {
+			if seat == 1 && !isServed {
+				return waitingFor(0)
 			}
-			s.Stored(s.now, s.outcome)
-			s.outcome = nil
+			return s.measuring(1, 1)(seat)
+		})
+		if s.outcome == nil || (s.outcome.Aborted != "") != (step%4 == 0) {
+			t.Fatalf("the outcome is %v", s.outcome)
 		}
-		if s.outcome == nil || (s.outcome.Aborted == "") != hasHung {
-			t.Errorf("the other's trainer has hung for long: %v, and the outcome is %v", hasHung, s.outcome)
-		}
+		s.Stored(s.now, s.outcome)
+		s.peers[0].handedInAt, s.outcome = time.Time{}, nil
 	}
 }
 
@@ -133,24 +140,39 @@ func TestARunWithABoundGoesOnWithoutASecondMemberThatCannotTakePart(t *testing.T
 
 // The liar says that its result is finite. The other replica is at work, but late.
 func TestALoneLiarsAverageIsNotCommittedWithoutABound(t *testing.T) {
-	testkit.KnownBug(t, "a-lone-liar-stores-nans", "nobody else has measured")
-	s := newScript(t, fastLink, fastLink)
-	s.config.LastReceipts = []*pb.Receipt{afterBoth()}
-	s.takeOver()
-	s.peers[1].idle = true
-	if s.play(scriptedHardEnd, s.measuring(1, 1)); len(s.outcome.GetMembers()) == 1 {
-		t.Error("the step commits an average that nobody else has measured")
+	for name, spoil := range map[string]func(*pb.Progress){
+		"not finite": func(p *pb.Progress) { p.Norms.ResultSquares = math.NaN() },
+		"disagreed":  func(p *pb.Progress) { p.Digest[0]++ },
+	} {
+		s, missing := latePair(t, nil), uint32(0)
+		s.play(scriptedHardEnd, func(seat int) *pb.Progress {
+			p := s.measuring(1, 1)(seat)
+			switch given := s.peers[1].schedule; {
+			case seat == 0:
+			case given == nil || given.Seats[1].Drop == nil || !given.Seats[1].Attends:
+				missing = scriptedChunks
+				return waiting(seat)
+			case missing > 0: // its download takes a while
+				missing -= 10
+				return &pb.Progress{ResultsMissing: missing}
+			default:
+				spoil(p)
+			}
+			return p
+		})
+		if !strings.Contains(s.outcome.GetAborted(), name) {
+			t.Errorf("the outcome is %v, want %q", s.outcome, name)
+		}
 	}
 }
 
 func TestAStageOfTwoGoesOnThoughOneTrainerIsAlwaysLate(t *testing.T) {
-	testkit.KnownBug(t, "a-late-trainer-stops-a-bounded-pair", "a second member must measure")
 	for _, bounds := range []*pb.Bounds{nil, {Norm: 10}} {
 		s := newScript(t, fastLink, fastLink)
 		s.config.Settings.Bounds, s.config.LastReceipts = bounds, []*pb.Receipt{afterBoth()}
 		s.takeOver()
 		s.peers[1].idle = true
-		for range 3 * mostLateSteps {
+		for range 24 {
 			if s.play(scriptedHardEnd, s.measuring(1, 1)); s.outcome.GetAborted() == "" {
 				break
 			}

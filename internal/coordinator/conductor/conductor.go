@@ -306,6 +306,7 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 			s.order(seat.volunteer, now, &pb.Order{Receipt: s.receiptFor(seat, receipt)})
 		}
 	}
+	s.goesUnwitnessed = s.goesUnwitnessed && (receipt.Aborted != "" || s.isUnwitnessed())
 	const startsKept = 4
 	s.last, s.lastSeatOf, s.recentStarts[s.step] = receipt, s.seatOf, s.round.StartedAt()
 	delete(s.recentStarts, s.step-startsKept)

@@ -99,7 +99,7 @@ func (s *stage) assess(now time.Time) bool {
 			return false
 		}
 	}
-	return handedIn && len(s.slices) > 0 && !s.awaitsSketch() && s.hasQuorum(now)
+	return handedIn && len(s.slices) > 0 && !s.awaitsSketch() && s.hasQuorum(now) && !s.awaitsWitness(now)
 }
 
 func (s *stage) whyHopeless(now time.Time) string {
@@ -120,21 +120,13 @@ func (s *stage) whyHopeless(now time.Time) string {
 		return ""
 	}
 	// An owner may yet come back, but not be admitted after the deadline.
-	tooLate := s.elapsed(now) > s.deadline && !slices.ContainsFunc(s.peers, func(seat *seat) bool { return (seat.isMember() || seat.guest) && seat.aggregates() })
+	tooLate := s.elapsed(now) > s.deadline && !slices.ContainsFunc(s.peers, func(seat *seat) bool {
+		return (seat.isMember() || seat.guest || seat.role == reserve) && seat.aggregates()
+	})
 	if tooLate || (now.Sub(latest(s.ownerlessAt, s.round.StartedAt())) > commit.SilentAfter && !s.awaitsOwner(now)) {
-		return s.whyOwnerless(now)
+		return "no peer can aggregate: the run needs one that others can dial (open its port), that has room on its disk, and that does not declare 0 Mbit/s"
 	}
 	return ""
-}
-
-func (s *stage) whyOwnerless(now time.Time) string {
-	why := "no peer can aggregate: the run needs one that others can dial (open its port), that has room on its disk, and that does not declare 0 Mbit/s"
-	for _, seat := range s.seats {
-		if seat.drop.GetReason() == pb.Drop_REASON_NO_HAND_IN && seat.isFitToOwn() && seat.silence(now) == nil {
-			return fmt.Sprintf("%s. %s would do, but has not handed in: start its trainer", why, seat.name)
-		}
-	}
-	return why
 }
 
 // whyTainted says why no stage of a pipeline may apply the step, or is empty. To leave a diverged replica's gradient out

@@ -212,24 +212,25 @@ func TestAnExcerptOfAReceiptHasTheGroupOfItsOwnStep(t *testing.T) {
 	}
 }
 
-// withoutTheOwnersTrainer plays a step in which the only peer that can be dialled hands nothing in.
-func withoutTheOwnersTrainer(t *testing.T) *pb.Receipt {
-	s := newScript(t, fastLink, fastLink, fastLink)
-	s.peers[0].idle, s.peers[1].address, s.peers[2].address = true, "", ""
-	s.play(scriptedDeadline, waiting)
-	s.play(scriptedHardEnd, s.holding)
-	return s.outcome
-}
-
-func TestAnAbortSaysThatTheOnlyOwnerLacksATrainer(t *testing.T) {
-	if why := withoutTheOwnersTrainer(t).GetAborted(); !strings.Contains(why, "start its trainer") {
-		t.Errorf("the step ends with %q", why)
+// The only peer that can be dialled hands nothing in, or nothing that it can use.
+func TestAPeerWithoutATrainerStillOwnsForItsStage(t *testing.T) {
+	for _, refused := range []string{"", "value 0 is NaN"} {
+		s := newScript(t, fastLink, fastLink, fastLink)
+		s.peers[0].idle, s.peers[0].refused, s.peers[1].address, s.peers[2].address = true, refused, "", ""
+		s.play(scriptedDeadline, waiting)
+		if s.play(scriptedHardEnd, s.holding); len(s.outcome.GetMembers()) != 2 || s.hasMember(0) {
+			t.Errorf("the outcome is %v", s.outcome)
+		}
 	}
 }
 
-func TestAPeerWithoutATrainerStillOwnsForItsStage(t *testing.T) {
-	testkit.KnownBug(t, "the-only-owner-has-no-trainer", "no peer can aggregate")
-	if why := withoutTheOwnersTrainer(t).GetAborted(); why != "" {
-		t.Errorf("the step ends with %q", why)
+func TestWhatARevokedPeerHasReducedWithoutBeingAMemberIsReducedAgain(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.peers[0].idle, s.peers[1].idle, s.peers[2].address, s.peers[3].address = true, true, "", ""
+	s.play(scriptedDeadline+time.Second, waiting)
+	owner, attempt := s.seats[s.owners()[0]], s.round.Attempt()
+	s.Revoke(owner.id)
+	if s.play(time.Second, waiting); s.owns(owner) || s.round.Attempt() == attempt || owner.drop.Reason != pb.Drop_REASON_REVOKED {
+		t.Errorf("attempt %d has the owners %v, and the drop %v", s.round.Attempt(), s.owners(), owner.drop)
 	}
 }

@@ -47,7 +47,7 @@ func (s *stage) blameDownloads(now time.Time) {
 	var overdue []*seat
 	for _, seat := range s.seats {
 		switch d := &seat.download; {
-		case !watching || !seat.isActive() || seat.IsQuiet(now) || seat.holds():
+		case !watching || !(seat.isActive() || (settled && seat.attends())) || seat.IsQuiet(now) || seat.holds():
 			d.restart()
 		case seat.progress == nil && now.Sub(s.announcedAt) < commit.RoundTrips: // it has yet to say what it holds
 		case d.isOverdue(now, s.awaitedBy(seat), s.deadline/time.Duration(s.layout.Chunks())) || (settled && isOver):
@@ -85,7 +85,7 @@ func (s *stage) awaitedBy(seat *seat) int {
 func (s *stage) areOwnersReady(now time.Time) bool {
 	return len(s.slices) > 0 && !slices.ContainsFunc(s.slices, func(slice allreduce.Slice) bool {
 		owner := s.peers[slice.Owner]
-		return !s.canReceive(now, owner) || owner.progress == nil || owner.owing || (!owner.guest && !owner.Known())
+		return !s.canReceive(now, owner) || owner.progress == nil || owner.owing || (owner.isMember() && !owner.Known())
 	})
 }
 

@@ -148,7 +148,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 		}
 	}
 	p.Flows = sound
-	if s.round.Report(seat.index, evidenceIn(p)); !seat.isMember() && !seat.guest {
+	if s.round.Report(seat.index, evidenceIn(p)); !seat.isMember() && !seat.guest && !seat.attends() {
 		return
 	}
 	for _, f := range seat.flows {

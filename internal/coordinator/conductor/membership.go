@@ -52,7 +52,7 @@ func (s *seat) presence(now time.Time) commit.Presence {
 
 // terms are what the planning asks of the round for a seat.
 func (s *stage) terms(seat *seat) commit.Terms {
-	return commit.Terms{Allowance: max(seat.allowance, seat.forOthers), Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging, Unsynced: seat.unsynced}
+	return commit.Terms{Allowance: max(seat.allowance, seat.forOthers), Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging, Unsynced: seat.unsynced, Attends: seat.attends()}
 }
 
 // evidenceIn takes a progress whose flows name seats that exist.
@@ -135,6 +135,6 @@ func (s *stage) admit(now time.Time, seat *seat) bool {
 	if !s.round.Admit(now, seat.index) {
 		return false
 	}
-	seat.drop, seat.gone = nil, nil
+	seat.drop, seat.gone, seat.role, seat.download = nil, nil, noRole, download{}
 	return true
 }

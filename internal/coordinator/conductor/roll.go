@@ -45,7 +45,7 @@ func (s *stage) callRoll(now time.Time) {
 		case !wasMember:
 			seat.presumed = seat.presumed && !seat.ReportedAt.After(seat.presumedAt) // it is back, and out for another reason
 			// The receipt should name what its owner can mend, also if a hiccup came first.
-			if (!s.started() || why.Reason == pb.Drop_REASON_BAD_INPUT) && why.Reason != seat.drop.Reason {
+			if (!s.started() || why.Reason == pb.Drop_REASON_BAD_INPUT || seat.revoked) && why.Reason != seat.drop.Reason {
 				seat.drop = why
 			}
 		case seat.revoked:

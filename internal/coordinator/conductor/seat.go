@@ -15,6 +15,7 @@ type seat struct {
 	stage        *stage
 	index, group int
 	guest        bool // see guests.go
+	role         role // see attendants.go
 
 	flows []*flow // from it, in the order of their other ends
 
@@ -69,8 +70,8 @@ func (s *seat) isMember() bool { return !s.guest && s.State() != commit.Dropped 
 // isActive reports whether the seat is a member that still works.
 func (s *seat) isActive() bool { return s.isMember() && s.gone == nil }
 
-// works reports whether the seat is such a member, or a guest that does.
-func (s *seat) works() bool { return (s.guest || s.isMember()) && s.gone == nil }
+// works reports whether the seat is such a member, or a guest or an attendant that does.
+func (s *seat) works() bool { return (s.guest || s.attends() || s.isMember()) && s.gone == nil }
 
 func (s *seat) isHome() bool { return s.seat == s }
 
@@ -134,7 +135,7 @@ func (s *seat) offer() *pb.HandIn {
 func (s *seat) message() *pb.Seat {
 	return &pb.Seat{
 		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
-		Guest: s.guest, Coding: s.Coding().Message(),
+		Guest: s.guest, Attends: s.attends(), Coding: s.Coding().Message(),
 	}
 }
 

@@ -33,7 +33,7 @@ func (s *stage) situation(now time.Time) planner.Situation {
 	hazard := s.churn.hazard()
 	for _, seat := range s.peers {
 		peer := forecast.Peer{
-			Group: seat.group, Sends: seat.isMember() && seat.contributes(), Receives: seat.isMember(), Gone: seat.gone != nil,
+			Group: seat.group, Sends: seat.isMember() && seat.contributes(), Receives: seat.receives(), Gone: seat.gone != nil,
 			Lagging: s.isHopeless(seat, inbound), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard * s.frailty(now, seat.volunteer),
 			PartBytes: seat.Coding().Sum(0, s.frameBytes), Drafted: seat.drafted,
 		}
@@ -68,7 +68,9 @@ func (s *stage) owning(now time.Time, seat *seat) planner.Owning {
 }
 
 // mayOwn reports whether a seat can keep the slices that it has.
-func (s *stage) mayOwn(seat *seat) bool { return seat.works() && seat.isFitToOwn() }
+func (s *stage) mayOwn(seat *seat) bool {
+	return seat.works() && seat.isFitToOwn() && seat.role != witness
+}
 
 func (s *seat) isFitToOwn() bool {
 	return !s.full && !s.relieved && !s.isElsewhere() && (s.aggregates() || s.hello == nil)

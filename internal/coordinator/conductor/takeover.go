@@ -180,6 +180,12 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 		handover.Seats = append(handover.Seats, commit.Inherited{
 			Contribution: allreduce.Contribution{HandIn: was.HandIn, Weight: was.Weight}, Dropped: was.Drop != nil, Rejected: seat.rejected != nil,
 		})
+		if was.Attends {
+			seat.role = witness
+			if slices.ContainsFunc(schedule.Slices, func(slice *pb.Slice) bool { return slice.Owner == seat.id }) {
+				seat.role = reserve
+			}
+		}
 		seat.absent = was.Drop.GetReason() == pb.Drop_REASON_NO_HAND_IN
 		seat.quarantined = was.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW
 		if seat.last == nil {

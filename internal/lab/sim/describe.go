@@ -43,6 +43,9 @@ func (w *world) describeSchedule(s *pb.Schedule) string {
 		if seat.Drop != nil {
 			words = append(words, w.describeDrop(seat.Drop))
 		}
+		if seat.Attends {
+			words = append(words, "(attends)")
+		}
 	}
 	return fmt.Sprintf("schedule %d for stage %d, step %d, plan %d, attempt %d: %s", s.Serial, s.Stage, s.Step, s.Plan, s.Attempt, strings.Join(words, " "))
 }

@@ -129,7 +129,7 @@ func (j *judge) announced(t *term, s *pb.Schedule) {
 	j.checkRecordIsKept(s)
 	groups, guests := map[uint64]uint32{}, []uint64(nil)
 	for _, seat := range s.Seats {
-		if seat.Drop == nil && seat.Guest {
+		if (seat.Drop == nil && seat.Guest) || (seat.Attends && mayOwnThoughDropped(seat.Drop)) {
 			guests = append(guests, seat.Id)
 		} else if seat.Drop == nil {
 			groups[seat.Id] = seat.Group
@@ -163,7 +163,17 @@ func (j *judge) checkRecordIsKept(s *pb.Schedule) {
 	}
 }
 
-// checkSlices takes the members, each with its group, and the guests.
+// mayOwnThoughDropped reports whether a seat is out only for what its trainer has or has not done.
+func mayOwnThoughDropped(drop *pb.Drop) bool {
+	switch drop.GetReason() {
+	case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_CATCHING_UP, pb.Drop_REASON_DIVERGED, pb.Drop_REASON_BAD_INPUT:
+		return true
+	default:
+		return false
+	}
+}
+
+// checkSlices takes the members, each with its group, and the others that may own.
 func (j *judge) checkSlices(stage uint32, cut []*pb.Slice, groups map[uint64]uint32, guests []uint64) {
 	var owners [mostMachines * 4][]int // by group and chunk; lost IDs keep their groups for a while
 	for _, group := range groups {
@@ -268,6 +278,11 @@ func (j *judge) decided(r *pb.Receipt) {
 	var guests []uint64
 	for _, guest := range r.Guests {
 		guests, w.tally.Guests = append(guests, guest.Id), w.tally.Guests+1
+	}
+	for _, drop := range r.Dropped {
+		if mayOwnThoughDropped(drop) {
+			guests = append(guests, drop.Id)
+		}
 	}
 	j.checkSlices(r.Stage, r.Slices, j.checkMembers(r), guests)
 	j.checkAverage(r)

@@ -283,7 +283,7 @@ var plantedGuestBugs = []plantedBug{
 		{"../coordinator/conductor/guests.go", "helped.Beats(alone) && ", "helped.Beats(alone) && false && "},
 	}},
 	{"a guest that is gone keeps its slices", []edit{
-		{"../coordinator/conductor/seat.go", "(s.guest || s.isMember()) && s.gone == nil", "s.guest || s.isActive()"},
+		{"../coordinator/conductor/seat.go", "(s.guest || s.attends() || s.isMember()) && s.gone == nil", "s.guest || s.attends() || s.isActive()"},
 	}},
 	{"nobody relays a fetch", []edit{
 		{"member/relay.go", "way := m.WayTo(holder)", "way := holder"},

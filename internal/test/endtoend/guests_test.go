@@ -1,6 +1,8 @@
 package endtoend_test
 
 import (
+	"math"
+	"slices"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -36,5 +38,19 @@ func TestAStageWithoutAnOwnerBorrowsOne(t *testing.T) {
 		if receipt, _ := s.wantAverage(borrowing...); len(receipt.Guests) != 1 || receipt.Guests[0].ID != owner.id || receipt.Slices[0].Owner != owner.id {
 			t.Errorf("the other has the guests %v, and the slices %v", receipt.Guests, receipt.Slices)
 		}
+	}
+}
+
+func TestThePeerOfAFailedTrainerAggregatesIfNoOtherCan(t *testing.T) {
+	s := newSwarm(t, oneGroup, func(settings *pb.Settings) { settings.Bounds = &pb.Bounds{Norm: 1e6} })
+	owner, others := s.add(1)[0], s.add(2, declareZero)
+	s.settle()
+	for step := uint64(1); step <= 2; step++ {
+		s.handIn(owner, step, slices.Repeat([]float32{float32(math.NaN())}, values), 1)
+		receipt, average := s.wantAverage(s.handInAll(step, others)...)
+		if receipt.Slices[0].Owner != owner.id {
+			t.Errorf("the slices are %v", receipt.Slices)
+		}
+		s.wantToFetch(owner, receipt, average)
 	}
 }

@@ -1,0 +1,117 @@
+package conductor
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A seat that is dropped for its trainer's sake still has a sound peer. Where the members will not do, it attends the round:
+// it is in no average, but is sent the result and says what it finds. It may own, if nobody else can.
+
+// A role is what a seat that is no member does in the round.
+type role uint8
+
+const (
+	noRole role = iota
+	// A witness checks a lone member's result before that is committed.
+	witness
+	// A reserve owns, and is a witness as well.
+	reserve
+)
+
+const mostWitnesses = 2
+
+func (s *seat) attends() bool { return s.role != noRole }
+
+// receives reports whether the owners send it the result. A group without members has no owners.
+func (s *seat) receives() bool {
+	return s.isMember() || (s.attends() && slices.ContainsFunc(s.stage.seats, func(other *seat) bool { return other.group == s.group && other.isMember() }))
+}
+
+// callAttendants gives out the roles. A reserve keeps its own for as long as it can, so that no slices move for nothing.
+func (s *stage) callAttendants(now time.Time) {
+	members := s.count((*seat).isMember)
+	ownerless := members > 0 && !slices.ContainsFunc(s.peers, func(seat *seat) bool { return !seat.attends() && s.mayOwn(seat) })
+	attending, changed := 0, false
+	for _, seat := range s.seats {
+		role := noRole
+		switch {
+		case !s.mayAttend(now, seat):
+		case (seat.role == reserve || (ownerless && attending < mostCandidates)) && seat.isFitToOwn() && seat.drop.Reason != pb.Drop_REASON_TOO_SLOW:
+			role = reserve
+		case members == 1 && attending < mostWitnesses && s.mayWitness(seat):
+			role = witness
+		}
+		if role != noRole {
+			attending, seat.keeper = attending+1, seat.keeper || members == 1
+		} else if !seat.isMember() {
+			seat.gone = nil // a cut may have severed it
+		}
+		changed, seat.role = changed || role != seat.role, role
+	}
+	if changed {
+		s.changed, s.revisedAt = true, time.Time{}
+		s.reroute(now)
+	}
+}
+
+// mayAttend reports whether a seat is out for no fault of its peer, but for a slow uplink.
+func (s *stage) mayAttend(now time.Time, seat *seat) bool {
+	switch seat.drop.GetReason() {
+	case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_DIVERGED:
+	case pb.Drop_REASON_CATCHING_UP:
+		if !s.wasLeftOut(seat) { // one step waits for it: see awaitsOwner
+			return false
+		}
+	case pb.Drop_REASON_BAD_INPUT:
+		if seat.rejected != nil { // or its own peer has refused the input
+			return false
+		}
+	default:
+		return false
+	}
+	return seat.isHome() && seat.hello != nil && seat.cutOff == nil && seat.absence(now) == nil
+}
+
+// mayWitness leaves out a peer that needs its link to catch up, or to which the result could not get in time.
+func (s *stage) mayWitness(peer *seat) bool {
+	isCut := func(other *seat) bool { return other.works() && s.areCut(peer, other) }
+	return !peer.pursuit.behind && peer.drop.Reason != pb.Drop_REASON_CATCHING_UP && !s.isHopeless(peer, inbound) && !slices.ContainsFunc(s.peers, isCut)
+}
+
+// isUnwitnessed reports whether the result is on one machine only, which is the only member's.
+func (s *stage) isUnwitnessed() bool {
+	hasSeen := func(seat *seat) bool { return !seat.isMember() && seat.works() && seat.holds() }
+	return s.count((*seat).isMember) == 1 && !slices.ContainsFunc(s.peers, hasSeen)
+}
+
+// awaitsWitness keeps a lone member's result from being committed while it is on its way to a second machine's disk. That is
+// waited for like a member's download and sync. If it does not get there at all, a run with a bound on norms aborts the step. But it
+// does so only once until a result has got there again, or two honest peers with a bad path between them could never go on.
+func (s *stage) awaitsWitness(now time.Time) bool {
+	if s.count((*seat).isMember) != 1 || s.count(func(seat *seat) bool { return seat.attends() && seat.progress.GetOnDisk() }) > 0 {
+		return false
+	}
+	var unserved *seat
+	for _, seat := range s.seats {
+		isSlow := seat.download.lagging || seat.unsynced || seat.progress.GetDiskFailed()
+		if seat.attends() && seat.receives() && !isSlow && now.Before(s.round.HardEnd()) {
+			return true
+		}
+		if seat.attends() || (seat.drop.GetReason() == pb.Drop_REASON_CUT_OFF && seat.silence(now) == nil) {
+			unserved = seat
+		}
+	}
+	if unserved == nil || s.settings.Bounds.GetNorm() == 0 || s.goesUnwitnessed || !s.isUnwitnessed() {
+		return false
+	}
+	if s.round.IsSettled() {
+		s.abort(now, fmt.Sprintf("in a run with a bound on norms a second peer must measure the average, and the only member's did not reach %s: "+
+			"check the path between them, or consider `swarmweave revoke`", unserved.name))
+		s.goesUnwitnessed = s.decided
+	}
+	return true
+}
