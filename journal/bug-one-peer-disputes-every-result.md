@@ -12,6 +12,6 @@ A member that alone finds the average too large, where two others with the same 
 
 **Tests.** `TestAPeerThatAloneDisputesTheResultIsDropped`, `TestADisputeThatPassesCostsNobodyItsPlace` and `TestAMemberThatAloneFindsTheAverageTooLargeIsDropped`.
 
-**Cost.** Each round that such a peer takes part in has one retry. Of two members, nothing tells which is wrong, so their steps still abort. That an owner can have a member dropped so is [an open bug](bug-an-owner-frames-a-disputer.md).
+**Cost.** Each round that such a peer takes part in has one retry. Of two members, nothing tells which is wrong, so their steps still abort. An owner could [have a member dropped so](bug-an-owner-frames-a-disputer.md), which is mended too.
 
 **Attacked** by somebody else: on real processes, with one of four peers built to garble its digest. Six steps of six committed the right average without it, the first in 6 attempts and the others in 2.

@@ -224,6 +224,11 @@ func (s *Schedule) SameAttempt(other *Schedule) bool {
 		s.whole.Membership == other.whole.Membership
 }
 
+// Voids reports whether the schedule asks anew for the very average of the last attempt, whose result was disputed.
+func (s *Schedule) Voids(last *Schedule) bool {
+	return s.Attempt == last.Attempt+1 && s.CodingsTag() == last.CodingsTag() && s.whole.Membership == last.whole.Membership
+}
+
 // Newer reports whether a supersedes b. The step counts before the serial, since a peer that changes
 // stage may find that its next step's schedule was issued before its last step's.
 func Newer(a, b *pb.Schedule) bool {

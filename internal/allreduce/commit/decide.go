@@ -70,7 +70,7 @@ func (r *Round) agree() Decision {
 		holds, kept := p.confirms()
 		otherTag := result.Tag != decision.Tag && (holds || result.Tag != 0)
 		if result.Conflict || otherTag {
-			p.disputes++
+			p.disputes, p.contradicts = p.disputes+1, r.named
 			return r.disagree(p)
 		}
 		if result.Whole && holders > 0 && decision.Digest != result.Digest {
@@ -110,7 +110,7 @@ func (r *Round) compareDigests(last *peer) Decision {
 	}
 	for i := range r.peers {
 		if p := &r.peers[i]; 2*most > holders && p.hasSay() && p.report.Result.Whole && alike[p.report.Result.Digest] < most {
-			p.disputes, last = p.disputes+1, p
+			p.disputes, p.contradicts, last = p.disputes+1, true, p
 		}
 	}
 	return r.disagree(last)

@@ -28,8 +28,5 @@ func (r *Round) Anonymous(i int) (Anonymous, Result) {
 	}, uint8(p.HandIn)}, result
 }
 
-// Disagreements is the only part of a Round's own state that no other method shows.
-func (r *Round) Disagreements() int { return r.disagreements }
-
 // Fields lets a test notice that there is more to tell apart.
 var Fields = [...]any{Round{}, peer{}}

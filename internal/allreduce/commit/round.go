@@ -62,6 +62,7 @@ type Round struct {
 	fixed           bool // all are safe, so no proposal may change the membership
 	closed          bool // and the ledger says so
 	retrying        bool
+	named           bool // the attempt's first schedule had every hand-in, so no member can pass two off on its owners
 	disagreements   int
 }
 
@@ -74,7 +75,8 @@ type peer struct {
 	grace    time.Duration // beyond the deadline, whatever its terms
 
 	revoked, rejected bool
-	disputes          int // how often its word on the result has stood against the others'
+	disputes          int  // how often its word on the result has stood against the others'
+	contradicts       bool // as it has in this attempt, and only it or an owner can be the cause
 
 	report   Report // under the current schedule
 	reported bool
@@ -129,8 +131,17 @@ func (p Peer) Confirms() (holds, onDisk bool) { return p.round.peers[p.index].co
 // Disputes counts the attempts that its word alone, or that of a minority, has cost.
 func (p Peer) Disputes() int { return p.round.peers[p.index].disputes }
 
+// Contradicts reports whether it has disputed the attempt that is being given up, by its own fault or by an owner's.
+func (p Peer) Contradicts() bool { return p.round.peers[p.index].contradicts }
+
+// Served reports whether it has been an owner in this attempt.
+func (p Peer) Served() bool { return p.round.peers[p.index].served }
+
 // Attempt counts from 1.
 func (r *Round) Attempt() uint32 { return r.attempt }
+
+// Disagreements counts the attempts that were given up because results differed.
+func (r *Round) Disagreements() int { return r.disagreements }
 
 // IsRetrying reports whether the next schedule must be a new attempt.
 func (r *Round) IsRetrying() bool { return r.retrying }
@@ -140,10 +151,12 @@ func (r *Round) Announce(now time.Time, owners, mirrors []allreduce.Slice) {
 	retried := r.retrying && r.IsStarted()
 	if retried {
 		r.attempt++
+		r.named = r.knowsHandIns()
 	}
 	for i := range r.peers {
 		p := &r.peers[i]
 		owns := slices.ContainsFunc(owners, func(slice allreduce.Slice) bool { return slice.Owner == i })
+		p.contradicts = false
 		p.report, p.reported, p.owing, p.served = Report{}, false, p.owing && owns, owns || (p.served && !r.retrying)
 		if retried && p.state == Delivered {
 			r.excuse(p, now) // the last attempt's results may have stood in for parts that it now owes

@@ -84,6 +84,9 @@ func (s *step) follow(now time.Time, schedule *allreduce.Schedule) {
 	if !sameAttempt {
 		s.beginAttempt(now, old.Attempt)
 	}
+	if schedule.Voids(old) {
+		s.dropDrafts(anyDraft) // bad bytes that were made to fit their checksum would outlast a correction
+	}
 	resumed := !sameAttempt && s.resume()
 	s.recode(old)
 	for seat, given := range schedule.Seats {

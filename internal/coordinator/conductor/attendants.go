@@ -105,13 +105,13 @@ func (s *stage) awaitsWitness(now time.Time) bool {
 			unserved = seat
 		}
 	}
-	if unserved == nil || s.settings.Bounds.GetNorm() == 0 || s.goesUnwitnessed || !s.isUnwitnessed() {
+	if unserved == nil || s.settings.Bounds.GetNorm() == 0 || s.unwitnessed || !s.isUnwitnessed() {
 		return false
 	}
 	if s.round.IsSettled() {
 		s.abort(now, fmt.Sprintf("in a run with a bound on norms a second peer must measure the average, and the only member's did not reach %s: "+
 			"check the path between them, or consider `swarmweave revoke`", unserved.name))
-		s.goesUnwitnessed = s.decided
+		s.unwitnessed = s.decided
 	}
 	return true
 }

@@ -123,7 +123,7 @@ func (s *stage) ownersOf(chunk int) (names []string) {
 
 // moved lists the chunks that have changed hands since the attempt's bytes began to move, as a schedule carries them.
 func (s *stage) moved(next []*pb.Slice) []byte {
-	if !s.started() || (s.schedule != nil && s.schedule.Attempt != s.round.Attempt()) {
+	if !s.started() || s.isInDispute() || (s.schedule != nil && s.schedule.Attempt != s.round.Attempt()) {
 		return nil
 	}
 	chunks, _, _ := vector.ParseSet(s.schedule.GetMovedChunks())

@@ -306,7 +306,8 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 			s.order(seat.volunteer, now, &pb.Order{Receipt: s.receiptFor(seat, receipt)})
 		}
 	}
-	s.goesUnwitnessed = s.goesUnwitnessed && (receipt.Aborted != "" || s.isUnwitnessed())
+	s.unwitnessed = s.unwitnessed && (receipt.Aborted != "" || s.isUnwitnessed())
+	s.closeInquiries(receipt)
 	const startsKept = 4
 	s.last, s.lastSeatOf, s.recentStarts[s.step] = receipt, s.seatOf, s.round.StartedAt()
 	delete(s.recentStarts, s.step-startsKept)

@@ -76,7 +76,6 @@ func TestAnOwnerCannotWhittleAStageDownWithDisputes(t *testing.T) {
 }
 
 func TestAMemberThatAnOwnerSendsOtherBytesKeepsItsPlace(t *testing.T) {
-	testkit.KnownBug(t, "an-owner-frames-a-disputer", "the victim is dropped")
 	const victim = 3
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
 	s.play(time.Second, waiting)
@@ -88,6 +87,78 @@ func TestAMemberThatAnOwnerSendsOtherBytesKeepsItsPlace(t *testing.T) {
 	if s.outcome.GetAborted() == "" && !s.hasMember(victim) {
 		t.Errorf("the victim is dropped: %v", s.seats[victim].drop)
 	}
+}
+
+// framing has the victim contradict the others whenever the liar can send it results.
+func (s *script) framing(liar, victim int, contradict func(*pb.Progress)) func(int) *pb.Progress {
+	return s.disputing(victim, func(p *pb.Progress) {
+		if s.owns(s.seats[liar]) {
+			contradict(p)
+		}
+	})
+}
+
+func (s *script) nextStep() *pb.Receipt {
+	receipt := s.outcome
+	s.Stored(s.now, receipt)
+	s.outcome = nil
+	return receipt
+}
+
+func TestNoOwnerCanFrameAMemberInAnyStep(t *testing.T) {
+	const size, victim = 5, 2
+	for name, contradict := range contradictions {
+		for _, liar := range []int{0, 1, 3, 4} {
+			s := newScript(t, slices.Repeat([]float32{fastLink}, size)...)
+			for range 6 {
+				s.play(time.Second, waiting)
+				s.play(scriptedHardEnd, s.framing(liar, victim, contradict))
+				if r := s.nextStep(); len(r.Members) != size {
+					t.Fatalf("seat %d brings about another %s, and the outcome is %v", liar, name, r)
+				}
+			}
+		}
+	}
+}
+
+// It gives an owner parts under two names, before the conductor has said which counts.
+func TestNoMemberCanFrameAnOwnerWithTwoHandIns(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	for range 2 * mostDisputes {
+		s.play(time.Second, waiting)
+		s.play(scriptedHardEnd, s.disputing(1, func(p *pb.Progress) { p.Conflict = s.round.Attempt() == 1 }))
+		if r := s.nextStep(); len(r.Members) != 4 {
+			t.Fatalf("the outcome is %v", r)
+		}
+	}
+}
+
+func TestADisputerCannotBenchAnOwnerThatTheStageNeeds(t *testing.T) {
+	const odd = 3
+	t.Run("the only one", func(t *testing.T) {
+		s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+		s.peers[1].address, s.peers[2].address, s.peers[odd].address = "", "", ""
+		s.play(time.Second, waiting)
+		if s.play(scriptedHardEnd, s.disputing(odd, contradictions["digest"])); len(s.outcome.GetMembers()) != 3 {
+			t.Errorf("the outcome is %v", s.outcome)
+		}
+	})
+	t.Run("without which no round ends in time", func(t *testing.T) {
+		s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+		for range 4 {
+			s.play(time.Second, waiting)
+			s.play(scriptedHardEnd, func(seat int) *pb.Progress {
+				if !s.owns(s.seats[0]) {
+					return waiting(seat)
+				}
+				return s.disputing(odd, contradictions["digest"])(seat)
+			})
+			if s.nextStep().Aborted == "" {
+				return
+			}
+		}
+		t.Errorf("every step aborts: %v", s.last)
+	})
 }
 
 func TestAReplicaThatWasGivenNoMicrobatchesSpoilsNoStep(t *testing.T) {

@@ -84,6 +84,7 @@ const mostDisputes = 3
 // blameDisputes puts out the peers that keep contradicting the others. Of two, nothing tells which is wrong. And if half
 // of the stage does, the fault is rather with an owner that they share, which must not get to choose a few to commit with.
 func (s *stage) blameDisputes(now time.Time) {
+	s.inquire()
 	disputers := s.count(func(seat *seat) bool { return seat.Disputes() >= mostDisputes })
 	others := s.count(func(seat *seat) bool { return seat.Disputes() < mostDisputes && seat.isActive() })
 	for _, odd := range s.peers {
@@ -91,7 +92,7 @@ func (s *stage) blameDisputes(now time.Time) {
 		case odd.Disputes() < mostDisputes || !odd.works() || !s.round.IsRetrying() || others <= max(1, disputers):
 		case odd.guest:
 			s.relieve(odd)
-		default:
+		case s.isAtFault(odd):
 			s.reject(now, odd, "its results kept differing from the others': check its memory and version")
 		}
 	}

@@ -129,12 +129,14 @@ func (s *script) disputing(odd int, contradict func(*pb.Progress)) func(int) *pb
 	}
 }
 
+var contradictions = map[string]func(*pb.Progress){
+	"digest":   func(p *pb.Progress) { p.Digest[0]++ },
+	"tag":      func(p *pb.Progress) { p.Tag++ },
+	"conflict": func(p *pb.Progress) { p.Conflict = true },
+}
+
 func TestAPeerThatAloneDisputesTheResultIsDropped(t *testing.T) {
-	for name, contradict := range map[string]func(*pb.Progress){
-		"digest":   func(p *pb.Progress) { p.Digest[0]++ },
-		"tag":      func(p *pb.Progress) { p.Tag++ },
-		"conflict": func(p *pb.Progress) { p.Conflict = true },
-	} {
+	for name, contradict := range contradictions {
 		for _, odd := range []int{0, 2} {
 			s := newScript(t, fastLink, fastLink, fastLink)
 			for step, mostAttempts := range []uint32{5, 2} { // it is known in the second

@@ -73,7 +73,7 @@ func (s *stage) mayOwn(seat *seat) bool {
 }
 
 func (s *seat) isFitToOwn() bool {
-	return !s.full && !s.relieved && !s.isElsewhere() && (s.aggregates() || s.hello == nil)
+	return !s.full && !s.relieved && !s.isBenched() && !s.isElsewhere() && (s.aggregates() || s.hello == nil)
 }
 
 // neededRate is the slowest link that moves the vector within the deadline.

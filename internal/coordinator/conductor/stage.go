@@ -18,21 +18,22 @@ const paceEvery = 250 * time.Millisecond
 // A stage is one pipeline stage at its open step.
 type stage struct {
 	*Conductor
-	layout          vector.Layout // its own, where the conductor's is the longest stage's; with a target, the coarsest result's
-	index           int
-	last            *pb.Receipt
-	lastSeatOf      map[uint64]*seat     // of that receipt's step, if this conductor decided it
-	recentStarts    map[uint64]time.Time // by step
-	recovering      bool
-	postponed       bool                // others are paced first
-	entangled       bool                // one of its volunteers has a seat in another stage too
-	heard           []*seat             // whose reports it has yet to take in
-	reported        []*pb.Progress_Flow // by seat: scratch for noteProgress
-	churn           churn
-	wantsGuests     bool              // more owners would gain it time, or did in its last step
-	firstBurdens    map[uint64]burden // by ID, as its last round began
-	lastBeforeTerm  *pb.Receipt       // all that this conductor knows of a peer that it has yet to hear
-	goesUnwitnessed bool              // see awaitsWitness
+	layout         vector.Layout // its own, where the conductor's is the longest stage's; with a target, the coarsest result's
+	index          int
+	last           *pb.Receipt
+	lastSeatOf     map[uint64]*seat     // of that receipt's step, if this conductor decided it
+	recentStarts   map[uint64]time.Time // by step
+	recovering     bool
+	postponed      bool                // others are paced first
+	entangled      bool                // one of its volunteers has a seat in another stage too
+	heard          []*seat             // whose reports it has yet to take in
+	reported       []*pb.Progress_Flow // by seat: scratch for noteProgress
+	churn          churn
+	wantsGuests    bool              // more owners would gain it time, or did in its last step
+	firstBurdens   map[uint64]burden // by ID, as its last round began
+	lastBeforeTerm *pb.Receipt       // all that this conductor knows of a peer that it has yet to hear
+	inquiries      []*inquiry
+	unwitnessed    bool // see awaitsWitness
 	rehearsal
 
 	attempt

@@ -22,7 +22,7 @@ const (
 // standIns gives a stand-in to each member that waits for results though its downlink has room.
 func (s *stage) standIns(now time.Time, links links, seeders []*seat, added *addedFlows) (wants []want) {
 	canServe := func(seat *seat) bool { return seat.isActive() && !seat.IsQuiet(now) && seat.holds() }
-	if !slices.ContainsFunc(s.peers, canServe) {
+	if s.isInDispute() || !slices.ContainsFunc(s.peers, canServe) {
 		s.firstHeldAt = time.Time{}
 		return nil
 	}
