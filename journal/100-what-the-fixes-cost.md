@@ -27,7 +27,7 @@ With 2,500 made-up volunteers, the leader took as much processor time as before,
 - [The deadline is kept](bug-straggler-past-deadline.md), so more slow peers are dropped: 30 in place of 24 in 40 `dips` stories, on an early version of the fix.
 - A pipeline loses a step for each replica that diverges, and a run that restarts with under half of a stage [loses one](bug-new-leader-commits-a-remnant.md).
 - With `--max-norm`, [a stage of two](bug-a-late-trainer-stops-a-bounded-pair.md) aborts for as long as one of them is late.
-- A lagging stage that is short of peers [aborts its steps up to the next plan](bug-lagging-stage-is-starved-and-loses-its-weights.md).
+- A lagging stage that is down to one peer, with no archive and no newcomer, [aborts its steps up to the next plan](bug-lagging-stage-skips-steps.md).
 - Those who return or join [recompute up to 32 steps](bug-a-mishap-ties-for-ever.md), where they used to copy one state.
 
 ## Disks

@@ -1,6 +1,6 @@
 # A stage that has lost its peers waits for a peer of a stage that is far behind
 
-**Open.** HANG
+**Fixed.** HANG
 
 **How it shows.** In a storm without microbatches, a stage lost both its peers. A plan gave it a peer of a stage that was 126 steps behind, and the next plan a newcomer.
 It then decided nothing for 105 s, until the other stage had caught up, though the newcomer was ready. It cost only time.
@@ -8,6 +8,8 @@ It then decided nothing for 105 s, until the other stage had caught up, though t
 **Cause.** A stage in which nobody can train aborts its steps up to the newest plan. But `mayTrain` gives an absent peer with a saved state one deadline from its last report to come back.
 A peer that is still at work in its old stage has that stage's states, and keeps reporting.
 
-**Why it is open.** It was found in the last check, and no fix was tried. To count only states of the waiting stage may be enough.
+**Fix.** An absent peer is waited for only if it has a saved state of the waiting stage, and follows no other.
 
-**Test.** `TestAnEmptyStageDoesNotWaitForAPeerOfAStageThatIsFarBehind` is expected to fail.
+**Test.** `TestAnEmptyStageDoesNotWaitForAPeerOfAStageThatIsFarBehind`.
+
+**Cost.** None.

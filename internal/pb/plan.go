@@ -1,5 +1,11 @@
 package pb
 
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
 // StagesByPeer says in which stage a plan puts each of its peers. A nil plan has none.
 func (p *Plan) StagesByPeer() map[uint64]int {
 	stages := map[uint64]int{}
@@ -11,4 +17,27 @@ func (p *Plan) StagesByPeer() map[uint64]int {
 		}
 	}
 	return stages
+}
+
+// Covers reports whether a step is one of the seat's.
+func (i *Plan_Interim) Covers(step uint64) bool { return i.FromStep <= step && step < i.ToStep }
+
+// With returns the plan that is in force for a step, with those of some interim seats that cover it.
+func (p *Plan) With(interim []*Plan_Interim, step uint64) *Plan {
+	if p == nil || !slices.ContainsFunc(interim, func(seat *Plan_Interim) bool { return seat.Covers(step) }) {
+		return p
+	}
+	with, placed := proto.CloneOf(p), p.StagesByPeer()
+	for _, seat := range interim {
+		if _, has := placed[seat.Peer]; has || !seat.Covers(step) {
+			continue
+		}
+		stage := with.Stages[seat.Stage]
+		if len(stage.Groups) == 0 {
+			stage.Groups = []*Plan_Group{{}}
+		}
+		group := stage.Groups[int(seat.Group)%len(stage.Groups)]
+		group.Peers, placed[seat.Peer] = append(group.Peers, seat.Peer), int(seat.Stage)
+	}
+	return with
 }

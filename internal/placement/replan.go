@@ -22,7 +22,7 @@ const joiner = -1
 // Replan fits the previous plan to the swarm as it is now. It drops the departed and places the joiners.
 // Others change stage only if that mends a flaw or clearly pays for fetching the state, and every stage keeps
 // holders of its weights on two sites, if it had them and no other stage needs one of them to work at all.
-// Nobody is sent to a stage that is far out of step, unless that stage is short of peers.
+// A stage that is far out of step gets joiners if it is short of peers, and others only as a last resort.
 // With nothing worth changing, the result is Equal to previous. A previous plan without stages means that there is none.
 func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 	if len(previous.Stages) == 0 {

@@ -26,6 +26,8 @@ type Peer struct {
 	OffWork     bool    // its trainer does nothing, or it has none, so it can own only as another stage's guest
 	Paused      bool    // its trainer does nothing for now, but may still have the weights and come back
 	Behind      bool    // it lacks more than one result, and cannot work until it has caught up
+	Dispensable bool    // it has no state to pass on, or an archive keeps that too
+	Beyond      []int   // for a joiner: the stages in which it cannot sit before the plan begins, as it has been in later steps
 	Untried     bool    // its link is only a guess
 	Site        int     // peers of one site are near each other, and may fail together
 	Port        int     // peers with the same non-zero Port share one link
@@ -114,16 +116,22 @@ func (p Plan) StageOf() map[uint64]int {
 	return stageOf
 }
 
-// With returns a copy of the plan in which a peer is in the first group of a stage, and nowhere else.
-func (p Plan) With(id uint64, stage int) Plan {
-	with := Plan{Stages: make([][][]uint64, len(p.Stages)), Idled: p.Idled}
+// Without returns a copy of the plan that lacks a peer.
+func (p Plan) Without(id uint64) Plan {
+	without := Plan{Stages: make([][][]uint64, len(p.Stages)), Idled: p.Idled}
 	for s, groups := range p.Stages {
 		for _, group := range groups {
 			if rest := slices.DeleteFunc(slices.Clone(group), func(other uint64) bool { return other == id }); len(rest) > 0 {
-				with.Stages[s] = append(with.Stages[s], rest)
+				without.Stages[s] = append(without.Stages[s], rest)
 			}
 		}
 	}
+	return without
+}
+
+// With returns a copy of the plan in which a peer is in the first group of a stage, and nowhere else.
+func (p Plan) With(id uint64, stage int) Plan {
+	with := p.Without(id)
 	if len(with.Stages[stage]) == 0 {
 		with.Stages[stage] = [][]uint64{nil}
 	}

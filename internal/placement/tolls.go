@@ -22,7 +22,7 @@ const (
 	// that cannot work, as no step ends without it.
 	lastCopyFlaw   = brokenFlaw << 10
 	secondCopyFlaw = brokenFlaw / 2
-	// A stage that has enough peers is sent none that is out of step.
+	// A stage is sent no peer that is out of step, unless it cannot do without.
 	outOfStepFlaw = brokenFlaw * 2
 	// fewestPeers is the number of disks that a stage's state should be on.
 	fewestPeers = 3
@@ -36,6 +36,7 @@ type tolled struct {
 	holds     []bool      // by peer: it has the weights of its home
 	holders   []siteCount // of each stage's weights
 	servers   []int       // by stage: the peers of the previous plan that are left to serve it
+	desperate []bool      // by stage
 	strengths []float64   // by stage, of its holders
 }
 
@@ -61,6 +62,7 @@ func (m *model) tolled(objective search.Objective[load], home []int) search.Obje
 			t.strengths[stage] += m.strength(&m.peers[i], stage)
 		}
 	}
+	t.desperate = t.findDesperate()
 	return t
 }
 
@@ -104,7 +106,7 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 	for _, i := range peers {
 		p := &t.m.peers[i]
 		all += t.m.strength(p, position)
-		l.flaws += outOfStepFlaw * count(t.isOutOfStep(t.home[i], position))
+		l.flaws += outOfStepFlaw * count(t.isOutOfStep(i, position))
 		switch {
 		case t.home[i] == position && t.holds[i]:
 			staying.add(p.Site)
@@ -127,24 +129,47 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 
 // isOutOfStep reports whether a peer would take longer to come to a stage than a move has to pay in. A plan begins at one
 // step in all stages, beyond the foremost, so the peer waits for its new stage, or is waited for, until both have got there.
-// A stage that is short of peers does not keep them waiting: it skips the steps between.
-func (t tolled) isOutOfStep(home, stage int) bool {
-	steps := t.m.swarm.Steps
-	if steps == nil || t.servers[stage] == 0 {
+// A joiner need not: it has an interim seat. It is sent to a lagging stage only if that is short of peers.
+func (t tolled) isOutOfStep(i, stage int) bool {
+	steps, home := t.m.swarm.Steps, t.home[i]
+	if steps == nil {
 		return false
+	}
+	if home == joiner && !slices.Contains(t.m.peers[i].Beyond, stage) {
+		isShort := t.servers[stage] < fewestPeers || 2*t.servers[stage]*len(steps) < len(t.home)
+		return IsFarBehind(steps[stage], slices.Max(steps)) && !isShort
 	}
 	from := slices.Max(steps)
 	if home != joiner {
 		from = steps[home]
 	}
-	return IsFarBehind(from, steps[stage]) || (IsFarBehind(steps[stage], from) && !IsShort(t.servers[stage], len(t.home), len(steps)))
+	return (IsFarBehind(from, steps[stage]) && t.servers[stage] > 0) || (IsFarBehind(steps[stage], from) && !t.desperate[stage])
+}
+
+// findDesperate finds the lagging stages that must take peers of any step, and skip to them. They have nobody at work, or
+// their state is with one peer, and there are no joiners for them.
+func (t tolled) findDesperate() []bool {
+	steps := t.m.swarm.Steps
+	desperate, taken := make([]bool, len(steps)), make([]bool, len(t.home))
+	for stage := range steps {
+		peers, dispensable := 0, false
+		for i, home := range t.home {
+			if home == stage {
+				peers, dispensable = peers+1, t.m.peers[i].Dispensable
+			}
+		}
+		desperate[stage] = t.servers[stage] == 0 || (peers == 1 && !dispensable)
+		for i, p := range t.m.peers {
+			if desperate[stage] && t.home[i] == joiner && p.serves && !taken[i] && !slices.Contains(p.Beyond, stage) {
+				desperate[stage], taken[i] = false, true
+			}
+		}
+	}
+	return desperate
 }
 
 // IsFarBehind reports whether a stage at one step is too far from another for a peer to wait there.
 func IsFarBehind(step, other uint64) bool { return step+paybackSteps < other }
-
-// IsShort reports whether a stage of some peers needs more, however far it lags behind the other stages.
-func IsShort(peers, swarm, stages int) bool { return peers < fewestPeers || 2*peers*stages < swarm }
 
 // fetchS is the time that a stage loses while a newcomer fetches its state. Nobody waits for the newcomer, so
 // that is the newcomer's part of the stage's work, for as long as the fetch takes.

@@ -197,8 +197,8 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 	if controls.Halts(s.plan) && !s.rollsBack {
 		return
 	}
-	if s.proposal != nil && s.step >= s.proposal.FirstStep {
-		return // the step may be about to change plans
+	if s.awaitsPlan() {
+		return
 	}
 	s.noteTrust(receipt)
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)

@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -21,14 +20,21 @@ func (v *volunteer) mayBePlaced(now time.Time) bool {
 	return v.placingsPaidAt.Sub(now) <= (placingsAtFirst-1)*placingEvery
 }
 
-// planFor returns the plan in force for a step, or nil.
+// planFor returns the plan in force for a step, with the step's interim seats, or nil.
 func (c *Conductor) planFor(step uint64) *pb.Plan {
-	for _, plan := range slices.Backward(c.plans) {
-		if plan.FirstStep <= step {
-			return plan
-		}
+	if i := c.inForce(step); i >= 0 {
+		return c.plans[i].With(c.newestPlan().Interim, step)
 	}
 	return nil
+}
+
+// inForce is the index of a step's plan, or -1.
+func (c *Conductor) inForce(step uint64) int {
+	i := len(c.plans) - 1
+	for i >= 0 && c.plans[i].FirstStep > step {
+		i--
+	}
+	return i
 }
 
 func (c *Conductor) newestPlan() *pb.Plan {
@@ -44,35 +50,6 @@ func (c *Conductor) waitingFor(v *volunteer) *pb.Position {
 		return c.stages[stage].position()
 	}
 	return nil
-}
-
-// skipToPlan aborts the steps of a stage that is short of peers, while a plan that gives it more is far ahead. At its own
-// pace it might never get there, and its weights would leave with its last peer.
-func (s *stage) skipToPlan(now time.Time) {
-	next := s.newestPlan()
-	if s.plan == nil || s.step >= next.FirstStep || s.recovering || s.decided || s.started() || controls.Halts(next) {
-		return
-	}
-	if s.skipsTo[s.index] <= s.step && !s.isPipelined() && !s.isSilent(now) {
-		working, coming := s.count(func(seat *seat) bool { return seat.absence(now) == nil && !seat.sitsOut.offWork }), 0
-		for _, group := range next.Stages[s.index].Groups {
-			for _, id := range group.Peers {
-				if v := s.volunteers[id]; v != nil && s.seatOf[id] == nil && v.silence(now) == nil {
-					coming++
-				}
-			}
-		}
-		// Trainers without a state have nothing to pass on, and would have to go through the skipped steps one by one.
-		hasState := slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetStanding() != nil }) &&
-			!slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.absence(now) == nil && seat.mayHaveTheOnlyWeights() })
-		isFar := working == 0 || (hasState && placement.IsFarBehind(s.step, next.FirstStep))
-		if coming > 0 && isFar && placement.IsShort(working, len(s.stageByID), len(s.stages)) {
-			s.skipsTo[s.index] = next.FirstStep
-		}
-	}
-	if s.step < s.skipsTo[s.index] {
-		s.abort(now, fmt.Sprintf("the stage lags and is short of peers, so it skips to step %d, from which a plan gives it more", s.skipsTo[s.index]))
-	}
 }
 
 // hasBegun reports whether the run has seen a hand-in.
@@ -119,6 +96,7 @@ func (c *Conductor) Propose(survey *Survey) *pb.Plan {
 		}
 		plan.Stages = append(plan.Stages, stage)
 	}
+	plan.Interim = c.interimSeats(plan)
 	c.proposal = plan
 	return plan
 }
@@ -139,7 +117,7 @@ func (c *Conductor) PlanStored(now time.Time) {
 			s.open(now)
 		}
 	}
-	if first := slices.Index(c.plans, c.planFor(oldest)); first > 0 {
+	if first := c.inForce(oldest); first > 0 {
 		c.plans = c.plans[first:]
 	}
 	for id, v := range c.volunteers {

@@ -175,9 +175,95 @@ func TestALaggingStageGetsNewcomersBeforeItsLastPeerLeaves(t *testing.T) {
 	}
 	p.reports[4].Leaving = true
 	p.join(9, 10)
-	p.pass(t, 15*time.Second)
-	if seats := p.Glance(p.now).Stages[1].Seats; len(seats) < 3 || slices.ContainsFunc(seats, func(s *pb.Glance_Seat) bool { return s.Id == 4 }) {
-		t.Errorf("after step %d the stage has the seats %v, and the newest plan is %v", p.steps[1], seats, p.plan)
+	if p.pass(t, 15*time.Second); p.steps[1] != 10 {
+		t.Fatalf("it has skipped to step %d", p.steps[1])
+	}
+	if p.finishStep(t, 1); len(p.present(1)) < 3 {
+		t.Errorf("after step %d the stage has %v, and the newest plan is %v", p.steps[1], p.present(1), p.plan)
+	}
+}
+
+// finishStep has a stage's trainers hand in until its open step is decided.
+func (p *parade) finishStep(t *testing.T, stage int) {
+	ids, step := p.present(stage), p.steps[stage]
+	p.handsIn = func(id uint64) bool { return slices.Contains(ids, id) }
+	for end := p.now.Add(time.Minute); p.steps[stage] == step && p.now.Before(end); {
+		p.pass(t, 100*time.Millisecond)
+	}
+	p.handsIn = nil
+	for _, report := range p.reports {
+		report.HandIn = nil
+	}
+	p.pass(t, time.Second)
+}
+
+// present lists the peers that follow a stage's open step.
+func (p *parade) present(stage int) (ids []uint64) {
+	for id, r := range p.reports {
+		if int(r.Stage) == stage && r.Step == p.steps[stage]+1 && !r.Leaving {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (p *parade) giveStates(stage uint32, ids ...uint64) {
+	for _, id := range ids {
+		p.reports[id].Standing = &pb.Standing{Trainer: &pb.Position{Stage: stage, Step: p.steps[stage]}}
+	}
+}
+
+func TestALaggingStageSeatsNewcomersWithoutSkippingAStep(t *testing.T) {
+	for _, hasState := range []bool{true, false} {
+		for _, lagging := range [][]uint64{{5}, {5, 6}} {
+			p := newParade([]uint64{300, 10}, []uint64{1, 2, 3, 4}, lagging)
+			if hasState {
+				p.giveStates(1, lagging...)
+			}
+			p.join(7, 8)
+			p.pass(t, 15*time.Second)
+			p.finishStep(t, 1)
+			if p.steps[1] != 11 || len(p.present(1)) < 3 || len(p.present(0))+len(p.present(1)) != len(p.reports) {
+				t.Errorf("after the steps %v, of which %v had a state: %v, the stages have %v and %v", p.steps, lagging, hasState, p.present(0), p.present(1))
+			}
+		}
+	}
+}
+
+func TestAPlanMovesNobodyToALaggingStageOfTwo(t *testing.T) {
+	for _, hasState := range []bool{true, false} {
+		p := newParade([]uint64{75, 10}, []uint64{1, 2, 3, 4, 5, 6, 7, 8}, []uint64{9, 10})
+		if hasState {
+			p.giveStates(1, 9, 10)
+		}
+		p.join(11)
+		p.pass(t, time.Second)
+		p.reports[11].Leaving = true
+		if p.pass(t, 45*time.Second); p.steps[1] != 10 || len(p.present(0)) != 8 {
+			t.Errorf("after the steps %v, the first stage has %v", p.steps, p.present(0))
+		}
+	}
+}
+
+// The plan moves peer 3 while the stages are level, but its new stage then stands still.
+func TestAPeerThatWouldWaitLongForItsNewStageIsPlacedAnew(t *testing.T) {
+	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3}, []uint64{4, 5})
+	moved := &pb.Plan{Version: 2, FirstStep: 76, Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: []uint64{1, 2}}}}, {Groups: []*pb.Plan_Group{{Peers: []uint64{3, 4, 5}}}}}}
+	p.Conductor = conductor.New(p.now, conductor.Config{
+		Settings:    &pb.Settings{Values: 1000, Stages: 2, GroupMin: 16, GroupMax: 64, DeadlineMs: 5000},
+		ChunkValues: vector.ChunkValues, Epoch: 1, Log: slog.New(slog.DiscardHandler),
+		Plans: []*pb.Plan{p.plan, moved}, LastReceipts: []*pb.Receipt{{Step: 75, Plan: 1}, {Stage: 1, Step: 10, Plan: 1}},
+	})
+	if p.pass(t, 35*time.Second); p.steps[1] != 10 || len(p.present(0)) != 3 {
+		t.Errorf("after the steps %v, the first stage has %v", p.steps, p.present(0))
+	}
+}
+
+func TestTheLastPeerOfALaggingStageIsGivenOthersIfNoNewcomerComes(t *testing.T) {
+	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3, 4, 5, 6}, []uint64{7})
+	p.giveStates(1, 7)
+	if p.pass(t, 45*time.Second); len(p.present(1)) < 2 {
+		t.Errorf("after the steps %v, the lagging stage has %v", p.steps, p.present(1))
 	}
 }
 
@@ -217,7 +303,7 @@ func TestALaggingStageWithoutAStateSkipsNothingWhileItHasTrainers(t *testing.T) 
 		t.Fatalf("it has skipped to step %d", p.steps[1])
 	}
 	p.reports[4].Leaving, p.reports[5].Leaving = true, true
-	if p.pass(t, 45*time.Second); p.steps[1] < 300 {
+	if p.pass(t, 45*time.Second); len(p.present(0))+len(p.present(1)) != 5 || len(p.present(1)) == 0 {
 		t.Errorf("its newcomers still wait for it at step %d", p.steps[1])
 	}
 }
@@ -243,5 +329,23 @@ func TestOneKeysStateMakesNoStageSkipWhoseOtherTrainersHaveNone(t *testing.T) {
 	p.join(7, 8)
 	if p.pass(t, 15*time.Second); p.steps[1] != 10 {
 		t.Errorf("it has skipped to step %d", p.steps[1])
+	}
+}
+
+func TestALaggingStageOfOneSkipsNoStep(t *testing.T) {
+	testkit.KnownBug(t, "lagging-stage-skips-steps", "it has skipped")
+	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3, 4, 5, 6}, []uint64{7})
+	p.giveStates(1, 7)
+	if p.pass(t, 45*time.Second); p.steps[1] != 10 {
+		t.Errorf("it has skipped to step %d", p.steps[1])
+	}
+}
+
+func TestALaggingStageOfOneSkipsNoStepIfAnArchiveKeepsItsState(t *testing.T) {
+	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3, 4, 5, 6}, []uint64{7})
+	p.giveStates(1, 7)
+	p.reports[99] = &pb.Report{Life: 1, Archive: &pb.ArchiveReport{}}
+	if p.pass(t, 45*time.Second); p.steps[1] != 10 || len(p.present(0)) != 6 {
+		t.Errorf("after the steps %v, the first stage has %v", p.steps, p.present(0))
 	}
 }

@@ -218,12 +218,13 @@ func (s *stage) catchingUp(seat *seat) *pb.Drop {
 	return drop
 }
 
-// mayTrain reports whether a seat is there and has a way to the state. A silent one with a state gets one deadline to
+// mayTrain reports whether a seat is there and has a way to the state. A silent one with that state gets one deadline to
 // come back, as after a loss of power. Whoever a new plan puts there could do nothing without it.
 func (s *stage) mayTrain(now time.Time, seat *seat) bool {
 	standing := seat.last.GetStanding()
 	if seat.absence(now) != nil {
-		return len(standing.GetSaved()) > 0 && !seat.hasMovedOn() && now.Sub(seat.lastThereAt()) < s.deadline
+		isOwn := func(saved *pb.Snapshot) bool { return int(saved.Stage) == s.index }
+		return slices.ContainsFunc(standing.GetSaved(), isOwn) && !seat.isElsewhere() && !seat.hasMovedOn() && now.Sub(seat.lastThereAt()) < s.deadline
 	}
 	return !standing.GetStuck() || !s.lag(seat.volunteer, s.position()).Sourceless
 }

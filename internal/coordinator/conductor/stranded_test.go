@@ -7,13 +7,11 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // Stage 0's own peers are gone. One plan gives it a peer that has 126 steps to go in stage 1, and the next a newcomer.
 func TestAnEmptyStageDoesNotWaitForAPeerOfAStageThatIsFarBehind(t *testing.T) {
-	testkit.KnownBug(t, "empty-stage-waits-for-a-laggard", "the newcomer still waits")
 	const mover, newcomer, seatedAt = 3, 7, 257
 	plan := func(version, firstStep uint64, ahead, behind []uint64) *pb.Plan {
 		stages := []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: ahead}}}, {Groups: []*pb.Plan_Group{{Peers: behind}}}}

@@ -30,7 +30,7 @@ type Survey struct {
 	swarm     placement.Swarm
 	work      placement.Work
 	previous  placement.Plan
-	start     placement.Plan // previous, with the peers that a tie needs in its stage
+	start     placement.Plan // previous, with the peers that a tie needs in its stage, and without those that wait for a lagging one
 	landmarks []uint64
 	samples   []latency.Sample
 	trial     bool
@@ -93,6 +93,9 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	survey.start = survey.previous
 	for _, s := range c.stages {
 		survey.swarm.Steps = append(survey.swarm.Steps, s.step)
+	}
+	c.noteLags(now, survey, present)
+	for _, s := range c.stages {
 		survey.summon(s.index, s.last.GetTie())
 	}
 	survey.addPipeline(c.settings.Pipeline, present, c.hasBegun())

@@ -17,6 +17,7 @@ import (
 type plan struct {
 	version, firstStep uint64
 	seats              map[string]seat // by ID
+	interim            []trainer.Interim
 }
 
 type seat struct {
@@ -28,7 +29,7 @@ func (r *run) addPlan(e history.Event) error {
 	if e.Placement == nil {
 		return errors.New("it has no placement")
 	}
-	p := &plan{version: e.Placement.Version, firstStep: e.Placement.FirstStep, seats: map[string]seat{}}
+	p := &plan{version: e.Placement.Version, firstStep: e.Placement.FirstStep, seats: map[string]seat{}, interim: e.Placement.Interim}
 	for stage, groups := range e.Placement.Stages {
 		for group, ids := range groups {
 			for _, id := range ids {
@@ -42,7 +43,7 @@ func (r *run) addPlan(e history.Event) error {
 	i, known := slices.BinarySearchFunc(r.plans, p, func(a, b *plan) int { return cmp.Compare(a.version, b.version) })
 	if !known {
 		r.plans = slices.Insert(r.plans, i, p)
-	} else if first := r.plans[i]; first.firstStep != p.firstStep || !maps.Equal(first.seats, p.seats) {
+	} else if first := r.plans[i]; first.firstStep != p.firstStep || !maps.Equal(first.seats, p.seats) || !slices.Equal(first.interim, p.interim) {
 		r.violate(MixedPlans, "%s holds another plan %d than the other coordinators", e.Name, p.version)
 	}
 	return nil
@@ -56,6 +57,29 @@ func (r *run) planInForce(step uint64) *plan {
 		}
 	}
 	return &plan{}
+}
+
+// seatIn is a peer's seat at a step: by the plan in force, or else by the last word on an interim seat.
+func (r *run) seatIn(step uint64, id string) (seat, bool) {
+	inForce := r.planInForce(step)
+	if at, placed := inForce.seats[id]; placed {
+		return at, true
+	}
+	for _, p := range slices.Backward(r.plans) {
+		for _, given := range slices.Backward(p.interim) {
+			if given.ID != id || given.FromStep > step {
+				continue
+			}
+			groups := 1
+			for _, other := range inForce.seats {
+				if other.stage == given.Stage {
+					groups = max(groups, other.group+1)
+				}
+			}
+			return seat{stage: given.Stage, group: given.Group % groups}, step < given.ToStep
+		}
+	}
+	return seat{}, false
 }
 
 func (r *run) checkPlans() {
@@ -100,12 +124,12 @@ func (r *round) checkPlacement() {
 		return
 	}
 	for _, m := range r.receipt.Members {
-		if at, placed := p.seats[m.ID]; !placed || at.stage != r.stage || at.group != m.Group {
+		if at, placed := r.seatIn(r.step, m.ID); !placed || at.stage != r.stage || at.group != m.Group {
 			r.violate(MixedPlans, "%s is counted in group %d, where plan %d does not put it", m.Name, m.Group, p.version)
 		}
 	}
 	for _, s := range slices.Concat(r.receipt.FirstSlices, r.receipt.Slices) {
-		at, placed := p.seats[s.Owner]
+		at, placed := r.seatIn(r.step, s.Owner)
 		if guest := slices.ContainsFunc(r.receipt.Guests, func(g trainer.Guest) bool { return g.ID == s.Owner }); guest == (placed && at.stage == r.stage) {
 			r.violate(MixedPlans, "%s owns a slice, and must be either in this stage of plan %d or named as a guest", r.ownerName(s), p.version)
 		}

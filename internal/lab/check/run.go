@@ -233,7 +233,7 @@ func (r *run) stageOf(e history.Event) int {
 	if e.Op == trainer.OpResult && e.Receipt != nil {
 		return e.Receipt.Stage
 	}
-	if seat, placed := r.planInForce(e.Step).seats[e.ID]; placed {
+	if seat, placed := r.seatIn(e.Step, e.ID); placed {
 		return seat.stage
 	}
 	if stage, told := r.toldStage[turn{e.ID, e.Step}]; told {

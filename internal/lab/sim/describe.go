@@ -28,6 +28,9 @@ func (w *world) describePlan(plan *pb.Plan) string {
 	for _, id := range plan.Idled {
 		stages = append(stages, "idles "+w.nameOf(id))
 	}
+	for _, seat := range plan.Interim {
+		stages = append(stages, fmt.Sprintf("seats %s in stage %d from step %d to %d", w.nameOf(seat.Peer), seat.Stage, seat.FromStep, seat.ToStep))
+	}
 	return fmt.Sprintf("plan %d from step %d: %s", plan.Version, plan.FirstStep, strings.Join(stages, " "))
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +14,8 @@ type ledger struct {
 	*world
 	epoch      uint64
 	plans      []*pb.Plan
-	receipts   [][]*pb.Receipt // by stage; the first is step 1
+	interim    []*pb.Plan_Interim // of all plans, each as it was last stored
+	receipts   [][]*pb.Receipt    // by stage; the first is step 1
 	record     *pb.RoundRecord
 	recordedAt time.Duration
 	// Records have dice of their own, so that how often they are written changes no seed's faults.
@@ -34,7 +36,7 @@ func (l *ledger) receipt(stage int, step uint64) *pb.Receipt {
 func (l *ledger) planFor(step uint64) *pb.Plan {
 	for _, plan := range slices.Backward(l.plans) {
 		if plan.FirstStep <= step {
-			return plan
+			return plan.With(l.interim, step)
 		}
 	}
 	return nil
@@ -97,10 +99,38 @@ func (l *ledger) storePlan(plan *pb.Plan) {
 		l.judge.violate(plansInOrder, "plan %d from step %d does not follow what is stored", plan.Version, plan.FirstStep)
 	}
 	l.plans = append(l.plans, plan)
+	l.storeInterim(plan)
 	l.tally.Plans++
 	l.judge.notePlan(plan)
 	l.strikeAt(storingPlan)
 	l.say("ledger", "stores %s", l.describePlan(plan))
+}
+
+// storeInterim demands that no step that is open or decided changes its seats, and that none has a peer in two stages.
+func (l *ledger) storeInterim(plan *pb.Plan) {
+	isGoing := func(seat *pb.Plan_Interim) bool { return seat.ToStep > l.openStep(int(seat.Stage)) }
+	past := func(seats []*pb.Plan_Interim) map[[3]uint64]bool {
+		covered := map[[3]uint64]bool{}
+		for _, seat := range seats {
+			for step := seat.FromStep; seat.Covers(step) && step <= l.openStep(int(seat.Stage)); step++ {
+				covered[[3]uint64{seat.Peer, uint64(seat.Stage), step}] = true
+			}
+		}
+		return covered
+	}
+	before := past(l.interim)
+	l.interim = slices.DeleteFunc(l.interim, isGoing)
+	for _, seat := range plan.Interim {
+		l.interim = append(l.interim, seat)
+		for step := seat.FromStep; seat.Covers(step); step++ {
+			if l.stageOf(seat.Peer, step, -1) != int(seat.Stage) {
+				l.judge.violate(plansInOrder, "plan %d seats a peer in two stages at step %d", plan.Version, step)
+			}
+		}
+	}
+	if !maps.Equal(before, past(l.interim)) {
+		l.judge.violate(plansInOrder, "plan %d changes the interim seats of a step that had been opened", plan.Version)
+	}
 }
 
 // write applies a term's write at some later time, even if its coordinator has died meanwhile, and later

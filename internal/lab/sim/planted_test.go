@@ -67,7 +67,7 @@ var plantedBugs = []plantedBug{
 `},
 	}},
 	{"a step is decided while its plan may be changing", []edit{
-		{"../coordinator/conductor/decide.go", "if s.proposal != nil && s.step >= s.proposal.FirstStep {", "if false {"},
+		{"../coordinator/conductor/decide.go", "if s.awaitsPlan() {", "if false {"},
 	}},
 	{"a new conductor forgets what the peers were doing", []edit{
 		{"../coordinator/conductor/takeover.go", "if newest != nil {\n\t\ts.adopt(", "if false {\n\t\ts.adopt("},

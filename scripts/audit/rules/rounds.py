@@ -218,11 +218,14 @@ def one_plan(record):
     for older, newer in itertools.pairwise(plans):
         if older["version"] == newer["version"] or older["first_step"] > newer["first_step"]:
             yield f"plans {older['version']} and {newer['version']} contradict each other"
+    interim = {(seat["id"], seat["stage"], seat["from_step"]): seat["to_step"] for p in plans for seat in p.get("interim", [])}
     for r in record.commits:
         plan = [p for p in plans if p["first_step"] <= r["step"]][-1]
+        seated = {peer for (peer, stage, first), end in interim.items() if stage == r["stage"] and first <= r["step"] < end}
+        seated -= {peer for stage in plan["stages"] for group in stage or [] for peer in group}
         if r["plan"] != plan["version"]:
             yield f"{key(r)} was made under plan {r['plan']}, not {plan['version']}"
-        elif not {m["id"] for m in r["members"]} <= {peer for group in plan["stages"][r["stage"]] for peer in group}:
+        elif not {m["id"] for m in r["members"]} <= seated | {peer for group in plan["stages"][r["stage"]] or [] for peer in group}:
             yield f"{key(r)} has a member that its plan does not place there"
 
 
