@@ -10,7 +10,7 @@
 
 **Tests.** conductor: `TestAReplicaThatWasGivenNoMicrobatchesSpoilsNoStep`.
 
-**Left.** That a key which sits out its probation can spoil one step in three is [an open bug](bug-probation-is-sat-out.md).
+**Then** a key could [sit out its probation](bug-probation-is-sat-out.md), and spoil one step in three.
 
 **Cost.** None.
 

@@ -1,11 +1,14 @@
 # A key that sits out its probation can spoil one step in three of a pipeline
 
-**Open.** SECURITY
+**Fixed.** SECURITY
 
 **How it shows.** A key does microbatches and hands in a false sketch, so the step aborts in every stage. It shows the right one for the two steps of its probation, and begins again. No wrong gradient counts, and each receipt names it.
 
-**Cause.** [Probation](bug-false-sketch-aborts-every-step.md) is as short after the tenth refusal as after the first.
+**Cause.** [Probation](bug-false-sketch-aborts-every-step.md) was as short after the tenth refusal as after the first.
 
-**Why it is open.** One that doubled would also idle an honest machine that has slipped a few times, and a new leader would forget it. A hostile key can [waste steps in other ways](bug-liar-swallows-microbatches.md) until it is revoked. It was not built.
+**Fix.** It doubles with each step that the key has spoilt, up to 1,024 steps, and so many sound steps at work undo one doubling. So a key spoils ten of its first thousand steps,
+and then about one in a thousand. The conductor keeps that count when the peer restarts, or stays away until it is forgotten.
 
-**Test.** `TestAKeyThatSitsOutItsProbationSpoilsFewSteps` is expected to fail.
+**Tests.** `TestAKeyThatSitsOutItsProbationSpoilsFewSteps` (4 of 30, where it was 10) and `TestAKeysProbationOutlastsItsAbsence`.
+
+**Cost.** An honest machine that slips often is idled for longer, unless its stage has nobody else. The count is not in the ledger, so each new leader can cost up to ten more steps.

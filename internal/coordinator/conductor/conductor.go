@@ -76,6 +76,7 @@ type Conductor struct {
 
 	volunteers   map[uint64]*volunteer
 	revoked      map[uint64]bool
+	conducts     map[uint64]conduct // of those that it has forgotten
 	stages       []*stage
 	plans        []*pb.Plan
 	stageByID    map[uint64]int // in the newest plan, which need not be in force yet
@@ -112,7 +113,7 @@ func New(now time.Time, config Config) *Conductor {
 		estimator: estimator.New(now), largeStage: cmp.Or(config.LargeStage, allreduce.LargeStage),
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
 	}
-	c.stageByID = placementOf(c.newestPlan()).StageOf()
+	c.stageByID, c.conducts = placementOf(c.newestPlan()).StageOf(), map[uint64]conduct{}
 	c.controls, c.skipsTo = c.newestPlan().GetControls(), make([]uint64, config.Settings.Stages)
 	for index := range int(config.Settings.Stages) {
 		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}}
@@ -252,8 +253,7 @@ func (c *Conductor) Tick(now time.Time) {
 	for _, id := range ids {
 		switch v := c.volunteers[id]; {
 		case len(v.places()) == 0 && now.Sub(v.ReportedAt) > forgetAfter:
-			delete(c.volunteers, id)
-			c.estimator.Forget(id)
+			c.forget(v)
 		case now.Sub(v.orderedAt) >= c.remindEvery() && now.Sub(v.ReportedAt) < forgetAfter:
 			c.order(v, now, v.reminder(now))
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestOneKeysSketchesDoNotStopAStageThatHasNone(t *testing.T) {
@@ -185,7 +184,6 @@ func TestAReplicaThatWasGivenNoMicrobatchesSpoilsNoStep(t *testing.T) {
 
 // The key shows the right sketch for as long as it is on probation, and a false one whenever it may work again.
 func TestAKeyThatSitsOutItsProbationSpoilsFewSteps(t *testing.T) {
-	testkit.KnownBug(t, "probation-is-sat-out", "steps are spoilt")
 	const steps, liar = 30, 2
 	s, spoilt := newPipelineScript(t, 3), 0
 	for range steps {
@@ -206,5 +204,18 @@ func TestAKeyThatSitsOutItsProbationSpoilsFewSteps(t *testing.T) {
 	}
 	if spoilt > steps/5 {
 		t.Errorf("%d of %d steps are spoilt", spoilt, steps)
+	}
+}
+
+func TestAKeysProbationOutlastsItsAbsence(t *testing.T) {
+	const liar = 77
+	s := newPipelineScript(t, 3)
+	s.volunteer(s.now, liar).conduct = conduct{probation: 60, sentence: 64}
+	s.now = s.now.Add(2 * forgetAfter)
+	if s.Tick(s.now); s.volunteers[liar] != nil {
+		t.Fatal("it is not forgotten")
+	}
+	if left := s.volunteer(s.now, liar).probation; left != 60 {
+		t.Errorf("it comes back with %d steps of probation", left)
 	}
 }

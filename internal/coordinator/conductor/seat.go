@@ -161,10 +161,6 @@ func (s *seat) awaits(receipt *pb.Receipt) bool {
 	return receipt != nil && s.last.GetProgress() != nil && s.last.Step == receipt.Step && s.last.Stage == receipt.Stage && s.last.Plan == receipt.Plan
 }
 
-// A replica that was outvoted would spoil a pipeline's step each time that it went astray again. So it gets no microbatches
-// until it has shown the right weights in so many steps: once as it has loaded them, and once as it has updated them.
-const probationSteps = 2
-
 // learnFrom carries what a step showed about a peer into the next.
 func (s *seat) learnFrom(receipt *pb.Receipt) {
 	if s.Known() {
@@ -175,11 +171,7 @@ func (s *seat) learnFrom(receipt *pb.Receipt) {
 	}
 	// One that was too slow is not spared its slices, as only they can show that its link is back.
 	s.returning = (!s.isActive() || s.download.lagging) && receipt.Aborted == "" && s.drop.GetReason() != pb.Drop_REASON_TOO_SLOW
-	if s.stage.hasDiverged(s) && receipt.Sketch != nil {
-		s.probation = probationSteps
-	} else if s.isMember() && s.Known() && receipt.Aborted == "" {
-		s.probation = max(0, s.probation-1)
-	}
+	s.serveProbation(receipt)
 	if disputes := s.Disputes(); disputes == s.disputed && s.isActive() && receipt.Aborted == "" {
 		s.disputed = 0
 	} else {

@@ -30,6 +30,7 @@ type volunteer struct {
 	seatedIn *stage
 
 	commit.Detector
+	conduct
 	health    health
 	presentAt time.Time // since when it has been there without a break
 	hiccupAt  time.Time // when it last came back from a silence that might have been a death
@@ -68,8 +69,7 @@ type volunteer struct {
 	form        form          // its figures at earlier surveys
 	disputed    int           // how often it has disputed results, since a step last committed without that
 	slowToSync  bool          // its disk has held a round up, and has kept no result since
-	probation   int           // see probationSteps
-	excusedIn   uint64        // the last step in which that kept microbatches from it
+	excusedIn   uint64        // the last step in which its probation kept microbatches from it
 	engagedIn   uint64        // the last in which it could have had some
 	revoked     bool
 	quarantined bool // its link cannot meet the deadline
@@ -79,7 +79,7 @@ func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {
 	v := c.volunteers[id]
 	if v == nil {
 		// After a takeover, peers need a moment to find the new conductor.
-		v = &volunteer{id: id, revoked: c.revoked[id], site: -1, presentAt: now, roundTrip: map[uint64]time.Duration{}}
+		v = &volunteer{id: id, revoked: c.revoked[id], conduct: c.conducts[id], site: -1, presentAt: now, roundTrip: map[uint64]time.Duration{}}
 		v.ExcusedAt, v.ReportedAt = now.Add(commit.QuietAfter), now
 		c.volunteers[id] = v
 	}
