@@ -1,13 +1,15 @@
-# Weights that a trainer brings along can win a tie
+# Weights that a trainer brought along could win a tie
 
-**Open.** WRONG
+**Fixed.** WRONG
 
-**How it shows.** Two replicas are tied. A third trainer saves a copy of the faulty one's weights before it calls `catch_up`. If its peer was a member within the last 32 steps,
-the copy has a vote, and the sound replica is given the faulty state. [Any other peer's has none](bug-copy-wins-a-tie.md).
+**How it showed.** Two replicas were tied. A third trainer saved a copy of the faulty one's weights before it called `catch_up`. If its peer had been a member within the last 32 steps,
+the copy had a vote, and the sound replica was given the faulty state.
 
-**Cause.** Whether a state was computed from one that the peer gave is kept in memory, and a restart forgets it. So a late member's state is taken for a computed one.
+**Cause.** Whether a state was computed from one that the peer gave was kept in memory. So after a restart, a late member's state was taken for a computed one.
 
-**Why it is left.** The mark must be on disk, and be taken back there when the state proves wrong. That is still to be built.
-[A wider guess](bug-restart-takes-a-true-vote.md), which gave more such peers a vote, was undone (`TestWeightsBroughtToAPeerThatHasAnAgreedStateWinNoTie`).
+**Fix.** That guess is gone. Each save records on disk whether it is the next step of a state that the peer gave (`.traced`), and on whose word that rests (`.word`).
+The record is taken back if the state proves wrong, and a missing one means no vote. [A wider guess](bug-restart-takes-a-true-vote.md) had failed.
 
-**Test.** `TestWeightsBroughtToAPeerThatWasLatelyAMemberWinNoTie`.
+**Tests.** `TestWeightsBroughtToAPeerThatWasLatelyAMemberWinNoTie`, `TestTheDiskRecordsWhereASavedStateCameFrom`, `TestTheTraceOfAStateInDoubtOutlastsARestartUntilItIsTakenBack`.
+
+**Cost.** Format: two more kinds of record beside a state. A state that an older build saved has neither, and so votes in a tie only if its peer is a party.

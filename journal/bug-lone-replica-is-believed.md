@@ -2,22 +2,30 @@
 
 **Open.** WRONG
 
-**How it shows.** While the sound replicas are away, a faulty one's gradients count.
+**How it shows.** While no other replica is at work, a faulty one's gradients count. Once the results since the last agreed state are gone, its state is all that there is.
 
-**What was mended.** [Its word is marked, overrules nobody, and is taken back by a tie](bug-a-mishap-ties-for-ever.md). Those who return or join soon recompute the true weights, and those win.
+**What was mended.**
+- [Its word is marked, overrules nobody, and is taken back by a tie](bug-a-mishap-ties-for-ever.md).
+- A copy used to make that word "agreed" at its first step. Now a state, its copies and all that is computed from them have a `word_step`, on disk and in each receipt, until two replicas have come to it apart.
+  `export` says so. While the word can be recomputed, a replica and its copies are one voice, and tie with one that has done so
+  (`TestACopyOfALoneReplicaDoesNotBearItOut`, `TestALoneReplicaAndItsCopyDoNotOutvoteOneThatHasRecomputed`, `TestTheMarkOfOneReplicasWordGoesWithItsState`).
+- Returners and joiners recompute for as long as peers keep results: 96 steps, not 32 and 16. The last agreed state is kept for as long. Where trainers make the first weights, a joiner begins there
+  (`TestOneReplicasWordIsRecomputedWhereThatCanBeDone`, `TestANewcomerThatCanMakeTheFirstWeightsCopiesNoWord`).
+- A follower saves every step of a member that is alone, and the step waits for that vote (`TestAMemberThatIsAloneWaitsForTheVoteOfAFollower`). The audit's excuse of 26 steps is gone.
+- [A vote was lost in a restart](bug-overtaken-vote-is-lost.md).
 
-**What is left.** The averages that were committed meanwhile stay. After 32 steps (16 for a joiner), or if the results are gone, its state is copied, and then counts as agreed.
-With large states that is after two steps. A follower is still heard only by its saves.
+**Cost.** A joiner of a stage of one downloads up to 96 results. A lone member's step waits for a follower's save. Protocol and format: `word_step`, `follows`, and a `.word` record.
 
-**Why.** In a stage of one nothing can check it. Waiting for a second replica would stop every such stage, and every stage of two whenever a volunteer sleeps.
-On a longer recomputation, rounding adds up to ties, as the simulator shows from 40 steps on.
+**No fix is possible** for the rest.
+- *Its gradients.* Take a stage whose other replicas are away. In one run the replica applies an update rightly, and in another wrongly, under an optimizer for which that is the right update.
+  States are opaque, so all messages are the same. The first run must go on, as a stage of one must, so the second does.
+- *Its state, once a result is gone.* Nothing else leads to the present, and the same two runs cannot be told apart. To refuse the state loses the first run's steps. Disks are finite, so results must go some time:
+  with a state of 256 MiB or more, peers keep only as many as weigh one state. The last of a stage to leave is such a case (`--story archive --seed 3302948 --heavy`).
+- *The survivor of a tie* that cannot recompute, once the organiser has revoked the other side (`--story ties --seed 3300201 --target`, and 3302416 without). Swap which of the two is faulty,
+  and the messages are the same. To refuse it would lose the true state in one run of the two. It is marked.
 
-So is the survivor of a tie, if it cannot recompute and the organiser has revoked the sound side for being gone (`lab sim --story ties --seed 3300201 --target`, and 3302416 without).
-And so is the last of a stage to leave, whose state the archive takes on its word (`--story archive --seed 3302948 --heavy`).
-In `--story archive --seed 3500003 --heavy` a lone replica hands in on true weights as it loses power, and again on wrong ones, which count. Why its first vote is not held against it was not traced.
-
-**Tried.** Electing no lone vote while another peer is placed in the stage. In 200 `ties` stories it left no wrong replica unopposed, where 3 were, but 38 of them refused a sound one and aborted its step.
-And it lasts only until the next plan drops the absent.
+**Tried.** Electing no lone vote while another peer is placed in the stage: 38 of 200 `ties` stories then refused a sound replica.
+Letting any replica without the mark tie with the copies: the one that they came from then did so by a mishap (`TestCopiesOutvoteTheReplicaThatTheyCameFromAndEachOther`).
 
 **Test.** `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut`.
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer"
@@ -48,7 +47,7 @@ type exportCommand struct {
 	To string `arg:"" type:"path" help:"The folder in which to create model.safetensors and optimizer.safetensors."`
 	archiveFlags
 	Latest bool     `help:"Take each stage's newest state, though their steps differ. Not for a pipeline."`
-	Trust  []string `placeholder:"ID" help:"Take this volunteer's word for a last state that no second replica has borne out."`
+	Trust  []string `placeholder:"ID" help:"Take this volunteer's word for a state that no second replica has borne out, also if it has been revoked."`
 }
 
 func (c exportCommand) Run(ctx context.Context) error {
@@ -60,27 +59,29 @@ func (c exportCommand) Run(ctx context.Context) error {
 		}
 		choice.Trust = append(choice.Trust, id)
 	}
-	model, err := archivestore.Store{Dir: c.Dir}.Choose(choice)
+	store := archivestore.Store{Dir: c.Dir}
+	model, err := store.Choose(choice)
 	if err != nil {
 		return err
 	}
 	defer model.Close()
+	verdict, unanswered := peer.Judge(ctx, c.Dir, model.Snapshots())
+	choice.Revoked, choice.Last = verdict.Revoked, verdict.Last
+	if slices.ContainsFunc(model.Snapshots(), func(s *pb.Snapshot) bool { return choice.Doubt(s) != "" }) {
+		if model, err = store.Choose(choice); err != nil {
+			return err
+		}
+		defer model.Close()
+		verdict, unanswered = peer.Judge(ctx, c.Dir, model.Snapshots())
+	}
 	if err := model.Export(c.To); err != nil {
 		return err
 	}
-	c.describe(model)
-	var snapshots []*pb.Snapshot
-	for _, file := range model.Stages {
-		snapshots = append(snapshots, file.Snapshot)
-		if warning := observe.RevokedWarning(file.Snapshot, file.Name()); warning != "" {
-			fmt.Println("Warning:", warning)
-		}
+	c.describe(model, choice)
+	if unanswered != nil {
+		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that, or lost that step (%v).\n", unanswered)
 	}
-	verdict, err := peer.Judge(ctx, c.Dir, snapshots)
-	if err != nil {
-		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that, or lost that step (%v).\n", err)
-	}
-	traces, ties := observe.TraceWarnings(model.Step, verdict.Traces), observe.TieWarnings(snapshots, verdict.Last)
+	snapshots, traces := model.Snapshots(), observe.TraceWarnings(model.Step, verdict.Traces)
 	behind := observe.ExportWarnings(model.Step, verdict.Last)
 	if model.IsApart() {
 		behind = nil
@@ -88,17 +89,17 @@ func (c exportCommand) Run(ctx context.Context) error {
 			behind = append(behind, observe.ExportWarnings(snapshots[stage].Step, verdict.Last[stage:stage+1])...)
 		}
 	}
-	for _, warning := range slices.Concat(traces, ties, behind) {
+	for _, warning := range slices.Concat(traces, behind) {
 		fmt.Println("Warning:", warning)
 	}
-	for _, note := range observe.OneKeyNotes(snapshots) {
+	for _, note := range observe.OneWordNotes(snapshots) {
 		fmt.Println("Note:", note)
 	}
 	return nil
 }
 
 // describe says what was exported, and what else the folder has.
-func (c exportCommand) describe(model archivestore.Model) {
+func (c exportCommand) describe(model archivestore.Model, choice archivestore.Choice) {
 	if model.IsApart() {
 		fmt.Printf("Exported each stage's newest state to %s. They are not of one step.\n", c.To)
 	} else {
@@ -108,7 +109,7 @@ func (c exportCommand) describe(model archivestore.Model) {
 		if model.IsApart() {
 			fmt.Printf("Stage %d's is of step %d.\n", stage, file.Snapshot.Step)
 		}
-		if !checkpoint.IsVouched(file.Snapshot) {
+		if choice.Doubt(file.Snapshot) != "" {
 			fmt.Printf("Warning: stage %d's state has only the word of %s, which you have trusted.\n", stage, identity.FormatID(file.Snapshot.GivenBy))
 		}
 	}
@@ -119,6 +120,6 @@ func (c exportCommand) describe(model archivestore.Model) {
 		fmt.Println("Note: the archive has later states of some stages. To export each stage's newest, add --latest.")
 	}
 	for _, untrusted := range model.Untrusted {
-		fmt.Printf("Warning: %s.\n", archivestore.DescribeUntrusted(untrusted))
+		fmt.Printf("Warning: %s.\n", choice.DescribeUntrusted(untrusted))
 	}
 }

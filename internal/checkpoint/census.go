@@ -207,7 +207,7 @@ func (s *stock) choose() {
 		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), s.compareTrust(source, s.newest)) > 0 {
 			s.newest = source
 		}
-		if at := source.Snapshot; s.sketched && IsAgreed(at) && at.SizeBytes < s.largeBytes && s.rollbacks.Results(at.Step, s.changedAt) <= SaveEvery &&
+		if at := source.Snapshot; s.sketched && IsAgreed(at) && at.SizeBytes < s.largeBytes && s.rollbacks.Results(at.Step, s.changedAt) <= RecomputedSteps &&
 			(at.Step == 0 || s.isCredible(source)) && (s.agreed == nil || s.isBetterOffer(source, s.agreed, 0)) {
 			s.agreed = source
 		}
@@ -258,7 +258,9 @@ func (s *stock) add(snapshot *pb.Snapshot, holder Peer) {
 		source.Snapshot = snapshot
 	case (snapshot.Agreed && !was.Agreed) || (snapshot.Close && !was.Close):
 		source.Snapshot = Vouched(was, was.Agreed || snapshot.Agreed)
-		source.Snapshot.Close = was.Close || snapshot.Close
+		if source.Snapshot.Close = was.Close || snapshot.Close; !was.Agreed {
+			source.Snapshot.WordStep = snapshot.WordStep
+		}
 	}
 	if isDoubted(snapshot) {
 		s.doubted = append(s.doubted, source)

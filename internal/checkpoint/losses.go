@@ -58,7 +58,7 @@ func (w *watch) note(peers []Peer, s *stock) {
 		}
 	}
 	maps.DeleteFunc(w.away, func(_ uint64, a absentee) bool {
-		return a.step+RecomputedSteps < s.archived || s.rollbacks.Undid(a.step)
+		return a.step+recentSteps < s.archived || s.rollbacks.Undid(a.step)
 	})
 }
 
@@ -97,7 +97,7 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 		if lost == nil || lost.step != step || lost.decided < s.changedAt {
 			lost = &loss{step: step, since: now, claimedAt: now, readAfter: step, read: map[uint64]bool{}, aborted: map[uint64]bool{}, holders: map[uint64]string{}}
 			if l.Pipelined {
-				lost.readAfter -= min(step, RecomputedSteps)
+				lost.readAfter -= min(step, recentSteps)
 			}
 		}
 		l.byStage[stage], lost.decided, lost.shown, lost.isCertain = lost, s.decided, nil, false

@@ -60,7 +60,9 @@ func TestOneReplicasWordIsRecomputedWhereThatCanBeDone(t *testing.T) {
 		"a returner":        {&pb.Standing{Trainer: &pb.Position{Step: 2}}, 10, 2},
 		"a newcomer":        {&pb.Standing{}, 10, 1},
 		"one that is stuck": {&pb.Standing{Trainer: &pb.Position{Step: 2}, Stuck: true}, 10, 9},
-		"a long way":        {&pb.Standing{Trainer: &pb.Position{Step: 2}}, 50, 49},
+		"a long way":        {&pb.Standing{Trainer: &pb.Position{Step: 2}}, 90, 2},
+		"a late newcomer":   {&pb.Standing{}, 90, 1},
+		"past the results":  {&pb.Standing{Trainer: &pb.Position{Step: 2}}, 100, 99},
 	} {
 		way := startOf(&pb.Receipt{Step: c.last, Sketched: true}, c.standing, holder(1, agreed(1), snapshot(0, c.last-1, "lone")))
 		if way.Step != c.from {
@@ -200,7 +202,6 @@ func TestWeightsBroughtToAPeerThatHasAnAgreedStateWinNoTie(t *testing.T) {
 }
 
 func TestWeightsBroughtToAPeerThatWasLatelyAMemberWinNoTie(t *testing.T) {
-	testkit.KnownBug(t, "brought-weights-win-a-tie", "the faulty state is offered")
 	third := holder(3, unvouched("faulty", 2))
 	third.CountedIn = &pb.Position{Step: 3}
 	wantNoVoteForTheFaulty(t, third)
@@ -212,5 +213,30 @@ func wantNoVoteForTheFaulty(t *testing.T, third checkpoint.Peer) {
 	digests := offered(tiedAt11(), stuck, holder(1, unvouched("sound", 1)), holder(2, unvouched("faulty", 2)), third)
 	if slices.Contains(digests, "faulty") {
 		t.Error("the faulty state is offered")
+	}
+}
+
+func TestTheMarkOfOneReplicasWordGoesWithItsState(t *testing.T) {
+	last, echo := &pb.Receipt{Step: 10, Sketched: true, AgreedStep: 3}, unvouched("echo", 1)
+	echo.WordStep = 9
+	for name, c := range map[string]struct {
+		peers    []checkpoint.Peer
+		wordStep uint64
+		agreed   bool
+	}{
+		"alone":                 {[]checkpoint.Peer{holder(1, snapshot(0, 9, "lone"))}, 9, false},
+		"with its copy":         {[]checkpoint.Peer{holder(1, unvouched("own", 1)), holder(2, echo)}, 10, false},
+		"once it is recomputed": {[]checkpoint.Peer{holder(1, unvouched("own", 1)), holder(2, echo), holder(3, unvouched("own", 1))}, 0, true},
+	} {
+		sources := checkpoint.Take(c.peers, []*pb.Receipt{last}).Advise(&pb.Standing{}, &pb.Position{Step: 10}, resultBytes).Sources
+		if s := sources[0].Snapshot; s.WordStep != c.wordStep || s.Agreed != c.agreed {
+			t.Errorf("%s, it is offered as %v", name, s)
+		}
+	}
+}
+
+func TestANewcomerThatCanMakeTheFirstWeightsCopiesNoWord(t *testing.T) {
+	if way := startOf(&pb.Receipt{Step: 10, Sketched: true}, &pb.Standing{MakesFirst: true}, holder(1, snapshot(0, 9, "lone"))); way.Start != checkpoint.Scratch {
+		t.Errorf("its way is %+v", way)
 	}
 }

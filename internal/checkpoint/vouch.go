@@ -15,8 +15,10 @@ import (
 const (
 	// A replica that has drifted is offered a snapshot that is at most this many steps old, so that it still has the results since.
 	freshSteps = 2
-	// For this many steps, one replica's word is checked by recomputing. On a longer way, rounding would add up.
-	RecomputedSteps = 2 * SaveEvery
+	// For this many steps, one replica's word is checked by recomputing. Peers keep results no longer.
+	RecomputedSteps = 6 * SaveEvery
+	// What a peer has had or done within this many steps is recent.
+	recentSteps = 2 * SaveEvery
 )
 
 // IsVouched reports whether a snapshot may be taken for the stage's state. One that was saved with a sketch may not
@@ -93,13 +95,18 @@ func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 			if after = min(after, loneStep(root)); loneStep(root) == 0 || root.Copied {
 				continue
 			}
-			if own != nil && own.Step != root.Step {
+			if own != nil && !areInLine(own, root) {
 				after = 0
 			}
 			own = root
 		}
 	}
 	return last.NextDispute(max(after, last.AgreedStep), last.Dispute.BeforeStep)
+}
+
+// areInLine reports whether something shows that two states which each rest on one word are of the same line.
+func areInLine(a, b *pb.Snapshot) bool {
+	return a.Step == b.Step || min(a.Step, b.Step) <= max(a.WordStep, b.WordStep) || (a.WordStep > 0 && a.WordStep == b.WordStep)
 }
 
 // newestVouched returns the last snapshot of the stage that a peer's own disk vouches for, or nil.
@@ -139,10 +146,14 @@ func Slack(steps uint64) float32 {
 	return min(max(1, float32(steps)/SaveEvery), most)
 }
 
-// Slack is that of replicas which have recomputed a stage's state from the snapshot on offer.
+// Slack is that of replicas which have recomputed a stage's state from the agreed snapshot on offer.
 func (c Census) Slack(stage uint32) float32 {
 	s := c.stock(stage)
-	return Slack(s.rollbacks.Results(s.offer.GetSnapshot().GetStep(), s.changedAt))
+	from := s.offer
+	if s.agreed != nil && (from == nil || !IsAgreed(from.Snapshot)) {
+		from = s.agreed
+	}
+	return Slack(s.rollbacks.Results(from.GetSnapshot().GetStep(), s.changedAt))
 }
 
 // vouchByVote lets the snapshots of one state vouch for each other, as the last step of a run has no next receipt.
@@ -172,11 +183,16 @@ func (s *stock) vouchByVote(held []holding, last *pb.Receipt) {
 			votes = append(votes, h.Sketch)
 		}
 		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= max(vouchers, len(last.GetTie())/2+1) && 2*len(camps[0]) > len(savers) {
-			reference := drift.Reference(votes, camps[0])
+			var words Words
+			for _, i := range camps[0] {
+				words = append(words, voters[i].WordStep)
+			}
+			reference, isAgreed := drift.Reference(votes, camps[0]), words.Count(last) >= vouchers
 			for _, i := range camps[0] {
 				// A joiner should not begin with another's drift. But at the end, the archive may reach no other copy.
 				if drift.Between(votes[i], reference).Close() || voters[i].holder.Standing.Parting {
-					voters[i].Snapshot = Vouched(voters[i].Snapshot, true)
+					voters[i].Snapshot = Vouched(voters[i].Snapshot, isAgreed)
+					voters[i].WordStep = words.Shared()
 				}
 			}
 		}
@@ -186,7 +202,8 @@ func (s *stock) vouchByVote(held []holding, last *pb.Receipt) {
 // mayVote is false for a key that has had no seat in the stage, and for what may be a mere copy of one side of a tie.
 func (s *stock) mayVote(h *holding, tie drift.Tie) bool {
 	isDisputed := s.disputed > 0 && min(h.Step, s.changedAt) <= s.disputed
-	return drift.Check(h.Sketch) == nil && s.hasSeated(h.holder) && (!isDisputed || h.Traced || tie.Has(h.holder.ID) || s.hasCounted(h.holder))
+	isOwn := (h.Traced || tie.Has(h.holder.ID)) && !s.dispute.Voids(&pb.Snapshot{Step: h.WordStep})
+	return drift.Check(h.Sketch) == nil && s.hasSeated(h.holder) && (!isDisputed || isOwn)
 }
 
 func (s *stock) hasSeated(p Peer) bool {
@@ -195,7 +212,7 @@ func (s *stock) hasSeated(p Peer) bool {
 
 // hasCounted reports whether a peer was lately a member of a step of the stage.
 func (s *stock) hasCounted(p Peer) bool {
-	return p.CountedIn != nil && int(p.CountedIn.Stage) == s.stage && p.CountedIn.Step+RecomputedSteps >= s.changedAt
+	return p.CountedIn != nil && int(p.CountedIn.Stage) == s.stage && p.CountedIn.Step+recentSteps >= s.changedAt
 }
 
 // vouchByWord takes one replica's word for the stage's present state, where its next hand-in would be believed too.
@@ -203,6 +220,7 @@ func (s *stock) vouchByWord(held []holding, peers []Peer, last *pb.Receipt) {
 	for i, h := range held {
 		if h.Step >= s.changedAt && drift.Check(h.Sketch) == nil && s.isBelieved(h, peers, last) {
 			held[i].Snapshot = Vouched(h.Snapshot, len(last.GetTie()) > 0) // in a tie, the organiser has sided with it
+			held[i].WordStep = h.Step
 		}
 	}
 }
@@ -284,7 +302,9 @@ func (s *stock) rank(held []holding, peers []Peer) {
 		source.Snapshot = proto.CloneOf(at)
 		at = source.Snapshot
 		at.Twice, at.Close = s.ranks[source] == ofTwoKeys || archived[source].GetTwice(), at.Close && s.isCredible(source)
-		at.GivenBy, at.Disowned, at.Copied = giver, false, false
+		if at.GivenBy, at.Disowned, at.Copied = giver, false, false; s.sketched && !IsAgreed(at) {
+			at.WordStep = at.Step
+		}
 	}
 }
 

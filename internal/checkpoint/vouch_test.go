@@ -6,7 +6,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // unvouched is a snapshot of step 10 that has just been saved.
@@ -155,14 +154,15 @@ func TestACopyOfOneSidesSnapshotWinsNoTie(t *testing.T) {
 	}
 }
 
+// Its disk says whether it was computed from a state that the peer gave, and on whose word that rests.
 func TestAStateRecomputedFromAnAgreedOneVotesInATieAfterARestart(t *testing.T) {
-	testkit.KnownBug(t, "restart-takes-a-true-vote", "beside 1 states that are vouched for, it offers")
-	tied := &pb.Receipt{Step: 12, Aborted: "tied", DisputedStep: 12, Tie: []*pb.Volunteer{{Id: 1}, {Id: 2}}}
-	for votes, roots := range map[bool][]*pb.Snapshot{true: {agreed(3)}, false: {agreed(3), snapshot(0, 9, "lone")}} {
-		third := holder(3, append(roots, unvouched("sound", 1))...)
-		digests := offered(tied, &pb.Standing{Trainer: &pb.Position{Step: 9}, Stuck: true}, holder(1, unvouched("sound", 1)), holder(2, unvouched("faulty", 2)), third)
+	for wordStep, votes := range map[uint64]bool{0: true, 9: false} {
+		recomputed := unvouched("sound", 1)
+		recomputed.Traced, recomputed.WordStep = true, wordStep
+		stuck := &pb.Standing{Trainer: &pb.Position{Step: 9}, Stuck: true}
+		digests := offered(tiedAt11(), stuck, holder(1, unvouched("sound", 1)), holder(2, unvouched("faulty", 2)), holder(3, agreed(3), recomputed))
 		if slices.Contains(digests, "sound") != votes {
-			t.Errorf("beside %d states that are vouched for, it offers %v", len(roots), digests)
+			t.Errorf("it rests on the word for step %d, and %v is offered", wordStep, digests)
 		}
 	}
 }

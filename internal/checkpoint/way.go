@@ -81,15 +81,16 @@ func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
 		}
 		add(Holders, source, source.Snapshot.Stage, source.Snapshot.Step, missing)
 	}
-	if len(ways) == 0 {
+	isCopy := func(way Way) bool {
+		return way.Source != nil && (way.Start == Holders || way.Source.Snapshot.Copied) && !IsAgreed(way.Source.Snapshot)
+	}
+	mayRecompute := advice.Sketched && standing.MakesFirst && advice.SaveEvery == 0 && goal.Step <= RecomputedSteps
+	if len(ways) == 0 || (mayRecompute && !slices.ContainsFunc(ways, func(way Way) bool { return !isCopy(way) })) {
 		add(Scratch, nil, goal.Stage, 0, 0)
 	}
 	stuck := func(way Way) bool { return way.isBlocked(standing) }
 	if open := slices.DeleteFunc(slices.Clone(ways), stuck); len(open) > 0 {
 		ways = open
-	}
-	isCopy := func(way Way) bool {
-		return way.Source != nil && (way.Start == Holders || way.Source.Snapshot.Copied) && !IsAgreed(way.Source.Snapshot)
 	}
 	isLong := func(way Way) bool { return rollbacks.Results(way.Step, goal.Step) > RecomputedSteps }
 	if advice.Sketched && slices.ContainsFunc(ways, func(way Way) bool { return !isCopy(way) && !isLong(way) }) {

@@ -10,7 +10,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // An Archive says how much of the run would outlast all its volunteers. Of several archives it describes the best.
@@ -148,31 +147,15 @@ func ExportWarnings(step uint64, last []*pb.Receipt) (warnings []string) {
 	return warnings
 }
 
-// TieWarnings names the states of a model that a tie has put in doubt, given each stage's last receipt.
-func TieWarnings(model []*pb.Snapshot, last []*pb.Receipt) (warnings []string) {
-	for stage, receipt := range last {
-		if stage < len(model) && receipt.GetDispute().Voids(model[stage]) {
-			warnings = append(warnings, fmt.Sprintf("stage %d's state rests on one replica's word, and another has since contradicted that replica. "+
-				"End the tie, as `swarmweave status` says, and export again.", stage))
-		}
-	}
-	return warnings
-}
-
-// RevokedWarning is for a state that an archive has from a key which has since been revoked, and is otherwise empty.
-func RevokedWarning(s *pb.Snapshot, path string) string {
-	if !checkpoint.IsDisowned(s) {
-		return ""
-	}
-	return fmt.Sprintf("stage %d's state rests on the word of %s, which has been revoked. If that key may have lied, let the other volunteers "+
-		"save a state and export again, or move %s away to export the one before.", s.Stage, identity.FormatID(s.GivenBy), path)
-}
-
-// OneKeyNotes names the states of a model whose bytes no second volunteer was seen to have.
-func OneKeyNotes(model []*pb.Snapshot) (notes []string) {
+// OneWordNotes names the states of a model whose bytes no second volunteer was seen to have, or which no second one has computed.
+func OneWordNotes(model []*pb.Snapshot) (notes []string) {
 	for _, s := range model {
 		if !s.Twice {
 			notes = append(notes, fmt.Sprintf("stage %d's state rests on one key's word: no second volunteer was seen with the same bytes.", s.Stage))
+		}
+		if s.WordStep > 0 {
+			notes = append(notes, fmt.Sprintf("stage %d's state rests on one replica's word for step %d: it trained alone, "+
+				"and no other was seen to recompute that state.", s.Stage, s.WordStep))
 		}
 	}
 	return notes

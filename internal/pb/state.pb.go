@@ -405,13 +405,15 @@ type Snapshot struct {
 	Agreed bool `protobuf:"varint,63,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	// Two keys have held these very bytes. Only the conductor and an archive are believed in that.
 	Twice bool `protobuf:"varint,64,opt,name=twice,proto3" json:"twice,omitempty"`
-	// Its holder's trainer computed it from a state that was vouched for, and still is. Or it is a copy, and was loaded.
+	// Its holder's trainer computed it from a state that the peer gave it. Or it is a copy, and was loaded.
 	Traced bool `protobuf:"varint,65,opt,name=traced,proto3" json:"traced,omitempty"`
 	// Its holder has fetched it, and so is no witness to it.
 	Copied bool `protobuf:"varint,66,opt,name=copied,proto3" json:"copied,omitempty"`
 	// The key from which an archive has these bytes, and whether that has since been revoked. Only the conductor and an archive are believed in these.
-	GivenBy       uint64 `protobuf:"fixed64,67,opt,name=given_by,json=givenBy,proto3" json:"given_by,omitempty"`
-	Disowned      bool   `protobuf:"varint,68,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	GivenBy  uint64 `protobuf:"fixed64,67,opt,name=given_by,json=givenBy,proto3" json:"given_by,omitempty"`
+	Disowned bool   `protobuf:"varint,68,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	// It is, or was computed from, a state of this step that was taken on one replica's word. 0 if there is none.
+	WordStep      uint64 `protobuf:"varint,69,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +553,13 @@ func (x *Snapshot) GetDisowned() bool {
 	return false
 }
 
+func (x *Snapshot) GetWordStep() uint64 {
+	if x != nil {
+		return x.WordStep
+	}
+	return 0
+}
+
 // A Standing is how far a peer has come. One that has never had to do with a state reports none.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -582,6 +591,10 @@ type Standing struct {
 	DissentsFrom uint64 `protobuf:"fixed64,78,opt,name=dissents_from,json=dissentsFrom,proto3" json:"dissents_from,omitempty"`
 	// How many steps its trainer has replayed since it was given a state, until it has trained one.
 	ReplayedSteps uint64 `protobuf:"varint,79,opt,name=replayed_steps,json=replayedSteps,proto3" json:"replayed_steps,omitempty"`
+	// That of the trainer's state: see Snapshot.
+	WordStep uint64 `protobuf:"varint,80,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
+	// Its trainer hands nothing in, but saves each step's state. So a member that is alone waits for that vote.
+	Follows bool `protobuf:"varint,81,opt,name=follows,proto3" json:"follows,omitempty"`
 	// An archive always reports these, and a peer while its Advice says that the run is stalled.
 	Spans []*Span `protobuf:"bytes,75,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The results that it has, at the same times. Those that it has not checked against a receipt may be other ones.
@@ -725,6 +738,20 @@ func (x *Standing) GetReplayedSteps() uint64 {
 		return x.ReplayedSteps
 	}
 	return 0
+}
+
+func (x *Standing) GetWordStep() uint64 {
+	if x != nil {
+		return x.WordStep
+	}
+	return 0
+}
+
+func (x *Standing) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
 }
 
 func (x *Standing) GetSpans() []*Span {
@@ -1133,7 +1160,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xa4\x03\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xc1\x03\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1151,7 +1178,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06traced\x18A \x01(\bR\x06traced\x12\x16\n" +
 	"\x06copied\x18B \x01(\bR\x06copied\x12\x19\n" +
 	"\bgiven_by\x18C \x01(\x06R\agivenBy\x12\x1a\n" +
-	"\bdisowned\x18D \x01(\bR\bdisowned\"\x9d\x05\n" +
+	"\bdisowned\x18D \x01(\bR\bdisowned\x12\x1b\n" +
+	"\tword_step\x18E \x01(\x04R\bwordStep\"\xd4\x05\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1168,7 +1196,9 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x0esnapshot_votes\x18I \x01(\bR\rsnapshotVotes\x12\x1a\n" +
 	"\bdissents\x18J \x01(\bR\bdissents\x12#\n" +
 	"\rdissents_from\x18N \x01(\x06R\fdissentsFrom\x12%\n" +
-	"\x0ereplayed_steps\x18O \x01(\x04R\rreplayedSteps\x12)\n" +
+	"\x0ereplayed_steps\x18O \x01(\x04R\rreplayedSteps\x12\x1b\n" +
+	"\tword_step\x18P \x01(\x04R\bwordStep\x12\x18\n" +
+	"\afollows\x18Q \x01(\bR\afollows\x12)\n" +
 	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x121\n" +
 	"\aresults\x18E \x03(\v2\x17.swarmweave.v1.PositionR\aresults\x12\x1f\n" +
 	"\vmakes_first\x18L \x01(\bR\n" +

@@ -249,7 +249,7 @@ func (c *call) save() error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.state.Add(c.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks))
+	c.state.AddSaved(c.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks))
 	ring(c.reportBell)
 	return err
 }

@@ -222,6 +222,9 @@ func (a *Archive) review(s *stage) {
 		for _, item := range s.items {
 			if item.Kind == Snapshot && checkpoint.Same(item.Snapshot, known) && ((known.Twice && !item.Twice) || (known.Agreed && !item.Agreed)) {
 				noted := checkpoint.Vouched(item.Snapshot, item.Agreed || known.Agreed)
+				if known.Agreed && !item.Agreed {
+					noted.WordStep = known.WordStep
+				}
 				noted.Twice, item.Snapshot = item.Twice || known.Twice, noted
 				a.host.Vouch(item.File, noted)
 				s.reached = max(s.reached, s.newest().GetStep())

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -90,7 +91,9 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	if way.Start == checkpoint.Trainer {
 		h.goalOrigin().found()
 	}
-	if h.stuck && h.advice.Stalled && h.goalOrigin().FirstWeightsReply == nil { // a rollback may have to go back to them
+	// A rollback may have to go back to the first weights, and one replica's word may be recomputed from them.
+	takesWord := h.advice.Sketched && way.Start == checkpoint.Holders && !checkpoint.IsAgreed(way.Source.Snapshot)
+	if ((h.stuck && h.advice.Stalled) || takesWord) && h.goalOrigin().FirstWeightsReply == nil {
 		return Leg{Move: Ask, Request: &pb.FirstWeightsRequest{Stage: goal.Stage}}, nil
 	}
 	if way.Step == 0 {
@@ -113,7 +116,9 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	case way.Step < goal.Step:
 		return h.replayStep(now, &pb.Position{Stage: goal.Stage, Step: way.Step + 1})
 	case s != nil && s.Stage == goal.Stage && s.Step == way.Step+1 && !h.member.IsPast(s.Step):
-		return Leg{Move: Train, Save: h.wantsSave(&pb.Position{Stage: goal.Stage, Step: way.Step})}, nil
+		reached := &pb.Position{Stage: goal.Stage, Step: way.Step}
+		h.idleSince = cmp.Or(h.idleSince, reached)
+		return Leg{Move: Train, Save: h.wantsSave(reached)}, nil
 	}
 	return Leg{}, nil
 }
@@ -131,12 +136,21 @@ func (h *Holder) wantsSave(at *pb.Position) bool {
 			vouchedAt = max(vouchedAt, s.Step)
 		}
 	}
-	isOverdue := at.Step > vouchedAt+saveOverdueAfter
+	isOverdue := at.Step > vouchedAt+saveOverdueAfter || h.follows(at)
 	if h.advice.Tied {
 		seat, seated := h.member.Schedule().Seat(h.member.ID())
 		isOverdue = seated && !h.member.Schedule().IsMember(seat)
 	}
 	return at.Step > 0 && (h.advice.SaveWanted || isOverdue)
+}
+
+// follows reports whether a trainer has come to a state without handing in, beside a member that nobody else checks.
+func (h *Holder) follows(at *pb.Position) bool {
+	if at == nil || h.idleSince == nil || h.idleSince.Step >= at.Step || !h.replica.traced {
+		return false
+	}
+	r := h.receiptOf(at.Stage, at.Step)
+	return r.GetSketched() && r.Totals().Members < 2
 }
 
 func (h *Holder) abandonFetch() {

@@ -18,8 +18,13 @@ type unanswered struct {
 	Host
 }
 
-func (unanswered) NewPartStore() member.PartStore                       { return nil }
+type noParts struct{ member.PartStore }
+
+func (noParts) Close() {}
+
+func (unanswered) NewPartStore() member.PartStore                       { return noParts{} }
 func (unanswered) NewResult(uint64, vector.Layout) (member.File, error) { return nil, nil }
+func (unanswered) Vouch(member.File, *pb.Snapshot)                      {}
 func (unanswered) CanReach(uint64) bool                                 { return true }
 
 func TestAReplayAsksTheWholeStageBeforeItIsStuck(t *testing.T) {

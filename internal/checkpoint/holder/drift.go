@@ -21,8 +21,9 @@ type replica struct {
 	sketchedAt *pb.Position
 	// A replica that has diverged counts as having no state. One that has drifted works on while it fetches another.
 	diverged, drifted bool
-	// traced says that the state began as an agreed one, which this peer gave the trainer.
-	traced bool
+	// traced says that the state began as one which this peer gave the trainer. It rests on one replica's word for wordStep, if that is not 0.
+	traced   bool
+	wordStep uint64
 	// source is what was known of that state then, and loads is how many this peer has given.
 	source *pb.Snapshot
 	loads  int
@@ -33,7 +34,7 @@ type replica struct {
 	// loadedAt is the step from which the trainer has computed the state, and checkedAt the last of which its snapshots tell nothing new.
 	loadedAt, checkedAt uint64
 	// gaveUpAt is how far the trainer had come before that. Its snapshots up to there may be of either state.
-	gaveUpAt uint64
+	gaveUpAt, gaveUpWordStep uint64
 	// sameAt is the last step at which the state was the reference itself.
 	sameAt uint64
 	// sameFor counts the commits in a row at which it was. Slipped says that it has then differed, which is no rounding.
@@ -62,8 +63,8 @@ func (d detour) has(s *pb.Snapshot) bool {
 
 // Loaded says that the trainer is given a snapshot, or nil for the first state, in place of its own.
 func (h *Holder) Loaded(s *Snapshot) {
-	was := h.replica
-	h.replica = replica{loaded: s, opening: s, traced: true, gaveUpAt: h.trainer.GetStep(), loads: was.loads + 1}
+	was, wordStep := h.replica, h.wordStep(h.trainer.GetStage())
+	h.replica = replica{loaded: s, opening: s, traced: true, gaveUpAt: h.trainer.GetStep(), gaveUpWordStep: wordStep, loads: was.loads + 1}
 	if s == nil {
 		return
 	}
@@ -71,7 +72,7 @@ func (h *Holder) Loaded(s *Snapshot) {
 		s.shown = proto.CloneOf(s.shown)
 		s.shown.Traced = true
 	}
-	h.replica.source = s.shown
+	h.replica.source, h.replica.wordStep = s.shown, s.shown.GetWordStep()
 	if offered := h.offered(s); offered != nil && !checkpoint.IsAgreed(s.shown) {
 		h.replica.source = offered
 	}
@@ -95,15 +96,43 @@ func (h *Holder) offered(s *Snapshot) *pb.Snapshot {
 func (h *Holder) adoptAgreement() {
 	for _, s := range h.saved {
 		if checkpoint.IsVouched(s.shown) && !s.shown.Agreed && h.offered(s).GetAgreed() {
-			h.vouch(s, true, s.shown.Close)
+			h.vouch(s, true, s.shown.Close, h.offered(s).WordStep)
 		}
 	}
 }
 
-func (h *Holder) vouch(s *Snapshot, agreed, isClose bool) {
+func (h *Holder) vouch(s *Snapshot, agreed, isClose bool, wordStep uint64) {
 	s.shown = checkpoint.Vouched(s.shown, agreed)
-	s.shown.Close = isClose
+	s.shown.Close, s.shown.WordStep = isClose, wordStep
 	h.host.Vouch(s.File, s.shown)
+}
+
+// trace records on disk where a state has come from that the trainer has just saved. It may have brought it along,
+// or have begun to save it before it was given another.
+func (h *Holder) trace(s *Snapshot) {
+	r, reached := &h.replica, max(h.trainer.GetStep(), h.replica.loadedAt)
+	s.shown = proto.CloneOf(s.shown)
+	s.shown.Traced = r.traced && !r.diverged && r.gaveUpAt < s.Step && s.Step <= checkpoint.Rollbacks(h.advice.GetRollbacks()).Next(reached)
+	if s.shown.WordStep = h.wordStep(s.Stage); s.Step <= r.gaveUpAt {
+		s.shown.WordStep = max(s.shown.WordStep, r.gaveUpWordStep)
+	}
+	if s.shown.Traced || s.shown.WordStep > 0 {
+		h.host.Vouch(s.File, s.shown)
+	}
+}
+
+// wordStep is that of the trainer's state. Of a trainer that has outlived its peer, only the disk can tell.
+func (h *Holder) wordStep(stage uint32) uint64 {
+	if h.replica.traced {
+		return h.replica.wordStep
+	}
+	var newest *pb.Snapshot
+	for _, s := range h.saved {
+		if s.Stage == stage && s.Step >= newest.GetStep() {
+			newest = s.shown
+		}
+	}
+	return newest.GetWordStep()
 }
 
 // review compares the trainer's state, and the snapshots that it saved, with the receipts that have come since.
@@ -132,7 +161,12 @@ func (h *Holder) refutes(s *Snapshot) bool {
 	switch {
 	case r.slipped && trainerMadeIt && !gap.None() && !gap.Diverged(): // it stays in doubt
 	case !gap.Drifted(): // or those who load it could outvote the replicas that it has drifted from
-		h.vouch(s, elected.LoneVoter != h.member.ID(), gap.None())
+		wordStep, agreed := elected.WordStep, elected.IsAgreed()
+		if !agreed { // it is the second to a lone replica, unless either has copied the other
+			wordStep = max(wordStep, s.shown.WordStep)
+			agreed = elected.LoneVoter != h.member.ID() && wordStep <= elected.AgreedStep
+		}
+		h.vouch(s, agreed, gap.None(), wordStep)
 	case gap.Diverged() && !elected.IsAgreed(): // one replica's word overrules nobody, not even that replica once it has recomputed
 		return false
 	case gap.Diverged() && s == r.loaded:
@@ -149,11 +183,6 @@ func (h *Holder) refutes(s *Snapshot) bool {
 
 // reviewDoubts shows what speaks against a snapshot that is not vouched for.
 func (h *Holder) reviewDoubts(s *Snapshot) {
-	r := &h.replica
-	if traced := r.traced && !r.diverged && s.loads == r.loads && s.Step > r.gaveUpAt; traced != s.shown.Traced && !checkpoint.IsVouched(s.shown) {
-		s.shown = proto.CloneOf(s.shown)
-		s.shown.Traced = traced
-	}
 	switch {
 	case checkpoint.IsVouched(s.shown):
 	case s.undoubted != nil:
@@ -162,7 +191,10 @@ func (h *Holder) reviewDoubts(s *Snapshot) {
 		}
 	case h.detour.has(s.shown):
 		s.distrust()
-		s.shown.Contradicted = true
+		if s.shown.Contradicted = true; s.shown.Traced {
+			s.shown.Traced = false
+			h.host.Vouch(s.File, s.shown)
+		}
 	case h.isContradicted(s.shown) != s.shown.Contradicted:
 		s.shown = proto.CloneOf(s.shown)
 		s.shown.Contradicted, s.contradictedBy = !s.shown.Contradicted, h.receiptOf(s.Stage, s.Step+1).GetLoneVoter()
@@ -173,7 +205,8 @@ func (h *Holder) reviewDoubts(s *Snapshot) {
 // of that step, it goes by the earlier snapshots, from which this one may have been computed.
 func (h *Holder) isContradicted(s *pb.Snapshot) bool {
 	if lone := h.receiptOf(s.Stage, s.Step+1).LoneWord(); lone != nil && drift.Check(s.Sketch) == nil {
-		return drift.Between(s.Sketch, lone).Diverged()
+		gap, r := drift.Between(s.Sketch, lone), &h.replica
+		return gap.Diverged() && (!r.traced || r.hasDiverged(gap, s.Step))
 	}
 	var vouchedAt uint64
 	for _, earlier := range h.saved {
@@ -234,7 +267,7 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 	if r.diverged {
 		r.doubtSource()
 	} else if receipt.IsAgreed() {
-		r.source = nil // it no longer matters whose word that was
+		r.source, r.wordStep = nil, min(r.wordStep, receipt.WordStep) // it no longer matters whose word that was
 	}
 	r.checkedAt, r.sketch, r.loaded = r.sketchedAt.Step, nil, nil
 }

@@ -25,7 +25,7 @@ func save(h *Holder, step uint64, sketch *pb.Sketch) *Snapshot {
 	chunks.Add(0)
 	digest := fingerprint.Digest()
 	s := h.Hold(&pb.Snapshot{Step: step, SizeBytes: vector.ValueBytes, Digest: digest[:], Sketch: sketch}, noFile{}, fingerprint, chunks)
-	h.Add(s)
+	h.AddSaved(s)
 	return s
 }
 
@@ -233,3 +233,50 @@ func TestAReplicaThatWasExactlyTheStagesReloadsAtItsFirstDifference(t *testing.T
 }
 
 func (*shelf) Vouch(member.File, *pb.Snapshot) {}
+
+// These records are a host that keeps what it is told of each step's snapshot.
+type records struct {
+	unanswered
+	of map[uint64]*pb.Snapshot
+}
+
+func (r records) Vouch(_ member.File, as *pb.Snapshot) { r.of[as.Step] = as }
+
+func TestTheDiskRecordsWhereASavedStateCameFrom(t *testing.T) {
+	disk := records{of: map[uint64]*pb.Snapshot{}}
+	h := New(time.Unix(1e9, 0), member.New(1, 1, unanswered{}), 1, disk)
+	save(h, 2, sketchOf(1))
+	copied := save(h, 3, nil)
+	copied.shown.Copied, copied.shown.WordStep = true, 3
+	h.Loaded(copied)
+	h.NoteTrainer(&pb.Position{Step: 3})
+	save(h, 4, sketchOf(1))
+	save(h, 9, sketchOf(1))
+	if disk.of[2].GetTraced() || disk.of[9].GetTraced() {
+		t.Errorf("weights that the trainer brought along are recorded as %v and %v", disk.of[2], disk.of[9])
+	}
+	if s := disk.of[4]; !s.GetTraced() || s.WordStep != 3 {
+		t.Errorf("what it computed from a copy is recorded as %v", s)
+	}
+	h.Learn(&pb.Receipt{Step: 5, Sketch: sketchOf(1), LoneVoter: 2, AgreedStep: 1})
+	if standing := h.Standing(time.Unix(1e9, 0)); disk.of[4].Agreed || disk.of[4].WordStep != 3 || standing.WordStep != 3 {
+		t.Errorf("once it has agreed with the replica that it copied, it is %v", disk.of[4])
+	}
+}
+
+func TestAFollowerSavesEachStepOfAMemberThatIsAlone(t *testing.T) {
+	for members, saves := range map[uint32]bool{1: true, 2: false} {
+		now, m := time.Unix(1e9, 0), member.New(1, 1, unanswered{})
+		h := New(now, m, 1, unanswered{})
+		h.Loaded(save(h, 4, nil))
+		for step := uint64(4); step <= 5; step++ {
+			at := &pb.Position{Step: step}
+			h.Heed(&pb.Order{Advice: &pb.Advice{Goal: at}})
+			m.Follow(now, &pb.Schedule{Serial: step, Step: step + 1, Values: 1000, Seats: []*pb.Seat{{Id: 1}}})
+			h.Learn(&pb.Receipt{Step: step, Sketched: true, Whole: &pb.Receipt_Totals{Members: members}})
+			if leg, _ := h.Next(now, at); leg.Move != Train || leg.Save != (saves && step == 5) {
+				t.Errorf("beside %d members, its leg at step %d is %+v", members, step, leg)
+			}
+		}
+	}
+}

@@ -21,7 +21,7 @@ type Host interface {
 	NewResult(step uint64, layout vector.Layout) (member.File, error)
 	// CanReach reports whether there is a connection to a peer, or an address to dial.
 	CanReach(id uint64) bool
-	// Vouch records that a snapshot has been borne out, and by what.
+	// Vouch records what speaks for a snapshot: where it came from, and what has borne it out.
 	Vouch(file member.File, as *pb.Snapshot)
 	// SetUndoneAside moves the file of a step that was given up to where it stays, even when it is then removed.
 	SetUndoneAside(snapshot member.File)
@@ -54,6 +54,7 @@ type Holder struct {
 	trainer    *pb.Position
 	replica    replica
 	detour     detour
+	idleSince  *pb.Position // the first state on which the trainer could have trained, since it last handed in
 	stuck      bool
 	reading    bool
 	movedAfter uint64
@@ -88,6 +89,14 @@ func (h *Holder) layout(sizeBytes uint64) vector.Layout {
 func (h *Holder) Hold(s *pb.Snapshot, file member.File, fingerprint vector.Fingerprint, chunks vector.Set) *Snapshot {
 	h.Use()
 	return &Snapshot{Snapshot: s, File: file, shown: s, Copy: h.member.AddCopy(s.Step, vector.Digest(s.Digest), file, h.layout(s.SizeBytes), fingerprint, chunks)}
+}
+
+// AddSaved is Add for a state that the trainer has just saved.
+func (h *Holder) AddSaved(saved *Snapshot) {
+	if !checkpoint.IsVouched(saved.shown) {
+		h.trace(saved)
+	}
+	h.Add(saved)
 }
 
 // Add offers a snapshot that would survive a loss of power. It replaces any other of the same position, unless
@@ -161,12 +170,18 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 	if r, at := &h.replica, standing.Trainer.GetStep(); r.traced && at <= cmp.Or(r.boundAt, at) {
 		standing.ReplayedSteps = at - min(at, r.loadedAt)
 	}
+	if standing.Trainer != nil {
+		standing.WordStep = h.wordStep(standing.Trainer.Stage)
+	}
 	if h.advice.GetStalled() {
 		standing.Spans, standing.Results = h.spans(), h.results()
 	}
 	for _, s := range h.saved {
 		standing.Saved = append(standing.Saved, s.shown)
 		standing.SnapshotVotes = standing.SnapshotVotes || h.replica.votesBy(s.shown, standing.Trainer)
+		if at := standing.Trainer; h.follows(at) && s.Stage == at.Stage && s.Step+1 >= at.Step {
+			standing.Follows = true
+		}
 		if s.loads == h.replica.loads && h.replica.dissentsBy(s.shown, standing.Trainer) {
 			standing.Dissents, standing.DissentsFrom = true, cmp.Or(s.contradictedBy, standing.DissentsFrom)
 		}
@@ -300,7 +315,7 @@ func (h *Holder) Bind(at *pb.Position, sketch *pb.Sketch) bool {
 	h.NoteTrainer(at)
 	h.review()
 	h.replica.sketch, h.replica.sketchedAt = sketch, at
-	h.replica.boundAt = cmp.Or(h.replica.boundAt, at.Step)
+	h.replica.boundAt, h.idleSince = cmp.Or(h.replica.boundAt, at.Step), nil
 	step := at.Step + 1
 	if s := h.member.Schedule(); s.Step == step && (s.Stage != at.Stage || !h.mayVote()) {
 		return false

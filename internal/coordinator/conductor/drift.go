@@ -26,6 +26,7 @@ type ballot struct {
 	camps   []drift.Camp
 	winner  drift.Camp
 	settled bool
+	words   checkpoint.Words // the winners'
 	// void means that the stage does without sketches, whatever a few keys have shown.
 	void bool
 }
@@ -64,6 +65,13 @@ func (b *ballot) testify(from *volunteer, sketch *pb.Sketch) {
 	b.earliest, b.news = append(b.earliest, testimony{from, sketch}), true
 }
 
+// testify takes the sketch of any report as it arrives. One of a later life may have overtaken it, or be about to.
+func (v *volunteer) testify(report *pb.Report) {
+	if seat := v.seat; seat != nil && !seat.stage.decided && report.Step == seat.stage.step && int(report.Stage) == seat.stage.index {
+		seat.stage.ballot.testify(v, report.HandIn.GetSketch())
+	}
+}
+
 // presume takes a seat's sketch from the ledger or a snapshot, until a hand-in shows it.
 func (b *ballot) presume(from *seat, sketch *pb.Sketch) {
 	if b.sketches == nil {
@@ -92,6 +100,9 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 	b := &s.ballot
 	if s.countVotes(); !b.settled || len(b.votes) == 0 {
 		return false
+	}
+	if len(b.winner) == 1 && s.elapsed(now) <= s.deadline && slices.ContainsFunc(s.seats, func(seat *seat) bool { return s.isAboutToVote(now, seat) }) {
+		return true
 	}
 	if b.winner == nil && s.isTied() && (s.elapsed(now) <= s.deadline || len(s.withRefused(nil)) > 0) {
 		return false // they have just recomputed, or been told to, so only another voter can help
@@ -148,9 +159,45 @@ func (s *stage) countVotes() {
 	b.keepOneVoteInEachCamp(s.slack())
 	votes := drift.Loosened(b.votes, s.slack())
 	b.camps = drift.Camps(votes)
-	if b.winner, b.settled = drift.Elect(votes, toCome); len(b.winner) == 1 && s.isContradicted(b.voters[b.winner[0]]) {
+	b.winner, b.settled = drift.Elect(votes, toCome)
+	b.words = s.wordsOf(b.winner)
+	if b.isAlone(s.last) && s.isOpposed() {
 		b.winner = nil
 	}
+}
+
+// wordsOf says on whose word each of a camp's states rests. Where a voter no longer says, it is as before.
+func (s *stage) wordsOf(camp drift.Camp) (words checkpoint.Words) {
+	for _, vote := range camp {
+		if standing := s.ballot.voters[vote].last.GetStanding(); standing.GetTrainer() != nil {
+			words = append(words, min(standing.GetWordStep(), s.step))
+		} else {
+			words = append(words, s.last.GetWordStep())
+		}
+	}
+	return words
+}
+
+// isOpposed reports whether one voice is heard against that of the winners. Against several that share it, that takes
+// a replica which has come from an agreed state, and has not been among them since they were given theirs.
+func (s *stage) isOpposed() bool {
+	b := &s.ballot
+	if len(b.winner) == 1 {
+		return s.isContradicted(b.loneVoter())
+	}
+	isApart := func(v *volunteer) bool {
+		return v.last.GetStanding().GetWordStep() <= s.last.GetAgreedStep() && v.past.countedIn.GetStep() <= b.words.Shared() && v.id != s.last.GetLoneVoter()
+	}
+	return slices.ContainsFunc(slices.Concat(b.camps[1:]...), func(vote int) bool { return isApart(b.voters[vote]) }) ||
+		slices.ContainsFunc(b.dissenters, func(seat *seat) bool { return isApart(seat.volunteer) })
+}
+
+// isAlone reports whether the winners have but one voice between them.
+func (b *ballot) isAlone(last *pb.Receipt) bool { return b.words.Count(last) == 1 }
+
+// loneVoter is the winner whom any others have copied, as far as that can be told.
+func (b *ballot) loneVoter() *volunteer {
+	return b.voters[b.winner[slices.Index(b.words, slices.Min(b.words))]]
 }
 
 // isUnsketched reports whether more keys have handed in without a sketch than have shown one, in a stage whose replicas
@@ -219,7 +266,7 @@ func (s *stage) isContradicted(voter *volunteer) bool {
 // One member could otherwise go on unchecked for ever, and no replay of so many steps would agree with it.
 func (s *stage) hearFollowers() {
 	b := &s.ballot
-	if len(b.sketches) == 0 || s.last.IsAgreed() {
+	if len(b.sketches) == 0 || (s.last.IsAgreed() && s.last.Totals().Members > 1) {
 		return
 	}
 	for _, seat := range s.seats {
@@ -227,7 +274,7 @@ func (s *stage) hearFollowers() {
 		if seat.isMember() || seat.Known() || b.hasHeard(seat) {
 			continue
 		}
-		if standing.GetDissents() && len(s.last.GetTie()) == 0 && s.isWitness(seat) {
+		if s.dissents(standing) && len(s.last.GetTie()) == 0 && s.isWitness(seat) {
 			b.dissenters, b.news = append(b.dissenters, seat), true
 		}
 		if !standing.GetSnapshotVotes() || standing.Trainer.GetStep()+1 != s.step {
@@ -239,6 +286,23 @@ func (s *stage) hearFollowers() {
 			}
 		}
 	}
+}
+
+// isAboutToVote is true of a follower that lacks the last result at most, and then saves. One that hangs so holds up two steps.
+func (s *stage) isAboutToVote(now time.Time, seat *seat) bool {
+	standing := seat.last.GetStanding()
+	return standing.GetFollows() && standing.Trainer.GetStep()+2 >= s.step && !s.ballot.hasHeard(seat) && !seat.Known() && s.isWitness(seat) && seat.silence(now) == nil
+}
+
+// dissents is false if the word from which a follower has differed is one that a second replica has since borne out.
+func (s *stage) dissents(standing *pb.Standing) bool {
+	var step uint64
+	for _, saved := range standing.GetSaved() {
+		if saved.Contradicted {
+			step = max(step, saved.Step)
+		}
+	}
+	return standing.GetDissents() && (step == 0 || step > s.last.GetAgreedStep())
 }
 
 // withRefused adds to a tie the replicas that this step has refused. Only an earlier conductor may have seen why.
@@ -258,7 +322,7 @@ func (s *stage) isTied() bool {
 	if len(b.winner) != 1 {
 		return len(tie) > 0 && b.winner == nil && !b.void
 	}
-	lone := b.voters[b.winner[0]].id
+	lone := b.loneVoter().id
 	return s.withRefused(nil).Has(lone) || slices.ContainsFunc(tie, func(party *pb.Volunteer) bool {
 		return party.Id != lone && !s.revoked[party.Id]
 	})

@@ -68,12 +68,17 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	if narrowed, isCurrent := s.census.Dispute(last); isCurrent && len(last.GetTie()) > 0 {
 		receipt.Dispute = narrowed
 	}
-	if len(b.winner) == 1 && (receipt.Sketch != nil || receipt.LoneSketch != nil) {
-		receipt.LoneVoter = b.voters[b.winner[0]].id
+	if receipt.WordStep = last.GetWordStep(); b.winner != nil && (receipt.Sketch != nil || receipt.LoneSketch != nil) {
+		if receipt.WordStep = b.words.Shared(); b.isAlone(last) {
+			receipt.LoneVoter = b.loneVoter().id
+		}
 	}
 	switch {
-	case receipt.IsAgreed():
-		if receipt.AgreedStep = s.step - 1; drift.WasRefused(receipt, cmp.Or(last.GetLoneVoter(), last.OnlySeat())) {
+	case receipt.Sketch != nil && len(b.winner) > 1:
+		if receipt.IsAgreed() {
+			receipt.AgreedStep = s.step - 1
+		}
+		if drift.WasRefused(receipt, cmp.Or(last.GetLoneVoter(), last.OnlySeat())) {
 			receipt.Dispute = last.NextDispute(max(last.AgreedStep, s.winnersRoot()), s.step)
 		}
 	case len(tie) > 0:

@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
@@ -63,5 +64,76 @@ func TestASecondTieGivesNoWordBackThatTheFirstHasTaken(t *testing.T) {
 	s.play(2*scriptedDeadline, s.holding)
 	if d := s.outcome.GetDispute(); !d.Voids(&pb.Snapshot{Step: 16}) || !d.Voids(&pb.Snapshot{Step: 20}) || d.Voids(&pb.Snapshot{Step: 18}) {
 		t.Errorf("the dispute is %v", d)
+	}
+}
+
+// afterACopy plays a step of a stage in which the first replica was alone from step 13, and the second has copied its state of step 19.
+func afterACopy(t *testing.T, step uint64, weights ...float32) *pb.Receipt {
+	s := newScript(t, slices.Repeat([]float32{fastLink}, len(weights))...)
+	s.last, s.step = &pb.Receipt{Step: step - 1, Sketch: sketchOf(1), LoneVoter: 1, AgreedStep: 12}, step
+	for i, weight := range weights {
+		s.peers[i].sketch, s.peers[i].standing = sketchOf(weight), &pb.Standing{Trainer: &pb.Position{Step: step - 1}}
+	}
+	s.peers[1].standing.WordStep = 19
+	s.play(2*scriptedDeadline, s.holding)
+	return s.outcome
+}
+
+func TestACopyOfALoneReplicaDoesNotBearItOut(t *testing.T) {
+	if r := afterACopy(t, 21, 1, 1); len(r.GetMembers()) != 2 || r.IsAgreed() || r.AgreedStep != 12 || r.WordStep != 19 {
+		t.Errorf("the outcome is %v", r)
+	}
+	if r := afterACopy(t, 21, 1, 1, 1); !r.IsAgreed() || r.WordStep != 0 {
+		t.Errorf("with a third that has recomputed, the outcome is %v", r)
+	}
+	if r := afterACopy(t, 200, 1, 1); !r.IsAgreed() || r.WordStep != 19 {
+		t.Errorf("once nobody can recompute, the outcome is %v", r)
+	}
+}
+
+func TestALoneReplicaAndItsCopyDoNotOutvoteOneThatHasRecomputed(t *testing.T) {
+	if r := afterACopy(t, 21, 2, 2, 1); len(r.GetTie()) != 3 || !r.Dispute.Voids(&pb.Snapshot{Step: 19}) {
+		t.Errorf("the outcome is %v", r)
+	}
+}
+
+func TestAVoteCountsThoughAReportOfTheNextLifeHasOvertakenIt(t *testing.T) {
+	s := newScript(t, fastLink)
+	p := s.peers[0]
+	p.idle = true
+	s.play(3*paceEvery, waiting)
+	p.idle, p.sketch = false, sketchOf(1)
+	overtaken := p.report(s.now, nil)
+	overtaken.Life, overtaken.Hello, p.sketch = 7, nil, sketchOf(2)
+	s.Hear(s.now, Arrival{ID: 1, Report: overtaken})
+	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetTie()) != 1 {
+		t.Errorf("it has shown two states, and the outcome is %v", s.outcome)
+	}
+}
+
+func TestAMemberThatIsAloneWaitsForTheVoteOfAFollower(t *testing.T) {
+	for weight, commits := range map[float32]bool{1: true, 2: false} {
+		s := newScript(t, fastLink, fastLink)
+		s.last, s.step = &pb.Receipt{Step: 20, Sketch: sketchOf(1), Members: []*pb.Receipt_Member{{Id: 1}}}, 21
+		s.peers[0].sketch, s.volunteer(s.now, 2).absent = sketchOf(weight), true
+		s.peers[1].idle, s.peers[1].standing = true, &pb.Standing{Trainer: &pb.Position{Step: 19}, Follows: true}
+		s.play(scriptedDeadline/2, s.holding)
+		s.peers[1].standing = &pb.Standing{Trainer: &pb.Position{Step: 20}, SnapshotVotes: true, Saved: []*pb.Snapshot{{Step: 20, Sketch: sketchOf(1)}}}
+		if s.play(2*scriptedDeadline, s.holding); s.hasMember(0) != commits || s.outcome.IsAgreed() != commits {
+			t.Errorf("on the weight %v, the outcome is %v", weight, s.outcome)
+		}
+	}
+}
+
+func TestCopiesOutvoteTheReplicaThatTheyCameFromAndEachOther(t *testing.T) {
+	for faulty, weights := range [][]float32{{2, 1, 1}, {1, 2, 1}} {
+		s := newScript(t, fastLink, fastLink, fastLink)
+		s.last, s.step = &pb.Receipt{Step: 24, Sketch: sketchOf(1), LoneVoter: 1, AgreedStep: 12, WordStep: 19}, 25
+		for i, p := range s.peers {
+			p.sketch, p.standing = sketchOf(weights[i]), &pb.Standing{Trainer: &pb.Position{Step: 24}, WordStep: uint64(min(i, 1) * 19)}
+		}
+		if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 2 || s.hasMember(faulty) {
+			t.Errorf("the outcome is %v", s.outcome)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
@@ -151,7 +152,7 @@ func (p *peer) save(m model) {
 	if hangs := p.unsyncedUntil - p.w.now; hangs > 0 {
 		p.soon(hangs, func() { p.save(m) })
 	} else if saved := p.write(m); saved != nil {
-		p.holder.Add(saved)
+		p.holder.AddSaved(saved)
 		p.w.judge.saved(p, m)
 		p.ring()
 	}
@@ -217,7 +218,10 @@ func (p *peer) NewResult(step uint64, layout vector.Layout) (member.File, error)
 
 func (p *peer) Vouch(snapshot member.File, as *pb.Snapshot) {
 	f := snapshot.(*file)
-	f.snapshot = checkpoint.Vouched(f.snapshot, as.Agreed)
+	if f.snapshot = proto.CloneOf(f.snapshot); checkpoint.IsVouched(as) {
+		f.snapshot = checkpoint.Vouched(f.snapshot, as.Agreed)
+	}
+	f.snapshot.Traced, f.snapshot.WordStep = as.Traced, as.WordStep
 	if f.snapshot.Twice, f.snapshot.Disowned = as.Twice, as.Disowned; f.archived != nil {
 		f.archived = f.snapshot
 	}

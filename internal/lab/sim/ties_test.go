@@ -94,3 +94,15 @@ func TestAPartyToATieMustRecomputeThoughOnlyAnEarlierLeaderHeardIt(t *testing.T)
 		t.Error(v)
 	}
 }
+
+func TestATieEndsByStatesThatWereRecomputedBeforeARestart(t *testing.T) {
+	if v := Run(3300437, nil, Ties).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAFollowerCannotDisputeAWordThatHasSinceBeenBorneOut(t *testing.T) {
+	if v := Run(5100986, nil, Ties).Violation; v != nil {
+		t.Error(v)
+	}
+}

@@ -108,8 +108,24 @@ func (m Model) IsApart() bool {
 type Choice struct {
 	// Latest takes each stage's newest state, whatever its step.
 	Latest bool
-	// Trust has the keys whose word is enough for a state that nothing has borne out.
+	// Trust has the keys whose word is enough for a state that is in doubt.
 	Trust []uint64
+	// Revoked and each stage's Last receipt are what the ledger says, if it has answered.
+	Revoked []uint64
+	Last    []*pb.Receipt
+}
+
+// Doubt says why a state may be wrong, or is empty.
+func (c Choice) Doubt(s *pb.Snapshot) string {
+	switch {
+	case !checkpoint.IsVouched(s):
+		return "that no second replica has borne out"
+	case checkpoint.IsDisowned(s) || (!s.Twice && slices.Contains(c.Revoked, s.GivenBy)):
+		return "from a volunteer that has been revoked"
+	case int(s.Stage) < len(c.Last) && c.Last[s.Stage].GetDispute().Voids(s):
+		return "from a replica that another has since contradicted"
+	}
+	return ""
 }
 
 // Model returns the newest whose snapshots all have their digests. It only reads.
@@ -166,7 +182,7 @@ func (s Store) Choose(choice Choice) (Model, error) {
 		if model.HasLater {
 			model.Damage = "--latest takes each stage's newest"
 		} else if len(model.Untrusted) > 0 && model.Damage == "" {
-			model.Damage = DescribeUntrusted(model.Untrusted[0])
+			model.Damage = choice.DescribeUntrusted(model.Untrusted[0])
 		}
 		return Model{}, errors.New("the archive has no step of which it holds every stage's state, whole and undamaged: " +
 			cmp.Or(model.Damage, "keep it running beside the run, until `swarmweave status` names a step to export"))
@@ -181,7 +197,7 @@ func (c Choice) sift(files []*checkpointstore.File) (trusted []*checkpointstore.
 		isRival := func(f *checkpointstore.File) bool {
 			return !checkpoint.IsVouched(f.Snapshot) && f.Snapshot.Stage == s.Stage && f.Snapshot.Step == s.Step
 		}
-		if !checkpoint.IsVouched(s) && !slices.Contains(c.Trust, s.GivenBy) {
+		if c.Doubt(s) != "" && !slices.Contains(c.Trust, s.GivenBy) {
 			untrusted = append(untrusted, s)
 		} else if !slices.ContainsFunc(trusted, isRival) {
 			trusted = append(trusted, file)
@@ -190,10 +206,10 @@ func (c Choice) sift(files []*checkpointstore.File) (trusted []*checkpointstore.
 	return trusted, untrusted
 }
 
-// DescribeUntrusted says how to export a state that nothing has borne out.
-func DescribeUntrusted(s *pb.Snapshot) string {
-	return fmt.Sprintf("the archive has a state of stage %d after step %d that no second replica has borne out, so it may be wrong. "+
-		"To export it on that volunteer's word, add --trust %016x", s.Stage, s.Step, s.GivenBy)
+// DescribeUntrusted says how to export a state that is in doubt.
+func (c Choice) DescribeUntrusted(s *pb.Snapshot) string {
+	return fmt.Sprintf("the archive has a state of stage %d after step %d %s, so it may be wrong. "+
+		"To export it on that volunteer's word, add --trust %016x", s.Stage, s.Step, c.Doubt(s), s.GivenBy)
 }
 
 // latestModel reads files, the newest first, until it has one of every stage. Those of the known model are sound.
@@ -255,6 +271,14 @@ func newestModel(files []*checkpointstore.File, stages int) (_ Model, flaws []fl
 		}
 	}
 	return Model{}, flaws
+}
+
+// Snapshots names the model's files, by stage.
+func (m Model) Snapshots() (snapshots []*pb.Snapshot) {
+	for _, file := range m.Stages {
+		snapshots = append(snapshots, file.Snapshot)
+	}
+	return snapshots
 }
 
 // Close lets go of the model's files.

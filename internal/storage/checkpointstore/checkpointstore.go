@@ -261,7 +261,11 @@ func (f *File) WriteAt(chunk []byte, offset int64) (int, error) {
 
 // Seal makes a whole file the snapshot and no more, and returns once it would survive a loss of power.
 func (f *File) Seal() error {
-	return errors.Join(f.Truncate(f.size()), f.Sync(), syncNewDir(filepath.Dir(f.Name())))
+	var recorded error
+	if f.Snapshot.WordStep > 0 {
+		recorded = syncNewDir(f.recordsDir())
+	}
+	return errors.Join(recorded, f.Truncate(f.size()), f.Sync(), syncNewDir(filepath.Dir(f.Name())))
 }
 
 // syncNewDir syncs a folder, and the one above, in which it may just have been made.

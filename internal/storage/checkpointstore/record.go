@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -20,13 +21,15 @@ const (
 	doubtedInName = "doubted-"
 )
 
-// A record has the name of its snapshot's file, and one of these endings. Only the sketch has any contents.
+// A record has the name of its snapshot's file, and one of these endings. Only the sketch and the word's step have any contents.
 const (
 	sketchRecord  = ""
 	vouchedRecord = ".vouched"
 	agreedRecord  = ".agreed"
 	twiceRecord   = ".twice"
 	revokedRecord = ".revoked"
+	tracedRecord  = ".traced"
+	wordRecord    = ".word"
 )
 
 func (f *File) recordsDir() string { return filepath.Dir(f.Name()) + recordsSuffix }
@@ -43,8 +46,7 @@ func (f *File) hasRecord(ending string) bool {
 // writeRecords is for a new file.
 func (f *File) writeRecords() error {
 	if f.Snapshot.Sketch == nil {
-		f.noteAgreement(f.Snapshot)
-		return nil
+		return f.note(f.Snapshot)
 	}
 	encoded, err := proto.Marshal(f.Snapshot.Sketch)
 	if err != nil {
@@ -65,22 +67,41 @@ func (f *File) readRecords(s *pb.Snapshot) {
 	} else if s.Sketch = (&pb.Sketch{}); err != nil || proto.Unmarshal(encoded, s.Sketch) != nil {
 		s.Sketch = &pb.Sketch{}
 	}
+	s.Traced = s.Sketch != nil && f.hasRecord(tracedRecord)
+	if f.hasRecord(wordRecord) {
+		text, _ := os.ReadFile(f.recordPath(wordRecord))
+		if s.WordStep, err = strconv.ParseUint(string(text), 10, 64); err != nil {
+			s.WordStep = s.Step // the worst that it can have said
+		}
+	}
 }
 
-// Vouch records that the snapshot has been borne out, and by what. If that fails, it is only in doubt again after a restart.
+// Vouch records where the snapshot came from and, if it has no sketch any more, what has borne it out.
+// If that fails, it is only in doubt again after a restart.
 func (f *File) Vouch(as *pb.Snapshot) {
-	f.noteAgreement(as)
-	_ = os.Rename(f.recordPath(sketchRecord), f.recordPath(vouchedRecord)) // which a full disk allows too
+	if f.note(as) == nil && as.Sketch == nil {
+		_ = os.Rename(f.recordPath(sketchRecord), f.recordPath(vouchedRecord)) // which a full disk allows too
+	}
 	go func() { _ = syncNewDir(f.recordsDir()) }()
 }
 
-// noteAgreement may fail, and the snapshot then counts as resting on one word.
-func (f *File) noteAgreement(as *pb.Snapshot) {
-	for ending, holds := range map[string]bool{agreedRecord: as.Agreed, twiceRecord: as.Twice, revokedRecord: as.Disowned} {
+// note fails only if it cannot record the word on which the snapshot rests. Without any other record, less speaks for it.
+func (f *File) note(as *pb.Snapshot) error {
+	if as.WordStep == 0 {
+		os.Remove(f.recordPath(wordRecord))
+	} else if err := errors.Join(os.MkdirAll(f.recordsDir(), 0o700),
+		os.WriteFile(f.recordPath(wordRecord), strconv.AppendUint(nil, as.WordStep, 10), 0o600)); err != nil {
+		return err
+	}
+	if !as.Traced {
+		os.Remove(f.recordPath(tracedRecord))
+	}
+	for ending, holds := range map[string]bool{agreedRecord: as.Agreed, twiceRecord: as.Twice, revokedRecord: as.Disowned, tracedRecord: as.Traced} {
 		if holds && os.MkdirAll(f.recordsDir(), 0o700) == nil {
 			_ = os.WriteFile(f.recordPath(ending), nil, 0o600)
 		}
 	}
+	return nil
 }
 
 // remove deletes the file, once the records of the snapshots that replace it would survive a loss of power. Its own go last.
@@ -90,7 +111,7 @@ func (f *File) remove() {
 	if os.Remove(f.Name()) != nil || !hasRecords || (f.hasRecord(sketchRecord) && atomicfile.SyncDir(filepath.Dir(f.Name())) != nil) {
 		return
 	}
-	for _, ending := range []string{sketchRecord, vouchedRecord, agreedRecord, twiceRecord, revokedRecord} {
+	for _, ending := range []string{sketchRecord, vouchedRecord, agreedRecord, twiceRecord, revokedRecord, tracedRecord, wordRecord} {
 		os.Remove(f.recordPath(ending))
 	}
 }

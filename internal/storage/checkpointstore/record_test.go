@@ -47,12 +47,23 @@ func TestWhatHasBorneAStateOutOutlastsARestart(t *testing.T) {
 
 // A copy that passed for its holder's own would be a second key's word for the same bytes.
 func TestWhereAStateCameFromOutlastsARestart(t *testing.T) {
-	for _, want := range []*pb.Snapshot{{}, {Copied: true}, {GivenBy: 0xab12}, {GivenBy: 7, Disowned: true}} {
+	for _, want := range []*pb.Snapshot{{}, {Copied: true}, {GivenBy: 0xab12}, {GivenBy: 7, Disowned: true}, {Copied: true, WordStep: 9}} {
 		store := checkpointstore.Store{Dir: filepath.Join(t.TempDir(), "state")}
 		want.SizeBytes, want.Digest = 4, make([]byte, 32)
 		testkit.Must(store.Create(want)).Close()
 		if found := store.Files(); len(found) != 1 || !proto.Equal(found[0].Snapshot, want) {
 			t.Errorf("of %v, it finds %v", want, store.List())
+		}
+	}
+}
+
+func TestTheTraceOfAStateInDoubtOutlastsARestartUntilItIsTakenBack(t *testing.T) {
+	store, file := saveSketched(t)
+	for _, as := range []*pb.Snapshot{{Traced: true, WordStep: 2}, {}} {
+		as.Sketch = file.Snapshot.Sketch
+		file.Vouch(as)
+		if found := store.Files()[0].Snapshot; found.Sketch == nil || found.Traced != as.Traced || found.WordStep != as.WordStep {
+			t.Errorf("of %v, it finds %v", as, found)
 		}
 	}
 }

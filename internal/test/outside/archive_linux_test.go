@@ -79,6 +79,31 @@ func TestAnExportWarnsOfAStepThatARestoreHasLost(t *testing.T) {
 	}
 }
 
+func TestAnExportPassesOverAStateThatRestsOnARevokedKey(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, ben, archive := s.join("ada", 1), s.join("ben", 2), s.startArchive("0")
+	s.admit(ada, ben)
+	for _, saver := range []*volunteer{ada, ben} {
+		s.wantCommit(ada, ben)
+		s.saveState(saver)
+		s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
+	}
+	killAll(archive) // so that only the ledger knows
+	s.say("revoke", "--dir=run", "ben")
+	if printed := s.say("export", "--dir=archive", "earlier"); !strings.Contains(printed, fmt.Sprintf("after step %d ", s.step-1)) {
+		t.Errorf("it prints %q", printed)
+	}
+	s.say("revoke", "--dir=run", "ada")
+	refusal, err := s.command("export", "--dir=archive", "none").CombinedOutput()
+	_, id, found := strings.Cut(strings.TrimSpace(string(refusal)), "--trust ")
+	if err == nil || !found {
+		t.Fatalf("with both revoked, it prints %q", refusal)
+	}
+	if printed := s.say("export", "--dir=archive", "--trust="+id, "last"); !strings.Contains(printed, fmt.Sprintf("after step %d ", s.step)) {
+		t.Errorf("when it is asked for, it prints %q", printed)
+	}
+}
+
 // outgrowBackup makes a backup at step 2, of which there is no state, and kills the run at step 6.
 func (s *swarm) outgrowBackup() {
 	ada, archive := s.join("ada", 1), s.startArchive("0")

@@ -55,13 +55,9 @@ def gives_up_only_what_is_lost(record):
 
 
 def counted_on_the_true_state(record):
-    """The exception is a member that hands in alone, in the steps before a follower must have saved."""
     digests = true_digests(record)
-    unchecked = {(u["name"], step) for u in record.entries["unchecked"] for step in range(u["first"], u["last"] + 1)}
     for r in record.commits:
         for m in r["members"]:
-            if len(r["members"]) == 1 and (m["name"], r["step"]) in unchecked:
-                continue
             shown = {c["weights"] for c in record.sent(r, m) if "weights" in c}
             if shown and digests.get((r["stage"], r["step"] - 1)) not in shown:
                 yield f"{key(r)} counts a gradient that {m['name']} made on other weights than the stage's"

@@ -6,9 +6,6 @@ from programs import Stuck, wait_for
 
 from trials.door import bar
 
-# A follower is asked to save once its last vouched state is 24 steps old. Its vote may take two more to be heard.
-UNCHECKED_STEPS = 24 + 2
-
 
 def tie(s, faulty):
     """Steps must then abort, through a change of leader and a restart of the sound replica."""
@@ -80,8 +77,6 @@ def a_follower_stops_a_faulty_member(s):
     faulty, follower = s.trainers
     follower.only_follows = True
     s.await_steps(5)
-    step = faulty.state["step"] + 1
-    s.note("unchecked", {"name": faulty.peer.name, "first": step, "last": step + UNCHECKED_STEPS})
     try:
         tie(s, faulty)
     finally:
