@@ -915,7 +915,7 @@ type Receipt struct {
 	DisputedStep uint64 `protobuf:"varint,61,opt,name=disputed_step,json=disputedStep,proto3" json:"disputed_step,omitempty"`
 	// The IDs and names of the replicas that have differed, for as long as no state has been elected since.
 	Tie []*Volunteer `protobuf:"bytes,62,rep,name=tie,proto3" json:"tie,omitempty"`
-	// The replica whose vote alone is the sketch or the lone sketch, or 0. Its word overrules nobody.
+	// The replica whose vote alone, or with those of its copies, is the sketch or the lone sketch, or 0. Its word overrules nobody.
 	LoneVoter uint64 `protobuf:"fixed64,64,opt,name=lone_voter,json=loneVoter,proto3" json:"lone_voter,omitempty"`
 	// The last step so far whose state two replicas have borne out.
 	AgreedStep uint64 `protobuf:"varint,65,opt,name=agreed_step,json=agreedStep,proto3" json:"agreed_step,omitempty"`
@@ -926,7 +926,9 @@ type Receipt struct {
 	// How many steps right before this one have changed no state, and the only seat of the one that last did, or 0.
 	AbortsBefore   uint64 `protobuf:"varint,68,opt,name=aborts_before,json=abortsBefore,proto3" json:"aborts_before,omitempty"`
 	OnlySeatBefore uint64 `protobuf:"fixed64,69,opt,name=only_seat_before,json=onlySeatBefore,proto3" json:"only_seat_before,omitempty"`
-	Scale          *Scale `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
+	// No two of the replicas that elected the state have come to it without taking one's word for this step, or 0.
+	WordStep uint64 `protobuf:"varint,169,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
+	Scale    *Scale `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
 	// Only in a pipeline: the Euclidean norm of all stages' results together. Until the barrier, it is the stage's own.
 	Norm          float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1183,6 +1185,13 @@ func (x *Receipt) GetAbortsBefore() uint64 {
 func (x *Receipt) GetOnlySeatBefore() uint64 {
 	if x != nil {
 		return x.OnlySeatBefore
+	}
+	return 0
+}
+
+func (x *Receipt) GetWordStep() uint64 {
+	if x != nil {
+		return x.WordStep
 	}
 	return 0
 }
@@ -2117,7 +2126,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xbb\f\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xd9\f\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2157,7 +2166,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\adispute\x18B \x01(\v2\x16.swarmweave.v1.DisputeR\adispute\x12\x1a\n" +
 	"\bsketched\x18C \x01(\bR\bsketched\x12#\n" +
 	"\raborts_before\x18D \x01(\x04R\fabortsBefore\x12(\n" +
-	"\x10only_seat_before\x18E \x01(\x06R\x0eonlySeatBefore\x12*\n" +
+	"\x10only_seat_before\x18E \x01(\x06R\x0eonlySeatBefore\x12\x1c\n" +
+	"\tword_step\x18\xa9\x01 \x01(\x04R\bwordStep\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x1a\xfe\x01\n" +
 	"\x06Member\x12\x0e\n" +
