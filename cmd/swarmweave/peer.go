@@ -16,10 +16,10 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// How --memory-mb is spent. Beside the chunks, Go's heap holds their bookkeeping and garbage; beside the heap is the program.
+// How --memory-mb is spent. Beside what is held for others, Go's heap holds their bookkeeping and garbage; beside the heap is the program.
 const (
 	leastMemoryMB = 100
-	chunksPart    = 0.25
+	heldPart      = 0.4
 	heapPart      = 0.7
 )
 
@@ -96,7 +96,7 @@ func (c peerFlags) config(invite string, log *slog.Logger) (config peer.Config, 
 	config = peer.Config{
 		Dir: c.Dir, Bind: c.Bind, Port: c.Port, AskRouter: c.AskRouter, Log: log,
 		UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, GiveWay: c.GiveWay,
-		MemoryBytes: c.memoryBytes(chunksPart), DiskBytes: int64(c.DiskMB) * 1e6, StageMemoryBytes: c.StageMemoryMB * 1e6,
+		MemoryBytes: c.memoryBytes(heldPart), DiskBytes: int64(c.DiskMB) * 1e6, StageMemoryBytes: c.StageMemoryMB * 1e6,
 	}
 	if c.DeclaredMbit != nil {
 		config.Declared = new(*c.DeclaredMbit * mbit)

@@ -56,3 +56,36 @@ func TestAllStagesShareTheMemoryForPartsAndForEarlyFrames(t *testing.T) {
 		runtime.KeepAlive(p)
 	}
 }
+
+func TestAllThatAPeerHoldsForOthersHasOneBudget(t *testing.T) {
+	const budgetBytes, chunks, activationBytes, senders = 32 << 20, 4096, 256 << 10, 6
+	results, _, err := resultstore.Open(t.TempDir())
+	testkit.Check(t, err)
+	p := newPeer(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), MemoryBytes: budgetBytes}, fuzzedCredentials, results, 0)
+	me, now, payload := fuzzedCredentials.ID, time.Now(), make([]byte, vector.ChunkValues*vector.ValueBytes)
+	schedule := &pb.Schedule{Epoch: 1, Serial: 1, Plan: 1, Step: 1, Attempt: 1, Values: chunks * vector.ChunkValues, Slices: []*pb.Slice{{Owner: me, To: chunks}}}
+	for id := range uint64(senders) {
+		schedule.Seats = append(schedule.Seats, &pb.Seat{Id: id + 1})
+	}
+	schedule.Seats = append(schedule.Seats, &pb.Seat{Id: me})
+	p.member.Follow(now, schedule)
+	p.station.Follow(now, &pb.Course{Plan: 1, Step: 1, Stages: 2, Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: activationBytes}})
+	before, last := liveBytes(), int64(0)
+	for _, kind := range []wire.Kind{wire.Part, wire.Kept, wire.Result, wire.Activation} {
+		for i := range uint32(chunks) {
+			from := uint64(1 + i%senders)
+			f := wire.Frame{Kind: kind, Plan: 1, Step: 1, Attempt: 2, Chunk: i, Name: 7, Weight: 1, Payload: payload, Checksum: vector.Checksum(payload)}
+			if f.Routing = (wire.Routing{From: from, To: from + 1}); kind.IsPipeline() {
+				p.station.Receive(now, from, f)
+			} else {
+				p.member.Receive(now, from, f)
+			}
+		}
+		held := int64(liveBytes() - before)
+		if held > budgetBytes*9/8 || held < last+budgetBytes/256 {
+			t.Errorf("with frames of kind %d it goes from %d kB to %d, with a budget of %d", kind, last>>10, held>>10, budgetBytes>>10)
+		}
+		last = held
+	}
+	runtime.KeepAlive(p)
+}

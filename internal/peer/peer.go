@@ -5,6 +5,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
+	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
@@ -49,7 +51,7 @@ type Config struct {
 	UpLimit, DownLimit float32
 	// GiveWay leaves most of the uplink to other traffic, when there is any.
 	GiveWay bool
-	// MemoryBytes bounds the chunks kept for others; the rest goes to disk.
+	// MemoryBytes bounds all that is held or relayed for others. Parts go to disk before they have filled it.
 	MemoryBytes int64
 	// DiskBytes bounds the peer's folder, unless it is 0.
 	DiskBytes int64
@@ -146,9 +148,12 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 		changed: make(chan struct{}), unfit: make(chan error, 1),
 		addresses: map[uint64]string{}, fetching: map[uint64]time.Time{}, flushedIn: map[uint64]uint64{}, inputs: map[uint64]*os.File{},
 	}
-	p.member = member.New(credentials.ID, vector.ChunkValues, storage{results, partstore.NewBudget(config.MemoryBytes)})
+	memory := budget.New(cmp.Or(config.MemoryBytes, budget.DefaultBytes))
+	p.member = member.New(credentials.ID, vector.ChunkValues, storage{results, partstore.Within(memory, memory.SpareBytes()*3/8)})
+	p.member.HoldWithin(memory)
 	p.limitDisk()
 	p.piping = newPiping(credentials.ID, p.life)
+	p.station.HoldWithin(memory)
 	p.station.Limit(config.UpLimit, config.DownLimit)
 	p.sender.Limit, p.sender.Uplink = float64(config.UpLimit), pacing.Uplink{Yields: config.GiveWay, FrameBytes: len(filler)}
 	if config.Authority != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -32,6 +33,7 @@ type Member struct {
 	missedAt   time.Time
 	early      []earlyFrame
 	earlyBytes int
+	earlyHeld  budget.Account  // the host's, for all stages
 	lostFrom   map[uint64]bool // peers whose frames went missing before there was a step to tell
 
 	guests []*guest // its duties in other stages
@@ -51,12 +53,16 @@ type Member struct {
 func New(id uint64, chunkValues int, storage Storage) *Member {
 	m := &Member{id: id, chunkValues: chunkValues, storage: storage, handIns: map[uint64]*handIn{}, lostFrom: map[uint64]bool{}, relayed: map[uint64]*relayed{}}
 	m.host, m.relayLoad.byPeer = m, map[uint64]int{}
+	m.HoldWithin(budget.New(budget.DefaultBytes))
 	m.cache = cache{
 		member: m, outcomes: map[uint64]*Outcome{}, wanted: map[uint64][]*request{},
 		keepAfter: math.MaxUint64, budgetBytes: keptBudgetBytes,
 	}
 	return m
 }
+
+// HoldWithin gives a new member the budget for the frames that it keeps or relays.
+func (m *Member) HoldWithin(b *budget.Budget) { m.earlyHeld, m.relayLoad.held = b.Open(), b.Open() }
 
 // ID is that of the member's peer.
 func (m *Member) ID() uint64 { return m.id }
@@ -194,6 +200,7 @@ func (m *Member) Tick(now time.Time) {
 	}
 	m.cache.tick(now)
 	m.expireRelayed(now)
+	m.countEarly()
 	for _, g := range m.guests {
 		g.Tick(now)
 	}

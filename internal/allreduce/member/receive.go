@@ -50,13 +50,8 @@ func (m *Member) keepEarly(from uint64, f wire.Frame) {
 	m.early = append(m.early, earlyFrame{from, f})
 	m.earlyBytes += heldBytes(f)
 	for {
-		fullest, bytes := m.host, m.host.earlyBytes
-		for _, g := range m.host.guests {
-			if bytes += g.earlyBytes; g.earlyBytes > fullest.earlyBytes {
-				fullest = g.Member
-			}
-		}
-		if bytes <= earlyBudgetBytes {
+		fullest, held := m.host.countEarly(), &m.host.earlyHeld
+		if held.Bytes() <= max(0, min(earlyBudgetBytes, 3*held.SpareBytes())) { // which leaves some for the relays
 			return
 		}
 		oldest := &fullest.early[0]
@@ -64,6 +59,18 @@ func (m *Member) keepEarly(from uint64, f wire.Frame) {
 		fullest.earlyBytes -= heldBytes(oldest.frame)
 		*oldest, fullest.early = earlyFrame{}, fullest.early[1:]
 	}
+}
+
+// countEarly brings the host's account up to date, and returns the stage that has the most.
+func (m *Member) countEarly() (fullest *Member) {
+	fullest, bytes := m, m.earlyBytes
+	for _, g := range m.guests {
+		if bytes += g.earlyBytes; g.earlyBytes > fullest.earlyBytes {
+			fullest = g.Member
+		}
+	}
+	m.earlyHeld.Set(int64(bytes))
+	return fullest
 }
 
 // receiveEarly looks again at the early frames, after an order.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -30,23 +31,23 @@ type relayed struct {
 
 // A relayLoad is the bytes of all those chunks, and the same by the peer that sent them.
 type relayLoad struct {
-	bytes  int
+	held   budget.Account
 	byPeer map[uint64]int
 }
 
 // admit lets no sender have more than is left for the others.
 func (l *relayLoad) admit(f wire.Frame) bool {
-	if l.byPeer[f.From]+2*heldBytes(f) > relayBudgetBytes-l.bytes {
+	if sent, more := int64(l.byPeer[f.From]), int64(heldBytes(f)); sent+2*more > relayBudgetBytes-l.held.Bytes() || !l.held.Admits(sent, more) {
 		return false
 	}
-	l.bytes += heldBytes(f)
+	l.held.Add(int64(heldBytes(f)))
 	l.byPeer[f.From] += heldBytes(f)
 	return true
 }
 
 func (l *relayLoad) release(frames ...wire.Frame) {
 	for _, f := range frames {
-		l.bytes -= heldBytes(f)
+		l.held.Add(-int64(heldBytes(f)))
 		if l.byPeer[f.From] -= heldBytes(f); l.byPeer[f.From] == 0 {
 			delete(l.byPeer, f.From)
 		}

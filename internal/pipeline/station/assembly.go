@@ -44,6 +44,7 @@ func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 		}
 		a = &assembly{size: size, chunks: make([][]byte, chunks(size)), missing: chunks(size), begunAt: now}
 		n.arriving[ticket] = a
+		s.countWaiting()
 	}
 	if a.size != size || !a.add(chunk, f.Payload) {
 		return
@@ -73,5 +74,28 @@ func (s *Station) isSwampedBy(n *neighbour) bool {
 		}
 	}
 	most := max(fewest, mostWaitingBytes/max(chunkBytes, int(s.course.Pipeline.ActivationBytes)))
-	return max(waiting, untaken) >= most || len(n.fates) >= fewest+dealers*int(s.course.Pipeline.Microbatches)
+	return max(waiting, untaken) >= most || !s.hasRoomBeside(max(waiting, untaken)) || len(n.fates) >= fewest+dealers*int(s.course.Pipeline.Microbatches)
+}
+
+// However large a run's activations are, a station must hold some. So many are outside the budget.
+const freeActivations = 17
+
+// countWaiting charges the activations and gradients that are here or arriving, and returns how many they are.
+func (s *Station) countWaiting() (count int) {
+	for _, n := range s.neighbours {
+		count += len(n.arriving)
+	}
+	for _, m := range s.held {
+		if m.data != nil {
+			count++
+		}
+	}
+	s.waiting.Set(int64(max(0, count-freeActivations)) * int64(s.course.Pipeline.ActivationBytes))
+	return count
+}
+
+// hasRoomBeside reports whether a neighbour that has some activations waiting may send one more. It must leave as many to the others.
+func (s *Station) hasRoomBeside(waiting int) bool {
+	free, size := max(0, freeActivations-s.countWaiting()), int64(s.course.Pipeline.ActivationBytes)
+	return s.waiting.Admits(int64(waiting-free)*size, size)
 }

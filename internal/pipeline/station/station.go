@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
@@ -27,6 +28,7 @@ type Station struct {
 	access   access
 	desk     desk
 	uplink   uplink
+	waiting  budget.Account // the activations of others, beyond the few that any station needs
 	letters  []Letter
 	tickedAt time.Time
 	offered  *pb.Course // the latest, which may have come ahead of its schedule
@@ -52,11 +54,15 @@ type shift struct {
 
 // New returns a station that has heard nothing yet. Life tells this start of the peer from any other.
 func New(id, life uint64) *Station {
-	s := &Station{id: id, life: life, uplink: uplink{queueOf: map[[2]uint64]*queue{}}}
+	s := &Station{id: id, life: life, uplink: uplink{queueOf: map[[2]uint64]*queue{}, heldFor: map[uint64]int{}}}
+	s.HoldWithin(budget.New(budget.DefaultBytes))
 	s.Measure(&pb.Estimate{Up: firstGuess, Down: firstGuess})
 	s.Limit(0, 0)
 	return s
 }
+
+// HoldWithin gives a new station the budget for what it holds or relays for others.
+func (s *Station) HoldWithin(b *budget.Budget) { s.waiting, s.uplink.held = b.Open(), b.Open() }
 
 // Course is the one that the station follows, or nil.
 func (s *Station) Course() *pb.Course { return s.course }
@@ -139,6 +145,7 @@ func (s *Station) Close() {
 		s.lose(m)
 	}
 	s.closed, s.neighbours = true, nil
+	s.waiting.Set(0)
 }
 
 // Receive takes a frame from a connection to the peer hop. It does not keep the payload.
@@ -176,6 +183,7 @@ func (s *Station) Tick(now time.Time) {
 	if s.closed || s.course == nil {
 		return
 	}
+	s.countWaiting()
 	if s.begunAt.IsZero() && s.desk.step == s.course.Step {
 		s.begunAt = now
 		s.excuse(now)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
@@ -13,7 +14,7 @@ const (
 	// A sender writes a quantum at a time, and if it wakes late may catch up on a burst. Together they fit a router's
 	// buffer. Smaller writes cost much more processor time.
 	quantum, burst = 20 * time.Millisecond, 25 * time.Millisecond
-	// What waits to be relayed is bounded. The two ends make good whatever is dropped.
+	// What waits to be relayed is bounded, for each sender and by the peer's budget. The two ends make good whatever is dropped.
 	mostRelayedBytes, mostQueues = 2 * pipeline.RelayedBytes, 8192
 )
 
@@ -21,9 +22,10 @@ const (
 type uplink struct {
 	readyAt time.Time
 	// Each pair for which it relays has a queue, and they take turns. So none keeps another's notes from crossing.
-	queues       []*queue
-	queueOf      map[[2]uint64]*queue
-	relayedBytes int
+	queues  []*queue
+	queueOf map[[2]uint64]*queue
+	held    budget.Account
+	heldFor map[uint64]int // by sender
 }
 
 // A queue is what waits to be relayed from one peer to another.
@@ -35,7 +37,7 @@ type queue struct {
 
 func (u *uplink) relay(now time.Time, f wire.Frame) {
 	q := u.queueOf[[2]uint64{f.From, f.To}]
-	if u.relayedBytes >= mostRelayedBytes || (q == nil && len(u.queues) >= mostQueues) {
+	if sent := u.heldFor[f.From]; sent >= mostRelayedBytes || !u.held.Admits(int64(sent), int64(wireBytes(f))) || (q == nil && len(u.queues) >= mostQueues) {
 		return
 	}
 	if q == nil {
@@ -43,7 +45,16 @@ func (u *uplink) relay(now time.Time, f wire.Frame) {
 		u.queues, u.queueOf[[2]uint64{f.From, f.To}] = append(u.queues, q), q
 	}
 	f.Payload = bytes.Clone(f.Payload)
-	q.frames, u.relayedBytes = append(q.frames, f), u.relayedBytes+wireBytes(f)
+	q.frames = append(q.frames, f)
+	u.hold(f.From, wireBytes(f))
+}
+
+// hold counts a sender's bytes in, or out if they are negative.
+func (u *uplink) hold(from uint64, bytes int) {
+	u.held.Add(int64(bytes))
+	if u.heldFor[from] += bytes; u.heldFor[from] == 0 {
+		delete(u.heldFor, from)
+	}
 }
 
 // nextRelayed returns a write from the first queue whose hop has room, and sends that queue to the back.
@@ -57,7 +68,8 @@ func (u *uplink) nextRelayed(now time.Time, rate float64, hasRoom func(hop uint6
 		w.add(q.frames[0])
 		q.frames[0] = wire.Frame{}
 	}
-	if u.queues, u.relayedBytes = slices.Delete(u.queues, i, i+1), u.relayedBytes-w.bytes; len(q.frames) > 0 {
+	u.hold(q.from, -w.bytes)
+	if u.queues = slices.Delete(u.queues, i, i+1); len(q.frames) > 0 {
 		u.queues = append(u.queues, q)
 	} else {
 		delete(u.queueOf, [2]uint64{q.from, q.to})
@@ -76,7 +88,7 @@ func (u *uplink) drop(pick func(*queue) bool) {
 			return false
 		}
 		for _, f := range q.frames {
-			u.relayedBytes -= wireBytes(f)
+			u.hold(q.from, -wireBytes(f))
 		}
 		delete(u.queueOf, [2]uint64{q.from, q.to})
 		return true

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -35,12 +36,18 @@ func (e entry) room() int64 {
 
 // A Budget is what the stores of all a peer's stages have together. They are not safe for use side by side.
 type Budget struct {
-	roomBytes    int64 // in memory
+	memory       budget.Account
+	leaveBytes   int64 // of the memory, for what cannot go to disk
 	grantedBytes int64 // on disk
 }
 
 // NewBudget returns a budget of so much memory.
-func NewBudget(bytes int64) *Budget { return &Budget{roomBytes: bytes} }
+func NewBudget(bytes int64) *Budget { return Within(budget.New(bytes), 0) }
+
+// Within returns a budget that takes its memory from the peer's, for as long as that leaves some bytes spare.
+func Within(memory *budget.Budget, leaveBytes int64) *Budget {
+	return &Budget{memory: memory.Open(), leaveBytes: leaveBytes}
+}
 
 // A Store holds one step's chunks. It is not safe for concurrent use.
 type Store struct {
@@ -70,8 +77,9 @@ func (s *Store) Put(key member.Key, data []byte, checksum uint32) error {
 	s.Delete(key)
 	e := entry{size: int32(len(data)), checksum: checksum}
 	switch freed := s.freed[e.room()]; {
-	case s.budget.roomBytes >= e.room():
-		e.memory, s.budget.roomBytes = inMemory(data), s.budget.roomBytes-e.room()
+	case s.budget.memory.SpareBytes()-s.budget.leaveBytes >= e.room():
+		e.memory = inMemory(data)
+		s.budget.memory.Add(e.room())
 	case len(freed) > 0:
 		e.offset, s.freed[e.room()] = freed[0], freed[1:]
 	default:
@@ -150,7 +158,7 @@ func (s *Store) Delete(key member.Key) {
 	case !known:
 	case e.memory != nil:
 		e.release()
-		s.budget.roomBytes += e.room()
+		s.budget.memory.Add(-e.room())
 	default:
 		s.freed[e.room()] = append(s.freed[e.room()], e.offset)
 	}
@@ -162,7 +170,7 @@ func (s *Store) Close() {
 	for _, e := range s.entries {
 		if e.memory != nil {
 			e.release()
-			s.budget.roomBytes += e.room()
+			s.budget.memory.Add(-e.room())
 		}
 	}
 	s.budget.grantedBytes -= s.grantedBytes
