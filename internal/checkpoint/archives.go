@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -9,7 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// An archive reports twice a second. Nothing waits for it, so it is given longer than a member.
+// An archive reports twice a second. It has no seat, so it is given longer than a member.
 const archiveSilentAfter = 5 * time.Second
 
 // Archives are what the conductor knows of the run's archives. The zero value has heard of none.
@@ -43,6 +44,7 @@ func (a *Archives) Hear(now time.Time, id uint64, report *pb.Report, census Cens
 		}
 		advice := census.advise(standing, &pb.Position{Stage: uint32(stage), Step: s.decided}, resultBytes)
 		all = append(all, &pb.ArchiveAdvice{Advice: advice, Common: s.common, Peers: s.peers, Parting: s.parting})
+		all[stage].Last, all[stage].Awaited = census.lastOf(&s), len(s.detained) > 0
 		for _, saved := range standing.Saved {
 			if twice := s.betterThan(saved); twice != nil {
 				all[stage].Twice = append(all[stage].Twice, shortlist(twice))
@@ -50,6 +52,17 @@ func (a *Archives) Hear(now time.Time, id uint64, report *pb.Report, census Cens
 		}
 	}
 	return all
+}
+
+// Heard yields the last reports of the archives that have made one lately, in the order of their IDs.
+func (a *Archives) Heard(now time.Time, within time.Duration) iter.Seq2[uint64, *pb.Report] {
+	return func(yield func(uint64, *pb.Report) bool) {
+		for _, id := range slices.Sorted(maps.Keys(a.heard)) {
+			if h := a.heard[id]; !h.Leaving && now.Sub(h.at) <= within && !yield(id, h.Report) {
+				return
+			}
+		}
+	}
 }
 
 // Peers returns the archives as a census counts them: once for each stage.

@@ -124,13 +124,16 @@ func TestAMembersStateThatCannotBeRecomputedIsUsedOnceTheOtherMembersAreRevoked(
 }
 
 func TestARunThatEndsWithOneOfTwoReplicasKilledLeavesItsLastStepInTheArchive(t *testing.T) {
-	testkit.KnownBug(t, "last-step-needs-two", "the archive is offered no state of the last step")
 	var archives checkpoint.Archives
 	survivor := trained(holder(1, agreed(9), unvouched("true", 1)))
 	survivor.Standing.Parting = true
 	census := checkpoint.Take([]checkpoint.Peer{survivor}, []*pb.Receipt{{Step: 10, Members: []*pb.Receipt_Member{{Id: 1}, {Id: 2}}}})
-	if advice := archives.Hear(time.Unix(1e9, 0), 9, &pb.Report{Archive: &pb.ArchiveReport{}}, census, resultBytes)[0]; advice.Parting.GetSnapshot().GetStep() != 10 {
-		t.Error("the archive is offered no state of the last step")
+	advice := archives.Hear(time.Unix(1e9, 0), 9, &pb.Report{Archive: &pb.ArchiveReport{}}, census, resultBytes)[0]
+	if len(advice.Last) == 0 || advice.Last[0].Snapshot.Step != 10 || !advice.Awaited {
+		t.Fatal("the archive is offered no state of the last step")
+	}
+	if at := advice.Last[0].Snapshot; checkpoint.IsVouched(at) || at.GivenBy != 1 || advice.Parting.GetSnapshot().GetStep() == 10 {
+		t.Errorf("the survivor's word passes for more than that: %v", advice)
 	}
 }
 

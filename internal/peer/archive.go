@@ -15,6 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -37,8 +38,13 @@ func (p *Peer) newArchivist() *archivist {
 
 func (a *archivist) storeOf(folder archivestore.Store, kind archive.Kind) checkpointstore.Store {
 	store := folder.Snapshots()
-	if kind == archive.Result {
+	switch kind {
+	case archive.Result:
 		store = folder.Results()
+	case archive.Deposit:
+		store = folder.Deposits()
+	case archive.Unvouched:
+		store = folder.Unvouched()
 	}
 	store.Doubted = func(file *checkpointstore.File) {
 		a.unread.Add(1)
@@ -55,7 +61,7 @@ func (a *archivist) checkFolder() error {
 	if a == nil {
 		return nil
 	}
-	return errors.Join(a.store.Snapshots().Check(), a.store.Results().Check())
+	return errors.Join(a.store.Snapshots().Check(), a.store.Results().Check(), a.store.Deposits().Check(), a.store.Unvouched().Check())
 }
 
 func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, error) {
@@ -67,11 +73,16 @@ func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, err
 	return archivedFile{file, a}, nil
 }
 
+func (a *archivist) Commit(file member.File, as *pb.Snapshot) error {
+	ring(a.reportBell)
+	return a.noteWrite(a.storeOf(a.store, archive.Result).Adopt(file.(archivedFile).File, as))
+}
+
 func (*archivist) Vouch(file member.File, as *pb.Snapshot) { file.(archivedFile).Vouch(as) }
 
 func (a *archivist) SetUndoneAside(item *archive.Item) {
 	file := item.File.(archivedFile).File
-	if item.Kind == archive.Snapshot {
+	if item.Kind == archive.Snapshot || item.Kind == archive.Unvouched {
 		a.setAside(file, errUndone)
 	} else if _, err := file.SetAside(filepath.Join(a.store.Dir, asideFolder, "steps")); err != nil {
 		a.log.Warn("could not move a result whose step was given up; check the disk", "error", err)
@@ -97,7 +108,7 @@ func (a *archivist) heed(now time.Time, order *pb.Order) {
 
 // keep copies every stage until ctx ends.
 func (a *archivist) keep(ctx context.Context) {
-	for _, kind := range []archive.Kind{archive.Snapshot, archive.Result} {
+	for _, kind := range archive.Kinds {
 		a.recallTooOld(ctx, kind)
 		for _, file := range a.storeOf(a.store, kind).Files() {
 			a.mu.Lock()
@@ -116,7 +127,17 @@ func (a *archivist) keep(ctx context.Context) {
 	if stages == 0 {
 		return
 	}
-	if err := a.store.SetStages(stages); err != nil {
+	var err error
+	a.mu.Lock()
+	pipelined := a.copies.IsPipelined()
+	a.mu.Unlock()
+	if pipelined {
+		err = a.store.SetPipelined()
+	}
+	if err == nil {
+		err = a.store.SetStages(stages)
+	}
+	if err != nil {
 		a.quit(fmt.Errorf("cannot write to the archive's folder (check its disk): %w", err))
 	}
 	for stage := range uint32(stages) {
@@ -140,7 +161,11 @@ func (a *archivist) restoreFile(ctx context.Context, kind archive.Kind, file *ch
 }
 
 func (a *archivist) restoreSound(ctx context.Context, kind archive.Kind, file *checkpointstore.File, contents checkpointstore.Contents) {
-	switch err := a.trace(ctx, file.Snapshot); {
+	var err error
+	if kind != archive.Deposit { // which has no history yet
+		err = a.trace(ctx, file.Snapshot)
+	}
+	switch {
 	case err == nil:
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -154,7 +179,7 @@ func (a *archivist) restoreSound(ctx context.Context, kind archive.Kind, file *c
 }
 
 func (a *archivist) setLostAside(kind archive.Kind, file *checkpointstore.File, why error) {
-	if kind == archive.Snapshot {
+	if kind != archive.Result {
 		a.setAside(file, why)
 	} else {
 		a.setAsideIn(filepath.Join(a.store.Dir, asideFolder, "steps"), file, why)
@@ -212,7 +237,11 @@ func (a *archivist) copyStage(ctx context.Context, stage uint32) {
 
 // seal syncs an item. Reading its receipt also puts its step among those that the archive has seen.
 func (a *archivist) seal(c *call, item *archive.Item) error {
-	traceErr, sealErr := history.Trace(history.MarkOf(item.Snapshot), c.readHistory), item.File.(archivedFile).Seal()
+	var traceErr error
+	if item.Kind != archive.Deposit {
+		traceErr = history.Trace(history.MarkOf(item.Snapshot), c.readHistory)
+	}
+	sealErr := item.File.(archivedFile).Seal()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := errors.Join(traceErr, a.noteWrite(sealErr)); err != nil {
@@ -221,6 +250,8 @@ func (a *archivist) seal(c *call, item *archive.Item) error {
 	}
 	if a.copies.Add(item); item.Kind == archive.Snapshot {
 		a.log.Info("archived a state", "stage", item.Stage, "step", item.Step, "bytes", item.SizeBytes)
+	} else if item.Kind == archive.Unvouched {
+		a.log.Info("kept a state that nothing has borne out yet", "stage", item.Stage, "step", item.Step, "from", identity.FormatID(item.GivenBy))
 	}
 	ring(a.reportBell)
 	return nil

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
@@ -22,13 +23,13 @@ type diskRecord struct {
 	writeError error
 	failedAt   time.Time
 	// The files that are set aside as damaged.
-	states, results []*pb.Snapshot
+	states, others []*pb.Snapshot
 }
 
 func (d diskRecord) isFailing() bool { return time.Since(d.failedAt) < writeErrorLasts }
 
 func (d diskRecord) trouble() *pb.DiskTrouble {
-	trouble := &pb.DiskTrouble{DamagedFiles: uint32(len(d.states) + len(d.results))}
+	trouble := &pb.DiskTrouble{DamagedFiles: uint32(len(d.states) + len(d.others))}
 	for _, s := range d.states {
 		trouble.DamagedStep = max(trouble.DamagedStep, s.Step)
 	}
@@ -66,7 +67,7 @@ func (a *archivist) scrub(ctx context.Context) {
 		began := time.Now()
 		a.mu.Lock()
 		a.countDamage()
-		items := a.copies.Items()
+		items := slices.DeleteFunc(a.copies.Items(), func(item *archive.Item) bool { return item.Kind == archive.Deposit }) // it may be renamed
 		a.mu.Unlock()
 		for _, item := range items {
 			if ctx.Err() == nil && !item.File.(archivedFile).ReadsBack() {
@@ -81,7 +82,9 @@ func (a *archivist) scrub(ctx context.Context) {
 
 // countDamage goes by the folder, so that a warning outlasts a restart, and ends when somebody has cleared the files.
 func (a *archivist) countDamage() {
-	a.disk.states, a.disk.results = a.store.Damaged().Snapshots().List(), a.store.Damaged().Results().List()
+	damaged := a.store.Damaged()
+	a.disk.states = damaged.Snapshots().List()
+	a.disk.others = slices.Concat(damaged.Results().List(), damaged.Deposits().List(), damaged.Unvouched().List())
 }
 
 // SetAside has the file read once more, which tells a failed read from damage.

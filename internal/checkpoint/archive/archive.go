@@ -2,10 +2,11 @@
 //
 // An archive has no trainer, so it cannot apply a result. For each stage it keeps a snapshot and every result since,
 // from which any trainer can reach the present. It takes its snapshots of one step in all stages, so that they make
-// one model. It only fetches and serves: no step ever waits for it.
+// one model. It only fetches and serves, and only the steps of small stages wait for it.
 package archive
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -22,14 +23,19 @@ import (
 // An older snapshot is kept with the results since for at most this many steps.
 const mostResults = 2 * checkpoint.SaveEvery
 
-// A Kind says what a file holds. Both kinds are named as snapshots are.
+// A Kind says what a file holds. All kinds are named as snapshots are.
 type Kind int
 
 // The kinds.
 const (
 	Snapshot Kind = iota
 	Result
+	Deposit   // see deposit.go
+	Unvouched // see last.go
 )
+
+// Kinds are all of them.
+var Kinds = []Kind{Snapshot, Result, Deposit, Unvouched}
 
 // A Host is the peer that an archive is part of.
 type Host interface {
@@ -39,6 +45,8 @@ type Host interface {
 	SetAside(*Item)
 	// SetUndoneAside does the same for a sound item that is no part of the model any more.
 	SetUndoneAside(*Item)
+	// Commit names a deposit's file as its step's result.
+	Commit(file member.File, as *pb.Snapshot) error
 	// Vouch records what has become known of a snapshot since it came.
 	Vouch(file member.File, as *pb.Snapshot)
 }
@@ -63,22 +71,23 @@ type Archive struct {
 	stages []*stage
 	// target is the snapshots of one step that are being gathered, by stage, or nil.
 	target []*pb.Source
-	// The run's last two advances tell when it has come to rest.
-	advancedAt time.Time
-	stepTook   time.Duration
 }
 
 // A stage is the archive's copy of one.
 type stage struct {
-	advice   *pb.ArchiveAdvice // nil until the conductor has spoken
-	items    []*Item           // whole, and on disk
-	fetching [2]*Item          // by kind
-	receipt  *pb.Receipt       // the last that was read from the ledger
+	advice   *pb.ArchiveAdvice    // nil until the conductor has spoken
+	items    []*Item              // whole, and on disk
+	fetching [Unvouched + 1]*Item // by kind, but a deposit is in the result's place
+	receipt  *pb.Receipt          // the last that was read from the ledger
 	// reached is the last step to which the items are known to lead, if there is a snapshot.
 	reached uint64
 	stuck   bool            // nobody gives the next result
 	aborted map[uint64]bool // the steps that it has passed without a result
 	mislaid map[uint64]bool // the steps of snapshots that could not be read, and may come back
+
+	pulse
+	unawaitedAt  time.Time // when no peer last waited to leave
+	depositFails bool
 }
 
 // New returns an archive that holds nothing.
@@ -100,6 +109,9 @@ func (a *Archive) Stages() int {
 	}
 	return len(a.stages)
 }
+
+// IsPipelined reports whether only states of one step make a model, once Stages is known.
+func (a *Archive) IsPipelined() bool { return a.stages[0].advice.Pipelined }
 
 func (a *Archive) layout(s *pb.Snapshot) vector.Layout {
 	return vector.LayoutOfBytes(int64(s.SizeBytes), a.chunkValues, quantize.Bits(s.ResultBits))
@@ -159,8 +171,11 @@ func (a *Archive) Report() *pb.ArchiveReport {
 	for index, s := range a.stages {
 		standing := &pb.Standing{Stuck: s.stuck}
 		for _, item := range s.items {
+			if item.Kind == Deposit && s.leadsTo(item.Snapshot) {
+				report.Deposits = append(report.Deposits, item.Snapshot)
+			}
 			if item.Kind != Snapshot {
-				if s.advice.GetAdvice().GetStalled() && len(standing.Results) < checkpoint.MostResultsTold {
+				if item.Kind == Result && s.advice.GetAdvice().GetStalled() && len(standing.Results) < checkpoint.MostResultsTold {
 					standing.Results = append(standing.Results, &pb.Position{Stage: item.Stage, Step: item.Step})
 				}
 				continue
@@ -171,6 +186,9 @@ func (a *Archive) Report() *pb.ArchiveReport {
 		}
 		if item := s.fetching[Snapshot]; item != nil {
 			standing.Fetching, standing.FetchedBytes = item.Snapshot, uint64(item.copy.HeldBytes())
+		}
+		if s.depositFails {
+			report.FailingDeposits = append(report.FailingDeposits, uint32(index))
 		}
 		report.Stages = append(report.Stages, standing)
 	}
@@ -190,11 +208,11 @@ func (a *Archive) Heed(now time.Time, all []*pb.ArchiveAdvice) {
 		if s.advice != nil && advice.Advice.Goal.Step < s.goal() {
 			return // it has been overtaken
 		}
-		if index == 0 && (s.advice == nil || advice.Advice.Goal.Step > s.goal()) {
-			if s.advice != nil {
-				a.stepTook = now.Sub(a.advancedAt)
-			}
-			a.advancedAt = now
+		if s.advice == nil || advice.Advice.Goal.Step > s.goal() {
+			s.beat(now)
+		}
+		if !advice.Awaited || !s.advice.GetAwaited() {
+			s.unawaitedAt = now
 		}
 		was := s.newest()
 		if s.advice = advice; s.newest() != was { // a tie has taken one replica's word back, or has ended
@@ -283,12 +301,22 @@ func (a *Archive) prune(s *stage) {
 		neededFrom = min(neededFrom, exportStep) // a pipeline may roll back to any step since
 	}
 	a.remove(s, func(item *Item) bool { return item.Kind == Result && item.Step <= neededFrom && !isPinned(item) })
+	a.remove(s, func(item *Item) bool { return item.Kind == Deposit && item.Step <= s.reached })
+	for _, item := range slices.Clone(s.items) {
+		if item.Kind == Unvouched && s.outlives(item) {
+			a.remove(s, func(other *Item) bool { return other == item })
+		}
+	}
 	maps.DeleteFunc(s.aborted, func(step uint64, _ bool) bool { return step <= neededFrom })
 }
 
-// pinned tells the items from which the run could go on if its last backup were restored.
+// pinned tells the items from which the run could go on if its last backup were restored, or the one that is being made.
 func (s *stage) pinned() func(*Item) bool {
-	backup := s.advice.BackedUp
+	made, making := s.pinnedBy(s.advice.BackedUp), s.pinnedBy(s.advice.BackingUp)
+	return func(item *Item) bool { return made(item) || making(item) }
+}
+
+func (s *stage) pinnedBy(backup *pb.Span) func(*Item) bool {
 	var start uint64 // an archive has no snapshot of step 0
 	for _, item := range s.items {
 		if item.Kind == Snapshot && item.Step <= backup.GetFromStep() {
@@ -302,7 +330,8 @@ func (s *stage) pinned() func(*Item) bool {
 			}
 		}
 	}
-	return func(item *Item) bool { return start > 0 && start <= item.Step && item.Step <= backup.ToStep }
+	start = cmp.Or(start, backup.GetFromStep()) // it may have gone on to a later snapshot before it heard
+	return func(item *Item) bool { return start <= item.Step && item.Step <= backup.GetToStep() }
 }
 
 // mayMakeModel reports whether every stage would have a snapshot of a step, if those that are mislaid came back.

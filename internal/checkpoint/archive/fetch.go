@@ -15,7 +15,7 @@ import (
 const (
 	// A snapshot that its holders still report, but do not send, is given up after this long.
 	giveUpAfter = 20 * time.Second
-	// The run is at rest once it has stood for this much more than twice its last step.
+	// A stage is at rest once it has stood for this much more than twice its last step.
 	restsAfter = time.Second
 )
 
@@ -41,7 +41,7 @@ func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 	if len(work.Seal) > 0 {
 		return work, nil
 	}
-	return work, errors.Join(a.fetchSnapshot(now, index, &work), a.fetchResult(now, s, &work))
+	return work, errors.Join(a.fetchSnapshot(now, index, &work), a.fetchResult(now, s, &work), a.fetchUnvouched(now, s, &work))
 }
 
 // Learn takes the receipt that a Read has found.
@@ -58,19 +58,26 @@ func (a *Archive) Miss(stage uint32) { a.stages[stage].stuck = true }
 // fetchResult moves on past the steps that need nothing, and asks for the result of the first that does.
 func (a *Archive) fetchResult(now time.Time, s *stage, work *Work) error {
 	step, wanted := s.advance()
-	if item := s.fetching[Result]; item != nil && (!wanted || item.Step != step) {
-		a.abandon(s, Result)
-	}
-	switch {
-	case !wanted:
+	if s.depositFails = false; !wanted {
 		s.stuck = false
-		return nil
-	case s.receipt.GetStep() != step:
+		return a.fetchDeposit(now, s, work)
+	}
+	if s.receipt.GetStep() != step {
 		work.Read = step
 		return nil
-	case s.fetching[Result] == nil:
-		r, layout := s.receipt, allreduce.LayoutOf(s.receipt, a.chunkValues)
-		named := &pb.Snapshot{Stage: r.Stage, Step: r.Step, Digest: r.Digest, SizeBytes: uint64(layout.Bytes()), History: r.History, ResultBits: uint32(layout.Bits)}
+	}
+	r, layout := s.receipt, allreduce.LayoutOf(s.receipt, a.chunkValues)
+	named := &pb.Snapshot{Stage: r.Stage, Step: r.Step, Digest: r.Digest, SizeBytes: uint64(layout.Bytes()), History: r.History, ResultBits: uint32(layout.Bits)}
+	if deposit := s.deposit(named); deposit != nil {
+		if err := a.commit(deposit, named); err != nil {
+			return err
+		}
+		return a.fetchResult(now, s, work)
+	}
+	if item := s.fetching[Result]; item != nil && !item.has(named) {
+		a.abandon(s, Result)
+	}
+	if s.fetching[Result] == nil {
 		if err := a.begin(s, Result, named); err != nil {
 			return err
 		}
@@ -82,7 +89,7 @@ func (a *Archive) fetchResult(now time.Time, s *stage, work *Work) error {
 
 // advance returns the first decided step whose result may be needed and is not here.
 func (s *stage) advance() (step uint64, wanted bool) {
-	for s.newest() != nil && s.reached < s.goal() {
+	for s.newest() != nil && s.reached < s.decided() {
 		step = s.rollbacks().Next(s.reached)
 		if back := s.receipt.Rollback(); back.GetAtStep() == step && back.ToStep != s.reached {
 			break // the advice is older than the receipt, and the next will say that this copy leads nowhere
@@ -154,7 +161,7 @@ func (a *Archive) chooseSnapshot(now time.Time, index uint32) *pb.Source {
 			return source
 		}
 	}
-	return nil
+	return s.dueLast(now, true)
 }
 
 func (s *stage) lacks(wanted *pb.Snapshot) bool {
@@ -170,7 +177,7 @@ func (a *Archive) dueCommon(now time.Time) (common []*pb.Source) {
 		}
 		common = append(common, source)
 	}
-	step, rests := common[0].Snapshot.Step, now.Sub(a.advancedAt) > 2*a.stepTook+restsAfter
+	step, rests := common[0].Snapshot.Step, a.stages[0].rests(now)
 	have, ok := a.exportStep()
 	isDisowned := func(s *stage) bool { return checkpoint.IsDisowned(s.find(Snapshot, have).Snapshot) }
 	if ok && (step <= have || (step < have+checkpoint.SaveEvery && !rests && !slices.ContainsFunc(a.stages[:a.Stages()], isDisowned))) {
@@ -195,10 +202,15 @@ func isLasting(s *pb.Snapshot) bool { return s.GetStep() > 0 && checkpoint.IsVou
 
 func (a *Archive) begin(s *stage, kind Kind, wanted *pb.Snapshot) error {
 	file, err := a.host.NewFile(kind, wanted)
-	if err == nil {
-		s.fetching[kind] = a.Hold(kind, wanted, file, vector.NewFingerprint(a.layout(wanted)), nil)
+	if err != nil {
+		return err
 	}
-	return err
+	item := a.Hold(kind, wanted, file, vector.NewFingerprint(a.layout(wanted)), nil)
+	if kind == Deposit {
+		kind = Result
+	}
+	s.fetching[kind] = item
+	return nil
 }
 
 func (a *Archive) abandon(s *stage, kind Kind) {

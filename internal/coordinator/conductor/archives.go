@@ -8,13 +8,21 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// hearArchive answers an archive. It is no volunteer, so no plan places it and no step waits for it.
+// hearArchive answers an archive. It is no volunteer, so no plan places it.
 func (c *Conductor) hearArchive(now time.Time, from Arrival) {
 	order := &pb.Order{Epoch: c.epoch, ArchiveAdvice: c.archives.Hear(now, from.ID, from.Report, c.census, c.stages[0].resultBytes())}
 	for _, span := range c.controls.GetBackedUp() {
 		if int(span.Stage) < len(order.ArchiveAdvice) {
 			order.ArchiveAdvice[span.Stage].BackedUp = span
 		}
+	}
+	for _, span := range c.controls.GetBackingUp() {
+		if int(span.Stage) < len(order.ArchiveAdvice) {
+			order.ArchiveAdvice[span.Stage].BackingUp = span
+		}
+	}
+	for stage, advice := range order.ArchiveAdvice {
+		advice.Deposit, advice.Pipelined = c.stages[stage].offer(), c.isPipelined()
 	}
 	for stage, standing := range from.Report.Archive.Stages[:min(len(from.Report.Archive.Stages), len(order.ArchiveAdvice))] {
 		for _, saved := range standing.Saved {

@@ -101,6 +101,7 @@ type Conductor struct {
 	largeStateBytes uint64
 	census          checkpoint.Census
 	archives        checkpoint.Archives
+	deposits        []deposit // by stage
 	losses          checkpoint.Losses
 	countedAt       time.Time
 }
@@ -114,6 +115,7 @@ func New(now time.Time, config Config) *Conductor {
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
 	}
 	c.stageByID, c.conducts = placementOf(c.newestPlan()).StageOf(), map[uint64]conduct{}
+	c.deposits = make([]deposit, config.Settings.Stages)
 	c.controls, c.skipsTo = c.newestPlan().GetControls(), make([]uint64, config.Settings.Stages)
 	for index := range int(config.Settings.Stages) {
 		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}}
@@ -172,13 +174,14 @@ type Arrival struct {
 func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 	c.wake(now)
 	var heard []*volunteer
-	moved := false
+	moved, deposited := false, false
 	for _, a := range arrivals {
 		if c.revoked[a.ID] {
 			continue
 		}
 		if a.Report.Archive != nil {
 			c.hearArchive(now, a)
+			deposited = deposited || len(a.Report.Archive.Deposits) > 0
 			continue
 		}
 		v := c.volunteer(now, a.ID)
@@ -215,6 +218,10 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 		}
 	}
 	c.inStages(stages, func(s *stage) { s.hearAll(now) })
+	if deposited {
+		c.hearDeposits(now)
+	}
+	c.offerDeposits(now)
 }
 
 // Revoke puts a peer out at the next tick. Unlike that of one that has died, its contribution no longer counts.
@@ -246,6 +253,7 @@ func (c *Conductor) Tick(now time.Time) {
 		s.skipToPlan(now)
 	}
 	c.inStages(c.stages, func(s *stage) { s.tick(now) })
+	c.offerDeposits(now)
 	c.recordRounds(now)
 	c.watchTrainers(now)
 	c.runPipeline(now)

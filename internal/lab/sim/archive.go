@@ -87,12 +87,19 @@ func (p *peer) newArchivist() *archivist {
 func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, error) {
 	made, err := a.newFile(s.Step, int64(s.SizeBytes))
 	if f, ok := made.(*file); ok {
-		if f.archived = s; kind == archive.Snapshot {
+		if f.archived, f.kind = s, kind; kind == archive.Snapshot {
 			f.snapshot = s
 		}
 		a.ring()
 	}
 	return made, err
+}
+
+func (a *archivist) Commit(deposit member.File, as *pb.Snapshot) error {
+	f := deposit.(*file)
+	f.archived, f.kind = as, archive.Result
+	a.ring()
+	return nil
 }
 
 // SetAside takes a file from the archive without removing it.
@@ -114,12 +121,8 @@ func (a *archivist) SetAside(item *archive.Item) {
 func (a *archivist) SetUndoneAside(item *archive.Item) { a.w.judge.setUndoneAside(item.File.(*file)) }
 
 func (a *archivist) restoreItem(f *file) {
-	kind := archive.Result
-	if f.snapshot != nil {
-		kind = archive.Snapshot
-	}
 	fingerprint, chunks := f.inspect()
-	item := a.copies.Hold(kind, f.archived, f, fingerprint, chunks)
+	item := a.copies.Hold(f.kind, f.archived, f, fingerprint, chunks)
 	if !f.isDamaged() {
 		a.seal(item)
 		return
@@ -229,18 +232,23 @@ func (j *judge) isState(stage uint32, step uint64, data []byte) bool {
 
 // checkArchive holds what the archive claims against its disk, as it was synced.
 func (j *judge) checkArchive(report *pb.ArchiveReport) {
-	has := func(stage uint32, step uint64, snapshot bool) bool {
+	has := func(stage uint32, step uint64, kind archive.Kind) bool {
 		return slices.ContainsFunc(j.w.archive.files, func(f *file) bool {
-			return !f.removed && f.synced != nil && f.archived.Stage == stage && f.step == step && (f.snapshot != nil) == snapshot
+			return !f.removed && f.synced != nil && f.archived.Stage == stage && f.step == step && f.kind == kind
 		})
 	}
+	for _, at := range report.Deposits {
+		if !has(at.Stage, at.Step, archive.Deposit) || report.Stages[at.Stage].Trainer.GetStep()+1 != at.Step {
+			j.violate(stateKept, "the archive claims a deposit for step %d of stage %d, and lacks it or the step before", at.Step, at.Stage)
+		}
+	}
 	for stage, standing := range report.Stages {
-		if step := report.ExportStep; step != nil && !has(uint32(stage), *step, true) {
+		if step := report.ExportStep; step != nil && !has(uint32(stage), *step, archive.Snapshot) {
 			j.violate(stateKept, "the archive offers an export of step %d, and lacks stage %d", *step, stage)
 		}
 		at := standing.Trainer
-		for step := at.GetStep(); at != nil && !has(at.Stage, step, true); step = j.stepBefore(at.Stage, step) {
-			if step == 0 || (j.averages[stepKey{at.Stage, step}] != nil && !has(at.Stage, step, false)) {
+		for step := at.GetStep(); at != nil && !has(at.Stage, step, archive.Snapshot); step = j.stepBefore(at.Stage, step) {
+			if step == 0 || (j.averages[stepKey{at.Stage, step}] != nil && !has(at.Stage, step, archive.Result)) {
 				j.violate(stateKept, "the archive claims step %d of stage %d, and lacks step %d", at.Step, stage, step)
 			}
 		}

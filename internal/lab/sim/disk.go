@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -36,6 +37,7 @@ type file struct {
 	fetched   bool
 	snapshot  *pb.Snapshot
 	archived  *pb.Snapshot     // what an archive calls it, be it a snapshot or a result
+	kind      archive.Kind     // likewise
 	checksums map[int64]uint32 // by offset, of a snapshot that is being fetched
 }
 

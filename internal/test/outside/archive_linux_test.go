@@ -184,7 +184,6 @@ func TestARestoreDecidesWhatBecomesOfFilesThatWereTooOld(t *testing.T) {
 
 // The first weights are a pipe, so copying them takes as long as the test likes.
 func TestTheArchiveKeepsTheStateOfABackupThatIsSlow(t *testing.T) {
-	testkit.KnownBug(t, "a-slow-backup-misses-its-state", "the archive has let its state go")
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada := s.join("ada", 1)
 	s.startArchive("0")
