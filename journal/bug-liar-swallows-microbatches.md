@@ -1,12 +1,21 @@
 # A member that claims great speed can swallow a step's microbatches
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
-**How it shows.** A peer says that it is very fast and has nothing waiting. It is given nearly all microbatches, and does none. It can do so in every step, until it is revoked.
+**How it showed.** A peer said that it was very fast and had nothing waiting. It was given nearly all microbatches, and did none, in every step and in any stage.
+One that said that it was fast and full kept slow peers from being dealt any.
 
-**Cause.** Work is shared by each peer's own word for its speed.
+**Cause.** Work was shared by each peer's own word alone.
 
-**What was tried.** [Its word no longer ends the others' microbatches](bug-one-report-ends-every-step.md). A cap on one peer's share would slow honest stages, in which one may be fifty times as fast as another.
-To time it from outside is no fix either: one that answers at once with zeros wastes as much, and cannot be told from a fast machine without computing its work again. [The threat model](../docs/threat-model.md) lists it.
+**Fix.** Whoever gives a peer microbatches counts those that it has not seen come out again, also if they are called lost or handed back, and prices them at its own rate.
+A station sees the gradients itself. The dealer hears from the second stage what has come from whom, lets no peer owe over half of its window while another owes less, and deals to an idle peer when the best is full.
 
-**Test.** `TestAPeerThatClaimsGreatSpeedCannotSwallowTheStep` is expected to fail.
+**What lost.** A cap on one peer's share would slow honest stages, in which one may be fifty times as fast as another.
+
+**Tests.** `TestAPeerThatClaimsGreatSpeedCannotSwallowTheStep`, `TestNoStageLetsALiarSwallowTheStep` (five lies in each of three stages: the others finish 149 to 200 of 200),
+`TestALiarThatAsksFirstDoesNotTakeTheWholeStep`, `TestAPeerThatClaimsToBeQuickAndFullKeepsNoOtherIdle`, and `TestAWitnessThatDeniesWhatItGotStopsNothing`.
+
+**Cost.** `Shift` has a new field, `senders`. In 60 random honest swarms, in made-up time, steps took 0.05% longer on average.
+
+**Limits.** A liar still wastes about what is under way at once, which is a large part of a step of few microbatches, and can have the step wait ten deadlines for that.
+One that answers each with made-up values is given its share by its speed: it [sends false gradients](../docs/threat-model.md), which cannot be told without computing them again.

@@ -291,7 +291,9 @@ type Shift struct {
 	// Like compute_s, but of the latest tasks. Unlike the load, it says nothing of one that is overdue.
 	RecentComputeS float32 `protobuf:"fixed32,12,opt,name=recent_compute_s,json=recentComputeS,proto3" json:"recent_compute_s,omitempty"`
 	// The slower direction of its link, in bytes a second.
-	Link          float32 `protobuf:"fixed32,13,opt,name=link,proto3" json:"link,omitempty"`
+	Link float32 `protobuf:"fixed32,13,opt,name=link,proto3" json:"link,omitempty"`
+	// In the second stage: how many have come from each neighbour. The dealer has no other witness to the first stage's work.
+	Senders       []*Shift_Sender `protobuf:"bytes,14,rep,name=senders,proto3" json:"senders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +417,13 @@ func (x *Shift) GetLink() float32 {
 		return x.Link
 	}
 	return 0
+}
+
+func (x *Shift) GetSenders() []*Shift_Sender {
+	if x != nil {
+		return x.Senders
+	}
+	return nil
 }
 
 // A Load is what a sender needs to know to choose among peers.
@@ -796,6 +805,58 @@ func (x *Course_Deal) GetTo() uint64 {
 	return 0
 }
 
+type Shift_Sender struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Microbatches  uint32                 `protobuf:"varint,2,opt,name=microbatches,proto3" json:"microbatches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shift_Sender) Reset() {
+	*x = Shift_Sender{}
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shift_Sender) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shift_Sender) ProtoMessage() {}
+
+func (x *Shift_Sender) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shift_Sender.ProtoReflect.Descriptor instead.
+func (*Shift_Sender) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Shift_Sender) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Shift_Sender) GetMicrobatches() uint32 {
+	if x != nil {
+		return x.Microbatches
+	}
+	return 0
+}
+
 var File_swarmweave_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
@@ -832,7 +893,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x1a*\n" +
 	"\x04Deal\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"\xcd\x02\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\xc2\x03\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -847,7 +908,11 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	" \x01(\rR\asettled\x12\x14\n" +
 	"\x05early\x18\v \x01(\bR\x05early\x12(\n" +
 	"\x10recent_compute_s\x18\f \x01(\x02R\x0erecentComputeS\x12\x12\n" +
-	"\x04link\x18\r \x01(\x02R\x04link\"\xbb\x01\n" +
+	"\x04link\x18\r \x01(\x02R\x04link\x125\n" +
+	"\asenders\x18\x0e \x03(\v2\x1b.swarmweave.v1.Shift.SenderR\asenders\x1a<\n" +
+	"\x06Sender\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
+	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"\xbb\x01\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x1b\n" +
@@ -886,7 +951,7 @@ func file_swarmweave_v1_pipeline_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_pipeline_proto_rawDescData
 }
 
-var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_swarmweave_v1_pipeline_proto_goTypes = []any{
 	(*Pipeline)(nil),         // 0: swarmweave.v1.Pipeline
 	(*Course)(nil),           // 1: swarmweave.v1.Course
@@ -895,6 +960,7 @@ var file_swarmweave_v1_pipeline_proto_goTypes = []any{
 	(*Note)(nil),             // 4: swarmweave.v1.Note
 	(*Course_Neighbour)(nil), // 5: swarmweave.v1.Course.Neighbour
 	(*Course_Deal)(nil),      // 6: swarmweave.v1.Course.Deal
+	(*Shift_Sender)(nil),     // 7: swarmweave.v1.Shift.Sender
 }
 var file_swarmweave_v1_pipeline_proto_depIdxs = []int32{
 	0, // 0: swarmweave.v1.Course.pipeline:type_name -> swarmweave.v1.Pipeline
@@ -902,12 +968,13 @@ var file_swarmweave_v1_pipeline_proto_depIdxs = []int32{
 	5, // 2: swarmweave.v1.Course.after:type_name -> swarmweave.v1.Course.Neighbour
 	6, // 3: swarmweave.v1.Course.deals:type_name -> swarmweave.v1.Course.Deal
 	3, // 4: swarmweave.v1.Shift.load:type_name -> swarmweave.v1.Load
-	3, // 5: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 5: swarmweave.v1.Shift.senders:type_name -> swarmweave.v1.Shift.Sender
+	3, // 6: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_pipeline_proto_init() }
@@ -921,7 +988,7 @@ func file_swarmweave_v1_pipeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_pipeline_proto_rawDesc), len(file_swarmweave_v1_pipeline_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

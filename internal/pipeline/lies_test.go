@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -42,7 +45,6 @@ func TestACountThatGrowsForEverDoesNotHoldAnInheritedStep(t *testing.T) {
 }
 
 func TestAPeerThatClaimsGreatSpeedCannotSwallowTheStep(t *testing.T) {
-	testkit.KnownBug(t, "liar-swallows-microbatches", "the others finished")
 	s := uneven(t)
 	liar := s.stages[0][3]
 	liar.computeS = 1e8
@@ -50,4 +52,73 @@ func TestAPeerThatClaimsGreatSpeedCannotSwallowTheStep(t *testing.T) {
 	if s.run(); slices.Min(s.finished()) < microbatches/2 {
 		t.Errorf("the others finished %v", s.finished())
 	}
+}
+
+func TestNoStageLetsALiarSwallowTheStep(t *testing.T) {
+	quick := func() *pb.Load { return &pb.Load{Open: true, Rate: 1e4, ServiceS: 1e-4, Down: 1e9} }
+	for name, c := range map[string]struct {
+		shift func(*pb.Shift)
+		note  func(*pb.Note)
+	}{
+		"keeps them":             {},
+		"says that all are done": {shift: func(s *pb.Shift) { s.Load.Taken = microbatches }},
+		"says that it has them":  {shift: func(s *pb.Shift) { s.Load.Taken, s.Load.Held = microbatches, microbatches }},
+		"says that all are lost": {note: func(n *pb.Note) { n.Lost, n.Arrived = n.Arrived, nil }},
+		"hands them back":        {note: func(n *pb.Note) { n.Returned, n.Arrived = n.Arrived, nil }},
+	} {
+		for stage := range 3 {
+			s := uneven(t)
+			liar := s.stages[stage][3]
+			liar.computeS = 1e8
+			liar.lie = func(s *pb.Shift) {
+				if s.Load, s.Senders = quick(), nil; c.shift != nil {
+					c.shift(s)
+				}
+			}
+			liar.garble = func(payload []byte) []byte {
+				note := &pb.Note{}
+				testkit.Check(t, proto.Unmarshal(payload, note))
+				note.Arrived, note.Returned = append(note.Arrived, note.Returned...), nil
+				if note.Load = quick(); c.note != nil {
+					c.note(note)
+				}
+				payload, _ = proto.Marshal(note)
+				return payload
+			}
+			if tookS := s.run(); slices.Min(s.finished()) < microbatches/2 {
+				t.Errorf("if a peer of stage %d %s, the others finish %v in %.0f s", stage, name, s.finished(), tookS)
+			}
+		}
+	}
+}
+
+func TestAPeerThatClaimsToBeQuickAndFullKeepsNoOtherIdle(t *testing.T) {
+	s := even(t, &pb.Pipeline{Microbatches: 24, ActivationBytes: 1000}, 3, peer{up: 1e7, down: 1e7, computeS: 9})
+	s.stages[0][2].lie = func(s *pb.Shift) { s.Load = &pb.Load{Open: true, Rate: 100, ServiceS: 0.01, Down: 1e9, Queued: 202} }
+	if s.run(); slices.Min(s.finished()) != 24 {
+		t.Errorf("the others finished %v", s.finished())
+	}
+}
+
+func TestALiarThatAsksFirstDoesNotTakeTheWholeStep(t *testing.T) {
+	for _, held := range []uint32{0, microbatches} {
+		s := uneven(t)
+		for _, p := range s.stages[0][:3] {
+			p.trainerAt = s.now.Add(3 * time.Second)
+		}
+		liar := s.stages[0][3]
+		liar.computeS = 1e8
+		liar.lie = func(s *pb.Shift) {
+			s.Load = &pb.Load{Open: true, Rate: 1e4, ServiceS: 1e-4, Down: 1e9, Taken: microbatches, Held: held}
+		}
+		if tookS := s.run(); slices.Min(s.finished()) < microbatches/2 {
+			t.Errorf("if it says that it holds %d, the others finish %v in %.0f s", held, s.finished(), tookS)
+		}
+	}
+}
+
+func TestAWitnessThatDeniesWhatItGotStopsNothing(t *testing.T) {
+	s := uneven(t)
+	s.stages[1][0].lie = func(s *pb.Shift) { s.Senders = nil }
+	s.wantAll(45)
 }

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// A microbatch that waits at a peer counts this many more than one that it has passed on.
-	queueWeight = 3
+	// QueueWeight is how many more a microbatch that waits at a peer counts than one that it has passed on.
+	QueueWeight = 3
 	// A peer is shunned once the step has less time left than this many of its microbatches take.
 	endGame = 4
 	// A peer whose speed is only a guess has no more than this waiting.
@@ -36,6 +36,10 @@ type Candidate struct {
 	Load *pb.Load
 	// Unseen counts the microbatches on their way to it, which its load does not show yet.
 	Unseen int
+	// Owed counts those that the chooser has given it, and has not seen come out again, whatever its load says.
+	// OwedS is how long the chooser takes to have so many to give.
+	Owed  int
+	OwedS float64
 }
 
 // HasRoom reports whether the candidate takes microbatches, and has shown its speed or has few to show it with.
@@ -48,16 +52,21 @@ func (c Candidate) HasRoom() bool {
 // What a peer holds, over what it can carry, is the time that it would need if it worked flat out. Keeping that
 // level shares the work by capacity. It also turns work away from a peer that is slow, or has slow peers
 // after it, before anyone has measured why.
+//
+// All that is the peer's own word. What it owes is not, so one that swallows microbatches soon costs more than the others.
 func (c Candidate) Cost(course *pb.Course, microbatch uint64) float64 {
 	if course.Pipeline.EqualMicrobatches {
-		return float64(int(c.Load.Taken) + c.Unseen)
+		return float64(max(int(c.Load.Taken)+c.Unseen, c.Owed))
 	}
 	held, queued := float64(int(c.Load.Held)+c.Unseen), float64(int(c.Load.Queued)+c.Unseen)
-	cost := (1 + held + queueWeight*queued) / float64(c.Load.Rate)
-	// Everybody waits for the last microbatches, so those keep to quick peers.
+	return max((1+held+QueueWeight*queued)/float64(c.Load.Rate), c.OwedS) + c.LateS(course, microbatch)
+}
+
+// LateS keeps the last microbatches to quick peers, as everybody waits for them.
+func (c Candidate) LateS(course *pb.Course, microbatch uint64) float64 {
 	total := uint64(course.Pipeline.Microbatches)
 	leftS := float64(total-microbatch%total) / float64(course.Rate)
-	return cost + max(0, endGame*float64(c.Load.ServiceS)-leftS)
+	return max(0, endGame*float64(c.Load.ServiceS)-leftS)
 }
 
 // IsOpen reports whether a load comes from a peer that takes microbatches, and makes sense.

@@ -50,6 +50,7 @@ type peer struct {
 	overratedBy        float64   // its link is believed to be this many times its rate faster
 	trainerAt          time.Time // it has no trainer before this
 	lie                func(*pb.Shift)
+	garble             func(note []byte) []byte
 
 	station     *station.Station
 	dead        bool
@@ -198,6 +199,9 @@ func (s *swarm) replaceDealer(epoch uint64) {
 // settle does what a station's last event calls for.
 func (s *swarm) settle(p *peer) {
 	for _, letter := range p.station.Letters() {
+		if p.garble != nil {
+			letter.Frame.Payload = p.garble(letter.Frame.Payload)
+		}
 		s.carry(p, letter.Hop, letter.Frame)
 	}
 	for {

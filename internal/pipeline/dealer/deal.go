@@ -23,13 +23,14 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 	openRate, throughS := capacity(only(nodes, node.isOpen))
 	candidates, underWay := d.takeStock(first)
 	course := d.course()
-	for ; d.hasMore() && float64(underWay) < window*openRate*throughS; underWay++ {
-		best := d.choose(first, candidates, course)
+	for room := window * openRate * throughS; d.hasMore() && float64(underWay) < room; underWay++ {
+		best := d.choose(now, first, candidates, course, max(leastAhead, int(room/2)))
 		if best < 0 {
 			break
 		}
 		d.hands[first[best].ID].add(d.firstNumber() + d.next)
 		candidates[best].Unseen++
+		d.debts.owed[first[best].ID]++
 		d.next, d.movedAt, d.underWay, news = d.next+1, now, underWay+1, append(news, first[best].ID)
 	}
 	if underWay <= d.underWay/2 && d.underWay > 0 {
@@ -73,22 +74,32 @@ func (d *Dealer) firstNumber() uint64 {
 	return d.Epoch % prime * uint64(d.Pipeline.Microbatches)
 }
 
-// choose returns the candidate that gets the next microbatch, or -1 if it had better wait.
-func (d *Dealer) choose(first []Peer, candidates []pipeline.Candidate, course *pb.Course) int {
-	best, least := -1, 0.0
+// choose returns the candidate that gets the next microbatch, or -1 if it had better wait for one that is full.
+// That one's word keeps no other idle, unless the step would have to wait for that other, and even then not for long.
+// Nobody owes more than mostOwed while another, which may only be late, owes less.
+func (d *Dealer) choose(now time.Time, first []Peer, candidates []pipeline.Candidate, course *pb.Course, mostOwed int) int {
+	takes := func(p Peer) bool { return p.Present && !p.Quiet && !p.Excused && !p.Idled && !d.released[p.ID] }
+	limited := slices.ContainsFunc(first, func(p Peer) bool { return takes(p) && p.TakesMicrobatches() && d.debts.owed[p.ID] < mostOwed })
+	best, spare, isFull := -1, -1, false
+	var least, spareCost float64
 	for i, c := range candidates {
-		if !first[i].Present || first[i].Quiet || first[i].Excused || first[i].Idled || d.released[first[i].ID] || !c.HasRoom() {
+		if !takes(first[i]) || !c.HasRoom() {
 			continue
 		}
-		if cost := c.Cost(course, d.next); best < 0 || cost < least {
-			best, least = i, cost
+		held, queued := int(min(c.Load.Held, d.hands[first[i].ID].dealt)), int(c.Load.Queued)+c.Unseen
+		c.Owed = d.debts.owed[first[i].ID]
+		c.OwedS = float64(max(held, c.Owed)+pipeline.QueueWeight*c.Owed) / float64(course.Rate)
+		cost, owesMost := c.Cost(course, d.next), limited && c.Owed >= mostOwed
+		if best < 0 || cost < least {
+			best, least, isFull = i, cost, owesMost || float64(queued) >= leastAhead+dealAheadS*float64(c.Load.Rate)
+		}
+		isIdle := queued == 0 && c.Owed == 0 && int(c.Load.Held) < mostOwed
+		if isIdle && (c.LateS(course, d.next) == 0 || now.Sub(d.movedAt) > d.Deadline/2) && (spare < 0 || cost < spareCost) {
+			spare, spareCost = i, cost
 		}
 	}
-	if best < 0 {
-		return -1
-	}
-	if c := candidates[best]; float64(int(c.Load.Queued)+c.Unseen) >= leastAhead+dealAheadS*float64(c.Load.Rate) {
-		return -1
+	if isFull {
+		return spare
 	}
 	return best
 }

@@ -61,6 +61,7 @@ type Dealer struct {
 	released map[uint64]bool
 	staying  float64 // the rate without the released
 	backlogs map[uint64]backlog
+	debts    debts
 
 	next     uint64 // counts from 0
 	finished int    // by the peers of the first stage that are present
@@ -82,7 +83,7 @@ type Dealer struct {
 func New(config Config) *Dealer {
 	d := &Dealer{
 		Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, released: map[uint64]bool{}, backlogs: map[uint64]backlog{},
-		open: math.MaxInt, heldUpBy: -1,
+		debts: debts{map[uint64]int{}, map[[2]uint64]word{}}, open: math.MaxInt, heldUpBy: -1,
 	}
 	if config.Previous != nil && config.Previous.Plan == config.Plan {
 		d.wiring = config.Previous.wiring
@@ -142,6 +143,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 		d.begun, d.begunAt, d.movedAt = true, now, now
 	}
 	if d.IsRunning() {
+		d.hearWitnesses(stages)
 		news = append(news, d.deal(now, stages[0], nodes)...)
 		news = append(news, d.release(nodes)...)
 		d.closeSettled(stages)

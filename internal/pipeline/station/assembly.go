@@ -55,9 +55,11 @@ func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 	if n.after {
 		m := s.held[awaiting]
 		m.phase, m.data, m.to, n.urgent = backward, data, nil, true
+		n.owed--
 	} else {
 		s.take(&microbatch{number: f.Microbatch, data: data, from: n, ticket: ticket, again: s.closesRing(), urgent: f.Weight > 0})
 		n.answer(ticket, arrived)
+		n.brought++
 	}
 }
 

@@ -22,6 +22,11 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 		}
 		shift.Lost, shift.Settled, shift.Next, shift.Load = uint32(s.lost), uint32(s.settled), s.next, s.load(now, false)
 	}
+	for _, n := range s.neighbours {
+		if s.course.Stage == 1 && n.brought > 0 {
+			shift.Senders = append(shift.Senders, &pb.Shift_Sender{Id: n.id, Microbatches: uint32(n.brought)})
+		}
+	}
 	return shift
 }
 

@@ -157,11 +157,13 @@ func (s *Station) route(now time.Time, m *microbatch) bool {
 	var best *neighbour
 	var bestUnseen int
 	var least float64
+	rate, _ := s.capacity(now)
+	rate = min(rate, float64(s.course.Rate))
 	for _, n := range s.neighbours {
 		if !n.isOpen(now) {
 			continue
 		}
-		candidate := pipeline.Candidate{Load: n.load}
+		candidate := pipeline.Candidate{Load: n.load, Owed: n.owed, OwedS: float64(n.owed) / rate}
 		for _, other := range s.held {
 			if other.to == n && other.phase == leaving {
 				candidate.Unseen++
@@ -175,6 +177,7 @@ func (s *Station) route(now time.Time, m *microbatch) bool {
 		return false
 	}
 	s.tickets++
+	best.owed++
 	m.phase, m.to, m.toTicket, m.parcel = leaving, best, s.tickets, parcel{}
 	return true
 }

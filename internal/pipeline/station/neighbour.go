@@ -40,6 +40,8 @@ type neighbour struct {
 	load      *pb.Load
 	readyAt   time.Time // when its downlink has room for more
 	pastLives []uint64
+	// In all its lives: the microbatches that were routed to it and brought no gradient yet, and those that came from it.
+	owed, brought int
 	session
 
 	written   uint32 // the number of the last note to it
