@@ -46,6 +46,13 @@ def signs(names, first, blocks):
     return both[:, 0], both[:, 1], (mix(words[::4, None]) >> 48).astype("<u4")
 
 
+def turn(v, sign):
+    """T with 1, and T' with -1. Every sum is below 2^53."""
+    c = (mix(np.arange(1, 65, dtype=np.uint64)) >> 40).astype(float)
+    d, low, high = sign * np.floor(np.sqrt(2.0**48 - c * c)), v[:, :64], v[:, 64:]
+    return np.floor((np.hstack([c * low + d * high, c * high - d * low]) + 2**23) / 2**24)
+
+
 def code(values, first, bits, names):
     """Returns a chunk's bytes, and what they decode to. Every block must be finite, and have some value but 0."""
     if bits == LOSSLESS:
@@ -55,15 +62,15 @@ def code(values, first, bits, names):
     k = np.minimum(127, 146 - (x.view("<u4") >> 23 & 255).max(axis=1, keepdims=True).astype(int))
     u = np.trunc(x * 2.0**k)
     n = (u * u).sum(axis=1, keepdims=True)
-    y = (b * ((a * u) @ HADAMARD)) @ HADAMARD
+    y = (b * turn((a * u) @ HADAMARD, 1)) @ HADAMARD
     cells = np.minimum(1279, np.trunc(np.abs(y).astype("<f4") * (256 / np.sqrt(128 * n)).astype("<f4")))
     levels = LEVELS[bits]
     index = np.searchsorted(levels[:-1] + levels[1:], 16 * cells + 8)
     p = (np.abs(y) * levels[index]).sum(axis=1, keepdims=True)
     scale = ((n / p * 2.0 ** (18 - k)).astype("<f4").view("<u4") + dither) >> 16
     planes = [y < 0] + [index >> shift & 1 for shift in reversed(range(bits - 1))]
-    coded = np.hstack([scale.astype("<u2").view("u1"), np.packbits(np.hstack(planes), axis=1, bitorder="little")])
-    w = a * ((b * (np.where(y < 0, -levels[index], levels[index]) @ HADAMARD)) @ HADAMARD) + 0.0
+    coded = np.hstack([(scale | 0x8000).astype("<u2").view("u1"), np.packbits(np.hstack(planes), axis=1, bitorder="little")])
+    w = a * (turn(b * (np.where(y < 0, -levels[index], levels[index]) @ HADAMARD), -1) @ HADAMARD) + 0.0
     return coded.tobytes(), (w * 2.0**-18 * (scale << 16).view("<f4")).astype("<f4").ravel()[: len(values)]
 
 
@@ -92,11 +99,11 @@ def result(receipt, inputs):
     step, bits, hashes, decoded = (receipt["step"], receipt["stage"]), receipt["result_bits"], b"", []
     starts = range(0, receipt["values"], CHUNK)
     for chunk, first in enumerate(starts):
-        turn, groups = chunk // max(1, len(starts) // 4096) * 2654435769 % 2**32, {}
+        its_turn, groups = chunk // max(1, len(starts) // 4096) * 2654435769 % 2**32, {}
         for m in receipt["members"]:
             parts = groups.setdefault(m["group"], [])
             if m["weight"]:
-                own_bits = [r["bits"] for r in m["coding"] if r["from_turn"] <= turn][-1]
+                own_bits = [r["bits"] for r in m["coding"] if r["from_turn"] <= its_turn][-1]
                 _, part = code(inputs[m["id"]][first : first + CHUNK], first, own_bits, (*step, 0, int(m["id"], 16)))
                 parts.append((m["weight"], part))
         means = {group: mean(parts) for group, parts in sorted(groups.items()) if parts}

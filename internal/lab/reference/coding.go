@@ -5,6 +5,7 @@ package reference
 import (
 	"encoding/binary"
 	"math"
+	"math/big"
 )
 
 const (
@@ -95,6 +96,7 @@ func (b *block) encode(x *[BlockValues]float32, bits int) {
 	}
 	y.flip(b.a)
 	y.hadamard()
+	y.turn(1)
 	y.flip(b.b)
 	y.hadamard()
 
@@ -107,7 +109,7 @@ func (b *block) encode(x *[BlockValues]float32, bits int) {
 		level := l[b.index[i]]
 		b.q[i], p = sign*level, p+int64(size)*int64(level)
 	}
-	b.scale = uint16((math.Float32bits(float32(math.Ldexp(float64(n)/float64(p), 18-k))) + uint32(mix(b.a[0])>>48)) >> 16)
+	b.scale = 0x8000 | uint16((math.Float32bits(float32(math.Ldexp(float64(n)/float64(p), 18-k))) + uint32(mix(b.a[0])>>48)) >> 16)
 }
 
 // blank makes the block whose planes are all zeros.
@@ -137,9 +139,12 @@ func (b *block) decode(x *[BlockValues]float32) {
 	w := b.q
 	w.hadamard()
 	w.flip(b.b)
+	if b.scale >= 0x8000 {
+		w.turn(-1)
+	}
 	w.hadamard()
 	w.flip(b.a)
-	unit := 0x1p-18 * float64(math.Float32frombits(uint32(b.scale)<<16))
+	unit := 0x1p-18 * float64(math.Float32frombits(uint32(b.scale&0x7fff)<<16))
 	for i, whole := range &w {
 		x[i] = float32(float64(whole) * unit) // the product is exact, so this rounds once
 	}
@@ -163,6 +168,22 @@ var signsOf = func() (table [16][4]int32) {
 	}
 	return table
 }()
+
+var cosines, sines = func() (c, d [BlockValues / 2]int64) {
+	for i := range c {
+		c[i] = int64(mix(uint64(i)+1) >> 40)
+		d[i] = new(big.Int).Sqrt(big.NewInt(1<<48 - c[i]*c[i])).Int64()
+	}
+	return c, d
+}()
+
+// turn is T with 1, and T' with -1.
+func (v *integers) turn(sign int64) {
+	for i, c := range &cosines {
+		d, low, high := sign*sines[i], int64(v[i]), int64(v[i+64])
+		v[i], v[i+64] = int32((c*low+d*high+1<<23)>>24), int32((c*high-d*low+1<<23)>>24)
+	}
+}
 
 // hadamard multiplies by the matrix of order 128, which is the Kronecker product of those of orders 8, 8 and 2.
 // Each pass also transposes, so that the next finds its eight values side by side.

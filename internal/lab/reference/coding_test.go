@@ -20,8 +20,8 @@ func bytesOf(values []float32) (data []byte) {
 
 func TestTheExampleOfTheDocument(t *testing.T) {
 	for bits, want := range map[int]string{
-		1: "77eb7ba27da25347 05acf335f4a81d3b", 2: "25e75c7c9e931d09 8d6c128764ee50fe",
-		4: "7ea6280054f7f19b 9353bf8e54e5237b", 8: "587d20b4d601ff33 846e1411366f09ec",
+		1: "16a4c59add8420ef 39f8789fcc218f3c", 2: "606bfa4180c5bb95 429b09796f4586ed",
+		4: "6ac114cf9d8084c3 aa8ea84c14509137", 8: "c7ea078e6f19f790 e377a9c24eee0fe6",
 	} {
 		values, coded := make([]float32, 200), []byte(nil)
 		for i := range values {

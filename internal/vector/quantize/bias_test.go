@@ -2,12 +2,12 @@ package quantize
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"gonum.org/v1/gonum/stat/distuv"
-
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const (
@@ -88,13 +88,34 @@ func TestEveryPrecisionIsUnbiased(t *testing.T) {
 }
 
 func TestABlockWithOneVastValueIsUnbiased(t *testing.T) {
-	testkit.KnownBug(t, "coder-is-biased-beside-a-spike", "it is biased")
 	truth := heavyTailed(rand.New(rand.NewPCG(9, 9)), biasValues)
 	for i := 0; i < len(truth); i += BlockValues {
 		truth[i] = 3000
 	}
 	if isBiased(truth, func(step uint64) []float32 { return roundTrip(Coding{1, NewRotation(step)}, truth) }) {
 		t.Error("it is biased")
+	}
+}
+
+// Any few values of one size would make a lattice, and so would a block that is flat.
+func TestSmallValuesBesideLargeOnesAreUnbiasedAtEveryPrecision(t *testing.T) {
+	for _, large := range []int{1, 2, 4, BlockValues} {
+		random := rand.New(rand.NewPCG(10, 10))
+		truth := heavyTailed(random, biasValues)
+		for block := range slices.Chunk(truth, BlockValues) {
+			size := float32(math.Pow(10, 2.5+3*random.Float64()))
+			for i := 0; i < BlockValues; i += BlockValues / large {
+				block[i] += size
+			}
+			for i := range block {
+				block[i] /= size
+			}
+		}
+		for _, bits := range []Bits{1, 2, 4, 8} {
+			if isBiased(truth, func(step uint64) []float32 { return roundTrip(Coding{bits, NewRotation(step)}, truth) }) {
+				t.Errorf("beside %d large values, %d bits are biased", large, bits)
+			}
+		}
 	}
 }
 

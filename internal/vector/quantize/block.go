@@ -18,6 +18,8 @@ const (
 	tooLarge  = 0x1p120 // for a value: its block's decoding might overflow
 	maxScale  = 0x1p110 // decodes to less than tooLarge, so that a mean can be coded again
 	nanScale  = 0x7fc0
+	// No scale is negative, so its highest bit is free to mark a turn. Older releases have left results on disk without one.
+	turned = 0x8000
 )
 
 // Blocks are rotated in integers. Those add up to the same in any order, on any processor.
@@ -41,6 +43,7 @@ func encodeBlock(coded []byte, values *floats, bits Bits, flips *flips) {
 		return
 	}
 	transform(&v, &flips[0])
+	turn(&v, &noFlips, forth)
 	transform(&v, &flips[1])
 	toCell := float32(cellsPerDeviation / math.Sqrt(BlockValues*squares))
 	overlap := float64(pack(coded[scaleBytes:], &v, toCell, &nearest[bits]))
@@ -48,20 +51,25 @@ func encodeBlock(coded []byte, values *floats, bits Bits, flips *flips) {
 	scale := float32(squares / overlap / levelUnit * math.Float64frombits(uint64(1023-shift)<<52))
 	// At high precisions the scale hardly varies, so rounding it to the nearest would err the same way every time.
 	dither := uint32(mix(binary.LittleEndian.Uint64(flips[0][:])) >> 48)
-	binary.LittleEndian.PutUint16(coded, uint16((math.Float32bits(scale)+dither)>>16))
+	binary.LittleEndian.PutUint16(coded, turned|uint16((math.Float32bits(scale)+dither)>>16))
 }
 
 func decodeBlock(values *floats, coded []byte, bits Bits, flips *flips) {
 	var v integers
 	unpack(&v, coded[scaleBytes:], &levels[bits])
 	transform(&v, (*mask)(coded[scaleBytes:]))
-	transform(&v, &flips[1])
+	if binary.LittleEndian.Uint16(coded)&turned == 0 {
+		transform(&v, &flips[1])
+	} else {
+		turn(&v, &flips[1], back)
+		transform(&v, &noFlips)
+	}
 	toFloat(values, &v, &flips[0], scaleOf(coded))
 }
 
 func blockSquares(coded []byte, bits Bits) float64 {
 	scale := float64(scaleOf(coded))
-	if !(math.Abs(scale) <= maxScale) {
+	if !(scale <= maxScale) {
 		return math.NaN()
 	}
 	var v integers
@@ -71,5 +79,5 @@ func blockSquares(coded []byte, bits Bits) float64 {
 }
 
 func scaleOf(coded []byte) float32 {
-	return math.Float32frombits(uint32(binary.LittleEndian.Uint16(coded)) << 16)
+	return math.Float32frombits(uint32(binary.LittleEndian.Uint16(coded)&^turned) << 16)
 }

@@ -88,6 +88,20 @@ func hadamard4(a, b, c, d int32) (_, _, _, _ int32) {
 	return a + c, b + d, a - c, b - d
 }
 
+// turn negates the numbers that m marks, and then turns each pair, rounding to the nearest.
+func turn(v *integers, m *mask, by *angles) {
+	if useAVX2 {
+		turnAVX2(v, m, by)
+		return
+	}
+	const pairs, half = BlockValues / 2, 1 << (angleBits - 1)
+	for i := range pairs {
+		a, b := int64(v[i]*signs[m[i/8]][i%8]), int64(v[pairs+i]*signs[m[(pairs+i)/8]][i%8])
+		cos, sin := int64(by.cos[i]), int64(by.sin[i])
+		v[i], v[pairs+i] = int32((cos*a+sin*b+half)>>angleBits), int32((cos*b-sin*a+half)>>angleBits)
+	}
+}
+
 // Eight codes are moved to and from the planes at once, as the bytes of one word.
 const (
 	lowBits      = 0x0101010101010101

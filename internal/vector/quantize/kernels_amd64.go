@@ -20,6 +20,9 @@ func toFloatAVX2(values *floats, v *integers, m *mask, unit, scale float32)
 func transformAVX2(v *integers, m *mask)
 
 //go:noescape
+func turnAVX2(v *integers, m *mask, by *angles)
+
+//go:noescape
 func packAVX2(planes *byte, bits int, v *integers, toCell float32, nearest *[cells]choice) int64
 
 //go:noescape

@@ -130,6 +130,44 @@ TEXT ·transformAVX2(SB), NOSPLIT, $0-16
 	VZEROUPPER
 	RET
 
+// TURN turns the even numbers of Y0 and Y1, by the cosines in Y2 and the sines in Y3, into the int64s of a and b.
+#define TURN(a, b) \
+	VPMULDQ Y0, Y2, a; VPMULDQ Y1, Y3, Y8; VPADDQ Y15, a, a; VPADDQ Y8, a, a; \
+	VPMULDQ Y1, Y2, b; VPMULDQ Y0, Y3, Y8; VPADDQ Y15, b, b; VPSUBQ Y8, b, b
+
+// MERGE stores a row whose even and odd numbers are int64s in two registers.
+#define MERGE(row, even, odd) \
+	VPSRLQ $const_angleBits, even, even; VPSLLQ $(32-const_angleBits), odd, odd; \
+	VPBLENDD $0xaa, odd, even, even; STORE(row, even)
+
+TEXT ·turnAVX2(SB), NOSPLIT, $0-24
+	MOVQ         v+0(FP), DI
+	MOVQ         m+8(FP), SI
+	MOVQ         by+16(FP), DX
+	LEAQ         ·signs(SB), R8
+	MOVQ         $(1<<(const_angleBits-1)), AX
+	VMOVQ        AX, X15
+	VPBROADCASTQ X15, Y15
+	XORL         AX, AX
+
+loop:
+	LOAD(0, Y0); LOAD(8, Y1)
+	VMOVDQU angles_cos(DX), Y2
+	VMOVDQU angles_sin(DX), Y3
+	TURN(Y4, Y5)
+	VPSRLQ  $32, Y0, Y0
+	VPSRLQ  $32, Y1, Y1
+	VPSRLQ  $32, Y2, Y2
+	VPSRLQ  $32, Y3, Y3
+	TURN(Y6, Y7)
+	MERGE(0, Y4, Y6); MERGE(8, Y5, Y7)
+	INCQ    SI
+	ADDQ    $32, DI
+	ADDQ    $32, DX
+	NEXT(64, loop)
+	VZEROUPPER
+	RET
+
 // CHOOSE writes a row's signs, adds its products with its levels to Y0, and leaves the levels' indexes in y.
 #define CHOOSE(row, y) \
 	VMOVDQU (32*row)(SI)(AX*1), Y1; VMOVMSKPS Y1, BX; MOVB BX, row(DI); VPABSD Y1, Y1; \

@@ -155,7 +155,7 @@ func (c Coding) IsFinite(coded []byte) bool {
 		return carried>>31 == 0
 	}
 	for at := 0; at+scaleBytes <= len(coded); at += c.Bits.blockBytes() {
-		if !(math.Abs(float64(scaleOf(coded[at:]))) <= maxScale) {
+		if !(scaleOf(coded[at:]) <= maxScale) {
 			return false
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -68,10 +69,10 @@ func TestTheDocumentedExample(t *testing.T) {
 		values[i] = float32(i*i%97-48) / 8
 	}
 	for bits, want := range map[Bits]string{
-		1: "77eb7ba27da25347 05acf335f4a81d3b",
-		2: "25e75c7c9e931d09 8d6c128764ee50fe",
-		4: "7ea6280054f7f19b 9353bf8e54e5237b",
-		8: "587d20b4d601ff33 846e1411366f09ec",
+		1: "16a4c59add8420ef 39f8789fcc218f3c",
+		2: "606bfa4180c5bb95 429b09796f4586ed",
+		4: "6ac114cf9d8084c3 aa8ea84c14509137",
+		8: "c7ea078e6f19f790 e377a9c24eee0fe6",
 	} {
 		coding, decoded := Coding{bits, NewRotation(7, 3)}, make([]float32, len(values))
 		coded := coding.Encode(nil, values, 256)
@@ -80,6 +81,16 @@ func TestTheDocumentedExample(t *testing.T) {
 		if got := fmt.Sprintf("%x %x", first[:8], second[:8]); got != want {
 			t.Errorf("%d bits hash to %s, and docs/coding.md says %s", bits, got, want)
 		}
+	}
+}
+
+func TestResultsThatAnOlderReleaseLeftOnDiskDecodeAsTheyDid(t *testing.T) {
+	coded, _ := hex.DecodeString("8e406144374c77583ea34931e83fe6bb602b6190a8c1a5005112241ca026155610055340" +
+		"715d86edef2a05e50b90f262ad46bd17c0c6d248500c0b400c18422526499062")
+	decoded := make([]float32, 200)
+	Coding{2, NewRotation(7, 3)}.Decode(decoded, coded, 256)
+	if got := fmt.Sprintf("%.8x", sha256.Sum256(Plain.Encode(nil, decoded, 0))); got != "8d6c128764ee50fe" {
+		t.Errorf("they hash to %s", got)
 	}
 }
 

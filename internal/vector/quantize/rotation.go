@@ -1,6 +1,9 @@
 package quantize
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // A Rotation seeds the random signs of every block of one vector. The errors of vectors with different rotations
 // are independent, and so cancel in a mean: give each sender, in each step, one of its own.
@@ -28,6 +31,26 @@ func (r Rotation) draw(f *flips, first int) {
 		state += golden
 		binary.LittleEndian.PutUint64(f[word/2][word%2*8:], mix(state))
 	}
+}
+
+var noFlips mask
+
+// Signs and Hadamard transforms alone would put one large value's images on a lattice. The small ones would then decide
+// the signs of those at zero, and come out too large. So between the transforms, each value of the first half is turned
+// with its partner in the second, by an angle of its own.
+type angles struct{ cos, sin [BlockValues / 2]int32 }
+
+const angleBits = 24
+
+var forth, back = anglesOf(1), anglesOf(-1)
+
+func anglesOf(direction int32) *angles {
+	var a angles
+	for i := range a.cos {
+		cos := mix(uint64(i+1)) >> (64 - angleBits)
+		a.cos[i], a.sin[i] = int32(cos), direction*int32(math.Sqrt(float64(1<<(2*angleBits)-cos*cos)))
+	}
+	return &a
 }
 
 // golden and mix are the increment and the output function of SplitMix64.
