@@ -1,13 +1,25 @@
-# With `init --weights`, all but the weights of the first state rests on one seat's word
+# With `init --weights`, all but the weights of the first state rested on one seat's word
 
-**Open.** SECURITY, WRONG
+**Fixed.** SECURITY, WRONG
 
-**How it shows.** The seat that makes a stage's first state keeps the organiser's weights, and adds a momentum of its own. All others load it, and the first step then moves the weights wherever it likes.
-It can also choose new adapters' values. And if it commits step 1 alone, peers that come later may take its state of that step without ever loading the first.
+**How it showed.** The seat that made a stage's first state kept the organiser's weights, and added a momentum of its own. All others loaded it, and the first step then moved the weights wherever it liked.
+It could as well choose the learning rate, the schedule, the sketches' tolerance, new adapters, and any tensor that [had no digest](bug-first-weights-are-not-the-organisers.md).
 
-**Cause.** Only a trainer can make a state from the organiser's file, and only one does.
+**Cause.** Only a trainer can make a state from the organiser's file, and the others loaded all of that state.
 
-**Tried.** [Digests](bug-first-weights-are-not-the-organisers.md) now cover the weights. They cannot cover the rest: the ledger does not know what an optimizer makes of a file, and adapters begin at random.
-To ask two keys for the same bytes would stop a stage of one, and every run with adapters. Not tried: each trainer could keep its own new optimizer at step 0, where the file has no state for it.
+**Fix.** They now take only what has been checked.
 
-**Test.** Python: `test_a_run_begins_with_no_optimizer_state_that_the_organiser_did_not_give`, expected to fail.
+- The ledger also has digests of an export's optimizer tensors, and its other values. Every tensor has at least a digest in its own type.
+- The peer tells its trainer which tensors it has checked. The trainer loads those, and keeps its own settings and schedule, which are the recipe's.
+- New adapters are random, and seeds may differ, so they cannot be compared. They must be like those that the trainer's own script made: zero or constant where those are, and otherwise of their size, within a factor of 4.
+  After step 1 they must only be no larger, as a script may have loaded trained ones.
+
+A joiner recomputes the steps that one seat took alone, and so begins from the checked state. How far that reaches is [another matter](bug-lone-replica-is-believed.md).
+
+**Tests.** Python, in `test_first_weights.py`: `test_a_run_begins_with_no_optimizer_state_that_the_organiser_did_not_give`, `test_a_forged_beginning_moves_nobody_elses_weights`, and the three after them.
+
+**Left.** The author still chooses which draw of that size the adapters are; no check can tell that from luck. An organiser who minds puts them into the file.
+A tensor is not checked if the model has it in another type than the file, and it has a NaN or a subnormal value, or either type is not float32, bfloat16 or float16. Runs that an older release created are as before.
+
+**Cost.** About 70 bytes in the ledger for each of an export's optimizer tensors, new fields in two replies, and a pass over the trained weights at the wrapping if any are frozen.
+A first trainer can no longer bring trained adapters beside the organiser's base: they belong in the file.

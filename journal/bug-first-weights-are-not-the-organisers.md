@@ -11,7 +11,7 @@ If they differ, it names their author, and gives no state of that stage until th
 
 **Tests.** Python: `test_first_weights_that_are_not_the_organisers_are_refused_until_their_author_is_revoked`, `test_the_organisers_weights_pass_their_check_in_a_model_of_another_type`; firstweights: `TestOnlyTheOrganisersValuesPass`.
 
-**Left.** Not checked: tensors of other types or with a NaN or a subnormal value, and runs that an older release created. The rest of the first state is [an open bug](bug-first-optimizer-state-is-believed.md).
+**Left.** The rest of the first state, and tensors of other types, were [mended later](bug-first-optimizer-state-is-believed.md).
 
 **Cost.** 38 more bytes for each tensor in the ledger, and new fields in a request and its reply. `init` reads the file once more, and converts it. Loading first weights takes a call and a pass over them.
 

@@ -2,6 +2,8 @@
 // docs/local-api.md describes the same for other languages.
 package trainer
 
+import "encoding/json"
+
 // The operations of a Request.
 const (
 	// OpStatus asks the peer about itself.
@@ -180,6 +182,16 @@ type State struct {
 	Step  uint64 `json:"step"`
 	// Path, in a reply, names a read-only file with the bytes that a trainer saved. Without one, start afresh.
 	Path string `json:"path,omitempty"`
+	// Checked, in a reply, comes with a state of step 0 that was made from the organiser's file.
+	Checked *Checked `json:"checked,omitempty"`
+}
+
+// Checked is what a state has from the organiser's file. All else in it is only its author's word.
+type Checked struct {
+	Author  string   `json:"author"`
+	Tensors []string `json:"tensors"`
+	// OptimizerState has each weight's values that are no tensors.
+	OptimizerState json.RawMessage `json:"optimizer_state"`
 }
 
 // A Recipe says what one stage trains, and how.

@@ -56,7 +56,8 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	if request.Checks {
-		reply.Expected = firstweights.Expected(recipe.Of(kept, request.Stage), run.Weights)
+		stage := recipe.Of(kept, request.Stage)
+		reply.Expected, reply.OptimizerState = firstweights.Expected(stage, run.Weights), firstweights.OptimizerState(stage, run.Weights)
 	}
 	return reply, nil
 }

@@ -91,6 +91,7 @@ type Tensor struct {
 	TiedNames []string `protobuf:"bytes,7,rep,name=tied_names,json=tiedNames,proto3" json:"tied_names,omitempty"`
 	// Only of the organiser's first weights: see package firstweights.
 	Digests       []byte `protobuf:"bytes,8,opt,name=digests,proto3" json:"digests,omitempty"`
+	TypeInFile    string `protobuf:"bytes,9,opt,name=type_in_file,json=typeInFile,proto3" json:"type_in_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +180,13 @@ func (x *Tensor) GetDigests() []byte {
 		return x.Digests
 	}
 	return nil
+}
+
+func (x *Tensor) GetTypeInFile() string {
+	if x != nil {
+		return x.TypeInFile
+	}
+	return ""
 }
 
 type RecipeReply struct {
@@ -424,9 +432,11 @@ type FirstWeightsReply struct {
 	// Another peer has fixed them. They are not yet fixed for the caller, but it need not wait before it fixes them too.
 	InUse bool `protobuf:"varint,5,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
 	// For a caller that checks: the tensors that they must have from the organiser's file.
-	Expected      []*Tensor `protobuf:"bytes,6,rep,name=expected,proto3" json:"expected,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Expected []*Tensor `protobuf:"bytes,6,rep,name=expected,proto3" json:"expected,omitempty"`
+	// With those: what the file has for the stage's optimizer besides tensors, as WeightsFile has it.
+	OptimizerState string `protobuf:"bytes,7,opt,name=optimizer_state,json=optimizerState,proto3" json:"optimizer_state,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FirstWeightsReply) Reset() {
@@ -501,13 +511,24 @@ func (x *FirstWeightsReply) GetExpected() []*Tensor {
 	return nil
 }
 
+func (x *FirstWeightsReply) GetOptimizerState() string {
+	if x != nil {
+		return x.OptimizerState
+	}
+	return ""
+}
+
 // A WeightsFile describes the safetensors file that the organiser gave for the first weights.
 type WeightsFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Tensors       []*Tensor              `protobuf:"bytes,2,rep,name=tensors,proto3" json:"tensors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Sha256  []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Tensors []*Tensor              `protobuf:"bytes,2,rep,name=tensors,proto3" json:"tensors,omitempty"`
+	// An export has the optimizer's state too: tensors, and a JSON object with each weight's other values.
+	// That is empty only if an older release created the run, and so described neither.
+	OptimizerTensors []*Tensor `protobuf:"bytes,3,rep,name=optimizer_tensors,json=optimizerTensors,proto3" json:"optimizer_tensors,omitempty"`
+	OptimizerState   string    `protobuf:"bytes,4,opt,name=optimizer_state,json=optimizerState,proto3" json:"optimizer_state,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WeightsFile) Reset() {
@@ -552,6 +573,20 @@ func (x *WeightsFile) GetTensors() []*Tensor {
 		return x.Tensors
 	}
 	return nil
+}
+
+func (x *WeightsFile) GetOptimizerTensors() []*Tensor {
+	if x != nil {
+		return x.OptimizerTensors
+	}
+	return nil
+}
+
+func (x *WeightsFile) GetOptimizerState() string {
+	if x != nil {
+		return x.OptimizerState
+	}
+	return ""
 }
 
 type WeightsRequest struct {
@@ -760,7 +795,7 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x04ring\x18Z \x01(\bR\x04ring\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcc\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xee\x01\n" +
 	"\x06Tensor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shape\x18\x02 \x03(\x04R\x05shape\x12\x12\n" +
@@ -770,7 +805,9 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x06buffer\x18\x06 \x01(\bR\x06buffer\x12\x1d\n" +
 	"\n" +
 	"tied_names\x18\a \x03(\tR\ttiedNames\x12\x18\n" +
-	"\adigests\x18\b \x01(\fR\adigests\"z\n" +
+	"\adigests\x18\b \x01(\fR\adigests\x12 \n" +
+	"\ftype_in_file\x18\t \x01(\tR\n" +
+	"typeInFile\"z\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +
@@ -787,7 +824,7 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x05offer\x18\x02 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05offer\x12+\n" +
 	"\x04lost\x18\x03 \x01(\v2\x17.swarmweave.v1.SnapshotR\x04lost\x12)\n" +
 	"\x03fix\x18\x04 \x01(\v2\x17.swarmweave.v1.SnapshotR\x03fix\x12\x16\n" +
-	"\x06checks\x18\x05 \x01(\bR\x06checks\"\xf8\x01\n" +
+	"\x06checks\x18\x05 \x01(\bR\x06checks\"\xa1\x02\n" +
 	"\x11FirstWeightsReply\x121\n" +
 	"\x05first\x18\x01 \x01(\v2\x1b.swarmweave.v1.FirstWeightsR\x05first\x12\x1e\n" +
 	"\n" +
@@ -797,10 +834,13 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x04 \x01(\rR\n" +
 	"deadlineMs\x12\x15\n" +
 	"\x06in_use\x18\x05 \x01(\bR\x05inUse\x121\n" +
-	"\bexpected\x18\x06 \x03(\v2\x15.swarmweave.v1.TensorR\bexpected\"V\n" +
+	"\bexpected\x18\x06 \x03(\v2\x15.swarmweave.v1.TensorR\bexpected\x12'\n" +
+	"\x0foptimizer_state\x18\a \x01(\tR\x0eoptimizerState\"\xc3\x01\n" +
 	"\vWeightsFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12/\n" +
-	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\"&\n" +
+	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\x12B\n" +
+	"\x11optimizer_tensors\x18\x03 \x03(\v2\x15.swarmweave.v1.TensorR\x10optimizerTensors\x12'\n" +
+	"\x0foptimizer_state\x18\x04 \x01(\tR\x0eoptimizerState\"&\n" +
 	"\x0eWeightsRequest\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\"\"\n" +
 	"\fWeightsPiece\x12\x12\n" +
@@ -842,13 +882,14 @@ var file_swarmweave_v1_recipe_proto_depIdxs = []int32{
 	3,  // 5: swarmweave.v1.FirstWeightsReply.first:type_name -> swarmweave.v1.FirstWeights
 	1,  // 6: swarmweave.v1.FirstWeightsReply.expected:type_name -> swarmweave.v1.Tensor
 	1,  // 7: swarmweave.v1.WeightsFile.tensors:type_name -> swarmweave.v1.Tensor
-	1,  // 8: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
-	10, // 9: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 8: swarmweave.v1.WeightsFile.optimizer_tensors:type_name -> swarmweave.v1.Tensor
+	1,  // 9: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
+	10, // 10: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_recipe_proto_init() }

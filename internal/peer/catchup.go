@@ -52,7 +52,7 @@ func (c *call) catchUp() (trainer.Reply, error) {
 			var may bool
 			if may, err = c.mayLoad(leg); may {
 				c.noteLoad(leg)
-				return replyWith(leg), nil
+				return c.withChecked(replyWith(leg)), nil
 			}
 		default:
 			err = c.await(func(now time.Time) (bool, error) { return !c.isRereading(now), nil })

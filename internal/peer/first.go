@@ -72,6 +72,19 @@ func (c *call) mayLoad(leg holder.Leg) (bool, error) {
 		"that peer, and ask again. If a step has committed, it takes a new run", first.Author, s.Stage, forged.why)
 }
 
+// withChecked follows mayLoad, and tells the trainer how much of first weights it may believe.
+func (c *call) withChecked(reply trainer.Reply) trainer.Reply {
+	if reply.State == nil || reply.State.Step > 0 || c.first.GetOptimizerState() == "" {
+		return reply
+	}
+	checked := &trainer.Checked{Author: c.first.First.GetAuthor(), Tensors: []string{}, OptimizerState: []byte(c.first.OptimizerState)}
+	for _, tensor := range c.first.Expected {
+		checked.Tensors = append(checked.Tensors, tensor.Name)
+	}
+	reply.State.Checked = checked
+	return reply
+}
+
 // A forgery is first weights that are not the organiser's.
 type forgery struct {
 	snapshot *pb.Snapshot

@@ -1,5 +1,8 @@
 """The organiser's first weights are taken whole, or refused."""
 
+import contextlib
+import copy
+
 import pytest
 import safetensors.torch
 import torch
@@ -37,9 +40,8 @@ def test_first_weights_must_be_whole_in_spite_of_a_buffer_and_a_frozen_table(swa
         Optimizer(ada, model := Tied(), torch.optim.SGD(model.parameters()))
 
 
-def test_first_weights_that_are_not_the_organisers_are_refused_until_their_author_is_revoked(swarm_of, tmp_path):
-    safetensors.torch.save_model(trained := Tied(), tmp_path / "model.safetensors")
-    swarm, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
+@contextlib.contextmanager
+def giving_up():
     bear = Patience.bear
 
     def give_up(patience, error):
@@ -47,9 +49,16 @@ def test_first_weights_that_are_not_the_organisers_are_refused_until_their_autho
             raise error
         bear(patience, error)
 
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Patience, "bear", give_up)
+        yield patch
+
+
+def test_first_weights_that_are_not_the_organisers_are_refused_until_their_author_is_revoked(swarm_of, tmp_path):
+    safetensors.torch.save_model(trained := Tied(), tmp_path / "model.safetensors")
+    swarm, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
     for peer, load in (mallory, lambda *_: None), (ada, Part.load):  # mallory offers the weights that she has
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(Patience, "bear", give_up)
+        with giving_up() as patch:
             patch.setattr(Part, "load", load)
             with pytest.raises(swarmweave.Unavailable, match="mallory has made the first weights"):
                 Optimizer(peer, model := Tied(), torch.optim.SGD(model.parameters()))
@@ -72,7 +81,6 @@ def test_the_organisers_weights_pass_their_check_in_a_model_of_another_type(swar
     assert all(torch.equal(model.get_parameter(name), table.to(dtype)) for name, table in tables.items())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-first-optimizer-state-is-believed.md")
 def test_a_run_begins_with_no_optimizer_state_that_the_organiser_did_not_give(swarm_of, tmp_path):
     safetensors.torch.save_model(Tied(), tmp_path / "model.safetensors")
     _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
@@ -87,3 +95,108 @@ def test_a_run_begins_with_no_optimizer_state_that_the_organiser_did_not_give(sw
         Optimizer(mallory, model := Tied(), torch.optim.SGD(model.parameters(), momentum=0.9))
     Optimizer(ada, model := Tied(), sgd := torch.optim.SGD(model.parameters(), momentum=0.9))
     assert not sgd.state
+
+
+@contextlib.contextmanager
+def forging(forge):
+    """Has a trainer change the first state that it makes, and then load that as it would any other."""
+    load = Part.load
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Part, "load", lambda part, path: (load(part, path), forge(part)))
+        patch.setattr(Part, "load_first", lambda part, path, *_, **__: load(part, path), raising=False)
+        yield
+
+
+def wrap(peer, model):
+    sgd = torch.optim.SGD([p for p in model.parameters() if p.requires_grad], lr=0.1, momentum=0.9)
+    return Optimizer(peer, model, sgd, torch.optim.lr_scheduler.StepLR(sgd, 2))
+
+
+def step(optimizer):
+    for parameter in optimizer.param_groups[0]["params"]:
+        parameter.grad = torch.ones_like(parameter)
+    return optimizer.step()
+
+
+@pytest.mark.parametrize("steps_alone", [0, 1])
+def test_a_forged_beginning_moves_nobody_elses_weights(swarm_of, tmp_path, steps_alone):
+    safetensors.torch.save_model(trained := nn.Linear(4, 4), tmp_path / "model.safetensors")
+    swarm, mallory = swarm_of(None, "mallory", weights=tmp_path)
+
+    def forge(part):
+        part.optimizer.state[part.module.bias]["momentum_buffer"] = torch.full([4], 1e6)
+        part.optimizer.param_groups[0]["lr"], part.scheduler.gamma, part.arithmetic = 5.0, 9.0, "bfloat16"
+
+    with forging(forge):
+        hers = wrap(mallory, nn.Linear(4, 4))
+    for _ in range(steps_alone):
+        assert step(hers)
+    mallory.finish_save()
+    ours = wrap(swarm.add_peer("ada", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120), model := nn.Linear(4, 4))
+    torch.testing.assert_close(model.bias, trained.bias - 0.1 * steps_alone)
+    assert (ours.steps, ours.param_groups[0]["lr"], ours.scheduler.gamma) == (steps_alone, 0.1, 0.1)
+    assert ours.part.arithmetic != "bfloat16"
+
+
+def save_export(folder, dtype):
+    tensors = nn.Linear(4, 4).state_dict() | {"optimizer/bias/momentum_buffer": torch.tensor([1e-42, 1, 2, 3])}
+    tensors["optimizer/weight/momentum_buffer"] = torch.ones(4, 4)
+    state = {"optimizer": '{"state": {"bias": {"age": 7}}}'}
+    safetensors.torch.save_file({name: t.to(dtype) for name, t in tensors.items()}, folder / "model.safetensors", state)
+    return tensors
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float64])
+def test_the_organisers_optimizer_state_reaches_everybody_as_it_is(swarm_of, tmp_path, dtype):
+    given = save_export(tmp_path, torch.float32)
+    _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
+    with forging(lambda part: part.optimizer.state[part.module.bias].update(age=0, other=torch.ones(4))):
+        wrap(mallory, nn.Linear(4, 4, dtype=dtype))
+    state = wrap(ada, model := nn.Linear(4, 4, dtype=dtype)).state[model.bias]
+    torch.testing.assert_close(state, {"age": 7, "momentum_buffer": given["optimizer/bias/momentum_buffer"].to(dtype)})
+
+
+@pytest.mark.parametrize(
+    ("dtype", "forge"),
+    [
+        (torch.float32, lambda part: part.optimizer.state[part.module.weight]["momentum_buffer"].add_(1)),
+        (torch.float32, lambda part: part.optimizer.state[part.module.bias]["momentum_buffer"].add_(1)),
+        (torch.float32, lambda part: part.optimizer.state.clear()),
+        (torch.float64, lambda part: part.module.bias.detach().add_(1)),
+    ],
+)
+def test_a_first_state_that_lacks_any_of_the_organisers_values_is_refused(swarm_of, tmp_path, dtype, forge):
+    save_export(tmp_path, dtype)
+    _, mallory = swarm_of(None, "mallory", weights=tmp_path)
+    with forging(forge), giving_up(), pytest.raises(swarmweave.Unavailable, match="mallory has made the first weights"):
+        wrap(mallory, nn.Linear(4, 4, dtype=dtype))
+
+
+class Adapted(nn.Linear):
+    def __init__(self):
+        super().__init__(32, 32)
+        self.requires_grad_(False)
+        self.down, self.up = nn.Parameter(torch.randn(4, 32) / 32), nn.Parameter(torch.zeros(32, 4))
+        self.gate = nn.Parameter(torch.randn(()))
+
+
+@pytest.mark.parametrize(
+    ("name", "factor", "shift"), [("up", 1, 1e-3), ("down", 50, 0), ("down", 0, 0), ("gate", 1, 99)]
+)
+def test_new_adapters_must_be_like_those_that_the_script_makes(swarm_of, tmp_path, name, factor, shift):
+    safetensors.torch.save_model(nn.Linear(32, 32), tmp_path / "model.safetensors")
+    _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
+    with forging(lambda part: part.module.get_parameter(name).detach().mul_(factor).add_(shift)):
+        wrap(mallory, Adapted())
+    with pytest.raises(swarmweave.Error, match=f'mallory has begun "{name}"'):
+        wrap(ada, Adapted())
+
+
+def test_a_trainer_that_brings_trained_adapters_can_still_begin_at_step_0(swarm_of, tmp_path):
+    safetensors.torch.save_model(nn.Linear(32, 32), tmp_path / "model.safetensors")
+    swarm, ada = swarm_of(None, "ada", weights=tmp_path)
+    assert step(wrap(ada, model := Adapted()))
+    ada.finish_save()
+    trained = copy.deepcopy(model)
+    wrap(swarm.add_peer("ben", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120), trained)
+    torch.testing.assert_close(trained.state_dict(), model.state_dict())

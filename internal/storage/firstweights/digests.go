@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
+	"maps"
 	"math"
 	"slices"
 
@@ -113,31 +115,104 @@ func digestsOf(t safetensors.Tensor) (digests []byte, _ error) {
 	return digests, nil
 }
 
+// otherTypes are those that have a digest only for a model of the same type.
+var otherTypes = map[string]string{
+	"torch.float64": "F64", "torch.float8_e4m3fn": "F8_E4M3", "torch.float8_e5m2": "F8_E5M2", "torch.complex64": "C64",
+	"torch.int64": "I64", "torch.int32": "I32", "torch.int16": "I16", "torch.int8": "I8", "torch.uint8": "U8", "torch.bool": "BOOL",
+}
+
+func inFile(inRecipe string) string {
+	if kind := slices.IndexFunc(floatTypes, func(f floatType) bool { return f.inRecipe == inRecipe }); kind >= 0 {
+		return floatTypes[kind].inFile
+	}
+	return otherTypes[inRecipe]
+}
+
+func plainDigest(t safetensors.Tensor) ([]byte, error) {
+	digest := newDigest(t.Type)
+	_, err := io.Copy(digest, io.NewSectionReader(t.Data, 0, t.Data.Size()))
+	return digest.Sum(nil)[:digestBytes], err
+}
+
+// digestAs is that of one of the file's tensors in some type, or nil if that is not known.
+func digestAs(given *pb.Tensor, inFile string) []byte {
+	kind := slices.IndexFunc(floatTypes, func(f floatType) bool { return f.inFile == inFile })
+	switch {
+	case len(given.Digests) == digestBytes && given.TypeInFile == inFile:
+		return given.Digests
+	case len(given.Digests) == len(floatTypes)*digestBytes && kind >= 0:
+		return given.Digests[kind*digestBytes:][:digestBytes]
+	}
+	return nil
+}
+
 // AddDigests completes what Describe has returned.
 func (w *Weights) AddDigests(described *pb.WeightsFile) (err error) {
-	for _, tensor := range described.Tensors {
-		if tensor.Digests, err = digestsOf(w.tensors[w.index(tensor.Name)]); err != nil {
+	state, _ := json.Marshal(w.state) // it was read as JSON
+	described.OptimizerState = string(state)
+	for _, t := range w.tensors {
+		if weightOf(t.Name) != t.Name {
+			described.OptimizerTensors = append(described.OptimizerTensors, &pb.Tensor{Name: t.Name})
+		}
+	}
+	for _, tensor := range slices.Concat(described.Tensors, described.OptimizerTensors) {
+		t := w.tensors[w.index(tensor.Name)]
+		tensor.TypeInFile = t.Type
+		if tensor.Digests, err = digestsOf(t); err == nil && tensor.Digests == nil {
+			tensor.Digests, err = plainDigest(t)
+		}
+		if err != nil {
 			return fmt.Errorf("cannot read the first weights: %w", err)
 		}
 	}
 	return nil
 }
 
-// Expected lists the tensors that a stage's first state must have from the organiser's file, each with one digest.
+// Expected lists the tensors that a stage's first state must have from the organiser's file, each with the digests of
+// which it must have one, if any is known.
 func Expected(stage *pb.Recipe_Stage, file *pb.WeightsFile) (expected []*pb.Tensor) {
-	given := map[string]*pb.Tensor{}
+	given, trained := map[string]*pb.Tensor{}, trainedOf(stage)
 	for _, tensor := range file.GetTensors() {
 		given[tensor.Name] = tensor
 	}
 	for _, tensor := range stage.GetTensors() {
 		names := namesOf(tensor)
-		known := slices.IndexFunc(names, func(name string) bool { return given[name] != nil })
-		kind := slices.IndexFunc(floatTypes, func(f floatType) bool { return f.inRecipe == tensor.Type })
-		if known >= 0 && kind >= 0 && len(given[names[known]].Digests) >= (kind+1)*digestBytes {
-			expected = append(expected, &pb.Tensor{Name: tensor.Name, Digests: given[names[known]].Digests[kind*digestBytes:][:digestBytes]})
+		if known := slices.IndexFunc(names, func(name string) bool { return given[name] != nil }); known >= 0 {
+			expected = append(expected, &pb.Tensor{Name: tensor.Name, Digests: digestAs(given[names[known]], inFile(tensor.Type))})
+		}
+	}
+	for _, tensor := range file.GetOptimizerTensors() {
+		if weight := trained[weightOf(tensor.Name)]; weight != nil {
+			digests := digestAs(tensor, inFile(weight.Type))
+			if digests != nil { // a counter does not take its weight's type
+				digests = slices.Concat(digests, digestAs(tensor, tensor.TypeInFile), digestAs(tensor, "F32"))
+			}
+			expected = append(expected, &pb.Tensor{Name: tensor.Name, Digests: digests})
 		}
 	}
 	return expected
+}
+
+// OptimizerState is the part of the file's that is for a stage's weights.
+func OptimizerState(stage *pb.Recipe_Stage, file *pb.WeightsFile) string {
+	var state map[string]json.RawMessage
+	if json.Unmarshal([]byte(file.GetOptimizerState()), &state) != nil {
+		return ""
+	}
+	trained := trainedOf(stage)
+	maps.DeleteFunc(state, func(name string, _ json.RawMessage) bool { return trained[name] == nil })
+	text, _ := json.Marshal(state)
+	return string(text)
+}
+
+func trainedOf(stage *pb.Recipe_Stage) map[string]*pb.Tensor {
+	trained := map[string]*pb.Tensor{}
+	for _, tensor := range stage.GetTensors() {
+		if !tensor.Frozen {
+			trained[tensor.Name] = tensor
+		}
+	}
+	return trained
 }
 
 // ErrFalse means that a state is not made from the organiser's file.
@@ -158,13 +233,17 @@ func Verify(state io.ReaderAt, sizeBytes int64, expected []*pb.Tensor) error {
 	}
 	for _, wanted := range expected {
 		t, has := held[wanted.Name]
-		digest := newDigest(t.Type)
-		if has {
-			if _, err := io.Copy(digest, t.Data); err != nil {
-				return err
-			}
+		if !has {
+			return fmt.Errorf("%w: %.120q is missing", ErrFalse, wanted.Name)
 		}
-		if !bytes.Equal(digest.Sum(nil)[:digestBytes], wanted.Digests) {
+		if len(wanted.Digests) == 0 {
+			continue
+		}
+		digest, err := plainDigest(t)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(slices.Collect(slices.Chunk(wanted.Digests, digestBytes)), func(d []byte) bool { return bytes.Equal(d, digest) }) {
 			return fmt.Errorf("%w: %.120q differs", ErrFalse, wanted.Name)
 		}
 	}

@@ -123,7 +123,7 @@ func (w *Weights) Describe(progress io.Writer) (*pb.WeightsFile, error) {
 	}
 	described := &pb.WeightsFile{Sha256: hash.Sum(nil)}
 	for _, t := range w.tensors {
-		if weightOf(t) == t.Name {
+		if weightOf(t.Name) == t.Name {
 			described.Tensors = append(described.Tensors, &pb.Tensor{Name: t.Name, Shape: t.Shape})
 		}
 	}
@@ -170,7 +170,7 @@ func (w *Weights) Cut(stage *pb.Recipe_Stage) *Weights {
 		}
 	}
 	for _, t := range w.tensors {
-		if isFrozen, ours := frozen[weightOf(t)]; ours && (!isFrozen || weightOf(t) == t.Name) {
+		if isFrozen, ours := frozen[weightOf(t.Name)]; ours && (!isFrozen || weightOf(t.Name) == t.Name) {
 			cut.tensors = append(cut.tensors, t)
 		}
 	}
@@ -183,9 +183,9 @@ func namesOf(tensor *pb.Tensor) []string {
 }
 
 // weightOf names the weight that a tensor is, or is the optimizer's state of.
-func weightOf(t safetensors.Tensor) string {
-	if rest, ok := strings.CutPrefix(t.Name, optimizerKey+"/"); ok {
+func weightOf(name string) string {
+	if rest, ok := strings.CutPrefix(name, optimizerKey+"/"); ok {
 		return rest[:max(0, strings.LastIndex(rest, "/"))]
 	}
-	return t.Name
+	return name
 }

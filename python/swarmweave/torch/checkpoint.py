@@ -23,6 +23,7 @@ from torch.utils._pytree import tree_map_only
 
 from .. import devices
 from ..errors import Error
+from ..messages import Json
 
 Tensors = dict[str, torch.Tensor]
 
@@ -76,23 +77,33 @@ def begin_save(
     return lambda: _write(file, places, {name: tensor for name, tensor in tensors.items() if name not in weights})
 
 
-def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> dict[str, Any]:
-    """Reads what was saved, and returns its notes. The file may hold other stages too, or only weights."""
+def opened(path: str) -> Any:
     try:
-        file: Any = safe_open(path, framework="pt")
+        return safe_open(path, framework="pt")
     except SafetensorError as error:
         raise Error(f"the stage's state is no safetensors file ({error}): use the run's own trainer") from error
-    with file:
+
+
+def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> dict[str, Any]:
+    """Reads what was saved, and returns its notes. The file may hold other stages too, or only weights."""
+    with opened(path) as file:
         training = {
             name: _decode(json.loads(text), file)
             for name, text in (file.metadata() or {}).items()
             if name in ("optimizer", "scheduler")
         }
         _load_weights(file, weights if "groups" in training.get("optimizer", {}) else _without_new(file, weights))
-        _load_optimizer(file, training.get("optimizer", {}), optimizer, _names_in(optimizer, weights))
+        _load_optimizer(file, file.keys(), training.get("optimizer", {}), optimizer, _names_in(optimizer, weights))
         if scheduler and "scheduler" in training:
             scheduler.load_state_dict(training["scheduler"])
     return {key: value for key, value in training.get("optimizer", {}).items() if key not in ("groups", "state")}
+
+
+def load_checked(file: Any, checked: Json, weights: Tensors, optimizer: Optimizer) -> None:
+    """Reads the weights, and of the rest only what the peer has found to be the organiser's."""
+    _load_weights(file, weights)
+    saved = {"state": _decode(checked["optimizer_state"], file)}
+    _load_optimizer(file, checked["tensors"], saved, optimizer, _names_in(optimizer, weights))
 
 
 def parameters_of(optimizer: Optimizer) -> list[torch.Tensor]:
@@ -190,12 +201,12 @@ def _load_weights(file: Any, weights: Tensors) -> None:
         devices.copy(file.get_tensor(name), to=weight)
 
 
-def _load_optimizer(file: Any, saved: dict[str, Any], optimizer: Optimizer, names: list[str]) -> None:
+def _load_optimizer(file: Any, keys: list[str], saved: dict[str, Any], optimizer: Optimizer, names: list[str]) -> None:
     indices = {name: index for index, name in enumerate(names)}
     state = {indices[name]: values for name, values in saved.get("state", {}).items()}
     parameters = parameters_of(optimizer)
     optimizer.state.clear()  # or the device would need room for two
-    for tensor in file.keys():  # noqa: SIM118, as the file is no dict
+    for tensor in keys:
         name, _, key = tensor.removeprefix("optimizer/").rpartition("/")
         if name in indices:
             value = _beside(parameters[indices[name]], file.get_tensor(tensor), copy=True)

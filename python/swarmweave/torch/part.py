@@ -8,7 +8,8 @@ from typing import IO, Any
 
 import torch
 
-from . import arithmetic, checkpoint, ties
+from ..messages import Json
+from . import arithmetic, beginning, checkpoint, ties
 from .checkpoint import raw_bytes
 
 
@@ -150,6 +151,18 @@ class Part:
         notes = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
         self.arithmetic, self.idle_updates = notes.get("arithmetic"), notes.get("idle_updates", 0)
         self._places = _places(self.optimizer)
+
+    def beginning(self) -> beginning.Beginning:
+        """Notes what the part is like, the first time. Only a model that is partly frozen can have new adapters."""
+        return beginning.of(self.optimizer, self.scheduler, self.parameters() if self.frozen() else {})
+
+    def load_first(self, path: str, checked: Json, *, has_begun: bool) -> None:
+        """Loads a state that another peer has made from the organiser's file, and takes its word for nothing."""
+        with checkpoint.opened(path) as file:
+            self.beginning().check_new(file, checked, has_begun=has_begun)
+            self.beginning().restore(self.optimizer, self.scheduler)
+            checkpoint.load_checked(file, checked, self.weights(), self.optimizer)
+        self.arithmetic, self.idle_updates, self._places = None, 0, _places(self.optimizer)
 
 
 @contextlib.contextmanager

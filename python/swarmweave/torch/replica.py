@@ -195,7 +195,10 @@ class Replica:
             vars(self).pop("_seal", None)  # which would keep the old state in memory beside the new
             self.part = self._build(state.stage)
             self.peer.check_recipe(recipe.describe(self.part, state.stage))
-            if path:
+            self.part.beginning()
+            if path and (checked := reply["state"].get("checked")):
+                self.part.load_first(path, checked, has_begun=self.peer.status().step > 1)
+            elif path:
                 self.part.load(path)
         self.part.optimizer.zero_grad()
         torch.clear_autocast_cache()  # it has 16-bit copies of the weights from before

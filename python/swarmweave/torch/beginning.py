@@ -1,0 +1,86 @@
+"""What a trainer has before its first load. So it need not take another's word for how a run begins."""
+
+import copy
+import math
+import weakref
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch.optim.lr_scheduler import LRScheduler
+
+from ..errors import Error
+from ..messages import Json
+from . import arithmetic
+from .checkpoint import SWITCHES, Tensors
+
+# Two honest draws of so many values, or more, differ in size by less than this factor.
+MANY, FACTOR = 64, 4
+
+
+@dataclass(frozen=True)
+class Spread:
+    """All that two tensors have in common, if one script has drawn them with different seeds."""
+
+    least: float
+    most: float
+    size: float  # the root mean square
+
+    @classmethod
+    def of(cls, tensor: torch.Tensor) -> "Spread":
+        least, most = tensor.detach().aminmax()
+        return cls(least.item(), most.item(), arithmetic.norm([tensor]) / math.sqrt(tensor.numel()))
+
+    def admits(self, other: "Spread", values: int, *, may_be_trained: bool) -> bool:
+        """Training makes new tensors larger, so a trained one says nothing of how small they were."""
+        largest = max(-self.least, self.most)
+        if not largest or (self.least == self.most and values > 1 and not may_be_trained):
+            return all(math.isclose(end, self.most, rel_tol=0.01) for end in (other.least, other.most))
+        if values < MANY:
+            return all(abs(end) <= 2 * FACTOR * max(1, largest) for end in (other.least, other.most))
+        within = all(abs(end) <= FACTOR * largest for end in (other.least, other.most))
+        is_drawn = other.size >= self.size / FACTOR and other.most - other.least >= (self.most - self.least) / FACTOR
+        return within and other.size <= FACTOR * self.size and (may_be_trained or is_drawn)
+
+
+class Beginning:
+    """An optimizer's settings and its schedule, which are the recipe's, and what its weights were like."""
+
+    def __init__(self, optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None, trained: Tensors) -> None:
+        groups = [{key: group[key] for key in group.keys() - SWITCHES - {"params"}} for group in optimizer.param_groups]
+        self._settings = copy.deepcopy((groups, scheduler and scheduler.state_dict()))
+        self._spreads = {name: Spread.of(weight) for name, weight in trained.items() if _has_values(weight)}
+
+    def restore(self, optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None) -> None:
+        groups, schedule = copy.deepcopy(self._settings)
+        for group, first in zip(optimizer.param_groups, groups, strict=True):
+            group.update(first)
+        if scheduler and schedule:
+            scheduler.load_state_dict(schedule)
+
+    def check_new(self, file: Any, checked: Json, *, has_begun: bool) -> None:
+        """Refuses adapters that this script could not have made. Once the run has begun, its own may be trained."""
+        for name in sorted(self._spreads.keys() & set(file.keys()) - set(checked["tensors"])):
+            own, theirs = self._spreads[name], file.get_tensor(name)
+            if not _has_values(theirs) or not own.admits(Spread.of(theirs), theirs.numel(), may_be_trained=has_begun):
+                raise Error(
+                    f'{checked["author"]} has begun "{name}", which the organiser\'s weights lack, with other values '
+                    "than this script makes. Wrap the model as it was made, and put trained adapters into the "
+                    "organiser's file. If you have, ask the organiser to `swarmweave revoke` that peer; once a step "
+                    "has committed, it takes a new run"
+                )
+
+
+# An optimizer that is wrapped again has been trained meanwhile.
+_beginnings: weakref.WeakKeyDictionary[torch.optim.Optimizer, Beginning] = weakref.WeakKeyDictionary()
+
+
+def of(optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None, trained: Tensors) -> Beginning:
+    """Call it before the first load or step."""
+    if optimizer not in _beginnings:
+        _beginnings[optimizer] = Beginning(optimizer, scheduler, trained)
+    return _beginnings[optimizer]
+
+
+def _has_values(tensor: torch.Tensor) -> bool:
+    return tensor.numel() > 0 and tensor.is_floating_point() and tensor.element_size() > 1 and not tensor.is_meta
