@@ -195,7 +195,8 @@ def test_new_adapters_must_be_like_those_that_the_script_makes(swarm_of, tmp_pat
 def test_a_trainer_that_brings_trained_adapters_can_still_begin_at_step_0(swarm_of, tmp_path):
     safetensors.torch.save_model(nn.Linear(32, 32), tmp_path / "model.safetensors")
     swarm, ada = swarm_of(None, "ada", weights=tmp_path)
-    assert step(wrap(ada, model := Adapted()))
+    model = Adapted()
+    assert step(wrap(ada, model))
     ada.finish_save()
     trained = copy.deepcopy(model)
     wrap(swarm.add_peer("ben", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120), trained)

@@ -8,7 +8,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
 	"github.com/commonweal/swarmweave/internal/allreduce/precision"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
@@ -176,12 +175,21 @@ func TestALinkThatProvesFasterSendsTheRestMoreFinely(t *testing.T) {
 }
 
 func TestANewcomerWithRoomToSpareSendsEverythingAgain(t *testing.T) {
-	testkit.KnownBug(t, "heavy-newcomer-adds-noise", "to spare, it keeps")
 	s, p := underWay(situationOf(180, fibre...), 1, 0.7)
 	p.Codings[0] = allreduce.Uniform(1)
 	s.Rates[forecast.Uplink(1)], p.Uploads[1].Flows[0].Turn = 5*mbit, 0
 	if got := s.ReviseMembers(p)[0]; got.MostNoise() > quantize.Bits(4).Noise() {
 		t.Errorf("with 160 s to spare, it keeps %v", got)
+	}
+}
+
+func TestNothingIsSentAgainLateInARoundOrWithoutProof(t *testing.T) {
+	for elapsed, proven := range map[float64]float64{60: 100, 1: 3} {
+		s, p := underWay(situationOf(180, fibre...), elapsed, 0.7)
+		p.Codings[0], s.Proven[forecast.Uplink(0)] = allreduce.Uniform(1), proven*mbit
+		if got := s.ReviseMembers(p)[0]; p.Codings[0].FirstChange(got) < 0.7 {
+			t.Errorf("after %v s, with %v Mbit/s proven: got %v", elapsed, proven, got)
+		}
 	}
 }
 

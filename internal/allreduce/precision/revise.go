@@ -15,6 +15,8 @@ const (
 	lead = 0.5
 	// So its progress says little until several times that have passed.
 	patience = 3 * lead
+	// To send parts again voids them and every result so far. So it must be over within this share of the target.
+	early = 0.25
 )
 
 // A Progress is a round under way.
@@ -83,7 +85,7 @@ func (s Situation) ReviseMembers(p Progress) []allreduce.Coding {
 
 // refine spends proven room on the parts that have yet to leave, where that cuts the average's noise by more than is negligible.
 // A newcomer's bits were planned without proof, and a link that dipped may have recovered. Which parts have left by the time
-// that their sender hears of it goes by the likely rates, since it is paced by those.
+// that their sender hears of it goes by the likely rates, since it is paced by those. Early in a round, it may send those again.
 func (s Situation) refine(p Progress, likely []float64) []allreduce.Coding {
 	s.Rates = slices.Clone(s.Rates)
 	for link, proven := range s.Proven {
@@ -101,10 +103,15 @@ func (s Situation) refine(p Progress, likely []float64) []allreduce.Coding {
 		turn := slices.MaxFunc(upload.Flows, func(a, b Flow) int { return cmp.Compare(a.Turn, b.Turn) }).Turn
 		from := turn + lead*likely[forecast.Uplink(i)]/s.vectorBytes(was.At(turn))
 		within := min(aim*s.Target-p.Elapsed, aim*upload.Due) - endingTrips*s.RoundTrip - s.repliesLeftFrom(i)/rate
-		c := fit(was.Then(from, enough.Codings[i].At(0)), from, func(c allreduce.Coding) bool { return s.uploadTakes(p, i, c) <= within })
-		if len(c) < allreduce.MostRanges-1 && noises[i]*(1-c.Noise()/was.Noise()) > negligible*noise && s.uploadTakes(p, i, c) <= within {
-			codings[i] = c
+		improve := func(from, within float64) {
+			fits := func(c allreduce.Coding) bool { return s.uploadTakes(p, i, c) <= within }
+			c := fit(was.Then(from, enough.Codings[i].At(0)), from, fits)
+			if len(c) < allreduce.MostRanges-1 && noises[i]*(codings[i].Noise()-c.Noise())/was.Noise() > negligible*noise && fits(c) {
+				codings[i] = c
+			}
 		}
+		improve(from, within)
+		improve(0, min(early*within, early*s.Target-p.Elapsed)-lead)
 	}
 	return codings
 }
