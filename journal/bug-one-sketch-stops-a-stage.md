@@ -7,7 +7,7 @@ In a stage with sketches, a key could show three that differ by a little more th
 
 **Cause.** The ballot counted sketches and not keys, and took any one sketch to mean that the stage uses them.
 
-**Fix.** Until two replicas have agreed on a sketch, a step's sketches and any tie are void if more keys have handed in without one. A key has one vote in each camp.
+**Fix.** Until two replicas have agreed on a sketch, [a single key's](bug-mixed-clients-void-sketches.md) sketches and tie are void if more keys have handed in without one. A key has one vote in each camp.
 
 **Tests.** conductor: `TestOneKeysSketchesDoNotStopAStageThatHasNone`, `TestOneKeyIsNoCampOfSeveral`. `TestHandInsWithoutSketchesAreRefusedInAStageThatHasAgreedOnOne` guards the old rule.
 

@@ -200,7 +200,7 @@ func (b *ballot) loneVoter() *volunteer {
 	return b.voters[b.winner[slices.Index(b.words, slices.Min(b.words))]]
 }
 
-// isUnsketched reports whether more keys have handed in without a sketch than have shown one, in a stage whose replicas
+// isUnsketched reports whether at most one key has shown a sketch, and more have handed in without, in a stage whose replicas
 // have never agreed on one. A key could otherwise have all refused in a run that only averages, or tie it with itself.
 func (s *stage) isUnsketched() bool {
 	b, showing := &s.ballot, map[uint64]bool{}
@@ -217,7 +217,7 @@ func (s *stage) isUnsketched() bool {
 		showing[party.Id] = true
 	}
 	maps.DeleteFunc(showing, func(id uint64, _ bool) bool { return s.revoked[id] })
-	return len(showing) < s.count(func(seat *seat) bool { return seat.Weight() > 0 && seat.withholdsSketch() && !showing[seat.id] })
+	return len(showing) < 2 && len(showing) < s.count(func(seat *seat) bool { return seat.Weight() > 0 && seat.withholdsSketch() && !showing[seat.id] })
 }
 
 // keepOneVoteInEachCamp is for a key whose sketches differ by more than the tolerance, but by less than the slack.

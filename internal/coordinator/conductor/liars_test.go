@@ -43,6 +43,15 @@ func TestHandInsWithoutSketchesAreRefusedInAStageThatHasAgreedOnOne(t *testing.T
 	}
 }
 
+func TestTrainersWithoutSketchesDoNotKeepTheOthersFromBeingCompared(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink, fastLink, fastLink)
+	s.peers[0].sketch, s.peers[1].sketch, s.peers[2].sketch = sketchOf(1), sketchOf(1), sketchOf(2)
+	s.play(time.Second, waiting)
+	if s.play(2*scriptedDeadline, s.holding); !drift.WasRefused(s.outcome, 3) || !s.outcome.IsAgreed() {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
 // Sketches that differ by a little more than the tolerance are votes of their own, and agree once that is widened.
 func TestOneKeyIsNoCampOfSeveral(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink)
