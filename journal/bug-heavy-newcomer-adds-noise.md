@@ -1,19 +1,19 @@
-# A heavy newcomer's first bits stay in the average
+# A heavy newcomer's first bits stayed in the average
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
-A newcomer on fibre begins at 1 bit, since its uplink is unproven, and has sent most of its parts before it can be made finer. A refinement never
-voids a part that had left, so [one round of 24](91-corrections.md) had an error of 0.034 in place of 0.03, with 160 s to spare.
+**How it showed.** A newcomer on fibre begins at 1 bit, since its uplink is unproven, and has sent most of its parts before it can be made finer.
+So [one round of 24](91-corrections.md) had an error of 0.034 in place of 0.03, with 160 s to spare.
 
-**What was tried.** In `precision.refine`, such a member sent everything again if that took away a quarter of the average's noise. Each bound on the
-time for that was run on 150 seeds of the simulator with a target, all of which pass without it:
+**Cause.** A refinement never voided a part that had left.
 
-| The new upload may take | Seeds that fail |
-| --- | --- |
-| half the time left until the target | `rough` 44, 49, 81 and 125, whose steps take about twice their floor, and `dips` 32 |
-| half of the slowest upload's time | the same five |
-| a tenth of that | `dips` 32, in which a sound peer is dropped |
+**Fix.** A member sends everything again, as finely as its proven rate allows within the first quarter of the target, if that takes away more than a twentieth of the average's noise.
 
-A lost gradient is worse than a little more noise in one step, so it was undone.
+**What failed.** The first tries bounded only the new upload: by half the time left, half of the slowest upload's, or a tenth of that. But to send a part again also voids every result so far,
+and takes half a second to order. With targets of a few seconds, steps then took twice their floor (`rough` 44, 49, 81 and 125), and in `dips` 32 a sound peer was dropped. What is voided
+cannot have taken longer than the round so far, so the bound is now on when the new upload ends. Those seeds pass, with the rest of the first 150 of both stories.
 
-**Test.** `TestANewcomerWithRoomToSpareSendsEverythingAgain` is marked as expected to fail.
+**Tests.** `TestANewcomerWithRoomToSpareSendsEverythingAgain`, `TestNothingIsSentAgainLateInARoundOrWithoutProof`.
+
+**Cost.** No format changes. Such a member uploads its first bits twice, and all download the results of that time again. A round that would have ended early can take up to a quarter of its target longer.
+A link that is proven only later than that keeps its first bits. The round of 5 GB that showed it was not run again.
