@@ -9,7 +9,7 @@ meanwhile. Its next change, with a sound sketch, carried them into everybody's m
 A load for rounding follows a step that counted, and keeps the moments. So does one for a change between local steps, which is found before it is stepped on.
 
 **Test.** `test_momentum_from_local_steps_on_refused_weights_does_not_reach_the_run`. The reference in
-`test_local_steps_match_a_plain_diloco_through_a_late_join_and_a_mishap` now lets the joiner, and nobody else, start anew in that way.
+`test_local_steps_match_a_plain_diloco_through_a_late_join_and_a_mishap` has the joiner, and nobody else, start anew just where a load follows a step whose receipt leaves him out.
 
 **Cost.** A sound peer that is so late that it is given a state loses its moments too: nobody has compared its weights.
 

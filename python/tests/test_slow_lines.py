@@ -180,16 +180,27 @@ def diloco_optimizers(model):
 @pytest.mark.parametrize("overlap_until", [0, LAST])
 def test_local_steps_match_a_plain_diloco_through_a_late_join_and_a_mishap(swarm_of, together, overlap_until):
     swarm, *peers = swarm_of(None, "ada", "ben")
-    samples, phases, renewed = itertools.count(), collections.defaultdict(list), set()
+    samples, phases = itertools.count(), collections.defaultdict(list)
+    handed_in, loaded_after, given = [], [], {}  # the joiner's steps; the last of them at each load; those by sample
+
+    def watch(peer, outer):
+        def call(op, *arguments, call=peer.client.call, **request):
+            handed_in.extend([request["step"]] if op == "average" else [])
+            return call(op, *arguments, **request)
+
+        peer.client.call = call
+        outer.register_load_state_dict_post_hook(lambda _: loaded_after.extend(handed_in[-1:]))
 
     def train(peer, seed, pause):
         model, name = new_model(seed), peer.dir.name
         inner, outer, scheduler = diloco_optimizers(model)
+        if name == "cai":
+            watch(peer, outer)
         optimizer, spoilt = DiLoCo(peer, model, inner, outer, scheduler, local_steps=3, overlap_until=overlap_until), 0
         while optimizer.steps < LAST:
             phases[name, optimizer.next_step].append((sample := next(samples), optimizer.steps))
-            if name == "cai" and not inner.state:  # if he came too late for a step, he may have been given a state
-                renewed.add(sample)
+            if name == "cai":
+                given[sample], loaded_after[:] = set(loaded_after), []
             if name == "ben" and optimizer.steps >= 10 and not spoilt:
                 spoilt = outer.state[model[0].bias]["momentum_buffer"].add_(1).numel()
             optimizer.zero_grad()
@@ -200,6 +211,9 @@ def test_local_steps_match_a_plain_diloco_through_a_late_join_and_a_mishap(swarm
 
     models = with_a_late_join(swarm, together, peers, train)
 
+    # His inner optimizer starts anew just if he was given a state after a step that had left him out.
+    counted_in = {receipt.step for receipt in swarm.receipts() if "cai" in [m.name for m in receipt.members]}
+    renewed = {sample for sample, steps in given.items() if steps - counted_in}
     shared = new_model()
     outer, states, changes = diloco_optimizers(shared)[1], [new_model()], {}
     workers = {name: (model := new_model(), *diloco_optimizers(model)) for name in ("ada", "ben", "cai")}

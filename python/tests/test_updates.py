@@ -116,6 +116,21 @@ def test_a_scripts_coarse_products_reach_neither_an_update_nor_a_sketch(switch):
         torch.set_float32_matmul_precision("highest")
 
 
+@pytest.mark.parametrize(("before", "after"), [("tf32", "ieee"), ("ieee", "tf32")])
+def test_a_scripts_general_switch_still_reaches_its_products_after_an_update(before, after):
+    try:
+        torch.backends.cuda.matmul.fp32_precision = torch.backends.mkldnn.matmul.fp32_precision = "none"
+        torch.backends.fp32_precision = before
+        with whole_products():
+            assert precisions() == ["ieee", "ieee"]
+        assert precisions() == [before, before]
+        torch.backends.fp32_precision = after
+        assert precisions() == [after, after]
+    finally:
+        torch.backends.fp32_precision = "none"
+        torch.set_float32_matmul_precision("highest")
+
+
 def test_updates_that_overlap_in_one_process_have_whole_products_until_the_last_ends():
     torch.set_float32_matmul_precision("medium")
     try:

@@ -68,7 +68,9 @@ def _switch_off(afterwards: contextlib.ExitStack) -> None:
     for backend in (torch.backends.cuda, torch.backends.mkldnn):
         switches: Any = getattr(backend, "matmul", None)
         if newer := getattr(switches, "fp32_precision", None):
-            afterwards.callback(setattr, switches, "fp32_precision", newer)
+            switches.fp32_precision = "none"  # it then shows what it inherits, and must go on inheriting afterwards
+            own = "none" if switches.fp32_precision == newer else newer
+            afterwards.callback(setattr, switches, "fp32_precision", own)
             switches.fp32_precision = "ieee"
     afterwards.callback(torch.set_float32_matmul_precision, torch.get_float32_matmul_precision())
     torch.set_float32_matmul_precision("highest")
