@@ -109,7 +109,7 @@ func (b *block) encode(x *[BlockValues]float32, bits int) {
 		level := l[b.index[i]]
 		b.q[i], p = sign*level, p+int64(size)*int64(level)
 	}
-	b.scale = 0x8000 | uint16((math.Float32bits(float32(math.Ldexp(float64(n)/float64(p), 18-k))) + uint32(mix(b.a[0])>>48)) >> 16)
+	b.scale = 0x8000 | uint16((math.Float32bits(float32(math.Ldexp(float64(n)/float64(p), 18-k)))+uint32(mix(b.a[0])>>48))>>16)
 }
 
 // blank makes the block whose planes are all zeros.
