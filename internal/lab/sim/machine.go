@@ -74,7 +74,7 @@ func (w *world) newMachine() *machine {
 		m.computeTakes = pick[time.Duration](w.dice, 10, 40, 40, 150) * time.Millisecond
 	}
 	w.machines = append(w.machines, m)
-	if up := &w.machines[0].up; w.hasTarget && w.story == Guests {
+	if up := &w.machines[0].up; w.hasTarget && (w.story == Guests || w.isBehindNAT) {
 		// The lone owner may have to send every peer the result, which is larger than signs. No protocol could make up for that.
 		up.rate = max(up.rate, min(80*float64(w.layout.Size(0)), float64(len(w.machines))*w.trickle(1)))
 	}

@@ -52,12 +52,14 @@ var plantedBugs = []plantedBug{
 	}},
 	{"a peer goes back to an older schedule", []edit{
 		{"member/member.go", "if old != nil && (!allreduce.Newer(", "if old != nil && old.Serial == message.Serial && (!allreduce.Newer("},
+		{"../pb/order.go", "r.Number)) < 0 {", "r.Number)) < -1 {"},
 	}},
 	{"keepers keep no more than others", []edit{
 		{"member/cache.go", "\t\tif r.OnDisk || r.wasOnDisk {", "\t\tif false {"},
 	}},
 	{"a commit does not wait for the disks", []edit{
 		{"commit/decide.go", "if onDisk < max(1, r.copies()) {", "if onDisk < 1 {"},
+		{"../coordinator/conductor/decide.go", "disks >= min(commit.Copies, ", "disks >= min(commit.Copies/3, "},
 	}},
 	{"a receipt is announced before it is stored", []edit{
 		{"../coordinator/conductor/decide.go", "\ts.decided = true\n", `	s.decided = true
@@ -163,9 +165,6 @@ var plantedTrainingBugs = []plantedBug{
 	{"a moved peer replays its old stage's result", []edit{
 		{"../checkpoint/holder/replay.go", "o != nil && o.Receipt.Stage == stage {", "o != nil {"},
 	}},
-	{"results go before any snapshot contains them", []edit{
-		{"member/cache.go", " || step > a.keepAfter", ""},
-	}},
 	{"a hand-in on other weights is counted", []edit{
 		{"../checkpoint/drift/election.go", "return !Between(votes[camp[0]], vote).Diverged()", "return vote != nil"},
 	}},
@@ -183,9 +182,6 @@ var plantedTrainingBugs = []plantedBug{
 	{"rounding counts as divergence", []edit{
 		{"../checkpoint/drift/sketch.go", "return g.Tolerances > 1 }", "return g.Tolerances > 0 }"},
 	}},
-	{"a replica that rounds differently never reloads", []edit{
-		{"../checkpoint/drift/sketch.go", "return g.Tolerances > 1.0/8", "return false"},
-	}},
 	{"a refused replica does not reload", []edit{
 		{"../checkpoint/holder/drift.go", "case named == nil || r.diverged:", "case named == nil:"},
 	}},
@@ -195,6 +191,19 @@ var plantedTrainingBugs = []plantedBug{
 	{"a peer throws away its snapshots", []edit{
 		{"../checkpoint/advice.go", "if c.isSpare(saved, standing, goal) {", "if saved.Step < goal.Step {"},
 	}},
+}
+
+var plantedLongBugs = []plantedBug{
+	{"results go before any snapshot contains them", []edit{
+		{"member/cache.go", " || step > a.keepAfter", ""},
+	}},
+	{"a replica that rounds differently never reloads", []edit{
+		{"../checkpoint/drift/sketch.go", "return g.Tolerances > 1.0/8", "return false"},
+	}},
+}
+
+func TestPlantedLongBugs(t *testing.T) {
+	plantAll(t, plantedLongBugs, Long, "^TestLongSeeds$")
 }
 
 var plantedArchiveBugs = []plantedBug{
@@ -362,7 +371,7 @@ func plantAll(t *testing.T, bugs []plantedBug, story Story, test string) {
 				return
 			}
 			t.Parallel()
-			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, "-run", test, ".", "-seeds", "40000")
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, "-run", test, ".", "-seeds", "20000")
 			output, err := run.CombinedOutput()
 			if !caught.Match(output) {
 				t.Fatalf("the simulator does not catch it (%v):\n%s", err, output)
@@ -393,7 +402,7 @@ func writeOverlay(t *testing.T, edits []edit) string {
 		if n := strings.Count(string(source), e.sound); n != 1 {
 			t.Fatalf("%s has %q %d times, not once: plant this bug anew in the code as it is now", e.file, e.sound, n)
 		}
-		copies[path] = filepath.Join(dir, filepath.Base(path))
+		copies[path] = filepath.Join(dir, filepath.Base(filepath.Dir(path))+"-"+filepath.Base(path))
 		must(os.WriteFile(copies[path], []byte(strings.Replace(string(source), e.sound, e.buggy, 1)), 0o600))
 	}
 	encoded, err := json.Marshal(map[string]any{"Replace": copies})

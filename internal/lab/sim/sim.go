@@ -140,6 +140,10 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isFickle {
 		story = Attrition
 	}
+	isLong := story == Long
+	if isLong {
+		story = Training
+	}
 	hasBadDisks, hasForger := story == Disks, story == Lies
 	if hasBadDisks || hasForger {
 		story = Archiving
@@ -147,7 +151,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134}
 	w := &world{
 		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
-		liar: liar, transcript: transcript, isHeavy: isHeavy, byID: map[uint64]*machine{},
+		liar: liar, transcript: transcript, isHeavy: isHeavy, isLong: isLong, byID: map[uint64]*machine{},
 	}
 	defer func() {
 		switch failure := recover().(type) {

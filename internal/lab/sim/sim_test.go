@@ -39,6 +39,11 @@ func TestTrainingSeeds(t *testing.T) {
 	}
 }
 
+func TestLongSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, Long, *seeds/100) // each takes ten times as long again
+}
+
 func TestRingSeeds(t *testing.T) {
 	t.Parallel()
 	summary := runSeeds(t, Ring, *seeds/10)

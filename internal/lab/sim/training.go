@@ -18,6 +18,8 @@ const (
 	Averaging Story = "averaging"
 	// Training has a pipeline, a state for each stage, or both, and faults that lie in wait for changes of plan.
 	Training Story = "training"
+	// Long is a training story with states, and a storm so long that old results go and rounding adds up. So is one in 31 of the others.
+	Long Story = "long"
 	// Ring is a training story whose pipeline has the loss in its first stage, and whose stages differ in length.
 	Ring Story = "ring"
 	// Idling is a training story whose every plan idles a third of the peers, chosen by chance.
@@ -104,7 +106,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 	if alwaysPiped {
 		w.settings.Stages = max(2, w.settings.Stages)
 	}
-	if w.settings.Stages > 1 && (w.chance(0.75) || alwaysPiped) {
+	if w.settings.Stages > 1 && (w.chance(0.75) || alwaysPiped) && !w.isLong {
 		// With the largest chunks, an activation takes two frames.
 		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.bulkValues())}
 	}
@@ -121,13 +123,13 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.bulkValues()))
 	}
 	w.climate = pick(w.dice, stormy, stormy, stormy, stormy, stormy, hiccups)
-	if w.story == Archiving || w.story == Ties || w.story == Hangs || w.story == Hitches {
+	if w.story == Archiving || w.story == Ties || w.story == Hangs || w.story == Hitches || w.isLong {
 		w.climate = stormy
 	}
 	if w.story == Hitches && seed%2 == 0 {
 		w.settings.Bounds = &pb.Bounds{Norm: hitchesNorm}
 	}
-	if w.isLong = seed%31 == 0 && !w.isPipelined() && w.climate == stormy; w.isLong {
+	if w.isLong = (w.isLong || seed%31 == 0) && !w.isPipelined() && w.climate == stormy; w.isLong {
 		w.saveless = spell{2 * keptSteps * time.Second, pick(w.dice, 0, 0.9, 1)}
 	}
 	w.say("world", "each step has %d microbatches, and each stage a state of %d bytes", w.settings.Pipeline.GetMicrobatches(), w.stateBytes)
