@@ -44,17 +44,18 @@ func newQuietSiege(t *testing.T, flags ...string) *siege {
 
 func (s *siege) worker() int { return testkit.Must(supervisor.WorkerOf(s.coordinator.Process.Pid)) }
 
+func peakMB(pid int) int {
+	status := testkit.Must(os.ReadFile(fmt.Sprint("/proc/", pid, "/status")))
+	return testkit.Must(strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s+(\d+)`).FindSubmatch(status)[1]))) / 1000
+}
+
 // wantLittleMemory fails if an attack raises a process's peak by much.
 func (s *siege) wantLittleMemory(what string, pid int, attack func()) {
 	s.Helper()
 	const mostMB = 150
-	peakMB := func() int {
-		status := testkit.Must(os.ReadFile(fmt.Sprint("/proc/", pid, "/status")))
-		return testkit.Must(strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s+(\d+)`).FindSubmatch(status)[1]))) / 1000
-	}
-	before := peakMB()
-	if attack(); peakMB() > before+mostMB {
-		s.Errorf("%s took it from %d MB to %d MB", what, before, peakMB())
+	before := peakMB(pid)
+	if attack(); peakMB(pid) > before+mostMB {
+		s.Errorf("%s took it from %d MB to %d MB", what, before, peakMB(pid))
 	}
 }
 
@@ -78,14 +79,19 @@ func (c halting) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
+// certificateWith returns one that has so many empty names.
+func certificateWith(names int) ([]byte, ed25519.PrivateKey) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	uris := testkit.Must(asn1.Marshal(asn1.RawValue{Tag: asn1.TagSequence, IsCompound: true, Bytes: bytes.Repeat([]byte{0x86, 0}, names)}))
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), ExtraExtensions: []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: uris}}}
+	return testkit.Must(x509.CreateCertificate(nil, template, template, key.Public(), key)), key
+}
+
 // Behind a certificate that its victim accepts, a stranger shows one of 260 kB that parses into 24 MB.
 func TestCertificatesTakeLittleMemoryAtAnyPort(t *testing.T) {
 	s := newQuietSiege(t)
 	ada, mallory := s.join("ada", 1), s.enrol("mallory")
-	_, key, _ := ed25519.GenerateKey(nil)
-	uris := testkit.Must(asn1.Marshal(asn1.RawValue{Tag: asn1.TagSequence, IsCompound: true, Bytes: bytes.Repeat([]byte{0x86, 0}, 130_000)}))
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), ExtraExtensions: []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: uris}}}
-	bomb := testkit.Must(x509.CreateCertificate(nil, template, template, key.Public(), key))
+	bomb, key := certificateWith(130_000)
 	behind := func(first []byte) *tls.Config {
 		return &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{{Certificate: [][]byte{first, bomb}, PrivateKey: key}}}
 	}
