@@ -1,15 +1,18 @@
-# A liar that is a step's only member can have an average of NaN committed
+# A liar that was a step's only member could stop its stage with an average of NaN
 
-**Open.** SECURITY
+**Fixed.** SECURITY
 
-**How it shows.** A key hands in first, is left alone at the deadline, and names the digest of NaNs. The receipt is stored. [Every other peer refuses that result](bug-max-norm-lone-member.md), so the stage stops there.
-With `--max-norm` it takes two keys, or one beside peers whose links or disks keep them out.
+**How it showed.** A key hands in first, is left alone at the deadline, and names the digest of NaNs. The receipt was stored. [Every other peer refused that result](bug-max-norm-lone-member.md), so the stage stopped there, even once the key was revoked.
 
-**Cause.** Only members and guests see a result before its receipt is stored.
+**Cause.** Only members and guests saw a result before its receipt was stored, and a refused result had no way past it.
 
-**What failed.** Demanding a second member in every run, as with a bound. An honest stage of two then aborts whenever one of them is late, where the late one should be dropped.
-And it gains little, as a liar without a bound can as well name 1e38.
+**What failed.** Demanding a second member in every run. An honest stage of two then aborts whenever one of them is late.
 
-**What is fixed.** A late peer now [attends](../docs/protocol.md#attendants), and measures the result before the commit: `TestALoneLiarsAverageIsNotCommittedWithoutABound`.
+**Fix.**
+- A late peer [attends](../docs/protocol.md#attendants), and measures the result before the commit: `TestALoneLiarsAverageIsNotCommittedWithoutABound`.
+- The liar may be alone in its stage, or keep the result from that peer, which looks like a bad path between two honest ones. Its receipt is then stored. But the average of a step
+  whose bytes are not finite, or over the bound, is all zeros for every trainer, with a notice. That follows from the bytes alone, so replicas stay equal, and the liar could as well have handed in zeros:
+  `TestAStageGetsPastTheResultOfALiarThatWasAloneInIt`.
 
-**What is not.** The liar can keep the result from that peer, which looks like a bad path between two honest ones.
+**Cost.** That step is an update with a zero gradient. Its receipt still has the digest of the liar's bytes, and only the peers' logs and trainers tell the organiser.
+A liar that serves no bytes at all holds its stage up until it is revoked, as any only holder does.

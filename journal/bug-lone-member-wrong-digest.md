@@ -2,13 +2,18 @@
 
 **Open.** WRONG
 
-**How it shows.** If a step has one member, whatever digest it reports goes into the receipt.
+**How it shows.** If a step has one member and no other machine sees its result, whatever digest it reports goes into the receipt.
 
-**Cause.** No other machine has the bytes.
+**What is fixed.**
+- A second machine's digest must agree wherever the stage has one: a guest's that has reduced the whole vector (`TestALoneMembersDigestIsHeldAgainstItsGuests`),
+  or that of a dropped seat's peer, which [attends](../docs/protocol.md#attendants) the round (`TestALoneLiarsAverageIsNotCommittedWithoutABound`).
+- A lone member makes each chunk of its result a second time, from its trainer's file, and hashes it anew. If the two differ, it reduces again. So a bit that flips once
+  is caught in a stage of one too, and so is a guest's wrong slice: `TestALoneMemberNoticesABitThatFlipsInItsResult`.
 
-**What is fixed.** A guest that has reduced the whole vector has the result too, and its digest must now agree: `TestALoneMembersDigestIsHeldAgainstItsGuests`.
+**Cost.** A lone member reads its input, reduces and hashes twice.
 
-So must that of a dropped seat's peer, which now [attends](../docs/protocol.md#attendants) a lone member's round: `TestALoneLiarsAverageIsNotCommittedWithoutABound`.
+**What failed.** The hand-in's name cannot stand in for the digest, as a mean turns -0 into 0, and with a target the name is random.
 
-**What is not.** Without either there is no second word. The hand-in's name cannot stand in for it, as a mean turns -0 into 0, and with a target the name is random.
-And the same memory can spoil the gradient before it is handed in, which no check could tell from a sound one. `TestALoneMembersWrongDigestIsNotCommitted` is expected to fail.
+**No fix is possible** for memory that errs in the same way each time, in a stage of one. In one run the trainer hands in *x*, and the peer's memory turns it into *y* whenever it is read.
+In another the trainer hands in *y*, and the memory is sound. The peer computes and sends the very same in both, and no other machine has *x*. The second step must commit,
+so the first does. `TestALoneMembersWrongDigestIsNotCommitted` is expected to fail.

@@ -14,6 +14,6 @@
 **Tests.** `TestAPartOfNaNsIsLeftOutWithoutAnyBound`, `TestNoTrainerIsGivenTheNaNsOfALiarThatIsTheOnlyMember`, `TestAnAverageThatIsNotFiniteIsNeverCommitted` and `TestNoBoundRestsOnOneMembersWordWhileAnotherIsAtWork`.
 
 **Cost.** One more pass over each mean and result, and one more read of a fetched result. With a bound, a stage of two aborts for as long as one of them misses the deadline, and for 8 steps if its trainer hangs.
-That liars who are all of a step's members can still have its receipt stored is [an open bug](bug-a-lone-liar-stores-nans.md).
+That liars who are all of a step's members could still stop a stage so was [another bug](bug-a-lone-liar-stores-nans.md), whose fix gives trainers zeros in place of the refusal.
 
 **Attacked** by somebody else: with honest second members that can never take part, which [stopped the stage](bug-a-bound-stops-a-stage-of-two.md).

@@ -195,6 +195,11 @@ func (s *Schedule) Seat(id uint64) (seat int, ok bool) {
 // IsMember reports whether the seat is in this attempt.
 func (s *Schedule) IsMember(seat int) bool { return s.Seats[seat].Drop == nil && !s.Seats[seat].Guest }
 
+// IsAlone reports whether the seat is the attempt's only member.
+func (s *Schedule) IsAlone(seat int) bool {
+	return !s.linked && s.IsMember(seat) && len(s.Members[s.GroupOf(seat)]) == 1
+}
+
 // Works reports whether the seat is a member, a guest that may own, or attends.
 func (s *Schedule) Works(seat int) bool { return s.Seats[seat].Drop == nil || s.Seats[seat].Attends }
 

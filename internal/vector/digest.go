@@ -53,6 +53,12 @@ func (f Fingerprint) Add(chunk int, data []byte) {
 	p.checksums[at] = Checksum(data)
 }
 
+// Has reports whether a chunk that has been added had these bytes.
+func (f Fingerprint) Has(chunk int, data []byte) bool {
+	hash := blake3.Sum256(data)
+	return hash == [len(hash)]byte(f.pages[chunk/pageChunks].Load().hashes[chunk%pageChunks*len(hash):])
+}
+
 // Clone returns a copy that later calls to Add leave alone.
 func (f Fingerprint) Clone() Fingerprint {
 	clone := Fingerprint{f.chunks, make([]atomic.Pointer[page], len(f.pages))}

@@ -169,6 +169,7 @@ func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 	if s.measuresResult() || !allreduce.ResultCoder(s).IsFinite(data) {
 		s.measure(&s.resultSquares, chunk, data, allreduce.ResultCoder(s))
 	}
+	s.conflict = s.conflict || !s.bearsOut(chunk)
 	for group, duty := range s.duty {
 		if duty.Has(chunk) {
 			s.member.stirred = true
@@ -179,4 +180,18 @@ func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 		}
 	}
 	return true
+}
+
+// bearsOut has a step's only member make a chunk of the result once more, from its trainer's file, and hash it anew.
+// No other machine may be there to notice a bit that has flipped on the way.
+func (s *step) bearsOut(chunk int) bool {
+	if !s.IsAlone(s.me) || s.input == nil || s.input.Weight == 0 {
+		return true
+	}
+	part, ok := s.ownPart(chunk, s.scratch[:0])
+	if s.mean.Reset(s.Layout.Start(chunk), s.Layout.Length(chunk)); !ok || !s.mean.Add(s.PartCoder(s.me, chunk), part, s.input.Weight) {
+		return true // the input has changed, for which it is dropped
+	}
+	s.scratch = s.mean.Append(s.scratch[:0], allreduce.ResultCoder(s))
+	return s.result.fingerprint.Has(chunk, s.scratch) && (!s.result.whole() || s.result.fingerprint.Digest() == s.result.digest)
 }
