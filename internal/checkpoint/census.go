@@ -78,6 +78,9 @@ type stock struct {
 	detained    []uint64
 	handingOver []uint64 // those who have a state that a newcomer is still getting
 	reach
+
+	members      map[uint64]bool // by the last receipt
+	awaitsMember bool            // some member may yet come to the stage's state
 }
 
 // Take counts the snapshots of peers that can be heard. Last has each stage's last receipt, or nil.
@@ -116,6 +119,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 		}
 	}
 	s.tied, s.dispute = len(last.GetTie()) > 0, s.narrow(peers, last)
+	s.members = membersOf(last)
 	held := s.holdings(peers)
 	copies := max(1, min(SafeCopies, s.placed-s.countLaggards(peers, stage, last)))
 	s.safeStep, s.twiceStep = s.safeOn(held, copies), s.safeOn(held, max(vouchers, copies)) // before the vote, which no disk records
@@ -124,7 +128,8 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	for _, h := range held {
 		s.add(h.Snapshot, h.holder)
 	}
-	s.rank(held, peers)
+	s.awaitsMember = s.anyMemberMayGoOn(peers, last)
+	s.rank(held, peers, last)
 	s.votedStep = s.safeOn(held, copies)
 	s.awaited = isAnyBehind(peers, stage, s.safeStep)
 	s.choose()
@@ -198,6 +203,9 @@ func (s *stock) choose() {
 	}
 	for _, source := range s.sources {
 		if !IsVouched(source.Snapshot) {
+			continue
+		}
+		if source.Snapshot.Step > 0 && s.ranks[source] == ofAnyKey && !s.isCredible(source) {
 			continue
 		}
 		// An older one may need results that are gone.

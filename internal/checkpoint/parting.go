@@ -10,7 +10,8 @@ import (
 // So a peer first parts. It is out of the rounds, but its snapshots still vote and are served, until it is let go.
 
 // isNeeded reports whether a parting peer has a newer snapshot than would be left without all who part.
-// An archive's copy is enough, and so are two peers that stay, can be dialled, and are vouched for.
+// An archive's copy is enough, and so are two peers that stay, can be dialled, and are vouched for,
+// unless fewer keys stand for their bytes.
 func (s *stock) isNeeded(parting holding, held []holding) bool {
 	staying := map[uint64]bool{}
 	for _, h := range held {
@@ -20,7 +21,7 @@ func (s *stock) isNeeded(parting holding, held []holding) bool {
 			if better := s.betterThan(h.Snapshot); IsVouched(h.Snapshot) && (better == nil || Same(better.Snapshot, h.Snapshot)) {
 				return false
 			}
-		case h.holder.Address != "" && IsVouched(h.Snapshot):
+		case h.holder.Address != "" && IsVouched(h.Snapshot) && s.ranks[s.find(h.Snapshot)] >= s.ranks[s.find(parting.Snapshot)]:
 			staying[h.holder.ID] = true
 		}
 	}

@@ -243,3 +243,50 @@ func TestANewcomerThatCanMakeTheFirstWeightsCopiesNoWord(t *testing.T) {
 		t.Errorf("its way is %+v", way)
 	}
 }
+
+func TestAKeyThatHasNotTrainedIsNotCopiedWhileAMemberMayComeToThatState(t *testing.T) {
+	behind := func(change func(*checkpoint.Peer)) []checkpoint.Peer {
+		member := trained(holder(1))
+		member.Standing.Trainer.Step = 9
+		change(&member)
+		return []checkpoint.Peer{member}
+	}
+	for name, c := range map[string]struct {
+		members []checkpoint.Peer
+		copied  bool
+	}{
+		"has yet to apply the step": {behind(func(*checkpoint.Peer) {}), false},
+		"is silent":                 {behind(func(p *checkpoint.Peer) { p.Silent, p.Standing.Stuck = true, true }), false},
+		"is unknown to this leader": {nil, false},
+		"is stuck":                  {behind(func(p *checkpoint.Peer) { p.Standing.Stuck = true }), true},
+		"is revoked":                {behind(func(p *checkpoint.Peer) { p.Silent, p.Revoked = true, true }), true},
+	} {
+		for _, last := range []*pb.Receipt{{Step: 10, Members: []*pb.Receipt_Member{{Id: 1}}}, {Step: 11, Aborted: "so", KeepersBefore: []uint64{1}}} {
+			peers := append(slices.Clone(c.members), holder(3, snapshot(0, 10, "stranger's")))
+			var archives checkpoint.Archives
+			common := archives.Hear(time.Unix(1e9, 0), 9, &pb.Report{Archive: &pb.ArchiveReport{}}, checkpoint.Take(peers, []*pb.Receipt{last}), resultBytes)[0].Common
+			if digests := offered(last, &pb.Standing{}, peers...); (digests != nil) != c.copied || (common != nil) != c.copied {
+				t.Errorf("the member %s: a newcomer is offered %v, and the archive %v", name, digests, common)
+			}
+		}
+	}
+	outvoted := &pb.Receipt{Step: 11, Aborted: "so", KeepersBefore: []uint64{1}, Dropped: []*pb.Drop{{Id: 1, Reason: pb.Drop_REASON_DIVERGED}}}
+	if offered(outvoted, &pb.Standing{}, trained(holder(1)), holder(3, snapshot(0, 10, "newcomer's"))) == nil {
+		t.Error("a member that newcomers have outvoted is offered nothing")
+	}
+	if digests := offered(&pb.Receipt{Step: 1, Aborted: "so"}, &pb.Standing{}, holder(3, snapshot(0, 1, "stranger's"))); digests != nil {
+		t.Errorf("before the first commit, a newcomer is offered %v", digests)
+	}
+}
+
+func TestOneKeysOtherBytesLetNoHolderOfTwoKeysBytesLeave(t *testing.T) {
+	honest, now := snapshot(0, 10, "honest"), time.Unix(1e9, 0)
+	parting := trained(holder(1, honest))
+	parting.Standing.Parting = true
+	census := checkpoint.Take([]checkpoint.Peer{parting, trained(holder(2, honest)), trained(holder(3, snapshot(0, 10, "forged")))}, []*pb.Receipt{{Step: 10}})
+	var archives checkpoint.Archives
+	archives.Hear(now, 9, &pb.Report{Life: 1, Archive: &pb.ArchiveReport{}}, census, resultBytes)
+	if stay := archives.Stay(now, 1, census); stay == nil || !*stay {
+		t.Error("it is let go, and then it is one key's word against another's")
+	}
+}

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -212,7 +213,7 @@ func (s *stock) hasSeated(p Peer) bool {
 
 // hasCounted reports whether a peer was lately a member of a step of the stage.
 func (s *stock) hasCounted(p Peer) bool {
-	return p.CountedIn != nil && int(p.CountedIn.Stage) == s.stage && p.CountedIn.Step+recentSteps >= s.changedAt
+	return s.members[p.ID] || (p.CountedIn != nil && int(p.CountedIn.Stage) == s.stage && p.CountedIn.Step+recentSteps >= s.changedAt)
 }
 
 // vouchByWord takes one replica's word for the stage's present state, where its next hand-in would be believed too.
@@ -264,7 +265,7 @@ const (
 )
 
 // rank notes whose word there is for the bytes of each source.
-func (s *stock) rank(held []holding, peers []Peer) {
+func (s *stock) rank(held []holding, peers []Peer, last *pb.Receipt) {
 	s.ranks = make(map[*pb.Source]int, len(s.sources))
 	savers, archived, disowned := map[*pb.Source][]uint64{}, map[*pb.Source]*pb.Snapshot{}, map[*pb.Source]bool{}
 	for _, h := range held {
@@ -282,7 +283,7 @@ func (s *stock) rank(held []holding, peers []Peer) {
 		}
 	}
 	for _, p := range peers {
-		if !p.Silent && s.hasCounted(p) {
+		if !p.Silent && s.hasCounted(p) && !isOutvoted(last, p.ID) {
 			s.membersHave = max(s.membersHave, p.furthest(s.stage, s.rollbacks))
 		}
 	}
@@ -308,9 +309,38 @@ func (s *stock) rank(held []holding, peers []Peer) {
 	}
 }
 
-// isCredible is false for the bytes of one key that has not trained, while a peer that has could give that state.
+// isCredible is false for the bytes of one key that has not trained, while a peer that has could give that state, now or later.
 func (s *stock) isCredible(source *pb.Source) bool {
-	return s.ranks[source] > ofAnyKey || s.membersHave < source.Snapshot.Step
+	return s.ranks[source] > ofAnyKey || (!s.awaitsMember && s.membersHave < source.Snapshot.Step)
+}
+
+// anyMemberMayGoOn reports whether some recent member is not revoked or outvoted, and does not say that it is stuck.
+// Before the first commit there is none, and the first weights are all that anybody needs.
+func (s *stock) anyMemberMayGoOn(peers []Peer, last *pb.Receipt) bool {
+	mayGoOn := maps.Clone(s.members)
+	for _, p := range peers {
+		if s.hasCounted(p) {
+			mayGoOn[p.ID] = !p.Revoked && !isOutvoted(last, p.ID) && (p.Silent || !p.Standing.Stuck)
+		}
+	}
+	isUnbegun := len(mayGoOn) == 0 && (s.changedAt == 0 || len(s.rollbacks) > 0)
+	return isUnbegun || slices.Contains(slices.Collect(maps.Values(mayGoOn)), true)
+}
+
+func isOutvoted(last *pb.Receipt, id uint64) bool {
+	return len(last.GetTie()) == 0 && drift.WasRefused(last, id)
+}
+
+// membersOf returns those whom a receipt shows to have trained, as a new leader knows no others.
+func membersOf(last *pb.Receipt) map[uint64]bool {
+	members := map[uint64]bool{}
+	for _, m := range last.GetMembers() {
+		members[m.Id] = true
+	}
+	for _, id := range last.Keepers() {
+		members[id] = true
+	}
+	return members
 }
 
 // betterThan returns what two keys hold of the step of a snapshot for which an archive has only one key's word, or what

@@ -18,7 +18,7 @@ func TestAJoinerGetsOnlyAStateThatIsVouchedFor(t *testing.T) {
 	older, wrong := snapshot(0, 9, "older"), unvouched("wrong", 2)
 	for want, peers := range map[string][]checkpoint.Peer{
 		"older":   {holder(1, wrong, older), holder(2, unvouched("other", 1))},
-		"rounded": {holder(1, wrong, older), holder(2, unvouched("rounded", 1)), holder(3, unvouched("rounded otherwise", 1.001))},
+		"rounded": {holder(1, wrong, older), trained(holder(2, unvouched("rounded", 1))), trained(holder(3, unvouched("rounded otherwise", 1.001)))},
 		"wrong":   {holder(1, wrong, older)}, // a stage of one is its own majority
 	} {
 		sources := advise(&pb.Standing{}, 0, peers...).Sources

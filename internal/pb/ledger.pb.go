@@ -928,7 +928,9 @@ type Receipt struct {
 	OnlySeatBefore uint64 `protobuf:"fixed64,69,opt,name=only_seat_before,json=onlySeatBefore,proto3" json:"only_seat_before,omitempty"`
 	// No two of the replicas that elected the state have come to it without taking one's word for this step, or 0.
 	WordStep uint64 `protobuf:"varint,169,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
-	Scale    *Scale `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
+	// The keepers of the last commit before this step, so that any leader knows of some who have trained.
+	KeepersBefore []uint64 `protobuf:"fixed64,129,rep,packed,name=keepers_before,json=keepersBefore,proto3" json:"keepers_before,omitempty"`
+	Scale         *Scale   `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
 	// Only in a pipeline: the Euclidean norm of all stages' results together. Until the barrier, it is the stage's own.
 	Norm          float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1194,6 +1196,13 @@ func (x *Receipt) GetWordStep() uint64 {
 		return x.WordStep
 	}
 	return 0
+}
+
+func (x *Receipt) GetKeepersBefore() []uint64 {
+	if x != nil {
+		return x.KeepersBefore
+	}
+	return nil
 }
 
 func (x *Receipt) GetScale() *Scale {
@@ -2126,7 +2135,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xd9\f\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x81\r\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2167,7 +2176,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\bsketched\x18C \x01(\bR\bsketched\x12#\n" +
 	"\raborts_before\x18D \x01(\x04R\fabortsBefore\x12(\n" +
 	"\x10only_seat_before\x18E \x01(\x06R\x0eonlySeatBefore\x12\x1c\n" +
-	"\tword_step\x18\xa9\x01 \x01(\x04R\bwordStep\x12*\n" +
+	"\tword_step\x18\xa9\x01 \x01(\x04R\bwordStep\x12&\n" +
+	"\x0ekeepers_before\x18\x81\x01 \x03(\x06R\rkeepersBefore\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x1a\xfe\x01\n" +
 	"\x06Member\x12\x0e\n" +

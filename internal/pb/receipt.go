@@ -58,6 +58,19 @@ func (r *Receipt) OnlySeat() uint64 {
 	return 0
 }
 
+// Keepers returns the members that had the result on disk, in the stage's last commit.
+func (r *Receipt) Keepers() (ids []uint64) {
+	if r.GetAborted() != "" {
+		return r.KeepersBefore
+	}
+	for _, m := range r.GetMembers() {
+		if m.OnDisk {
+			ids = append(ids, m.Id)
+		}
+	}
+	return ids
+}
+
 // IsAgreed reports whether two replicas have borne out the state on which the step was computed.
 func (r *Receipt) IsAgreed() bool { return r.GetSketch() != nil && r.LoneVoter == 0 }
 

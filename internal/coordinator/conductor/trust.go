@@ -55,6 +55,9 @@ func (c *Conductor) revokedWitnesses(known []checkpoint.Peer) (peers []checkpoin
 		for _, m := range s.last.GetMembers() {
 			add(m.Id)
 		}
+		for _, id := range s.last.Keepers() {
+			add(id)
+		}
 	}
 	return peers
 }
@@ -62,7 +65,7 @@ func (c *Conductor) revokedWitnesses(known []checkpoint.Peer) (peers []checkpoin
 // noteTrust has a receipt pass on what is known of the stage's replicas.
 func (s *stage) noteTrust(receipt *pb.Receipt) {
 	b, last, tie := &s.ballot, s.last, s.tie()
-	receipt.AbortsBefore, receipt.OnlySeatBefore = last.Aborts(), last.OnlySeat()
+	receipt.AbortsBefore, receipt.OnlySeatBefore, receipt.KeepersBefore = last.Aborts(), last.OnlySeat(), last.Keepers()
 	receipt.AgreedStep, receipt.DisputedStep, receipt.Dispute = last.GetAgreedStep(), last.GetDisputedStep(), last.GetDispute()
 	receipt.Sketched = len(b.votes) > 0 || (receipt.Aborted != "" && last.GetSketched())
 	if narrowed, isCurrent := s.census.Dispute(last); isCurrent && len(last.GetTie()) > 0 {

@@ -123,6 +123,13 @@ func TestDiskSeeds(t *testing.T) {
 	}
 }
 
+func TestLieSeeds(t *testing.T) {
+	t.Parallel()
+	if s := runSeeds(t, Lies, *seeds/20); s.Endings == 0 || s.Misled > s.Seeds/3 {
+		t.Errorf("the forger is too seldom withstood: %+v", s.TrainingTally)
+	}
+}
+
 func TestSeedsWithLargeStates(t *testing.T) {
 	t.Parallel()
 	if s := runSeeds(t, Archiving.AsHeavy(), *seeds/20); s.Endings == 0 {

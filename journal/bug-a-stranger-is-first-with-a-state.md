@@ -1,0 +1,18 @@
+# A key that never trained still gave joiners and the archive its own weights
+
+**Fixed.** WRONG, SECURITY
+
+**How it showed.** The simulator's new story `lies` has a key that saves false weights as soon as a step is decided, and calls them vouched for.
+Where it had a seat and never handed in, the archive or a trainer took them in one seed of five.
+Where it was a member, a run could end with its bytes in the archive, though two honest keys had saved the same true ones.
+
+**Cause.** Its bytes were passed over only while a member *had* that step. None has just after a commit, or while the members are silent, and what joiners were offered ignored even that.
+And a parting peer was let go once any two others stayed, of which the forger was one.
+
+**Fix.** The bytes of one key that has not trained are offered to nobody until every recent member is revoked or outvoted, or says itself that it is stuck. Before the first commit they never are.
+An abort's receipt names the keepers of the last commit, so a new leader knows of members too. A parting peer counts only on others for whose bytes as many keys stand as for its own.
+
+**Tests.** `TestAKeyThatHasNotTrainedIsNotCopiedWhileAMemberMayComeToThatState`, `TestOneKeysOtherBytesLetNoHolderOfTwoKeysBytesLeave`, `TestLieSeeds`.
+
+**Cost.** A receipt has one more field. If the members vanish, an honest peer that was none must hand in once, or they must be revoked, before others may copy its state.
+A forger that does hand in is [a member](bug-lying-member-feeds-joiners.md).
