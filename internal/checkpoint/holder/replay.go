@@ -3,7 +3,6 @@ package holder
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -68,7 +67,7 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	h.dropReplayed(h.advice.SafeStep)
 	next, err := h.copyOf(receipt)
 	if err != nil {
-		h.dropReplayed(math.MaxUint64) // the next try needs their room more
+		h.dropReplayed(h.keptElsewhere()) // the next try needs their room more
 		return Leg{}, fmt.Errorf("%w (%w)", ErrNoRoom, err)
 	}
 	if next != r.next {
@@ -85,6 +84,18 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 		leg.Asked = append(leg.Asked, h.fetchAhead(now, later)...)
 	}
 	return leg, nil
+}
+
+// keptElsewhere is the last step that an archive has, or a snapshot on offer. A later result may be the last copy.
+func (h *Holder) keptElsewhere() uint64 {
+	step := h.advice.SafeStep
+	for _, archive := range h.advice.Archives {
+		step = max(step, archive.Step)
+	}
+	for _, source := range h.advice.Sources {
+		step = max(step, source.Snapshot.GetStep())
+	}
+	return step
 }
 
 // dropReplayed removes the results that the replay has passed, up to a step, and any that are not whole.

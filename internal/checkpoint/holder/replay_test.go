@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -43,6 +44,39 @@ func TestAReplaySpendsNoRoundTripsOnEachStep(t *testing.T) {
 		testkit.Must(h.Next(now, at))
 		if testkit.Must(h.Next(now, at)); len(begun) != want {
 			t.Errorf("with results of %d chunks it fetches those of %v, want %d at once", chunks, begun, want)
+		}
+	}
+}
+
+type cramped struct{ unanswered }
+
+func (cramped) NewResult(uint64, vector.Layout) (member.File, error) {
+	return nil, errors.New("no room")
+}
+
+func TestAReplayMakesRoomOnlyWithResultsThatOthersHaveGotPast(t *testing.T) {
+	for name, c := range map[string]struct {
+		advice *pb.Advice
+		kept   bool
+	}{
+		"nobody":     {&pb.Advice{}, true},
+		"an archive": {&pb.Advice{Archives: []*pb.ArchiveCopy{{Step: 2}}}, false},
+	} {
+		now, m, layout := time.Unix(1e9, 0), member.New(1, 1, unanswered{}), vector.Layout{Values: 1, ChunkValues: 1}
+		h, fingerprint := New(now, m, 1, cramped{}), vector.NewFingerprint(layout)
+		var whole vector.Set
+		whole.Add(0)
+		digest := fingerprint.Digest()
+		h.replay.replayed = append(h.replay.replayed, m.AddCopy(2, digest, noFile{}, layout, fingerprint, whole))
+		h.Use()
+		c.advice.Goal = &pb.Position{Step: 3}
+		h.Heed(&pb.Order{Advice: c.advice})
+		h.Learn(&pb.Receipt{Step: 3, Values: 1, Digest: make([]byte, len(digest)), Members: []*pb.Receipt_Member{{Id: 2}}})
+		if _, err := h.Next(now, &pb.Position{Step: 2}); !errors.Is(err, ErrNoRoom) {
+			t.Fatal(err)
+		}
+		if kept := m.Find(2, digest[:]) != nil; kept != c.kept {
+			t.Errorf("of a result that %s else has, it says that it keeps it: %v", name, kept)
 		}
 	}
 }
