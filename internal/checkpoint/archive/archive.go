@@ -87,7 +87,7 @@ type stage struct {
 
 	pulse
 	unawaitedAt  time.Time // when no peer last waited to leave
-	depositFails bool
+	depositFails bool      // nobody gives the deposit, or the first snapshot
 }
 
 // New returns an archive that holds nothing.

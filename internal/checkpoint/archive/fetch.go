@@ -41,6 +41,7 @@ func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 	if len(work.Seal) > 0 {
 		return work, nil
 	}
+	s.depositFails = false
 	return work, errors.Join(a.fetchSnapshot(now, index, &work), a.fetchResult(now, s, &work), a.fetchUnvouched(now, s, &work))
 }
 
@@ -58,7 +59,7 @@ func (a *Archive) Miss(stage uint32) { a.stages[stage].stuck = true }
 // fetchResult moves on past the steps that need nothing, and asks for the result of the first that does.
 func (a *Archive) fetchResult(now time.Time, s *stage, work *Work) error {
 	step, wanted := s.advance()
-	if s.depositFails = false; !wanted {
+	if !wanted {
 		s.stuck = false
 		return a.fetchDeposit(now, s, work)
 	}
@@ -122,7 +123,9 @@ func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
 			item.holders, patience = source.Holders, giveUpAfter
 		}
 	}
-	if a.ask(now, item, work) > patience {
+	stalled := a.ask(now, item, work)
+	s.depositFails = s.newest() == nil && stalled > member.StuckAfter
+	if stalled > patience {
 		a.abandon(s, Snapshot)
 		a.target = nil
 	}
