@@ -16,6 +16,6 @@ If nothing has disturbed a round, no download is waited for more than a second a
 **What failed.** Taking the time back by the estimate alone left one round of 12 at 8.9 s. Judging by the bytes sent since the hand-in let an early burst cover a stall.
 
 **Cost.** More peers are dropped: with the first of these changes, 40 seeds of `dips` had 30 drops in place of 24. Slices move once more for a straggler that owned some, which takes time past the deadline.
-Cuts that are found pair by pair are [an open bug](bug-pairs-cut-past-deadline.md).
+Cuts that are found pair by pair were [another bug](bug-pairs-cut-past-deadline.md).
 
 **Attacked** by somebody else: the replaced test was held against the promise. The old one demanded a wait past the deadline, and the new one is the stricter.

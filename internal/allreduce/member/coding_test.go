@@ -237,3 +237,20 @@ func TestAnEarlyCheckSparesOnlyWhatItHasJustRead(t *testing.T) {
 		t.Error("a chunk that came after the check is not read")
 	}
 }
+
+func TestALevelPacesPartsByTheirOwnBitsAndNotByTheFirstOnes(t *testing.T) {
+	rate := func(coding allreduce.Coding) (sum float32) {
+		s := newQuantizedStage(t, coding).handIn(3)
+		s.members[3].Heed(s.now, &pb.Pace{Level: &pb.Pace_Level{UrgentS: 1, RestS: 100}})
+		for _, pace := range s.members[3].Paces() {
+			for _, flow := range pace.Flows {
+				sum += flow.Rate
+			}
+		}
+		return sum
+	}
+	refined := allreduce.ReadCoding([]*pb.Range{{Bits: 1}, {FromTurn: 1, Bits: 8}})
+	if got, want := rate(refined), rate(allreduce.Uniform(8)); got < 0.9*want {
+		t.Errorf("it sends %.0f bytes a second, where nearly all its parts need %.0f", got, want)
+	}
+}

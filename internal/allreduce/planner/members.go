@@ -75,12 +75,16 @@ func (s Situation) Admits(peer int, sends bool, owning Owning, due float64, hasC
 
 // Severs returns the peers that the round had better do without, because of cuts. Two peers that have lost
 // each other can both stay, if neither owns anything that the other needs. That is worth much if either may be to blame,
-// and no more than its weight for a peer that is cut from several.
+// and no more than its weight for a peer that is cut from several. In a round that is overdue it is worth nothing: each
+// new layout may only find the next cut.
 func (s Situation) Severs() (severed []int) {
 	if s.Layout != nil && !math.IsInf(s.Keep().End, 1) {
 		return nil
 	}
 	suspects, toBlame := s.cover(s.cuts())
+	if s.Overdue {
+		return suspects
+	}
 	best := s.Best()
 	if len(toBlame) > 0 {
 		without := s.Losing(toBlame...).Best()

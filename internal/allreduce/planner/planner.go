@@ -46,6 +46,9 @@ type Situation struct {
 	// Begun says that bytes are moving. LastCall is when any part must have arrived.
 	Begun    bool
 	LastCall float64
+	// Deadline is when the round should have ended. Overdue says that it has passed, and that slices have moved already.
+	Deadline float64
+	Overdue  bool
 	// Equal asks for the unweighted butterfly, for comparison. It is given up only if the round could not end in time.
 	Equal bool
 	// Large says that the stage has so many members that each flow is a burden on the coordinator, and each candidate is.

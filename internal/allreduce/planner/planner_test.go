@@ -22,7 +22,7 @@ const (
 
 // situationOf has a member that may own for each rate, which is in vectors a second, both ways.
 func situationOf(hazard float64, rates ...float64) Situation {
-	s := Situation{Round: forecast.Round{Chunks: chunks, ChunkBytes: 1.0 / chunks, Notice: 3}, MostOwners: 64, LastCall: 110}
+	s := Situation{Round: forecast.Round{Chunks: chunks, ChunkBytes: 1.0 / chunks, Notice: 3}, MostOwners: 64, LastCall: 110, Deadline: 110}
 	s.Paths = map[forecast.Path]int{}
 	for _, rate := range rates {
 		s.Peers = append(s.Peers, forecast.Peer{Sends: true, Receives: true, Hazard: hazard})
@@ -280,5 +280,17 @@ func TestOfTwoThatAreCutTheOnlyOwnerStays(t *testing.T) {
 	s.sever(0, 1)
 	if severed := s.Severs(); !slices.Equal(severed, []int{1}) {
 		t.Errorf("%v are severed", severed)
+	}
+}
+
+func TestEqualSlicesAreGivenUpIfTheyWouldMissTheDeadline(t *testing.T) {
+	s := situationOf(calm, fast, fast, slow, slow)
+	s.Equal = true
+	s = begun(s, 1)
+	end := s.Keep().End
+	for deadline, kept := range map[float64]bool{1.1 * end: true, 0.9 * end: false} {
+		if s.Deadline, s.LastCall = deadline, 1.4*deadline; slices.Equal(s.Revise().Layout, s.Layout) != kept {
+			t.Errorf("they take %.0f s, and with a deadline of %.0f they should be kept: %v", end, deadline, kept)
+		}
 	}
 }

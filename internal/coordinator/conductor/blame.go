@@ -38,9 +38,48 @@ func (s *stage) blameOwners(now time.Time, waits []wait, link func(*seat) bandwi
 
 // relieve is all that trouble as an owner costs a member: its slices. The last owner keeps them, or the step would abort.
 func (s *stage) relieve(owner *seat) {
-	if slices.ContainsFunc(s.peers, func(other *seat) bool { return other != owner && s.mayOwn(other) }) {
+	if !s.isLastOwner(owner) {
 		s.log.Info("relieved of its slices", "stage", s.index, "step", s.step, "peer", owner.name)
 		owner.relieved, owner.flush = true, true
+	}
+}
+
+func (s *stage) isLastOwner(owner *seat) bool {
+	return !slices.ContainsFunc(s.peers, func(other *seat) bool { return other != owner && s.mayOwn(other) })
+}
+
+// blameIntakes does not wait for the deadline to relieve an owner that plainly holds parts up, so that there is time to move
+// its slices, and to do so again if the next owner is no better. That is one which takes them more slowly than the deadline
+// asks, from most of its senders, though other owners have theirs and the pace is no hindrance.
+func (s *stage) blameIntakes(now time.Time) {
+	if s.round.IsSettled() || s.elapsed(now) < s.deadline/2 || !s.hasTimeToMove(now) {
+		return
+	}
+	owns, hasDelivered := make([]bool, len(s.peers)), make([]bool, len(s.peers))
+	for _, slice := range s.slices {
+		owns[slice.Owner] = true
+	}
+	for _, f := range s.flows {
+		hasDelivered[f.from] = hasDelivered[f.from] || (owns[f.to] && f.parts > 0 && f.partsLeft() == 0 && s.peers[f.to].progress != nil)
+	}
+	for _, owner := range s.peers {
+		parts, missing, senders, waiting := 0, 0, 0, 0
+		for _, out := range owner.flows {
+			f, from := out.back, s.peers[out.to]
+			if f.parts == 0 || !from.isActive() || !from.Known() {
+				continue
+			}
+			parts, missing, senders = parts+f.parts, missing+f.partsMissing, senders+1
+			isFree := f.partsSent == f.parts || f.rate*s.deadline.Seconds() > s.partsBytes(f, f.parts)
+			if f.partsMissing > 0 && hasDelivered[f.from] && isFree && !from.IsQuiet(now) {
+				waiting++
+			}
+		}
+		if !owns[owner.index] || !s.canReceive(now, owner) || 2*waiting <= max(2, senders) {
+			owner.intake.restart()
+		} else if owner.intake.isOverdue(now, missing, s.deadline/time.Duration(parts)) {
+			s.relieve(owner)
+		}
 	}
 }
 

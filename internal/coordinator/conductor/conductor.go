@@ -270,7 +270,8 @@ func (c *Conductor) Tick(now time.Time) {
 }
 
 // wake makes sure that the conductor's own trouble is not held against the peers: if it was paused, or
-// hears from nobody at all, their silence starts anew, and nobody is judged late on stale reports.
+// hears from nobody at all, their silence starts anew, and nobody is judged late on stale reports. But the clocks stand still
+// only for a pause in which it would have counted as dead, or on a starved machine they would hardly run.
 func (c *Conductor) wake(now time.Time) {
 	if now.Sub(c.tickedAt) > commit.QuietAfter || (now.Sub(c.heardAt) > commit.QuietAfter && len(c.volunteers) > 0) {
 		for _, v := range c.volunteers {
@@ -278,12 +279,16 @@ func (c *Conductor) wake(now time.Time) {
 				v.ExcusedAt = now
 			}
 		}
+		isAbsence := now.Sub(c.tickedAt) > commit.SilentAfter
 		for _, s := range c.stages {
-			s.round.Pause(c.tickedAt, now)
+			if isAbsence {
+				s.round.Pause(c.tickedAt, now)
+			}
 			s.reprieve(now)
 		}
 	}
 	if paused := now.Sub(c.tickedAt); paused > commit.QuietAfter {
+		c.log.Warn("this coordinator was held up, so outcomes may come late: if it was not paused, its machine is short of processor time", "for", paused)
 		c.bornAt = c.bornAt.Add(paused)
 	}
 	c.tickedAt = now

@@ -8,7 +8,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // cutOffEarly is a pipeline's stage whose round has just begun, without a peer that was cut off during the microbatches.
@@ -110,7 +109,6 @@ func TestACutBetweenTwoPairsCostsOnlyOnePair(t *testing.T) {
 
 // A cut shows only once bytes have waited on it, so each new layout finds the next.
 func TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline(t *testing.T) {
-	testkit.KnownBug(t, "pairs-cut-past-deadline", "still waits for everybody")
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink/10, fastLink/10, fastLink/10)
 	for _, p := range s.peers {
 		p.traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds())}
@@ -137,7 +135,6 @@ func TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline(t *testing.T) {
 
 // The second owner's downlink falls when it has had all its parts, so that shows only once it is given some of the first's slices.
 func TestThrottlesThatOverlapHoldNoRoundPastItsDeadline(t *testing.T) {
-	testkit.KnownBug(t, "pairs-cut-past-deadline", "with 2 throttled")
 	for throttled := 1; throttled <= 2; throttled++ {
 		s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink/10, fastLink/10, fastLink/10)
 		s.play(scriptedDeadline+2*time.Second, func(seat int) *pb.Progress {

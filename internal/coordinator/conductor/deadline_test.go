@@ -277,3 +277,57 @@ func TestAMemberThatSendsTooSlowlyIsLateWhateverIsBelievedOfItsLink(t *testing.T
 		return trickling(slow, uint32(40-calls/32))(seat / 2) // a chunk a second in all, of the five that it needs
 	})
 }
+
+func TestALeaderThatIsStarvedOfProcessorTimeKeepsTheHardEnd(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.play(time.Second, waiting)
+	for end := s.round.StartedAt().Add(scriptedDeadline*3/2 + 5*time.Second); s.outcome == nil && s.now.Before(end); s.now = s.now.Add(time.Second) {
+		s.play(paceEvery, waiting)
+	}
+	if s.outcome == nil {
+		t.Errorf("the round is open at its hard end, and its clock says %v", s.elapsed(s.now))
+	}
+}
+
+func TestANewcomerThatFetchesItsStateUntilTheDeadlineIsSaidToBeCatchingUp(t *testing.T) {
+	const newcomer = 2
+	s := newScript(t, fastLink, fastLink, fastLink)
+	last := afterBoth()
+	last.Digest = []byte{1}
+	s.config.LastReceipts = []*pb.Receipt{last}
+	s.takeOver()
+	s.peers[newcomer].idle = true
+	s.play(time.Second, waiting)
+	s.seats[newcomer].pursuit.behind = true
+	if s.play(scriptedDeadline, waiting); s.seats[newcomer].drop.GetReason() != pb.Drop_REASON_CATCHING_UP {
+		t.Errorf("its drop is %v", s.seats[newcomer].drop)
+	}
+}
+
+// The only owner's uplink is full with another stage's results, and the member's downlink is not full at all.
+func TestNoMemberIsDroppedForTheShareOfAnUplinkThatAnotherStageHas(t *testing.T) {
+	const owner, member = 0, 1
+	s := newScript(t, slowLink, fastLink, fastLink)
+	stage := func(ids ...uint64) *pb.Plan_Stage { return &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: ids}}} }
+	s.config.Settings.Stages, s.config.Plans[0].Stages = 2, []*pb.Plan_Stage{stage(1, 2), stage(3)}
+	s.takeOver()
+	s.peers[member].address, s.peers[2].address = "", ""
+	s.play(time.Second, waiting)
+	other := s.stages[1]
+	lagMs := uint32(500)
+	s.peers[owner].traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds()), Neighbours: []*pb.Traffic_Neighbour{
+		{Id: 2, OfferedBytes: 40000, DeliveredBytes: 10000, LagMs: &lagMs}, {Id: 3, OfferedBytes: 160000, DeliveredBytes: 40000, LagMs: &lagMs},
+	}}
+	s.play(scriptedDeadline+3*time.Second, func(seat int) *pb.Progress {
+		if guest := other.seatOf[1]; guest != nil {
+			guest.progressAt = s.now
+		}
+		if seat == owner {
+			return s.holding(seat)
+		}
+		return waitingFor(0)
+	})
+	if !s.seats[member].isMember() {
+		t.Errorf("the member's drop is %v", s.seats[member].drop)
+	}
+}

@@ -59,11 +59,17 @@ func (s *stage) blameDownloads(now time.Time) {
 		return
 	}
 	waits, means := s.lateDownloads(overdue)
-	for _, member := range s.blameOwners(now, waits, s.down) {
+	for _, member := range s.blameOwners(now, slices.DeleteFunc(waits, func(w wait) bool { return s.isHeldForOtherStages(now, w) }), s.down) {
 		if member.download.lagging = !means; means && !member.relieved && s.hasTimeToMove(now) {
 			s.relieve(member)
 		}
 	}
+}
+
+// isHeldForOtherStages reports whether a member's results are slow because the only owner's uplink is divided among stages.
+func (s *stage) isHeldForOtherStages(now time.Time, w wait) bool {
+	isShared := s.up(w.owner).Full && s.burdenElsewhere(w.owner, false)[outbound] > 0
+	return isShared && w.owner != w.member && !s.down(w.member).Full && s.isLastOwner(w.owner) && now.Before(s.round.LastCall())
 }
 
 func (s *seat) holds() bool { return len(s.progress.GetDigest()) > 0 }

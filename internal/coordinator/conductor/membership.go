@@ -23,6 +23,9 @@ func (s *stage) review(now time.Time) {
 		switch seat := s.peers[drop.Member]; {
 		case seat.gone != nil:
 			s.noteDrop(now, seat, seat.gone)
+		case drop.Cause == commit.NoHandIn && seat.wasBehind && s.isNewToStage(seat):
+			seat.absent = true
+			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_CATCHING_UP, "it is new to the stage, and could not fetch its state and hand in within the deadline of %v", s.deadline))
 		case drop.Cause == commit.NoHandIn:
 			seat.absent = true
 			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_NO_HAND_IN, "it did not hand in within the deadline of %v", s.deadline))

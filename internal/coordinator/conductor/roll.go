@@ -30,6 +30,7 @@ func (s *stage) callRoll(now time.Time) {
 			s.changed = true
 		}
 		wasMember := seat.isMember()
+		seat.wasBehind = seat.wasBehind || (s.started() && seat.pursuit.behind)
 		if seat.revoked {
 			s.round.Revoke(seat.index)
 		}
@@ -78,6 +79,12 @@ func (s *stage) awaitReports(now time.Time, seat *seat) {
 // wasLeftOut reports whether the last step went without a seat.
 func (s *stage) wasLeftOut(seat *seat) bool {
 	return slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id })
+}
+
+// isNewToStage reports whether the last step's receipt has no word of a seat.
+func (s *stage) isNewToStage(seat *seat) bool {
+	wasMember := slices.ContainsFunc(s.last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == seat.id })
+	return s.last.GetDigest() != nil && !wasMember && !s.wasLeftOut(seat)
 }
 
 // isRunning reports whether most peers have trainers. Until then one without is waited for. Later it must show one first.

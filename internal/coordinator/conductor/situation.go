@@ -21,14 +21,15 @@ func (s *stage) situation(now time.Time) planner.Situation {
 			Spared: s.spared(), Layout: allreduce.Overlay(s.slices, s.mirrors), Retrying: s.round.IsRetrying(),
 		},
 		MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices, Large: s.isLarge(),
-		Begun: s.hasBytesMoving(), LastCall: boundless,
+		Begun: s.hasBytesMoving(), LastCall: boundless, Deadline: boundless,
 	}
 	for _, link := range links.all {
 		situation.Guessed = append(situation.Guessed, !link.Limited)
 	}
 	elapsed := s.plannedElapsed(now)
 	if s.started() {
-		situation.LastCall = s.round.LastCall().Sub(now).Seconds()
+		situation.LastCall, situation.Deadline = s.round.LastCall().Sub(now).Seconds(), (s.deadline - s.elapsed(now)).Seconds()
+		situation.Overdue = s.disturbed && situation.Deadline < 0
 	}
 	hazard := s.churn.hazard()
 	for _, seat := range s.peers {

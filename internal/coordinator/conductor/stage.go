@@ -175,6 +175,7 @@ func (s *stage) tick(now time.Time) {
 	}
 	if s.started() {
 		s.allowTime(now)
+		s.blameIntakes(now)
 		s.blameUploads(now)
 		s.blameDownloads(now)
 		s.blameDisputes(now)

@@ -130,12 +130,19 @@ func (c *Conductor) hazard() float64 {
 	return all.hazard()
 }
 
+// isMoving reports whether a volunteer has yet to say that it has loaded the state of the stage that a plan has given it.
+// It may have, and a plan that moved it back would cost it a second fetch.
+func (v *volunteer) isMoving() bool {
+	at := v.last.GetStanding().GetTrainer()
+	return at != nil && v.seat != nil && int(at.Stage) != v.seat.stage.index
+}
+
 func (s *Survey) add(now time.Time, v *volunteer, form figures, links *estimator.Estimator, hazard float64) {
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
 		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Hazard: hazard,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless && !v.sitsOut.offWork,
 		OffWork: v.sitsOut.offWork, Paused: v.sitsOut.offWork && (v.last.GetHasTrainer() || v.last.GetStanding() != nil),
-		Silent: v.silence(now) != nil, Behind: v.pursuit.behind, JustMoved: checkpoint.HasJustMoved(v.last.GetStanding()),
+		Silent: v.silence(now) != nil, Behind: v.pursuit.behind, JustMoved: v.isMoving() || checkpoint.HasJustMoved(v.last.GetStanding()),
 	})
 	if up, down, _ := links.Shared(v.id); up.Limited || down.Limited {
 		port := links.PortOf(v.id) + 1

@@ -239,11 +239,17 @@ func (t *trainer) handIn(c *call) {
 		}
 	}
 	p.member.MeetTrainer()
-	p.inspect(step, data, weight, func(input member.Input, err error) { t.offer(c, data, absurd, input, err) })
+	begun := p.clock()
+	p.inspect(step, data, weight, func(input member.Input, err error) {
+		if !w.hasTarget { // as in package peer, only a target counts the inspection's time
+			begun = p.clock()
+		}
+		t.offer(begun, c, data, absurd, input, err)
+	})
 }
 
 // offer gives the member a gradient that has been inspected, or tells it why that failed.
-func (t *trainer) offer(c *call, data []byte, absurd absurdity, input member.Input, err error) {
+func (t *trainer) offer(at time.Time, c *call, data []byte, absurd absurdity, input member.Input, err error) {
 	p, w, step := t.peer, t.peer.w, c.step
 	if c.inspected = true; c.model.at != nil {
 		input.Sketch = c.model.sketch()
@@ -253,7 +259,7 @@ func (t *trainer) offer(c *call, data []byte, absurd absurdity, input member.Inp
 	case err != nil && bound:
 		w.say(p.name, "is refused for step %d: %v", step, err)
 		p.member.Refuse(p.clock(), step, err)
-	case bound && p.member.HandIn(p.clock(), step, input):
+	case bound && p.member.HandIn(at, step, input):
 		w.say(p.name, "hands in %016x for step %d, with weight %g", input.HandIn, step, input.Weight)
 		p.sender.Start(p.clock(), 0)
 		w.judge.handedIn(p, step, input.Contribution, data)
