@@ -123,12 +123,10 @@ func (j *judge) checkUnheeded(r *pb.Receipt, witness uint64) {
 	}
 }
 
-// hasAdoptedASkip reports whether a receipt counts only a replica that skipped a step, or aborts and elects one.
+// hasAdoptedASkip reports whether a receipt counts only a replica that skipped a step and its copies, or aborts and elects one.
 func (j *judge) hasAdoptedASkip(r *pb.Receipt) bool {
-	if len(r.Members) == 1 {
-		m := r.Members[0]
-		c := j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Weight}}]
-		return c != nil && c.model.astray
+	if len(r.Members) > 0 {
+		return j.isOneWrongWord(r)
 	}
 	for key, c := range j.origins {
 		if r.Aborted != "" && key.step == r.Step && c.model.astray && proto.Equal(r.Sketch, c.model.sketch()) {
@@ -136,6 +134,19 @@ func (j *judge) hasAdoptedASkip(r *pb.Receipt) bool {
 		}
 	}
 	return false
+}
+
+// isOneWrongWord reports whether all of a commit's members have the same wrong weights. Several can only by copying them.
+func (j *judge) isOneWrongWord(r *pb.Receipt) bool {
+	weights := map[uint64]bool{}
+	for _, m := range r.Members {
+		c := j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Weight}}]
+		if c == nil || !c.model.astray {
+			return false
+		}
+		weights[c.model.weights] = true
+	}
+	return len(r.Members) == 1 || (len(weights) == 1 && j.w.tally.Unopposed > 0 && r.WordStep > 0)
 }
 
 // A ballotKey names one conductor's count of a step's sketches.
@@ -225,6 +236,9 @@ func (j *judge) votedAstray(r *pb.Receipt, among func(id uint64) bool) bool {
 // isReloading reports whether a peer is left out because it was refused, in this step or one of the two before.
 func (j *judge) isReloading(r *pb.Receipt, drop *pb.Drop) bool {
 	refusedIn := func(step uint64) bool { return drift.WasRefused(j.w.ledger.receipt(int(r.Stage), step), drop.Id) }
+	if p := j.w.running(drop.Id); p != nil && j.w.tally.Unopposed > 0 && refusedIn(r.Step-1) && p.trainer.model.at.GetStep()+1 < r.Step {
+		return true // it recomputes all that it had copied, which may take longer than a deadline
+	}
 	return drop.Reason == pb.Drop_REASON_DIVERGED ||
 		(drop.Reason == pb.Drop_REASON_CATCHING_UP && r.Step > 2 && (refusedIn(r.Step-1) || refusedIn(r.Step-2)))
 }
@@ -241,22 +255,26 @@ func (j *judge) isBelieved(stage uint32, data []byte) bool {
 }
 
 // checkWrongLoad takes wrong weights that a lone replica has vouched for. It may load them itself. Another peer may be
-// given them only while nobody contradicts that replica, and if it cannot recompute the true ones. That ends the story.
+// given them only while nobody contradicts that replica, and if it cannot recompute the true ones.
+// They must then be marked as one replica's word, and the story goes on.
 func (j *judge) checkWrongLoad(p *peer, was model, loaded *file) {
 	w, s := j.w, loaded.snapshot
 	last := w.ledger.receipt(int(s.Stage), w.ledger.openStep(int(s.Stage))-1)
 	if len(last.Tie) > 0 && slices.Contains(j.wronged[s.Stage], p.id) && !s.Agreed && j.hasTrueState(p, s.Stage) {
 		j.violate(rightState, "%s is given the wrong side's weights in a tie", p.name)
 	}
-	if j.adopted[s.Stage] = true; !loaded.fetched {
-		p.trainer.model.astray = true
+	if j.adopted[s.Stage], p.trainer.model.astray = true, true; !loaded.fetched {
 		return
 	}
 	isNear := was.at != nil && was.at.Stage == s.Stage && !was.astray && was.rounded == 0 && was.at.Step+checkpoint.SaveEvery > last.Step
 	if isNear && !j.rollbacks(s.Stage).Undid(was.at.Step) && !p.holder.Standing(p.clock()).Stuck && !s.Agreed {
 		j.violate(rightState, "%s gives up the true weights of step %d for a lone replica's, though it could recompute", p.name, was.at.Step)
 	}
-	j.giveUpOnState()
+	if s.WordStep == 0 {
+		j.violate(rightState, "%s copies wrong weights of step %d, which are not marked as one replica's word", p.name, s.Step)
+	}
+	w.say("world", "nobody was there to outvote the replica whose weights %s has copied", p.name)
+	w.tally.Unopposed = 1
 }
 
 // hasTrueState reports whether a peer's disk has true weights that are vouched for.
@@ -264,11 +282,4 @@ func (j *judge) hasTrueState(p *peer, stage uint32) bool {
 	return slices.ContainsFunc(p.files, func(f *file) bool {
 		return !f.removed && f.synced != nil && f.snapshot != nil && f.snapshot.Stage == stage && f.snapshot.Sketch == nil && j.isState(stage, f.step, f.data)
 	})
-}
-
-// giveUpOnState ends a story in which the weights of a replica that went astray have been copied.
-func (j *judge) giveUpOnState() {
-	j.w.say("world", "nobody was there to outvote a replica that skipped a step")
-	j.w.tally.Unopposed++
-	j.satisfied = true
 }

@@ -73,7 +73,7 @@ func (j *judge) verdictBehind(r *pb.Receipt) *pb.Receipt {
 
 // checkAllOrNone looks at the ledger after each write.
 func (j *judge) checkAllOrNone(step uint64) {
-	if !j.w.isPipelined() || j.w.tally.Unopposed > 0 { // then the story is over, and an average was not worked out
+	if !j.w.isPipelined() {
 		return
 	}
 	var receipts []*pb.Receipt

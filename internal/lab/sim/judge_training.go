@@ -94,7 +94,7 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 		if m.Weight == 0 {
 			continue
 		}
-		if isUnopposed := len(r.Members) == 1 && c.model.astray; w.hasState() && !isUnopposed && c.model.weights != j.modelAfter(r.Stage, r.Step-1).weights {
+		if w.hasState() && c.model.weights != j.modelAfter(r.Stage, r.Step-1).weights && !j.isOneWrongWord(r) {
 			j.violate(rightState, "%s is counted in step %d of stage %d, with a gradient of stage %d after step %d", name, r.Step, r.Stage, c.model.at.Stage, c.model.at.Step)
 		}
 		if w.isPipelined() && m.Weight*float64(visits) != float64(len(c.finished)) {

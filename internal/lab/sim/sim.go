@@ -190,7 +190,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 			w.judge.stalled()
 		}
 	}
-	if story == Archiving && w.tally.Unopposed+w.tally.Misled == 0 && w.now > w.saveless.until {
+	if story == Archiving && w.tally.Misled == 0 && w.now > w.saveless.until {
 		w.end()
 	}
 	return result

@@ -47,8 +47,8 @@ type TrainingTally struct {
 	Ruined int
 	// Replaced counts the first weights that gave way to others.
 	Replaced int
-	// Refusals are of hand-ins as diverged, and Reloads end a drift. Unopposed counts the stories that ended because
-	// a replica which had skipped a step was the only one to hand in.
+	// Refusals are of hand-ins as diverged, and Reloads end a drift. Unopposed counts the stories in which
+	// the wrong weights of a replica that was alone have been copied.
 	Refusals, Reloads, Unopposed int
 	// Tied counts the steps that a tie aborted, and Revoked the peers that the organiser put out to end one.
 	Tied, Revoked int
