@@ -67,8 +67,8 @@ type resumption struct {
 	electionTerm uint64
 	// best is the report of a log that holds all that was confirmed. Unless that is its own, it must copy it first.
 	best report
-	// partial means that some voter did not answer.
-	partial bool
+	// silent are the voters that did not answer.
+	silent []string
 }
 
 // compareLogs decides, when nobody leads, whether own's member may start. The error says what it waits for.
@@ -99,7 +99,7 @@ func compareLogs(own report, others []report, force bool) (resumption, error) {
 			return resumption{}, err
 		}
 	}
-	start.partial = slices.ContainsFunc(start.best.addresses(), func(address string) bool { return reports[address].Address == "" })
+	start.silent = slices.DeleteFunc(start.best.addresses(), func(address string) bool { return reports[address].Address != "" })
 	return start, nil
 }
 

@@ -5,6 +5,7 @@
 //   - that a dead leader is replaced at once (detector.go decides, monitor.go acts);
 //   - that a damaged copy is never used (verify.go checks it before each start and each copy, scrub.go while it runs),
 //     and that the coordinator outlives it (quarantine.go, crash.go);
+//   - that a copy which differs from the others does not spread (vouch.go with a leader, collate.go without);
 //   - the port at which coordinators ask each other for these (replica.go answers, caller.go asks);
 //   - founding a run, backing it up, and retiring a coordinator.
 package ledger

@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/xiang90/probing"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
@@ -19,6 +20,13 @@ import (
 // etcd means to give up a connection that stands still for 5 s, but Go ignores the dialler with which it would. After a
 // cut it would then wait for TCP to send again, which takes up to two minutes. And it would keep its database open for
 // a paused follower, so that no page is ever reused. It takes no dialler of ours, so we replace its HTTP clients.
+
+// mute keeps etcd's own clients, which dial before they can be replaced, from beginning a handshake: it allows no
+// version of TLS. So they read nothing from whoever has a coordinator's address.
+func mute(info transport.TLSInfo) transport.TLSInfo {
+	info.MaxVersion = info.MinVersion - 1
+	return info
+}
 
 // boundConnections is given a member that has not been started. It panics if etcd's fields have changed, as any test shows.
 func boundConnections(server *etcdserver.EtcdServer) {
@@ -53,6 +61,7 @@ func hiddenField[T any](owner reflect.Value, name string) *T {
 func bounded(etcds http.RoundTripper, patience time.Duration, wrap func(net.Conn) net.Conn) *http.Transport {
 	client := etcds.(*http.Transport).Clone()
 	client.ResponseHeaderTimeout, client.TLSHandshakeTimeout, client.IdleConnTimeout = patience, rafthttp.ConnReadTimeout, rafthttp.ConnReadTimeout
+	client.TLSClientConfig.MaxVersion = 0 // see mute
 	secureDials(client, wrap)
 	return client
 }

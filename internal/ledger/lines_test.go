@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -124,4 +126,23 @@ func TestACoordinatorReadsFewOfAnImpostorsCertificates(t *testing.T) {
 	})
 	time.Sleep(5 * time.Second) // etcd probes, and asks for versions, every 4 s
 	leader.kill()
+}
+
+// They dial as the member is made, before their reads can be rationed.
+func TestEtcdsOwnClientsBeginNoHandshake(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 2)
+	for _, n := range nodes {
+		n.kill()
+	}
+	stranger := testkit.Must(net.Listen("tcp", shiftPort(nodes[1].config.Address, 1)))
+	defer stranger.Close()
+	server := testkit.Must(etcdserver.NewServer(nodes[0].openReplica().serverConfig()))
+	server.Start()
+	defer server.HardStop()
+	conn := testkit.Must(stranger.Accept())
+	defer conn.Close()
+	if count, _ := conn.Read(make([]byte, 1)); count > 0 {
+		t.Error("it has begun one")
+	}
 }

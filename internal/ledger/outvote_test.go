@@ -7,8 +7,11 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -81,7 +84,6 @@ func TestTheBestLogDoesNotBringItsDatabase(t *testing.T) {
 // After an outage, the one that differs has the best log, and the third has an empty disk. Two would then outvote the sound one.
 func TestAnEmptyDiskTakesNoDatabaseThatAnotherCoordinatorContradicts(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "unvouched-copy-after-an-outage", "has copied a record that only one had")
 	nodes := newRun(t, 3)
 	leader, others, term := lead(nodes)
 	commit(t, term, 0, 3)
@@ -104,6 +106,81 @@ func TestAnEmptyDiskTakesNoDatabaseThatAnotherCoordinatorContradicts(t *testing.
 	if _, has := copied["revoked/0000000000000007"]; has {
 		t.Error("it has copied a record that only one had")
 	}
+}
+
+// With whole starts. One against one, nobody may answer until the organiser has said which is right.
+func TestTwoLedgersThatDifferAfterAnOutageWaitForTheOrganiser(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	faulty, others, term := lead(nodes)
+	commit(t, term, 0, 3)
+	faulty.diverge()
+	commit(t, term, 3, 4)
+	wantSteps(t, 4, nodes...)
+	for _, n := range nodes {
+		n.kill()
+	}
+	others[0].config.Dir = t.TempDir()
+	for _, n := range nodes {
+		n.begin()
+	}
+	time.Sleep(callTimeout + electionTicks*tick)
+	for _, n := range nodes {
+		if len(n.opened) > 0 {
+			t.Fatal(n.config.Address, " answers")
+		}
+	}
+	for _, n := range nodes {
+		n.kill()
+		n.config.Force = true
+	}
+	testkit.Check(t, os.Rename(faulty.dataDir(), filepath.Join(t.TempDir(), "ledger")))
+	open(nodes...)
+	wantSteps(t, 4, nodes...)
+	wantNoneRevoked(t, nodes...)
+}
+
+// The sound database ends before the other went wrong, so the two cannot be told apart. But the log continues it.
+func TestAnEmptyDiskTakesTheOldestDatabaseThatTheBestLogContinues(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	faulty, others, term := lead(nodes)
+	commit(t, term, 0, 3)
+	wantSteps(t, 3, nodes...)
+	others[1].kill()
+	faulty.diverge()
+	commit(t, term, 3, 5)
+	faulty.kill()
+	emptied := others[0]
+	emptied.kill()
+
+	best := faulty.openReplica()
+	others[1].openReplica()
+	emptied.config.Dir = t.TempDir()
+	rep := emptied.openReplica()
+	testkit.Check(t, rep.copyBest(t.Context(), resumption{member: best.stopped.Voters[rep.from], best: best.stopped}))
+	rep.close()
+	emptied.config.Dir = restoredAlone(emptied)
+	open(emptied)
+	wantNoneRevoked(t, emptied)
+	wantSteps(t, 5, emptied)
+}
+
+// It has the best log, so it could be elected, and would answer from its own records.
+func TestALedgerThatTwoContradictDoesNotResume(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	faulty, _, term := lead(nodes)
+	commit(t, term, 0, 3)
+	faulty.diverge()
+	commit(t, term, 3, 4)
+	wantSteps(t, 4, nodes...)
+	for _, n := range nodes {
+		n.kill()
+	}
+	open(nodes...)
+	wantSteps(t, 4, nodes...)
+	wantNoneRevoked(t, nodes...)
 }
 
 func restoredAlone(n *node) (dir string) {

@@ -61,7 +61,11 @@ func (rep *replica) rejoin(ctx context.Context, force bool) (*etcdserver.EtcdSer
 			return nil, err
 		}
 		waiting(err)
-		if pause(ctx, 2*tick) != nil {
+		rest := 2 * tick
+		if errors.Is(err, errContradicted) {
+			rest = electionTicks * tick // Each try has every coordinator read its whole ledger.
+		}
+		if pause(ctx, rest) != nil {
 			return nil, fmt.Errorf("stopped waiting for the other coordinators (%w): %w", ctx.Err(), err)
 		}
 	}
@@ -112,7 +116,7 @@ func (rep *replica) decide(ctx context.Context, force, patient bool) (string, re
 		return "", resumption{}, errors.New("the others are electing a leader")
 	}
 	r, err := compareLogs(rep.stopped, reports, force)
-	if err == nil && r.partial {
+	if err == nil && len(r.silent) > 0 {
 		r, err = compareLogs(rep.stopped, rep.fence(ctx, reports, r.electionTerm), force)
 	}
 	if err == nil {
@@ -149,6 +153,9 @@ func (rep *replica) resume(ctx context.Context, r resumption) (*etcdserver.EtcdS
 	if rep.stopMember(); rep.unfit != nil { // It may have waited for long since it last looked.
 		return nil, rep.unfit
 	}
+	if err := rep.vetOwn(ctx, r); err != nil {
+		return nil, err
+	}
 	if len(r.best.Voters) == 1 && !r.best.Cluster.madeForOne() {
 		if err := rep.foundAgain(); err != nil {
 			return nil, fmt.Errorf("cannot rewrite %s (%w): check the disk and its free space", rep.folder.dataDir(), err)
@@ -179,51 +186,68 @@ func (rep *replica) foundAgain() error {
 	defer database.Close()
 	defer rep.settleInstall()
 	sameLog := func(backend.Backend) (raftLog, error) { return log, nil }
-	return seed{log.Member, log.Cluster.foundAgain(), database, sameLog}.install(rep.folder.dataDir())
+	return seed{member: log.Member, cluster: log.Cluster.foundAgain(), database: database, prepare: sameLog}.install(rep.folder.dataDir())
 }
 
-// copyBest keeps this member's own database if it can. Nobody can vouch for another's while nobody leads.
+// copyBest keeps this member's own database if it can, and else takes one that the others bear out.
 func (rep *replica) copyBest(ctx context.Context, r resumption) error {
-	fetchLog := func(backend.Backend) (log raftLog, err error) {
-		response, err := rep.call(ctx, r.best.Address, logPath)
-		if err != nil {
-			return raftLog{}, err
-		}
-		defer response.Body.Close()
-		err = json.NewDecoder(response.Body).Decode(&log)
-		if err == nil && (log.Member != r.best.Member || log.Cluster != r.best.Cluster || log.End.compare(r.best.End) < 0) {
-			err = errors.New("its log has changed since it was compared")
-		}
-		log.State = &raftpb.HardState{Term: new(max(log.State.GetTerm(), r.electionTerm))}
-		return log, err
+	log, err := rep.fetchLog(ctx, r)
+	if err != nil {
+		return err
 	}
-	if own, c, err := verifyStopped(rep.folder.dataDir()); err == nil && own.Member == r.member && own.Cluster == r.best.Cluster {
-		log, err := fetchLog(nil)
+	own, c, err := verifyStopped(rep.folder.dataDir())
+	if err == nil && own.Member == r.member && own.Cluster == r.best.Cluster && log.goesOnFrom(c.applied, c.appliedTerm) {
+		database, err := os.Open(own.databasePath(rep.folder.dataDir()))
 		if err != nil {
 			return err
 		}
-		if log.goesOnFrom(c.applied, c.appliedTerm) {
-			database, err := os.Open(own.databasePath(rep.folder.dataDir()))
-			if err != nil {
-				return err
-			}
-			defer database.Close()
-			return rep.install(r.best.Address, seed{r.member, r.best.Cluster, database, func(backend.Backend) (raftLog, error) { return log, nil }})
-		}
+		defer database.Close()
+		sameLog := func(backend.Backend) (raftLog, error) { return log, nil }
+		return rep.install(r.best.Address, seed{member: r.member, cluster: r.best.Cluster, database: database, prepare: sameLog})
 	}
-	response, err := rep.call(ctx, r.best.Address, databasePath)
+	source, err := rep.oldestContinued(ctx, r, log)
+	if err != nil {
+		return err
+	}
+	response, err := rep.call(ctx, source, databasePath)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	// The log is fetched second, so that it reaches at least as far as the database.
-	return rep.install(r.best.Address, seed{r.member, r.best.Cluster, response.Body, fetchLog})
+	vet := func(c *contents) (err error) {
+		if err := rep.vetCopy(ctx, r, source, c); err != nil {
+			return err
+		}
+		// The log is fetched again, so that it reaches at least as far as the database.
+		if log, err = rep.fetchLog(ctx, r); err == nil && source != r.best.Address && !log.goesOnFrom(c.applied, c.appliedTerm) {
+			err = errors.New("the best log no longer continues it")
+		}
+		return err
+	}
+	newLog := func(backend.Backend) (raftLog, error) { return log, nil }
+	return rep.install(source, seed{member: r.member, cluster: r.best.Cluster, database: response.Body, vet: vet, prepare: newLog})
+}
+
+func (rep *replica) fetchLog(ctx context.Context, r resumption) (log raftLog, err error) {
+	response, err := rep.call(ctx, r.best.Address, logPath)
+	if err != nil {
+		return raftLog{}, err
+	}
+	defer response.Body.Close()
+	err = json.NewDecoder(response.Body).Decode(&log)
+	if err == nil && (log.Member != r.best.Member || log.Cluster != r.best.Cluster || log.End.compare(r.best.End) < 0) {
+		err = errors.New("its log has changed since it was compared")
+	}
+	log.State = &raftpb.HardState{Term: new(max(log.State.GetTerm(), r.electionTerm))}
+	return log, err
 }
 
 func (rep *replica) install(source string, s seed) error {
 	defer rep.stopMember() // It reads the log again, which may have changed even after a failure.
 	defer rep.settleInstall()
 	switch err := s.install(rep.folder.dataDir()); {
+	case errors.Is(err, errContradicted):
+		return err
 	case errors.Is(err, ErrDamaged):
 		return fmt.Errorf("refused the copy from %s (%w): if this lasts, check both disks", source, err)
 	case err != nil:

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -66,6 +67,7 @@ const (
 	summonPath    = "/ledger/summon"
 	admitPath     = "/ledger/admit"
 	vouchPath     = "/ledger/vouch"
+	collatePath   = "/ledger/collate"
 	heartbeatPath = "/ledger/heartbeat"
 	promotePath   = "/ledger/promote"
 	retirePath    = "/ledger/retire"
@@ -127,6 +129,7 @@ func (rep *replica) routes() http.Handler {
 	mux.Handle("POST "+fencePath, rep.handle(rep.serveFence))
 	mux.Handle("POST "+admitPath, rep.handle(rep.serveAdmit))
 	mux.Handle("POST "+vouchPath, rep.handle(rep.serveVouch))
+	mux.Handle("POST "+collatePath, rep.handle(rep.serveCollation))
 	mux.Handle("POST "+heartbeatPath, rep.handle(rep.serveHeartbeats))
 	mux.Handle("POST "+promotePath, rep.handle(rep.servePromote))
 	mux.Handle("POST "+retirePath, rep.handle(rep.serveRetire))
@@ -152,14 +155,19 @@ func (rep *replica) member() *etcdserver.EtcdServer {
 	return rep.server
 }
 
+func (rep *replica) serverConfig() config.ServerConfig {
+	config := memberConfig(rep.folder.dataDir(), rep.folder.address, rep.log)
+	config.PeerTLSInfo, config.ElectionTicks = mute(rep.folder.tlsInfo()), rep.electionTicks
+	return config
+}
+
 func (rep *replica) startMember() (*etcdserver.EtcdServer, error) {
 	rep.mu.Lock()
 	defer rep.mu.Unlock()
 	if err := awaitLog(rep.folder.dataDir()); err != nil {
 		return nil, err
 	}
-	config := memberConfig(rep.folder.dataDir(), rep.folder.address, rep.log)
-	config.PeerTLSInfo, config.ElectionTicks = rep.folder.tlsInfo(), rep.electionTicks
+	config := rep.serverConfig()
 	rep.starts.Add(1)
 	server, err := etcdserver.NewServer(config)
 	if err != nil {

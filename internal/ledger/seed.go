@@ -27,6 +27,8 @@ type seed struct {
 	member   types.ID
 	cluster  clusterID // Zero for that of the log.
 	database io.Reader // Nil for a new run.
+	// vet, if there is one, may refuse a database that passes its own checks.
+	vet func(*contents) error
 	// prepare, if there is one, may edit the stored database, and gives the log that follows it.
 	prepare func(backend.Backend) (raftLog, error)
 }
@@ -47,8 +49,12 @@ func (s seed) install(dataDir string) error {
 		if file, ok := s.database.(*os.File); ok {
 			_ = file.Close() // Windows renames no folder with an open file.
 		}
+		var c *contents
 		if err == nil {
-			_, err = verifyFile(datadir.ToBackendFileName(fresh))
+			c, err = verifyFile(datadir.ToBackendFileName(fresh))
+		}
+		if err == nil && s.vet != nil {
+			err = s.vet(c)
 		}
 		if err != nil {
 			return err

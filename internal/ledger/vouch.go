@@ -54,7 +54,7 @@ func (rep *replica) poll(ctx context.Context, server *etcdserver.EtcdServer, man
 		missing--
 	}
 	delete(voters, except)
-	path := fmt.Sprintf("%s?manifest=%d,%d&cluster=%s", vouchPath, manifest.Revision, manifest.Digest, server.Cluster().ID())
+	path := vouchPath + queryOf(manifest) + "&cluster=" + server.Cluster().ID().String()
 	for answers := rep.callAllWithin(ctx, vouchTimeout, slices.Collect(maps.Keys(voters)), path); missing > 0; {
 		switch answer, answered := <-answers; {
 		case !answered:
@@ -68,10 +68,19 @@ func (rep *replica) poll(ctx context.Context, server *etcdserver.EtcdServer, man
 	return nil
 }
 
+func queryOf(m integrity.Manifest) string {
+	return fmt.Sprintf("?manifest=%d,%d", m.Revision, m.Digest)
+}
+
+func manifestIn(request *http.Request) (m integrity.Manifest, err error) {
+	_, err = fmt.Sscanf(request.FormValue("manifest"), "%d,%d", &m.Revision, &m.Digest)
+	return m, err
+}
+
 // serveVouch says whether this member's records, at the revision of the caller's manifest, are those that it describes.
 func (rep *replica) serveVouch(w http.ResponseWriter, request *http.Request) error {
-	var theirs integrity.Manifest
-	if _, err := fmt.Sscanf(request.FormValue("manifest"), "%d,%d", &theirs.Revision, &theirs.Digest); err != nil {
+	theirs, err := manifestIn(request)
+	if err != nil {
 		return err
 	}
 	server := rep.member()
@@ -92,6 +101,6 @@ func (rep *replica) serveVouch(w http.ResponseWriter, request *http.Request) err
 		return mismatch
 	}
 	rep.log.Warn("not vouching for the leader's copy of the ledger; if this lasts, check both machines", "error", mismatch)
-	_, err := io.WriteString(w, dissent)
+	_, err = io.WriteString(w, dissent)
 	return err
 }
