@@ -166,6 +166,16 @@ func restoreFirstWeights(archive fs.FS, dir string) error {
 // Restore makes dir the folder of the first of so many coordinators of the run in a backup. Invites, tokens and
 // certificates stay valid. What was confirmed after the backup is lost, so stop all the old coordinators first.
 func Restore(path, dir, address string, coordinators uint32) error {
+	return restore(path, dir, address, coordinators, false)
+}
+
+// RestoreTrial is Restore under a new key. So it makes a run of its own, which the backup's peers and coordinators
+// can neither reach nor be reached by.
+func RestoreTrial(path, dir, address string, coordinators uint32) error {
+	return restore(path, dir, address, coordinators, true)
+}
+
+func restore(path, dir, address string, coordinators uint32, trial bool) error {
 	unreadable := func(err error) error {
 		return fmt.Errorf("cannot read the backup (%w): check the path, or use another", err)
 	}
@@ -181,6 +191,9 @@ func Restore(path, dir, address string, coordinators uint32) error {
 	token, err := identity.ParseToken(string(text))
 	if err != nil {
 		return unreadable(err)
+	}
+	if trial {
+		token = identity.Token{Authority: identity.NewAuthority()}
 	}
 	database, err := archive.Open(databaseFile)
 	if err != nil {

@@ -266,19 +266,33 @@ func TestATrialOfABackupStopsNoRunThatHasALeader(t *testing.T) {
 // To a coordinator with an empty disk, a live run that is out of reach looks like one that is lost.
 func TestATrialOfABackupTakesNoCoordinatorWhileTheLiveRunIsDown(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "a-trial-passes-for-a-restore", "the trial has taken it")
 	nodes := newRun(t, 3)
 	trial, emptied := newNode(t, ""), nodes[1]
-	testkit.Check(t, Restore(backUp(nodes[0]), trial.config.Dir, trial.config.Address, 3))
+	testkit.Check(t, RestoreTrial(backUp(nodes[0]), trial.config.Dir, trial.config.Address, 3))
 	for _, n := range nodes {
 		n.kill()
 	}
 	emptied.config.Dir, emptied.config.JoinToken = t.TempDir(), nodes[0].config.JoinToken
-	ctx := within(t, longWait-callTimeout)
+	ctx := within(t, 2*stallLimit) // It heeds a summons after the first.
 	trial.begin()
 	for emptied.begin(); pause(ctx, tick) == nil; {
 		if len(emptied.opened) > 0 {
 			t.Fatal("the trial has taken it")
 		}
+	}
+}
+
+func TestATrialOfABackupHasItsRecordsAndTakesNoTokenOfTheLiveRun(t *testing.T) {
+	t.Parallel()
+	live, _, term := lead(newRun(t, 1))
+	commit(t, term, 0, 3)
+	trial := newNode(t, "")
+	testkit.Check(t, RestoreTrial(backUp(live), trial.config.Dir, trial.config.Address, 1))
+	open(trial)
+	wantSteps(t, 3, trial)
+	trial.kill()
+	trial.config.JoinToken = live.config.JoinToken
+	if _, err := openFolder(trial.config); err == nil {
+		t.Error("it takes the live run's token")
 	}
 }
