@@ -23,6 +23,8 @@ const (
 type heartbeat struct {
 	ElectionTerm uint64
 	Suspicion    *suspicion `json:",omitempty"` // Nil while it hears its leader, or has none.
+	// Hung means that its disk does not answer, so that it can confirm nothing.
+	Hung bool `json:",omitempty"`
 	// Sent is on the sender's clock. Echo is the receiver's latest Sent, plus the time for which it was held.
 	Sent, Echo time.Duration
 }
@@ -132,7 +134,12 @@ func (d *detector) heard() []string {
 	})
 }
 
-// followers are those of them that do not lead.
+// sound are those of them whose disks answer.
+func (d *detector) sound() []string {
+	return slices.DeleteFunc(d.heard(), func(address string) bool { return d.neighbours[address].last.Hung })
+}
+
+// followers are those that are heard, and do not lead.
 func (d *detector) followers() (followers []*neighbour) {
 	for _, address := range d.heard() {
 		if address != d.leader {

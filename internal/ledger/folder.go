@@ -19,6 +19,7 @@ import (
 //	ledger.crt, .key   what it shows other members; etcd wants them in files
 //	ledger/            etcd's log and database
 //	set-aside/         replaced ledgers that are kept: see replaced.go
+//	pulse              written each second, to see that the disk answers
 //	lock               held by the coordinator that runs in it
 type folder struct {
 	dir          string

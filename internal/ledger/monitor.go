@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -19,6 +20,8 @@ type monitor struct {
 	replica *replica
 	server  *etcdserver.EtcdServer
 	began   time.Time
+	// hung is set while a probe of the disk is overdue.
+	hung atomic.Bool
 
 	mu       sync.Mutex
 	detector *detector
@@ -31,6 +34,7 @@ func (rep *replica) monitorLeader(ctx context.Context, server *etcdserver.EtcdSe
 	var lines sync.WaitGroup
 	var listening sync.Map
 	defer lines.Wait()
+	lines.Go(func() { m.probeDisk(ctx) })
 	for pause(ctx, tick/2) == nil {
 		voters := slices.Collect(maps.Keys(votersAmong(server.Cluster().Members())))
 		for _, address := range voters {
@@ -97,6 +101,7 @@ func (rep *replica) serveHeartbeats(w http.ResponseWriter, request *http.Request
 	for ticks := time.Tick(tick); !stopping(m.server); <-ticks {
 		var p heartbeat
 		m.with(func(d *detector, now time.Duration) { p = d.heartbeatFor(now, request.Header.Get(fromHeader)) })
+		p.Hung = m.hung.Load()
 		if json.NewEncoder(w).Encode(p) != nil || http.NewResponseController(w).Flush() != nil {
 			break
 		}

@@ -103,7 +103,6 @@ func TestAMonitorHangsUpALineThatGoesQuiet(t *testing.T) {
 // A write to the database holds this lock for as long as its disk hangs.
 func TestAFollowerWhoseDiskHangsIsNotTakenForSound(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "a-hung-follower-stands-by", "it passes for sound")
 	leader, others, term := lead(newRun(t, 3))
 	database := others[0].server.Backend().BatchTx()
 	database.LockOutsideApply()

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 )
 
 // Resign passes the lead to a coordinator that can be heard, if this one leads and there is one. It does not wait for
@@ -24,12 +25,22 @@ func (l *Ledger) Resign() {
 // HearsAll says whether all the other voters are up and have caught up, so that this one could restart without waiting.
 func (l *Ledger) HearsAll() bool { return len(l.Heard()) == l.Voters()-1 }
 
-// Heard lists the other voters whose heartbeats arrive.
+// Heard lists the other voters whose heartbeats arrive, and whose disks answer.
 func (l *Ledger) Heard() (addresses []string) {
 	if m := l.replica.monitor.Load(); m != nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		addresses = m.detector.heard()
+		addresses = m.detector.sound()
 	}
 	return addresses
+}
+
+// Hangs says whether another coordinator has last said that its disk does not answer.
+func (l *Ledger) Hangs(address string) (hangs bool) {
+	if m := l.replica.monitor.Load(); m != nil {
+		m.with(func(d *detector, _ time.Duration) {
+			hangs = d.neighbours[address] != nil && d.neighbours[address].last.Hung
+		})
+	}
+	return hangs
 }
