@@ -11,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/observe/page"
 	"github.com/commonweal/swarmweave/internal/observe/view"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -49,9 +50,12 @@ func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server,
 	return server, nil
 }
 
-// unlessOld lists nothing from a ledger that is known to lack something.
+// unlessOld lists nothing from a ledger that is known to lack something, or may yet be.
 func (c *Coordinator) unlessOld(serve http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		if c.awaitRollCall(r.Context(), identity.Coordinator) != nil {
+			return // the reader has gone
+		}
 		if why := c.outOfDate(); why != "" {
 			http.Error(w, why, http.StatusServiceUnavailable)
 			return
@@ -74,7 +78,7 @@ func asJSON[T any](read func(context.Context) (T, error)) http.HandlerFunc {
 
 func (c *Coordinator) status(context.Context) (Status, error) {
 	status := Status{Address: c.ledger.Address(), Voters: c.ledger.Voters(), OutOfDate: c.outOfDate()}
-	status.Leading = c.awaitsRecipe()
+	status.Leading = isClosed(c.rollCall.overdue) && (c.awaitsRecipe() || !isClosed(c.rollCall.over))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t := c.term.Load(); t != nil {

@@ -34,6 +34,7 @@ type Coordinator struct {
 	relay       relay
 	traced      traced
 	credence    credence
+	rollCall    rollCall
 	watchdog    watchdog.Watchdog
 	// term is nil unless this coordinator conducts. It changes only under the lock, for which reports need not wait.
 	term atomic.Pointer[term]
@@ -88,6 +89,9 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	if err := c.readCredence(ctx); err != nil {
 		return err
 	}
+	if err := c.openRollCall(ctx, config.Force); err != nil {
+		return err
+	}
 	w := &watcher{Coordinator: c}
 	w.followSettings()
 	admin, err := c.serveAdmin(config.Dir, w)
@@ -116,6 +120,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	c.running.Go(func() { _ = l.WatchRecipe(ctx, w.followSettings) })
 	c.running.Go(func() { _ = l.WatchRounds(ctx, func() { c.recordedAt.Store(time.Now()) }) })
 	c.running.Go(func() {
+		c.callTheRoll(ctx)
 		c.awaitValues(ctx)
 		w.followSettings()
 		c.leadWhenElected(ctx)

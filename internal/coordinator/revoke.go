@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,9 +20,13 @@ func Revoke(ctx context.Context, token identity.Token, request *pb.RevokeRequest
 	if err != nil {
 		return nil, err
 	}
+	patience := ledgerTimeout
+	if len(token.Coordinators) == 1 {
+		patience += longestRollCall
+	}
 	var errs []error
 	for _, address := range token.Coordinators {
-		revoked, err := revokeAt(ctx, address, credentials, request)
+		revoked, err := revokeAt(ctx, address, patience, credentials, request)
 		if err == nil {
 			return revoked, nil
 		}
@@ -33,13 +38,13 @@ func Revoke(ctx context.Context, token identity.Token, request *pb.RevokeRequest
 	return nil, fmt.Errorf("no coordinator confirmed it: check that most of them are up, and try again\n%w", errors.Join(errs...))
 }
 
-func revokeAt(ctx context.Context, address string, as *identity.Credentials, request *pb.RevokeRequest) (*pb.Volunteer, error) {
+func revokeAt(ctx context.Context, address string, patience time.Duration, as *identity.Credentials, request *pb.RevokeRequest) (*pb.Volunteer, error) {
 	conn, err := control.Dial(address, as.DialCoordinator())
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return pb.NewCoordinatorClient(conn).Revoke(ctx, request)
 }

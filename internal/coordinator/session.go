@@ -25,9 +25,10 @@ type session struct {
 	orders  *control.Mailbox[pb.Order]
 	end     context.CancelCauseFunc
 	// The term in which the peer's history was last checked, what it showed, and the outcome. Only the stream's reader uses them.
-	tracedIn    uint64
-	shown       []*pb.Testimony
-	historyLost bool
+	tracedIn     uint64
+	shown        []*pb.Testimony
+	historyLost  bool
+	answeredRoll bool
 
 	// Guarded by the coordinator's lock.
 	sentAt       time.Time
@@ -109,6 +110,7 @@ func (c *Coordinator) listen(ctx context.Context, s *session, stream pb.Coordina
 			return
 		}
 		c.sanitize(s, report)
+		c.answerRoll(ctx, s, report)
 		if !c.hear(s, report) && !s.relayed {
 			forwarding = c.forward(ctx, s, forwarding, report)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -41,6 +42,9 @@ type term struct {
 	name, plan   uint64
 	doubtfulFrom uint64
 	testimony    *pb.Testimony
+	// deadline is the longest of any plan, as a stage may follow an earlier one.
+	deadline time.Duration
+	dawdling dawdling
 }
 
 // An incomingReport is a report, and the stream on which it came.
@@ -92,12 +96,12 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 	t := &term{
 		ctx: ctx, end: end, ledger: claimed, conductor: conductor.New(time.Now(), config), routes: map[uint64]route{},
 		reports: make(chan incomingReport, mostWaiting), stored: make(chan []*pb.Receipt, config.Settings.Stages),
-		settings: config.Settings, missing: map[uint32]missing{},
+		settings: config.Settings, missing: map[uint32]missing{}, dawdling: dawdling{},
 		barrier: barrier.New(config.Settings, config.LastReceipts), name: rand.Uint64(),
 		doubtfulFrom: c.credence.record.Load().GetDoubtfulFrom(),
 	}
-	if len(config.Plans) > 0 {
-		c.notePlan(t, config.Plans[len(config.Plans)-1])
+	for _, plan := range config.Plans {
+		c.notePlan(t, plan)
 	}
 	c.log.Info("conducting", "epoch", claimed.Epoch)
 	c.startTerm(t)
@@ -286,12 +290,12 @@ func (c *Coordinator) plan(t *term) {
 	}
 }
 
-// notePlan is told of the newest plan in the ledger.
+// notePlan is told of the plans in the ledger, in order.
 func (c *Coordinator) notePlan(t *term, plan *pb.Plan) {
 	c.credence.plan.Store(plan.Version)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t.plan = plan.Version
+	t.plan, t.deadline = plan.Version, max(t.deadline, controls.Deadline(t.settings, plan))
 }
 
 // waiting adds what a channel holds now. Only the channel's one reader may call it.

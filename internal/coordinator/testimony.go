@@ -43,6 +43,9 @@ func (c *Coordinator) ledgerIsOld() bool { return c.credence.record.Load().GetLa
 // client is caller, for a call that an old ledger must not answer.
 func (c *Coordinator) client(ctx context.Context, roles ...identity.Role) (identity.Party, error) {
 	who, err := c.caller(ctx, roles...)
+	if err == nil {
+		err = c.awaitRollCall(ctx, who.Role)
+	}
 	if err == nil && c.ledgerIsOld() {
 		err = errOldLedger
 	}

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -71,6 +72,9 @@ func (w *watcher) glance(ctx context.Context, every time.Duration) (glance *pb.G
 	w.mu.Lock()
 	if t := w.term.Load(); t != nil {
 		glance = t.conductor.Glance(time.Now())
+		w.replaceIfDawdling(t, every, glance)
+	} else if !isClosed(w.rollCall.over) {
+		glance = proto.CloneOf(w.rollCall.glance)
 	} else if w.awaitsRecipe() {
 		glance = w.emptyGlance()
 	}
@@ -102,11 +106,11 @@ func (w *watcher) peek(ctx context.Context, leader string, every time.Duration) 
 	return glance
 }
 
-// heardOf lists this coordinator, and the others that have peeked lately.
+// heardOf lists this coordinator, and the others that have peeked lately and whose disks answer.
 func (w *watcher) heardOf(within time.Duration) []string {
 	heard := []string{w.ledger.Address()}
 	for _, address := range w.ledger.Coordinators() {
-		if w.hasPeeked(address, within) {
+		if w.hasPeeked(address, within) && !w.ledger.Hangs(address) {
 			heard = append(heard, address)
 		}
 	}
@@ -190,6 +194,9 @@ func (w *watcher) WithRecord(use func(*observe.Record)) {
 func (w *watcher) Overview() (overview observe.Overview) {
 	coordinators := w.ledger.Coordinators()
 	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
+	if !isClosed(w.rollCall.over) {
+		overview.Health = observe.AwaitingPeers()
+	}
 	if overview.InTouch && w.ledger.Settings().Values == 0 {
 		overview.Health = observe.AwaitingRecipe()
 	}

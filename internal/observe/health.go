@@ -33,6 +33,11 @@ func AwaitingRecipe() Health {
 	return Health{Idle, []string{"The run waits for its first trainer, whose recipe becomes the run's. Peers are placed after that."}}
 }
 
+// AwaitingPeers is the health of a run whose lone coordinator has started, and has not yet heard enough of them.
+func AwaitingPeers() Health {
+	return Health{Idle, []string{"No peer is here yet. The coordinator has started, and first hears from its peers whether its ledger is up to date."}}
+}
+
 // isBlind reports whether the conductor has not been seen for longer than a takeover takes.
 func (r *Record) isBlind(now time.Time) bool {
 	const takeover = 8 * time.Second

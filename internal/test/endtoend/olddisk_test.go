@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -387,24 +389,79 @@ func TestAnOldDiskDealsNoSampleAgain(t *testing.T) {
 	testkit.Eventually(t, "a deal from the forced disk", func() bool { return all[0].deal(testkit.Patience) != 0 })
 }
 
+// The trial even has the live run's address, at which the peer keeps calling.
 func TestAPeerThatHasSeenATrialOfABackupStopsNoLiveRun(t *testing.T) {
-	testkit.KnownBug(t, "a-trial-passes-for-a-restore", "the live run has stopped")
 	s := newRun(t, oneGroup)
 	stop, all := s.coordinate(s.founder), s.add(1)
 	s.settle()
 	s.wantAverage(s.handInAll(1, all)...)
 	stop()
-	trial, backup := s.founder, filepath.Join(s.dir, "backup.zip")
-	trial.Dir += "-trial"
+	trial, backup := *s, filepath.Join(s.dir, "backup.zip")
+	trial.founder.Dir, trial.dir, trial.volunteers = s.founder.Dir+"-trial", filepath.Join(s.dir, "trial"), nil
 	testkit.Must(ledger.Backup(s.ctx, s.founder.Dir, backup))
-	testkit.Check(t, ledger.Restore(backup, trial.Dir, trial.Address, 1))
-	stop = s.coordinate(trial)
-	s.wantAverage(s.handInAll(2, all)...)
+	testkit.Check(t, errors.Join(os.Mkdir(trial.dir, 0o700), ledger.RestoreTrial(backup, trial.founder.Dir, s.founder.Address, 1)))
+	trial.token = testkit.Must(ledger.ReadToken(trial.founder.Dir))
+	stop = s.coordinate(trial.founder)
+	own := trial.add(1)
+	trial.settle()
+	trial.wantAverage(trial.handInAll(2, own)...)
 	stop()
 	s.coordinate(s.founder)
-	for began := time.Now(); time.Since(began) < testkit.Patience/2; time.Sleep(50 * time.Millisecond) {
-		if s.countLines("start it once with --force") > 0 {
-			t.Fatal("the live run has stopped")
+	s.wantAverage(s.handInAll(2, all)...)
+	if s.countLines("start it once with --force") > 0 {
+		t.Fatal("the live run has stopped")
+	}
+}
+
+// secondOutcome puts an old disk back, and has a peer that was away take its next step. It returns that hand-in, and the
+// peer that saw the step decided, which is stopped.
+func secondOutcome(s *swarm) (again *handIn, witness *volunteer) {
+	stop, all := s.coordinate(s.founder), s.add(2)
+	s.settle()
+	s.wantAverage(s.handInAll(1, all)...)
+	stop()
+	old, unaware, witness := s.copyFounder(), all[0], all[1]
+	unaware.stop()
+	stop = s.coordinate(s.founder)
+	s.wantAverage(s.handInAll(2, all[1:])...)
+	stop()
+	witness.stop()
+	s.coordinate(old)
+	s.start(unaware)
+	testkit.Eventually(s, "its socket", func() bool { _, err := unaware.Status(s.ctx); return err == nil })
+	again = &handIn{answered: make(chan struct{})}
+	input := filepath.Join(s.dir, "input")
+	testkit.Check(s, os.WriteFile(input, encode(gradient()), 0o600))
+	go func() {
+		defer close(again.answered)
+		for ; again.reply.Receipt == nil && s.ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			if again.reply, again.err = unaware.Average(s.ctx, 2, input, 1); strings.Contains(fmt.Sprint(again.err), "ledger is older") {
+				return
+			}
 		}
+	}()
+	return again, witness
+}
+
+func TestAnOldDiskWaitsForAPeerThatIsSlowToComeBack(t *testing.T) {
+	s := newRun(t, oneGroup)
+	again, witness := secondOutcome(s)
+	time.Sleep(4 * time.Second) // A line that went dead takes so long to be dialled again.
+	s.start(witness)
+	if <-again.answered; again.reply.Receipt != nil {
+		t.Fatal("step 2 has a second outcome")
+	}
+	s.wantStandstill(witness)
+}
+
+func TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway(t *testing.T) {
+	testkit.KnownBug(t, "lone-old-disk-carries-on", "step 2 has a second outcome")
+	again, _ := secondOutcome(newRun(t, oneGroup))
+	select {
+	case <-again.answered:
+		if again.reply.Receipt != nil {
+			t.Fatal("step 2 has a second outcome")
+		}
+	case <-time.After(testkit.Patience):
 	}
 }

@@ -1,0 +1,145 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+// A lone coordinator has no other log to compare with its own, so it catches up with its peers. After each start it
+// calls the roll: it checks their testimonies, and meanwhile decides and answers nothing.
+
+const (
+	// A peer that runs dials a closed port three times a second. The ledger may be too old to know of it.
+	leastRollCall = time.Second
+	// One whose line went dead gives it up within 4 s, and its next dial within 5.
+	longestRollCall = 10 * time.Second
+)
+
+// A roll decides when a lone coordinator has heard enough. It does no I/O. Time is counted in looks, so that a pause
+// of the process does not use it up.
+type roll struct {
+	absent map[identity.ID]bool // of the ledger's newest plan
+	// Until the first peer is heard, all may be cut off.
+	begun            bool
+	sinceFirst, open time.Duration
+}
+
+func newRoll(known []identity.ID) roll {
+	r := roll{absent: map[identity.ID]bool{}, begun: len(known) == 0}
+	for _, id := range known {
+		r.absent[id] = true
+	}
+	return r
+}
+
+func (r *roll) hear(id identity.ID) {
+	r.begun = true
+	delete(r.absent, id)
+}
+
+// look lets time pass. It says whether steps may be decided, and whether those who are no peers may be answered. The
+// organiser of a run that all have left must be.
+func (r *roll) look(passed time.Duration) (over, overdue bool) {
+	if r.open += passed; r.begun {
+		r.sinceFirst += passed
+	}
+	over = r.sinceFirst > longestRollCall || len(r.absent) == 0 && r.sinceFirst > leastRollCall
+	return over, over || r.open > longestRollCall
+}
+
+// A rollCall lets calls wait for a roll.
+type rollCall struct {
+	over, overdue chan struct{}
+	glance        *pb.Glance // what to show meanwhile
+
+	mu   sync.Mutex
+	roll roll
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// openRollCall ends it at once if there are other coordinators, or if the organiser has given up whatever the ledger lacks.
+func (c *Coordinator) openRollCall(ctx context.Context, forced bool) error {
+	r := &c.rollCall
+	r.over, r.overdue, r.glance = make(chan struct{}), make(chan struct{}), c.emptyGlance()
+	if forced || c.ledger.Voters() > 1 {
+		close(r.over)
+		close(r.overdue)
+		return nil
+	}
+	plan, err := c.ledger.PlanFor(ctx, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	r.roll, r.glance.NewestPlan = newRoll(slices.DeleteFunc(slices.Collect(maps.Keys(plan.StagesByPeer())), c.isRevoked)), plan.GetVersion()
+	for stage, shown := range r.glance.Stages {
+		if _, shown.Step, err = c.progress(ctx, uint32(stage)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// callTheRoll returns when the roll call is over, or ctx ends.
+func (c *Coordinator) callTheRoll(ctx context.Context) {
+	for r := &c.rollCall; !isClosed(r.over) && ctx.Err() == nil; {
+		time.Sleep(surveyEvery)
+		r.mu.Lock()
+		over, overdue := r.roll.look(surveyEvery)
+		absent := len(r.roll.absent)
+		r.mu.Unlock()
+		if over && absent > 0 {
+			c.log.Warn("going on without some peers' word that this ledger is up to date; if it is not, the run stops when one returns", "absent", absent)
+		}
+		if over = over || c.ledgerIsOld(); (over || overdue) && !isClosed(r.overdue) {
+			close(r.overdue)
+		}
+		if over {
+			close(r.over)
+		}
+	}
+}
+
+// answerRoll counts a peer as heard once the ledger has all that it shows. Failing that, its next report tries again.
+func (c *Coordinator) answerRoll(ctx context.Context, s *session, report *pb.Report) {
+	if s.answeredRoll || isClosed(c.rollCall.over) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	if s.answeredRoll = c.answerTo(ctx, c.believe(report.Testimonies)) == nil; s.answeredRoll {
+		c.rollCall.mu.Lock()
+		defer c.rollCall.mu.Unlock()
+		c.rollCall.roll.hear(s.id)
+	}
+}
+
+// awaitRollCall returns when a caller in this role may be answered.
+func (c *Coordinator) awaitRollCall(ctx context.Context, role identity.Role) error {
+	until := c.rollCall.overdue
+	if role == identity.Peer {
+		until = c.rollCall.over
+	}
+	select {
+	case <-until:
+		return nil
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+}

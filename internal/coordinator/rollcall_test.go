@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+func TestWhenARollCallEnds(t *testing.T) {
+	r := newRoll([]identity.ID{1, 2})
+	want := func(passed time.Duration, wantOver, wantOverdue bool) {
+		t.Helper()
+		if over, overdue := r.look(passed); over != wantOver || overdue != wantOverdue {
+			t.Errorf("it is over: %v, and overdue: %v", over, overdue)
+		}
+	}
+	want(longestRollCall, false, false)
+	want(time.Hour, false, true) // all are cut off, or gone
+	r.hear(1)
+	r.hear(3)
+	want(longestRollCall, false, true)
+	want(surveyEvery, true, true)
+
+	r = newRoll([]identity.ID{1})
+	r.hear(1)
+	want(leastRollCall, false, false) // for those that it does not know
+	want(surveyEvery, true, true)
+
+	r = newRoll(nil)
+	want(leastRollCall, false, false)
+	want(surveyEvery, true, true)
+}
+
+func TestOnlyARoundThatStaysOpenFarBeyondItsHardEndCostsTheConductorItsTerm(t *testing.T) {
+	const deadline, hardEnd = 10 * time.Second, 20 * time.Second
+	for name, c := range map[string]struct {
+		stage   func(second uint64) *pb.Glance_Stage
+		overdue bool
+	}{
+		"open":            {func(uint64) *pb.Glance_Stage { return &pb.Glance_Stage{ElapsedMs: new(uint32(1))} }, true},
+		"no hand-in":      {func(uint64) *pb.Glance_Stage { return &pb.Glance_Stage{} }, false},
+		"decided":         {func(uint64) *pb.Glance_Stage { return &pb.Glance_Stage{ElapsedMs: new(uint32(1)), Decided: true} }, false},
+		"each to its end": {func(s uint64) *pb.Glance_Stage { return &pb.Glance_Stage{ElapsedMs: new(uint32(1)), Step: s / 21} }, false},
+	} {
+		d := dawdling{}
+		for second := range uint64(100) {
+			overdue := d.look(time.Second, deadline, &pb.Glance{Stages: []*pb.Glance_Stage{{Step: second}, c.stage(second)}})
+			if want := c.overdue && time.Duration(second)*time.Second >= 2*hardEnd; overdue != want {
+				t.Fatalf("%s: overdue is %v after %d s", name, overdue, second)
+			}
+		}
+	}
+}
