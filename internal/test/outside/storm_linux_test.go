@@ -143,17 +143,19 @@ func (s *storm) bootAll() {
 
 // awaitServing starts any coordinator again that has exited on a full disk, as its machine would.
 func (s *storm) awaitServing() {
-	for _, c := range s.servers {
-		testkit.Eventually(s, c.address+" serve", func() bool {
+	testkit.Eventually(s, "every coordinator serve", func() bool {
+		all := true
+		for _, c := range s.servers {
 			select {
 			case <-c.exited:
 				s.boot(c)
 			default:
 			}
 			var status coordinator.Status
-			return s.ask(c, "/status", &status) == nil && status.Voters == len(s.servers)
-		})
-	}
+			all = all && s.ask(c, "/status", &status) == nil && status.Voters == len(s.servers)
+		}
+		return all
+	})
 }
 
 func (s *storm) ask(c *server, path string, answer any) error {
