@@ -64,9 +64,13 @@ func newNode(t testing.TB, token string) *node {
 
 // newRun returns coordinators that all vote. Each is shown to prepare before it starts.
 func newRun(t testing.TB, count int, prepare ...func(*node)) []*node {
-	nodes := []*node{newNode(t, "")}
 	settings := testSettings()
 	settings.Coordinators = uint32(count)
+	return newRunWith(t, settings, prepare...)
+}
+
+func newRunWith(t testing.TB, settings *pb.Settings, prepare ...func(*node)) []*node {
+	nodes, count := []*node{newNode(t, "")}, int(settings.Coordinators)
 	testkit.Check(t, Init(nodes[0].config.Dir, nodes[0].config.Address, settings))
 	for len(nodes) < count {
 		nodes = append(nodes, newNode(t, testkit.Must(ReadToken(nodes[0].config.Dir)).Encode()))
