@@ -78,7 +78,7 @@ func asJSON[T any](read func(context.Context) (T, error)) http.HandlerFunc {
 
 func (c *Coordinator) status(context.Context) (Status, error) {
 	status := Status{Address: c.ledger.Address(), Voters: c.ledger.Voters(), OutOfDate: c.outOfDate()}
-	status.Leading = isClosed(c.rollCall.overdue) && (c.awaitsRecipe() || !isClosed(c.rollCall.over))
+	status.Leading = isClosed(c.rollCall.overdue) && (c.awaitsRecipe() || c.ledger.Leads() && !isClosed(c.rollCall.over))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t := c.term.Load(); t != nil {

@@ -20,12 +20,12 @@ func Revoke(ctx context.Context, token identity.Token, request *pb.RevokeRequest
 	if err != nil {
 		return nil, err
 	}
-	patience := ledgerTimeout
-	if len(token.Coordinators) == 1 {
-		patience += longestRollCall
-	}
 	var errs []error
-	for _, address := range token.Coordinators {
+	for i, address := range token.Coordinators {
+		patience := ledgerTimeout
+		if i == len(token.Coordinators)-1 {
+			patience += longestRollCall
+		}
 		revoked, err := revokeAt(ctx, address, patience, credentials, request)
 		if err == nil {
 			return revoked, nil

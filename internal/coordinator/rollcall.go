@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -14,8 +15,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// A lone coordinator has no other log to compare with its own, so it catches up with its peers. After each start it
-// calls the roll: it checks their testimonies, and meanwhile decides and answers nothing.
+// A lone coordinator has no other log to compare with its own, and several may all have been put back. So unless one
+// conducts already, a coordinator that starts calls the roll: it checks the peers' testimonies, and meanwhile decides
+// and answers nothing.
 
 const (
 	// A peer that runs dials a closed port three times a second. The ledger may be too old to know of it.
@@ -24,7 +26,7 @@ const (
 	longestRollCall = 10 * time.Second
 )
 
-// A roll decides when a lone coordinator has heard enough. It does no I/O. Time is counted in looks, so that a pause
+// A roll decides when a coordinator has heard enough. It does no I/O. Time is counted in looks, so that a pause
 // of the process does not use it up.
 type roll struct {
 	absent map[identity.ID]bool // of the ledger's newest plan
@@ -60,6 +62,8 @@ func (r *roll) look(passed time.Duration) (over, overdue bool) {
 type rollCall struct {
 	over, overdue chan struct{}
 	glance        *pb.Glance // what to show meanwhile
+	// relieved is set once another coordinator is seen to conduct.
+	relieved atomic.Bool
 
 	mu   sync.Mutex
 	roll roll
@@ -74,11 +78,11 @@ func isClosed(channel <-chan struct{}) bool {
 	}
 }
 
-// openRollCall ends it at once if there are other coordinators, or if the organiser has given up whatever the ledger lacks.
+// openRollCall ends it at once if the organiser has given up whatever the ledger lacks.
 func (c *Coordinator) openRollCall(ctx context.Context, forced bool) error {
 	r := &c.rollCall
 	r.over, r.overdue, r.glance = make(chan struct{}), make(chan struct{}), c.emptyGlance()
-	if forced || c.ledger.Voters() > 1 {
+	if forced {
 		close(r.over)
 		close(r.overdue)
 		return nil
@@ -107,7 +111,7 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 		if over && absent > 0 {
 			c.log.Warn("going on without some peers' word that this ledger is up to date; if it is not, the run stops when one returns", "absent", absent)
 		}
-		if over = over || c.ledgerIsOld(); (over || overdue) && !isClosed(r.overdue) {
+		if over = over || r.relieved.Load() || c.ledgerIsOld(); (over || overdue) && !isClosed(r.overdue) {
 			close(r.overdue)
 		}
 		if over {

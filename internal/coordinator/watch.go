@@ -56,7 +56,9 @@ func (w *watcher) run(ctx context.Context) {
 		case lookedAt = <-time.After(every - time.Since(lookedAt)):
 		}
 		if glance := w.glance(ctx, every); glance != nil {
-			every = observe.Every(glance)
+			if every = observe.Every(glance); glance.Epoch > 0 {
+				w.rollCall.relieved.Store(true)
+			}
 			w.WithRecord(func(r *observe.Record) { r.See(time.Now(), glance) })
 			select {
 			case seen <- struct{}{}:
@@ -73,7 +75,7 @@ func (w *watcher) glance(ctx context.Context, every time.Duration) (glance *pb.G
 	if t := w.term.Load(); t != nil {
 		glance = t.conductor.Glance(time.Now())
 		w.replaceIfDawdling(t, every, glance)
-	} else if !isClosed(w.rollCall.over) {
+	} else if !isClosed(w.rollCall.over) && w.ledger.Leads() {
 		glance = proto.CloneOf(w.rollCall.glance)
 	} else if w.awaitsRecipe() {
 		glance = w.emptyGlance()
@@ -194,7 +196,7 @@ func (w *watcher) WithRecord(use func(*observe.Record)) {
 func (w *watcher) Overview() (overview observe.Overview) {
 	coordinators := w.ledger.Coordinators()
 	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
-	if !isClosed(w.rollCall.over) {
+	if overview.InTouch && !isClosed(w.rollCall.over) {
 		overview.Health = observe.AwaitingPeers()
 	}
 	if overview.InTouch && w.ledger.Settings().Values == 0 {

@@ -33,7 +33,7 @@ func AwaitingRecipe() Health {
 	return Health{Idle, []string{"The run waits for its first trainer, whose recipe becomes the run's. Peers are placed after that."}}
 }
 
-// AwaitingPeers is the health of a run whose lone coordinator has started, and has not yet heard enough of them.
+// AwaitingPeers is the health of a run whose leader has just started, and has not yet heard enough of them.
 func AwaitingPeers() Health {
 	return Health{Idle, []string{"No peer is here yet. The coordinator has started, and first hears from its peers whether its ledger is up to date."}}
 }

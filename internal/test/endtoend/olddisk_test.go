@@ -413,20 +413,45 @@ func TestAPeerThatHasSeenATrialOfABackupStopsNoLiveRun(t *testing.T) {
 	}
 }
 
-// secondOutcome puts an old disk back, and has a peer that was away take its next step. It returns that hand-in, and the
-// peer that saw the step decided, which is stopped.
-func secondOutcome(s *swarm) (again *handIn, witness *volunteer) {
-	stop, all := s.coordinate(s.founder), s.add(2)
+func (s *swarm) coordinateAll(configs []ledger.Config) (stop func()) {
+	var stops []func()
+	for _, config := range configs {
+		stops = append(stops, s.coordinate(config))
+	}
+	return func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
+}
+
+// secondOutcome puts every coordinator's old disk back, and has a peer that was away take the next step. It returns that
+// hand-in, and the peer that saw the step decided, which is stopped.
+func secondOutcome(t *testing.T, coordinators int) (s *swarm, again *handIn, witness *volunteer) {
+	s = newRun(t, oneGroup, func(settings *pb.Settings) { settings.Coordinators = uint32(coordinators) })
+	right := []ledger.Config{s.founder}
+	for i := 1; i < coordinators; i++ {
+		right = append(right, ledger.Config{Dir: fmt.Sprint(s.founder.Dir, i), Address: testkit.CoordinatorAddress(t), JoinToken: s.token.Encode(), Log: s.log})
+	}
+	stop := s.coordinateAll(right)
+	testkit.Eventually(t, "all serving", func() bool { return s.countLines("msg=serving") == coordinators })
+	all := s.add(2)
 	s.settle()
 	s.wantAverage(s.handInAll(1, all)...)
 	stop()
-	old, unaware, witness := s.copyFounder(), all[0], all[1]
+	old, unaware, witness := slices.Clone(right), all[0], all[1]
+	for i := range old {
+		old[i].Dir += "-old"
+		testkit.Check(t, os.CopyFS(old[i].Dir, os.DirFS(right[i].Dir)))
+	}
 	unaware.stop()
-	stop = s.coordinate(s.founder)
+	stop = s.coordinateAll(right)
 	s.wantAverage(s.handInAll(2, all[1:])...)
 	stop()
 	witness.stop()
-	s.coordinate(old)
+	serving := s.countLines("msg=serving")
+	s.coordinateAll(old)
+	testkit.Eventually(t, "all serving again", func() bool { return s.countLines("msg=serving") == serving+coordinators })
 	s.start(unaware)
 	testkit.Eventually(s, "its socket", func() bool { _, err := unaware.Status(s.ctx); return err == nil })
 	again = &handIn{answered: make(chan struct{})}
@@ -440,23 +465,26 @@ func secondOutcome(s *swarm) (again *handIn, witness *volunteer) {
 			}
 		}
 	}()
-	return again, witness
+	return s, again, witness
 }
 
-func TestAnOldDiskWaitsForAPeerThatIsSlowToComeBack(t *testing.T) {
-	s := newRun(t, oneGroup)
-	again, witness := secondOutcome(s)
-	time.Sleep(4 * time.Second) // A line that went dead takes so long to be dialled again.
-	s.start(witness)
-	if <-again.answered; again.reply.Receipt != nil {
-		t.Fatal("step 2 has a second outcome")
+func TestOldDisksWaitForAPeerThatIsSlowToComeBack(t *testing.T) {
+	for _, coordinators := range []int{1, 3} {
+		t.Run(fmt.Sprint(coordinators), func(t *testing.T) {
+			s, again, witness := secondOutcome(t, coordinators)
+			time.Sleep(4 * time.Second) // A line that went dead takes so long to be dialled again.
+			s.start(witness)
+			if <-again.answered; again.reply.Receipt != nil {
+				t.Fatal("step 2 has a second outcome")
+			}
+			s.wantStandstill(witness)
+		})
 	}
-	s.wantStandstill(witness)
 }
 
 func TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway(t *testing.T) {
 	testkit.KnownBug(t, "lone-old-disk-carries-on", "step 2 has a second outcome")
-	again, _ := secondOutcome(newRun(t, oneGroup))
+	_, again, _ := secondOutcome(t, 1)
 	select {
 	case <-again.answered:
 		if again.reply.Receipt != nil {

@@ -90,6 +90,10 @@ func TestNothingConfirmedIsLostInAStormOfRestartsAndCuts(t *testing.T) {
 					s.cut()
 					slowest = max(slowest, s.awaitCommit())
 				}
+				if i%100 == 49 {
+					s.cutAllForLong()
+					slowest = max(slowest, s.awaitCommit())
+				}
 				s.check()
 			}
 			s.mu.Lock()
@@ -300,6 +304,15 @@ func (s *storm) cut() {
 	if s.linger(6 * time.Second); len(s.servers) > 1 {
 		s.awaitCommit()
 	}
+}
+
+// cutAllForLong lasts until TCP would wait for most of a minute before it sent again.
+func (s *storm) cutAllForLong() {
+	s.Logf("%s: every coordinator is cut off", time.Now().Format(time.TimeOnly))
+	for _, c := range s.servers {
+		defer c.ignore(nil, nil)()
+	}
+	time.Sleep(time.Minute)
 }
 
 // awaitCommit returns how long it was until a step committed. It waits for a second, as the first may have been under way.
