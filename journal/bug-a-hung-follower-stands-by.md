@@ -1,13 +1,15 @@
-# A follower whose disk hangs is shown as standing by
+# A follower whose disk hung was shown as standing by
 
-**Open.** HANG
+**Fixed.** HANG
 
-**How it shows.** The run goes on with the other two, but `status` shows a spare that is none: one more failure stops it. No confirmed step is lost.
+**How it showed.** The run went on with the other two, but `status` showed a spare that was none. And a conductor that kept turning and decided nothing was [shown as stalled](bug-coordinator-stalls-unseen.md), but not replaced.
 
-**Cause.** A follower counts as standing by while it asks the leader for its view of the run, and as up while its heartbeats arrive. Neither needs a disk. The watchdog times only a leader's writes.
+**Cause.** A follower counted as standing by while it asked the leader for its view of the run, and as up while its heartbeats arrived. Neither needs a disk. The watchdog timed only a leader's own loops and writes.
 
-**Also open.** A conductor that keeps turning and decides nothing is [shown as stalled](bug-coordinator-stalls-unseen.md), but not replaced. No way is known to bring that about, so it has no test.
+**Fix.** Each second, every coordinator waits for its database's writer and syncs a byte of its own (`pulse.go`). After 3 s without an answer it logs so, and its heartbeats say so. It is then shown as missing,
+is not handed the lead, and no other restarts itself in reliance on it. No volunteer can keep a round open beyond its hard end, so a conductor that does so for twice as long loses its term and the lead (`dawdling.go`).
+A stage that waits for its volunteers has no open round, and costs no term.
 
-**Not tried.** The leader could compare how far each follower's log reaches. Passing the lead on for every stall would also do so where the volunteers are its cause.
+**Tests.** `TestAFollowerWhoseDiskHangsIsNotTakenForSound`. No way is known to make a conductor decide nothing, so only the rule has a test: `TestOnlyARoundThatStaysOpenFarBeyondItsHardEndCostsTheConductorItsTerm`.
 
-**Test**, expected to fail: `TestAFollowerWhoseDiskHangsIsNotTakenForSound`. It shows the ledger's view; that of `status` was seen by hand.
+**Cost.** One small synced write a second, the file `pulse`, and a field in the coordinators' heartbeats.

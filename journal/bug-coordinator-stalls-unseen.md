@@ -2,9 +2,9 @@
 
 **Refuted.** HANG, for the first two of these. The other two were not tried again.
 
-- **A conductor that keeps turning and decides nothing** passes the watchdog, but not `status`: that says `stalled` once a round has lasted twice its deadline (`watch_test.go`). Nothing replaces such a conductor by itself.
+- **A conductor that keeps turning and decides nothing** passes the watchdog, but not `status`: that says `stalled` once a round has lasted twice its deadline (`watch_test.go`). It is now [replaced](bug-a-hung-follower-stands-by.md) too.
 - **A hung disk.** On real processes, every `fsync` of one coordinator was held for 35 s. With three, steps went on with no gap of 2 s, whether it led or followed. A lone one stood still, and went on 3 s after its disk did.
-  A follower whose disk hangs is still shown as standing by, [which is open](bug-a-hung-follower-stands-by.md).
+  A follower whose disk hangs was [shown as standing by](bug-a-hung-follower-stands-by.md).
 - **A slow read** can still stop raft for a second inside etcd, [as before](06-the-ledger.md). It costs an election at most.
 - **10,000 volunteers on a machine that was 92% busy** [once fell behind for good](37-failover.md). The cause is still unknown.
 
@@ -18,3 +18,5 @@ Three coordinators were 200 ms apart on the ledger's port, and each caller asked
 | through the failover | | 1.5, 1.9 | 2.5, 3.4 | 1.5, 2.5 | 1.2, 2.1 | 0.03, 0.2 |
 
 No call ran out of time. At first 321 deals did, after the failover. Since then a follower that cannot pass a deal on no longer races the leader for the record, and a write that raft has dropped is given up after 3 s.
+
+`go test ./internal/ledger -v -run EveryCallOfACrowd -callers 640` repeats this at 100 ms, and adds the standing line, the organiser's weights and the bans. The worst call took 2.9 s alone, and 5.9 s with all nine at once in a failover.

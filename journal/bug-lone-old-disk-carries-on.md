@@ -1,6 +1,6 @@
 # A lone coordinator on an old disk decided committed steps again
 
-**Fixed.** LOSS, WRONG
+**Open.** LOSS, WRONG: only while every peer that saw more is away, for which no fix is possible
 
 Put back on a disk that was ten steps old, it gave those steps second outcomes and called itself healthy. The peers deleted the first results.
 
@@ -23,7 +23,17 @@ One more run stopped because its old disk had lost nothing and had rightly gone 
 - Speed: a small synced write for each step on each peer, beside the check of the result. A trainer waits 1 s at most for it. Reports grow by some 100 bytes.
 - Format and protocol: `seen.bin`, the ledger's record `credence`, and `Testimony`. Older folders have neither, and are read as before. Epochs leap at `--force`.
 
-**What is left.** While every peer that saw a step is away, nothing can tell; the run stops when the first returns. A peer whose disk was full or hung testifies only until it restarts.
+**The roll call.** The first peer to call after a start could still be one that had missed the lost steps, and be given a second outcome while the witnesses were dialling. Now a coordinator that starts while none conducts
+decides and answers nothing until it has checked the testimonies of all in its newest plan, and for a second more, in which archives and peers that it does not know can call (`rollcall.go`).
+It waits 10 s for those that are missing. That time begins with the first peer that it hears, so a coordinator that is cut off does not use it up. Three that were all put back do the same.
+`TestOldDisksWaitForAPeerThatIsSlowToComeBack` and `TestWhenARollCallEnds` show it. It costs 1 s at each such start, and 10 s if a peer of the plan is gone. The organiser's questions wait 10 s at most.
+
+**No fix is possible** while all who saw a step stay away. Take a stage of two, A and B, after step 1. The coordinator's disk is copied, and A goes offline. In one run B then dies for good, and the coordinator restarts.
+In the other, B commits step 2 and is cut off, and the coordinator restarts on the copy. When A returns, it and the coordinator have the same disks in both runs, and hear the same for as long as the cut lasts.
+The first run must decide step 2, as a stage must outlive a volunteer, and the second must not. Waiting for ever for those whom the ledger knows would stop the first, and still not close the gap: B may have joined after the copy.
+The run stops when a witness returns. `TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway` is expected to fail.
+
+**Limits.** A machine that is put back with its memory does not start, and so calls no roll: it checks each peer before it hears it. A peer whose disk was full or hung testifies only until it restarts.
 [Deals](bug-old-disk-deals-again.md) are testified too. Enrolments are not: a certificate needs no record, but an invite regains the uses that the disk has lost.
 
 **Attacked** by somebody else: the end-to-end tests ran with two receipts and one plan kept, pruned every 0.4 s, and no sound ledger was called old. With three stages, of which one had lost a step, the run stopped, and only that result was set aside. The tests of plans, revocations and liars fail without their checks. An old disk did [deal again](bug-old-disk-deals-again.md), and was [still listed](bug-old-ledger-still-lists.md).

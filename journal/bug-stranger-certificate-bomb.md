@@ -12,7 +12,7 @@ to coordinators and to other ledgers, the dial-back and the doctor's. A stranger
 
 **Tests.** outside: `TestCertificatesTakeLittleMemoryAtAnyPort`; control: `TestADiallerTakesNoChainOfCertificates`.
 
-**Left.** etcd begins its first dials before they can be rationed. They are cancelled at once, and go only to the organiser's coordinators.
+**Also.** etcd begins its first dials before they can be rationed. Its own clients are now allowed no version of TLS, so they read nothing: `TestEtcdsOwnClientsBeginNoHandshake`.
 
 **Cost.** None measured.
 

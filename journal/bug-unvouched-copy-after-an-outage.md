@@ -1,16 +1,22 @@
-# After an outage, a ledger that differs can be copied without a vote
+# After an outage, a ledger that differs could be copied without a vote
 
-**Open.** WRONG, LOSS
+**Fixed.** WRONG, LOSS
 
-**How it shows.** One coordinator's records differ from the others', yet pass every checksum, as after a fault in its memory. Before they are next compared,
+**How it showed.** One coordinator's records differ from the others', yet pass every checksum, as after a fault in its memory. Before they are next compared,
 which is once a minute while a majority is up, the run loses its majority. A second coordinator comes back with an empty disk, or further behind than the best log reaches.
 If the one that differs has the best log, the second copies its database. The two are then a majority, and outvote the sound one.
 
-**Cause.** Only a running member with a leader can vouch for a copy. So while nobody leads, `copyBest` checks a database only against its last manifest.
+**Cause.** Only a running member with a leader can vouch for a copy. So while nobody leads, `copyBest` checked a database only against its last manifest.
 
-**What is fixed.** A member that the best log can continue [keeps its own database](bug-leader-outvotes-sound-copies.md).
+**Fix.** Members that have no leader compare their records, stopped or not, at the latest revision that both have (`collate.go`). None starts on a database, its own or a copy,
+that as many contradict as bear out. One against one, all wait, and their logs tell the organiser what to do. A member that needs a database takes the *oldest* that the best log continues,
+and only once all who answered have been asked: the others have had those records too, and the rest comes from the log.
+Comparing the best one's database would not have been enough, as it may have gone wrong after the other's ends.
 
-**What is not.** One against one, nothing shows which is right, so the only safe course is to stop and ask the organiser. For that, stopped members must compare
-their records at a revision that both have, which takes a new call between coordinators. That was not built.
+**Tests.** `TestAnEmptyDiskTakesNoDatabaseThatAnotherCoordinatorContradicts`, `TestAnEmptyDiskTakesTheOldestDatabaseThatTheBestLogContinues`,
+`TestTwoLedgersThatDifferAfterAnOutageWaitForTheOrganiser`, `TestALedgerThatTwoContradictDoesNotResume`.
 
-**Test.** `TestAnEmptyDiskTakesNoDatabaseThatAnotherCoordinatorContradicts` is expected to fail. With whole starts instead of one copy by hand, two coordinators served the wrong record in three tries of three.
+**Cost.** A new call between coordinators. After an outage each reads its whole ledger up to six times more (0.6 s for 300 MB each). A run with one faulty and one empty disk stands until the organiser acts.
+
+**Not part of this.** If the third is also so far behind that no log continues it, the faulty disk is the only one with the last minute's records, and is believed for those.
+All three disks are bad then, and look as they would had that record been agreed: see [two bad disks](bug-two-bad-disks.md).
