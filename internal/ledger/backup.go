@@ -84,7 +84,7 @@ func (f *folder) backupStopped(ctx context.Context, path string) error {
 	log, err := readLog(scratch)
 	server.Start()
 	defer server.HardStop()
-	for err == nil && server.AppliedIndex() < log.End.Index {
+	for err == nil && max(server.AppliedIndex(), log.Snapshot.GetIndex()) < log.End.Index { // etcd counts no snapshot as applied.
 		if err = pause(ctx, tick); stopping(server) {
 			err = fmt.Errorf("the coordinator in %s had left the run: back up another's folder", f.dir)
 		}

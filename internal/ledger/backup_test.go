@@ -67,3 +67,24 @@ func TestBackupAndRestore(t *testing.T) {
 		t.Error("restored a damaged backup")
 	}
 }
+
+// Its log has nothing to replay, and alone it elects nobody.
+func TestAFolderThatWasStoppedJustAfterItsCopyCanBeBackedUp(t *testing.T) {
+	t.Parallel()
+	leader, others, term := lead(newRun(t, 3))
+	commit(t, term, 0, 3)
+	n := others[0]
+	n.kill()
+	rep := n.openReplica()
+	response := testkit.Must(rep.call(t.Context(), leader.Address(), backupPath))
+	defer response.Body.Close()
+	testkit.Check(t, rep.install(leader.Address(), seed{member: rep.stopped.Member, cluster: rep.stopped.Cluster, database: response.Body}))
+	rep.close()
+	backup := filepath.Join(t.TempDir(), "backup.zip")
+	_, err := Backup(within(t, longWait/2), n.config.Dir, backup)
+	testkit.Check(t, err)
+	n.config.Dir = t.TempDir()
+	testkit.Check(t, Restore(backup, n.config.Dir, n.config.Address, 1))
+	open(n)
+	wantSteps(t, 3, n)
+}

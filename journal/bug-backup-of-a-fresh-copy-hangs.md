@@ -1,0 +1,11 @@
+# The backup of a coordinator that had stopped just after copying the ledger never ended
+
+**Fixed.** HANG
+
+**How it showed.** In a test of another bug. `backup` on such a folder waited for ever, and said nothing.
+
+**Cause.** It replays the log until etcd has applied the last entry. A fresh copy has no entry after its snapshot, and etcd then counts none as applied.
+
+**Fix.** The snapshot counts. It costs nothing.
+
+**Test.** `TestAFolderThatWasStoppedJustAfterItsCopyCanBeBackedUp`.
