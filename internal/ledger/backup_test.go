@@ -80,6 +80,8 @@ func TestAFolderThatWasStoppedJustAfterItsCopyCanBeBackedUp(t *testing.T) {
 	defer response.Body.Close()
 	testkit.Check(t, rep.install(leader.Address(), seed{member: rep.stopped.Member, cluster: rep.stopped.Cluster, database: response.Body}))
 	rep.close()
+	leader.kill()
+	others[1].kill()
 	backup := filepath.Join(t.TempDir(), "backup.zip")
 	_, err := Backup(within(t, longWait/2), n.config.Dir, backup)
 	testkit.Check(t, err)
