@@ -35,7 +35,7 @@ func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 
 // advise is all that an archive is told. It does not economise, as its older snapshots are what mends a damaged one.
 func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uint64) *pb.Advice {
-	own := c.stock(goal.Stage)
+	own := c.stockFor(standing, goal.Stage)
 	advice := &pb.Advice{Goal: goal, ResultBytes: resultBytes, SafeStep: own.safeStep, Rollbacks: own.rollbacks, Archives: own.archives, Stalled: c.stalled}
 	advice.Dispute, advice.Sketched = own.dispute, own.sketched
 	advice.SaveWanted = len(own.stuckAt) > 0 && slices.Max(own.stuckAt) >= own.newest.GetSnapshot().GetStep()
@@ -98,8 +98,11 @@ func (c Census) isSpare(saved *pb.Snapshot, standing *pb.Standing, goal *pb.Posi
 // of the newest whole model, to which a pipeline could roll back.
 func (c Census) isWanted(saved *pb.Snapshot) bool {
 	stock := c.stock(saved.Stage)
+	isFetchedOrCompared := func(s *pb.Snapshot) bool {
+		return Same(s, saved) || (s.Compare && s.Stage == saved.Stage && s.Step == saved.Step)
+	}
 	return Same(saved, stock.offer.GetSnapshot()) || stock.isLastAgreed(saved) || Same(saved, stock.common.GetSnapshot()) ||
-		(stock.drifting && Same(saved, stock.fresh(nil).GetSnapshot())) || slices.ContainsFunc(c.fetching, func(s *pb.Snapshot) bool { return Same(s, saved) })
+		(stock.drifting && Same(saved, stock.fresh(nil).GetSnapshot())) || slices.ContainsFunc(c.fetching, isFetchedOrCompared)
 }
 
 // isLastAgreed reports whether a snapshot is what a newcomer would recompute from, as later ones rest on one replica's word.

@@ -46,6 +46,8 @@ type Census struct {
 	fetching []*pb.Snapshot
 	parting  []uint64
 	stalled  bool
+	// asked and findings are probes, by peer.
+	asked, findings map[uint64][]*pb.Probe
 }
 
 // A stock is the snapshots of one stage.
@@ -53,6 +55,7 @@ type stock struct {
 	largeBytes  uint64
 	stage       int
 	placed      int
+	held        []holding
 	sources     []*pb.Source // each with all its holders, the best first
 	ranks       map[*pb.Source]int
 	membersHave uint64       // the last step that a late member who answers has
@@ -104,6 +107,7 @@ func TakeSparing(largeBytes uint64, peers []Peer, last []*pb.Receipt) Census {
 		c.stages[stage] = takeStock(peers, stage, last[stage], largeBytes)
 	}
 	c.chooseCommon()
+	c.hearProbes(last)
 	c.stalled = c.isStalled()
 	return c
 }
@@ -128,8 +132,9 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	for _, h := range held {
 		s.add(h.Snapshot, h.holder)
 	}
-	s.awaitsMember = s.anyMemberMayGoOn(peers, last)
+	s.held, s.awaitsMember = held, s.anyMemberMayGoOn(peers, last)
 	s.rank(held, peers, last)
+	s.shun(archivesForgers(peers), peers)
 	s.votedStep = s.safeOn(held, copies)
 	s.awaited = isAnyBehind(peers, stage, s.safeStep)
 	s.choose()
@@ -240,10 +245,19 @@ func dialable(address string) int { return min(len(address), 1) }
 func (s *stock) compareTrust(a, b *pb.Source) int {
 	return cmp.Or(
 		cmp.Compare(s.ranks[a], s.ranks[b]),
+		cmp.Compare(s.comparability(a), s.comparability(b)),
 		cmp.Compare(dialable(a.Holders[0].Address), dialable(b.Holders[0].Address)),
 		cmp.Compare(a.Snapshot.Step, b.Snapshot.Step),
 		cmp.Compare(closeness(a.Snapshot), closeness(b.Snapshot)),
 		cmp.Compare(len(a.Holders), len(b.Holders)))
+}
+
+// comparability puts one key's bytes last if too few others have saved that step for a probe to tell.
+func (s *stock) comparability(source *pb.Source) int {
+	if at := source.Snapshot; at.Compare && len(s.saversOf(at.Step, at.GivenBy)) < vouchers {
+		return 0
+	}
+	return 1
 }
 
 // closeness ranks a snapshot that is close to the stage's reference above one that may have drifted.

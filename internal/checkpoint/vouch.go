@@ -282,8 +282,10 @@ func (s *stock) rank(held []holding, peers []Peer, last *pb.Receipt) {
 			savers[source] = append(savers[source], h.holder.ID)
 		}
 	}
+	members := 0
 	for _, p := range peers {
 		if !p.Silent && s.hasCounted(p) && !isOutvoted(last, p.ID) {
+			members++
 			s.membersHave = max(s.membersHave, p.furthest(s.stage, s.rollbacks))
 		}
 	}
@@ -303,6 +305,8 @@ func (s *stock) rank(held []holding, peers []Peer, last *pb.Receipt) {
 		source.Snapshot = proto.CloneOf(at)
 		at = source.Snapshot
 		at.Twice, at.Close = s.ranks[source] == ofTwoKeys || archived[source].GetTwice(), at.Close && s.isCredible(source)
+		at.Compare = s.sketched && members >= vouchers && !at.Twice && at.Step > 0 &&
+			(members > vouchers || !slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == giver && s.hasCounted(p) }))
 		if at.GivenBy, at.Disowned, at.Copied = giver, false, false; s.sketched && !IsAgreed(at) {
 			at.WordStep = at.Step
 		}

@@ -413,7 +413,9 @@ type Snapshot struct {
 	GivenBy  uint64 `protobuf:"fixed64,67,opt,name=given_by,json=givenBy,proto3" json:"given_by,omitempty"`
 	Disowned bool   `protobuf:"varint,68,opt,name=disowned,proto3" json:"disowned,omitempty"`
 	// It is, or was computed from, a state of this step that was taken on one replica's word. 0 if there is none.
-	WordStep      uint64 `protobuf:"varint,69,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
+	WordStep uint64 `protobuf:"varint,69,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
+	// Only one key has these bytes, and others of its stage have trained. Whoever fetches it makes a Probe.
+	Compare       bool `protobuf:"varint,70,opt,name=compare,proto3" json:"compare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +562,94 @@ func (x *Snapshot) GetWordStep() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetCompare() bool {
+	if x != nil {
+		return x.Compare
+	}
+	return false
+}
+
+// A Probe compares a file that has been fetched with those that others have saved of the same step.
+type Probe struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The fetcher chooses it once it has all the bytes.
+	Seed uint64 `protobuf:"fixed64,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	// Of the file, under that seed. It is empty if the file has no tensors to sketch.
+	Sketch *Sketch `protobuf:"bytes,3,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// How long the fetcher has waited for its finding.
+	AgeMs uint64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Only in a finding: two others have one state, and this is not it.
+	Forged        bool `protobuf:"varint,5,opt,name=forged,proto3" json:"forged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Probe) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *Probe) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *Probe) GetSketch() *Sketch {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
+}
+
+func (x *Probe) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Probe) GetForged() bool {
+	if x != nil {
+		return x.Forged
+	}
+	return false
+}
+
 // A Standing is how far a peer has come. One that has never had to do with a state reports none.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -595,6 +685,11 @@ type Standing struct {
 	WordStep uint64 `protobuf:"varint,80,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
 	// Its trainer hands nothing in, but saves each step's state. So a member that is alone waits for that vote.
 	Follows bool `protobuf:"varint,81,opt,name=follows,proto3" json:"follows,omitempty"`
+	// Its own, until it has the finding, and its answers to those of others.
+	Probe   *Probe   `protobuf:"bytes,82,opt,name=probe,proto3" json:"probe,omitempty"`
+	Answers []*Probe `protobuf:"bytes,83,rep,name=answers,proto3" json:"answers,omitempty"`
+	// The keys that have given it forgeries.
+	Forgers []uint64 `protobuf:"fixed64,84,rep,packed,name=forgers,proto3" json:"forgers,omitempty"`
 	// An archive always reports these, and a peer while its Advice says that the run is stalled.
 	Spans []*Span `protobuf:"bytes,75,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The results that it has, at the same times. Those that it has not checked against a receipt may be other ones.
@@ -607,7 +702,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +714,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +727,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Standing) GetTrainer() *Position {
@@ -754,6 +849,27 @@ func (x *Standing) GetFollows() bool {
 	return false
 }
 
+func (x *Standing) GetProbe() *Probe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+func (x *Standing) GetAnswers() []*Probe {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+func (x *Standing) GetForgers() []uint64 {
+	if x != nil {
+		return x.Forgers
+	}
+	return nil
+}
+
 func (x *Standing) GetSpans() []*Span {
 	if x != nil {
 		return x.Spans
@@ -786,7 +902,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +914,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +927,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Source) GetSnapshot() *Snapshot {
@@ -841,7 +957,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +969,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +982,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArchiveCopy) GetHolder() *Source_Holder {
@@ -930,7 +1046,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1058,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1071,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Advice) GetGoal() *Position {
@@ -1082,7 +1198,7 @@ type Source_Holder struct {
 
 func (x *Source_Holder) Reset() {
 	*x = Source_Holder{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1210,7 @@ func (x *Source_Holder) String() string {
 func (*Source_Holder) ProtoMessage() {}
 
 func (x *Source_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1223,7 @@ func (x *Source_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source_Holder.ProtoReflect.Descriptor instead.
 func (*Source_Holder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8, 0}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Source_Holder) GetId() uint64 {
@@ -1160,7 +1276,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xc1\x03\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xdb\x03\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1179,7 +1295,14 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06copied\x18B \x01(\bR\x06copied\x12\x19\n" +
 	"\bgiven_by\x18C \x01(\x06R\agivenBy\x12\x1a\n" +
 	"\bdisowned\x18D \x01(\bR\bdisowned\x12\x1b\n" +
-	"\tword_step\x18E \x01(\x04R\bwordStep\"\xd4\x05\n" +
+	"\tword_step\x18E \x01(\x04R\bwordStep\x12\x18\n" +
+	"\acompare\x18F \x01(\bR\acompare\"\xae\x01\n" +
+	"\x05Probe\x123\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12-\n" +
+	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x15\n" +
+	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\x12\x16\n" +
+	"\x06forged\x18\x05 \x01(\bR\x06forged\"\xca\x06\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1198,7 +1321,10 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\rdissents_from\x18N \x01(\x06R\fdissentsFrom\x12%\n" +
 	"\x0ereplayed_steps\x18O \x01(\x04R\rreplayedSteps\x12\x1b\n" +
 	"\tword_step\x18P \x01(\x04R\bwordStep\x12\x18\n" +
-	"\afollows\x18Q \x01(\bR\afollows\x12)\n" +
+	"\afollows\x18Q \x01(\bR\afollows\x12*\n" +
+	"\x05probe\x18R \x01(\v2\x14.swarmweave.v1.ProbeR\x05probe\x12.\n" +
+	"\aanswers\x18S \x03(\v2\x14.swarmweave.v1.ProbeR\aanswers\x12\x18\n" +
+	"\aforgers\x18T \x03(\x06R\aforgers\x12)\n" +
 	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x121\n" +
 	"\aresults\x18E \x03(\v2\x17.swarmweave.v1.PositionR\aresults\x12\x1f\n" +
 	"\vmakes_first\x18L \x01(\bR\n" +
@@ -1246,7 +1372,7 @@ func file_swarmweave_v1_state_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_state_proto_rawDescData
 }
 
-var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Position)(nil),      // 0: swarmweave.v1.Position
 	(*Mark)(nil),          // 1: swarmweave.v1.Mark
@@ -1255,39 +1381,44 @@ var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Waiver)(nil),        // 4: swarmweave.v1.Waiver
 	(*Span)(nil),          // 5: swarmweave.v1.Span
 	(*Snapshot)(nil),      // 6: swarmweave.v1.Snapshot
-	(*Standing)(nil),      // 7: swarmweave.v1.Standing
-	(*Source)(nil),        // 8: swarmweave.v1.Source
-	(*ArchiveCopy)(nil),   // 9: swarmweave.v1.ArchiveCopy
-	(*Advice)(nil),        // 10: swarmweave.v1.Advice
-	(*Source_Holder)(nil), // 11: swarmweave.v1.Source.Holder
-	(*Sketch)(nil),        // 12: swarmweave.v1.Sketch
+	(*Probe)(nil),         // 7: swarmweave.v1.Probe
+	(*Standing)(nil),      // 8: swarmweave.v1.Standing
+	(*Source)(nil),        // 9: swarmweave.v1.Source
+	(*ArchiveCopy)(nil),   // 10: swarmweave.v1.ArchiveCopy
+	(*Advice)(nil),        // 11: swarmweave.v1.Advice
+	(*Source_Holder)(nil), // 12: swarmweave.v1.Source.Holder
+	(*Sketch)(nil),        // 13: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	5,  // 0: swarmweave.v1.Dispute.earlier:type_name -> swarmweave.v1.Span
-	12, // 1: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
-	0,  // 2: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	6,  // 3: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	6,  // 4: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	6,  // 5: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	5,  // 6: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
-	0,  // 7: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Position
-	6,  // 8: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	11, // 9: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	11, // 10: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 11: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 12: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	9,  // 13: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	6,  // 14: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
-	8,  // 15: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
-	6,  // 16: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
-	8,  // 17: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
-	3,  // 18: swarmweave.v1.Advice.dispute:type_name -> swarmweave.v1.Dispute
-	11, // 19: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 1: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 2: swarmweave.v1.Probe.snapshot:type_name -> swarmweave.v1.Snapshot
+	13, // 3: swarmweave.v1.Probe.sketch:type_name -> swarmweave.v1.Sketch
+	0,  // 4: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
+	6,  // 5: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	6,  // 6: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	6,  // 7: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	7,  // 8: swarmweave.v1.Standing.probe:type_name -> swarmweave.v1.Probe
+	7,  // 9: swarmweave.v1.Standing.answers:type_name -> swarmweave.v1.Probe
+	5,  // 10: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
+	0,  // 11: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Position
+	6,  // 12: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	12, // 13: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	12, // 14: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 15: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 16: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	10, // 17: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	6,  // 18: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
+	9,  // 19: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
+	6,  // 20: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
+	9,  // 21: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
+	3,  // 22: swarmweave.v1.Advice.dispute:type_name -> swarmweave.v1.Dispute
+	12, // 23: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
@@ -1302,7 +1433,7 @@ func file_swarmweave_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_state_proto_rawDesc), len(file_swarmweave_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -241,6 +241,14 @@ func (a *archivist) seal(c *call, item *archive.Item) error {
 	if item.Kind != archive.Deposit {
 		traceErr = history.Trace(history.MarkOf(item.Snapshot), c.readHistory)
 	}
+	if item.Kind == archive.Snapshot && traceErr == nil {
+		if forged, err := c.isForged(item.File.(archivedFile).File); forged || err != nil {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			a.copies.Reject(item)
+			return cmp.Or(err, errors.New("the state is forged"))
+		}
+	}
 	sealErr := item.File.(archivedFile).Seal()
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -147,7 +147,18 @@ func (c *call) seal(whole *holder.Snapshot) error {
 	if err := c.checkFetched(whole); err != nil {
 		return err
 	}
-	err := whole.File.(*checkpointstore.File).Seal()
+	file := whole.File.(*checkpointstore.File)
+	if forged, err := c.isForged(file); forged || err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if err != nil {
+			c.state.Postpone(whole)
+		} else {
+			c.state.Reject(whole)
+		}
+		return err
+	}
+	err := file.Seal()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil {

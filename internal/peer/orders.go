@@ -21,6 +21,7 @@ func (p *Peer) obey(order *pb.Order) {
 		p.introduce, p.epoch = order.Introduce, order.Epoch
 		ring(p.reportBell)
 	}
+	p.heedProbes(order)
 	if p.archivist != nil {
 		p.archivist.heed(now, order)
 	}

@@ -97,6 +97,7 @@ type Peer struct {
 	inputs    map[uint64]*os.File  // by step
 	holding   *member.Result       // the open attempt's, once it is whole
 	state     holdings
+	probing   probing
 	seen      history.Witness
 	dossier   dossier
 	stranded  bool // the ledger has lost a step that it has seen

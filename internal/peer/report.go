@@ -112,6 +112,7 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 		report.Archive = p.archivist.summary()
 	}
 	p.admitUnread(report)
+	p.showProbes(now, report)
 	if p.introduce || p.epoch == 0 {
 		report.Hello = &pb.Hello{
 			Declared: p.config.Declared, UpLimit: p.config.UpLimit, DownLimit: p.config.DownLimit, Estimate: p.pace.GetEstimate(),

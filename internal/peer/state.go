@@ -80,7 +80,8 @@ func (p *Peer) restoreSnapshot(file *checkpointstore.File, contents checkpointst
 		return
 	}
 	// One that was sealed before is kept even if the disk now refuses to sync: it may be the last copy.
-	whole := contents.Sound && (file.Seal() == nil || contents.Sealed)
+	file.Snapshot.Compare = file.Snapshot.GivenBy != 0 && !contents.Sealed
+	whole := contents.Sound && !file.Snapshot.Compare && (file.Seal() == nil || contents.Sealed)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	isRival := func(s *pb.Snapshot) bool {

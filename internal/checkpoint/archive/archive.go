@@ -136,6 +136,12 @@ func (a *Archive) Add(item *Item) {
 // Drop removes an item that has not been added.
 func (a *Archive) Drop(item *Item) { a.member.DropCopy(item.copy) }
 
+// Reject is Drop for a snapshot that is not to be fetched again, unless it is offered anew.
+func (a *Archive) Reject(item *Item) {
+	a.Drop(item)
+	a.target = nil
+}
+
 // Items lists all that the archive counts on. Scrub them, and Condemn any that is not what it should be.
 func (a *Archive) Items() (items []*Item) {
 	for _, s := range a.stages {

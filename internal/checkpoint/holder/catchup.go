@@ -164,7 +164,9 @@ func (h *Holder) fetchSnapshot(now time.Time, source *pb.Source) (Leg, error) {
 	if wanted := source.Snapshot; h.fetching == nil || !checkpoint.Same(h.fetching.Snapshot, wanted) {
 		h.abandonFetch()
 		wanted = proto.CloneOf(wanted)
-		wanted.Copied, wanted.Traced, wanted.GivenBy = true, false, 0
+		if wanted.Copied, wanted.Traced = true, false; !wanted.Compare {
+			wanted.GivenBy = 0 // so a file's name says whether it must be compared
+		}
 		file, err := h.host.NewSnapshot(wanted)
 		if err != nil {
 			return Leg{}, fmt.Errorf("%w (%w)", ErrNoRoom, err)

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -367,6 +368,20 @@ func (h *Holder) refresh(now time.Time, at *pb.Position) (leg Leg, due bool, err
 		return leg, true, err
 	}
 	return Leg{}, false, nil
+}
+
+// FileOf returns the file of a snapshot that the peer has, or nil.
+func (h *Holder) FileOf(s *pb.Snapshot) member.File {
+	if saved := h.find(s); saved != nil {
+		return saved.File
+	}
+	return nil
+}
+
+// Reject drops a snapshot that has arrived whole, and is forged. Until the next advice, nothing is on offer.
+func (h *Holder) Reject(forged *Snapshot) {
+	h.member.DropCopy(forged.Copy)
+	h.advice, h.replica.fresh = nil, nil
 }
 
 // find returns the saved snapshot that is the same as s, or nil.

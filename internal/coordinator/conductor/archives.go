@@ -11,6 +11,7 @@ import (
 // hearArchive answers an archive. It is no volunteer, so no plan places it.
 func (c *Conductor) hearArchive(now time.Time, from Arrival) {
 	order := &pb.Order{Epoch: c.epoch, ArchiveAdvice: c.archives.Hear(now, from.ID, from.Report, c.census, c.stages[0].resultBytes())}
+	_, order.Findings = c.census.Probes(from.ID)
 	for _, span := range c.controls.GetBackedUp() {
 		if int(span.Stage) < len(order.ArchiveAdvice) {
 			order.ArchiveAdvice[span.Stage].BackedUp = span

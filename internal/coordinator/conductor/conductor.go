@@ -158,6 +158,7 @@ func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
 	order.Course, order.Duties = c.courseOf(v), v.duties(now)
 	order.Advice, order.Stay = c.advise(v), c.stay(now, v)
+	order.Probes, order.Findings = c.census.Probes(v.id)
 	order.Unarchived = v.last.GetStanding() != nil && !c.archives.CanTake(now)
 	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.ways, v.calls
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })

@@ -69,6 +69,16 @@ func fromHalf(half uint16) float32 {
 	return math.Float32frombits(math.Float32bits(size) | uint32(half&0x8000)<<16)
 }
 
+// Decoder returns how to read a value of one of a file's float types, and its size. Both are zero for any other type.
+func Decoder(inFile string) (decode func([]byte) float32, valueBytes int) {
+	for _, f := range floatTypes {
+		if f.inFile == inFile {
+			return f.decode, f.valueBytes
+		}
+	}
+	return nil, 0
+}
+
 func newDigest(inFile string) hash.Hash {
 	digest := sha256.New()
 	digest.Write([]byte(inFile + "\x00"))

@@ -36,6 +36,8 @@ var rules = map[protoreflect.FullName]rule{
 	"Report.sought":              {most: 64},
 	"Report.landmarks_us":        {most: 64},
 	"Standing.saved":             {most: 64},
+	"Standing.answers":           {most: 16},
+	"Standing.forgers":           {most: 16},
 	"Standing.spans":             {most: 256},
 	"Standing.results":           {most: 256},
 	"Estimate.paths":             {most: 256},

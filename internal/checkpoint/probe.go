@@ -1,0 +1,129 @@
+package checkpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A trainer's sketch is a fixed projection, so any weights can be bent to fit it, and unlike machines never save the
+// same bytes. So whoever has fetched one key's bytes chooses a seed, and sketches the file under that. Others who have
+// saved the same step do so with theirs. No file can have been bent to fit a seed that was chosen after its digest.
+
+const (
+	// MostProbes is how many a peer answers at a time, and how many forgers it remembers.
+	MostProbes = 16
+	// This many savers are asked, so that two are left beside one that lies.
+	askedSavers = 3
+	// The giver may have been the first to save, by this much.
+	savingTakes = 3 * time.Second
+)
+
+// Probes returns what a peer should sketch for others, and the findings of its own probes.
+func (c Census) Probes(id uint64) (asked, findings []*pb.Probe) { return c.asked[id], c.findings[id] }
+
+// hearProbes asks the savers, and concludes from their answers.
+func (c *Census) hearProbes(last []*pb.Receipt) {
+	c.asked, c.findings = map[uint64][]*pb.Probe{}, map[uint64][]*pb.Probe{}
+	probers := slices.DeleteFunc(slices.Clone(c.peers), func(p Peer) bool {
+		at := p.Standing.Probe.GetSnapshot()
+		return p.Silent || at == nil || int(at.Stage) >= len(last)
+	})
+	for _, p := range probers {
+		probe := p.Standing.Probe
+		var answers []*pb.Sketch
+		savers := c.stock(probe.Snapshot.Stage).saversOf(probe.Snapshot.Step, p.ID, probe.Snapshot.GivenBy)
+		savers, awaited := savers[:min(len(savers), askedSavers)], false
+		for _, h := range savers {
+			isAnswer := func(a *pb.Probe) bool { return a.Seed == probe.Seed && Same(a.Snapshot, h.Snapshot) }
+			if i := slices.IndexFunc(h.holder.Standing.Answers, isAnswer); i >= 0 {
+				answers = append(answers, h.holder.Standing.Answers[i].Sketch)
+			} else {
+				awaited = true
+			}
+			if asked := c.asked[h.holder.ID]; len(asked) < MostProbes {
+				c.asked[h.holder.ID] = append(asked, &pb.Probe{Snapshot: WithSketch(h.Snapshot, nil), Seed: probe.Seed})
+			}
+		}
+		isNew := probe.Snapshot.Step+freshSteps >= last[probe.Snapshot.Stage].GetStep() && probe.AgeMs < uint64(savingTakes.Milliseconds())
+		awaited = awaited || (len(savers) < vouchers && isNew)
+		if alike, forged := weigh(probe.Sketch, answers, last[probe.Snapshot.Stage]); alike || forged || !awaited {
+			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Forged: forged})
+		}
+	}
+}
+
+// weigh finds a file forged only if two others are alike. Trainers whose states never are, or which save no tensors, must go on.
+func weigh(own *pb.Sketch, answers []*pb.Sketch, last *pb.Receipt) (alike, forged bool) {
+	var tolerance float32 // a trainer may compute more coarsely than it stores
+	for _, part := range cmp.Or(last.GetSketch(), last.GetLoneSketch()).GetParts() {
+		tolerance = max(tolerance, part.Tolerance)
+	}
+	widened := func(s *pb.Sketch) *pb.Sketch {
+		s = proto.CloneOf(s)
+		for _, part := range s.Parts {
+			if part.Tolerance > 0 {
+				part.Tolerance = max(part.Tolerance, tolerance)
+			}
+		}
+		return s
+	}
+	agrees := func(a *pb.Sketch, others []*pb.Sketch) bool {
+		return drift.Check(a) == nil && slices.ContainsFunc(others, func(b *pb.Sketch) bool {
+			return drift.Check(b) == nil && !drift.Between(widened(a), widened(b)).Diverged()
+		})
+	}
+	for i, answer := range answers {
+		forged = forged || agrees(answer, answers[i+1:])
+	}
+	alike = agrees(own, answers)
+	return alike, forged && !alike
+}
+
+// saversOf lists the seats' own snapshots of a step, but for those of some keys.
+func (s *stock) saversOf(step uint64, but ...uint64) (savers []holding) {
+	for _, h := range s.held {
+		if h.Step == step && !h.Copied && !h.holder.Archive && s.hasSeated(h.holder) && !slices.Contains(but, h.holder.ID) {
+			savers = append(savers, h)
+		}
+	}
+	return savers
+}
+
+// shun leaves out the bytes that only forgers have given, unless no other key could give that state.
+func (s *stock) shun(forgers []uint64, peers []Peer) {
+	s.sources = slices.DeleteFunc(slices.Clone(s.sources), func(source *pb.Source) bool {
+		at := source.Snapshot
+		return !at.Twice && slices.Contains(forgers, at.GivenBy) && slices.ContainsFunc(peers, func(p Peer) bool {
+			mayGive := (s.hasCounted(p) && !p.Standing.Stuck) || p.furthest(s.stage, s.rollbacks) >= at.Step
+			return mayGive && !p.Silent && !slices.Contains(forgers, p.ID)
+		})
+	})
+}
+
+// stockFor is a stage's stock without what a peer has found forged. Only an archive's word for that counts for all.
+func (c Census) stockFor(standing *pb.Standing, stage uint32) *stock {
+	if len(standing.Forgers) == 0 {
+		return c.stock(stage)
+	}
+	s := *c.stock(stage)
+	s.offer, s.newest, s.agreed = nil, nil, nil
+	s.shun(standing.Forgers, c.peers)
+	s.choose()
+	return &s
+}
+
+// archivesForgers are the keys that have given an archive a forgery.
+func archivesForgers(peers []Peer) (forgers []uint64) {
+	for _, p := range peers {
+		if p.Archive {
+			forgers = append(forgers, p.Standing.Forgers...)
+		}
+	}
+	return forgers
+}

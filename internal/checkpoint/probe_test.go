@@ -1,0 +1,69 @@
+package checkpoint_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// unlike has three members that have each saved other bytes of step 10. The third is the quickest.
+func unlike() []checkpoint.Peer {
+	peers := []checkpoint.Peer{trained(holder(1, snapshot(0, 10, "one"))), trained(holder(2, snapshot(0, 10, "another"))), trained(holder(3, snapshot(0, 10, "third")))}
+	peers[2].Up = 1
+	return peers
+}
+
+func TestBytesAreForgedOnlyIfTwoOtherSaversAgreeAgainstThem(t *testing.T) {
+	const seed, silent = 77, 0
+	last := []*pb.Receipt{{Step: 10, Sketched: true}}
+	for name, c := range map[string]struct {
+		answers [2]float32
+		finding string
+	}{
+		"both differ from it":     {[2]float32{2, 2.001}, "forged"},
+		"one lies":                {[2]float32{2, 1.001}, "sound"},
+		"one agrees, at once":     {[2]float32{silent, 1}, "sound"},
+		"one has yet to answer":   {[2]float32{2, silent}, ""},
+		"no two states are alike": {[2]float32{2, 3}, "sound"},
+	} {
+		peers, joiner := unlike(), holder(4)
+		fetched := checkpoint.Take(slices.Clone(peers), last).Advise(joiner.Standing, &pb.Position{Step: 10}, resultBytes).Sources[0].Snapshot
+		if !fetched.Compare || fetched.GivenBy != 3 {
+			t.Fatalf("it is offered %v", fetched)
+		}
+		joiner.Standing.Probe = &pb.Probe{Snapshot: fetched, Seed: seed, Sketch: unvouched("", 1).Sketch}
+		for i, answer := range append(c.answers[:], 1) { // the giver's own counts for nothing
+			if standing := peers[i].Standing; answer != silent {
+				standing.Answers = []*pb.Probe{{Snapshot: standing.Saved[0], Seed: seed, Sketch: unvouched("", answer).Sketch}}
+			}
+		}
+		_, findings := checkpoint.Take(append(peers, joiner), last).Probes(4)
+		if (len(findings) == 0) != (c.finding == "") || (len(findings) > 0 && findings[0].Forged != (c.finding == "forged")) {
+			t.Errorf("%s, and the finding is %v", name, findings)
+		}
+	}
+}
+
+func TestAPeersWordAgainstAForgerCountsOnlyForItself(t *testing.T) {
+	last, accuser := &pb.Receipt{Step: 10, Sketched: true}, holder(4)
+	accuser.Standing.Forgers = []uint64{3}
+	if digests := offered(last, accuser.Standing, append(unlike(), accuser)...); !slices.Equal(digests, []string{"one"}) {
+		t.Errorf("it is offered %v", digests)
+	}
+	if digests := offered(last, &pb.Standing{}, append(unlike(), accuser)...); !slices.Equal(digests, []string{"third"}) {
+		t.Errorf("another is offered %v", digests)
+	}
+	if digests := offered(last, accuser.Standing, unlike()[2], accuser); !slices.Equal(digests, []string{"third"}) {
+		t.Errorf("with no other left, it is offered %v", digests)
+	}
+}
+
+func TestAStepThatNobodyElseHasSavedIsNoWayAroundAProbe(t *testing.T) {
+	peers := unlike()
+	peers[2].Standing.Saved = append(peers[2].Standing.Saved, snapshot(0, 11, "alone"))
+	if digests := offered(&pb.Receipt{Step: 11, Sketched: true}, &pb.Standing{}, peers...); slices.Contains(digests, "alone") {
+		t.Errorf("it offers %v", digests)
+	}
+}

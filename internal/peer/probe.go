@@ -1,0 +1,129 @@
+package peer
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+	"github.com/commonweal/swarmweave/internal/storage/likeness"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+// A saver may never answer. It is given this long, and the time to read its file for as many as may ask it.
+const (
+	probePatience       = 20 * time.Second
+	probeBytesPerSecond = 200e6 / checkpoint.MostProbes
+)
+
+// probing is a peer's part in comparing one key's bytes with what others have saved: see package checkpoint.
+type probing struct {
+	own       []*ownProbe
+	findings  []*pb.Probe
+	forgers   []uint64
+	asked     []*pb.Probe
+	answers   []*pb.Probe
+	answering bool
+}
+
+type ownProbe struct {
+	snapshot *pb.Snapshot
+	seed     uint64
+	sketch   *pb.Sketch // nil while it is being made
+	since    time.Time
+}
+
+func sketchFile(file *checkpointstore.File, seed uint64) *pb.Sketch {
+	return likeness.Sketch(file, int64(file.Snapshot.SizeBytes), seed)
+}
+
+// isForged compares a file that has arrived whole, if its giver's word is all that there is for it.
+func (c *call) isForged(file *checkpointstore.File) (forged bool, err error) {
+	at, p := file.Snapshot, &c.probing
+	if !at.Compare {
+		return false, nil
+	}
+	var seed [8]byte
+	rand.Read(seed[:])
+	own := &ownProbe{snapshot: at, seed: binary.LittleEndian.Uint64(seed[:])}
+	c.mu.Lock()
+	p.own = append(p.own, own)
+	c.mu.Unlock()
+	sketch, patience := sketchFile(file, own.seed), probePatience+time.Duration(float64(at.SizeBytes)/probeBytesPerSecond*float64(time.Second))
+	err = c.await(func(now time.Time) (bool, error) {
+		if own.sketch == nil {
+			own.sketch, own.since = sketch, now
+			ring(c.reportBell)
+		}
+		i := slices.IndexFunc(p.findings, func(finding *pb.Probe) bool { return finding.Seed == own.seed })
+		forged = i >= 0 && p.findings[i].Forged
+		return i >= 0 || now.Sub(own.since) > patience, nil
+	})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p.own = slices.DeleteFunc(p.own, func(o *ownProbe) bool { return o == own }); forged {
+		c.log.Error("a volunteer has given a state that is not what two others have saved of that step, so theirs is taken; have the organiser revoke it",
+			"volunteer", identity.FormatID(at.GivenBy), "stage", at.Stage, "step", at.Step)
+		if !slices.Contains(p.forgers, at.GivenBy) {
+			p.forgers = slices.Concat(p.forgers[max(0, len(p.forgers)+1-checkpoint.MostProbes):], []uint64{at.GivenBy})
+		}
+		ring(c.reportBell)
+	}
+	return forged, err
+}
+
+// showProbes adds them to a report. While a file is compared, it counts as being fetched, so that the others keep theirs.
+func (p *Peer) showProbes(now time.Time, report *pb.Report) {
+	for i, standing := range append([]*pb.Standing{report.Standing}, report.Archive.GetStages()...) {
+		if standing == nil {
+			continue
+		}
+		standing.Answers, standing.Forgers = p.probing.answers, p.probing.forgers
+		for _, own := range p.probing.own {
+			if i > 0 && int(own.snapshot.Stage) != i-1 {
+				continue
+			}
+			if standing.Fetching == nil {
+				standing.Fetching, standing.FetchedBytes = own.snapshot, own.snapshot.SizeBytes
+			}
+			if own.sketch != nil {
+				standing.Probe = &pb.Probe{Snapshot: own.snapshot, Seed: own.seed, Sketch: own.sketch, AgeMs: uint64(now.Sub(own.since).Milliseconds())}
+			}
+		}
+	}
+}
+
+// heedProbes takes the findings, and answers the probe that has waited longest.
+func (p *Peer) heedProbes(order *pb.Order) {
+	s := &p.probing
+	if s.findings = order.Findings; len(s.findings) > 0 {
+		p.announce()
+	}
+	place := func(among []*pb.Probe, probe *pb.Probe) int {
+		return slices.IndexFunc(among, func(o *pb.Probe) bool { return o.Seed == probe.Seed && checkpoint.Same(o.Snapshot, probe.Snapshot) })
+	}
+	s.asked = slices.SortedStableFunc(slices.Values(order.Probes), func(a, b *pb.Probe) int {
+		return cmp.Compare(uint(place(s.asked, a)), uint(place(s.asked, b))) // a new one comes last
+	})
+	s.answers = slices.DeleteFunc(slices.Clone(s.answers), func(answer *pb.Probe) bool { return place(s.asked, answer) < 0 })
+	for _, asked := range s.asked {
+		file, has := p.state.FileOf(asked.Snapshot).(*checkpointstore.File)
+		if s.answering || !has || place(s.answers, asked) >= 0 {
+			continue
+		}
+		s.answering = true
+		p.running.Go(func() {
+			answer := &pb.Probe{Snapshot: asked.Snapshot, Seed: asked.Seed, Sketch: sketchFile(file, asked.Seed)}
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if s.answering = false; place(s.asked, asked) >= 0 {
+				s.answers = append(slices.Clip(s.answers), answer)
+			}
+			ring(p.reportBell)
+		})
+	}
+}

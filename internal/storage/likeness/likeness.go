@@ -1,0 +1,127 @@
+// Package likeness sketches a saved state under a seed, so that two files can be compared without moving either.
+package likeness
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"hash"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
+	"github.com/commonweal/swarmweave/internal/storage/safetensors"
+)
+
+// These are as in the trainers' own sketches.
+const (
+	values                         = 16
+	mostKinds                      = 7
+	fineTolerance, coarseTolerance = 3e-5, 0.1
+)
+
+// A kind is the weights, or one of the optimizer's tensors of each.
+type kind struct {
+	name      string
+	tolerance float32
+	sums      [values]float64
+}
+
+// Sketch projects each kind of float tensor, and hashes the names, types and shapes of all, and the bytes of the others.
+// It is empty if the file is no safetensors file, cannot be read, or has a value that is not finite.
+func Sketch(state io.ReaderAt, sizeBytes int64, seed uint64) *pb.Sketch {
+	file, err := safetensors.Read(state, sizeBytes)
+	if err != nil {
+		return &pb.Sketch{}
+	}
+	trained := map[string]bool{}
+	for _, t := range file.Tensors {
+		weight, _ := split(t.Name)
+		trained[weight] = trained[weight] || weight != t.Name
+	}
+	dice, exact := rand.NewChaCha8(sha256.Sum256(binary.LittleEndian.AppendUint64(nil, seed))), sha256.New()
+	var kinds []*kind
+	for _, t := range file.Tensors {
+		fmt.Fprintf(exact, "%q %q %v %d\n", t.Name, t.Type, t.Shape, t.Data.Size())
+		weight, name := split(t.Name)
+		if len(t.Shape) <= 1 && !trained[weight] {
+			continue // it may be a running statistic, which each replica moves with its own samples
+		}
+		i := slices.IndexFunc(kinds, func(k *kind) bool { return k.name == name })
+		if i < 0 && len(kinds) < mostKinds {
+			kinds = append(kinds, &kind{name: name})
+		}
+		if i < 0 {
+			i = len(kinds) - 1
+		}
+		if sizeBytes -= t.Data.Size(); sizeBytes < 0 || kinds[i].add(t, dice, exact) != nil { // tensors that overlap could take for ever
+			return &pb.Sketch{}
+		}
+	}
+	if sketch := sketchOf(kinds, exact.Sum(nil)); drift.Check(sketch) == nil {
+		return sketch
+	}
+	return &pb.Sketch{}
+}
+
+// split returns the weight that a tensor belongs to, and its kind.
+func split(name string) (weight, kind string) {
+	rest, isOptimizers := strings.CutPrefix(name, "optimizer/")
+	if i := strings.LastIndexByte(rest, '/'); isOptimizers && i >= 0 {
+		return rest[:i], rest[i:]
+	}
+	return name, "weights"
+}
+
+// add puts each value into a random sum, with a random factor of either sign and of a size from 0.5 to 1.5.
+func (k *kind) add(t safetensors.Tensor, dice *rand.ChaCha8, exact hash.Hash) error {
+	decode, valueBytes := firstweights.Decoder(t.Type)
+	if t.Type == "F64" {
+		decode, valueBytes = func(b []byte) float32 { return float32(math.Float64frombits(binary.LittleEndian.Uint64(b))) }, 8
+	}
+	if decode == nil {
+		_, err := io.Copy(exact, t.Data)
+		return err
+	}
+	if k.tolerance = max(k.tolerance, fineTolerance); valueBytes < 4 {
+		k.tolerance = coarseTolerance
+	}
+	const blockBytes = 1 << 18
+	buffer := make([]byte, min(blockBytes, t.Data.Size()))
+	random := make([]byte, len(buffer))
+	for left := t.Data.Size(); left > 0; left -= blockBytes {
+		block := buffer[:min(left, blockBytes)]
+		if _, err := io.ReadFull(t.Data, block); err != nil {
+			return err
+		}
+		count := len(block) / valueBytes
+		_, _ = dice.Read(random[:2*count]) // it cannot fail
+		for i := range count {
+			bits := binary.LittleEndian.Uint16(random[2*i:])
+			factor := float64(int16(bits)>>4)/2048 + float64(int16(bits)>>15) + 0.5
+			k.sums[bits%values] += factor * float64(decode(block[i*valueBytes:]))
+		}
+	}
+	return nil
+}
+
+func sketchOf(kinds []*kind, digest []byte) *pb.Sketch {
+	exact := &pb.Sketch_Part{Name: "exact"}
+	for _, b := range digest[:values] {
+		exact.Values = append(exact.Values, float32(b))
+	}
+	sketch := &pb.Sketch{Parts: []*pb.Sketch_Part{exact}}
+	for _, k := range kinds {
+		part := &pb.Sketch_Part{Tolerance: k.tolerance}
+		for _, sum := range k.sums {
+			part.Values = append(part.Values, float32(sum))
+		}
+		sketch.Parts = append(sketch.Parts, part)
+	}
+	return sketch
+}
