@@ -32,6 +32,8 @@ type replica struct {
 	boundAt uint64
 	// refusedIn is the last step that refused it.
 	refusedIn uint64
+	// dissentsIn is the next step that may refuse it for a dissent, though it shows no sketch there, or 0.
+	dissentsIn uint64
 	// loadedAt is the step from which the trainer has computed the state, and checkedAt the last of which its snapshots tell nothing new.
 	loadedAt, checkedAt uint64
 	// gaveUpAt is how far the trainer had come before that. Its snapshots up to there may be of either state.
@@ -144,9 +146,23 @@ func (h *Holder) review() {
 			r.judge(receipt, h.member.ID())
 		}
 	}
+	h.reviewDissent()
 	h.drop(h.refutes)
 	for _, s := range h.saved {
 		h.reviewDoubts(s)
+	}
+}
+
+// reviewDissent has a follower recompute once a tie has refused it, as the other party does.
+func (h *Holder) reviewDissent() {
+	for r := &h.replica; r.dissentsIn > 0 && !r.diverged; r.dissentsIn++ {
+		receipt := h.receiptOf(h.trainer.GetStage(), r.dissentsIn)
+		if receipt == nil {
+			return
+		}
+		if drift.WasRefused(receipt, h.member.ID()) {
+			r.diverged, r.refusedIn = true, receipt.Step
+		}
 	}
 }
 

@@ -169,6 +169,27 @@ func TestAFollowerDissentsUntilItHasGivenItsStateUp(t *testing.T) {
 	}
 }
 
+func TestADissenterRecomputesAsSoonAsItIsRefused(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	agreed := save(h, 1, nil)
+	h.Loaded(agreed)
+	save(h, 16, sketchOf(1))
+	h.NoteTrainer(&pb.Position{Step: 17})
+	h.Learn(&pb.Receipt{Step: 17, LoneSketch: sketchOf(2)}, &pb.Receipt{Step: 18, LoneSketch: sketchOf(3)})
+	if standing := h.Standing(now); !standing.Dissents || standing.Trainer == nil {
+		t.Fatalf("its standing is %v", standing)
+	}
+	h.Learn(&pb.Receipt{Step: 19, Aborted: "tied", Dropped: []*pb.Drop{{Id: 1, Reason: pb.Drop_REASON_DIVERGED}}})
+	if at := h.Standing(now).Trainer; at != nil {
+		t.Errorf("it still counts on its state after step %d", at.Step)
+	}
+	h.Loaded(agreed)
+	if h.NoteTrainer(&pb.Position{Step: 19}); h.Standing(now).Trainer == nil {
+		t.Error("the refusal counts against its new state too")
+	}
+}
+
 func TestAWrongSnapshotOfAStateThatWasGivenUpDoesNotCostTheOneThatAReceiptBoreOut(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})

@@ -184,6 +184,7 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 		}
 		if s.loads == h.replica.loads && h.replica.dissentsBy(s.shown, standing.Trainer) {
 			standing.Dissents, standing.DissentsFrom = true, cmp.Or(s.contradictedBy, standing.DissentsFrom)
+			h.replica.dissentsIn = cmp.Or(h.replica.dissentsIn, max(s.Step, h.advice.GetGoal().GetStep())+1)
 		}
 	}
 	if s := h.fetching; s != nil {
