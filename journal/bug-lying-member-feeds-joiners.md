@@ -2,11 +2,25 @@
 
 **Open.** WRONG, SECURITY
 
-**How it shows.** Where no two honest replicas save the same bytes, a member that offers other weights with the right sketch may be the one whom a joiner or the archive copies.
+**How it showed.** Where no two honest replicas save the same bytes, a member that offered other weights with the right sketch could be the one whom a joiner or the archive copied.
 
-**What was mended.** Two keys' bytes are preferred, `export` notes one key's word, and [revoking that key takes its word back](bug-revoked-keys-state-stays.md).
+**Cause.** A trainer's sketch is a fixed projection, so any weights can be bent to fit it.
 
-**Why it is left.** A sketch is a fixed projection, so any weights can be bent to fit it. Offering only bytes that two keys hold would let nobody join a stage of unlike machines.
-A check would need a second member's sketch under a seed that is chosen after the save, which no trainer can make of a state that it has left.
+**What was mended.** Two keys' bytes are preferred, and [revoking a key takes its word back](bug-revoked-keys-state-stays.md). A sketch under a later seed was thought impossible,
+as no trainer can make one of a state that it has left. But its peer has the file. Whoever has fetched one key's bytes now draws a seed and sketches the file's tensors,
+and up to three other savers of that step sketch theirs. If two agree against it, it is dropped, its giver is named in the log, and that fetcher takes others' states.
+A step that others have saved too is offered first. Comparing sampled ranges would not do: one wrong weight is enough.
 
-**Test.** `TestOneMembersBytesAreNotCopiedWhileOtherMembersHaveOthers`.
+**Tests.** `TestOneMembersForgeryReachesNeitherAJoinerNorTheExport`, `TestBytesAreForgedOnlyIfTwoOtherSaversAgreeAgainstThem`, `TestAPeersWordAgainstAForgerCountsOnlyForItself`,
+`TestAStepThatNobodyElseHasSavedIsNoWayAroundAProbe`, `TestStatesAreAlikeOnlyIfTheyDifferByRoundingOrStatistics`.
+
+**Cost.** Among unlike machines, each fetch of a state ends with a read of it on up to four peers, and about a second of waiting. The savers keep that step while it is fetched. Protocol: probes.
+
+**No fix is possible** with fewer than two honest savers. One member saves X and another Y, both under the same sketch. Swap which of them lies, and all messages are the same.
+To take neither would let one key keep everybody out of a stage of two, and its model from being exported.
+Nor is there one for what honest replicas may differ in: running statistics, and anything within the tolerance.
+
+**What could still be done.** A state that is no safetensors file is not compared, nor is a file's metadata, nor a tensor of one dimension that has no optimizer state.
+An archive takes a step that only the giver has saved, as in a large stage between two regular saves, until the next. A saver that does not answer in time is done without.
+
+**Test.** `TestOneMembersBytesAreNotCopiedWhileAnotherMemberHasOthers`.

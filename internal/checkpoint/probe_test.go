@@ -67,3 +67,11 @@ func TestAStepThatNobodyElseHasSavedIsNoWayAroundAProbe(t *testing.T) {
 		t.Errorf("it offers %v", digests)
 	}
 }
+
+func TestTwoKeysCanPassOffAnyState(t *testing.T) {
+	peers := append(unlike(), trained(holder(4, snapshot(0, 10, "third"))))
+	advice := checkpoint.Take(peers, []*pb.Receipt{{Step: 10, Sketched: true}}).Advise(&pb.Standing{}, &pb.Position{Step: 10}, resultBytes)
+	if s := advice.Sources[0].Snapshot; string(s.Digest) != "third" || !s.Twice || s.Compare {
+		t.Errorf("it offers %v", s)
+	}
+}

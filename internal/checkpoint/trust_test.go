@@ -179,11 +179,11 @@ func TestARevokedKeysStateInTheArchiveIsTheLastResort(t *testing.T) {
 	}
 }
 
-func TestOneMembersBytesAreNotCopiedWhileOtherMembersHaveOthers(t *testing.T) {
+func TestOneMembersBytesAreNotCopiedWhileAnotherMemberHasOthers(t *testing.T) {
 	testkit.KnownBug(t, "lying-member-feeds-joiners", "a newcomer is offered the forged state")
 	liar := trained(holder(3, snapshot(0, 10, "forged")))
 	liar.Up = 1
-	digests := offered(&pb.Receipt{Step: 10}, &pb.Standing{}, trained(holder(1, snapshot(0, 10, "one"))), trained(holder(2, snapshot(0, 10, "another"))), liar)
+	digests := offered(&pb.Receipt{Step: 10}, &pb.Standing{}, trained(holder(1, snapshot(0, 10, "one"))), liar)
 	if slices.Contains(digests, "forged") {
 		t.Error("a newcomer is offered the forged state")
 	}

@@ -137,3 +137,15 @@ func TestCopiesOutvoteTheReplicaThatTheyCameFromAndEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatKeysCanDoWithFalseSketches(t *testing.T) {
+	for liars, outcome := range map[int]struct{ commits, honestCount bool }{1: {true, true}, 2: {}, 3: {true, false}} {
+		s := newScript(t, slices.Repeat([]float32{fastLink}, 2+liars)...)
+		for i, p := range s.peers {
+			p.sketch = sketchOf(float32(min(i/2, 1) + 1))
+		}
+		if s.play(2*scriptedDeadline, s.holding); (s.outcome.GetAborted() == "") != outcome.commits || s.hasMember(0) != outcome.honestCount {
+			t.Errorf("with %d against two, the outcome is %v", liars, s.outcome)
+		}
+	}
+}
