@@ -51,10 +51,14 @@ def stepped(state, gradients):
 
 
 class Faults:
-    """Strikes one trainer with each fault in turn, once it has counted again after the last."""
+    """Strikes one trainer with each fault in turn, once it has counted again after the last.
 
-    def __init__(self, peer):
-        self.peer, self.due, self.counted, self.over = peer, ["reload", "restart", "sleep"], 0, threading.Event()
+    A restart is of the script alone. A reboot kills its peer too, and starts another on the same folder.
+    """
+
+    def __init__(self, swarm, peer):
+        self.swarm, self.peer, self.counted, self.over = swarm, peer, 0, threading.Event()
+        self.due = ["reload", "restart", "sleep", "reboot"]
 
     def strike(self, module, receipt):
         """Returns whether the script is to start again."""
@@ -69,7 +73,10 @@ class Faults:
             until = self.peer.status().step + 4
             while self.peer.status().step < until:
                 time.sleep(0.05)
-        return fault == "restart"
+        elif fault == "reboot":
+            self.peer.daemon.kill()
+            self.peer = self.swarm.add_peer(self.peer.dir.name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120)
+        return fault in ("restart", "reboot")
 
 
 def wrap(mode, peer):
@@ -86,8 +93,8 @@ def wrap(mode, peer):
 def test_a_reload_a_restart_and_a_sleep_cost_no_right_answer(swarm_of, together, mode):
     swarm, *peers = swarm_of(None, "eve", "ada", "ben", deadline="2s")
     # A weight names its batch, and so the batch before it, if that made the guess on which it was computed.
-    faults, weights, guessed_from = Faults(peers[0]), (1 + index / 2**14 for index in itertools.count()), {}
-    drawing = threading.Lock()
+    weights, guessed_from = (1 + index / 2**14 for index in itertools.count()), {}
+    faults, drawing = Faults(swarm, peers[0]), threading.Lock()
 
     def train(peer):
         (model, optimizer), weight = wrap(mode, peer), None
@@ -99,7 +106,7 @@ def test_a_reload_a_restart_and_a_sleep_cost_no_right_answer(swarm_of, together,
             time.sleep(0.01)
             receipt = optimizer.step(weight=weight)
             if peer is faults.peer and faults.strike(model, receipt):
-                model, optimizer = wrap(mode, peer)
+                model, optimizer = wrap(mode, peer := faults.peer)
         optimizer.load_state_dict({})  # which ends a round that is under way, and takes back any local steps
         return optimizer.steps, model
 
@@ -137,7 +144,7 @@ def test_in_a_pipeline_nor_does_a_move(swarm_of, together):
     swarm, *_ = swarm_of(None, stages=2, microbatches=4, activation_bytes=size, deadline="2s")
     peers = [swarm.add_peer(f"peer-{i}", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) for i in range(5)]
     stages_of, leavers, last_step = collections.defaultdict(list), [], [FOR_EVER]
-    faults = Faults(None)
+    faults = Faults(swarm, None)
 
     def build(stage):
         model = new_model()
@@ -152,6 +159,7 @@ def test_in_a_pipeline_nor_does_a_move(swarm_of, together):
             work = stage.step()
             stages_of[peer] += [work.stage] if work.receipt else []
             if peer is faults.peer and not faults.over.is_set() and faults.strike(stage.part.module, work.receipt):
+                peers[peers.index(peer)] = peer = faults.peer
                 stage = join(peer)
         end = stage.steps, stage.part.weights()
         if peer in leavers:
@@ -171,7 +179,7 @@ def test_in_a_pipeline_nor_does_a_move(swarm_of, together):
         last_step[0] = max(peer.status().step for peer in peers if peer not in leavers) + 5
 
     threading.Thread(target=direct, daemon=True).start()
-    ends = together(train, peers)
+    ends = together(train, list(peers))
     states = [(first := new_model(), adam(first))]
     for receipt in swarm.receipts():
         if receipt.stage == 0:
