@@ -162,6 +162,7 @@ def test_the_organisers_optimizer_state_reaches_everybody_as_it_is(swarm_of, tmp
         (torch.float32, lambda part: part.optimizer.state[part.module.weight]["momentum_buffer"].add_(1)),
         (torch.float32, lambda part: part.optimizer.state[part.module.bias]["momentum_buffer"].add_(1)),
         (torch.float32, lambda part: part.optimizer.state.clear()),
+        (torch.float32, lambda part: part.optimizer.state[part.module.bias]["momentum_buffer"].unsqueeze_(0)),
         (torch.float64, lambda part: part.module.bias.detach().add_(1)),
     ],
 )

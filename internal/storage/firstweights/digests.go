@@ -162,7 +162,7 @@ func (w *Weights) AddDigests(described *pb.WeightsFile) (err error) {
 	described.OptimizerState = string(state)
 	for _, t := range w.tensors {
 		if weightOf(t.Name) != t.Name {
-			described.OptimizerTensors = append(described.OptimizerTensors, &pb.Tensor{Name: t.Name})
+			described.OptimizerTensors = append(described.OptimizerTensors, &pb.Tensor{Name: t.Name, Shape: t.Shape})
 		}
 	}
 	for _, tensor := range slices.Concat(described.Tensors, described.OptimizerTensors) {
@@ -197,7 +197,7 @@ func Expected(stage *pb.Recipe_Stage, file *pb.WeightsFile) (expected []*pb.Tens
 			if digests != nil { // a counter does not take its weight's type
 				digests = slices.Concat(digests, digestAs(tensor, tensor.TypeInFile), digestAs(tensor, "F32"))
 			}
-			expected = append(expected, &pb.Tensor{Name: tensor.Name, Digests: digests})
+			expected = append(expected, &pb.Tensor{Name: tensor.Name, Shape: tensor.Shape, Digests: digests})
 		}
 	}
 	return expected
@@ -243,8 +243,8 @@ func Verify(state io.ReaderAt, sizeBytes int64, expected []*pb.Tensor) error {
 	}
 	for _, wanted := range expected {
 		t, has := held[wanted.Name]
-		if !has {
-			return fmt.Errorf("%w: %.120q is missing", ErrFalse, wanted.Name)
+		if !has || (weightOf(t.Name) != t.Name && !slices.Equal(t.Shape, wanted.Shape)) { // a trainer knows its weights' shapes
+			return fmt.Errorf("%w: %.120q is missing, or has another shape", ErrFalse, wanted.Name)
 		}
 		if len(wanted.Digests) == 0 {
 			continue
