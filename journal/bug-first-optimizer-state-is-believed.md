@@ -9,7 +9,7 @@ It could as well choose the learning rate, the schedule, the sketches' tolerance
 
 **Fix.** They now take only what has been checked.
 
-- The ledger also has digests of an export's optimizer tensors, and its other values. Every tensor has at least a digest in its own type.
+- The ledger also has digests of an export's optimizer tensors, and its other values. Every tensor has at least a digest in its own type. Subnormal values count as zero there, and all NaNs as one.
 - The peer tells its trainer which tensors it has checked. The trainer loads those, and keeps its own settings and schedule, which are the recipe's.
 - New adapters are random, and seeds may differ, so they cannot be compared. They must be like those that the trainer's own script made: zero or constant where those are, and otherwise of their size, within a factor of 4.
   After step 1 they must only be no larger, as a script may have loaded trained ones.
@@ -19,7 +19,7 @@ A joiner recomputes the steps that one seat took alone, and so begins from the c
 **Tests.** Python, in `test_first_weights.py`: `test_a_run_begins_with_no_optimizer_state_that_the_organiser_did_not_give`, `test_a_forged_beginning_moves_nobody_elses_weights`, and the three after them.
 
 **Left.** The author still chooses which draw of that size the adapters are; no check can tell that from luck. An organiser who minds puts them into the file.
-A tensor is not checked if the model has it in another type than the file, and it has a NaN or a subnormal value, or either type is not float32, bfloat16 or float16. Runs that an older release created are as before.
+A tensor is not checked if the model has it in another type than the file, and either type is not float32, bfloat16 or float16. Runs that an older release created are as before.
 
 **Cost.** About 70 bytes in the ledger for each of an export's optimizer tensors, new fields in two replies, and a pass over the trained weights at the wrapping if any are frozen.
 A first trainer can no longer bring trained adapters beside the organiser's base: they belong in the file.

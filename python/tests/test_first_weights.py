@@ -72,13 +72,16 @@ def test_the_organisers_weights_pass_their_check_in_a_model_of_another_type(swar
     edges = torch.tensor([0.0, -0.0, torch.inf, -torch.inf, 65520, 65519, 2**-25, 3 * 2**-25, 1 + 2**-8, 3.4e38])
     values = torch.cat([edges, torch.randn(100_000) * torch.logspace(-12, 6, 100_000)])
     tables = {f"from_{i}": values.to(own) for i, own in enumerate([torch.float32, torch.bfloat16, torch.float16])}
+    tiny = torch.linspace(-3, 3, len(values)) * 2**-126
+    tables["tiny"] = tiny.index_fill(0, torch.tensor(7), torch.nan)
     model = nn.Linear(2, 2)
     safetensors.torch.save_file(model.state_dict() | tables, tmp_path / "model.safetensors")
     for name in tables:
         model.register_parameter(name, nn.Parameter(torch.zeros(len(values), dtype=dtype), requires_grad=False))
     _, ada = swarm_of(None, "ada", weights=tmp_path)
     Optimizer(ada, model, torch.optim.SGD([model.weight, model.bias]))
-    assert all(torch.equal(model.get_parameter(name), table.to(dtype)) for name, table in tables.items())
+    for name, table in tables.items():
+        torch.testing.assert_close(model.get_parameter(name), table.to(dtype), rtol=0, atol=0, equal_nan=True)
 
 
 def test_a_run_begins_with_no_optimizer_state_that_the_organiser_did_not_give(swarm_of, tmp_path):
@@ -163,11 +166,12 @@ def test_the_organisers_optimizer_state_reaches_everybody_as_it_is(swarm_of, tmp
         (torch.float32, lambda part: part.optimizer.state[part.module.bias]["momentum_buffer"].add_(1)),
         (torch.float32, lambda part: part.optimizer.state.clear()),
         (torch.float32, lambda part: part.optimizer.state[part.module.bias]["momentum_buffer"].unsqueeze_(0)),
+        (torch.bfloat16, lambda part: part.optimizer.state[part.module.bias]["momentum_buffer"].add_(1)),
         (torch.float64, lambda part: part.module.bias.detach().add_(1)),
     ],
 )
 def test_a_first_state_that_lacks_any_of_the_organisers_values_is_refused(swarm_of, tmp_path, dtype, forge):
-    save_export(tmp_path, dtype)
+    save_export(tmp_path, torch.promote_types(dtype, torch.float32))
     _, mallory = swarm_of(None, "mallory", weights=tmp_path)
     with forging(forge), giving_up(), pytest.raises(swarmweave.Unavailable, match="mallory has made the first weights"):
         wrap(mallory, nn.Linear(4, 4, dtype=dtype))

@@ -85,7 +85,19 @@ func newDigest(inFile string) hash.Hash {
 	return digest
 }
 
-// digestsOf is empty for a tensor of another type, and for one with a value that not all processors convert alike.
+// settled is a value in a type, with one NaN for all and zero for the tiniest, which not all processors convert alike.
+func (f floatType) settled(v float32) float32 {
+	size := math.Abs(float64(v))
+	switch {
+	case math.IsNaN(size):
+		return math.Float32frombits(0x7fc00000)
+	case size > 0 && size < 0x1p-125 && math.Abs(float64(f.decode(f.encode(nil, v)))) <= 0x1p-126:
+		return float32(math.Copysign(0, float64(v)))
+	}
+	return v
+}
+
+// digestsOf is empty for a tensor of another type.
 func digestsOf(t safetensors.Tensor) (digests []byte, _ error) {
 	own := slices.IndexFunc(floatTypes, func(f floatType) bool { return f.inFile == t.Type })
 	if own < 0 {
@@ -105,16 +117,12 @@ func digestsOf(t safetensors.Tensor) (digests []byte, _ error) {
 		}
 		values = values[:0]
 		for at := 0; at+from.valueBytes <= len(piece); at += from.valueBytes {
-			v := from.decode(piece[at:])
-			if size := math.Abs(float64(v)); !(size >= 0x1p-126 || size == 0) { // NaN, or too small to be normal
-				return nil, nil
-			}
-			values = append(values, v)
+			values = append(values, from.decode(piece[at:]))
 		}
 		for i, f := range floatTypes {
 			converted = converted[:0]
 			for _, v := range values {
-				converted = f.encode(converted, v)
+				converted = f.encode(converted, f.settled(v))
 			}
 			hashes[i].Write(converted)
 		}
@@ -246,16 +254,26 @@ func Verify(state io.ReaderAt, sizeBytes int64, expected []*pb.Tensor) error {
 		if !has || (weightOf(t.Name) != t.Name && !slices.Equal(t.Shape, wanted.Shape)) { // a trainer knows its weights' shapes
 			return fmt.Errorf("%w: %.120q is missing, or has another shape", ErrFalse, wanted.Name)
 		}
-		if len(wanted.Digests) == 0 {
-			continue
-		}
-		digest, err := plainDigest(t)
-		if err != nil {
+		if is, err := hasOneOf(t, wanted.Digests); err != nil {
 			return err
-		}
-		if !slices.ContainsFunc(slices.Collect(slices.Chunk(wanted.Digests, digestBytes)), func(d []byte) bool { return bytes.Equal(d, digest) }) {
+		} else if !is {
 			return fmt.Errorf("%w: %.120q differs", ErrFalse, wanted.Name)
 		}
 	}
 	return nil
+}
+
+// hasOneOf is true of no digests at all. Few tensors have a value to settle, so it first tries their bytes as they are.
+func hasOneOf(t safetensors.Tensor, digests []byte) (bool, error) {
+	isWanted := func(digest []byte) bool {
+		return slices.ContainsFunc(slices.Collect(slices.Chunk(digests, digestBytes)), func(d []byte) bool { return bytes.Equal(d, digest) })
+	}
+	if len(digests) == 0 {
+		return true, nil
+	}
+	if digest, err := plainDigest(t); err != nil || isWanted(digest) {
+		return err == nil, err
+	}
+	settled, err := digestsOf(t)
+	return isWanted(digestAs(&pb.Tensor{Digests: settled}, t.Type)), err
 }
