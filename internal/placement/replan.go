@@ -114,14 +114,16 @@ func (m *model) admit(layout search.Layout, home []int) search.Layout {
 		loads[s] = objective.Stage(s, peers)
 	}
 	joiners := slices.DeleteFunc(m.everyone(), func(i int) bool { return home[i] != joiner })
+	tries := m.triesEach(len(joiners))
 	for _, i := range m.strongestFirst(joiners) {
 		var best int
 		var bestLoad load
 		var bestCost search.Cost
-		for s, without := range loads {
+		for try, s := range smallest(layout, tries) {
+			without := loads[s]
 			loads[s] = objective.Stage(s, append(layout[s], i))
 			cost := objective.Total(loads, boundaries)
-			if order := cost.Compare(bestCost); s == 0 || order < 0 || order == 0 && len(layout[s]) < len(layout[best]) {
+			if order := cost.Compare(bestCost); try == 0 || order < 0 || order == 0 && len(layout[s]) < len(layout[best]) {
 				best, bestLoad, bestCost = s, loads[s], cost
 			}
 			loads[s] = without
@@ -129,6 +131,24 @@ func (m *model) admit(layout search.Layout, home []int) search.Layout {
 		layout[best], loads[best] = append(layout[best], i), bestLoad
 	}
 	return layout
+}
+
+// triesEach is how many stages a joiner is tried in. A try prices all stages, so for a crowd to try all would take minutes.
+func (m *model) triesEach(joiners int) int {
+	const mostWork, peersPerStagePriced = 2_000_000, 8
+	return max(1, mostWork/max(1, joiners*(m.work.Stages+m.stageSize()/peersPerStagePriced)))
+}
+
+// smallest lists so many of the stages with the fewest peers. If that is all of them, they keep their order.
+func smallest(layout search.Layout, count int) []int {
+	stages := make([]int, len(layout))
+	for s := range stages {
+		stages[s] = s
+	}
+	if count < len(stages) {
+		slices.SortStableFunc(stages, func(a, b int) int { return len(layout[a]) - len(layout[b]) })
+	}
+	return stages[:min(count, len(stages))]
 }
 
 // rebalance returns a better layout if there is one that is worth its moves, or else the same.

@@ -215,3 +215,17 @@ func TestNoStageKeepsAllTheOwnersWhileTheyAreOffWork(t *testing.T) {
 		t.Errorf("the plan is %v (%v)", plan.Stages, err)
 	}
 }
+
+// A leader whose placement takes two minutes counts as stuck, and so would each of its successors.
+func TestACrowdThatJoinsAtOnceIsAdmittedWithLittleWork(t *testing.T) {
+	const peers, stages = 10_000, 125
+	m := must(newModel(alike(peers, 100, 100), averaging(stages)))
+	var layout [][]int
+	allocations := testing.AllocsPerRun(1, func() { layout = m.admit(make([][]int, stages), slices.Repeat([]int{joiner}, peers)) })
+	if allocations > peers*stages/4 { // each pricing of a whole layout makes one at least
+		t.Errorf("it made %.0f allocations", allocations)
+	}
+	if i := slices.IndexFunc(layout, func(stage []int) bool { return len(stage) != peers/stages }); i >= 0 {
+		t.Errorf("stage %d has %d peers", i, len(layout[i]))
+	}
+}
