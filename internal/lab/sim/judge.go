@@ -263,6 +263,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	j.countAvoidable(r)
 	j.checkAdmission(verdict)
 	j.checkRollback(verdict)
+	j.checkRollbacksAreKept(r)
 	if w.hasState() {
 		j.checkRefusals(verdict)
 	}

@@ -66,6 +66,16 @@ func (j *judge) checkUnasked(r *pb.Receipt, before checkpoint.Rollbacks) {
 	}
 }
 
+// checkRollbacksAreKept holds that a receipt repeats every rollback that stands, as a sleeper may read no other.
+func (j *judge) checkRollbacksAreKept(r *pb.Receipt) {
+	for _, earlier := range j.w.ledger.receipt(int(r.Stage), r.Step-1).GetRollbacks() {
+		isKept := slices.ContainsFunc(r.Rollbacks, func(b *pb.Rollback) bool { return b.ToStep <= earlier.ToStep && b.AtStep >= earlier.AtStep })
+		if !isKept {
+			j.violate(stateKept, "step %d of stage %d forgets the rollback to step %d", r.Step, r.Stage, earlier.ToStep)
+		}
+	}
+}
+
 func (j *judge) rollbacks(stage uint32) checkpoint.Rollbacks {
 	return j.w.ledger.receipt(int(stage), j.w.ledger.openStep(int(stage))-1).GetRollbacks()
 }

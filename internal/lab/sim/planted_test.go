@@ -272,6 +272,19 @@ func TestPlantedArchiveBugs(t *testing.T) {
 	plantAll(t, plantedArchiveBugs, Archiving, "^TestArchiveSeeds$")
 }
 
+var plantedLieBugs = []plantedBug{
+	{"a key that has not trained is believed until a member has the step", []edit{
+		{"../checkpoint/vouch.go", "!s.awaitsMember && ", ""},
+	}},
+	{"a peer leaves on the strength of other bytes", []edit{
+		{"../checkpoint/parting.go", " && s.ranks[s.find(h.Snapshot)] >= s.ranks[s.find(parting.Snapshot)]", ""},
+	}},
+}
+
+func TestPlantedLieBugs(t *testing.T) {
+	plantAll(t, plantedLieBugs, Lies, "^TestLieSeeds$")
+}
+
 var plantedTieBugs = []plantedBug{
 	{"a tie that recurs goes to the first seat", []edit{
 		{"../coordinator/conductor/drift.go", "b.winner = nil\n\t}\n",
