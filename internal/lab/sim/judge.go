@@ -286,6 +286,7 @@ func (j *judge) decided(r *pb.Receipt) {
 		}
 	}
 	j.checkSlices(r.Stage, r.Slices, j.checkMembers(r), guests)
+	j.noteForgerAlone(r)
 	j.checkAverage(r)
 	j.checkOrigins(r)
 	j.checkCopies(r)

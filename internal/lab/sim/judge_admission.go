@@ -66,9 +66,9 @@ type admissions struct {
 	swamped   [mostStages]bool // an absurd majority has set the stage's scale
 }
 
-func (j *judge) offered(p *peer, step uint64, named allreduce.Contribution, a absurdity) {
+func (j *judge) offered(p *peer, step uint64, named allreduce.Contribution, a absurdity, at time.Duration) {
 	key := [2]uint64{p.id, step}
-	j.offers[key] = append(j.offers[key], offer{named, a, j.w.now})
+	j.offers[key] = append(j.offers[key], offer{named, a, at})
 }
 
 func (j *judge) offersOf(id uint64, r *pb.Receipt) []offer { return j.offers[[2]uint64{id, r.Step}] }

@@ -183,6 +183,13 @@ func (j *judge) isOfferedTwice(stage uint32, step uint64) bool {
 	})
 }
 
+// noteForgerAlone takes a commit whose only member is the forger. Its word is then believed, as any lone replica's is.
+func (j *judge) noteForgerAlone(r *pb.Receipt) {
+	if len(r.Members) == 1 && j.w.byID[r.Members[0].Id].isForger() {
+		j.adopted[r.Stage] = true
+	}
+}
+
 // fetches notes a fetch of a state as it begins.
 func (j *judge) fetches(f *file) {
 	if forger := j.w.forger; forger != nil {

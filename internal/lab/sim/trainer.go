@@ -263,7 +263,7 @@ func (t *trainer) offer(at time.Time, c *call, data []byte, absurd absurdity, in
 		w.say(p.name, "hands in %016x for step %d, with weight %g", input.HandIn, step, input.Weight)
 		p.sender.Start(p.clock(), 0)
 		w.judge.handedIn(p, step, input.Contribution, data)
-		w.judge.offered(p, step, input.Contribution, absurd)
+		w.judge.offered(p, step, input.Contribution, absurd, w.now-p.clock().Sub(at))
 		w.judge.madeBy(p, c, input.Contribution)
 		w.strikeAt(handingIn)
 	}
