@@ -171,7 +171,7 @@ func (j *judge) isRuined() bool {
 // inTrainers lists the states that sound trainers have in memory, as if they had saved them.
 func (j *judge) inTrainers() (files []*file) {
 	for _, m := range j.w.machines {
-		if p := m.peer; p != nil && !m.gone && p.trainer.model.at != nil && !p.trainer.model.astray {
+		if p := m.peer; p != nil && !m.gone && !m.isForger() && p.trainer.model.at != nil && !p.trainer.model.astray {
 			at, data := p.trainer.model.at, p.trainer.model.dump(j.w.stateBytes)
 			files = append(files, &file{machine: m, step: at.Step, data: data, synced: data, snapshot: &pb.Snapshot{Stage: at.Stage, Step: at.Step}})
 		}

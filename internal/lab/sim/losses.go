@@ -109,7 +109,7 @@ func (j *judge) hasNewerState(f *file) bool {
 func (j *judge) checkFurtherBack(to, last uint64, before checkpoint.Rollbacks) {
 	files := j.inTrainers()
 	for _, m := range j.w.machines {
-		if m.peer != nil {
+		if m.peer != nil && !m.isForger() {
 			files = append(files, m.files...)
 		}
 	}
