@@ -68,7 +68,7 @@ func (r *Round) mustGo(now time.Time, i int, lacking bool) (Cause, bool) {
 		return Lost, true
 	case p.state == Expected:
 		return NoHandIn, late
-	case p.state != Uploading || !lacking:
+	case p.state != Uploading || !lacking || p.Weight == 0: // a schedule tells the owners all that there is to know of such a one
 		return 0, false
 	case p.presence == Gone:
 		// Whoever holds the result can give an owner that, in place of the parts.

@@ -28,7 +28,7 @@ var plantedBugs = []struct{ name, file, sound, buggy, breaks string }{
 	{"a pause counts", "clock.go", "r.startedAt.Add(gap), to", "r.startedAt, to", "not known to be late"},
 	{"a leader may claim to have been paused while it led", "clock.go", "latest(from, r.ledAt)", "from", "clock is put back"},
 	{"a missing hand-in is waited for", "membership.go", "return NoHandIn, late", "return NoHandIn, false", "past its due time"},
-	{"a member is late before the owners say so", "membership.go", " || !lacking:", ":", "not known to be late"},
+	{"a member is late before the owners say so", "membership.go", " || !lacking", "", "not known to be late"},
 	{"the planner may drop a member whose parts have arrived", "proposals.go", "!r.isWanted(i)", "r.peers[i].state == Dropped", "had all arrived"},
 	{"the planner may drop a member that will be in time", "proposals.go", "!arrival.After(due)", "due.IsZero()", "forecast to be in time"},
 	{"a guest may be admitted", "proposals.go", " || i >= r.seats", "", "no right to count"},

@@ -32,7 +32,7 @@ func (s *stage) allowTime(now time.Time) {
 		times := s.outlook.Members[seat.index]
 		owed, serves, held := 0, 0, times.Arrives-times.Sent > commit.RoundTrips.Seconds()/2
 		for _, f := range seat.flows {
-			owed, serves, held = owed+f.partsLeft(), serves+f.unsent(), held || (f.partsLeft() > 0 && unfit[f.to])
+			owed, serves, held = owed+f.partsLeft(), serves+f.resultsLeft(), held || (f.partsLeft() > 0 && unfit[f.to])
 		}
 		if owed > 0 {
 			owed, held = owed+serves, held || !seat.contributes() // the owners may have to hear of that from a schedule

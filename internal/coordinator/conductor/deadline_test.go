@@ -331,3 +331,81 @@ func TestNoMemberIsDroppedForTheShareOfAnUplinkThatAnotherStageHas(t *testing.T)
 		t.Errorf("the member's drop is %v", s.seats[member].drop)
 	}
 }
+
+func TestAWeightOfZeroCountsThoughItsPeerIsLostBeforeAnyOwnerHasHeardOfIt(t *testing.T) {
+	const helper = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.peers[helper].weightless = true
+	progress := func(seat int) *pb.Progress {
+		if given := s.peers[seat].schedule; given == nil || (given.Seats[helper].HandIn == 0 && given.Seats[helper].Drop == nil) {
+			return lacking(helper)(seat)
+		}
+		return s.holding(seat)
+	}
+	s.play(2*paceEvery, progress)
+	s.seats[helper].cutOff, s.peers[helper].dead = s.seats[helper].dropped(pb.Drop_REASON_CUT_OFF, ""), true
+	s.play(scriptedDeadline, progress)
+	s.checkAllCount()
+}
+
+// Its uplink has fallen to a trickle, so its pings go unanswered, and its hand-in is long in coming.
+func TestAPeerWhoseWeightWasZeroIsAwaitedThoughItSeemsCutOff(t *testing.T) {
+	const helper = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	for _, p := range s.peers {
+		p.traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds())}
+	}
+	p := s.peers[helper]
+	p.weightless, p.idle = true, true
+	s.play(time.Second, waiting)
+	s.seats[helper].weightless = true
+	for other := range uint64(helper) {
+		p.traffic.Neighbours = append(p.traffic.Neighbours, &pb.Traffic_Neighbour{Id: other + 1, Unheard: true})
+	}
+	s.play(5*time.Second, func(seat int) *pb.Progress {
+		if seat == helper {
+			return waitingFor(0)
+		}
+		return waiting(seat)
+	})
+	if seat := s.seats[helper]; seat.cutOff == nil || !seat.isMember() {
+		t.Fatalf("it should seem cut off, and its drop is %v", seat.drop)
+	}
+	p.idle = false
+	s.play(time.Second, waiting)
+	s.play(5*time.Second, s.holding)
+	s.checkAllCount()
+}
+
+// What its sockets take is no sign of progress.
+func TestAnOwnerWhoseLineHasFallenGetsNoTimeForBytesThatDoNotArrive(t *testing.T) {
+	const fallen = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(scriptedDeadline-2*time.Second, lacking(fallen))
+	s.relieve(s.seats[fallen])
+	unsent := uint32(30)
+	s.checkStragglerIsOut(fallen, func(seat int) *pb.Progress {
+		if seat != fallen {
+			return &pb.Progress{ResultsMissing: scriptedChunks, Flows: []*pb.Progress_Flow{{Seat: fallen, PartsMissing: 30}}}
+		}
+		unsent = max(2, unsent-2)
+		return &pb.Progress{ResultsMissing: scriptedChunks, Flows: []*pb.Progress_Flow{{PartsUnsent: unsent}}}
+	})
+}
+
+func TestADownlinkThatHasFallenIsNotAwaitedPastTheDeadlineThoughSlicesHaveMoved(t *testing.T) {
+	const fallen = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(scriptedDeadline-3*time.Second, waiting)
+	s.squeeze(3, fallen, fastLink/30)
+	s.relieve(s.seats[fallen])
+	missing := uint32(scriptedChunks)
+	s.play(2*time.Second, func(seat int) *pb.Progress {
+		if seat == fallen {
+			missing -= 2
+			return &pb.Progress{ResultsMissing: missing}
+		}
+		return s.holding(seat)
+	})
+	s.checkAllCount()
+}

@@ -43,14 +43,17 @@ func (d *transfer) isOverdue(now time.Time, missing int, perChunk time.Duration)
 func (s *stage) blameDownloads(now time.Time) {
 	settled := s.round.IsSettled()
 	watching := settled || (!s.isStale() && s.elapsed(now) > s.deadline-commit.RoundTrips && s.areOwnersReady(now))
-	isOver := !s.disturbed && s.elapsed(now) > s.deadline+commit.RoundTrips/2 // however fast they are
+	isOver := func(seat *seat) bool { // however fast it is. A repair is no excuse for a link that has fallen.
+		past := s.elapsed(now) - s.deadline
+		return (!s.disturbed && past > commit.RoundTrips/2) || (past > 0 && hasJustFallen(s.down(seat)))
+	}
 	var overdue []*seat
 	for _, seat := range s.seats {
 		switch d := &seat.download; {
 		case !watching || !(seat.isActive() || (settled && seat.attends())) || seat.IsQuiet(now) || seat.holds():
 			d.restart()
 		case seat.progress == nil && now.Sub(s.announcedAt) < commit.RoundTrips: // it has yet to say what it holds
-		case d.isOverdue(now, s.awaitedBy(seat), s.deadline/time.Duration(s.layout.Chunks())) || (settled && isOver):
+		case d.isOverdue(now, s.awaitedBy(seat), s.deadline/time.Duration(s.layout.Chunks())) || (settled && isOver(seat)):
 			overdue = append(overdue, seat)
 			d.lagging = d.lagging || settled
 		}

@@ -165,7 +165,8 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 // The next schedule tells them as well, so that it need not depend on that member's uplink.
 func (s *stage) isAwaitedForNothing(now time.Time, seat *seat) bool {
 	unnamed := seat.index < len(s.schedule.Seats) && s.schedule.Seats[seat.index].HandIn == 0
-	return unnamed && seat.isMember() && !seat.contributes() && seat.Known() && now.Sub(latest(seat.handedInAt, s.announcedAt)) > commit.RoundTrips
+	isOverdue := seat.gone != nil || now.Sub(latest(seat.handedInAt, s.announcedAt)) > commit.RoundTrips
+	return unnamed && seat.isMember() && !seat.contributes() && seat.Known() && isOverdue
 }
 
 // noteArrivals takes what a flow's receiver says of it.

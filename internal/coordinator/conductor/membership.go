@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -45,12 +46,25 @@ func (s *seat) presence(now time.Time) commit.Presence {
 	switch {
 	case s.isMember() && s.Known() && now.Sub(s.leftAt) < commit.QuietAfter:
 		return commit.Quiet // a goodbye may overtake the owners' word that its parts have arrived
+	case s.mayYetAbstain(now):
+		return commit.Quiet
 	case s.gone != nil || (!s.isMember() && s.IsSilent(now)):
 		return commit.Gone
 	case s.IsQuiet(now):
 		return commit.Quiet
 	}
 	return commit.Present
+}
+
+// mayYetAbstain reports whether a member that counts as gone may still be heard to hand in its usual weight of 0, which is
+// all that it needs to do. An uplink that has fallen to a trickle can pass for a cut, and for some seconds for a death.
+func (s *seat) mayYetAbstain(now time.Time) bool {
+	if s.gone == nil || s.State() != commit.Expected || s.contributes() || s.IsMute(now) {
+		return false
+	}
+	up := s.stage.up(s)
+	trickles := up.Cause == bandwidth.Fallen && up.Likely < s.stage.neededRate(outbound)
+	return s.gone.Reason == pb.Drop_REASON_CUT_OFF || (s.gone.Reason == pb.Drop_REASON_SILENT && trickles)
 }
 
 // terms are what the planning asks of the round for a seat.
