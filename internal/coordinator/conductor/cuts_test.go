@@ -155,3 +155,18 @@ func TestThrottlesThatOverlapHoldNoRoundPastItsDeadline(t *testing.T) {
 		}
 	}
 }
+
+// The same for uplinks: the second owner has sent all its own results when its line falls.
+func TestOwnersWhoseUplinksFallOneByOneHoldNoRoundPastItsDeadline(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink/10, fastLink/10, fastLink/10)
+	s.play(time.Second, waiting)
+	s.play(scriptedDeadline, func(seat int) *pb.Progress {
+		switch fallen := slices.IndexFunc(s.seats[:2], s.owns); fallen {
+		case -1, seat:
+			return s.holding(seat)
+		default:
+			return waitingFor(fallen)
+		}
+	})
+	s.checkAllCount()
+}

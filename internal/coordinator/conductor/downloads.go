@@ -39,10 +39,10 @@ func (d *transfer) isOverdue(now time.Time, missing int, perChunk time.Duration)
 }
 
 // blameDownloads finds the downloads that are too slow to wait for. While too few hold the result for a commit, the
-// cause may be an owner, which loses its slices once the deadline has passed.
+// cause may be an owner, which loses its slices once the deadline has passed, or sooner if that is plain.
 func (s *stage) blameDownloads(now time.Time) {
 	settled := s.round.IsSettled()
-	watching := settled || (!s.isStale() && s.elapsed(now) > s.deadline-commit.RoundTrips && s.areOwnersReady(now))
+	watching := settled || (!s.isStale() && s.elapsed(now) > min(s.deadline/2, s.deadline-commit.RoundTrips) && s.areOwnersReady(now))
 	isOver := func(seat *seat) bool { // however fast it is. A repair is no excuse for a link that has fallen.
 		past := s.elapsed(now) - s.deadline
 		return (!s.disturbed && past > commit.RoundTrips/2) || (past > 0 && hasJustFallen(s.down(seat)))
@@ -62,9 +62,37 @@ func (s *stage) blameDownloads(now time.Time) {
 		return
 	}
 	waits, means := s.lateDownloads(overdue)
+	if s.elapsed(now) <= s.deadline {
+		s.relievePlainCulprits(waits)
+		return
+	}
 	for _, member := range s.blameOwners(now, slices.DeleteFunc(waits, func(w wait) bool { return s.isHeldForOtherStages(now, w) }), s.down) {
 		if member.download.lagging = !means; means && !member.relieved && s.hasTimeToMove(now) {
 			s.relieve(member)
+		}
+	}
+}
+
+// relievePlainCulprits takes the slices of the owners that most of their members wait for, if most owners are not such.
+func (s *stage) relievePlainCulprits(waits []wait) {
+	waiting := make([]int, len(s.peers))
+	for _, w := range waits {
+		waiting[w.owner.index]++
+	}
+	var culprits []*seat
+	owners := 0
+	for _, owner := range s.peers {
+		served := 0
+		for _, f := range owner.flows {
+			served += min(1, f.results-f.means)
+		}
+		if owners += min(1, served); served > 0 && 2*waiting[owner.index] > max(2, served) {
+			culprits = append(culprits, owner)
+		}
+	}
+	for _, owner := range culprits {
+		if 2*len(culprits) <= owners {
+			s.relieve(owner)
 		}
 	}
 }
