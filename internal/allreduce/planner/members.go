@@ -87,8 +87,8 @@ func (s Situation) Severs() (severed []int) {
 	}
 	best := s.Best()
 	if len(toBlame) > 0 {
-		without := s.Losing(toBlame...).Best()
-		if without.Cost += float64(len(toBlame)) * s.priceOfOne(without); !best.isPossible() || (without.isPossible() && without.Cost < best.Cost) {
+		without, isRash := s.Losing(toBlame...).Best(), s.Begun && slices.ContainsFunc(toBlame, s.isCutFromMostOwners)
+		if without.Cost += float64(len(toBlame)) * s.priceOfOne(without); !best.isPossible() || (without.isPossible() && (isRash || without.Cost < best.Cost)) {
 			best, severed = without, toBlame
 		}
 	}
@@ -96,6 +96,23 @@ func (s Situation) Severs() (severed []int) {
 		return suspects
 	}
 	return severed
+}
+
+// isCutFromMostOwners reports whether a peer is. It is then likely to be cut from the next owners too, which nothing has tried.
+func (s *Situation) isCutFromMostOwners(peer int) bool {
+	isCut := map[int]bool{}
+	for _, piece := range s.Layout {
+		if piece.Group == s.Peers[peer].Group && piece.Owner != peer {
+			isCut[piece.Owner] = s.IsCut(peer, piece.Owner)
+		}
+	}
+	cuts := 0
+	for _, cut := range isCut {
+		if cut {
+			cuts++
+		}
+	}
+	return 2*cuts > len(isCut) && cuts > 2
 }
 
 func (p Plan) isPossible() bool { return p.Layout != nil && !math.IsInf(p.End, 1) }

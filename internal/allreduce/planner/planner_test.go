@@ -294,3 +294,19 @@ func TestEqualSlicesAreGivenUpIfTheyWouldMissTheDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestSlicesDoNotMoveForAPeerThatIsCutFromMostOwners(t *testing.T) {
+	const peer = 8
+	s := situationOf(calm, repeat(fast, peer+1)...)
+	for i := 4; i <= peer; i++ {
+		s.Owning[i] = Cannot
+	}
+	s = begun(s, 0.5)
+	for i := range 4 {
+		s.sever(i, peer)
+		s.Owning[4+i] = Takes
+	}
+	if severed := s.Severs(); !slices.Equal(severed, []int{peer}) {
+		t.Errorf("it severs %v", severed)
+	}
+}
