@@ -26,7 +26,7 @@ func (s *stage) decide(now time.Time) {
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag, receipt.Scale = decision.Digest[:], decision.Tag, s.admission().Scale()
 		receipt.Norm = s.resultNorm()
-		if s.stands(now, receipt) {
+		if s.stands(now, receipt) && !s.awaitsArchive(now, receipt) {
 			s.store(now, receipt)
 		}
 	}

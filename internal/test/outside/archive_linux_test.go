@@ -135,15 +135,7 @@ func (s *swarm) wantToGoOnFromBackup(name string) (newcomer *volunteer, archive 
 	archive = s.startArchive("0")
 	archive.awaitLine(s.T, "set a state aside")
 	v := s.join(name, 2)
-	testkit.Eventually(s, "a newcomer at the backup's step", func() bool {
-		reply, _ := v.CatchUp(s.ctx) // it may ask before the archive is back
-		if reply.State != nil {
-			v.State, v.History = &trainer.State{Step: reply.State.Step}, reply.History
-		} else if reply.Receipt != nil {
-			v.State, v.History = &trainer.State{Step: reply.Receipt.Step}, reply.Receipt.History
-		}
-		return reply.Current && v.State.Step == 2
-	})
+	s.reach(v)
 	return v, archive
 }
 
@@ -208,4 +200,65 @@ func TestTheArchiveKeepsTheStateOfABackupThatIsSlow(t *testing.T) {
 			t.Fatal("the backup is of step 1, and the archive has let its state go")
 		}
 	}
+}
+
+// reach has a newcomer follow its peer's lead to the swarm's last step.
+func (s *swarm) reach(v *volunteer) {
+	s.Helper()
+	testkit.Eventually(s, fmt.Sprint("a newcomer at step ", s.step), func() bool {
+		reply, _ := v.CatchUp(s.ctx) // it may ask before the archive is back
+		if reply.State != nil {
+			v.State, v.History = &trainer.State{Step: reply.State.Step}, reply.History
+		} else if reply.Receipt != nil {
+			v.State, v.History = &trainer.State{Step: reply.Receipt.Step}, reply.Receipt.History
+		}
+		return reply.Current && v.State.Step == s.step
+	})
+}
+
+func TestAConfirmedStepOutlivesTheDiskOfItsOnlyMember(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, archive := s.join("ada", 1), s.startArchive("0")
+	s.wantCommit(ada)
+	s.saveState(ada)
+	s.awaitStatus("export would be of step 1.")
+	for range 3 {
+		ada.State = &trainer.State{Step: s.step}
+		s.wantCommit(ada)
+	}
+	killAll(ada.process, archive) // which has perhaps yet to hear of that commit
+	if kept := testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "*", "stage-0-step-4-*"))); kept == nil {
+		t.Fatal("step 4 is confirmed, and is on one disk")
+	}
+	s.startArchive("0")
+	s.reach(s.join("ben", 2))
+}
+
+func TestTheLastStepOfAKilledRunIsExportedOnlyOnTheOrganisersWord(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, ben := s.join("ada", 1), s.join("ben", 2)
+	s.startArchive("0")
+	s.admit(ada, ben)
+	s.saveState(ada, ben)
+	s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
+	s.wantCommit(ada, ben)
+	killAll(ben.process)
+	sketch := []trainer.SketchPart{{Name: "weights", Values: []float32{1}}}
+	testkit.Check(t, trainer.Client{Socket: ada.Socket, State: &trainer.State{Step: s.step}, Sketch: sketch}.Save(s.ctx, filepath.Join(s.dir, "state")))
+
+	var printed string
+	tries := 0
+	testkit.Eventually(t, "the survivor's state in the archive", func() bool {
+		tries++
+		printed = s.say("export", "--dir=archive", fmt.Sprint("model-", tries))
+		return strings.Contains(printed, "--trust ")
+	})
+	if !strings.Contains(printed, fmt.Sprintf("state after step %d to", s.step-1)) {
+		t.Errorf("unasked, it prints %q", printed)
+	}
+	_, id, _ := strings.Cut(printed, "--trust ")
+	testkit.Eventually(t, "an export of the last step", func() bool { // the file is named before it is whole
+		tries++
+		return strings.Contains(s.say("export", "--dir=archive", "--trust="+id[:16], fmt.Sprint("model-", tries)), fmt.Sprintf("state after step %d to", s.step))
+	})
 }

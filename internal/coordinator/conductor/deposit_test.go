@@ -1,0 +1,81 @@
+package conductor
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// playBeside plays step 21 beside an archive whose copy is of some step. It returns how long the round took, and whether
+// the archive had the result by then.
+func playBeside(t *testing.T, members int, copied uint64, answer func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool) (time.Duration, bool) {
+	s := newScript(t, slices.Repeat([]float32{fastLink}, members)...)
+	s.config.LastReceipts = []*pb.Receipt{{Step: 20}}
+	s.takeOver()
+	began, has := s.now, false
+	for number := uint64(1); s.outcome == nil && s.now.Sub(began) < 3*scriptedDeadline; number++ {
+		report := &pb.ArchiveReport{Stages: []*pb.Standing{{Trainer: &pb.Position{Step: copied}}}}
+		if answer(s.now.Sub(began), report, s.offer().GetSnapshot()) {
+			has = len(report.Deposits) > 0
+			s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
+		}
+		s.play(paceEvery, s.holding)
+	}
+	if len(s.outcome.GetMembers()) != members {
+		t.Fatalf("the outcome is %v", s.outcome)
+	}
+	return s.now.Sub(began), has
+}
+
+func TestASmallStagesCommitWaitsUntilTheArchiveHasItsResult(t *testing.T) {
+	takes := func(long time.Duration) func(time.Duration, *pb.ArchiveReport, *pb.Snapshot) bool {
+		return func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool {
+			if offer != nil && since >= long {
+				report.Deposits = []*pb.Snapshot{offer}
+			}
+			return true
+		}
+	}
+	for members := 1; members <= 3; members++ {
+		if _, has := playBeside(t, members, 20, takes(scriptedDeadline*3/4)); !has {
+			t.Errorf("a step of %d commits before the archive has it", members)
+		}
+	}
+	if _, has := playBeside(t, 1, 10, takes(scriptedDeadline*5/4)); !has {
+		t.Error("a step commits to one disk, though an archive that was behind would have had it in time")
+	}
+	never := takes(time.Hour)
+	if took, _ := playBeside(t, 1, 20, never); took > scriptedDeadline*3/2+5*time.Second {
+		t.Errorf("a lone member waits %v", took)
+	}
+	if took, _ := playBeside(t, 2, 20, never); took > scriptedDeadline+2*time.Second {
+		t.Errorf("two members wait %v", took)
+	}
+	for _, c := range [][2]int{{4, 20}, {2, 10}} {
+		if took, _ := playBeside(t, c[0], uint64(c[1]), never); took > scriptedDeadline/2 {
+			t.Errorf("%d members wait %v for an archive at step %d", c[0], took, c[1])
+		}
+	}
+}
+
+func TestNoCommitWaitsForAnArchiveThatCannotTakeItsResult(t *testing.T) {
+	for name, spoil := range map[string]func(*pb.ArchiveReport){
+		"has no copy":     func(r *pb.ArchiveReport) { r.Stages[0].Trainer = nil },
+		"is stuck":        func(r *pb.ArchiveReport) { r.Stages[0].Stuck = true },
+		"cannot write":    func(r *pb.ArchiveReport) { r.Trouble = &pb.DiskTrouble{WriteError: "full"} },
+		"gets no chunk":   func(r *pb.ArchiveReport) { r.FailingDeposits = []uint32{0} },
+		"has gone silent": nil,
+	} {
+		took, _ := playBeside(t, 1, 20, func(since time.Duration, report *pb.ArchiveReport, _ *pb.Snapshot) bool {
+			if spoil != nil {
+				spoil(report)
+			}
+			return spoil != nil || since == 0
+		})
+		if took > 4*time.Second {
+			t.Errorf("it waits %v for one that %s", took, name)
+		}
+	}
+}
