@@ -113,6 +113,9 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 	}
 	p.admitUnread(report)
 	p.showProbes(now, report)
+	if refusal := p.results.Quota.Refused(); refusal != nil {
+		report.OverLimitWithAside = new(uint64(refusal.AsideBytes))
+	}
 	if p.introduce || p.epoch == 0 {
 		report.Hello = &pb.Hello{
 			Declared: p.config.Declared, UpLimit: p.config.UpLimit, DownLimit: p.config.DownLimit, Estimate: p.pace.GetEstimate(),

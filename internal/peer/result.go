@@ -133,11 +133,13 @@ func (c *call) fetch(now time.Time) (*member.Result, error) {
 		return outcome.Result(), nil
 	}
 	c.connect(now, holders)
-	switch {
+	switch refusal := c.results.Quota.Refused(); {
 	case outcome != nil && min(stalled, now.Sub(c.began)) <= fetchPatience: // a holder may be back since the last call gave up
 		return nil, nil
 	case c.member.IsGone(c.Step):
 		return nil, c.gone("peers no longer keep its result")
+	case refusal != nil:
+		return nil, failure(trainer.CodeUnavailable, "step %d is committed, but this peer has no room for its result (%v); make room, and ask again", c.Step, refusal.Err)
 	}
 	return nil, failure(trainer.CodeUnavailable, "step %d is committed, but no peer that still keeps its result answers; ask again, or carry on from a newer step", c.Step)
 }

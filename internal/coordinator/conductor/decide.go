@@ -190,6 +190,7 @@ func (s *stage) isDeserted() bool {
 func (s *stage) abort(now time.Time, why string) {
 	receipt := s.receipt(now)
 	receipt.Aborted, receipt.Members, receipt.Slices, receipt.Scale = why, nil, nil, s.last.GetScale()
+	receipt.Aborted += s.describeFullDisks(now)
 	s.store(now, receipt)
 }
 

@@ -2,6 +2,7 @@ package conductor
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -57,4 +58,24 @@ func (s *stage) appointKeepers(now time.Time) {
 		best.keeper, sites[best.site] = true, true
 		able = slices.DeleteFunc(able, func(other *seat) bool { return other == best })
 	}
+}
+
+// describeFullDisks goes after the reason for an abort. Nothing is deleted to make room, so only a person can end that.
+func (s *stage) describeFullDisks(now time.Time) string {
+	full := slices.DeleteFunc(slices.Clone(s.seats), func(seat *seat) bool {
+		return seat.last == nil || seat.silence(now) != nil || (seat.last.OverLimitWithAside == nil && !seat.full)
+	})
+	if len(full) == 0 {
+		return ""
+	}
+	why := "its disk is full, and its volunteer must free some space"
+	if aside := full[0].last.OverLimitWithAside; aside != nil && *aside == 0 {
+		why = "its folder is at the limit, and its volunteer must raise --disk-mb"
+	} else if aside != nil {
+		why = fmt.Sprintf("%.1f MB of set-aside files fill its folder, and its volunteer must move them elsewhere or raise --disk-mb", float64(*aside)/1e6)
+	}
+	if len(full) > 1 {
+		why += fmt.Sprintf("; %d peers of the stage lack room", len(full))
+	}
+	return fmt.Sprintf(". %s has no room: %s", full[0].name, why)
 }

@@ -11,10 +11,15 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-const warnEvery = time.Minute
+const (
+	warnEvery = time.Minute
+	// What did not fit is tried again well within this time.
+	refusalLasts = 10 * time.Second
+)
 
 // ErrExceeded means that the disk may have room, but the volunteer does not allow it.
 var ErrExceeded = errors.New("over the limit of --disk-mb")
@@ -30,6 +35,25 @@ type Quota struct {
 
 	mu       sync.Mutex
 	warnedAt time.Time
+	refusal  atomic.Pointer[Refusal]
+}
+
+// A Refusal is of a file that did not fit.
+type Refusal struct {
+	Err        error
+	AsideBytes int64
+	at         time.Time
+}
+
+// Refused is nil unless some file has lately not fitted. It does not wait for the disk.
+func (q *Quota) Refused() *Refusal {
+	if q == nil {
+		return nil
+	}
+	if last := q.refusal.Load(); last != nil && time.Since(last.at) < refusalLasts {
+		return last
+	}
+	return nil
 }
 
 // Grow gives a file in the folder a larger size, if that fits.
@@ -60,6 +84,7 @@ func (q *Quota) refuse(wantedBytes int64) error {
 		err = fmt.Errorf("%w, and %.1f MB of that is set aside in %s: move that elsewhere, or delete it if the run has gone on without it",
 			err, float64(asideBytes)/1e6, filepath.Join(q.Dir, q.Aside))
 	}
+	q.refusal.Store(&Refusal{err, asideBytes, time.Now()})
 	if q.Log != nil && time.Since(q.warnedAt) > warnEvery {
 		q.warnedAt = time.Now()
 		q.Log.Warn("a file does not fit in this peer's folder", "error", err)

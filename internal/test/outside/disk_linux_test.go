@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -20,6 +21,19 @@ func TestInitOverwritesNoWeights(t *testing.T) {
 	if !bytes.Equal(testkit.Must(os.ReadFile(own)), weights) {
 		t.Error("the organiser's own file has changed")
 	}
+}
+
+func TestARunWhoseDisksAreFullOfWhatIsSetAsideStopsAndSaysSo(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=3s")
+	aside := filepath.Join(s.dir, "ada", "set-aside", "state")
+	testkit.Check(t, os.MkdirAll(filepath.Dir(aside), 0o700))
+	testkit.Check(t, os.WriteFile(aside, make([]byte, 2e6), 0o600))
+	const why = "ada has no room: 2.0 MB of set-aside files fill its folder"
+	if _, err := s.handIn(s.join("ada", 1, "--disk-mb=2"))(); err == nil || !strings.Contains(err.Error(), why) {
+		t.Fatalf("its trainer is told %v", err)
+	}
+	s.awaitStatus(why)
+	testkit.Must(os.Stat(aside))
 }
 
 func TestAVolunteerIsToldThatWhatIsSetAsideFillsItsLimit(t *testing.T) {
