@@ -50,15 +50,18 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	return now.Before(s.round.LastCall()) && (s.elapsed(now) < s.deadline || now.Sub(s.deposit().offeredAt) < commit.QuietAfter)
 }
 
-// canDeposit reports whether an archive has a copy of the stage, and is getting on with it.
+// canDeposit reports whether an archive has a copy of the stage or is fetching its first, and gets on with that.
 func (s *stage) canDeposit(archive *pb.ArchiveReport, evenIfBehind bool) bool {
 	if s.index >= len(archive.Stages) || archive.Trouble.GetWriteError() != "" || slices.Contains(archive.FailingDeposits, uint32(s.index)) {
 		return false
 	}
 	standing := archive.Stages[s.index]
+	if standing.Trainer == nil {
+		return evenIfBehind && standing.Fetching != nil
+	}
 	// It learns of a commit with the next deposit, at the latest. So one that keeps up may lack the last.
 	keepsUp := standing.Trainer.GetStep()+1+s.last.Aborts() >= s.last.GetStep()
-	return standing.Trainer != nil && !standing.Stuck && (keepsUp || evenIfBehind)
+	return !standing.Stuck && (keepsUp || evenIfBehind)
 }
 
 func (s *stage) sourceOf(r *pb.Receipt) *pb.Source {

@@ -46,6 +46,15 @@ func TestASmallStagesCommitWaitsUntilTheArchiveHasItsResult(t *testing.T) {
 	if _, has := playBeside(t, 1, 10, takes(scriptedDeadline*5/4)); !has {
 		t.Error("a step commits to one disk, though an archive that was behind would have had it in time")
 	}
+	startsLate := func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool {
+		if since < scriptedDeadline {
+			report.Stages[0] = &pb.Standing{Fetching: &pb.Snapshot{Step: 20}}
+		}
+		return takes(scriptedDeadline)(since, report, offer)
+	}
+	if _, has := playBeside(t, 1, 20, startsLate); !has {
+		t.Error("a step commits to one disk while an archive fetches its first state")
+	}
 	never := takes(time.Hour)
 	if took, _ := playBeside(t, 1, 20, never); took > scriptedDeadline*3/2+5*time.Second {
 		t.Errorf("a lone member waits %v", took)
