@@ -255,6 +255,25 @@ func (j *judge) checkArchive(report *pb.ArchiveReport) {
 	}
 }
 
+// checkDeposit holds that, once the faults are over, a small stage commits before its deadline only what the archive has.
+// An archive that lacks the step before may be left behind.
+func (j *judge) checkDeposit(r *pb.Receipt) {
+	w, took := j.w, time.Duration(r.ElapsedMs)*time.Millisecond
+	if w.archive == nil || w.archive.peer == nil || len(r.Members) > copiesOnDisk || w.now-took < w.calmAt+w.deadline() || took >= w.deadline() {
+		return
+	}
+	has := func(step uint64) bool {
+		return slices.ContainsFunc(w.archive.files, func(f *file) bool {
+			return f.synced != nil && f.archived.Stage == r.Stage && f.step == step && bytes.Equal(f.synced, j.averages[stepKey{r.Stage, step}])
+		})
+	}
+	if r.Step > 2 && has(r.Step-2) && has(r.Step-1) && !slices.ContainsFunc(w.archive.files, func(f *file) bool {
+		return !f.removed && f.kind == archive.Deposit && bytes.Equal(f.synced, j.averageOf(r))
+	}) {
+		j.violate(durable, "step %d of stage %d commits with %d members, and without the archive", r.Step, r.Stage, len(r.Members))
+	}
+}
+
 // stepBefore is the step to whose state a step's receipt is applied.
 func (j *judge) stepBefore(stage uint32, step uint64) uint64 {
 	if rollback := j.w.ledger.receipt(int(stage), step).Rollback(); rollback != nil {

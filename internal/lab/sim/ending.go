@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
 )
 
 // The end of a run that has an archive: nobody announces it, and yet its last step must be there to export.
@@ -74,6 +77,9 @@ func (j *judge) checkLastStep(stages []uint32) {
 				last = max(last, rollback.AtStep)
 			}
 		}
+		if j.awaitsTrust(stage, last) {
+			continue
+		}
 		if !slices.ContainsFunc(j.w.archive.files, func(f *file) bool {
 			return !f.removed && f.synced != nil && f.snapshot != nil && f.snapshot.Stage == stage && f.step == last && !f.isDamaged()
 		}) {
@@ -84,6 +90,24 @@ func (j *judge) checkLastStep(stages []uint32) {
 			j.checkExport(last)
 		}
 	}
+}
+
+// awaitsTrust reports whether the archive keeps a stage's true state for the organiser to trust, and could do no better:
+// only one volunteer has saved it.
+func (j *judge) awaitsTrust(stage uint32, step uint64) bool {
+	savers, isKept := 0, false
+	for _, m := range j.w.machines {
+		if slices.ContainsFunc(m.files, func(f *file) bool {
+			named := cmp.Or(f.archived, f.snapshot)
+			isKind := f.kind == archive.Unvouched || (m != j.w.archive && !f.fetched)
+			return !f.removed && f.synced != nil && named != nil && named.Stage == stage && f.step == step && isKind && j.isState(stage, step, f.data)
+		}) {
+			if isKept = isKept || m == j.w.archive; m != j.w.archive {
+				savers++
+			}
+		}
+	}
+	return isKept && savers == 1
 }
 
 // checkExport holds that the archive offers as one model the step with which all stages have ended.

@@ -45,6 +45,7 @@ func (j *judge) checkCopies(r *pb.Receipt) {
 	if copies < min(copiesOnDisk, len(r.Members)) {
 		j.violate(durable, "step %d is committed by %d members, with %d copies on disk", r.Step, len(r.Members), copies)
 	}
+	j.checkDeposit(r)
 }
 
 // removed checks that a peer does not throw away a copy on which a receipt counts.
