@@ -1,11 +1,16 @@
-# The archive can let a backup's state go while the backup is being written
+# The archive could let a backup's state go while the backup was being written
 
-**Open.** LOSS
+**Fixed.** LOSS
 
-**How it shows.** `backup` copies the ledger, then the first weights, and only then [tells the archives](bug-no-state-for-a-restore.md) which step it has. If the run saves a few more states
-meanwhile, the archive has let that step's go, and the previous backup's follows. `backup` says nothing. Restored, the run has no weights of its last step; the archive's newer ones can still be exported.
+**How it showed.** `backup` copied the ledger, then the first weights, and only then [told the archives](bug-no-state-for-a-restore.md) which step it had. If the run saved a few more states
+meanwhile, the archive had let that step's go, and the previous backup's followed. `backup` said nothing.
 
-**What was weighed**, and not built. Telling the archives first gives up the previous backup's state for one that may fail. Keeping both until the end
-needs a second entry in the controls that lapses by itself, or backups that keep failing fill the archive's disk. That changes the protocol.
+**Fix.** `backup` first reserves the run's next 32 steps, or more if it is fast, in a second entry of the controls, and waits until a plan has that. It reads the steps again as soon as the coordinator
+has fixed what the backup holds, which is before the slow part. Only a whole backup replaces the last one's entry. One that fails takes its reservation back, and one that ends outside it says so.
 
-**Test**, expected to fail: `TestTheArchiveKeepsTheStateOfABackupThatIsSlow`.
+**What was weighed.** Telling the archives first, in the one entry, gives up the last backup's state for one that may fail. A reservation without an end would have to lapse by some clock.
+
+**Test.** `TestTheArchiveKeepsTheStateOfABackupThatIsSlow`.
+
+**Cost.** Protocol: a field in the controls and in the archive's advice. A backup makes two plans. One that is killed leaves the archive with the reserved steps until the next.
+Of two backups that are made at the same time, only the one that began last has a reservation.

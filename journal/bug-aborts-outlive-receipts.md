@@ -17,3 +17,5 @@ The ledger is still bounded: to at least 500,000 aborts in a row divided by the 
 from the old state, but no file is deleted, and a new run can start from the export.
 
 **Attacked** by somebody else: read the abridging against the accounts, the peers' testimonies and a change of leader, and found nothing. The proof was not run again.
+
+**Why the first proof cannot pass as written.** It waits until the ledger has deleted the receipts of steps 17 to 20, and then demands that a newcomer replays those steps. That deletion is the bug, and the fix that it suggests would not do it either.

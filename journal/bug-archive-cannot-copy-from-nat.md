@@ -17,3 +17,4 @@ The first proof passed in two runs of three. In the third the archive's copy was
 **Attacked** by somebody else: with the archive also cut off for the last 2 s, and the organiser's word given when `status` asks for it, the proof held in three runs of three, and gave up only 3 or 4 steps.
 
 The first proof was run once more on `11dfdf8`, and failed in the same way as before: the archive had step 49 of 50, and the stage waited for the organiser's word.
+A small stage's commit now [waits for the archive](bug-three-disks-can-be-one.md), and the proof passed as it was written, in two runs of two.

@@ -1,17 +1,25 @@
-# A run can end with its last step's state missing from the archive
+# A run could end with its last step's state missing from the archive
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
-**How it shows.** One of two replicas is killed in the last step, or the last trainers are before they save, or a stage has no peers at the end (`lab sim --story archive --seed 20065`). `export` then gives an earlier step, and warns.
+**How it showed.** One of two replicas was killed in the last step, and `export` gave an earlier one. So it did when a newcomer's recomputed state contradicted a replica that had been alone,
+just as the run ended (`lab sim --story archive --seed 414`, and 3303843 with `--target`). And stages without microbatches that ended at 336, 395 and 480 were exported at step 1.
 
-Without microbatches, stages that have drifted apart may also end at different steps. `export` then gives the last step that the archive has for all, which can be far older:
-step 1, in a storm whose stages ended at 336, 395 and 480. The archive had each of those states. No fix was tried for that.
+**Cause.** The archive took only states that were borne out, and only those of a step that all stages had, unless a peer was parting. `export` knew only models of one step.
 
-**What was mended.** The results are kept, no timer gives them up, and newcomers now [save the archive's last step](bug-stopped-run-never-rolls-back.md) in a stopped run too.
+**Fix.** Whenever a stage rests, or a peer has waited 2 s to leave it, the archive takes its newest state. It also takes up to four later ones that nothing bears out, into the folder `unvouched`.
+No trainer is given those, and they have no vote. `export` names each, and uses one only with `--trust ID`. Nothing else can choose: a survivor that is right looks just like one that had a mishap in its last update.
+Stages that are no pipeline are exported each at its newest step with `--latest`, and by default if every one is over 32 steps beyond the last that they shared. `export` then prints each stage's step.
 
-**Why it is left.** The archive could take the survivor's word. But then a kill and one mishap would make the export wrong, where now it is only old.
+**What failed.** Taking the survivor's word unasked. A kill and one mishap would make the export wrong, where it was only old.
 
-**Attacked** by somebody else: it also shows when a replica that was alone has gone wrong, and a newcomer recomputes the last step just as the run ends (`--seed 414`, and 3303843 with `--target`).
-The two states are one word against another, and no trainer is left to ask, so the archive can only guess or take neither. The judge had excused that, and no longer does.
+**What it does not do.** If no trainer has computed the last state, no disk has it: they were all killed first, or the stage had no peers at the end (seed 20065). `export` says that it is behind,
+and new trainers [replay the archive's steps](bug-stopped-run-never-rolls-back.md).
 
-**Test.** `TestARunThatEndsWithOneOfTwoReplicasKilledLeavesItsLastStepInTheArchive`, and for stages that end at different steps `TestAnExportOfStagesThatEndedApartHasWhatTheyLearnt`.
+**Tests.** `TestTheLastStepOfAKilledRunIsExportedOnlyOnTheOrganisersWord`, `TestARunThatEndsWithOneOfTwoReplicasKilledLeavesItsLastStepInTheArchive`, `TestAnExportOfStagesThatEndedApartHasWhatTheyLearnt`
+and `TestStagesThatEndedALittleApartAreExportedSoOnRequest`. The second had asked for the survivor's state to be offered as one that is vouched for.
+The simulator's judge accepts a last state in `unvouched` only if it is the true one, and just one volunteer has saved that. Seeds 414 and 3303843 then passed with their stories unchanged;
+[a later change](bug-three-disks-can-be-one.md) retells them, and 20065.
+
+**Cost.** Protocol: three fields in the archive's advice. Format: the folder `unvouched`, and the file `stages.pipelined`. A pipeline's folder from an older version lacks that until its archive is started again.
+The archive may fetch one state twice, and keep four more of each stage.

@@ -16,4 +16,4 @@ Only the last backup is served, and only one of a coordinator that runs: `backup
 **Attacked** by somebody else: a backup is from before its own entry in the controls, so once it was restored the archive deleted its state, and it could not be restored again.
 `restore` now writes that entry, and the test restores twice.
 
-The entry is made only after the backup, so [a slow one can miss its state](bug-a-slow-backup-misses-its-state.md). That is open.
+The entry was made only after the backup, so [a slow one could miss its state](bug-a-slow-backup-misses-its-state.md).

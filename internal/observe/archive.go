@@ -71,7 +71,9 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 	default:
 		a.Text = fmt.Sprintf("The archive's copy is of step %d, which is %s and %s old.", a.Step, counted(int(a.StepsBehind), "step"), Duration(a.AgeS))
 	}
-	if a.ExportStep != nil {
+	if isApart := a.ExportStep == nil || a.Step > *a.ExportStep+4*checkpoint.SaveEvery; a.Whole && isApart && r.settings.GetPipeline().GetMicrobatches() == 0 && len(stages) > 1 {
+		a.Text += " The stages are apart: `export --latest` takes each one's newest state."
+	} else if a.ExportStep != nil {
 		a.Text += fmt.Sprintf(" An export would be of step %d.", *a.ExportStep)
 	}
 	switch {
