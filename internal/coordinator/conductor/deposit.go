@@ -23,6 +23,7 @@ type deposit struct {
 
 // awaitsArchive reports whether a commit should wait, as an archive that is able to has yet to put its result on disk.
 // One disk alone waits as long as a round can, and also for an archive that is behind. Several wait until the deadline.
+// It notes in the commitment if one has.
 func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	isAlone := len(commitment.Members) == 1
 	if len(commitment.Members) > commit.Copies {
@@ -31,17 +32,19 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	isResult := func(named *pb.Snapshot) bool {
 		return named != nil && named.Stage == commitment.Stage && named.Step == commitment.Step && bytes.Equal(named.Digest, commitment.Digest)
 	}
-	able := false
+	isOffered, heard, able := isResult(s.deposit().GetSnapshot()), false, false
+	mayHaveFailed := isOffered && now.Sub(s.deposit().offeredAt) > commit.QuietAfter // or else it speaks of an earlier result
 	for _, archive := range s.archives.Heard(now, commit.SilentAfter) {
-		if slices.ContainsFunc(archive.Archive.Deposits, isResult) {
+		if commitment.Deposited = slices.ContainsFunc(archive.Archive.Deposits, isResult); commitment.Deposited {
 			return false
 		}
-		able = able || s.canDeposit(archive.Archive, isAlone)
+		heard, able = true, able || s.canDeposit(archive.Archive, isAlone, mayHaveFailed)
 	}
-	if !able {
+	// The last leader's archive needs a moment to find this one.
+	if isExpected := !heard && s.lastBeforeTerm.GetDeposited() && now.Sub(s.bornAt) < commit.SilentAfter; !able && !isExpected {
 		return false
 	}
-	if !isResult(s.deposit().GetSnapshot()) {
+	if !isOffered {
 		*s.deposit() = deposit{Source: s.sourceOf(commitment), offeredAt: now}
 	}
 	if isAlone {
@@ -51,17 +54,17 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 }
 
 // canDeposit reports whether an archive has a copy of the stage or is fetching its first, and gets on with that.
-func (s *stage) canDeposit(archive *pb.ArchiveReport, evenIfBehind bool) bool {
-	if s.index >= len(archive.Stages) || archive.Trouble.GetWriteError() != "" || slices.Contains(archive.FailingDeposits, uint32(s.index)) {
+func (s *stage) canDeposit(archive *pb.ArchiveReport, evenIfBehind, mayHaveFailed bool) bool {
+	if s.index >= len(archive.Stages) || archive.Trouble.GetWriteError() != "" {
 		return false
 	}
-	standing := archive.Stages[s.index]
+	standing, fails := archive.Stages[s.index], slices.Contains(archive.FailingDeposits, uint32(s.index))
 	if standing.Trainer == nil {
-		return evenIfBehind && standing.Fetching != nil
+		return evenIfBehind && standing.Fetching != nil && !fails
 	}
 	// It learns of a commit with the next deposit, at the latest. So one that keeps up may lack the last.
 	keepsUp := standing.Trainer.GetStep()+1+s.last.Aborts() >= s.last.GetStep()
-	return !standing.Stuck && (keepsUp || evenIfBehind)
+	return !standing.Stuck && !(fails && mayHaveFailed) && (keepsUp || evenIfBehind)
 }
 
 func (s *stage) sourceOf(r *pb.Receipt) *pb.Source {

@@ -12,13 +12,12 @@ import (
 // the archive had the result by then.
 func playBeside(t *testing.T, members int, copied uint64, answer func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool) (time.Duration, bool) {
 	s := newScript(t, slices.Repeat([]float32{fastLink}, members)...)
-	s.config.LastReceipts = []*pb.Receipt{{Step: 20}}
+	s.config.LastReceipts = []*pb.Receipt{{Step: 20, Deposited: true}}
 	s.takeOver()
-	began, has := s.now, false
+	began := s.now
 	for number := uint64(1); s.outcome == nil && s.now.Sub(began) < 3*scriptedDeadline; number++ {
 		report := &pb.ArchiveReport{Stages: []*pb.Standing{{Trainer: &pb.Position{Step: copied}}}}
 		if answer(s.now.Sub(began), report, s.offer().GetSnapshot()) {
-			has = len(report.Deposits) > 0
 			s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
 		}
 		s.play(paceEvery, s.holding)
@@ -26,7 +25,7 @@ func playBeside(t *testing.T, members int, copied uint64, answer func(since time
 	if len(s.outcome.GetMembers()) != members {
 		t.Fatalf("the outcome is %v", s.outcome)
 	}
-	return s.now.Sub(began), has
+	return s.now.Sub(began), s.outcome.Deposited
 }
 
 func TestASmallStagesCommitWaitsUntilTheArchiveHasItsResult(t *testing.T) {
@@ -54,6 +53,12 @@ func TestASmallStagesCommitWaitsUntilTheArchiveHasItsResult(t *testing.T) {
 	}
 	if _, has := playBeside(t, 1, 20, startsLate); !has {
 		t.Error("a step commits to one disk while an archive fetches its first state")
+	}
+	isHeardLate := func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool {
+		return since >= 2*time.Second && takes(0)(since, report, offer)
+	}
+	if _, has := playBeside(t, 1, 20, isHeardLate); !has {
+		t.Error("a new leader commits to one disk before the archive has found it")
 	}
 	never := takes(time.Hour)
 	if took, _ := playBeside(t, 1, 20, never); took > scriptedDeadline*3/2+5*time.Second {
