@@ -291,6 +291,11 @@ func (c *Conductor) wake(now time.Time) {
 	if paused := now.Sub(c.tickedAt); paused > commit.QuietAfter {
 		c.log.Warn("this coordinator was held up, so outcomes may come late: if it was not paused, its machine is short of processor time", "for", paused)
 		c.bornAt = c.bornAt.Add(paused)
+		for _, s := range c.stages {
+			if !s.closedAt.IsZero() { // a round's clock may yet be started from then
+				s.closedAt = s.closedAt.Add(paused)
+			}
+		}
 	}
 	c.tickedAt = now
 }

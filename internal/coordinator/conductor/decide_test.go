@@ -234,3 +234,19 @@ func TestWhatARevokedPeerHasReducedWithoutBeingAMemberIsReducedAgain(t *testing.
 		t.Errorf("attempt %d has the owners %v, and the drop %v", s.round.Attempt(), s.owners(), owner.drop)
 	}
 }
+
+func TestALeadersPauseDoesNotUseUpTheWaitForAFirstHandIn(t *testing.T) {
+	s := newPipelineScript(t, 2)
+	for _, p := range s.peers {
+		p.idle, p.shift = true, &pb.Shift{Plan: 1, Step: 1, Asked: true, Closed: true}
+	}
+	s.play(scriptedDeadline/4, waiting)
+	s.now = s.now.Add(2 * scriptedDeadline)
+	s.play(scriptedDeadline/4, waiting)
+	for _, p := range s.peers {
+		p.idle, p.handedInAt = false, s.now
+	}
+	if s.play(scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 2 {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
