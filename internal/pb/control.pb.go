@@ -1887,6 +1887,8 @@ type Report struct {
 	// Why its trainer was refused, if that is why it leaves. It is back once another is accepted.
 	Refusal  string    `protobuf:"bytes,50,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Standing *Standing `protobuf:"bytes,20,opt,name=standing,proto3" json:"standing,omitempty"`
+	// Set while files do not fit in its volunteer's limit: how many bytes of that are set aside.
+	OverLimitWithAside *uint64 `protobuf:"varint,140,opt,name=over_limit_with_aside,json=overLimitWithAside,proto3,oneof" json:"over_limit_with_aside,omitempty"`
 	// Set by an archive, which is then given no seat.
 	Archive *ArchiveReport `protobuf:"bytes,70,opt,name=archive,proto3" json:"archive,omitempty"`
 	// For each stage, the latest step of which the peer has had a receipt or a snapshot in this life.
@@ -2074,6 +2076,13 @@ func (x *Report) GetStanding() *Standing {
 		return x.Standing
 	}
 	return nil
+}
+
+func (x *Report) GetOverLimitWithAside() uint64 {
+	if x != nil && x.OverLimitWithAside != nil {
+		return *x.OverLimitWithAside
+	}
+	return 0
 }
 
 func (x *Report) GetArchive() *ArchiveReport {
@@ -3046,7 +3055,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05_loss\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xe6\a\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xb9\b\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -3070,14 +3079,16 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"hasTrainer\x12\x18\n" +
 	"\aleaving\x18\v \x01(\bR\aleaving\x12\x18\n" +
 	"\arefusal\x182 \x01(\tR\arefusal\x123\n" +
-	"\bstanding\x18\x14 \x01(\v2\x17.swarmweave.v1.StandingR\bstanding\x126\n" +
+	"\bstanding\x18\x14 \x01(\v2\x17.swarmweave.v1.StandingR\bstanding\x127\n" +
+	"\x15over_limit_with_aside\x18\x8c\x01 \x01(\x04H\x00R\x12overLimitWithAside\x88\x01\x01\x126\n" +
 	"\aarchive\x18F \x01(\v2\x1c.swarmweave.v1.ArchiveReportR\aarchive\x12'\n" +
 	"\x04seen\x18\x15 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x12;\n" +
 	"\vtestimonies\x18\x82\x01 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\x12I\n" +
 	"\flandmarks_us\x18\f \x03(\v2&.swarmweave.v1.Report.LandmarksUsEntryR\vlandmarksUs\x1a>\n" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xb4\x05\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x18\n" +
+	"\x16_over_limit_with_aside2\xb4\x05\n" +
 	"\vCoordinator\x12?\n" +
 	"\x05Enrol\x12\x1b.swarmweave.v1.EnrolRequest\x1a\x19.swarmweave.v1.EnrolReply\x12H\n" +
 	"\bDialBack\x12\x1e.swarmweave.v1.DialBackRequest\x1a\x1c.swarmweave.v1.DialBackReply\x12@\n" +
@@ -3255,6 +3266,7 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_control_proto_msgTypes[12].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[13].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[17].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[19].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
