@@ -203,7 +203,8 @@ func (j *judge) archived(f *file) {
 		j.archivedForgery(f)
 		return
 	}
-	if s.Agreed || !j.isBelieved(s.Stage, f.data) {
+	isMarkedCopy := j.w.tally.Unopposed > 0 && s.WordStep > 0 // copies of one replica's weights agree with each other
+	if (s.Agreed && !isMarkedCopy) || !j.isBelieved(s.Stage, f.data) {
 		j.violate(rightState, "the archive keeps weights that are not those of stage %d after step %d", s.Stage, s.Step)
 	}
 	j.adopted[s.Stage] = true
