@@ -1,20 +1,24 @@
 # A very slow step loses microbatches, though nothing has failed
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
-**How it shows.** In random swarms without faults, with uplinks down to 2.5 Mbit/s and deadlines of 10 or 30 s, 5 of 1,000 steps lost microbatches. No average is wrong.
+**How it showed.** In random swarms without faults, with uplinks down to 2.5 Mbit/s and deadlines of 10 or 30 s, 5 of 1,000 steps lost microbatches. No average is wrong.
 
-**Cause.** There are three. [The limit of ten deadlines](bug-hung-trainer-stretches-patience.md) ended a step whose microbatches were still coming back. A first stage gave one up
-when its neighbour's notes took 4 s to cross a full relay. And the dealer's patience trusts the estimates of links.
+**Cause.** There were four. [The limit of ten deadlines](bug-hung-trainer-stretches-patience.md) ended a step whose microbatches were still coming back. A first stage gave one up
+when its neighbour's notes took 4 s to cross a full relay. When they took 1.5 s, a sender took its parcel back and began it anew, which filled the relay more: one step sent 70 MB for nothing.
+And the dealer's patience trusted the estimates of links.
 
-**What is fixed.** The limit now runs from the last microbatch that crossed any boundary, and a station with a relayed neighbour waits 10 s.
+**Fix.** The limit runs from the last microbatch that crossed any boundary. A station waits 10 s for a relayed neighbour, and takes nothing back from it before.
+Microbatches that still cross boundaries get three patiences.
 
-**What is left.** 3 of 2,500 steps still lose some, all with links that were overrated fivefold. The dealer cannot tell such a link from one that has just fallen, whose peer it must give up.
-To wait for as long as anything moves would let one straggler or liar hold every step, and that bug was worse.
+**What lost.** To wait for as long as anything moves would let one straggler hold every step. To start the patience anew when half of all crossings are done still lost 2 of 4,000 steps.
 
-**Tests.** `TestASlowStepIsNotCutShortWhileItsMicrobatchesComeBack`, `TestASlowStepIsNotCutShortWhileItsMicrobatchesGoOn` and `TestAMicrobatchWaitsForANeighbourBehindAFullRelay`. `TestACountThatGrowsForEverDoesNotHoldAnInheritedStep` guards the new clock. `TestAnOverratedRelayCostsNoMicrobatches` is expected to fail.
+**Tests.** `TestAnOverratedRelayCostsNoMicrobatches`, `TestAParcelIsNotBegunAnewWhileNotesWaitInARelay`, `TestMicrobatchesThatGetOnTogetherAreWaitedFor`,
+`TestASlowStepIsNotCutShortWhileItsMicrobatchesComeBack`, `TestASlowStepIsNotCutShortWhileItsMicrobatchesGoOn` and `TestAMicrobatchWaitsForANeighbourBehindAFullRelay`.
+`TestACountThatGrowsForEverDoesNotHoldAnInheritedStep` guards the clock. SWEEP
 
-**Cost.** A peer that says that it is very slow gets up to ten deadlines for each crossing of a microbatch.
+**Cost.** A peer that says that it is very slow gets up to ten deadlines for each crossing of a microbatch. A straggler that still gets on is waited for three times as long.
+A parcel for a relayed neighbour that has died is sent elsewhere after 4 s, not 1.5. A link that is far over five times slower than its estimate still counts as one that has failed.
 
 **Attacked** by somebody else: three more steps ended while their first microbatches were still on the way, so every crossing now counts. Five that outlasted the harness's ten minutes are no bug:
 they end after 626 to 693 s with all their microbatches, which pass relays of 2.5 Mbit/s.

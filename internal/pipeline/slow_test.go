@@ -7,7 +7,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // runWithoutFaults draws a swarm whose links and computers may be very slow, and wants all its microbatches.
@@ -59,6 +58,13 @@ func TestASlowStepIsNotCutShortWhileItsMicrobatchesGoOn(t *testing.T) {
 func TestAMicrobatchWaitsForANeighbourBehindAFullRelay(t *testing.T) { runWithoutFaults(t, 323) }
 
 func TestAnOverratedRelayCostsNoMicrobatches(t *testing.T) {
-	testkit.KnownBug(t, "slow-step-is-cut-short", "the stages finished")
 	runWithoutFaults(t, 281)
+}
+
+func TestAParcelIsNotBegunAnewWhileNotesWaitInARelay(t *testing.T) { runWithoutFaults(t, 258) }
+
+func TestMicrobatchesThatGetOnTogetherAreWaitedFor(t *testing.T) {
+	for _, seed := range []uint64{2250, 2332, 3825} {
+		runWithoutFaults(t, seed)
+	}
 }

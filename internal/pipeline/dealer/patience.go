@@ -11,6 +11,9 @@ const (
 	// Stragglers are given up if nothing is dealt, and not half of them come back, in this many times what they should
 	// take, but a deadline at least.
 	patience = 3
+	// They have this many times as long while they still cross boundaries. Links may be slower than was thought, and
+	// microbatches that share one get on together, and come back only at the end.
+	whileCrossing = 3
 	// Whatever any peer says of itself, one must cross a boundary within this many deadlines, unless most peers are so slow.
 	mostDeadlines = 10
 )
@@ -29,7 +32,11 @@ func (d *Dealer) isOverdue(now time.Time, nodes [][]node) bool {
 	}
 	claimedS, mostS := d.patienceS(nodes)
 	stillS := now.Sub(d.movedAt).Seconds()
-	return stillS > claimedS || min(stillS, now.Sub(d.crossedAt).Seconds()) > mostS
+	uncrossedS := min(stillS, now.Sub(d.crossedAt).Seconds())
+	if uncrossedS < claimedS/2 {
+		claimedS *= whileCrossing
+	}
+	return stillS > claimedS || uncrossedS > mostS
 }
 
 // crossings counts the microbatches that have entered each stage, and left it again. No claim counts for more than were dealt.

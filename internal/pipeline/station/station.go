@@ -189,8 +189,9 @@ func (s *Station) Tick(now time.Time) {
 		s.excuse(now)
 	}
 	for _, n := range s.neighbours {
-		if n.after && now.Sub(n.heardAt) > quietAfter {
-			s.withdraw(n, s.isGone(now, n))
+		// Notes may be long in crossing a full relay, and to begin a parcel anew would only fill it more.
+		if gone := s.isGone(now, n); n.after && now.Sub(n.heardAt) > quietAfter && (gone || !n.isRelayed()) {
+			s.withdraw(n, gone)
 		}
 	}
 	if s.canWork(now, false) {
