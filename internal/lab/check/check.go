@@ -75,6 +75,7 @@ func (r *round) check() {
 	r.checkAllOrNone()
 	r.checkReplies()
 	r.checkDeadline()
+	r.checkMicrobatchesEnd()
 	if r.committed() {
 		r.checkPlacement()
 		r.checkSlices()

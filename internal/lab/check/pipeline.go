@@ -30,6 +30,14 @@ func (r *round) computedS() float64 {
 	return atS
 }
 
+// checkMicrobatchesEnd holds the first stage, which ends last, to the scenario's own limit.
+func (r *round) checkMicrobatchesEnd() {
+	startS, begun := r.stepStartS[r.step]
+	if tookS := min(r.computedS(), r.decidedS, r.endS) - startS; begun && r.stage == 0 && r.Work.MicrobatchesWithinS > 0 && tookS > r.Work.MicrobatchesWithinS {
+		r.violate(MissedDeadline, "the step's microbatches took %.1f s, and the scenario allows %.1f", tookS, r.Work.MicrobatchesWithinS)
+	}
+}
+
 func (r *round) checkMicrobatches() {
 	if r.Work.Microbatches == 0 {
 		return

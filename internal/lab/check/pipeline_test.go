@@ -162,3 +162,13 @@ func TestNoStragglerPutsOffTheClockOfAnEarlyHandIn(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestMicrobatchesAreHeldToTheScenariosLimit(t *testing.T) {
+	for limitS, wantLate := range map[float64]bool{pipelineS - 1: true, pipelineS + 1: false} {
+		r := newPipeline(t)
+		r.Work.MicrobatchesWithinS = limitS
+		if err := r.judge(t).Err(); (err != nil) != wantLate {
+			t.Errorf("with a limit of %v s, the verdict is %v", limitS, err)
+		}
+	}
+}

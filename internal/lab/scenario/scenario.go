@@ -83,6 +83,8 @@ type Work struct {
 	Microbatches int     `yaml:"microbatches"`
 	ActivationMB float64 `yaml:"activation_mb"`
 	ComputeS     float64 `yaml:"compute_s"`
+	// MicrobatchesWithinS, if above 0, is how long a step's microbatches may take, whatever the faults.
+	MicrobatchesWithinS float64 `yaml:"microbatches_within_s,omitempty"`
 	// TargetS, if above 0, is how long a round should take. Each peer's precision then follows from its link.
 	TargetS float64   `yaml:"target_s,omitempty"`
 	Kind    ValueKind `yaml:"values"`

@@ -68,6 +68,7 @@ type world struct {
 	isLarge   bool
 	isHeavy   bool
 	isFickle  bool
+	isExodus  bool
 	// These make an archive story the one of disks.
 	hasBadDisks, isBehindNAT bool
 
@@ -144,6 +145,10 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isLong {
 		story = Training
 	}
+	isExodus := story == Exodus
+	if isExodus {
+		story = Hangs
+	}
 	hasBadDisks, hasForger := story == Disks, story == Lies
 	if hasBadDisks || hasForger {
 		story = Archiving
@@ -167,6 +172,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	}()
 	w.offered = map[string]uint64{}
 	w.hasBadDisks, w.isBehindNAT = hasBadDisks, hasBadDisks && seed%4 < 2
+	w.isExodus = isExodus
 	w.populate(seed)
 	w.brew()
 	if story != Hangs {
@@ -266,6 +272,8 @@ func (w *world) chooseRun(seed uint64) int {
 	if w.isTraining() {
 		if peers += w.IntN(3); w.story == Ties {
 			peers = 2
+		} else if w.isExodus {
+			peers = max(min(peers, 9), 7)
 		} else if w.story == Ring || w.story == Idling || w.story == Hangs {
 			peers = max(peers, 2)
 		} else if w.story == Overlap {

@@ -57,6 +57,13 @@ func TestIdlingSeeds(t *testing.T) {
 	runSeeds(t, Idling, *seeds/10)
 }
 
+func TestExodusSeeds(t *testing.T) {
+	t.Parallel()
+	if s := runSeeds(t, Exodus, *seeds/80); s.Faults < 8*s.Seeds {
+		t.Errorf("too few peers came and went: %+v", s)
+	}
+}
+
 func TestHangSeeds(t *testing.T) {
 	t.Parallel()
 	if s := runSeeds(t, Hangs, *seeds/40); s.Aborts == 0 {

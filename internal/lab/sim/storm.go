@@ -35,6 +35,10 @@ const (
 
 // brew plans the seed's faults. Each seed draws from only a few kinds, so that rare mixtures come up often.
 func (w *world) brew() {
+	if w.isExodus {
+		w.brewExodus()
+		return
+	}
 	begin, length := time.Duration(0), w.chooseLength()
 	var kinds []fault
 	count := 1 + w.IntN(pick(w.dice, 6, 12, 30))
