@@ -17,7 +17,7 @@ Microbatches that still cross boundaries get three patiences.
 `TestASlowStepIsNotCutShortWhileItsMicrobatchesComeBack`, `TestASlowStepIsNotCutShortWhileItsMicrobatchesGoOn` and `TestAMicrobatchWaitsForANeighbourBehindAFullRelay`.
 `TestACountThatGrowsForEverDoesNotHoldAnInheritedStep` guards the clock. SWEEP
 
-**Cost.** A peer that says that it is very slow gets up to ten deadlines for each crossing of a microbatch. A straggler that still gets on is waited for three times as long.
+**Cost.** A peer that says that it is very slow gets [up to ten deadlines](bug-a-dripping-liar-holds-a-step.md). A straggler that still gets on is waited for three times as long.
 A parcel for a relayed neighbour that has died is sent elsewhere after 4 s, not 1.5. A link that is far over five times slower than its estimate still counts as one that has failed.
 
 **Attacked** by somebody else: three more steps ended while their first microbatches were still on the way, so every crossing now counts. Five that outlasted the harness's ten minutes are no bug:

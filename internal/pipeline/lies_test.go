@@ -122,3 +122,24 @@ func TestAWitnessThatDeniesWhatItGotStopsNothing(t *testing.T) {
 	s.stages[1][0].lie = func(s *pb.Shift) { s.Senders = nil }
 	s.wantAll(45)
 }
+
+// The liar draws microbatches by its notes, tells the dealer that it is very slow, and now and then that it has settled one.
+func TestALiarThatDripsHoldsAStepForTenDeadlinesInAll(t *testing.T) {
+	s := uneven(t)
+	liar, began := s.stages[1][3], s.now
+	liar.computeS = 1e8
+	liar.lie = func(shift *pb.Shift) {
+		drips := uint32(s.now.Sub(began) / (4 * deadline))
+		shift.RecentComputeS, shift.Settled, shift.Load.Held = 1e6, drips, 100
+	}
+	liar.garble = func(payload []byte) []byte {
+		note := &pb.Note{}
+		testkit.Check(t, proto.Unmarshal(payload, note))
+		note.Arrived, note.Returned, note.Load = append(note.Arrived, note.Returned...), nil, &pb.Load{Open: true, Rate: 1e4, ServiceS: 1e-4, Down: 1e9}
+		payload, _ = proto.Marshal(note)
+		return payload
+	}
+	if tookS := s.run(); tookS > 20*deadline.Seconds() {
+		t.Errorf("the step took %.0f s", tookS)
+	}
+}

@@ -68,6 +68,8 @@ type Dealer struct {
 	underWay int    // at movedAt
 	begunAt  time.Time
 	tickedAt time.Time
+	judgedAt time.Time // by isOverdue
+	grantedS float64   // how long the step has stood still on the word of one peer
 	movedAt  time.Time // the last deal, or when those under way last halved
 	// crossedAt is when a microbatch last crossed a boundary, which made it so many crossings.
 	crossedAt time.Time

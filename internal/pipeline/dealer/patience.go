@@ -25,18 +25,31 @@ type backlog struct {
 	workS float64
 }
 
+// A wait is how long the step may stand still, in seconds.
+type wait struct {
+	claimedS float64
+	// othersS is the same without the word of the peer that claims the longest backlog, or of any relay.
+	othersS float64
+	mostS   float64
+}
+
 // isOverdue gives slow peers the time that they claim, but only while microbatches keep moving.
+// What rests on one peer's word is granted once in a step.
 func (d *Dealer) isOverdue(now time.Time, nodes [][]node) bool {
 	if crossed := d.crossings(nodes); crossed > d.crossed {
 		d.crossed, d.crossedAt = crossed, now
 	}
-	claimedS, mostS := d.patienceS(nodes)
+	w := d.wait(nodes)
 	stillS := now.Sub(d.movedAt).Seconds()
 	uncrossedS := min(stillS, now.Sub(d.crossedAt).Seconds())
-	if uncrossedS < claimedS/2 {
-		claimedS *= whileCrossing
+	exceeds := func(patienceS float64) bool {
+		return stillS > whileCrossing*patienceS || (stillS > patienceS && uncrossedS > patienceS/2)
 	}
-	return stillS > claimedS || uncrossedS > mostS
+	if exceeds(w.othersS) {
+		d.grantedS += now.Sub(d.judgedAt).Seconds()
+	}
+	d.judgedAt = now
+	return exceeds(w.claimedS) || uncrossedS > w.mostS || d.grantedS > w.mostS
 }
 
 // crossings counts the microbatches that have entered each stage, and left it again. No claim counts for more than were dealt.
@@ -52,13 +65,13 @@ func (d *Dealer) crossings(nodes [][]node) uint64 {
 	return crossed
 }
 
-// patienceS notes each peer's backlog, and returns how long the step may stand still. Only tasks that have ended count.
+// wait notes each peer's backlog, and returns how long the step may stand still. Only tasks that have ended count.
 //
 // A gradient goes back the way its microbatch came, so the others cannot help a peer that holds more than its
 // share. What is under way takes as long as the longest backlog, however fast the stages are.
-func (d *Dealer) patienceS(nodes [][]node) (claimedS, mostS float64) {
+func (d *Dealer) wait(nodes [][]node) (w wait) {
 	timed := only(nodes, node.works)
-	var longestS float64
+	var longestS, secondS float64
 	var servicesS []float64
 	for _, stage := range timed {
 		for i := range stage {
@@ -67,18 +80,25 @@ func (d *Dealer) patienceS(nodes [][]node) (claimedS, mostS float64) {
 			if taken := n.load.GetTaken(); taken > d.backlogs[n.ID].taken {
 				d.backlogs[n.ID] = backlog{taken, float64(n.load.Held) / n.rate}
 			}
-			longestS, servicesS = max(longestS, d.backlogs[n.ID].workS), append(servicesS, n.serviceS)
+			workS := d.backlogs[n.ID].workS
+			longestS, secondS = max(longestS, workS), max(secondS, min(workS, longestS))
+			servicesS = append(servicesS, n.serviceS)
 		}
 	}
+	deadlineS := d.Deadline.Seconds()
 	if len(servicesS) == 0 {
-		return d.Deadline.Seconds(), d.Deadline.Seconds()
+		return wait{claimedS: deadlineS, othersS: deadlineS, mostS: deadlineS}
 	}
 	slices.Sort(servicesS)
 	_, throughS := capacity(timed)
 	commonS := float64(d.stages) * (servicesS[(len(servicesS)-1)/2] + roundTripS)
-	relayingS := float64(d.underWay) * d.wiring.relayingS(d.Pipeline.ActivationBytes)
-	mostS = max(mostDeadlines*d.Deadline.Seconds(), patience*window*commonS)
-	return max(d.Deadline.Seconds(), patience*(max(window*throughS, longestS)+relayingS)), mostS
+	patienceS := func(backlogS, relayingS float64) float64 {
+		return max(deadlineS, patience*(max(window*throughS, backlogS)+float64(d.underWay)*relayingS))
+	}
+	claimedS, measuredS := d.wiring.relayingS(d.Pipeline.ActivationBytes)
+	w.claimedS, w.othersS = patienceS(longestS, claimedS), patienceS(secondS, measuredS)
+	w.mostS = max(mostDeadlines*deadlineS, patience*window*commonS)
+	return w
 }
 
 // blame finds the stage for which the step has stood still for a deadline, if any. Those before it have nowhere to send.

@@ -235,18 +235,20 @@ func (w *wiring) windowBytes(relay uint64) uint32 {
 }
 
 // relayingS is what one microbatch, there and back, costs the relay that it costs most, if all edges carry alike.
-func (w *wiring) relayingS(activationBytes uint32) (longestS float64) {
+// It is by the relays' own word for their links, and by the conductor's.
+func (w *wiring) relayingS(activationBytes uint32) (claimedS, measuredS float64) {
 	edges := 0
 	for _, after := range w.after {
 		edges += len(after)
 	}
 	for id, relayed := range w.relayed {
 		if relay := w.known[id]; relay.Address != "" {
-			crossings := 2 * float64(w.boundaries*relayed) / float64(edges)
-			longestS = max(longestS, crossings*float64(activationBytes)/min(relay.Link, positiveOr(relay.Shift.GetLink(), relay.Link)))
+			bytes := 2 * float64(w.boundaries*relayed) / float64(edges) * float64(activationBytes)
+			measuredS = max(measuredS, bytes/relay.Link)
+			claimedS = max(claimedS, bytes/min(relay.Link, positiveOr(relay.Shift.GetLink(), relay.Link)))
 		}
 	}
-	return longestS
+	return claimedS, measuredS
 }
 
 // neighbours lists those of a peer that are there, each with the way to it.
