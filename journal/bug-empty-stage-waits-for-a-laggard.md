@@ -9,7 +9,8 @@ It then decided nothing for 105 s, until the other stage had caught up, though t
 A peer that is still at work in its old stage has that stage's states, and keeps reporting.
 
 **Fix.** An absent peer is waited for only if it has a saved state of the waiting stage, and follows no other.
+And a peer that has over 20 steps left in its old stage moves at once if another trainer stays there, so the stage needs no newcomer.
 
-**Test.** `TestAnEmptyStageDoesNotWaitForAPeerOfAStageThatIsFarBehind`.
+**Tests.** `TestAnEmptyStageDoesNotWaitForAPeerOfAStageThatIsFarBehind` and `TestAnEmptyStageGetsAPeerOfAStageThatIsFarBehindAtOnce`.
 
-**Cost.** None.
+**Cost.** The old stage's receipts list that peer as one that has left, until they reach the plan.

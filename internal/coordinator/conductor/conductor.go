@@ -336,7 +336,7 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 }
 
 // rehome gives each volunteer the seat whose orders it gets. A peer that a new plan moves has two for a
-// while, and finishes its last step under the old plan first.
+// while, and finishes its last step under the old plan first, unless that is far off.
 func (c *Conductor) rehome() {
 	for _, v := range c.volunteers {
 		v.seat, v.seatedIn, v.visits = nil, nil, nil
@@ -354,6 +354,11 @@ func (c *Conductor) rehome() {
 			if v := seat.volunteer; !seat.hasMovedOn() && (v.seat == nil || s.step < v.seat.stage.step) {
 				v.seat = seat
 			}
+		}
+	}
+	for _, s := range c.stages {
+		if s.entangled && s.step >= c.newestPlan().GetFirstStep() {
+			s.callLaggards()
 		}
 	}
 }

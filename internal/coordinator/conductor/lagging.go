@@ -74,7 +74,7 @@ func (c *Conductor) interimSeats(plan *pb.Plan) (seats []*pb.Plan_Interim) {
 		if _, stays := placed[seat.Peer]; !stays {
 			kept.ToStep = min(kept.ToStep, s.unopened())
 		}
-		if max(kept.FromStep, s.step) < kept.ToStep {
+		if s.step < kept.ToStep {
 			seats = append(seats, kept)
 		}
 	}
@@ -105,6 +105,24 @@ func (s *stage) isFarFromSeating(v *volunteer) bool {
 	return !slices.ContainsFunc(s.plans[s.inForce(s.step)+1:], func(plan *pb.Plan) bool {
 		return !placement.IsFarBehind(s.step, plan.FirstStep) && slices.ContainsFunc(plan.Stages[s.index].Groups, holds)
 	})
+}
+
+// callLaggards has the peers that a plan moves here from far behind come between two rounds, and leave their steps there
+// to those who stay.
+func (s *stage) callLaggards() {
+	for _, mover := range s.seats {
+		if !mover.isElsewhere() || mover.hasMovedOn() || s.stageByID[mover.id] != s.index {
+			continue
+		}
+		old := mover.seat.stage
+		stays := func(seat *seat) bool {
+			stage, isPlaced := s.stageByID[seat.id]
+			return isPlaced && stage == old.index && seat.isHome() && seat.last.GetHasTrainer() && seat.absence(s.tickedAt) == nil
+		}
+		if placement.IsFarBehind(old.step, s.step) && !old.started() && slices.ContainsFunc(old.seats, stays) {
+			mover.seat = mover
+		}
+	}
 }
 
 // noteLags tells the planner who could sit in which lagging stage. A peer that waits for one after all is placed anew.

@@ -36,3 +36,12 @@ func TestAnEmptyStageDoesNotWaitForAPeerOfAStageThatIsFarBehind(t *testing.T) {
 		t.Errorf("the newcomer still waits: the stages have decided the steps %v", p.steps)
 	}
 }
+
+func TestAnEmptyStageGetsAPeerOfAStageThatIsFarBehindAtOnce(t *testing.T) {
+	p := newParade([]uint64{253, 125}, []uint64{1}, []uint64{3, 4, 5, 6})
+	p.pass(t, time.Second)
+	p.reports[1].Leaving = true
+	if p.pass(t, 10*time.Second); len(p.present(0)) == 0 || len(p.present(1)) == 0 || p.steps[1] != 125 {
+		t.Errorf("after the steps %v, the stages have %v and %v", p.steps, p.present(0), p.present(1))
+	}
+}
