@@ -362,7 +362,7 @@ var plantedHangBugs = []plantedBug{
 		{"../coordinator/conductor/stage.go", "now.Sub(s.closedAt) > s.deadline {", "now.Sub(s.closedAt) > 4*s.deadline {"},
 	}},
 	{"the dealer waits for a hung trainer", []edit{
-		{"../pipeline/dealer/patience.go", "return stillS > claimedS ||", "return stillS > 10*claimedS ||"},
+		{"../pipeline/dealer/patience.go", "return exceeds(w.claimedS) ||", "return exceeds(10*w.claimedS) ||"},
 	}},
 }
 

@@ -1,0 +1,49 @@
+package endtoend_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/local"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+func TestANewcomerCountsInALaggingStageFromItsNextStep(t *testing.T) {
+	s := newSwarm(t, oneGroup, func(settings *pb.Settings) { settings.Stages = 2 })
+	s.add(3)
+	var ahead, lagging []*volunteer
+	testkit.Eventually(t, "a stage of two, and one of one", func() bool {
+		ahead, lagging = nil, nil
+		plans := map[uint64]bool{}
+		for _, v := range s.volunteers {
+			status, err := v.Status(s.ctx)
+			if v.id = status.ID; err != nil || !status.Ready {
+				return false
+			}
+			if plans[status.Plan] = true; status.StagePeers == 2 {
+				ahead = append(ahead, v)
+			} else {
+				lagging = append(lagging, v)
+			}
+		}
+		return len(plans) == 1 && len(ahead) == 2
+	})
+	for step := uint64(1); step <= 24; step++ {
+		s.wantAverage(s.handInAll(step, ahead)...)
+	}
+	newcomer := s.add(1)[0]
+	testkit.Eventually(t, "a plan for the newcomer", func() bool {
+		var plans []trainer.Plan
+		err := local.GetJSON(s.ctx, s.adminSocket(), "/plans", &plans)
+		return err == nil && len(slices.Concat(slices.Concat(plans[len(plans)-1].Stages...)...)) == len(s.volunteers)
+	})
+	s.wantAverage(s.handInAll(1, lagging)...)
+	testkit.Eventually(t, "the newcomer seated", func() bool {
+		status, err := newcomer.Status(s.ctx)
+		newcomer.id = status.ID
+		return err == nil && status.Joined && status.Step == 2
+	})
+	s.wantAverage(s.handInAll(2, append([]*volunteer{newcomer}, lagging...))...)
+}
