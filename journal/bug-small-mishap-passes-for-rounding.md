@@ -2,12 +2,18 @@
 
 **Open.** WRONG
 
-**How it shows.** A replica that is off by less than the tolerance (0.1 in 16 bits) counts, until it reloads within 64 steps. Of two, the first one's state is kept.
+**How it shows.** Among machines that round differently, a replica that is off by less than the tolerance (0.1 in 16 bits) counts, until it reloads within 64 steps. Of two, the first one's state is kept.
 
-**What was mended.** A replica that has had exactly its stage's state for 16 commits reloads at its first difference, and no receipt vouches for what it saves meanwhile
-(`TestAReplicaThatWasExactlyTheStagesReloadsAtItsFirstDifference`). Among three like machines, a mishap so lasts for one fetch. It costs a reload when the reference passes to an unlike machine.
+**What was mended.** A replica that has had exactly its stage's state for 16 commits says so. Such replicas round alike, so they are compared with each other with no tolerance.
+One that differs is refused, and two that differ are tied and recompute. Nothing vouches for what they saved meanwhile
+(`TestAmongReplicasThatWereExactTheSmallestMishapIsRefused`, `TestTwoReplicasThatWereExactVouchForNeitherOfTwoStates`).
+At first such a replica was compared with the receipt's sketch, and so could only reload, since that sketch may pass to an unlike machine (`TestAReplicaThatWasExactlyTheStagesReloadsAtItsFirstDifference`).
+An update that is skipped or made twice shows at any tolerance, by the optimizer's count or the wrapper's count of idle updates.
 
-**Why it is left.** To refuse it too would abort a pipeline's step whenever that happens. Among unlike machines, a distance cannot tell the two apart. A count of updates in the sketch was weighed and not built: an optimizer that has one already shows it, an update
-that touches no weight is already refused, and a count of the wrapper's own would include the update that a fused kernel has skipped.
+**Cost.** Unlike machines that happen to agree for 16 steps lose one hand-in, or one step, when they part. Protocol: `exact`.
+
+**No fix is possible** for a replica that has not been exact. In one run its machine rounds an update to some state, which is all that it can do. In another, a machine like the others comes to
+that very state by a mishap. Every byte is the same in both, and the first must count, or no unlike machine could train. To have it recompute would tell them apart only if the fault never recurs,
+and would have every unlike machine make each update twice.
 
 **Test.** `TestAMishapWithinTheToleranceIsRefused`.

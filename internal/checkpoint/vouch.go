@@ -191,13 +191,25 @@ func (s *stock) vouchByVote(held []holding, last *pb.Receipt) {
 			reference, isAgreed := drift.Reference(votes, camps[0]), words.Count(last) >= vouchers
 			for _, i := range camps[0] {
 				// A joiner should not begin with another's drift. But at the end, the archive may reach no other copy.
-				if drift.Between(votes[i], reference).Close() || voters[i].holder.Standing.Parting {
+				if (drift.Between(votes[i], reference).Close() || voters[i].holder.Standing.Parting) && !s.mayHaveSlipped(i, voters, votes) {
 					voters[i].Snapshot = Vouched(voters[i].Snapshot, isAgreed)
 					voters[i].WordStep = words.Shared()
 				}
 			}
 		}
 	}
+}
+
+// mayHaveSlipped is true of an exact replica's snapshot that is like no other, though another should be.
+func (s *stock) mayHaveSlipped(own int, voters []*holding, votes []*pb.Sketch) bool {
+	isOdd := voters[own].Step <= s.disputed
+	for i, other := range voters {
+		if i != own && drift.Between(votes[i], votes[own]).None() {
+			return false
+		}
+		isOdd = isOdd || (i != own && other.Exact)
+	}
+	return voters[own].Exact && isOdd
 }
 
 // mayVote is false for a key that has had no seat in the stage, and for what may be a mere copy of one side of a tie.

@@ -177,3 +177,13 @@ func TestADiskThatIsStillBeingReadWinsNoTie(t *testing.T) {
 		t.Errorf("it offers %v", digests)
 	}
 }
+
+func TestTwoReplicasThatWereExactVouchForNeitherOfTwoStates(t *testing.T) {
+	for weights, vouched := range map[float32]bool{1: true, 1.00001: false} {
+		first, second := unvouched("first", weights), unvouched("second", 1)
+		first.Exact, second.Exact = true, true
+		if digests := offered(&pb.Receipt{Step: 10}, &pb.Standing{}, holder(1, first), holder(2, second)); (digests != nil) != vouched {
+			t.Errorf("beside the weight %v, it offers %v", weights, digests)
+		}
+	}
+}

@@ -415,7 +415,9 @@ type Snapshot struct {
 	// It is, or was computed from, a state of this step that was taken on one replica's word. 0 if there is none.
 	WordStep uint64 `protobuf:"varint,69,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
 	// Only one key has these bytes, and others of its stage have trained. Whoever fetches it makes a Probe.
-	Compare       bool `protobuf:"varint,70,opt,name=compare,proto3" json:"compare,omitempty"`
+	Compare bool `protobuf:"varint,70,opt,name=compare,proto3" json:"compare,omitempty"`
+	// Its trainer was exact when it saved it: see Standing.
+	Exact         bool `protobuf:"varint,71,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +571,13 @@ func (x *Snapshot) GetCompare() bool {
 	return false
 }
 
+func (x *Snapshot) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
 // A Probe compares a file that has been fetched with those that others have saved of the same step.
 type Probe struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -690,6 +699,8 @@ type Standing struct {
 	Answers []*Probe `protobuf:"bytes,83,rep,name=answers,proto3" json:"answers,omitempty"`
 	// The keys that have given it forgeries.
 	Forgers []uint64 `protobuf:"fixed64,84,rep,packed,name=forgers,proto3" json:"forgers,omitempty"`
+	// Its trainer has had the stage's very state for many steps in a row, so it rounds as any other does that has.
+	Exact bool `protobuf:"varint,85,opt,name=exact,proto3" json:"exact,omitempty"`
 	// An archive always reports these, and a peer while its Advice says that the run is stalled.
 	Spans []*Span `protobuf:"bytes,75,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The results that it has, at the same times. Those that it has not checked against a receipt may be other ones.
@@ -868,6 +879,13 @@ func (x *Standing) GetForgers() []uint64 {
 		return x.Forgers
 	}
 	return nil
+}
+
+func (x *Standing) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
 }
 
 func (x *Standing) GetSpans() []*Span {
@@ -1276,7 +1294,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xdb\x03\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xf1\x03\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1296,13 +1314,14 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\bgiven_by\x18C \x01(\x06R\agivenBy\x12\x1a\n" +
 	"\bdisowned\x18D \x01(\bR\bdisowned\x12\x1b\n" +
 	"\tword_step\x18E \x01(\x04R\bwordStep\x12\x18\n" +
-	"\acompare\x18F \x01(\bR\acompare\"\xae\x01\n" +
+	"\acompare\x18F \x01(\bR\acompare\x12\x14\n" +
+	"\x05exact\x18G \x01(\bR\x05exact\"\xae\x01\n" +
 	"\x05Probe\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12-\n" +
 	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\x12\x16\n" +
-	"\x06forged\x18\x05 \x01(\bR\x06forged\"\xca\x06\n" +
+	"\x06forged\x18\x05 \x01(\bR\x06forged\"\xe0\x06\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1324,7 +1343,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\afollows\x18Q \x01(\bR\afollows\x12*\n" +
 	"\x05probe\x18R \x01(\v2\x14.swarmweave.v1.ProbeR\x05probe\x12.\n" +
 	"\aanswers\x18S \x03(\v2\x14.swarmweave.v1.ProbeR\aanswers\x12\x18\n" +
-	"\aforgers\x18T \x03(\x06R\aforgers\x12)\n" +
+	"\aforgers\x18T \x03(\x06R\aforgers\x12\x14\n" +
+	"\x05exact\x18U \x01(\bR\x05exact\x12)\n" +
 	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x121\n" +
 	"\aresults\x18E \x03(\v2\x17.swarmweave.v1.PositionR\aresults\x12\x1f\n" +
 	"\vmakes_first\x18L \x01(\bR\n" +

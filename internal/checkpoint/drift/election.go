@@ -120,3 +120,20 @@ func Loosened(votes []*pb.Sketch, times float32) (loosened []*pb.Sketch) {
 	}
 	return loosened
 }
+
+// Slipped takes the votes of replicas that have long had the very same state. They round alike, so any difference between
+// them is a mishap, however small. It returns those that are not among the most, and all if no state has most.
+func Slipped(votes []*pb.Sketch, exact Camp) Camp {
+	alike := make(map[int]int, len(exact))
+	most, haveMost := 0, 0
+	for _, i := range exact {
+		first := exact[slices.IndexFunc(exact, func(j int) bool { return Between(votes[i], votes[j]).None() })]
+		alike[first]++
+		if alike[first] > most {
+			most, haveMost = alike[first], first
+		} else if alike[first] == most {
+			haveMost = -1
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(exact), func(i int) bool { return haveMost >= 0 && Between(votes[i], votes[haveMost]).None() })
+}

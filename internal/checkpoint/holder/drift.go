@@ -54,6 +54,8 @@ type replica struct {
 	resumeAt uint64
 }
 
+func (r *replica) isExact() bool { return r.sameFor >= exactSteps }
+
 // A detour is the states that a trainer has computed from one that proved wrong. It may be saving some of them still.
 type detour struct {
 	stage       uint32
@@ -116,6 +118,7 @@ func (h *Holder) trace(s *Snapshot) {
 	r, reached := &h.replica, max(h.trainer.GetStep(), h.replica.loadedAt)
 	s.shown = proto.CloneOf(s.shown)
 	s.shown.Traced = r.traced && !r.diverged && r.gaveUpAt < s.Step && s.Step <= checkpoint.Rollbacks(h.advice.GetRollbacks()).Next(reached)
+	s.shown.Exact = r.isExact() && s.Step > r.sameAt
 	if s.shown.WordStep = h.wordStep(s.Stage); s.Step <= r.gaveUpAt {
 		s.shown.WordStep = max(s.shown.WordStep, r.gaveUpWordStep)
 	}
@@ -176,7 +179,7 @@ func (h *Holder) refutes(s *Snapshot) bool {
 	// One that may be of a state which it has given up says nothing once a later receipt has borne out the new one.
 	trainerMadeIt := at != nil && at.Stage == s.Stage && s.loads == r.loads && max(r.loadedAt, min(r.gaveUpAt, r.checkedAt)) < s.Step && s.Step <= at.Step
 	switch {
-	case r.slipped && trainerMadeIt && !gap.None() && !gap.Diverged(): // it stays in doubt
+	case (s.shown.Exact || (r.slipped && trainerMadeIt)) && !gap.None() && !gap.Diverged(): // it stays in doubt
 	case !gap.Drifted(): // or those who load it could outvote the replicas that it has drifted from
 		wordStep, agreed := elected.WordStep, elected.IsAgreed()
 		if !agreed { // it is the second to a lone replica, unless either has copied the other
@@ -272,7 +275,7 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 	gap := drift.Between(r.sketch, receipt.Sketch)
 	switch {
 	case !gap.None():
-		r.sameFor, r.slipped = 0, r.slipped || (r.sameFor >= exactSteps && receipt.IsAgreed())
+		r.sameFor, r.slipped = 0, r.slipped || (r.isExact() && receipt.IsAgreed())
 	case receipt.IsAgreed() && receipt.Aborted == "":
 		r.sameFor++
 		fallthrough

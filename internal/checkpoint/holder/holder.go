@@ -171,7 +171,7 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 		standing.ReplayedSteps = at - min(at, r.loadedAt)
 	}
 	if standing.Trainer != nil {
-		standing.WordStep = h.wordStep(standing.Trainer.Stage)
+		standing.WordStep, standing.Exact = h.wordStep(standing.Trainer.Stage), h.replica.isExact()
 	}
 	if h.advice.GetStalled() {
 		standing.Spans, standing.Results = h.spans(), h.results()

@@ -160,9 +160,31 @@ func (s *stage) countVotes() {
 	votes := drift.Loosened(b.votes, s.slack())
 	b.camps = drift.Camps(votes)
 	b.winner, b.settled = drift.Elect(votes, toCome)
+	if toCome == 0 {
+		b.setSlippedApart()
+	}
 	b.words = s.wordsOf(b.winner)
 	if b.isAlone(s.last) && s.isOpposed() {
 		b.winner = nil
+	}
+}
+
+// setSlippedApart takes those out of the winning camp whose difference is no rounding.
+func (b *ballot) setSlippedApart() {
+	exact := slices.DeleteFunc(slices.Clone(b.winner), func(vote int) bool {
+		v := b.voters[vote] // the ledger has only one sketch for a whole camp
+		return !v.last.GetStanding().GetExact() || b.lives[v.seat] != v.last.Life || b.sketches[v.seat] != b.votes[vote]
+	})
+	slipped := drift.Slipped(b.votes, exact)
+	if len(slipped) == 0 {
+		return
+	}
+	b.winner = slices.DeleteFunc(b.winner, func(vote int) bool { return slices.Contains(slipped, vote) })
+	for _, vote := range slipped {
+		b.camps = append(b.camps, drift.Camp{vote})
+	}
+	if b.camps[0] = b.winner; len(b.winner) == 0 {
+		b.winner, b.camps = nil, b.camps[1:]
 	}
 }
 

@@ -149,3 +149,24 @@ func TestWhatKeysCanDoWithFalseSketches(t *testing.T) {
 		}
 	}
 }
+
+func TestAmongReplicasThatWereExactTheSmallestMishapIsRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		weights        []float32
+		exact, counted int
+	}{
+		"of three":              {[]float32{1.00001, 1, 1}, 3, 2},
+		"of two":                {[]float32{1.00001, 1}, 2, 0},
+		"of two, beside others": {[]float32{1.00001, 1, 1.00002, 1.00003}, 2, 2},
+		"an unlike one comes":   {[]float32{1, 1, 1.00001}, 2, 3},
+	} {
+		s := newScript(t, slices.Repeat([]float32{fastLink}, len(c.weights))...)
+		for i, p := range s.peers {
+			p.sketch, p.standing = sketchOf(c.weights[i]), &pb.Standing{Trainer: &pb.Position{}, Exact: i < c.exact}
+		}
+		s.play(2*scriptedDeadline, s.holding)
+		if len(s.outcome.GetMembers()) != c.counted || s.hasMember(0) != (c.weights[0] == 1) || (len(s.outcome.Tie) == 2) != (c.counted == 0) {
+			t.Errorf("%s, the outcome is %v", name, s.outcome)
+		}
+	}
+}
