@@ -70,12 +70,14 @@ func (d detour) has(s *pb.Snapshot) bool {
 func (h *Holder) Loaded(s *Snapshot) {
 	was, wordStep := h.replica, h.wordStep(h.trainer.GetStage())
 	h.replica = replica{loaded: s, opening: s, traced: true, gaveUpAt: h.trainer.GetStep(), gaveUpWordStep: wordStep, loads: was.loads + 1}
+	for _, copied := range h.saved {
+		if copied.shown.GetCopied() { // the trainer's state now comes from this one, and no other
+			copied.shown = proto.CloneOf(copied.shown)
+			copied.shown.Traced = copied == s
+		}
+	}
 	if s == nil {
 		return
-	}
-	if s.shown.GetCopied() {
-		s.shown = proto.CloneOf(s.shown)
-		s.shown.Traced = true
 	}
 	h.replica.source, h.replica.wordStep = s.shown, s.shown.GetWordStep()
 	if offered := h.offered(s); offered != nil && !checkpoint.IsAgreed(s.shown) {

@@ -301,3 +301,18 @@ func TestAFollowerSavesEachStepOfAMemberThatIsAlone(t *testing.T) {
 		}
 	}
 }
+
+// A tie spares a lone replica's word while every party's state rests on it.
+func TestACopyIsNoLongerTheRootOfATrainerThatHasBegunAnew(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	copied := save(h, 7, nil)
+	copied.shown.Copied = true
+	root := func() uint64 { return checkpoint.Take(nil, []*pb.Receipt{{Step: 9}}).Root(0, h.Standing(now)) }
+	if h.Loaded(copied); root() != 7 {
+		t.Fatalf("its state rests on step %d", root())
+	}
+	if h.Loaded(nil); root() != 0 {
+		t.Errorf("it has begun from the first weights, and is taken to rest on step %d", root())
+	}
+}
