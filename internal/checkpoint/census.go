@@ -61,6 +61,7 @@ type stock struct {
 	membersHave uint64       // the last step that a late member who answers has
 	agreed      *pb.Source   // the newest that rests on two replicas' word, if it is worth recomputing from
 	doubted     []*pb.Source // by any of their holders
+	copied      *pb.Snapshot // the oldest word on which a copier still rests
 	offer       *pb.Source
 	newest      *pb.Source
 	safeStep    uint64 // enough disks have a snapshot that contains it, and a record that vouches for that
@@ -123,7 +124,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 		}
 	}
 	s.tied, s.dispute = len(last.GetTie()) > 0, s.narrow(peers, last)
-	s.members = membersOf(last)
+	s.members, s.copied = membersOf(last), s.oldestCopy(peers)
 	held := s.holdings(peers)
 	copies := max(1, min(SafeCopies, s.placed-s.countLaggards(peers, stage, last)))
 	s.safeStep, s.twiceStep = s.safeOn(held, copies), s.safeOn(held, max(vouchers, copies)) // before the vote, which no disk records

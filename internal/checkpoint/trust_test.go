@@ -290,3 +290,13 @@ func TestOneKeysOtherBytesLetNoHolderOfTwoKeysBytesLeave(t *testing.T) {
 		t.Error("it is let go, and then it is one key's word against another's")
 	}
 }
+
+func TestALoneReplicaKeepsTheStateOnWhichItsCopierRests(t *testing.T) {
+	copied := snapshot(0, 4, "given")
+	copied.Copied = true
+	giver := trained(holder(1, snapshot(0, 4, "given"), snapshot(0, 8, "later"), snapshot(0, 9, "last")))
+	census := checkpoint.Take([]checkpoint.Peer{giver, holder(2, copied)}, []*pb.Receipt{{Step: 10, Sketched: true}})
+	if spare := census.Advise(giver.Standing, &pb.Position{Step: 10}, resultBytes).Spare; len(spare) > 0 {
+		t.Errorf("it may delete %v", spare)
+	}
+}

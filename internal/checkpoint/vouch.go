@@ -123,6 +123,23 @@ func (s *stock) newestVouched(standing *pb.Standing, dispute *pb.Dispute) (newes
 	return newest
 }
 
+// oldestCopy returns the earliest copy of one replica's word that a peer of the stage has nothing later than, or nil.
+// Its giver must keep it: a tie between the two goes back to there, and the copier's bytes count for nothing.
+func (s *stock) oldestCopy(peers []Peer) (oldest *pb.Snapshot) {
+	for _, p := range peers {
+		var newest *pb.Snapshot
+		for _, saved := range p.Standing.Saved {
+			if int(saved.Stage) == s.stage && IsVouched(saved) && saved.Step >= newest.GetStep() {
+				newest = saved
+			}
+		}
+		if s.sketched && p.Stage == s.stage && newest.GetCopied() && !IsAgreed(newest) && (oldest == nil || newest.Step < oldest.Step) {
+			oldest = newest
+		}
+	}
+	return oldest
+}
+
 // Root is the step up to which a peer's state rests on one replica's word, or 0. The standing may be nil.
 func (c Census) Root(stage uint32, standing *pb.Standing) uint64 {
 	return loneStep(c.stock(stage).newestVouched(standing, nil))
