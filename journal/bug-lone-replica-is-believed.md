@@ -14,7 +14,7 @@
 - A follower saves every step of a member that is alone, and the step waits for that vote (`TestAMemberThatIsAloneWaitsForTheVoteOfAFollower`). The audit's excuse of 26 steps is gone.
 - [A vote was lost in a restart](bug-overtaken-vote-is-lost.md).
 
-**Cost.** A joiner of a stage of one downloads up to 96 results. A lone member's step waits for a follower's save. Protocol and format: `word_step`, `follows`, and a `.word` record.
+**Cost.** A joiner of a stage of one downloads up to 96 results. A faulty returner ties with a replica and its copies, where it was outvoted. A lone member's step waits for a follower's save. Protocol and format: `word_step`, `follows`, and a `.word` record.
 
 **No fix is possible** for the rest.
 - *Its gradients.* Take a stage whose other replicas are away. In one run the replica applies an update rightly, and in another wrongly, under an optimizer for which that is the right update.

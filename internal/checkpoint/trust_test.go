@@ -300,3 +300,15 @@ func TestALoneReplicaKeepsTheStateOnWhichItsCopierRests(t *testing.T) {
 		t.Errorf("it may delete %v", spare)
 	}
 }
+
+func TestALoneReplicaIsGivenItsOwnStateBackInATie(t *testing.T) {
+	copied := snapshot(0, 4, "given")
+	copied.Copied, copied.Traced = true, true
+	copier, before, tied := holder(2, copied), &pb.Receipt{Step: 5, Sketched: true}, tiedAt11()
+	for want, giver := range map[int]checkpoint.Peer{0: holder(1, snapshot(0, 4, "other")), 1: holder(1, snapshot(0, 4, "given"))} {
+		tied.Given = checkpoint.Take([]checkpoint.Peer{trained(giver), copier}, []*pb.Receipt{before}).Given(before)
+		if digests := offered(tied, &pb.Standing{}, trained(holder(1, snapshot(0, 9, "later"))), copier); len(digests) != want {
+			t.Errorf("it had saved %v, and is offered %v", giver.Standing.Saved, digests)
+		}
+	}
+}

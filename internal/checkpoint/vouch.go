@@ -124,12 +124,12 @@ func (s *stock) newestVouched(standing *pb.Standing, dispute *pb.Dispute) (newes
 }
 
 // oldestCopy returns the earliest copy of one replica's word that a peer of the stage has nothing later than, or nil.
-// Its giver must keep it: a tie between the two goes back to there, and the copier's bytes count for nothing.
+// Its giver keeps it, as a tie between the two goes back to there.
 func (s *stock) oldestCopy(peers []Peer) (oldest *pb.Snapshot) {
 	for _, p := range peers {
 		var newest *pb.Snapshot
-		for _, saved := range p.Standing.Saved {
-			if int(saved.Stage) == s.stage && IsVouched(saved) && saved.Step >= newest.GetStep() {
+		for _, saved := range append(slices.Clip(p.Standing.Saved), p.Standing.Fetching) {
+			if saved != nil && int(saved.Stage) == s.stage && IsVouched(saved) && saved.Step >= newest.GetStep() {
 				newest = saved
 			}
 		}
@@ -138,6 +138,23 @@ func (s *stock) oldestCopy(peers []Peer) (oldest *pb.Snapshot) {
 		}
 	}
 	return oldest
+}
+
+// Given adds that copy to those which a receipt passes on, if a member has the same bytes. The giver may yet lose them,
+// as when a new leader has not heard the copier.
+func (c Census) Given(last *pb.Receipt) []*pb.Snapshot {
+	const most = 4
+	s, given := c.stock(last.Stage), last.Given
+	isGivers := func(h holding) bool { return Same(h.Snapshot, s.copied) && !h.Copied && s.hasCounted(h.holder) }
+	if isGiven(s.copied, last) || !slices.ContainsFunc(s.held, isGivers) {
+		return given
+	}
+	named := &pb.Snapshot{Stage: last.Stage, Step: s.copied.Step, History: s.copied.History, SizeBytes: s.copied.SizeBytes, Digest: s.copied.Digest}
+	return append(slices.Clip(given[max(0, len(given)+1-most):]), named)
+}
+
+func isGiven(s *pb.Snapshot, last *pb.Receipt) bool {
+	return slices.ContainsFunc(last.GetGiven(), func(given *pb.Snapshot) bool { return Same(given, s) })
 }
 
 // Root is the step up to which a peer's state rests on one replica's word, or 0. The standing may be nil.
@@ -299,7 +316,7 @@ func (s *stock) rank(held []holding, peers []Peer, last *pb.Receipt) {
 	savers, archived, disowned := map[*pb.Source][]uint64{}, map[*pb.Source]*pb.Snapshot{}, map[*pb.Source]bool{}
 	for _, h := range held {
 		source := s.find(h.Snapshot)
-		if h.holder.Archive || s.hasCounted(h.holder) {
+		if h.holder.Archive || s.hasCounted(h.holder) || isGiven(h.Snapshot, last) {
 			s.ranks[source] = ofAMember
 		}
 		switch {

@@ -89,6 +89,9 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 			receipt.Dispute = last.NextDispute(receipt.AgreedStep, s.step)
 		}
 	}
+	if last != nil && !receipt.IsAgreed() {
+		receipt.Given = s.census.Given(last)
+	}
 	if receipt.Aborted != "" {
 		receipt.Tie = tie
 	}

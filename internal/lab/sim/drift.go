@@ -84,7 +84,8 @@ func (t *trainer) stepModel(step uint64, average []byte) {
 // never is. It notes if a replica that went astray had nobody to outvote it.
 func (j *judge) checkRefusals(r *pb.Receipt) {
 	var refusedSound []string
-	bothRefused := false
+	bothRefused, voices := false, 0
+	isApart := func(id uint64) bool { return j.copiedAt[id] <= r.AgreedStep } // a copy of one replica's word is no second voice
 	for _, d := range r.Dropped {
 		if d.Reason != pb.Drop_REASON_DIVERGED {
 			continue
@@ -94,9 +95,13 @@ func (j *judge) checkRefusals(r *pb.Receipt) {
 			bothRefused = true
 		} else {
 			refusedSound, j.wronged[r.Stage] = append(refusedSound, d.Name), append(j.wronged[r.Stage], d.Id)
+			if isApart(d.Id) {
+				voices++
+			}
 		}
 	}
 	tied := len(refusedSound) == 1 && (r.Aborted != "" || bothRefused) && j.votedAstray(r, func(uint64) bool { return true })
+	tied = tied || (voices <= 1 && len(r.Tie) > 0 && j.votedAstray(r, isApart))
 	if len(refusedSound) > 0 && !tied {
 		j.violate(rightState, "step %d refuses %v, whose weights are the stage's", r.Step, refusedSound)
 	}

@@ -69,6 +69,7 @@ type judge struct {
 	witnesses    map[ballotKey][]uint64
 	lasting      map[stepKey][]uint64 // the witnesses that hold for every later epoch
 	savedAstray  []*astraySave
+	copiedAt     map[uint64]uint64    // the last step whose state each peer has loaded on one replica's word
 	loneWords    [][]byte             // what a replica has saved since it went astray with nobody else in its stage
 	adopted      [mostStages]bool     // a lone replica's wrong weights have been elected, loaded or archived
 	wronged      [mostStages][]uint64 // the sound replicas that were refused in a tie that still stands
@@ -104,7 +105,7 @@ type acknowledgement struct{ id, plan, step uint64 }
 
 func newJudge(w *world) judge {
 	return judge{
-		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, updated: map[update]model{}, acknowledged: map[acknowledgement]bool{},
+		w: w, copiedAt: map[uint64]uint64{}, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, updated: map[update]model{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
