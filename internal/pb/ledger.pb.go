@@ -930,6 +930,8 @@ type Receipt struct {
 	OnlySeatBefore uint64 `protobuf:"fixed64,69,opt,name=only_seat_before,json=onlySeatBefore,proto3" json:"only_seat_before,omitempty"`
 	// No two of the replicas that elected the state have come to it without taking one's word for this step, or 0.
 	WordStep uint64 `protobuf:"varint,169,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
+	// The last few states of a lone member that others have copied, until two replicas agree. Their bytes count as that member's.
+	Given []*Snapshot `protobuf:"bytes,170,rep,name=given,proto3" json:"given,omitempty"`
 	// The keepers of the last commit before this step, so that any leader knows of some who have trained.
 	KeepersBefore []uint64 `protobuf:"fixed64,129,rep,packed,name=keepers_before,json=keepersBefore,proto3" json:"keepers_before,omitempty"`
 	Scale         *Scale   `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
@@ -1205,6 +1207,13 @@ func (x *Receipt) GetWordStep() uint64 {
 		return x.WordStep
 	}
 	return 0
+}
+
+func (x *Receipt) GetGiven() []*Snapshot {
+	if x != nil {
+		return x.Given
+	}
+	return nil
 }
 
 func (x *Receipt) GetKeepersBefore() []uint64 {
@@ -2144,7 +2153,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xa0\r\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xd0\r\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2186,7 +2195,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\bsketched\x18C \x01(\bR\bsketched\x12#\n" +
 	"\raborts_before\x18D \x01(\x04R\fabortsBefore\x12(\n" +
 	"\x10only_seat_before\x18E \x01(\x06R\x0eonlySeatBefore\x12\x1c\n" +
-	"\tword_step\x18\xa9\x01 \x01(\x04R\bwordStep\x12&\n" +
+	"\tword_step\x18\xa9\x01 \x01(\x04R\bwordStep\x12.\n" +
+	"\x05given\x18\xaa\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05given\x12&\n" +
 	"\x0ekeepers_before\x18\x81\x01 \x03(\x06R\rkeepersBefore\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x1a\xfe\x01\n" +
@@ -2289,7 +2299,8 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Rollback)(nil),       // 28: swarmweave.v1.Rollback
 	(*Sketch)(nil),         // 29: swarmweave.v1.Sketch
 	(*Dispute)(nil),        // 30: swarmweave.v1.Dispute
-	(*Mark)(nil),           // 31: swarmweave.v1.Mark
+	(*Snapshot)(nil),       // 31: swarmweave.v1.Snapshot
+	(*Mark)(nil),           // 32: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	24, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
@@ -2314,24 +2325,25 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	29, // 19: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	5,  // 20: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
 	30, // 21: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
-	10, // 22: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	23, // 23: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	15, // 24: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	15, // 25: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	31, // 26: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	15, // 27: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	15, // 28: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	15, // 29: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	31, // 30: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	15, // 31: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	15, // 32: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	18, // 33: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 34: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	31, // 22: swarmweave.v1.Receipt.given:type_name -> swarmweave.v1.Snapshot
+	10, // 23: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	23, // 24: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	15, // 25: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	15, // 26: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	32, // 27: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	15, // 28: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	15, // 29: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	15, // 30: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	32, // 31: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	15, // 32: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	15, // 33: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	18, // 34: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 35: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
