@@ -93,7 +93,7 @@ func (j *judge) checkLastStep(stages []uint32) {
 }
 
 // awaitsTrust reports whether the archive keeps a stage's true state for the organiser to trust, and could do no better:
-// only one volunteer has saved it.
+// only one volunteer has saved it, and that one did not have the stage to itself.
 func (j *judge) awaitsTrust(stage uint32, step uint64) bool {
 	savers, isKept := 0, false
 	for _, m := range j.w.machines {
@@ -107,7 +107,7 @@ func (j *judge) awaitsTrust(stage uint32, step uint64) bool {
 			}
 		}
 	}
-	return isKept && savers == 1
+	return isKept && savers == 1 && j.w.ledger.receipt(int(stage), step).OnlySeat() == 0
 }
 
 // checkExport holds that the archive offers as one model the step with which all stages have ended.
