@@ -350,6 +350,7 @@ func TestPlantedTargetBugs(t *testing.T) {
 var plantedOverlapBugs = []plantedBug{
 	{"only the hand-in of a peer that was not released starts the clock", []edit{
 		{"../coordinator/conductor/early.go", "case seat.isEarly():", "case seat.wasReleased():"},
+		{"../coordinator/conductor/stage.go", "now.Sub(s.closedAt) > s.deadline {", "now.Sub(s.closedAt) > 4*s.deadline {"},
 	}},
 }
 
