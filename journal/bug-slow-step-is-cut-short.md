@@ -15,7 +15,7 @@ Microbatches that still cross boundaries get three patiences.
 
 **Tests.** `TestAnOverratedRelayCostsNoMicrobatches`, `TestAParcelIsNotBegunAnewWhileNotesWaitInARelay`, `TestMicrobatchesThatGetOnTogetherAreWaitedFor`,
 `TestASlowStepIsNotCutShortWhileItsMicrobatchesComeBack`, `TestASlowStepIsNotCutShortWhileItsMicrobatchesGoOn` and `TestAMicrobatchWaitsForANeighbourBehindAFullRelay`.
-`TestACountThatGrowsForEverDoesNotHoldAnInheritedStep` guards the clock. SWEEP
+`TestACountThatGrowsForEverDoesNotHoldAnInheritedStep` guards the clock. None of 5,000 random swarms lost a microbatch. One outlasted the harness's ten minutes, with 192 MB to send through a relay of 2.5 Mbit/s.
 
 **Cost.** A peer that says that it is very slow gets [up to ten deadlines](bug-a-dripping-liar-holds-a-step.md). A straggler that still gets on is waited for three times as long.
 A parcel for a relayed neighbour that has died is sent elsewhere after 4 s, not 1.5. A link that is far over five times slower than its estimate still counts as one that has failed.
