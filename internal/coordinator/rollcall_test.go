@@ -41,6 +41,7 @@ func TestOnlyARoundThatStaysOpenFarBeyondItsHardEndCostsTheConductorItsTerm(t *t
 	}{
 		"open":            {func(uint64) *pb.Glance_Stage { return &pb.Glance_Stage{ElapsedMs: new(uint32(1))} }, true},
 		"no hand-in":      {func(uint64) *pb.Glance_Stage { return &pb.Glance_Stage{} }, false},
+		"no clock":        {func(uint64) *pb.Glance_Stage { return &pb.Glance_Stage{ElapsedMs: new(uint32(1)), Early: true} }, false},
 		"decided":         {func(uint64) *pb.Glance_Stage { return &pb.Glance_Stage{ElapsedMs: new(uint32(1)), Decided: true} }, false},
 		"each to its end": {func(s uint64) *pb.Glance_Stage { return &pb.Glance_Stage{ElapsedMs: new(uint32(1)), Step: s / 21} }, false},
 	} {

@@ -612,7 +612,9 @@ type Glance_Stage struct {
 	// Its round has ended, and waits for the other stages' or for the ledger.
 	Decided bool `protobuf:"varint,41,opt,name=decided,proto3" json:"decided,omitempty"`
 	// The pipeline's microbatches have stood still for a deadline, as none of this stage's trainers answers.
-	HoldsUp       bool `protobuf:"varint,42,opt,name=holds_up,json=holdsUp,proto3" json:"holds_up,omitempty"`
+	HoldsUp bool `protobuf:"varint,42,opt,name=holds_up,json=holdsUp,proto3" json:"holds_up,omitempty"`
+	// Its hand-ins have come before the end of its microbatches, so the round's clock does not run yet.
+	Early         bool `protobuf:"varint,43,opt,name=early,proto3" json:"early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,13 +733,20 @@ func (x *Glance_Stage) GetHoldsUp() bool {
 	return false
 }
 
+func (x *Glance_Stage) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
 var File_swarmweave_v1_watch_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd7\x0e\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xed\x0e\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -792,7 +801,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\x0eleast_target_s\x18\x04 \x01(\x02R\fleastTargetS\x1ab\n" +
 	"\x04Port\x12*\n" +
 	"\x02up\x18\x01 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x02up\x12.\n" +
-	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\xd2\x03\n" +
+	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\xe8\x03\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x18\n" +
@@ -809,7 +818,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\tprecision\x18\n" +
 	" \x01(\v2\x1f.swarmweave.v1.Glance.PrecisionR\tprecision\x12\x18\n" +
 	"\adecided\x18) \x01(\bR\adecided\x12\x19\n" +
-	"\bholds_up\x18* \x01(\bR\aholdsUpB\r\n" +
+	"\bholds_up\x18* \x01(\bR\aholdsUp\x12\x14\n" +
+	"\x05early\x18+ \x01(\bR\x05earlyB\r\n" +
 	"\v_elapsed_msB\f\n" +
 	"\n" +
 	"_piping_ms2B\n" +

@@ -18,6 +18,7 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -284,5 +285,19 @@ func TestANormOrWeightThatIsNoNumberReachesNoSchedule(t *testing.T) {
 				t.Errorf("its seat is %v", seat)
 			}
 		})
+	}
+}
+
+// No trainer has begun the step's microbatches, so her hand-in starts no clock.
+func TestAHandInBeforeAnyMicrobatchEndsNoTerm(t *testing.T) {
+	t.Parallel()
+	s := newQuietSiege(t, "--stages=2", "--microbatches=8", "--activation-bytes=1000", "--deadline=1s")
+	s.play(s.enrol("ada"), func(*pb.Report, *pb.Schedule) {})
+	mallory := s.play(s.enrol("mallory"), func(report *pb.Report, _ *pb.Schedule) {
+		report.HasTrainer, report.HandIn = true, &pb.HandIn{Id: 7, Weight: 1, Norm: 1}
+	})
+	mallory.await(t, "a seat", func(order *pb.Order) bool { return order.Pace != nil })
+	if time.Sleep(16 * time.Second); strings.Contains(s.coordinator.logged(), "far beyond its hard end") { // twice that is 13 s
+		t.Error("the conductor was replaced")
 	}
 }
