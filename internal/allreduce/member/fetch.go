@@ -86,11 +86,12 @@ func (m *Member) IsGone(step uint64) bool {
 	if o == nil || o.fetch == nil || (o.result != nil && o.result.isSpoilt()) {
 		return false
 	}
-	mayHaveIt := func(keeper *pb.Receipt_Member) bool {
-		lacks := func(h *holder) bool { return h.id == keeper.Id && h.lacks }
-		return keeper.OnDisk && keeper.Id != m.id && !slices.ContainsFunc(o.fetch.holders, lacks)
+	mayHaveIt := func(id uint64) bool {
+		return id != m.id && !slices.ContainsFunc(o.fetch.holders, func(h *holder) bool { return h.id == id && h.lacks })
 	}
-	return m.step != nil && (step+keptSteps < m.step.Step || (step+recentSteps < m.step.Step && !slices.ContainsFunc(o.Receipt.Members, mayHaveIt)))
+	mayBeKept := slices.ContainsFunc(o.Receipt.Members, func(keeper *pb.Receipt_Member) bool { return keeper.OnDisk && mayHaveIt(keeper.Id) }) ||
+		slices.ContainsFunc(o.Receipt.Dropped, func(attendant *pb.Drop) bool { return attendant.OnDisk && mayHaveIt(attendant.Id) })
+	return m.step != nil && (step+keptSteps < m.step.Step || (step+recentSteps < m.step.Step && !mayBeKept))
 }
 
 // asked lists the peers from which a fetch awaits chunks.
@@ -145,6 +146,7 @@ func (m *Member) Holders(receipt *pb.Receipt) []uint64 {
 }
 
 // othersIn lists a receipt's other members: first the keepers, then the owners, whose links are good and open.
+// After them come the attendants that have the result.
 func (m *Member) othersIn(receipt *pb.Receipt) (ids []uint64) {
 	owned := map[uint64]int{}
 	for _, slice := range receipt.Slices {
@@ -164,6 +166,11 @@ func (m *Member) othersIn(receipt *pb.Receipt) (ids []uint64) {
 	for _, member := range members {
 		if member.Id != m.id {
 			ids = append(ids, member.Id)
+		}
+	}
+	for _, attendant := range receipt.Dropped {
+		if attendant.OnDisk && attendant.Id != m.id {
+			ids = append(ids, attendant.Id)
 		}
 	}
 	return ids

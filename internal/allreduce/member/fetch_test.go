@@ -73,3 +73,10 @@ func TestAStuckFetchAsksTheWholeStage(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAttendantIsAskedForItsCopyOfALoneMembersResult(t *testing.T) {
+	receipt := &pb.Receipt{Members: []*pb.Receipt_Member{{Id: 2, OnDisk: true}}, Dropped: []*pb.Drop{{Id: 3}, {Id: 4, OnDisk: true}}}
+	if asked := member.New(1, fuzzedChunkValues, smallStorage{}).Holders(receipt); !slices.Equal(asked, []uint64{2, 4}) {
+		t.Errorf("it asks %v", asked)
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -29,6 +31,16 @@ func (s *seat) attends() bool { return s.role != noRole }
 // receives reports whether the owners send it the result. A group without members has no owners.
 func (s *seat) receives() bool {
 	return s.isMember() || (s.attends() && slices.ContainsFunc(s.stage.seats, func(other *seat) bool { return other.group == s.group && other.isMember() }))
+}
+
+// finalDrop is a dropped seat's entry in the receipt, by which others find an attendant's copy of the result.
+func (s *seat) finalDrop() *pb.Drop {
+	if !s.attends() || !s.progress.GetOnDisk() {
+		return s.drop
+	}
+	drop := proto.CloneOf(s.drop)
+	drop.OnDisk = true
+	return drop
 }
 
 // callAttendants gives out the roles. A reserve keeps its own for as long as it can, so that no slices move for nothing.

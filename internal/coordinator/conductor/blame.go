@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/planner"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
@@ -48,9 +49,15 @@ func (s *stage) isLastOwner(owner *seat) bool {
 	return !slices.ContainsFunc(s.peers, func(other *seat) bool { return other != owner && s.mayOwn(other) })
 }
 
+// An intake is how many parts an owner lacked at some time.
+type intake struct {
+	at      time.Time
+	missing int
+}
+
 // blameIntakes does not wait for the deadline to relieve an owner that plainly holds parts up, so that there is time to move
-// its slices, and to do so again if the next owner is no better. That is one which takes them more slowly than the deadline
-// asks, from most of its senders, though other owners have theirs and the pace is no hindrance.
+// its slices, and to do so again if the next owner is no better. That is one which takes them too slowly to have them by
+// the deadline, from most of its senders, though other owners have theirs and the pace is no hindrance.
 func (s *stage) blameIntakes(now time.Time) {
 	if s.round.IsSettled() || s.elapsed(now) < s.deadline/2 || !s.hasTimeToMove(now) {
 		return
@@ -63,23 +70,38 @@ func (s *stage) blameIntakes(now time.Time) {
 		hasDelivered[f.from] = hasDelivered[f.from] || (owns[f.to] && f.parts > 0 && f.partsLeft() == 0 && s.peers[f.to].progress != nil)
 	}
 	for _, owner := range s.peers {
-		parts, missing, senders, waiting := 0, 0, 0, 0
+		missing, senders, waiting := 0, 0, 0
 		for _, out := range owner.flows {
 			f, from := out.back, s.peers[out.to]
 			if f.parts == 0 || !from.isActive() || !from.Known() {
 				continue
 			}
-			parts, missing, senders = parts+f.parts, missing+f.partsMissing, senders+1
-			isFree := f.partsSent == f.parts || f.rate*s.deadline.Seconds() > s.partsBytes(f, f.parts)
+			missing, senders = missing+f.partsMissing, senders+1
+			isFree := f.partsSent == f.parts || s.down(owner).Full || f.rate*s.deadline.Seconds() > s.partsBytes(f, f.parts)
 			if f.partsMissing > 0 && hasDelivered[f.from] && isFree && !from.IsQuiet(now) {
 				waiting++
 			}
 		}
-		if !owns[owner.index] || !s.canReceive(now, owner) || 2*waiting <= max(2, senders) {
-			owner.intake.restart()
-		} else if owner.intake.isOverdue(now, missing, s.deadline/time.Duration(parts)) {
-			s.relieve(owner)
+		switch was := owner.intake; {
+		case !owns[owner.index] || !s.canReceive(now, owner) || 2*waiting <= max(2, senders):
+			owner.intake = intake{}
+		case was.at.IsZero() || missing > was.missing:
+			owner.intake = intake{now, missing}
+		case now.Sub(was.at) >= commit.RoundTrips:
+			takes := now.Sub(was.at).Seconds() * float64(missing) / float64(was.missing-missing)
+			if owner.intake = (intake{now, missing}); takes > (s.deadline - s.elapsed(now)).Seconds() {
+				s.relieveToGain(now, owner, takes)
+			}
 		}
+	}
+}
+
+// relieveToGain relieves an owner only if the others could have all parts sooner than it would, and by the last call.
+func (s *stage) relieveToGain(now time.Time, owner *seat, takes float64) {
+	situation := s.situation(now)
+	situation.Owning[owner.index] = planner.Cannot
+	if plan := situation.Mend(); plan.Layout != nil && planner.IsWorth(plan.Uploaded, min(takes, situation.LastCall)) {
+		s.relieve(owner)
 	}
 }
 

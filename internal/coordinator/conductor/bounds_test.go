@@ -113,6 +113,9 @@ func TestNoBoundRestsOnOneMembersWordWhileAnotherIsAtWork(t *testing.T) {
 		if s.outcome == nil || (s.outcome.Aborted != "") != (step%4 == 0) {
 			t.Fatalf("the outcome is %v", s.outcome)
 		}
+		if s.outcome.Dropped[0].OnDisk != isServed {
+			t.Errorf("the other has the result: %v, and the receipt says %v", isServed, s.outcome.Dropped)
+		}
 		s.Stored(s.now, s.outcome)
 		s.peers[0].handedInAt, s.outcome = time.Time{}, nil
 	}

@@ -170,3 +170,20 @@ func TestOwnersWhoseUplinksFallOneByOneHoldNoRoundPastItsDeadline(t *testing.T) 
 	})
 	s.checkAllCount()
 }
+
+// It takes two thirds of what the deadline asks, so it is never far behind that pace.
+func TestAnOwnerThatIsOnlySomewhatTooSlowIsRelievedInTime(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(time.Second, waiting)
+	share := float64(chunksOf(s.seats[0], s.slices))
+	s.play(scriptedDeadline*2/3, func(seat int) *pb.Progress {
+		p := waiting(seat)
+		for other := uint32(1); seat == 0 && other < 4; other++ {
+			p.Flows = append(p.Flows, &pb.Progress_Flow{Seat: other, PartsMissing: uint32(share * (1 - s.elapsed(s.now).Seconds()/30))})
+		}
+		return p
+	})
+	if s.owns(s.seats[0]) {
+		t.Error("it still owns")
+	}
+}

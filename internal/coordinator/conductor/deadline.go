@@ -8,6 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -44,10 +45,12 @@ func (s *stage) allowTime(now time.Time) {
 		seat.upload.lagging = seat.upload.isOverdue(now, owed, s.deadline/time.Duration(s.layout.Chunks()))
 		seat.wasHeld = seat.wasHeld || held
 		switch moves := owed != seat.owed; {
+		case s.trickles(now, seat):
+			seat.forOthers = 0
 		case !seat.isMember():
 		case !s.isPunctual(seat) || seat.upload.lagging || 2*seat.cuts > max(working, 2):
 			seat.forOthers = 0
-		case held || (moves && (seat.wasHeld || s.disturbed)):
+		case held || (moves && (seat.wasHeld || s.isDisturbed())):
 			seat.forOthers = max(seat.forOthers, s.elapsed(now.Add(min(seconds(times.Arrives), s.deadline)+commit.RoundTrips))-s.deadline)
 		}
 		seat.owed = owed
@@ -61,6 +64,16 @@ func (s *stage) isPunctual(seat *seat) bool {
 	up := s.up(seat)
 	takes := seconds(s.leastBytes(outbound) / max(up.Proven, up.Likely))
 	return seat.Known() && (!up.Limited || !seat.contributes() || s.elapsed(seat.handedInAt)+takes <= s.deadline)
+}
+
+// trickles reports whether a peer's line has fallen so far that even its reports come with gaps. The estimator may
+// then have put the fall down to either direction.
+func (s *stage) trickles(now time.Time, seat *seat) bool {
+	hasFallen := func(way way) bool {
+		link := s.access(seat, way)
+		return link.Cause == bandwidth.Fallen && link.Likely < s.neededRate(way)
+	}
+	return (seat.IsQuiet(now) || now.Sub(seat.backAt) < commit.SilentAfter) && (hasFallen(outbound) || hasFallen(inbound))
 }
 
 // putOff proposes that a member is not late before some time, because the conductor has kept it waiting.

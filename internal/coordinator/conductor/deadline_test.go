@@ -400,7 +400,7 @@ func TestADownlinkThatHasFallenIsNotAwaitedPastTheDeadlineThoughSlicesHaveMoved(
 	s.squeeze(3, fallen, fastLink/30)
 	s.relieve(s.seats[fallen])
 	missing := uint32(scriptedChunks)
-	s.play(2*time.Second, func(seat int) *pb.Progress {
+	s.play(scriptedDeadline+time.Second-s.elapsed(s.now), func(seat int) *pb.Progress {
 		if seat == fallen {
 			missing -= 2
 			return &pb.Progress{ResultsMissing: missing}
@@ -408,4 +408,61 @@ func TestADownlinkThatHasFallenIsNotAwaitedPastTheDeadlineThoughSlicesHaveMoved(
 		return s.holding(seat)
 	})
 	s.checkAllCount()
+}
+
+func TestAnEarlyRepairBuysNoDownloadTimePastTheDeadline(t *testing.T) {
+	const slow = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(time.Second, waiting)
+	s.relieve(s.seats[slow])
+	s.play(scriptedDeadline-4*time.Second, waiting)
+	missing := uint32(scriptedChunks)
+	s.play(4*time.Second+paceEvery, func(seat int) *pb.Progress {
+		if seat == slow {
+			missing -= 2
+			return &pb.Progress{ResultsMissing: missing}
+		}
+		return s.holding(seat)
+	})
+	s.checkAllCount()
+}
+
+func TestAPeerWhoseLineTricklesGetsNoTimeForOthers(t *testing.T) {
+	const fallen = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(scriptedDeadline-4*time.Second, lacking(fallen))
+	s.squeeze(3, fallen, slowLink/10)
+	s.peers[fallen].dead = true
+	s.play(5*paceEvery, lacking(fallen))
+	s.peers[fallen].dead = false
+	s.relieve(s.seats[fallen])
+	s.checkStragglerIsOut(fallen, lacking(fallen))
+}
+
+func TestAnOwnerWhoseReportsAreStuckBehindItsResultsIsRelieved(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(scriptedDeadline/2, waiting)
+	s.peers[0].dead = true
+	for range 4 * time.Second / paceEvery {
+		s.seats[0].OverheardAt = s.now
+		s.play(paceEvery, func(int) *pb.Progress { return waitingFor(0) })
+	}
+	if s.owns(s.seats[0]) {
+		t.Error("it still owns")
+	}
+}
+
+func TestAWaitForAnOwnerIsNotHeldAgainstADownload(t *testing.T) {
+	const last = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(scriptedDeadline*3/4, waiting)
+	s.play(time.Second, func(seat int) *pb.Progress {
+		if seat == last {
+			return waiting(seat)
+		}
+		return s.holding(seat)
+	})
+	if s.outcome != nil {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
 }

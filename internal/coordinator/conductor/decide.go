@@ -220,7 +220,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 	}
 	for _, seat := range s.seats {
 		if !seat.isMember() {
-			receipt.Dropped = append(receipt.Dropped, seat.drop)
+			receipt.Dropped = append(receipt.Dropped, seat.finalDrop())
 			continue
 		}
 		holds, onDisk := seat.Confirms()

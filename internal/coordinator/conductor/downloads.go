@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -43,14 +44,16 @@ func (d *transfer) isOverdue(now time.Time, missing int, perChunk time.Duration)
 func (s *stage) blameDownloads(now time.Time) {
 	settled := s.round.IsSettled()
 	watching := settled || (!s.isStale() && s.elapsed(now) > min(s.deadline/2, s.deadline-commit.RoundTrips) && s.areOwnersReady(now))
-	isOver := func(seat *seat) bool { // however fast it is. A repair is no excuse for a link that has fallen.
-		past := s.elapsed(now) - s.deadline
-		return (!s.disturbed && past > commit.RoundTrips/2) || (past > 0 && hasJustFallen(s.down(seat)))
+	isOver := func(seat *seat) bool { // however fast it is. Only a late repair is an excuse, and none for a link that has fallen.
+		isExcused := s.elapsed(s.disturbedAt) > s.deadline/2 && !hasJustFallen(s.down(seat))
+		return s.elapsed(now) > s.deadline+commit.RoundTrips/4 && !isExcused
 	}
+	isFresh := settled && !s.wasSettled && s.elapsed(now) < s.deadline // a wait for an owner is not held against a member
+	s.wasSettled = settled
 	var overdue []*seat
 	for _, seat := range s.seats {
 		switch d := &seat.download; {
-		case !watching || !(seat.isActive() || (settled && seat.attends())) || seat.IsQuiet(now) || seat.holds():
+		case !watching || isFresh || !(seat.isActive() || (settled && seat.attends())) || seat.IsQuiet(now) || seat.holds():
 			d.restart()
 		case seat.progress == nil && now.Sub(s.announcedAt) < commit.RoundTrips: // it has yet to say what it holds
 		case d.isOverdue(now, s.awaitedBy(seat), s.deadline/time.Duration(s.layout.Chunks())) || (settled && isOver(seat)):
@@ -63,7 +66,7 @@ func (s *stage) blameDownloads(now time.Time) {
 	}
 	waits, means := s.lateDownloads(overdue)
 	if s.elapsed(now) <= s.deadline {
-		s.relievePlainCulprits(waits)
+		s.relievePlainCulprits(now, waits)
 		return
 	}
 	for _, member := range s.blameOwners(now, slices.DeleteFunc(waits, func(w wait) bool { return s.isHeldForOtherStages(now, w) }), s.down) {
@@ -74,7 +77,7 @@ func (s *stage) blameDownloads(now time.Time) {
 }
 
 // relievePlainCulprits takes the slices of the owners that most of their members wait for, if most owners are not such.
-func (s *stage) relievePlainCulprits(waits []wait) {
+func (s *stage) relievePlainCulprits(now time.Time, waits []wait) {
 	waiting := make([]int, len(s.peers))
 	for _, w := range waits {
 		waiting[w.owner.index]++
@@ -91,8 +94,9 @@ func (s *stage) relievePlainCulprits(waits []wait) {
 		}
 	}
 	for _, owner := range culprits {
-		if 2*len(culprits) <= owners {
-			s.relieve(owner)
+		if 2*len(culprits) <= owners && now.Sub(owner.blamedAt) >= reviseEvery {
+			s.relieveToGain(now, owner, math.Inf(1))
+			owner.blamedAt = now
 		}
 	}
 }
@@ -118,11 +122,12 @@ func (s *stage) awaitedBy(seat *seat) int {
 }
 
 // areOwnersReady reports whether every owner is at work and has all its parts, so that results should be flowing.
-// An owner that is quiet is about to be found gone, or to come back.
+// An owner that nobody hears is about to be found gone, or to come back. The last word of one that others hear may be old.
 func (s *stage) areOwnersReady(now time.Time) bool {
 	return len(s.slices) > 0 && !slices.ContainsFunc(s.slices, func(slice allreduce.Slice) bool {
 		owner := s.peers[slice.Owner]
-		return !s.canReceive(now, owner) || owner.progress == nil || owner.owing || (owner.isMember() && !owner.Known())
+		isBehind := !owner.IsQuiet(now) && (owner.progress == nil || owner.owing)
+		return !s.mayOwn(owner) || owner.IsUnheard(now) || isBehind || (owner.isMember() && !owner.Known())
 	})
 }
 

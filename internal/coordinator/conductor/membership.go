@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -62,9 +61,7 @@ func (s *seat) mayYetAbstain(now time.Time) bool {
 	if s.gone == nil || s.State() != commit.Expected || s.contributes() || s.IsMute(now) {
 		return false
 	}
-	up := s.stage.up(s)
-	trickles := up.Cause == bandwidth.Fallen && up.Likely < s.stage.neededRate(outbound)
-	return s.gone.Reason == pb.Drop_REASON_CUT_OFF || (s.gone.Reason == pb.Drop_REASON_SILENT && trickles)
+	return s.gone.Reason == pb.Drop_REASON_CUT_OFF || (s.gone.Reason == pb.Drop_REASON_SILENT && s.stage.trickles(now, s))
 }
 
 // terms are what the planning asks of the round for a seat.

@@ -45,7 +45,7 @@ type seat struct {
 	relieved    bool   // it was in trouble as an owner, and owns nothing more in this step
 	download    download
 	upload      transfer // lagging while it sends more slowly than the deadline asks of any link
-	intake      transfer // of the parts that it lacks as an owner
+	intake      intake
 	peaks       [2]peak  // by way
 	drafted     float64  // the most of the result that it has had in one attempt, in the present bits
 	cutOff      *pb.Drop // why it can do no more while its cuts last
@@ -54,6 +54,7 @@ type seat struct {
 	forOthers   time.Duration // likewise: see allowTime
 	wasHeld     bool          // its parts have waited for an owner
 	owed        int           // at the last tick: its parts that had yet to arrive, and what it had to send with them, along these flows
+	blamedAt    time.Time     // when the planner last thought about doing without it as an owner
 	declinedAt  time.Time     // when the planner last thought about letting it in
 	wasBehind   bool          // in the round, it has lacked more than the last result
 	isNewcomer  bool          // it was left out for having no trainer yet

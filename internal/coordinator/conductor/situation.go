@@ -29,7 +29,7 @@ func (s *stage) situation(now time.Time) planner.Situation {
 	elapsed := s.plannedElapsed(now)
 	if s.started() {
 		situation.LastCall, situation.Deadline = s.round.LastCall().Sub(now).Seconds(), (s.deadline - s.elapsed(now)).Seconds()
-		situation.Overdue = s.disturbed && situation.Deadline < 0
+		situation.Overdue = s.isDisturbed() && situation.Deadline < 0
 	}
 	hazard := s.churn.hazard()
 	for _, seat := range s.peers {

@@ -99,7 +99,9 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 	if s.route(now, layout); !s.started() {
 		return
 	}
-	s.disturbed = s.disturbed || moved
+	if moved {
+		s.disturbedAt = now
+	}
 	s.allowTime(now)
 	if moved {
 		s.log.Info("resliced", "stage", s.index, "step", s.step, "after", s.elapsed(now), "slices", len(owners),

@@ -69,6 +69,7 @@ type attempt struct {
 	firstHandInAt time.Time // when it was heard of
 	firstHeldAt   time.Time // since when some member has held the whole result
 	retriedAt     time.Time
+	disturbedAt   time.Time // when, since the first hand-in, slices last moved or an attempt was given up
 	ripeAt        time.Time // since when the attempt's result could be committed, but for the guests' norms
 	decided       bool      // a verdict is out, and nothing changes unless that is withdrawn
 	verdict       *pb.Receipt
@@ -79,8 +80,8 @@ type attempt struct {
 	changed                bool // a new schedule must be announced
 	mayWait                bool // its first schedule may be postponed, so that other stages' receipts go first
 	inherited              bool // bytes may be moving along the slices, though no hand-in has been heard of
-	disturbed              bool // since the first hand-in, slices have moved or an attempt has been given up
 	mirroredAll            bool // owners have been told to copy everybody's parts
+	wasSettled             bool // at the last tick
 	cutsAreRipe            bool
 	ownerlessAt, ownedAt   time.Time // since when it has had no owners, or has had some
 	pacedAt                time.Time
@@ -101,6 +102,8 @@ func (s *stage) started() bool { return s.round.IsStarted() }
 
 // elapsed is the time since the first hand-in.
 func (s *stage) elapsed(now time.Time) time.Duration { return now.Sub(s.round.StartedAt()) }
+
+func (s *stage) isDisturbed() bool { return !s.disturbedAt.IsZero() }
 
 // isStale reports whether the schedule that the peers follow is about to be replaced.
 func (s *stage) isStale() bool { return s.changed || s.round.IsRetrying() }
@@ -341,7 +344,7 @@ func (s *stage) announce(now time.Time) {
 
 // beginRetry forgets the last attempt's results.
 func (s *stage) beginRetry(now time.Time) {
-	s.retriedAt, s.ripeAt, s.disturbed = now, time.Time{}, true
+	s.retriedAt, s.ripeAt, s.disturbedAt = now, time.Time{}, now
 	for _, f := range s.flows {
 		f.resultsSent = 0
 	}

@@ -202,7 +202,7 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 		s.enlist(now, v)
 	}
 	s.slices, s.mirrors = slices.Concat(schedule.Owners...), slices.Concat(schedule.Mirrors...)
-	s.disturbed = true
+	s.disturbedAt = now
 	s.inherited, s.revisedAt = true, now.Add(reviseEvery) // until it has heard how far they are, all seems unsent
 	s.reroute(now)
 }
