@@ -9,12 +9,20 @@ Throttles that overlap do the same: the slices of one slow owner move to another
 
 `lab sim --story archive --target --seed 3303011` overran for a third reason. It has equal slices, which were given up only if the round would miss its last call.
 
-**Fix.** An owner that holds most members' parts up, while other owners have theirs, is relieved after 2 s from half the deadline on, and no longer only at its end.
-Once slices have moved and the deadline has passed, a cut is not worked around: the fewest peers go. Equal slices are given up if they would miss the deadline.
+In a rough soak with seed 4127, slices moved twice for a peer that was cut from a whole site, and the round aborted. And `scripts/stragglers` showed single throttles that overran by up to 4 s.
 
-**Cost.** A peer at one end of a late cut is dropped where it was kept. An owner's dip of 2 s in the second half of a round can now cost a resend.
+**Fix.**
+- From half the deadline on, an owner is relieved if it holds most members' parts or results up for 2 s, the other owners do not, and they could do better.
+- A cut is not worked around if a peer is cut from most owners, or once slices have moved and the deadline has passed. The fewest peers go.
+- Equal slices are given up if they would miss the deadline.
+- A peer gets no time for others' faults while its own line trickles, nor for bytes that only its sockets have taken.
+- Only a repair in the second half of the deadline lets a download go on past it, and none on a link that has fallen.
+
+**Cost.** A peer at one end of a late cut is dropped where it was kept. An owner's dip of 2 s in the second half of a round can now cost a resend. More slow downloads end after the commit.
 Bytes that must go again still get their time, so a link that falls just before the deadline makes the round end after it.
 
 **What was not built.** To deny that time would drop all who must send again, and abort the round.
 
-**Tests.** `TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline`, `TestThrottlesThatOverlapHoldNoRoundPastItsDeadline` and `TestEqualSlicesAreGivenUpIfTheyWouldMissTheDeadline`.
+**Tests.** `TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline`, `TestThrottlesThatOverlapHoldNoRoundPastItsDeadline`, `TestOwnersWhoseUplinksFallOneByOneHoldNoRoundPastItsDeadline`,
+`TestAnOwnerThatIsOnlySomewhatTooSlowIsRelievedInTime`, `TestAnOwnerWhoseReportsAreStuckBehindItsResultsIsRelieved`, `TestSlicesDoNotMoveForAPeerThatIsCutFromMostOwners`, `TestEqualSlicesAreGivenUpIfTheyWouldMissTheDeadline`,
+`TestAPeerWhoseLineTricklesGetsNoTimeForOthers`, `TestAnOwnerWhoseLineHasFallenGetsNoTimeForBytesThatDoNotArrive`, `TestAnEarlyRepairBuysNoDownloadTimePastTheDeadline` and `TestADownlinkThatHasFallenIsNotAwaitedPastTheDeadlineThoughSlicesHaveMoved`.

@@ -2,22 +2,27 @@
 
 **Open.** PROMISE
 
-**How it shows.** When owners are lost one after another late in a round, members that must send again run into the last call, and are dropped or the step aborts.
-It has also been seen on rough lines, for a helper at 0.1 Mbit/s, and for a peer that two plans move there and back. It costs time only: the average is right for its receipt.
+**How it shows.** A peer whose own link would do is dropped, or the step aborts. It costs time only: the average is right for its receipt.
 
-Machines that are starved of processor time also drop sound peers, and [have heard an outcome 5.5 s after the hard end](../docs/audit.md#what-failed).
+**What is fixed.** [Cuts](bug-a-cut-costs-more-than-the-fewest.md), [a straggler that used up everybody's time](bug-straggler-past-deadline.md), [a hung disk](bug-hung-sync-aborts-every-step.md),
+[an owner that is moving](bug-a-moved-owner-owns-nowhere.md), [a starved leader](bug-a-starved-leader-stops-its-clock.md), and these:
 
-**What is fixed.** [Cuts](bug-a-cut-costs-more-than-the-fewest.md), [a straggler that used up everybody's time](bug-straggler-past-deadline.md), [a hung disk](bug-hung-sync-aborts-every-step.md) and [an owner that is moving](bug-a-moved-owner-owns-nowhere.md).
+| Seen in | Cause | Test |
+| --- | --- | --- |
+| `dips` 8302007 `--target --large` | A sender worked its rates out from its first part's size, where the rest had six times the bits. | `TestALevelPacesPartsByTheirOwnBitsAndNotByTheFirstOnes` |
+| `disks` 3101137 `--target --heavy` | The only owner's uplink was divided between two stages, and a member was blamed for its small share. | `TestNoMemberIsDroppedForTheShareOfAnUplinkThatAnotherStageHas` |
+| `archive` 7200003 | A plan moved a peer back before it had said that it had moved. | `TestAPeerCountsAsJustMovedBeforeItSaysThatItHasItsNewState` |
+| `archive` 3302718 `--target --heavy` | A newcomer fetched its state until the deadline. It is still left out, but is now told why. | `TestANewcomerThatFetchesItsStateUntilTheDeadlineIsSaidToBeCatchingUp` |
+| A helper at 0.1 Mbit/s | It passed for cut off or dead before the owners had heard of its weight of 0. | `TestAWeightOfZeroCountsThoughItsPeerIsLostBeforeAnyOwnerHasHeardOfIt`, `TestAPeerWhoseWeightWasZeroIsAwaitedThoughItSeemsCutOff` |
 
-**What is not.** Bytes that must go again can need more time than the hard end leaves, and the hard end comes first. The other cases were not traced. Eight minutes of the rough soak with seed 9 now pass; the whole 30 were not run.
+Each seed passed once the fixes were put into the code on which it had failed. `archive` 5415 was the simulator's fault: with a target a hand-in counts from the trainer's call, as it now does there too.
+In `archive` 3202990 a newcomer to a stage of one must recompute nine steps over a slow line. It has no state yet, so it is rightly left out, though for longer than the judge expects.
+
+**Cost.** A round waits up to 8 s, not 3, for a peer without weight whose line has fallen, and up to the deadline for one that seems cut off.
+
+**What is left.** A helper at 0.1 Mbit/s was omitted in 3 of 39 throttles, where it had been in 6. Its hand-in was not heard by the deadline.
+In a rough soak with seed 4127, a peer at 6.6 Mbit/s was dropped with under a second to go, after a change of leader. That was not traced.
+
+**No fix is possible** when owners are lost one after another late in a round. A member's parts of a lost slice are then only on its own machine, and its uplink may need longer than the hard end leaves.
+The step must end without them, or break the hard end. Copies cannot prevent that, as their holders can be the next to go.
 `TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost` is expected to fail.
-
-**Attacked** by somebody else: two more simulated cases are open, both with `--target --heavy`. In `archive` 5415 a trainer calls 0.1 s before a deadline, but its hand-in counts from the end of its inspection,
-so the next step does not wait for it either. In `disks` 3101137 one peer owns every slice of two stages, and the other member of its stage of two is dropped for its download.
-
-`lab sim --story disks --target --heavy --seed 3101137` shows it too: one peer that can be dialled owns both stages of nine peers, and downloads take up to twice the deadline.
-Seed 3101117 of that story also fails, as faults leave one peer for a pipeline of two stages, and the judge still wants progress. Neither run gives a wrong answer.
-
-In `archive` 3202990 with `--target --heavy`, a newcomer to a stage of one sits out more steps than the judge allows, as it recomputes that replica's state over a slow line and does not copy it.
-
-Two more seeds drop a sound peer, and were not traced: `archive` 3302718 with `--target --heavy` for want of a hand-in, and `dips` 8302007 with `--target --large` for its upload.

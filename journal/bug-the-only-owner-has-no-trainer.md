@@ -9,6 +9,8 @@
 **Fix.** If nobody else can own, such a peer [attends](../docs/protocol.md#attendants), and keeps or gets the slices. So does one whose trainer's input is refused, has diverged, or is catching up for a second step.
 At first the abort only named the peer whose trainer had to be started.
 
+The first fix wrote a schedule that peers refuse if an attendant fell silent with its work done: `TestTheScheduleStaysSoundWhenAnAttendantIsLostWithItsWorkDone`.
+
 **Cost.** A new field, `Seat.attends`, which earlier builds misread. A receipt's slice can have an owner that it lists as dropped. To revoke a seat that is already dropped now costs the round a retry.
 
 **Tests.** `TestAPeerWithoutATrainerStillOwnsForItsStage`, `TestWhatARevokedPeerHasReducedWithoutBeingAMemberIsReducedAgain`, and with real bytes `TestThePeerOfAFailedTrainerAggregatesIfNoOtherCan`.

@@ -33,6 +33,12 @@ func (s *seat) receives() bool {
 	return s.isMember() || (s.attends() && slices.ContainsFunc(s.stage.seats, func(other *seat) bool { return other.group == s.group && other.isMember() }))
 }
 
+// hasLeftSlices reports whether an attendant is gone, and the layout still names it because the result is whole.
+// Peers would refuse a schedule with an owner that does not attend.
+func (s *seat) hasLeftSlices() bool {
+	return s.drop != nil && chunksOf(s, s.stage.slices)+chunksOf(s, s.stage.mirrors) > 0
+}
+
 // finalDrop is a dropped seat's entry in the receipt, by which others find an attendant's copy of the result.
 func (s *seat) finalDrop() *pb.Drop {
 	if !s.attends() || !s.progress.GetOnDisk() {

@@ -250,3 +250,18 @@ func TestALeadersPauseDoesNotUseUpTheWaitForAFirstHandIn(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestTheScheduleStaysSoundWhenAnAttendantIsLostWithItsWorkDone(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.peers[0].idle, s.peers[1].address, s.peers[2].address = true, "", ""
+	s.play(scriptedDeadline+time.Second, waiting)
+	s.peers[0].dead = true
+	s.play(5*time.Second, func(seat int) *pb.Progress { // the peers check each schedule
+		p := s.holding(seat)
+		p.OnDisk = false
+		return p
+	})
+	if s.play(time.Second, s.holding); len(s.outcome.GetMembers()) != 2 {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}

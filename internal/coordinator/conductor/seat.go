@@ -138,7 +138,7 @@ func (s *seat) offer() *pb.HandIn {
 func (s *seat) message() *pb.Seat {
 	return &pb.Seat{
 		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
-		Guest: s.guest, Attends: s.attends(), Coding: s.Coding().Message(),
+		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(),
 	}
 }
 
