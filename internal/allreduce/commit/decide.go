@@ -105,7 +105,7 @@ func (r *Round) compareDigests(last *peer) Decision {
 		}
 	}
 	most := slices.Max(slices.Collect(maps.Values(alike)))
-	if 2*most <= holders && wary && r.awaitsDownloads() {
+	if 2*most <= holders && wary && (r.awaitsDownloads() || slices.ContainsFunc(r.peers, peer.isAwaitedWitness)) {
 		return Decision{}
 	}
 	for i := range r.peers {
@@ -126,4 +126,8 @@ func (r *Round) disagree(p *peer) Decision {
 
 func (r *Round) awaitsDownloads() bool {
 	return r.count(func(p *peer) bool { return p.presence == Present && !p.holds && !p.terms.Lagging }) > 0
+}
+
+func (p peer) isAwaitedWitness() bool {
+	return p.terms.Attends && p.presence == Present && !p.holds && !p.terms.Lagging
 }

@@ -95,9 +95,10 @@ func (s *stage) mayAttend(now time.Time, seat *seat) bool {
 }
 
 // mayWitness leaves out a peer that needs its link to catch up, or to which the result could not get in time.
+// And one that keeps contradicting the others: it cannot be dropped, as it is no member, and would abort every step.
 func (s *stage) mayWitness(peer *seat) bool {
 	isCut := func(other *seat) bool { return other.works() && s.areCut(peer, other) }
-	return !peer.pursuit.behind && peer.drop.Reason != pb.Drop_REASON_CATCHING_UP && !s.isHopeless(peer, inbound) && !slices.ContainsFunc(s.peers, isCut)
+	return peer.Disputes() < mostDisputes && !peer.pursuit.behind && peer.drop.Reason != pb.Drop_REASON_CATCHING_UP && !s.isHopeless(peer, inbound) && !slices.ContainsFunc(s.peers, isCut)
 }
 
 // isUnwitnessed reports whether the result is on one machine only, which is the only member's.

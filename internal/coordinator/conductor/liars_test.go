@@ -228,3 +228,17 @@ func TestAKeysProbationOutlastsItsAbsence(t *testing.T) {
 		t.Errorf("it comes back with %d steps of probation", left)
 	}
 }
+
+func TestAWitnessThatAloneDisputesTheResultAbortsNoStep(t *testing.T) {
+	for name, contradict := range contradictions {
+		s := newScript(t, fastLink, fastLink, fastLink)
+		s.peers[1].idle, s.peers[2].idle = true, true
+		for range 3 {
+			s.play(scriptedHardEnd, s.disputing(1, contradict))
+			if r := s.nextStep(); r.Aborted != "" {
+				t.Fatalf("it reports another %s, and step %d ends with %q", name, r.Step, r.Aborted)
+			}
+			s.peers[0].handedInAt = time.Time{}
+		}
+	}
+}
