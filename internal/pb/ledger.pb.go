@@ -738,8 +738,10 @@ type Drop struct {
 	Detail string                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	// For a peer that cannot catch up within the run's deadline: one that would do.
 	DeadlineNeededMs uint32 `protobuf:"varint,60,opt,name=deadline_needed_ms,json=deadlineNeededMs,proto3" json:"deadline_needed_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a receipt: the peer attended the round, and has the result on disk.
+	OnDisk        bool `protobuf:"varint,5,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Drop) Reset() {
@@ -805,6 +807,13 @@ func (x *Drop) GetDeadlineNeededMs() uint32 {
 		return x.DeadlineNeededMs
 	}
 	return 0
+}
+
+func (x *Drop) GetOnDisk() bool {
+	if x != nil {
+		return x.OnDisk
+	}
+	return false
 }
 
 // A Scale is the most that a stage's steps have had so far: see package admission.
@@ -2129,13 +2138,14 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\rR\x02to\"\xb1\x03\n" +
+	"\x02to\x18\x04 \x01(\rR\x02to\"\xca\x03\n" +
 	"\x04Drop\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x1a.swarmweave.v1.Drop.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12,\n" +
-	"\x12deadline_needed_ms\x18< \x01(\rR\x10deadlineNeededMs\"\x8a\x02\n" +
+	"\x12deadline_needed_ms\x18< \x01(\rR\x10deadlineNeededMs\x12\x17\n" +
+	"\aon_disk\x18\x05 \x01(\bR\x06onDisk\"\x8a\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_SILENT\x10\x01\x12\x0f\n" +
