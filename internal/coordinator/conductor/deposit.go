@@ -64,7 +64,7 @@ func (s *stage) canDeposit(archive *pb.ArchiveReport, evenIfBehind, mayHaveFaile
 	}
 	// It learns of a commit with the next deposit, at the latest. So one that keeps up may lack the last.
 	keepsUp := standing.Trainer.GetStep()+1+s.last.Aborts() >= s.last.GetStep()
-	return !standing.Stuck && !(fails && mayHaveFailed) && (keepsUp || evenIfBehind)
+	return !standing.Stuck && (!fails || !mayHaveFailed) && (keepsUp || evenIfBehind)
 }
 
 func (s *stage) sourceOf(r *pb.Receipt) *pb.Source {

@@ -53,7 +53,7 @@ func (s *stage) blameDownloads(now time.Time) {
 	var overdue []*seat
 	for _, seat := range s.seats {
 		switch d := &seat.download; {
-		case !watching || isFresh || !(seat.isActive() || (settled && seat.attends())) || seat.IsQuiet(now) || seat.holds():
+		case !watching || isFresh || (!seat.isActive() && (!settled || !seat.attends())) || seat.IsQuiet(now) || seat.holds():
 			d.restart()
 		case seat.progress == nil && now.Sub(s.announcedAt) < commit.RoundTrips: // it has yet to say what it holds
 		case d.isOverdue(now, s.awaitedBy(seat), s.deadline/time.Duration(s.layout.Chunks())) || (settled && isOver(seat)):
