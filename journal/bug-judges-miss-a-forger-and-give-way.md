@@ -17,6 +17,7 @@
 
 **Changed, as the judge was wrong.** A lone owner behind which all others are in NAT gets an uplink that can carry the results, as in `guests` (`disks` 90420025 with a target needed more than its limit).
 With a target, a short step's deadline runs from when the inspection began, as in the peer. A replica that recomputes what it had copied may miss the step after its refusal.
+A wrong save is a late vote, and so explains a tie, against any lone replica's word and across aborts: that word may overrule nobody (`ties` 91220186 and 91220293, with a target and large states).
 
 **Still excused.** Drops and aborts in storms. A wrong state that is marked, even where a joiner could have recomputed the true one from other disks. A vote in a leader's last second.
 A stall whose only copy nothing vouches for. The end of a stage without peers, or of a story without saves. A lone member's garbled report.

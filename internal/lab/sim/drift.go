@@ -209,14 +209,14 @@ func (j *judge) gaveUp(p *peer) {
 }
 
 // isVote reports whether a snapshot is of a receipt's step. An older one is a late vote if a lone replica was heard in
-// its step, no two replicas have met since, and the trainer has not given that state up.
+// the first step that elected any state, no two replicas have met since, and the trainer has not given that state up.
 func (j *judge) isVote(save *astraySave, r *pb.Receipt) bool {
 	for step := save.at.Step + 1; step < r.Step; step++ {
 		since := j.w.ledger.receipt(int(r.Stage), step)
 		heard := j.witnesses[ballotKey{stepKey{r.Stage, step}, since.Epoch}]
-		settlesNothing := step > save.at.Step+1 && len(since.Members) < 2 && len(heard) < 2 &&
+		settlesNothing := (step > save.at.Step+1 || (since.Aborted != "" && since.Sketch == nil)) && len(since.Members) < 2 && len(heard) < 2 &&
 			!drift.WasRefused(since, save.by) && len(since.Tie) == 0 && since.Rollback() == nil
-		if (since.LoneSketch == nil && !settlesNothing) || (save.givenUpIn != 0 && save.givenUpIn < r.Step) {
+		if (since.LoneWord() == nil && !settlesNothing) || (save.givenUpIn != 0 && save.givenUpIn < r.Step) {
 			return false
 		}
 	}
