@@ -27,6 +27,8 @@
 **Tried.** Electing no lone vote while another peer is placed in the stage: 38 of 200 `ties` stories then refused a sound replica.
 Letting any replica without the mark tie with the copies: the one that they came from then did so by a mishap (`TestCopiesOutvoteTheReplicaThatTheyCameFromAndEachOther`).
 
+Ending the slack for a long replay with its first step: a sound replica was refused before it could reload (`TestAReplicaThatHasRecomputedManyStepsIsGivenTheTimeToReload`).
+
 **Test.** `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut`.
 
 The simulator excuses only that replica's own saves, until its weights have been elected, loaded or archived.

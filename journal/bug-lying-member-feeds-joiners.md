@@ -21,6 +21,7 @@ To take neither would let one key keep everybody out of a stage of two, and its 
 Nor is there one for what honest replicas may differ in: running statistics, and anything within the tolerance.
 
 **What could still be done.** A state that is no safetensors file is not compared, nor is a file's metadata, nor a tensor of one dimension that has no optimizer state.
-An archive takes a step that only the giver has saved, as in a large stage between two regular saves, until the next. A saver that does not answer in time is done without.
+A step that only the giver has saved, as in a large stage between two regular saves, is taken by an archive, a stuck peer, or one that has drifted and is offered no other.
+The simulator makes no probes. A saver that does not answer in time is done without.
 
 **Test.** `TestOneMembersBytesAreNotCopiedWhileAnotherMemberHasOthers`.

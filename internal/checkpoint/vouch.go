@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -412,7 +413,8 @@ func (s *stock) fresh(standing *pb.Standing) (best *pb.Source) {
 		return begun
 	}
 	for _, source := range s.sources {
-		if at := source.Snapshot; at.Close && at.Step+freshSteps >= s.decided && at.Step > best.GetSnapshot().GetStep() {
+		if at := source.Snapshot; at.Close && at.Step+freshSteps >= s.decided &&
+			(best == nil || cmp.Or(cmp.Compare(s.comparability(source), s.comparability(best)), cmp.Compare(at.Step, best.Snapshot.Step)) > 0) {
 			best = source
 		}
 	}

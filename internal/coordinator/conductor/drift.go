@@ -264,7 +264,20 @@ func (b *ballot) keepOneVoteInEachCamp(slack float32) {
 
 // slack is by how many tolerances the votes may differ, as some voters have just recomputed their states. A voter's word
 // for how far counts only if the stage has no newer snapshot to offer.
+//
+// One that has been let in so keeps its slack for a few steps, in which it can fetch a closer state.
 func (s *stage) slack() float32 {
+	const reloadingSteps = checkpoint.SaveEvery / 2
+	slack := s.slackForReplays()
+	for _, voter := range s.ballot.voters {
+		if p := voter.past; voter.last.GetStanding().GetDrifted() && s.step <= p.slackIn+reloadingSteps {
+			slack = max(slack, p.slack)
+		}
+	}
+	return slack
+}
+
+func (s *stage) slackForReplays() float32 {
 	var replayed uint64
 	for _, voter := range s.ballot.voters {
 		replayed = max(replayed, voter.last.GetStanding().GetReplayedSteps())

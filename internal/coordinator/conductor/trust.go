@@ -13,6 +13,9 @@ import (
 type past struct {
 	seatedIn  []int
 	countedIn *pb.Position
+	// slack is the last that its vote was given for a replay, in the step slackIn.
+	slack   float32
+	slackIn uint64
 }
 
 func (p *past) noteSeat(stage int) {
@@ -74,6 +77,11 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	if receipt.WordStep = last.GetWordStep(); b.winner != nil && (receipt.Sketch != nil || receipt.LoneSketch != nil) {
 		if receipt.WordStep = b.words.Shared(); b.isAlone(last) {
 			receipt.LoneVoter = b.loneVoter().id
+		}
+	}
+	if slack := s.slackForReplays(); slack > 1 {
+		for _, vote := range b.winner {
+			b.voters[vote].past.slack, b.voters[vote].past.slackIn = slack, s.step
 		}
 	}
 	switch {

@@ -106,3 +106,9 @@ func TestAFollowerCannotDisputeAWordThatHasSinceBeenBorneOut(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestAReplicaThatHasRecomputedManyStepsIsGivenTheTimeToReload(t *testing.T) {
+	if v := Run(90940050, nil, Beginning).Violation; v != nil {
+		t.Error(v)
+	}
+}
