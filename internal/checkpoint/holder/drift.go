@@ -361,6 +361,9 @@ func (h *Holder) Tick(now time.Time) (asked []uint64) {
 	if h.fetching != nil && !h.isRefreshing() {
 		return nil // the trainer is behind, and needs that one more
 	}
+	if !checkpoint.IsAgreed(source.Snapshot) && h.trainer.GetStep() < source.Snapshot.Step {
+		return nil // to skip ahead on one replica's word would end the recomputing that checks it
+	}
 	h.replica.fresh = source.Snapshot
 	if h.find(source.Snapshot) != nil {
 		return nil

@@ -316,3 +316,20 @@ func TestACopyIsNoLongerTheRootOfATrainerThatHasBegunAnew(t *testing.T) {
 		t.Errorf("it has begun from the first weights, and is taken to rest on step %d", root())
 	}
 }
+
+func TestARecomputingReplicaThatDriftsDoesNotSkipAheadOnOneReplicasWord(t *testing.T) {
+	for _, c := range []struct {
+		at            uint64
+		agreed, takes bool
+	}{{21, false, false}, {21, true, true}, {34, false, true}} {
+		now := time.Unix(1e9, 0)
+		h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+		fresh := save(h, 34, nil).Snapshot
+		h.NoteTrainer(&pb.Position{Step: c.at})
+		h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 35}, Fresh: &pb.Source{Snapshot: checkpoint.Vouched(fresh, c.agreed)}}})
+		h.replica.drifted = true
+		if h.Tick(now); (h.replica.fresh != nil) != c.takes {
+			t.Errorf("in the case %+v it is about to load %v", c, h.replica.fresh)
+		}
+	}
+}
