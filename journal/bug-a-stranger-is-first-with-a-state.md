@@ -16,3 +16,5 @@ An abort's receipt names the keepers of the last commit, so a new leader knows o
 
 **Cost.** A receipt has one more field. If the members vanish, an honest peer that was none must hand in once, or they must be revoked, before others may copy its state.
 A forger that does hand in is [a member](bug-lying-member-feeds-joiners.md).
+
+**Also.** A replica that reloads for rounding was given the newest close state, whoever's it was (`lies` 91110118). It now gets two keys' bytes first: `TestAReplicaThatHasDriftedIsOfferedTwoKeysBytesBeforeOneKeys`.

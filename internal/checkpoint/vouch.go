@@ -404,6 +404,14 @@ func (s *stock) betterThan(archived *pb.Snapshot) *pb.Source {
 	return nil
 }
 
+// isFresher prefers two keys' bytes to one key's, however new those are, and then those that a probe can check.
+func (s *stock) isFresher(source, than *pb.Source) bool {
+	if isTwice := s.ranks[source] == ofTwoKeys; isTwice != (s.ranks[than] == ofTwoKeys) {
+		return isTwice
+	}
+	return cmp.Or(cmp.Compare(s.comparability(source), s.comparability(than)), cmp.Compare(source.Snapshot.Step, than.Snapshot.Step)) > 0
+}
+
 // fresh returns what a replica that has drifted should load: the snapshot that it has begun to fetch, or else the
 // newest that is close to the stage's reference. It is nil until there is one.
 // A fetch that has brought nothing, from holders that nobody can dial, may never begin, and so binds nobody.
@@ -413,8 +421,7 @@ func (s *stock) fresh(standing *pb.Standing) (best *pb.Source) {
 		return begun
 	}
 	for _, source := range s.sources {
-		if at := source.Snapshot; at.Close && at.Step+freshSteps >= s.decided &&
-			(best == nil || cmp.Or(cmp.Compare(s.comparability(source), s.comparability(best)), cmp.Compare(at.Step, best.Snapshot.Step)) > 0) {
+		if at := source.Snapshot; at.Close && at.Step+freshSteps >= s.decided && at.Step > 0 && (best == nil || s.isFresher(source, best)) {
 			best = source
 		}
 	}

@@ -187,3 +187,14 @@ func TestTwoReplicasThatWereExactVouchForNeitherOfTwoStates(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaThatHasDriftedIsOfferedTwoKeysBytesBeforeOneKeys(t *testing.T) {
+	for _, step := range []uint64{9, 10} {
+		honest, forged := snapshot(0, 9, "honest"), snapshot(0, step, "forged")
+		honest.Close, forged.Close = true, true
+		fresh := advise(&pb.Standing{Drifted: true}, 0, holder(1, forged), holder(2, honest), holder(3, honest)).Fresh
+		if !checkpoint.Same(fresh.GetSnapshot(), honest) {
+			t.Errorf("it is offered %v", fresh)
+		}
+	}
+}
