@@ -186,8 +186,8 @@ func Slack(steps uint64) float32 {
 func (c Census) Slack(stage uint32) float32 {
 	s := c.stock(stage)
 	from := s.offer
-	if s.agreed != nil && (from == nil || !IsAgreed(from.Snapshot)) {
-		from = s.agreed
+	if from == nil || (s.sketched && !IsAgreed(from.Snapshot) && (s.agreed != nil || s.changedAt <= RecomputedSteps)) {
+		from = s.agreed // or else the first weights
 	}
 	return Slack(s.rollbacks.Results(from.GetSnapshot().GetStep(), s.changedAt))
 }

@@ -112,3 +112,9 @@ func TestAReplicaThatHasRecomputedManyStepsIsGivenTheTimeToReload(t *testing.T) 
 		t.Error(v)
 	}
 }
+
+func TestRoundingTiesNoJoinerThatRecomputesFromTheFirstWeights(t *testing.T) {
+	if v := Run(91140186, nil, Training).Violation; v != nil {
+		t.Error(v)
+	}
+}
