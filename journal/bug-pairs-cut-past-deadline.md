@@ -15,7 +15,7 @@ In a rough soak with seed 4127, slices moved twice for a peer that was cut from 
 - From half the deadline on, an owner is relieved if it holds most members' parts or results up for 2 s, the other owners do not, and they could do better.
 - A cut is not worked around if a peer is cut from most owners, or once slices have moved and the deadline has passed. The fewest peers go.
 - Equal slices are given up if they would miss the deadline.
-- A peer gets no time for others' faults while its own line trickles, nor for bytes that only its sockets have taken.
+- A peer gets no time for others' faults while its own line is below what the deadline needs, nor for an early repair that its own fall has caused, nor for bytes that only its sockets have taken.
 - Only a repair in the second half of the deadline lets a download go on past it, and none on a link that has fallen.
 
 **Cost.** A peer at one end of a late cut is dropped where it was kept. An owner's dip of 2 s in the second half of a round can now cost a resend. More slow downloads end after the commit.
@@ -25,4 +25,4 @@ Bytes that must go again still get their time, so a link that falls just before 
 
 **Tests.** `TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline`, `TestThrottlesThatOverlapHoldNoRoundPastItsDeadline`, `TestOwnersWhoseUplinksFallOneByOneHoldNoRoundPastItsDeadline`,
 `TestAnOwnerThatIsOnlySomewhatTooSlowIsRelievedInTime`, `TestAnOwnerWhoseReportsAreStuckBehindItsResultsIsRelieved`, `TestSlicesDoNotMoveForAPeerThatIsCutFromMostOwners`, `TestEqualSlicesAreGivenUpIfTheyWouldMissTheDeadline`,
-`TestAPeerWhoseLineTricklesGetsNoTimeForOthers`, `TestAnOwnerWhoseLineHasFallenGetsNoTimeForBytesThatDoNotArrive`, `TestAnEarlyRepairBuysNoDownloadTimePastTheDeadline` and `TestADownlinkThatHasFallenIsNotAwaitedPastTheDeadlineThoughSlicesHaveMoved`.
+`TestAPeerWhoseLineTricklesGetsNoTimeForOthers`, `TestAnEarlyRepairForAMembersOwnFallBuysItNoTime`, `TestAnOwnerWhoseLineHasFallenGetsNoTimeForBytesThatDoNotArrive`, `TestAnEarlyRepairBuysNoDownloadTimePastTheDeadline` and `TestADownlinkThatHasFallenIsNotAwaitedPastTheDeadlineThoughSlicesHaveMoved`.

@@ -16,7 +16,7 @@ import (
 type wait struct{ member, owner *seat }
 
 // blameOwners relieves the owners that keep more members waiting than those members do owners. In a tie it relieves the
-// owner too, since that costs nobody its place: but once for each member, and not if the member's link is full.
+// owner too, since that costs nobody its place: but once for each member, and not if the member's link is full or has fallen.
 // It returns the members that are left to blame.
 func (s *stage) blameOwners(now time.Time, waits []wait, link func(*seat) bandwidth.Link) (blamed []*seat) {
 	owners, members := make([]int, len(s.peers)), make([]int, len(s.peers))
@@ -27,7 +27,7 @@ func (s *stage) blameOwners(now time.Time, waits []wait, link func(*seat) bandwi
 	for _, w := range waits {
 		switch lead := owners[w.owner.index] - members[w.member.index]; {
 		case w.owner.relieved:
-		case w.owner == w.member || lead < 0 || (lead == 0 && (w.member.excused || link(w.member).Full)):
+		case w.owner == w.member || lead < 0 || (lead == 0 && (w.member.excused || w.member.wasLightened || link(w.member).Full)):
 			blamed = append(blamed, w.member)
 		case s.hasTimeToMove(now):
 			w.member.excused = w.member.excused || lead == 0
@@ -132,7 +132,7 @@ func (s *stage) isTheOnlyStraggler(now time.Time, member *seat) bool {
 	return done >= 2 && done+1 == s.count((*seat).isActive) && member.upload.lagging
 }
 
-// isLateByItself reports whether a member is not punctual, or is quiet or has just been.
+// isLateByItself reports whether a member is not punctual, trickles, or is quiet or has just been.
 func (s *stage) isLateByItself(now time.Time, member *seat) bool {
-	return !s.isPunctual(member) || member.IsQuiet(now) || now.Sub(member.backAt) < commit.SilentAfter
+	return !s.isPunctual(member) || s.trickles(member) || member.IsQuiet(now) || now.Sub(member.backAt) < commit.SilentAfter
 }

@@ -45,11 +45,13 @@ func (s *stage) allowTime(now time.Time) {
 		seat.upload.lagging = seat.upload.isOverdue(now, owed, s.deadline/time.Duration(s.layout.Chunks()))
 		seat.wasHeld = seat.wasHeld || held
 		switch moves := owed != seat.owed; {
-		case s.trickles(now, seat):
+		case s.trickles(seat):
 			seat.forOthers = 0
 		case !seat.isMember():
 		case !s.isPunctual(seat) || seat.upload.lagging || 2*seat.cuts > max(working, 2):
 			seat.forOthers = 0
+		case !held && seat.wasLightened && s.elapsed(s.disturbedAt) < s.deadline/2:
+			seat.forOthers = 0 // the repairs were early, and its own fall was a cause
 		case held || (moves && (seat.wasHeld || s.isDisturbed())):
 			seat.forOthers = max(seat.forOthers, s.elapsed(now.Add(min(seconds(times.Arrives), s.deadline)+commit.RoundTrips))-s.deadline)
 		}
@@ -66,14 +68,14 @@ func (s *stage) isPunctual(seat *seat) bool {
 	return seat.Known() && (!up.Limited || !seat.contributes() || s.elapsed(seat.handedInAt)+takes <= s.deadline)
 }
 
-// trickles reports whether a peer's line has fallen so far that even its reports come with gaps. The estimator may
-// then have put the fall down to either direction.
-func (s *stage) trickles(now time.Time, seat *seat) bool {
+// trickles reports whether a peer's line has fallen below what the deadline needs. The direction does not matter: a queue
+// in either holds up the other's acknowledgements, and the estimator may blame the wrong one.
+func (s *stage) trickles(seat *seat) bool {
 	hasFallen := func(way way) bool {
 		link := s.access(seat, way)
 		return link.Cause == bandwidth.Fallen && link.Likely < s.neededRate(way)
 	}
-	return (seat.IsQuiet(now) || now.Sub(seat.backAt) < commit.SilentAfter) && (hasFallen(outbound) || hasFallen(inbound))
+	return hasFallen(outbound) || hasFallen(inbound)
 }
 
 // putOff proposes that a member is not late before some time, because the conductor has kept it waiting.

@@ -432,9 +432,7 @@ func TestAPeerWhoseLineTricklesGetsNoTimeForOthers(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
 	s.play(scriptedDeadline-4*time.Second, lacking(fallen))
 	s.squeeze(3, fallen, slowLink/10)
-	s.peers[fallen].dead = true
 	s.play(5*paceEvery, lacking(fallen))
-	s.peers[fallen].dead = false
 	s.relieve(s.seats[fallen])
 	s.checkStragglerIsOut(fallen, lacking(fallen))
 }
@@ -465,4 +463,21 @@ func TestAWaitForAnOwnerIsNotHeldAgainstADownload(t *testing.T) {
 	if s.outcome != nil {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
+}
+
+func TestAnEarlyRepairForAMembersOwnFallBuysItNoTime(t *testing.T) {
+	const fallen = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(time.Second, lacking(fallen))
+	s.squeeze(3, fallen, fastLink/30)
+	s.relieve(s.seats[fallen])
+	s.play(paceEvery, lacking(fallen))
+	for _, p := range s.peers {
+		p.traffic = nil
+	}
+	progress := trickling(fallen, 2*scriptedChunks)
+	s.checkStragglerIsOut(fallen, func(seat int) *pb.Progress {
+		progress(seat) // it keeps the pace that the deadline asks
+		return progress(seat)
+	})
 }

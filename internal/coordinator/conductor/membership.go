@@ -61,7 +61,7 @@ func (s *seat) mayYetAbstain(now time.Time) bool {
 	if s.gone == nil || s.State() != commit.Expected || s.contributes() || s.IsMute(now) {
 		return false
 	}
-	return s.gone.Reason == pb.Drop_REASON_CUT_OFF || (s.gone.Reason == pb.Drop_REASON_SILENT && s.stage.trickles(now, s))
+	return s.gone.Reason == pb.Drop_REASON_CUT_OFF || (s.gone.Reason == pb.Drop_REASON_SILENT && s.stage.trickles(s))
 }
 
 // terms are what the planning asks of the round for a seat.

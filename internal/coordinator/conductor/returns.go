@@ -17,7 +17,7 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 	if seat.hello == nil {
 		return // after a takeover everybody's silence starts anew, which is no sign of life
 	}
-	if seat.presumed && seat.Known() && s.isInTime(now, seat) && !s.trickles(now, seat) {
+	if seat.presumed && seat.Known() && s.isInTime(now, seat) && !s.trickles(seat) {
 		s.putOff(seat, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
 	}
 	if s.mayReturn(now, seat) && s.admit(now, seat) {

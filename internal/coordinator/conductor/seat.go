@@ -38,29 +38,30 @@ type seat struct {
 	rejected      *pb.Drop // why its hand-in cannot count in this step
 	reportedAlone bool     // another was dropped for a norm that only this peer found too large
 
-	handedInAt  time.Time
-	excused     bool   // an owner has been relieved for what may have been its own fault
-	followed    uint64 // the serial in its last report
-	mirrored    bool   // its parts are copied to their chunks' mirrors
-	relieved    bool   // it was in trouble as an owner, and owns nothing more in this step
-	download    download
-	upload      transfer // lagging while it sends more slowly than the deadline asks of any link
-	intake      intake
-	peaks       [2]peak  // by way
-	drafted     float64  // the most of the result that it has had in one attempt, in the present bits
-	cutOff      *pb.Drop // why it can do no more while its cuts last
-	appealUntil time.Time
-	allowance   time.Duration // on top of the deadline: see putOff
-	forOthers   time.Duration // likewise: see allowTime
-	wasHeld     bool          // its parts have waited for an owner
-	owed        int           // at the last tick: its parts that had yet to arrive, and what it had to send with them, along these flows
-	blamedAt    time.Time     // when the planner last thought about doing without it as an owner
-	declinedAt  time.Time     // when the planner last thought about letting it in
-	wasBehind   bool          // in the round, it has lacked more than the last result
-	isNewcomer  bool          // it was left out for having no trainer yet
-	doomedAt    time.Time     // since when it has looked unable to make the deadline
-	cuts        int           // from how many peers it is cut
-	cutAt       time.Time     // since when it has been cut from others
+	handedInAt   time.Time
+	excused      bool   // an owner has been relieved for what may have been its own fault
+	followed     uint64 // the serial in its last report
+	mirrored     bool   // its parts are copied to their chunks' mirrors
+	relieved     bool   // it was in trouble as an owner, and owns nothing more in this step
+	download     download
+	upload       transfer // lagging while it sends more slowly than the deadline asks of any link
+	intake       intake
+	peaks        [2]peak  // by way
+	drafted      float64  // the most of the result that it has had in one attempt, in the present bits
+	cutOff       *pb.Drop // why it can do no more while its cuts last
+	appealUntil  time.Time
+	allowance    time.Duration // on top of the deadline: see putOff
+	forOthers    time.Duration // likewise: see allowTime
+	wasHeld      bool          // its parts have waited for an owner
+	owed         int           // at the last tick: its parts that had yet to arrive, and what it had to send with them, along these flows
+	blamedAt     time.Time     // when the planner last thought about doing without it as an owner
+	wasLightened bool          // it has lost slices because its link had fallen
+	declinedAt   time.Time     // when the planner last thought about letting it in
+	wasBehind    bool          // in the round, it has lacked more than the last result
+	isNewcomer   bool          // it was left out for having no trainer yet
+	doomedAt     time.Time     // since when it has looked unable to make the deadline
+	cuts         int           // from how many peers it is cut
+	cutAt        time.Time     // since when it has been cut from others
 
 	pace     *pb.Pace
 	sent     uint64 // the serial of the last schedule sent

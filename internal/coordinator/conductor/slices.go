@@ -108,7 +108,7 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 			"was_to_take", seconds(lightened.End), "takes", seconds(s.outlook.End))
 		for _, seat := range s.seats {
 			if (hasJustFallen(s.down(seat)) || hasJustFallen(s.up(seat))) && chunksOf(seat, s.slices) < chunksOf(seat, was) {
-				seat.flush = true // seconds of its line are taken up by the bytes of slices that it no longer owns
+				seat.flush, seat.wasLightened = true, true // seconds of its line are taken up by the bytes of slices that it no longer owns
 			}
 		}
 	}
