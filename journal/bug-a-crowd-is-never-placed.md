@@ -8,6 +8,8 @@
 
 **Fix.** That work is bounded. Where there would be more, each joiner is tried only in the smallest stages. With 640 peers in 8 stages nothing changes.
 
+The crowd's judge had passed that run, as all steps of the 39 committed. It now fails one in which most volunteers have no seat.
+
 **Test.** `TestACrowdThatJoinsAtOnceIsAdmittedWithLittleWork`.
 
 **Cost.** Thousands who join at once are spread evenly at first, and only then moved to where they help most.

@@ -81,7 +81,7 @@ func TestAllThatAPeerHoldsForOthersHasOneBudget(t *testing.T) {
 				p.member.Receive(now, from, f)
 			}
 		}
-		held := int64(liveBytes() - before)
+		held := liveBytes() - before
 		if held > budgetBytes*9/8 || held < last+budgetBytes/256 {
 			t.Errorf("with frames of kind %d it goes from %d kB to %d, with a budget of %d", kind, last>>10, held>>10, budgetBytes>>10)
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // Judge prints what the records of one crowd's processes show together. It fails if a step did not commit, if one
-// outlasted the script with no death to excuse it, or if a living volunteer was dropped. Speed is only reported.
+// outlasted the script with no death to excuse it, if a living volunteer was dropped, or if most had no seat. Speed is only reported.
 func Judge(w io.Writer, records []Record) error {
 	whole := merge(records)
 	if len(whole.Outcomes) == 0 {
@@ -43,6 +43,9 @@ func (r Record) printCounts(w io.Writer) error {
 		r.Script.Volunteers, stages, committed, due, float64(told)/float64(r.Script.Rounds), dropped)
 	if overdue > 0 {
 		fmt.Fprintf(w, "%d of the last steps took until after the script's end\n", overdue)
+	}
+	if 2*told < r.Script.Volunteers*int(r.Script.Rounds) {
+		return errors.New("most volunteers were in no step: see the coordinators' logs for their plans")
 	}
 	if committed < due || dropped > 0 || unexcused > 0 {
 		return errors.New("the coordinators did not keep up: see their logs, and whether the machines were overloaded")
