@@ -14,7 +14,7 @@
 - A follower saves every step of a member that is alone, and the step waits for that vote (`TestAMemberThatIsAloneWaitsForTheVoteOfAFollower`). The audit's excuse of 26 steps is gone.
 - [A vote was lost in a restart](bug-overtaken-vote-is-lost.md).
 
-**Cost.** A joiner of a stage of one downloads up to 96 results. A faulty returner ties with a replica and its copies, where it was outvoted. A lone member's step waits for a follower's save. Protocol and format: `word_step`, `follows`, and a `.word` record.
+**Cost.** A joiner of a stage of one downloads up to 96 results, and so gets in later. A faulty returner ties with a replica and its copies, where it was outvoted. A lone member's step waits for a follower's save. Protocol and format: `word_step`, `follows`, and a `.word` record.
 
 **No fix is possible** for the rest.
 - *Its gradients.* Take a stage whose other replicas are away. In one run the replica applies an update rightly, and in another wrongly, under an optimizer for which that is the right update.
@@ -23,6 +23,9 @@
   with a state of 256 MiB or more, peers keep only as many as weigh one state. The last of a stage to leave is such a case (`--story archive --seed 3302948 --heavy`).
 - *The survivor of a tie* that cannot recompute, once the organiser has revoked the other side (`--story ties --seed 3300201 --target`, and 3302416 without). Swap which of the two is faulty,
   and the messages are the same. To refuse it would lose the true state in one run of the two. It is marked.
+
+**What could still be done.** A survivor whose agreed state leads nowhere is believed at once. It could first recompute from the oldest lone state that still leads on, which would undo a later mishap
+(`--story archive --seed 90980053 --target` at `b2212824`). And a state of 256 MiB could keep more results where the disk has room.
 
 **Tried.** Electing no lone vote while another peer is placed in the stage: 38 of 200 `ties` stories then refused a sound replica.
 Letting any replica without the mark tie with the copies: the one that they came from then did so by a mishap (`TestCopiesOutvoteTheReplicaThatTheyCameFromAndEachOther`).

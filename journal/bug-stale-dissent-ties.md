@@ -6,6 +6,6 @@
 
 **Cause.** A dissent had no date.
 
-**Fix.** It counts only if the state that differs is later than the last agreed one.
+**Fix.** It counts only if the state that differs is later than the last agreed one. Nor does it count against another replica, unless that has copied a later word than the dissenter has (`ties` 5300090).
 
-**Test.** `TestAFollowerCannotDisputeAWordThatHasSinceBeenBorneOut`.
+**Tests.** `TestAFollowerCannotDisputeAWordThatHasSinceBeenBorneOut`, `TestADissentTiesNobodyWhoHasNotCopiedThatWord`.

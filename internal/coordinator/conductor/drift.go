@@ -289,11 +289,11 @@ func (s *stage) slackForReplays() float32 {
 	return min(most, checkpoint.Slack(replayed))
 }
 
-// isContradicted reports whether a follower dissents from the only voter, or from a word on which that one's state may rest.
+// isContradicted reports whether a follower dissents from the only voter, or from a word on which that one's state may rest and its own does not.
 func (s *stage) isContradicted(voter *volunteer) bool {
 	return slices.ContainsFunc(s.ballot.dissenters, func(seat *seat) bool {
-		from := seat.last.GetStanding().GetDissentsFrom()
-		return from == 0 || from == voter.id || s.census.Root(uint32(s.index), voter.last.GetStanding()) > 0
+		from, shared := seat.last.GetStanding().GetDissentsFrom(), seat.last.GetStanding().GetWordStep()
+		return from == 0 || from == voter.id || voter.last.GetStanding().GetWordStep() > shared
 	})
 }
 

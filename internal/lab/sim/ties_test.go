@@ -118,3 +118,9 @@ func TestRoundingTiesNoJoinerThatRecomputesFromTheFirstWeights(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestADissentTiesNobodyWhoHasNotCopiedThatWord(t *testing.T) {
+	if v := Run(5300090, nil, Ties).Violation; v != nil {
+		t.Error(v)
+	}
+}
