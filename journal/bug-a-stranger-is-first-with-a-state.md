@@ -18,3 +18,6 @@ An abort's receipt names the keepers of the last commit, so a new leader knows o
 A forger that does hand in is [a member](bug-lying-member-feeds-joiners.md).
 
 **Also.** A replica that reloads for rounding was given the newest close state, whoever's it was (`lies` 91110118). It now gets two keys' bytes first: `TestAReplicaThatHasDriftedIsOfferedTwoKeysBytesBeforeOneKeys`.
+
+**What failed.** The first version stalled a tie for good (`ties` 91220186 with a target and large states): after a change of leader, the party with the only agreed state passed for a stranger,
+and the stuck member's later state still counted against it. A stuck member now bars no offer: `TestAStuckMemberIsOfferedTheAgreedStateThatOnlyAnotherKeyHas`.

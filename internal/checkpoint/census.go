@@ -211,7 +211,7 @@ func (s *stock) choose() {
 		if !IsVouched(source.Snapshot) {
 			continue
 		}
-		if source.Snapshot.Step > 0 && s.ranks[source] == ofAnyKey && !s.isCredible(source) {
+		if source.Snapshot.Step > 0 && s.ranks[source] == ofAnyKey && s.awaitsMember {
 			continue
 		}
 		// An older one may need results that are gone.

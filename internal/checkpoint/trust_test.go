@@ -312,3 +312,12 @@ func TestALoneReplicaIsGivenItsOwnStateBackInATie(t *testing.T) {
 		}
 	}
 }
+
+// A new leader knows only the last commit's keeper to have trained, and the tie has taken that one's states back.
+func TestAStuckMemberIsOfferedTheAgreedStateThatOnlyAnotherKeyHas(t *testing.T) {
+	member, last := holder(1, snapshot(0, 9, "lone")), tiedAt11()
+	member.Standing.Stuck, last.KeepersBefore = true, []uint64{1}
+	if digests := offered(last, member.Standing, member, holder(2, agreed(3))); !slices.Contains(digests, "agreed") {
+		t.Errorf("it is offered %v", digests)
+	}
+}
