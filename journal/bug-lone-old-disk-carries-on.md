@@ -37,3 +37,6 @@ The run stops when a witness returns. `TestAnOldDiskDecidesNoStepAgainWhileAllWh
 [Deals](bug-old-disk-deals-again.md) are testified too. Enrolments are not: a certificate needs no record, but an invite regains the uses that the disk has lost.
 
 **Attacked** by somebody else: the end-to-end tests ran with two receipts and one plan kept, pruned every 0.4 s, and no sound ledger was called old. With three stages, of which one had lost a step, the run stopped, and only that result was set aside. The tests of plans, revocations and liars fail without their checks. An old disk did [deal again](bug-old-disk-deals-again.md), and was [still listed](bug-old-ledger-still-lists.md).
+
+**The storm** is now in the repository: `TestNothingConfirmedIsLostInAStormOfRestartsAndCuts` is its short form. With `scripts/ledger-storm 200 31`, runs of one and of three coordinators, restored or not, each went through 200 restarts,
+100 one-way or one-port cuts and two cuts of everybody for a minute. None of 7,233 steps had two outcomes or was lost, none of 40,642 deals was made twice, and none of 1,663 revocations was lost.

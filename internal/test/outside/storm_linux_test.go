@@ -90,7 +90,7 @@ func TestNothingConfirmedIsLostInAStormOfRestartsAndCuts(t *testing.T) {
 					s.cut()
 					slowest = max(slowest, s.awaitCommit())
 				}
-				if i%100 == 49 {
+				if i%100 == 9 {
 					s.cutAllForLong()
 					slowest = max(slowest, s.awaitCommit())
 				}
@@ -315,8 +315,8 @@ func (s *storm) cutAllForLong() {
 	time.Sleep(time.Minute)
 }
 
-// awaitCommit returns how long it was until a step committed. It waits for a second, as the first may have been under way.
-func (s *storm) awaitCommit() (took time.Duration) {
+// awaitCommit returns how long it was until two steps had committed, as the first may have been under way.
+func (s *storm) awaitCommit() time.Duration {
 	s.Helper()
 	count := func() int {
 		s.mu.Lock()
@@ -324,10 +324,8 @@ func (s *storm) awaitCommit() (took time.Duration) {
 		return s.commits
 	}
 	began, before := time.Now(), count()
-	testkit.Eventually(s, "a commit", func() bool { return count() > before })
-	took = time.Since(began)
-	testkit.Eventually(s, "another commit", func() bool { return count() > before+1 })
-	return took
+	testkit.Eventually(s, "two commits", func() bool { return count() > before+1 })
+	return time.Since(began)
 }
 
 func (s *storm) load() (stop func()) {
