@@ -72,8 +72,11 @@ func TestNothingConfirmedIsLostInAStormOfRestartsAndCuts(t *testing.T) {
 		coordinators    int
 		restored, short bool
 	}{"one": {1, false, true}, "one_restored": {1, true, false}, "three": {3, false, false}, "three_restored": {3, true, true}} {
+		if restarts == 0 && !c.short {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
-			if restarts == 0 && !c.short || !isolated(t) {
+			if !isolated(t) {
 				return
 			}
 			s := newStorm(t, c.coordinators, seed)
