@@ -141,7 +141,6 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	s.choose()
 	s.detain(held)
 	s.noteHandOver(peers)
-	s.furthest = max(s.furthest, s.newest.GetSnapshot().GetStep())
 	for _, source := range s.sources {
 		if at := source.Snapshot; s.leadsOn(at) {
 			s.spans = append(s.spans, &pb.Span{Stage: at.Stage, FromStep: at.Step, ToStep: at.Step})
@@ -211,6 +210,7 @@ func (s *stock) choose() {
 		if !IsVouched(source.Snapshot) {
 			continue
 		}
+		s.furthest = max(s.furthest, source.Snapshot.Step) // even if it is not offered yet, so that no rollback is either
 		if source.Snapshot.Step > 0 && s.ranks[source] == ofAnyKey && s.awaitsMember {
 			continue
 		}

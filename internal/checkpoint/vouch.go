@@ -366,12 +366,17 @@ func (s *stock) isCredible(source *pb.Source) bool {
 }
 
 // anyMemberMayGoOn reports whether some recent member is not revoked or outvoted, and does not say that it is stuck.
+// A stage that cannot go on waits for a silent one only while that has its seat, as it would otherwise roll back.
 // Before the first commit there is none, and the first weights are all that anybody needs.
 func (s *stock) anyMemberMayGoOn(peers []Peer, last *pb.Receipt) bool {
 	mayGoOn := maps.Clone(s.members)
+	isNeedy := len(s.stuckAt) > 0 || s.isStranded
+	for id := range mayGoOn {
+		mayGoOn[id] = !isNeedy
+	}
 	for _, p := range peers {
-		if s.hasCounted(p) {
-			mayGoOn[p.ID] = !p.Revoked && !isOutvoted(last, p.ID) && (p.Silent || !p.Standing.Stuck)
+		if isGivenUp := isNeedy && p.Silent && p.Stage != s.stage; s.hasCounted(p) {
+			mayGoOn[p.ID] = !p.Revoked && !isOutvoted(last, p.ID) && !isGivenUp && (p.Silent || !p.Standing.Stuck)
 		}
 	}
 	isUnbegun := len(mayGoOn) == 0 && (s.changedAt == 0 || len(s.rollbacks) > 0)
