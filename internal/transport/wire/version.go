@@ -8,8 +8,8 @@ import "fmt"
 // release later, so that a run can be upgraded one machine at a time.
 type Versions struct{ Oldest, Newest int }
 
-// Spoken are the versions of this program. Version 5 is not among them, as it could lose a model.
-var Spoken = Versions{Oldest: 6, Newest: 6}
+// Spoken are the versions of this program. Versions 5 and 6 are not among them, as they could lose a model.
+var Spoken = Versions{Oldest: 7, Newest: 7}
 
 const versionsFormat = "swarmweave/%d-%d"
 
