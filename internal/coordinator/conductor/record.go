@@ -135,7 +135,7 @@ func (s *stage) membership() *pb.Membership {
 // messages has one sketch for each camp, so that a record does not grow by one for each vote.
 func (b *ballot) messages() (camps []*pb.Camp) {
 	for _, camp := range b.camps[:min(len(b.camps), recordedCamps)] {
-		m := &pb.Camp{Sketch: b.votes[camp[0]]}
+		m := &pb.Camp{Sketch: drift.Reference(b.votes, camp)}
 		for _, vote := range camp {
 			m.Voters = append(m.Voters, &pb.Volunteer{Id: b.voters[vote].id, Name: b.voters[vote].name})
 		}
