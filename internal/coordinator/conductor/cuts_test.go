@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // cutOffEarly is a pipeline's stage whose round has just begun, without a peer that was cut off during the microbatches.
@@ -185,5 +186,27 @@ func TestAnOwnerThatIsOnlySomewhatTooSlowIsRelievedInTime(t *testing.T) {
 	})
 	if s.owns(s.seats[0]) {
 		t.Error("it still owns")
+	}
+}
+
+// The owner has the parts of half its senders, and the forecast says that the others only wait for it.
+func TestNoOwnerIsWaitedForPastTheDeadlineWhileFewSendersAreLeft(t *testing.T) {
+	testkit.KnownBug(t, "a-slow-owner-is-kept-past-the-deadline", "still owns")
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink)
+	missing := uint32(4 * scriptedChunks)
+	s.play(scriptedDeadline+time.Second, func(seat int) *pb.Progress {
+		p := waiting(seat)
+		if seat == 0 {
+			missing -= 2
+			p.Flows = []*pb.Progress_Flow{{Seat: 1, PartsMissing: missing}, {Seat: 2, PartsMissing: missing}}
+		}
+		if seat == 0 && s.started() && len(s.outlook.Members) > 2 {
+			s.outlook.Members[1].Arrives, s.outlook.Members[2].Arrives = 3, 3
+			s.allowTime(s.now)
+		}
+		return p
+	})
+	if s.owns(s.seats[0]) {
+		t.Errorf("it still owns after %v", s.elapsed(s.now))
 	}
 }
