@@ -19,7 +19,7 @@ const oneGroup = 64
 
 func declareZero(c *peer.Config) { c.Declared = new(float32(0)) }
 
-func withoutMemory(c *peer.Config) { c.MemoryBytes = 0 }
+func withoutMemory(c *peer.Config) { c.MemoryBytes = 1 }
 
 func TestSwarmsOfAnySizeAverage(t *testing.T) {
 	t.Parallel()
