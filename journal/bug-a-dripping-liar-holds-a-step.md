@@ -13,3 +13,5 @@
 **Test.** `TestALiarThatDripsHoldsAStepForTenDeadlinesInAll`.
 
 **Cost.** An honest peer that is far slower than all others is waited for ten deadlines in all. A liar can still cost each step that long until it is revoked, and the only peer of a stage longer.
+
+**Attacked** by somebody else: by reading, for a pause of the dealer that would use up the allowance, and with its test under the new rule for debts. It stood.

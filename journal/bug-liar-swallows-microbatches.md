@@ -19,3 +19,5 @@ A station sees the gradients itself. The dealer hears from the second stage what
 
 **Limits.** A liar still wastes about what is under way at once, which is a large part of a step of few microbatches, and can have the step wait ten deadlines for that.
 One that answers each with made-up values is given its share by its speed: it [sends false gradients](../docs/threat-model.md), which cannot be told without computing them again.
+
+**Attacked** by somebody else, with restarts, deaths and a lying witness in stages of very unlike peers: debts [starved an honest peer](bug-debts-starve-an-honest-peer.md).

@@ -123,6 +123,25 @@ func TestAWitnessThatDeniesWhatItGotStopsNothing(t *testing.T) {
 	s.wantAll(45)
 }
 
+// The quick peer of the first stage seems to owe what the witness has had, and the other is fifty times as slow.
+func TestAWitnessThatDiesOrDeniesDoesNotLeaveTheStepToASlowPeer(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(*peer)
+		least int
+		mostS float64
+	}{
+		"dies":   {func(p *peer) { p.dead = true }, 160, 30},
+		"denies": {func(p *peer) { p.lie = func(s *pb.Shift) { s.Senders = nil } }, microbatches, 70},
+	} {
+		taking := func(computeS float64) *peer { return &peer{up: 1e7, down: 1e7, computeS: computeS} }
+		s := newSwarm(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000}, [][]*peer{{taking(0.1), taking(5)}, {taking(0.01), taking(0.05)}})
+		s.after(3*time.Second, func() { c.fault(s.stages[1][0]) })
+		if tookS := s.run(); slices.Min(s.finished()) < c.least || tookS > c.mostS {
+			t.Errorf("if it %s, the stages finish %v in %.0f s", name, s.finished(), tookS)
+		}
+	}
+}
+
 // The liar draws microbatches by its notes, tells the dealer that it is very slow, and now and then that it has settled one.
 func TestALiarThatDripsHoldsAStepForTenDeadlinesInAll(t *testing.T) {
 	s := uneven(t)

@@ -93,7 +93,7 @@ func (d *Dealer) choose(now time.Time, first []Peer, candidates []pipeline.Candi
 		if best < 0 || cost < least {
 			best, least, isFull = i, cost, owesMost || float64(queued) >= leastAhead+dealAheadS*float64(c.Load.Rate)
 		}
-		isIdle := queued == 0 && c.Owed == 0 && int(c.Load.Held) < mostOwed
+		isIdle := queued == 0 && int(c.Load.Held) < mostOwed && (c.Owed == 0 || (c.Load.Held == 0 && !owesMost))
 		if isIdle && (c.LateS(course, d.next) == 0 || now.Sub(d.movedAt) > d.Deadline/2) && (spare < 0 || cost < spareCost) {
 			spare, spareCost = i, cost
 		}

@@ -1,5 +1,9 @@
 package dealer
 
+// A witness may deny what it got, and an honest peer may lose some. So each microbatch that comes through
+// also pays for this many that its sender says it no longer has.
+const forgivenWithEach = 2
+
 // debts are what the peers of the first stage were dealt in all their lives, and the second stage has not had from them.
 type debts struct {
 	owed  map[uint64]int
@@ -18,9 +22,14 @@ func (d *Dealer) hearWitnesses(stages [][]Peer) {
 		clear(d.debts.owed)
 		return
 	}
+	held := map[uint64]int{}
+	for _, p := range stages[0] {
+		held[p.ID] = int(d.shift(p).GetLoad().GetHeld()) + d.unconfirmed(p)
+	}
 	for _, witness := range stages[1] {
 		for _, sender := range d.shift(witness).GetSenders() {
-			if d.hands[sender.Id] == nil {
+			held, isFirst := held[sender.Id]
+			if !isFirst {
 				continue
 			}
 			key := [2]uint64{witness.ID, sender.Id}
@@ -29,7 +38,9 @@ func (d *Dealer) hearWitnesses(stages [][]Peer) {
 				was.count = 0
 			}
 			if sender.Microbatches > was.count {
-				d.debts.owed[sender.Id] = max(0, d.debts.owed[sender.Id]-int(sender.Microbatches-was.count))
+				came := int(sender.Microbatches - was.count)
+				owed := max(0, d.debts.owed[sender.Id]-came)
+				d.debts.owed[sender.Id] = max(min(owed, held), owed-forgivenWithEach*came)
 				d.debts.words[key] = word{witness.Life, sender.Microbatches}
 			}
 		}
