@@ -11,4 +11,7 @@ and then about one in a thousand. The conductor keeps that count when the peer r
 
 **Tests.** `TestAKeyThatSitsOutItsProbationSpoilsFewSteps` (4 of 30, where it was 10) and `TestAKeysProbationOutlastsItsAbsence`.
 
-**Cost.** An honest machine that slips often is idled for longer, unless its stage has nobody else. The count is not in the ledger, so each new leader can cost up to ten more steps.
+**Cost.** An honest machine that slips often is idled for longer, unless its stage has nobody else. A pipeline's receipts have a new field, `conducts`.
+
+**Attacked** by somebody else: a new leader forgot all probation, so with one in each step the key spoilt 30 of 30. Each receipt now passes on its stage's 16 longest sentences:
+`TestANewLeaderKeepsAKeyOnProbation`.

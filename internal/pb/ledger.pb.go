@@ -945,7 +945,9 @@ type Receipt struct {
 	KeepersBefore []uint64 `protobuf:"fixed64,129,rep,packed,name=keepers_before,json=keepersBefore,proto3" json:"keepers_before,omitempty"`
 	Scale         *Scale   `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
 	// Only in a pipeline: the Euclidean norm of all stages' results together. Until the barrier, it is the stage's own.
-	Norm          float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
+	Norm float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
+	// Only in a pipeline: the keys that have spoilt steps, with the longest sentences first, so that the next leader knows them.
+	Conducts      []*Conduct `protobuf:"bytes,191,rep,name=conducts,proto3" json:"conducts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,6 +1248,82 @@ func (x *Receipt) GetNorm() float64 {
 	return 0
 }
 
+func (x *Receipt) GetConducts() []*Conduct {
+	if x != nil {
+		return x.Conducts
+	}
+	return nil
+}
+
+// A Conduct is a key's probation after some step. All lengths are in steps.
+type Conduct struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Probation     uint32                 `protobuf:"varint,2,opt,name=probation,proto3" json:"probation,omitempty"`
+	Sentence      uint32                 `protobuf:"varint,3,opt,name=sentence,proto3" json:"sentence,omitempty"`
+	SoundFor      uint32                 `protobuf:"varint,4,opt,name=sound_for,json=soundFor,proto3" json:"sound_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Conduct) Reset() {
+	*x = Conduct{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Conduct) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Conduct) ProtoMessage() {}
+
+func (x *Conduct) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Conduct.ProtoReflect.Descriptor instead.
+func (*Conduct) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Conduct) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Conduct) GetProbation() uint32 {
+	if x != nil {
+		return x.Probation
+	}
+	return 0
+}
+
+func (x *Conduct) GetSentence() uint32 {
+	if x != nil {
+		return x.Sentence
+	}
+	return 0
+}
+
+func (x *Conduct) GetSoundFor() uint32 {
+	if x != nil {
+		return x.SoundFor
+	}
+	return 0
+}
+
 // An Account is what each peer has given to one stage, up to some step: see package credit.
 type Account struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1257,7 +1335,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1347,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1360,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Account) GetLastStep() uint64 {
@@ -1309,7 +1387,7 @@ type DealRequest struct {
 
 func (x *DealRequest) Reset() {
 	*x = DealRequest{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1399,7 @@ func (x *DealRequest) String() string {
 func (*DealRequest) ProtoMessage() {}
 
 func (x *DealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1412,7 @@ func (x *DealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealRequest.ProtoReflect.Descriptor instead.
 func (*DealRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DealRequest) GetCount() uint32 {
@@ -1363,7 +1441,7 @@ type Dealt struct {
 
 func (x *Dealt) Reset() {
 	*x = Dealt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1453,7 @@ func (x *Dealt) String() string {
 func (*Dealt) ProtoMessage() {}
 
 func (x *Dealt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1466,7 @@ func (x *Dealt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealt.ProtoReflect.Descriptor instead.
 func (*Dealt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Dealt) GetEnd() uint64 {
@@ -1426,7 +1504,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1516,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1529,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Testimony) GetEpoch() uint64 {
@@ -1527,7 +1605,7 @@ type Dossier struct {
 
 func (x *Dossier) Reset() {
 	*x = Dossier{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1617,7 @@ func (x *Dossier) String() string {
 func (*Dossier) ProtoMessage() {}
 
 func (x *Dossier) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1630,7 @@ func (x *Dossier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier.ProtoReflect.Descriptor instead.
 func (*Dossier) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Dossier) GetPlan() *Testimony {
@@ -1605,7 +1683,7 @@ type Credence struct {
 
 func (x *Credence) Reset() {
 	*x = Credence{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1695,7 @@ func (x *Credence) String() string {
 func (*Credence) ProtoMessage() {}
 
 func (x *Credence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1708,7 @@ func (x *Credence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credence.ProtoReflect.Descriptor instead.
 func (*Credence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Credence) GetPardonedBelow() uint64 {
@@ -1663,7 +1741,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1753,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1785,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1797,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1834,7 @@ type Plan_Interim struct {
 
 func (x *Plan_Interim) Reset() {
 	*x = Plan_Interim{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1846,7 @@ func (x *Plan_Interim) String() string {
 func (*Plan_Interim) ProtoMessage() {}
 
 func (x *Plan_Interim) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1917,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1929,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2020,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2032,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2084,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2096,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2109,7 @@ func (x *Account_Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account_Line.ProtoReflect.Descriptor instead.
 func (*Account_Line) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Account_Line) GetId() uint64 {
@@ -2163,7 +2241,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xd0\r\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x85\x0e\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2209,7 +2287,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05given\x18\xaa\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05given\x12&\n" +
 	"\x0ekeepers_before\x18\x81\x01 \x03(\x06R\rkeepersBefore\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
-	"\x04norm\x18Z \x01(\x01R\x04norm\x1a\xfe\x01\n" +
+	"\x04norm\x18Z \x01(\x01R\x04norm\x123\n" +
+	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x1a\xfe\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2225,7 +2304,12 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x01(\rR\amembers\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x17\n" +
 	"\x04loss\x18\x03 \x01(\x01H\x00R\x04loss\x88\x01\x01B\a\n" +
-	"\x05_loss\"\xd3\x01\n" +
+	"\x05_loss\"p\n" +
+	"\aConduct\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
+	"\tprobation\x18\x02 \x01(\rR\tprobation\x12\x1a\n" +
+	"\bsentence\x18\x03 \x01(\rR\bsentence\x12\x1b\n" +
+	"\tsound_for\x18\x04 \x01(\rR\bsoundFor\"\xd3\x01\n" +
 	"\aAccount\x12\x1b\n" +
 	"\tlast_step\x18\x01 \x01(\x04R\blastStep\x121\n" +
 	"\x05lines\x18\x02 \x03(\v2\x1b.swarmweave.v1.Account.LineR\x05lines\x1ax\n" +
@@ -2276,7 +2360,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Controls_State)(0),    // 0: swarmweave.v1.Controls.State
 	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
@@ -2290,70 +2374,72 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Drop)(nil),           // 9: swarmweave.v1.Drop
 	(*Scale)(nil),          // 10: swarmweave.v1.Scale
 	(*Receipt)(nil),        // 11: swarmweave.v1.Receipt
-	(*Account)(nil),        // 12: swarmweave.v1.Account
-	(*DealRequest)(nil),    // 13: swarmweave.v1.DealRequest
-	(*Dealt)(nil),          // 14: swarmweave.v1.Dealt
-	(*Testimony)(nil),      // 15: swarmweave.v1.Testimony
-	(*Dossier)(nil),        // 16: swarmweave.v1.Dossier
-	(*Credence)(nil),       // 17: swarmweave.v1.Credence
-	(*Plan_Group)(nil),     // 18: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 19: swarmweave.v1.Plan.Stage
-	(*Plan_Interim)(nil),   // 20: swarmweave.v1.Plan.Interim
-	(*Receipt_Member)(nil), // 21: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 22: swarmweave.v1.Receipt.Totals
-	(*Account_Line)(nil),   // 23: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 24: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 25: swarmweave.v1.Pipeline
-	(*Waiver)(nil),         // 26: swarmweave.v1.Waiver
-	(*Span)(nil),           // 27: swarmweave.v1.Span
-	(*Rollback)(nil),       // 28: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 29: swarmweave.v1.Sketch
-	(*Dispute)(nil),        // 30: swarmweave.v1.Dispute
-	(*Snapshot)(nil),       // 31: swarmweave.v1.Snapshot
-	(*Mark)(nil),           // 32: swarmweave.v1.Mark
+	(*Conduct)(nil),        // 12: swarmweave.v1.Conduct
+	(*Account)(nil),        // 13: swarmweave.v1.Account
+	(*DealRequest)(nil),    // 14: swarmweave.v1.DealRequest
+	(*Dealt)(nil),          // 15: swarmweave.v1.Dealt
+	(*Testimony)(nil),      // 16: swarmweave.v1.Testimony
+	(*Dossier)(nil),        // 17: swarmweave.v1.Dossier
+	(*Credence)(nil),       // 18: swarmweave.v1.Credence
+	(*Plan_Group)(nil),     // 19: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 20: swarmweave.v1.Plan.Stage
+	(*Plan_Interim)(nil),   // 21: swarmweave.v1.Plan.Interim
+	(*Receipt_Member)(nil), // 22: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 23: swarmweave.v1.Receipt.Totals
+	(*Account_Line)(nil),   // 24: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 25: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 26: swarmweave.v1.Pipeline
+	(*Waiver)(nil),         // 27: swarmweave.v1.Waiver
+	(*Span)(nil),           // 28: swarmweave.v1.Span
+	(*Rollback)(nil),       // 29: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 30: swarmweave.v1.Sketch
+	(*Dispute)(nil),        // 31: swarmweave.v1.Dispute
+	(*Snapshot)(nil),       // 32: swarmweave.v1.Snapshot
+	(*Mark)(nil),           // 33: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	24, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	25, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	25, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	26, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	26, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	27, // 5: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	27, // 6: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	19, // 7: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	20, // 8: swarmweave.v1.Plan.interim:type_name -> swarmweave.v1.Plan.Interim
+	27, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	28, // 5: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	28, // 6: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	20, // 7: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	21, // 8: swarmweave.v1.Plan.interim:type_name -> swarmweave.v1.Plan.Interim
 	6,  // 9: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	1,  // 10: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	21, // 11: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	22, // 11: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
 	8,  // 12: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	8,  // 13: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	9,  // 14: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	21, // 15: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	22, // 16: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	28, // 17: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	29, // 18: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	29, // 19: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	22, // 15: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	23, // 16: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	29, // 17: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	30, // 18: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	30, // 19: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	5,  // 20: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	30, // 21: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
-	31, // 22: swarmweave.v1.Receipt.given:type_name -> swarmweave.v1.Snapshot
+	31, // 21: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
+	32, // 22: swarmweave.v1.Receipt.given:type_name -> swarmweave.v1.Snapshot
 	10, // 23: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	23, // 24: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	15, // 25: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	15, // 26: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	32, // 27: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	15, // 28: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	15, // 29: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	15, // 30: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	32, // 31: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	15, // 32: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	15, // 33: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	18, // 34: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 35: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	12, // 24: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	24, // 25: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	16, // 26: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	16, // 27: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	33, // 28: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	16, // 29: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	16, // 30: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	16, // 31: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	33, // 32: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	16, // 33: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	16, // 34: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	19, // 35: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 36: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -2365,15 +2451,15 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
-	file_swarmweave_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

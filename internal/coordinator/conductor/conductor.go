@@ -76,7 +76,7 @@ type Conductor struct {
 
 	volunteers   map[uint64]*volunteer
 	revoked      map[uint64]bool
-	conducts     map[uint64]conduct // of those that it has forgotten
+	conducts     map[uint64]conduct // of those that it has forgotten, or has yet to meet
 	stages       []*stage
 	plans        []*pb.Plan
 	stageByID    map[uint64]int // in the newest plan, which need not be in force yet
@@ -114,7 +114,7 @@ func New(now time.Time, config Config) *Conductor {
 		estimator: estimator.New(now), largeStage: cmp.Or(config.LargeStage, allreduce.LargeStage),
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
 	}
-	c.stageByID, c.conducts = placementOf(c.newestPlan()).StageOf(), map[uint64]conduct{}
+	c.stageByID, c.conducts = placementOf(c.newestPlan()).StageOf(), inheritConducts(config.LastReceipts)
 	c.deposits = make([]deposit, config.Settings.Stages)
 	c.controls, c.skipsTo = c.newestPlan().GetControls(), make([]uint64, config.Settings.Stages)
 	for index := range int(config.Settings.Stages) {

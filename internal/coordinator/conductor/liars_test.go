@@ -192,7 +192,11 @@ func TestAReplicaThatWasGivenNoMicrobatchesSpoilsNoStep(t *testing.T) {
 }
 
 // The key shows the right sketch for as long as it is on probation, and a false one whenever it may work again.
-func TestAKeyThatSitsOutItsProbationSpoilsFewSteps(t *testing.T) {
+func TestAKeyThatSitsOutItsProbationSpoilsFewSteps(t *testing.T) { sitOutProbation(t, false) }
+
+func TestANewLeaderKeepsAKeyOnProbation(t *testing.T) { sitOutProbation(t, true) }
+
+func sitOutProbation(t *testing.T, leadersChange bool) {
 	const steps, liar = 30, 2
 	s, spoilt := newPipelineScript(t, 3), 0
 	for range steps {
@@ -208,8 +212,11 @@ func TestAKeyThatSitsOutItsProbationSpoilsFewSteps(t *testing.T) {
 		if s.outcome.Aborted != "" {
 			spoilt++
 		}
-		s.Stored(s.now, s.outcome, &pb.Receipt{Stage: 1, Step: s.step, Plan: 1, Aborted: s.outcome.Aborted})
-		s.outcome = nil
+		s.config.LastReceipts = []*pb.Receipt{s.outcome, {Stage: 1, Step: s.step, Plan: 1, Aborted: s.outcome.Aborted}}
+		s.Stored(s.now, s.config.LastReceipts...)
+		if s.outcome = nil; leadersChange {
+			s.takeOver()
+		}
 	}
 	if spoilt > steps/5 {
 		t.Errorf("%d of %d steps are spoilt", spoilt, steps)

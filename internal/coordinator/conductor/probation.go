@@ -1,6 +1,11 @@
 package conductor
 
-import "github.com/commonweal/swarmweave/internal/pb"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
 
 const (
 	// A replica that was outvoted would spoil a pipeline's step each time that it went astray again. So it gets no microbatches
@@ -8,30 +13,63 @@ const (
 	probationSteps = 2
 	// That doubles with each step that it has spoilt before, up to this. So many sound steps at work undo one doubling.
 	longestProbation = 1024
+	// A receipt names so many keys at most.
+	mostConducts = 16
 )
 
-// A conduct belongs to a key. It outlasts the peer's lives, and its place in the plan.
+// A conduct belongs to a key. It outlasts the peer's lives, its place in the plan, and the leader.
 type conduct struct {
 	probation int // the steps that are left of it
 	sentence  int // its length after the last step that the key spoilt, or 0
 	soundFor  int // steps at work, since the sentence last changed
 }
 
-func (s *seat) serveProbation(receipt *pb.Receipt) {
+func (s *seat) serveProbation(receipt *pb.Receipt) { s.conduct = s.conductAfter(receipt) }
+
+func (s *seat) conductAfter(receipt *pb.Receipt) conduct {
+	c := s.conduct
 	switch {
 	case s.stage.hasDiverged(s) && receipt.Sketch != nil:
 		if s.stage.isPipelined() && s.didMicrobatches() {
-			s.sentence, s.soundFor = min(max(2*s.sentence, probationSteps), longestProbation), 0
+			c.sentence, c.soundFor = min(max(2*c.sentence, probationSteps), longestProbation), 0
 		}
-		s.probation = max(s.sentence, probationSteps)
+		c.probation = max(c.sentence, probationSteps)
 	case !s.isMember() || !s.Known() || receipt.Aborted != "":
-	case s.probation > 0:
-		s.probation--
-	case s.sentence > 0:
-		if s.soundFor++; s.soundFor == longestProbation {
-			s.sentence, s.soundFor = s.sentence/2, 0
+	case c.probation > 0:
+		c.probation--
+	case c.sentence > 0:
+		if c.soundFor++; c.soundFor == longestProbation {
+			c.sentence, c.soundFor = c.sentence/2, 0
 		}
 	}
+	return c
+}
+
+// noteConducts has a receipt pass on the sentences of its seats, and of the keys that had their last seat in its stage.
+func (s *stage) noteConducts(receipt *pb.Receipt) {
+	var all []*pb.Conduct
+	for _, seat := range s.seats {
+		if c := seat.conductAfter(receipt); c.sentence > 0 && !seat.revoked {
+			all = append(all, &pb.Conduct{Id: seat.id, Probation: uint32(c.probation), Sentence: uint32(c.sentence), SoundFor: uint32(c.soundFor)})
+		}
+	}
+	for _, c := range s.last.GetConducts() {
+		if v := s.volunteers[c.Id]; (v == nil || v.seatedIn == nil) && !s.revoked[c.Id] {
+			all = append(all, c)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *pb.Conduct) int { return cmp.Compare(b.Sentence, a.Sentence) })
+	receipt.Conducts = all[:min(len(all), mostConducts)]
+}
+
+func inheritConducts(last []*pb.Receipt) map[uint64]conduct {
+	conducts := map[uint64]conduct{}
+	for _, receipt := range last {
+		for _, c := range receipt.GetConducts() {
+			conducts[c.Id] = conduct{probation: int(c.Probation), sentence: int(c.Sentence), soundFor: int(c.SoundFor)}
+		}
+	}
+	return conducts
 }
 
 // forget keeps nothing of a volunteer that has long been silent but its conduct, if that was bad.

@@ -100,7 +100,7 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	if last != nil && !receipt.IsAgreed() {
 		receipt.Given = s.census.Given(last)
 	}
-	if receipt.Aborted != "" {
+	if s.noteConducts(receipt); receipt.Aborted != "" {
 		receipt.Tie = tie
 	}
 }
