@@ -305,6 +305,9 @@ func (j *judge) checkMembers(r *pb.Receipt) map[uint64]uint32 {
 		if !m.Unconfirmed && !j.acknowledged[acknowledgement{m.Id, r.Plan, r.Step}] {
 			j.violate(plansInOrder, "%s confirms step %d without having acknowledged plan %d", w.nameOf(m.Id), r.Step, r.Plan)
 		}
+		if slices.ContainsFunc(w.ledger.interim, func(seat *pb.Plan_Interim) bool { return seat.Peer == m.Id && seat.Covers(r.Step) }) {
+			w.tally.Interim++
+		}
 		groups[m.Id] = m.Group
 	}
 	if placed := len(w.ledger.placed(int(r.Stage), r.Step)); len(r.Members)+len(r.Dropped) != placed {

@@ -122,6 +122,9 @@ func (l *ledger) storeInterim(plan *pb.Plan) {
 	l.interim = slices.DeleteFunc(l.interim, isGoing)
 	for _, seat := range plan.Interim {
 		l.interim = append(l.interim, seat)
+		if seat.ToStep > plan.FirstStep {
+			l.judge.violate(plansInOrder, "plan %d has an interim seat at its own step", plan.Version)
+		}
 		for step := seat.FromStep; seat.Covers(step); step++ {
 			if l.stageOf(seat.Peer, step, -1) != int(seat.Stage) {
 				l.judge.violate(plansInOrder, "plan %d seats a peer in two stages at step %d", plan.Version, step)

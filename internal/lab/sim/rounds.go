@@ -30,7 +30,7 @@ func (w *world) watchRound() {
 	for stage := range w.ledger.receipts {
 		step := w.ledger.openStep(stage)
 		manned := slices.ContainsFunc(w.ledger.placed(stage, step), func(id uint64) bool { return w.running(id) != nil })
-		if step <= w.round && manned {
+		if step <= w.round && manned && (!w.lags(stage) || step+mostLag <= w.round) {
 			w.after(reportBusy, w.watchRound)
 			return
 		}
@@ -38,6 +38,10 @@ func (w *world) watchRound() {
 	}
 	if !w.opening {
 		w.after(reportBusy, w.watchRound)
+		return
+	}
+	if w.lag != nil && w.now < w.calmAt {
+		w.after(0, w.openRound)
 		return
 	}
 	w.after(200*time.Millisecond+w.upTo(time.Second), w.openRound)

@@ -43,6 +43,7 @@ type Result struct {
 type Tally struct {
 	Faults, Commits, Retried, Aborts, Plans, Takeovers, Results, Fetched int
 	Simulated                                                            time.Duration
+	Interim                                                              int // seats that receipts have counted
 	Guests                                                               int // owners from other stages, by the receipts
 	Absurd, Shortfalls                                                   int // hand-ins that were left out, and steps with too little of their stage
 	TrainingTally
@@ -69,6 +70,7 @@ type world struct {
 	isHeavy   bool
 	isFickle  bool
 	isExodus  bool
+	lag       *lag // mostly nil
 	// These make an archive story the one of disks.
 	hasBadDisks, isBehindNAT bool
 
@@ -141,8 +143,8 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isFickle {
 		story = Attrition
 	}
-	isLong := story == Long
-	if isLong {
+	isLong, isLagging := story == Long, story == Lagging
+	if isLong || isLagging {
 		story = Training
 	}
 	isExodus := story == Exodus
@@ -173,8 +175,14 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	w.offered = map[string]uint64{}
 	w.hasBadDisks, w.isBehindNAT = hasBadDisks, hasBadDisks && seed%4 < 2
 	w.isExodus = isExodus
+	if isLagging {
+		w.lag = &lag{}
+	}
 	w.populate(seed)
 	w.brew()
+	if isLagging {
+		w.brewLag()
+	}
 	if story != Hangs {
 		w.brewDrift(seed, !hasForger)
 	}
@@ -272,6 +280,8 @@ func (w *world) chooseRun(seed uint64) int {
 	if w.isTraining() {
 		if peers += w.IntN(3); w.story == Ties {
 			peers = 2
+		} else if w.lag != nil {
+			peers = max(min(peers, 7), 3)
 		} else if w.isExodus {
 			peers = max(min(peers, 9), 7)
 		} else if w.story == Ring || w.story == Idling || w.story == Hangs {

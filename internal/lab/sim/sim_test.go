@@ -64,6 +64,13 @@ func TestExodusSeeds(t *testing.T) {
 	}
 }
 
+func TestLaggingSeeds(t *testing.T) {
+	t.Parallel()
+	if s := runSeeds(t, Lagging, *seeds/100); s.Interim == 0 {
+		t.Errorf("no newcomer counted in a stage that was far behind: %+v", s)
+	}
+}
+
 func TestHangSeeds(t *testing.T) {
 	t.Parallel()
 	if s := runSeeds(t, Hangs, *seeds/40); s.Aborts == 0 {

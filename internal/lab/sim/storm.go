@@ -113,6 +113,9 @@ func (w *world) chooseLength() time.Duration {
 	if w.story == Ties {
 		length += 3 * w.deadline() // each step of a tie that recurs takes one
 	}
+	if w.lag != nil {
+		length = laggingLasts
+	}
 	if w.isLong {
 		length = 2 * keptSteps * time.Second
 	}

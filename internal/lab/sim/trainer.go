@@ -115,7 +115,9 @@ func (t *trainer) begin(step uint64) {
 	t.recall = 0
 	thinking := 10*time.Millisecond + w.upTo(150*time.Millisecond)
 	if t.call.averaging {
-		thinking += p.habits.slowness
+		if thinking += p.habits.slowness; w.lags(int(p.member.Schedule().Stage)) {
+			thinking += w.lag.by
+		}
 	}
 	t.think(thinking, func() {})
 }

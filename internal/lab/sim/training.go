@@ -103,10 +103,10 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 		w.settings.Stages = 1
 	}
 	alwaysPiped := w.story == Ring || w.story == Idling || w.story == Overlap || w.story == Hangs
-	if alwaysPiped {
+	if alwaysPiped || w.lag != nil {
 		w.settings.Stages = max(2, w.settings.Stages)
 	}
-	if w.settings.Stages > 1 && (w.chance(0.75) || alwaysPiped) && !w.isLong {
+	if w.settings.Stages > 1 && (w.chance(0.75) || alwaysPiped) && !w.isLong && w.lag == nil {
 		// With the largest chunks, an activation takes two frames.
 		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.bulkValues())}
 	}
@@ -123,13 +123,13 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 		w.stateBytes = 4 * (2 + w.IntN(pick(w.dice, 1, 3)*w.layout.Chunks()*w.bulkValues()))
 	}
 	w.climate = pick(w.dice, stormy, stormy, stormy, stormy, stormy, hiccups)
-	if w.story == Archiving || w.story == Ties || w.story == Hangs || w.story == Hitches || w.isLong {
+	if w.story == Archiving || w.story == Ties || w.story == Hangs || w.story == Hitches || w.isLong || w.lag != nil {
 		w.climate = stormy
 	}
 	if w.story == Hitches && seed%2 == 0 {
 		w.settings.Bounds = &pb.Bounds{Norm: hitchesNorm}
 	}
-	if w.isLong = (w.isLong || seed%31 == 0) && !w.isPipelined() && w.climate == stormy; w.isLong {
+	if w.isLong = (w.isLong || (seed%31 == 0 && w.lag == nil)) && !w.isPipelined() && w.climate == stormy; w.isLong {
 		w.saveless = spell{2 * keptSteps * time.Second, pick(w.dice, 0, 0.9, 1)}
 	}
 	w.say("world", "each step has %d microbatches, and each stage a state of %d bytes", w.settings.Pipeline.GetMicrobatches(), w.stateBytes)
