@@ -14,3 +14,5 @@ And a peer that has over 20 steps left in its old stage moves at once if another
 **Tests.** `TestAnEmptyStageDoesNotWaitForAPeerOfAStageThatIsFarBehind` and `TestAnEmptyStageGetsAPeerOfAStageThatIsFarBehindAtOnce`.
 
 **Cost.** The old stage's receipts list that peer as one that has left, until they reach the plan.
+
+**Attacked** by somebody else, with 300 seeds of the story `lagging`, in which plans moved 126 peers. It stood.

@@ -47,9 +47,9 @@ func (c *Coordinator) stageOf(ctx context.Context, id uint64, request *pb.Outcom
 	if request.Exact {
 		return request.Stage, nil
 	}
-	plan, err := c.ledger.PlanFor(ctx, request.Step)
-	if stage, placed := plan.StagesByPeer()[id]; placed {
-		return uint32(stage), nil
+	stage, isSeated, err := c.ledger.StageOf(ctx, id, request.Step)
+	if isSeated {
+		return stage, nil
 	}
 	return request.Stage, err
 }

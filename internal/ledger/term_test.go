@@ -325,3 +325,25 @@ func TestReceiptsThatGoTogetherAreAllStoredOrNone(t *testing.T) {
 	_, err := l.Receipt(ctx, 0, 2)
 	wantError(t, err, records.ErrUndecided)
 }
+
+func TestAnInterimSeatIsKnownBeforeItsStepAndAfterThePlansHaveDroppedIt(t *testing.T) {
+	t.Parallel()
+	const newcomer, lagging = 7, 3
+	l, _, term := lead(newRun(t, 1))
+	want := func(step uint64, wantSeated bool) {
+		t.Helper()
+		if stage, seated, err := l.StageOf(within(t, longWait), newcomer, step); err != nil || seated != wantSeated || (seated && stage != lagging) {
+			t.Errorf("at step %d: stage %d, seated %v (%v)", step, stage, seated, err)
+		}
+	}
+	wantError(t, storePlan(t, term, &pb.Plan{Version: 1, FirstStep: 1}), nil)
+	wantError(t, storePlan(t, term, &pb.Plan{Version: 2, FirstStep: 50, Interim: []*pb.Plan_Interim{{Peer: newcomer, Stage: lagging, FromStep: 2, ToStep: 50}}}), nil)
+	want(1, false)
+	want(2, true)
+	outcome := receipt(lagging, 2, 1)
+	outcome.Dropped = []*pb.Drop{{Id: newcomer}}
+	wantError(t, storeReceipt(t, term, outcome), nil)
+	wantError(t, storePlan(t, term, &pb.Plan{Version: 3, FirstStep: 50}), nil)
+	want(2, true)
+	want(3, false)
+}

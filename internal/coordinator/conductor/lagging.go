@@ -25,9 +25,18 @@ func (s *stage) unopened() uint64 {
 
 // awaitsPlan reports whether the plan that is being stored may change the seats of the open step, or of the next.
 func (s *stage) awaitsPlan() bool {
-	return s.proposal != nil && (s.step >= s.proposal.FirstStep || slices.ContainsFunc(s.proposal.Interim, func(seat *pb.Plan_Interim) bool {
-		return int(seat.Stage) == s.index && seat.Covers(s.step) != seat.Covers(s.step+1)
-	}))
+	if s.proposal == nil {
+		return false
+	}
+	next := func(plan *pb.Plan) (ids []uint64) {
+		for _, seat := range plan.GetInterim() {
+			if int(seat.Stage) == s.index && seat.Covers(s.step+1) {
+				ids = append(ids, seat.Peer)
+			}
+		}
+		return ids
+	}
+	return s.step >= s.proposal.FirstStep || !slices.Equal(next(s.newestPlan()), next(s.proposal))
 }
 
 const severalStages = -1
@@ -74,7 +83,7 @@ func (c *Conductor) interimSeats(plan *pb.Plan) (seats []*pb.Plan_Interim) {
 		if _, stays := placed[seat.Peer]; !stays {
 			kept.ToStep = min(kept.ToStep, s.unopened())
 		}
-		if s.step < kept.ToStep {
+		if s.step < kept.ToStep && seat.FromStep < seat.ToStep { // one plan says that a seat is taken back
 			seats = append(seats, kept)
 		}
 	}
@@ -84,15 +93,38 @@ func (c *Conductor) interimSeats(plan *pb.Plan) (seats []*pb.Plan_Interim) {
 	}
 	pastStages := c.pastStages()
 	for _, s := range c.stages {
+		sizes := s.groupSizes(seats)
 		for group, peers := range plan.Stages[s.index].Groups {
 			for _, id := range peers.Peers {
-				if _, wasPlaced := c.stageByID[id]; !wasPlaced && isFar(s) && c.volunteers[id] != nil && s.maySitIn(c.volunteers[id], pastStages) {
-					seats = append(seats, &pb.Plan_Interim{Peer: id, Stage: uint32(s.index), Group: uint32(group), FromStep: s.unopened(), ToStep: plan.FirstStep})
+				if _, wasPlaced := c.stageByID[id]; wasPlaced || !isFar(s) || c.volunteers[id] == nil || !s.maySitIn(c.volunteers[id], pastStages) {
+					continue
 				}
+				seat := &pb.Plan_Interim{Peer: id, Stage: uint32(s.index), Group: uint32(group), FromStep: s.unopened(), ToStep: plan.FirstStep}
+				for sizes[seat.Group] >= max(1, int(c.settings.GroupMax)) {
+					seat.Group++
+				}
+				sizes[seat.Group]++
+				seats = append(seats, seat)
 			}
 		}
 	}
 	return seats
+}
+
+// groupSizes are those of the stage's plan in force, with its interim seats.
+func (s *stage) groupSizes(interim []*pb.Plan_Interim) map[uint32]int {
+	sizes := map[uint32]int{}
+	if i := s.inForce(s.step); i >= 0 {
+		for group, peers := range s.plans[i].Stages[s.index].Groups {
+			sizes[uint32(group)] = len(peers.Peers)
+		}
+	}
+	for _, seat := range interim {
+		if int(seat.Stage) == s.index && seat.ToStep > s.unopened() {
+			sizes[seat.Group]++
+		}
+	}
+	return sizes
 }
 
 // isFarFromSeating reports whether a volunteer, which the newest plan has in the stage, would wait long for its seat there.
@@ -149,8 +181,8 @@ func (c *Conductor) noteLags(now time.Time, survey *Survey, present []*volunteer
 	}
 }
 
-// skipToPlan is the last resort of a stage that no newcomer comes to, and that has nobody at work, or its state with one
-// peer only. It aborts its steps up to the plan that moves others there, while they can still get that state.
+// skipToPlan is the last resort of a stage that no newcomer comes to, and that has nobody at work with any weight, or its
+// state with one peer only. It aborts its steps up to the plan that moves others there, while they can still get that state.
 func (s *stage) skipToPlan(now time.Time) {
 	next := s.newestPlan()
 	if s.plan == nil || s.step >= next.FirstStep || s.recovering || s.decided || s.started() || controls.Halts(next) {
@@ -181,12 +213,14 @@ func (s *stage) needsSkip(now time.Time) bool {
 			}
 		}
 	}
-	if s.count(func(seat *seat) bool { return seat.absence(now) == nil && !seat.sitsOut.offWork }) == 0 {
+	atWork := func(seat *seat) bool { return seat.absence(now) == nil && !seat.sitsOut.offWork }
+	if s.count(atWork) == 0 {
 		return len(coming) > 0
 	}
 	// Trainers without a state have nothing to pass on, and would have to go through the skipped steps one by one.
 	hasState := slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetStanding() != nil }) &&
 		!slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.absence(now) == nil && seat.mayHaveTheOnlyWeights() })
 	comesSoon := func(v *volunteer) bool { return !s.isFarFromSeating(v) }
-	return staying <= 1 && hasState && len(coming) > 0 && !slices.ContainsFunc(coming, comesSoon)
+	hasWeight := slices.ContainsFunc(s.seats, func(seat *seat) bool { return atWork(seat) && !seat.weightless })
+	return (staying <= 1 || !hasWeight) && hasState && len(coming) > 0 && !slices.ContainsFunc(coming, comesSoon)
 }

@@ -109,6 +109,7 @@ type parade struct {
 	orders  map[uint64]*pb.Order // the latest
 	handsIn func(id uint64) bool // no bytes follow, so its steps abort
 	plan    *pb.Plan
+	isSlow  bool     // its ledger does not answer for a plan
 	steps   []uint64 // by stage, the last that is decided
 }
 
@@ -157,8 +158,9 @@ func (p *parade) pass(t *testing.T, span time.Duration) {
 		if survey := p.Survey(p.now); survey != nil {
 			testkit.Check(t, survey.Place())
 			if plan := p.Propose(survey); plan != nil {
-				p.plan = plan
-				p.PlanStored(p.now)
+				if p.plan = plan; !p.isSlow {
+					p.PlanStored(p.now)
+				}
 			}
 		}
 	}

@@ -175,6 +175,11 @@ var planted = map[string]struct {
 		newer.Placement = &trainer.Plan{Version: 2, FirstStep: 2, Stages: newer.Placement.Stages}
 		r.add(newer)
 	}},
+	"an interim seat that the step did not have": {check.MixedPlans, func(r *record, _ *trainer.Receipt) {
+		newer := *r.event(history.LedgerPlan, "coordinator-0", 0)
+		newer.Placement = &trainer.Plan{Version: 2, FirstStep: 50, Stages: [][][]string{{{"new"}}}, Interim: []trainer.Interim{{ID: "new", FromStep: 2, ToStep: 50}}}
+		r.add(newer)
+	}},
 	"a group from another plan": {check.MixedPlans, func(r *record, c *trainer.Receipt) {
 		c.Members[0].Group = 1
 		r.settle(c, plainAverage(c))

@@ -65,24 +65,54 @@ func (r *run) seatIn(step uint64, id string) (seat, bool) {
 	if at, placed := inForce.seats[id]; placed {
 		return at, true
 	}
-	for _, p := range slices.Backward(r.plans) {
-		for _, given := range slices.Backward(p.interim) {
-			if given.ID != id || given.FromStep > step {
-				continue
+	interim := r.interimAt(step)
+	at, isSeated := interim[id]
+	before := map[int]bool{} // the groups that have anybody, as their numbers leave no gaps
+	for _, seats := range []map[string]seat{inForce.seats, interim} {
+		for _, other := range seats {
+			if other.stage == at.stage && other.group < at.group {
+				before[other.group] = true
 			}
-			groups := 1
-			for _, other := range inForce.seats {
-				if other.stage == given.Stage {
-					groups = max(groups, other.group+1)
-				}
-			}
-			return seat{stage: given.Stage, group: given.Group % groups}, step < given.ToStep
 		}
 	}
-	return seat{}, false
+	return seat{stage: at.stage, group: len(before)}, isSeated
+}
+
+func (r *run) interimAt(step uint64) map[string]seat {
+	seats, inForce := map[string]seat{}, r.planInForce(step)
+	for _, p := range r.plans {
+		for _, given := range p.interim {
+			if _, placed := inForce.seats[given.ID]; placed || step < given.FromStep {
+				continue
+			}
+			if delete(seats, given.ID); step < given.ToStep {
+				seats[given.ID] = seat{stage: given.Stage, group: given.Group}
+			}
+		}
+	}
+	return seats
+}
+
+// checkInterim lets a plan give a seat only in the stage in which it places the peer, and only until it begins. Later ones may cut it short.
+func (r *run) checkInterim() {
+	ends := map[trainer.Interim]uint64{}
+	for i, p := range r.plans {
+		for _, given := range p.interim {
+			end := given.ToStep
+			given.ToStep = 0
+			at, placed := p.seats[given.ID]
+			mayGive := placed && at.stage == given.Stage && end <= p.firstStep
+			mayBeOlder := i == 0 || r.plans[i-1].version+1 < p.version
+			if was, known := ends[given]; !mayGive && ((known && end > was) || (!known && !mayBeOlder)) {
+				r.violate(MixedPlans, "plan %d gives %s an interim seat in stage %d until step %d, which its placement does not bear out", p.version, given.ID, given.Stage, end)
+			}
+			ends[given] = end
+		}
+	}
 }
 
 func (r *run) checkPlans() {
+	r.checkInterim()
 	for i := 1; i < len(r.plans); i++ {
 		if older, newer := r.plans[i-1], r.plans[i]; newer.firstStep < older.firstStep {
 			r.violate(MixedPlans, "plan %d starts at step %d, before plan %d does", newer.version, newer.firstStep, older.version)
@@ -126,6 +156,12 @@ func (r *round) checkPlacement() {
 	for _, m := range r.receipt.Members {
 		if at, placed := r.seatIn(r.step, m.ID); !placed || at.stage != r.stage || at.group != m.Group {
 			r.violate(MixedPlans, "%s is counted in group %d, where plan %d does not put it", m.Name, m.Group, p.version)
+		}
+	}
+	for id, at := range r.interimAt(r.step) {
+		if at.stage == r.stage && !slices.ContainsFunc(r.receipt.Members, func(m trainer.Member) bool { return m.ID == id }) &&
+			!slices.ContainsFunc(r.receipt.Dropped, func(d trainer.Drop) bool { return d.ID == id }) && r.receipt.Aborted == "" {
+			r.violate(MixedPlans, "the receipt does not know of the interim seat of %s", id)
 		}
 	}
 	for _, s := range slices.Concat(r.receipt.FirstSlices, r.receipt.Slices) {

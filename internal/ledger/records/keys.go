@@ -19,6 +19,8 @@ const (
 	dealtKey    = "dealt"
 	epochKey    = "epoch"
 	clocksKey   = "clocks"
+	// interimKey holds a step from which no plan so far has an interim seat.
+	interimKey = "interim"
 	// recordedKey holds the number of this epoch's last round record.
 	recordedKey = "recorded"
 

@@ -86,11 +86,15 @@ func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) error {
 	if plan.Version > 1 {
 		conditions = append(conditions, is(firstStepKey(plan.Version-1), "<", plan.FirstStep+1))
 	}
-	result, err := t.Book.store.Try(ctx, conditions, []clientv3.Op{
+	writes := []clientv3.Op{
 		clientv3.OpPut(planKey(plan.Version), encoded),
 		clientv3.OpPut(firstStepKey(plan.Version), number(plan.FirstStep)),
 		clientv3.OpPut(firstStepKey(plan.Version+1), number(never)),
-	}, []clientv3.Op{clientv3.OpGet(epochKey), clientv3.OpGet(planKey(plan.Version))})
+	}
+	if len(plan.Interim) > 0 {
+		writes = append(writes, clientv3.OpPut(interimKey, number(plan.FirstStep)))
+	}
+	result, err := t.Book.store.Try(ctx, conditions, writes, []clientv3.Op{clientv3.OpGet(epochKey), clientv3.OpGet(planKey(plan.Version))})
 	if err != nil || result.Succeeded {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -46,4 +48,14 @@ func TestANewcomerCountsInALaggingStageFromItsNextStep(t *testing.T) {
 		return err == nil && status.Joined && status.Step == 2
 	})
 	s.wantAverage(s.handInAll(2, append([]*volunteer{newcomer}, lagging...))...)
+
+	// It asks with the stage that it is in by then, which a plan may have changed.
+	conn := testkit.Must(control.Dial(s.founder.Address, testkit.Must(identity.Load(newcomer.config.Dir)).DialCoordinator()))
+	defer conn.Close()
+	for stage := range uint32(2) {
+		receipt := testkit.Must(pb.NewCoordinatorClient(conn).Outcome(s.ctx, &pb.OutcomeRequest{Stage: stage, Step: 2}))
+		if !slices.ContainsFunc(receipt.Members, func(m *pb.Receipt_Member) bool { return identity.FormatID(m.Id) == newcomer.id }) {
+			t.Errorf("from stage %d it is shown %v, though it counted in that step", stage, receipt)
+		}
+	}
 }
