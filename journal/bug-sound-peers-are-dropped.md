@@ -22,6 +22,7 @@ In `archive` 3202990 a newcomer to a stage of one must recompute nine steps over
 
 **What is left.** A helper at 0.1 Mbit/s was omitted in 3 of 39 throttles, where it had been in 6. Its hand-in was not heard by the deadline.
 In a rough soak with seed 4127, a peer at 6.6 Mbit/s was dropped with under a second to go, after a change of leader. That was not traced.
+With a target, an uplink that fell to 0.5 to 1 Mbit/s just after its hand-in was dropped 7 times of 12, though 1 bit would have fitted. Its parts are recoded only after 2 s, by the old rate, and from a turn beyond those that have arrived. Nothing was tried.
 
 **No fix is possible** when owners are lost one after another late in a round. A member's parts of a lost slice are then only on its own machine, and its uplink may need longer than the hard end leaves.
 The step must end without them, or break the hard end. Copies cannot prevent that, as their holders can be the next to go.

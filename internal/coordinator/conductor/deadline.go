@@ -2,6 +2,7 @@ package conductor
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -165,9 +166,12 @@ func (s *stage) noteSlow(now time.Time, seat *seat) {
 
 func (s *stage) tooSlow(seat *seat) *pb.Drop {
 	const mbit = 1e6 / 8
+	const room = 1.25 * provenMargin // the estimate may be high
+	enough := seconds(math.Ceil(room * s.leastBytes(outbound) / s.up(seat).Likely))
 	return seat.dropped(pb.Drop_REASON_TOO_SLOW,
-		"its uplink (%.1f Mbit/s) is too slow for the deadline, which needs %.1f; it is let back in when it is faster",
-		s.up(seat).Likely/mbit, s.neededRate(outbound)/mbit)
+		"its uplink (%.1f Mbit/s) is too slow for the deadline, which needs %.1f; it is let back in when it is faster, "+
+			"or after the organiser's `swarmweave set --deadline %v`",
+		s.up(seat).Likely/mbit, s.neededRate(outbound)/mbit, max(enough, s.deadline+time.Second))
 }
 
 // reviewSlowLinks has the uplinks of those who are out probed until they could meet the deadline. If nobody else could aggregate, or be

@@ -2,6 +2,7 @@ package conductor
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -480,4 +481,13 @@ func TestAnEarlyRepairForAMembersOwnFallBuysItNoTime(t *testing.T) {
 		progress(seat) // it keeps the pace that the deadline asks
 		return progress(seat)
 	})
+}
+
+func TestAPeerWithTooSlowAnUplinkIsToldWhichDeadlineWouldDo(t *testing.T) {
+	const slow = 2
+	s := newScript(t, fastLink, fastLink, slowLink/4) // a vector takes it 33 s
+	s.play(scriptedDeadline+time.Second, lacking(slow))
+	if why := s.seats[slow].drop.GetDetail(); !strings.Contains(why, "set --deadline 46s") {
+		t.Errorf("it is told %q", why)
+	}
 }
