@@ -13,3 +13,6 @@ The crowd's judge had passed that run, as all steps of the 39 committed. It now 
 **Test.** `TestACrowdThatJoinsAtOnceIsAdmittedWithLittleWork`.
 
 **Cost.** Thousands who join at once are spread evenly at first, and only then moved to where they help most.
+
+**Not shown.** Replanning those 10,000 now takes 2 s of processor time, but the whole crowd has not been seen to pass since. Two more runs failed on a machine that other work had filled:
+coordinators were held up for seconds, the lead kept changing, and the crowd got no plan. That needs a run on an idle machine, beside one of the older code.
