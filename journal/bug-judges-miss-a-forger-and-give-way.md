@@ -15,6 +15,8 @@
 
 **Planted bugs.** Four were no longer caught. Three had got a second guard, which is now taken out with the first. For the fourth the judge sees that each receipt repeats the rollbacks.
 
+Of the search's 43, 42 were found again. The one that needs mirrors and two faults was cut off after six minutes.
+
 **Changed, as the judge was wrong.** A lone owner behind which all others are in NAT gets an uplink that can carry the results, as in `guests` (`disks` 90420025 with a target needed more than its limit).
 With a target, a short step's deadline runs from when the inspection began, as in the peer. A replica that recomputes what it had copied may miss the step after its refusal.
 A wrong save is a late vote, and so explains a tie, against any lone replica's word and across aborts: that word may overrule nobody (`ties` 91220186 and 91220293, with a target and large states).

@@ -21,6 +21,7 @@ In `archive` 3202990 a newcomer to a stage of one must recompute nine steps over
 **Cost.** A round waits up to 8 s, not 3, for a peer without weight whose line has fallen, and up to the deadline for one that seems cut off.
 
 **What is left.** A helper at 0.1 Mbit/s was omitted in 3 of 39 throttles, where it had been in 6. Its hand-in was not heard by the deadline.
+A peer that is moved to a stage of one recomputes its results, and can miss more than the two steps that the simulator allows (`archive` 91420120 with a target).
 In a rough soak with seed 4127, a peer at 6.6 Mbit/s was dropped with under a second to go, after a change of leader. That was not traced.
 With a target, an uplink that fell to 0.5 to 1 Mbit/s just after its hand-in was dropped 7 times of 12, though 1 bit would have fitted. Its parts are recoded only after 2 s, by the old rate, and from a turn beyond those that have arrived. Nothing was tried.
 

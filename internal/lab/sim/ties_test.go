@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -121,6 +122,27 @@ func TestRoundingTiesNoJoinerThatRecomputesFromTheFirstWeights(t *testing.T) {
 
 func TestADissentTiesNobodyWhoHasNotCopiedThatWord(t *testing.T) {
 	if v := Run(5300090, nil, Ties).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestNoSoundReplicaIsRefusedAfterALongTimeWithoutAnAgreedState(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "sound-replicas-are-refused", "whose weights are the stage's")
+	for _, told := range []struct {
+		story Story
+		seed  uint64
+	}{{Ties, 91560580}, {Ties, 91560236}, {Disks.AsHeavy(), 91500096}, {Lies.WithTarget().AsHeavy(), 91520075}} {
+		if v := Run(told.seed, nil, told.story).Violation; v != nil {
+			t.Fatalf("%s %d fails %v", told.story, told.seed, v)
+		}
+	}
+}
+
+func TestAPipelineWithATieIsOfferedTheLastStepThatAllStagesCanReach(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "a-tie-takes-a-pipeline-too-far-back", "though every stage can reach")
+	if v := Run(91500102, nil, Disks.AsHeavy()).Violation; v != nil {
 		t.Error(v)
 	}
 }
