@@ -146,3 +146,11 @@ func TestAPipelineWithATieIsOfferedTheLastStepThatAllStagesCanReach(t *testing.T
 		t.Error(v)
 	}
 }
+
+func TestOneFaultyReplicaStallsNoStageOfFourSoundOnes(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "a-tie-strands-the-copies", "rounds in a row have answered every peer")
+	if v := Run(91660007, nil, Ties.WithTarget().AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
